@@ -10,6 +10,9 @@ Another attempt after a final failure keeps its reference, because the replay's 
 
 **Rejected.** Treating the placeholder as absent, or adding the settlement date to the key, changes existing keys, so a resubmitted file would be paid again.
 
+**Still open.** A journal that has never seen the first id takes a new one with the same reference, accounts and amount for its repeat. Both give the same log entry, so only a key in the log could tell them apart.
+`PaymentFileTest.tellsANewIdFromARepeatedOneInAnEmptyJournal` is the expected failure.
+
 **Cost.** Such files are now invalid. A new stated reference waits for the journal's comparison with the log.
 
 **Tests.** `PaymentReadersTest.refusesAPlaceholderThatWouldRemoveTheMessageIdFromTheKey` and `PaymentFileTest.refusesAStatedReferenceOfAnotherPaidTransfer`.

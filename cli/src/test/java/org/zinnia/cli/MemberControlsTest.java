@@ -143,6 +143,40 @@ class MemberControlsTest {
   }
 
   @Test
+  void creditsAnInstructedAgentThatJoinedAfterTheHostsLastCommand() throws IOException {
+    Files.createDirectory(directory.resolve("bank4"));
+    banks.generateKey("bank4/admin.key");
+    banks.createMachine(4, "bank4", "admin.key");
+    approveProposal("add-bank @bank4/member.json", 0, 1, 2);
+    banks.waitUntilSigning(1, 4);
+    banks.runJson(
+        0,
+        "account create 4:0 --currency EUR --admin-key @bank4/admin.key --timeout 120" + GENESIS);
+    Path accounts =
+        Files.writeString(
+            directory.resolve("settlement.csv"), "bic,currency,index\nBANKDEF3,EUR,0\n");
+    Files.writeString(
+        directory.resolve("file.xml"),
+        Files.readString(Path.of("../examples/payment-files/pacs.009.xml"))
+            .replace("TESTZZZ000", "BANKDEF")
+            .replace("USD\">500", "EUR\">1")
+            .replaceFirst("<CdtrAcct>.*", "")
+            .replace(
+                "</GrpHdr>",
+                "<InstdAgt><FinInstnId><BICFI>BANKDEF4</BICFI></FinInstnId></InstdAgt></GrpHdr>"));
+    Files.delete(directory.resolve("genesis.json.epochs"));
+
+    String submit =
+        "transfer submit @file.xml --settlement-accounts @settlement.csv --timeout 120" + GATEWAY;
+    banks.assertError(1, submit, "BANKDEF4");
+    Files.writeString(accounts, Files.readString(accounts) + "BANKDEF4,EUR,0\n");
+    banks.runJson(0, submit);
+
+    assertThat(banks.runJson(0, "transfer get 0" + GATEWAY).get("operation").toString())
+        .contains("\"4:0\"");
+  }
+
+  @Test
   void addsABankThatPaysAndThenGetsASeat() throws IOException {
     Files.createDirectory(directory.resolve("bank4"));
     banks.generateKey("bank4/admin.key");

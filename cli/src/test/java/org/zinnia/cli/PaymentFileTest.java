@@ -202,6 +202,22 @@ class PaymentFileTest {
   }
 
   @Test
+  @ExpectedFailure("new ids that are reported as repeated")
+  void tellsANewIdFromARepeatedOneInAnEmptyJournal() throws IOException {
+    String text =
+        "reference," + HEADER + "eb6305c9-1f7f-49de-aed0-16487c27b42d,%s,0,BANKDEF1,0,1,EUR\n";
+    Files.writeString(directory.resolve("file.csv"), text.formatted("first"));
+    consortium.runJson(0, SUBMIT_CSV);
+    Files.writeString(directory.resolve("file.csv"), text.formatted("second"));
+
+    CommandRun run = CommandRun.execute(directory, SUBMIT_CSV + " --journal @standby --json");
+
+    assertThat(run.parseOutput().path("repeated_count").asInt(0))
+        .as("new ids that are reported as repeated")
+        .isZero();
+  }
+
+  @Test
   void rejectsAUetrThatAnotherGatewayOfTheBankHasPaid() throws IOException {
     String secondCaller = addSecondGateway();
     writeReturn("FIRST");

@@ -248,14 +248,18 @@ final class Sql {
 
   private static <T> T runTransaction(Connection connection, SqlFunction<Connection, T> body)
       throws SQLException {
+    // Not every pool resets the mode. Restoring it commits, so the transaction must have ended.
+    boolean isAutoCommit = connection.getAutoCommit();
     connection.setAutoCommit(false);
     try {
       T result = body.apply(connection);
       connection.commit();
+      connection.setAutoCommit(isAutoCommit);
       return result;
     } catch (Throwable failure) {
       try {
         connection.rollback();
+        connection.setAutoCommit(isAutoCommit);
       } catch (SQLException rollbackFailure) {
         failure.addSuppressed(rollbackFailure);
       }

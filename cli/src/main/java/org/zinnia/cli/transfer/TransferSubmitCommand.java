@@ -21,8 +21,11 @@ import org.zinnia.cli.payment.PaymentSummary;
 import org.zinnia.cli.payment.ReferenceCheck;
 import org.zinnia.client.ClientRuntime;
 import org.zinnia.client.GatewayClient;
+import org.zinnia.client.QueryClient;
 import org.zinnia.client.SubmissionResult;
+import org.zinnia.client.UnavailableException;
 import org.zinnia.protocol.codec.InvalidDataException;
+import org.zinnia.protocol.committee.Member;
 import org.zinnia.protocol.document.IdParser;
 import org.zinnia.protocol.entry.Ids;
 import org.zinnia.protocol.entry.Operation;
@@ -144,7 +147,7 @@ final class TransferSubmitCommand extends SubmissionCommand {
   private int submitFile(PaymentFileOptions options) throws IOException, InterruptedException {
     try (ClientRuntime runtime = caller.createRuntime()) {
       PaymentFileOptions.Content content =
-          options.readContent(runtime.getHistory().getMembers(), caller.getGatewayId());
+          options.readContent(fetchMembers(runtime, options.isDryRun), caller.getGatewayId());
       ObjectNode summary = createObject();
       PaymentSummary.putTotals(summary, content.payments());
       int exitCode = ExitCodes.SUCCESS;
@@ -157,6 +160,19 @@ final class TransferSubmitCommand extends SubmissionCommand {
       }
       printResult(summary, FieldTable.formatFields(summary));
       return exitCode;
+    }
+  }
+
+  /** A new member that this host does not know would be taken for the clearing house. */
+  private List<Member> fetchMembers(ClientRuntime runtime, boolean isDryRun) {
+    try {
+      return new QueryClient(runtime, null).listEpochs().getMembers();
+    } catch (UnavailableException exception) {
+      if (!isDryRun) {
+        throw exception;
+      }
+      printProgress("No replica answers, so this uses the members that this host knows.");
+      return runtime.getHistory().getMembers();
     }
   }
 
