@@ -170,6 +170,29 @@ class FaultyReplicaReadTest {
     assertThat(run.output()).containsIgnoringCase(command.endsWith("csv") ? ",true" : "stale");
   }
 
+  @ParameterizedTest
+  @ValueSource(strings = {"transfer get 0", "transfer prove-unused 900 --output @unused.json"})
+  void marksAStaleReadOfASequenceNumber(String command) {
+    var view = Wire.ReplicaView.newBuilder().setStale(true).build();
+    proxies.getFirst().editor =
+        message ->
+            switch (message) {
+              case Wire.GetTransferResponse response ->
+                  response.toBuilder().mergeView(view).build();
+              case Wire.GetGatewayResponse response -> response.toBuilder().mergeView(view).build();
+              default -> message;
+            };
+
+    JsonNode result =
+        banks.runJson(
+            0,
+            command
+                + " --replica 0 --gateway 3:1 --key @bank3/gateway.key"
+                + TestConsortium.GENESIS);
+
+    assertThat(result.path("stale").asBoolean(false)).isTrue();
+  }
+
   private static void omitCredit(int bank, int creditIndex) {
     long height = getHeight(creditIndex);
     proxies.get(bank).editor =

@@ -72,8 +72,10 @@ public final class QueryClient {
    * The proof that a sequence number is unused at {@code checkpoint}, which is of the newest epoch.
    *
    * @param isPermanent whether the gateway is revoked, so that the number can never be used
+   * @param isStale whether the replica has marked its answer as stale
    */
-  public record UnusedProof(RegistryProof registry, Certificate checkpoint, boolean isPermanent) {}
+  public record UnusedProof(
+      RegistryProof registry, Certificate checkpoint, boolean isPermanent, boolean isStale) {}
 
   /** Exactly one component is set: the receipt with a newer block proof, or its reversal proof. */
   public record ReceiptStatus(@Nullable Receipt inHistory, @Nullable ReversalProof reversal) {}
@@ -666,7 +668,8 @@ public final class QueryClient {
                       && gateway != null
                       && !gateway.hasUsedSequence(sequence)
                       && (gateway.isRevoked() || !requiresRevocation)
-                  ? new UnusedProof(registry, checkpoint, gateway.isRevoked())
+                  ? new UnusedProof(
+                      registry, checkpoint, gateway.isRevoked(), response.getView().getStale())
                   : null;
             });
   }

@@ -52,7 +52,15 @@ abstract class ResultCommand extends BaseCommand {
       EntryFields entry,
       SubmissionResult result,
       SubmissionResult.Kind successKind) {
-    ObjectNode json = formatResult(entry, result);
+    return reportResult(runtime, formatResult(entry, result), result, successKind);
+  }
+
+  /** The same for a command that has added fields to those of {@link #formatResult}. */
+  final int reportResult(
+      ClientRuntime runtime,
+      ObjectNode json,
+      SubmissionResult result,
+      SubmissionResult.Kind successKind) {
     printResult(json, FieldTable.formatFields(json));
     Receipt receipt = result.receipt();
     if (receipt != null && receiptFile != null) {

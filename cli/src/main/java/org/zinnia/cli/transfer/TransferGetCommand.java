@@ -87,9 +87,13 @@ final class TransferGetCommand extends ResultCommand {
             ? queries.proveUnused(gatewayId, sequence)
             : null;
     if (proof != null) {
-      return reportUnused(entry, proof.checkpoint().statement());
+      return reportUnused(entry, proof);
     }
-    int exitCode = reportResult(runtime, entry, result, SubmissionResult.Kind.APPLIED);
+    ObjectNode json = formatResult(entry, result);
+    if (reading != null) {
+      json.put("stale", response.getView().getStale());
+    }
+    int exitCode = reportResult(runtime, json, result, SubmissionResult.Kind.APPLIED);
     if (exitCode == ExitCodes.UNAVAILABLE && result.receipt() != null) {
       printProgress(NOT_FINAL_ADVICE);
     }
@@ -103,14 +107,16 @@ final class TransferGetCommand extends ResultCommand {
   }
 
   /** There is no receipt, since nothing executed. */
-  private int reportUnused(EntryFields entry, Statement checkpoint) {
+  private int reportUnused(EntryFields entry, QueryClient.UnusedProof proof) {
+    Statement checkpoint = proof.checkpoint().statement();
     ObjectNode json =
         formatResult(entry, SubmissionResult.UNKNOWN)
             .put("outcome", SubmissionResult.Kind.REJECTED.name())
             .put("reason", "GATEWAY_REVOKED")
             .put("finality", SubmissionResult.Finality.FINAL.name())
             .put("epoch", checkpoint.epoch())
-            .put("height", checkpoint.getHeight());
+            .put("height", checkpoint.getHeight())
+            .put("stale", proof.isStale());
     printResult(json, FieldTable.formatFields(json));
     printProgress(
         "At this checkpoint the gateway is revoked and the number unused, so it can never execute. It has no receipt; 'zinnia transfer prove-unused' writes the proof.");

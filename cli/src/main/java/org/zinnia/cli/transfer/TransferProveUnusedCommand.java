@@ -34,6 +34,8 @@ import picocli.CommandLine.Parameters;
     footer =
         "  zinnia transfer prove-unused 7 --sender 0:1 --output unused.json --genesis genesis.json --gateway 0:2 --key gateway.key")
 final class TransferProveUnusedCommand extends BaseCommand {
+  private record FetchedDocument(UnusedSequenceDocument document, boolean isStale) {}
+
   @Parameters(paramLabel = "SEQUENCE", description = "The sequence number that 'submit' printed.")
   private Long sequence;
 
@@ -52,10 +54,14 @@ final class TransferProveUnusedCommand extends BaseCommand {
     InvalidDataException.require(sequence >= 0, "sequence number %d is negative", sequence);
     int gatewayId = sender == null ? caller.getGatewayId() : IdParser.parseGatewayId(sender);
     try (ClientRuntime runtime = caller.createRuntime()) {
-      UnusedSequenceDocument document = fetchDocument(runtime, gatewayId);
+      FetchedDocument fetched = fetchDocument(runtime, gatewayId);
+      UnusedSequenceDocument document = fetched.document;
       Verdict verdict =
           Documents.createVerdict(document, runtime.getHistory(), runtime.getHistory());
       List<String> lines = new ArrayList<>(verdict.findings().subList(0, 2));
+      if (fetched.isStale) {
+        lines.add("STALE: the log may have a later checkpoint.");
+      }
       lines.add("Wrote " + output.createFile(document) + ".");
       printResult(
           createObject()
@@ -64,14 +70,14 @@ final class TransferProveUnusedCommand extends BaseCommand {
               .put("sequence", Long.toString(sequence))
               .put("epoch", document.header().epoch())
               .put("height", document.header().height())
+              .put("stale", fetched.isStale)
               .put("file", output.file.toString()),
           lines);
     }
     return ExitCodes.SUCCESS;
   }
 
-  private UnusedSequenceDocument fetchDocument(ClientRuntime runtime, int gatewayId)
-      throws IOException {
+  private FetchedDocument fetchDocument(ClientRuntime runtime, int gatewayId) throws IOException {
     QueryClient queries = caller.createQueryClient(runtime);
     QueryClient.UnusedProof proof;
     QueryClient.TransferReading reading;
@@ -97,13 +103,15 @@ final class TransferProveUnusedCommand extends BaseCommand {
               .formatted(Ids.formatGatewayId(gatewayId), sequence));
     }
     EpochHistory history = runtime.getHistory();
-    return new UnusedSequenceDocument(
-        history.getChainId(),
-        gatewayId,
-        sequence,
-        header,
-        proof.checkpoint(),
-        proof.registry(),
-        history.getRecords());
+    return new FetchedDocument(
+        new UnusedSequenceDocument(
+            history.getChainId(),
+            gatewayId,
+            sequence,
+            header,
+            proof.checkpoint(),
+            proof.registry(),
+            history.getRecords()),
+        proof.isStale());
   }
 }
