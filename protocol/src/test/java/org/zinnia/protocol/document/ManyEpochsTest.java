@@ -19,7 +19,7 @@ class ManyEpochsTest {
         .isLessThan(Documents.MAXIMUM_LENGTH);
   }
 
-  private static int computeAnchorLength(int epoch) {
+  private static long computeAnchorLength(int epoch) {
     return Documents.format(TrustAnchorDocument.of(FourEpochs.createHistory(epoch), List.of()))
         .length;
   }
