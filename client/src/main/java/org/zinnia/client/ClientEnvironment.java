@@ -53,6 +53,7 @@ public record ClientEnvironment(
         Executors.newCachedThreadPool(new DefaultThreadFactory("zinnia-client-journal", true)),
         InstantSource.system(),
         () -> {
+          NettyLoop.requireBlockingAllowed("ClientRuntime.close");
           channels.close();
           eventLoops.shutdownGracefully(0, 5, TimeUnit.SECONDS).syncUninterruptibly();
           workers.shutdownNow();

@@ -47,7 +47,7 @@ public final class GatewayClient implements AutoCloseable {
     private Duration receiptTimeout = Duration.ofSeconds(3);
     private long firstSequence;
     private @Nullable Path journalDirectory;
-    private Retention retention = Retention.DEFAULT;
+    private @Nullable Retention retention;
     private boolean allowsKeysWithoutJournal;
     private boolean resumesPending = true;
 
@@ -84,6 +84,7 @@ public final class GatewayClient implements AutoCloseable {
       return this;
     }
 
+    /** The journal stores it, for later clients that set none. */
     public Builder setRetention(Retention retention) {
       this.retention = retention;
       return this;
@@ -177,7 +178,6 @@ public final class GatewayClient implements AutoCloseable {
                 Math.max(1, Set.copyOf(options.failoverOrder).size()),
                 options.receiptTimeout.toMillis(),
                 options.firstSequence,
-                options.retention,
                 options.resumesPending));
     registry = tracker.getRegistry();
     runtime.addClientCount(1);

@@ -259,9 +259,8 @@ final class OrderSession implements AutoCloseable {
   private boolean storeOutcomes(long skippedSequence) throws SQLException {
     List<FinalOrder> finished = new ArrayList<>();
     for (SentOrder sent : sentOrders.values()) {
-      Future<SubmissionResult> result = sent.submission.getFinal();
-      if (result.isDone()) {
-        finished.add(createFinalOrder(sent.order, result, skippedSequence));
+      if (sent.submission.isFinalResultDone()) {
+        finished.add(createFinalOrder(sent.order, sent.submission.getFinal(), skippedSequence));
       }
     }
     for (int index = 0; index < finished.size(); ) {

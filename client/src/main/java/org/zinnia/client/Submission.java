@@ -151,12 +151,26 @@ public final class Submission {
    * apply. Once an epoch has closed, this returns a new future for the outcome that survives.
    */
   public CompletableFuture<SubmissionResult> getSaved() {
-    return saved;
+    return copyFuture(saved);
   }
 
   /** Completes with a final receipt, and the disposition if a recovery moved it. */
   public CompletableFuture<SubmissionResult> getFinal() {
-    return finalResult;
+    return copyFuture(finalResult);
+  }
+
+  /** Returns whether {@link #getSaved} is done. For polling, since it creates no future. */
+  public boolean isSavedResultDone() {
+    return saved.isDone();
+  }
+
+  /** Returns whether {@link #getFinal} is done. For polling, since it creates no future. */
+  public boolean isFinalResultDone() {
+    return finalResult.isDone();
+  }
+
+  void completeSaved() {
+    saved.complete(result);
   }
 
   /**
@@ -317,6 +331,16 @@ public final class Submission {
         result.previousOutcome(),
         finalMillis,
         null);
+  }
+
+  /** A caller's timeout must affect no other. Unlike {@code copy()}, it wraps no exception. */
+  private static CompletableFuture<SubmissionResult> copyFuture(
+      CompletableFuture<SubmissionResult> source) {
+    CompletableFuture<SubmissionResult> copy = new CompletableFuture<>();
+    source.handle(
+        (value, failure) ->
+            failure == null ? copy.complete(value) : copy.completeExceptionally(failure));
+    return copy;
   }
 
   private static SubmissionResult awaitResult(

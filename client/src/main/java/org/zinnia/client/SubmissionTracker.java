@@ -9,7 +9,6 @@ import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 import org.zinnia.client.journal.ClientJournal;
-import org.zinnia.client.journal.Retention;
 import org.zinnia.protocol.chain.BlockProof;
 import org.zinnia.protocol.entry.Disposition;
 import org.zinnia.protocol.entry.Ids;
@@ -40,7 +39,6 @@ final class SubmissionTracker
       int preferredCount,
       long timeoutMillis,
       long firstSequence,
-      Retention retention,
       boolean resumesPending) {}
 
   private final Caller caller;
@@ -92,7 +90,7 @@ final class SubmissionTracker
                 registry,
                 this,
                 new JournalCheck.Options(
-                    gatewayId, options.firstSequence, options.retention.entryCount()));
+                    gatewayId, options.firstSequence, journal.getRetention().entryCount()));
     idleCheck =
         check == null ? null : new IdleCheck(caller, gatewayId, check, this::queueIfPermitted);
     heldCheck =
@@ -632,7 +630,7 @@ final class SubmissionTracker
         && caller.getRuntime().isInHistory(receipt.blockProof())
         && !submission.isReleased
         && submission.matchesReceipt(receipt)) {
-      submission.getSaved().complete(submission.result);
+      submission.completeSaved();
     }
   }
 

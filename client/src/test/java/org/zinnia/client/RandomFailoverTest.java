@@ -31,7 +31,7 @@ import org.zinnia.protocol.entry.Outcome;
 class RandomFailoverTest {
   private static final int ORDER_COUNT = 4;
   private static final int PROCESS_COUNT = 12;
-  private static final int HEADER_FRAME_LENGTH = 69;
+  private static final int HEADER_FRAME_LENGTH = 81;
 
   private record Attempt(int order, int index) {}
 

@@ -1,9 +1,13 @@
 package org.zinnia.client;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.zinnia.client.MockChain.createTransfer;
 
 import java.nio.file.Path;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.TimeoutException;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.extension.RegisterExtension;
@@ -102,6 +106,33 @@ class SubmissionProgressTest {
           .map(SubmissionResult::getOutcome)
           .containsOnly(Kind.APPLIED);
     }
+  }
+
+  @Test
+  void answersARepeatedKeyAfterACallerHasFailedItsOwnFutures() {
+    try (var process = new SimulatedProcess(cluster)) {
+      var client = process.openClient(directory);
+      var submission = client.submit("order", createTransfer(1));
+      submission.getSaved().cancel(false);
+      submission.getFinal().completeExceptionally(new TimeoutException());
+
+      var repeated = client.submit("order", createTransfer(1));
+
+      assertThat(process.awaitSaved(repeated).getOutcome()).isEqualTo(Kind.APPLIED);
+      assertThat(process.awaitFinal(repeated).getOutcome()).isEqualTo(Kind.APPLIED);
+    }
+  }
+
+  @Test
+  void refusesToCloseTheRuntimeOnItsEventLoop() {
+    var runtime = new ClientRuntime(cluster.chain.getHistory());
+    var client = GatewayClient.builder(runtime, MockChain.createCredentials()).open();
+
+    var closing = CompletableFuture.runAsync(runtime::close, client.getExecutor());
+
+    assertThatThrownBy(() -> closing.get(1, TimeUnit.MINUTES)).hasMessageContaining("event loop");
+    client.close();
+    runtime.close();
   }
 
   private void writePendingOrder() {

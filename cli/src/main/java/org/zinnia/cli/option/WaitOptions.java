@@ -66,9 +66,9 @@ public final class WaitOptions {
     long deadlineNanos = 0;
     while (true) {
       unsettled.removeIf(
-          submission -> submission.getFinal().isDone() || isSettled(submission.getCurrentResult()));
+          submission -> submission.isFinalResultDone() || isSettled(submission.getCurrentResult()));
       long unsavedCount =
-          unsettled.stream().filter(submission -> !submission.getSaved().isDone()).count();
+          unsettled.stream().filter(submission -> !submission.isSavedResultDone()).count();
       if (unsettled.size() + unsavedCount < lowestCount) {
         lowestCount = unsettled.size() + unsavedCount;
         deadlineNanos = System.nanoTime() + getTimeout().toNanos();

@@ -34,10 +34,11 @@ public final class ClientJournal implements AutoCloseable {
   /**
    * The settings of a journal.
    *
+   * @param retention null keeps the stored one, or else selects {@link Retention#DEFAULT}
    * @param writer runs the journal's blocking writes, one task at a time
    * @param clock the wall clock, for the retention
    */
-  public record Options(Retention retention, Executor writer, InstantSource clock) {}
+  public record Options(@Nullable Retention retention, Executor writer, InstantSource clock) {}
 
   /** An entry that was read from the log, and whether an idempotency key is bound to it. */
   public record ImportedEntry(JournalEntry entry, boolean isClaimed) {}
@@ -58,6 +59,7 @@ public final class ClientJournal implements AutoCloseable {
   private final FinalIndex finalEntries;
   private final ReceiptStore receiptStore;
   private final JournalFile file;
+  private volatile @Nullable Retention storedRetention;
   private long nextId;
   private long nextSequence;
   private long knownSequence;
@@ -72,7 +74,7 @@ public final class ClientJournal implements AutoCloseable {
     finalEntries = new FinalIndex(directory);
     receiptStore = new ReceiptStore(directory);
     try {
-      if (!file.loadEntries(new Loader())) {
+      if (!file.loadEntries(new Loader()) || !getRetention().equals(storedRetention)) {
         compactFile();
       }
     } catch (IOException | RuntimeException exception) {
@@ -138,6 +140,11 @@ public final class ClientJournal implements AutoCloseable {
     }
     FinalRecord.Key key = FinalRecord.Key.forIdempotencyKey(idempotencyKey, 0);
     return new Abort(key.hashHigh(), key.hashLow(), failedSequence);
+  }
+
+  public Retention getRetention() {
+    return Objects.requireNonNullElse(
+        options.retention, Objects.requireNonNullElse(storedRetention, Retention.DEFAULT));
   }
 
   public ReceiptStore getReceiptStore() {
@@ -352,14 +359,20 @@ public final class ClientJournal implements AutoCloseable {
       next = nextSequence;
       known = knownSequence;
     }
-    Retention retention = options.retention;
+    Retention retention = getRetention();
+    // An older format does not say how long its application retains keys.
+    boolean isRetentionKnown = options.retention != null || storedRetention != null;
     finalEntries.flushRecords(
         records,
-        new FinalIndex.Expiry(
-            next - retention.entryCount(),
-            options.clock.millis() - retention.duration().toMillis()));
+        !isRetentionKnown
+            ? FinalIndex.Expiry.NONE
+            : new FinalIndex.Expiry(
+                next - retention.entryCount(),
+                options.clock.millis() - retention.duration().toMillis()));
     receiptStore.flushEntries();
-    file.replaceEntries(new JournalFile.Header(next, known, finalEntries.listTables()), entries);
+    file.replaceEntries(
+        new JournalFile.Header(next, known, finalEntries.listTables(), retention), entries);
+    storedRetention = retention;
     finalEntries.deleteUnusedFiles();
     covered.forEach(write -> write.onDurable.run());
   }
@@ -379,6 +392,7 @@ public final class ClientJournal implements AutoCloseable {
     @Override
     public void visitHeader(JournalFile.Header header) throws IOException {
       finalEntries.openTables(header.tables());
+      storedRetention = header.retention();
       nextSequence = header.nextSequence();
       knownSequence = header.knownSequence();
     }

@@ -11,6 +11,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
 import java.nio.file.StandardOpenOption;
+import java.time.Duration;
 import java.util.List;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
@@ -37,7 +38,12 @@ final class JournalFile implements Closeable {
 
   private static final int MAXIMUM_TABLE_COUNT = 1 << 20;
 
-  record Header(long nextSequence, long knownSequence, List<RecordTable.Descriptor> tables) {}
+  /** {@code retention} is null before version 3. */
+  record Header(
+      long nextSequence,
+      long knownSequence,
+      List<RecordTable.Descriptor> tables,
+      @Nullable Retention retention) {}
 
   interface Visitor {
     void visitHeader(Header header) throws IOException;
@@ -109,6 +115,7 @@ final class JournalFile implements Closeable {
 
   /** Atomically replaces the file by one that holds only {@code entries}. */
   void replaceEntries(Header header, List<JournalEntry> entries) throws IOException {
+    Retention retention = Objects.requireNonNull(header.retention);
     Path temporaryPath = directory.resolve("journal.new");
     try (FileChannel target =
         FileChannel.open(
@@ -125,6 +132,8 @@ final class JournalFile implements Closeable {
               .writeLong(header.nextSequence)
               .writeLong(header.knownSequence)
               .writeList(header.tables)
+              .writeLong(retention.duration().toMillis())
+              .writeInt(retention.entryCount())
               .toBuffer());
       for (List<JournalEntry> frame : Lists.partition(entries, MAXIMUM_FRAME_ENTRY_COUNT)) {
         writeEntries(target, frame, header.knownSequence);
@@ -208,11 +217,14 @@ final class JournalFile implements Closeable {
         storedChainId.toHex());
     long nextSequence = reader.readCounter("nextSequence");
     return storedVersion == 1
-        ? new Header(nextSequence, nextSequence, List.of())
+        ? new Header(nextSequence, nextSequence, List.of(), null)
         : new Header(
             nextSequence,
             reader.readCounter("knownSequence"),
-            reader.readList("tables", MAXIMUM_TABLE_COUNT, RecordTable.Descriptor::read));
+            reader.readList("tables", MAXIMUM_TABLE_COUNT, RecordTable.Descriptor::read),
+            storedVersion == 2
+                ? null
+                : new Retention(Duration.ofMillis(reader.readLong()), reader.readInt()));
   }
 
   private static void writeEntries(
