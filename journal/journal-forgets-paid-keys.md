@@ -11,7 +11,7 @@
 **Causes.** A missing main file meant a new journal. A table was checked only for its length. `FileChannel.tryLock` takes a POSIX lock, which ends when the process closes any descriptor of the file.
 
 **Fix.** `open()` refuses a directory that has a table or a non-empty `lock` and no main file; `lock` gets a byte once the main file is durable. It verifies the checksum of every record.
-`JournalLock` takes an open file description lock, which also excludes the POSIX lock of earlier versions.
+`JournalLock` takes an open file description lock, which also excludes the POSIX lock of earlier versions. Its constants for macOS are from that system's `fcntl.h`, and have not been run.
 
 `flock` does not exclude those versions. A process id in the lock file means nothing between containers. Replicas keep `DirectoryLock`, because no application code runs in their processes.
 

@@ -257,3 +257,8 @@ so epoch 1 rightly closes after 0.15 s. The test accepts any later epoch. It als
 
 Three fixtures and the testbed each probed a random port and bound it later, and `SessionTableTest` once lost its port to another process. Holding each port until its node starts
 does not cover a node that is stopped and started again. Now a process owns whole blocks of ports, by a lock port that it keeps bound. A detached cluster loses that lock when its command exits.
+
+## The handover of the lead
+
+`LeadHandoverTest` failed once on a loaded machine, although the lead had passed before the node stopped. The three peers had formed the timeout certificate without the leader,
+and the test took the leader's own timeout for its refusal. It now requires the declining heartbeat, and a later view on the stopped node.

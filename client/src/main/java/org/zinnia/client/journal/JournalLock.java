@@ -23,16 +23,18 @@ import java.util.Optional;
 /**
  * An exclusive open file description lock; see fcntl(2). The lock of {@code FileChannel} ends when
  * the process closes any descriptor of the file, as an application's backup does. This one does
- * not, and the two kinds exclude each other. Linux releases it when the process exits.
+ * not, and the two kinds exclude each other. The kernel releases it when the process exits.
  */
 final class JournalLock implements Closeable {
-  // The values and struct flock are the same on x86_64 and aarch64.
+  // From fcntl.h of Linux and of macOS. They are the same on x86_64 and aarch64.
+  private static final boolean IS_MAC_OS = System.getProperty("os.name").startsWith("Mac");
   private static final int O_WRONLY = 1;
-  private static final int O_CLOEXEC = 0x80000;
-  private static final int F_OFD_SETLK = 37;
-  private static final short F_WRLCK = 1;
+  private static final int O_CLOEXEC = IS_MAC_OS ? 0x1000000 : 0x80000;
+  private static final int F_OFD_SETLK = IS_MAC_OS ? 90 : 37;
+  private static final short F_WRLCK = (short) (IS_MAC_OS ? 3 : 1);
   private static final short F_UNLCK = 2;
   private static final int FLOCK_LENGTH = 32;
+  private static final int FLOCK_TYPE_OFFSET = IS_MAC_OS ? 20 : 0;
 
   private static final MethodHandle OPEN = linkFunction("open", 2, "ADDRESS", "JAVA_INT");
   private static final MethodHandle FCNTL =
@@ -75,7 +77,7 @@ final class JournalLock implements Closeable {
   /** The other fields of struct flock are 0, which selects the whole file. */
   private boolean setLockType(short type) {
     ByteBuffer flock = ByteBuffer.allocate(FLOCK_LENGTH).order(ByteOrder.nativeOrder());
-    Object argument = copyToNativeMemory(flock.putShort(type).array());
+    Object argument = copyToNativeMemory(flock.putShort(FLOCK_TYPE_OFFSET, type).array());
     return callFunction(FCNTL, descriptor, F_OFD_SETLK, argument) == 0;
   }
 
