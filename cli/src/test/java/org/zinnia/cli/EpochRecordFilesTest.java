@@ -6,6 +6,7 @@ import static org.zinnia.cli.TestConsortium.GENESIS;
 import com.sun.net.httpserver.HttpExchange;
 import com.sun.net.httpserver.HttpServer;
 import java.io.IOException;
+import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.net.URI;
 import java.net.http.HttpClient;
@@ -76,7 +77,11 @@ class EpochRecordFilesTest {
             + GENESIS);
     var file = (ReceiptDocument) Documents.read(directory.resolve("receipt.json"));
     HttpServer proxy =
-        HttpServer.create(new InetSocketAddress("127.0.0.1", 0), 0, "/", this::forwardRequest);
+        HttpServer.create(
+            new InetSocketAddress(InetAddress.getLoopbackAddress(), 0),
+            0,
+            "/",
+            this::forwardRequest);
     proxy.start();
     try {
       banks.runJson(
