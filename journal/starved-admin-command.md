@@ -8,6 +8,9 @@
 
 **Failed attempt.** A random number at the first retry. After a recovery that spends one of the admin's 65,536 intervals for nothing, and `CommandsAcrossForkTest` expects the lowest unused number.
 
-**Cost.** One interval for each command that loses twice.
+The version with two retries passed the original case once and failed it once. Replicas report executed numbers, which beside a bulk command have no receipts yet, so the survey itself failed.
+A failed survey now leads to a random number too, if the log is writable.
 
-**Test.** `AdminSequenceTest`.
+**Cost.** One interval for each command that loses twice or cannot survey.
+
+**Tests.** `AdminSequenceTest` and `FaultyReplicaReadTest`.

@@ -193,6 +193,32 @@ class FaultyReplicaReadTest {
     assertThat(result.path("stale").asBoolean(false)).isTrue();
   }
 
+  /**
+   * Beside a bulk command, honest replicas too report numbers that are executed and not committed.
+   */
+  @Test
+  void revokesAGatewayWhileTheUsedAdminNumbersHaveNoReceipts() {
+    var interval = Wire.Gateway.Interval.newBuilder().setEnd(1_000).build();
+    for (GatewayProxy proxy : proxies) {
+      proxy.editor =
+          message ->
+              message instanceof Wire.GetGatewayResponse response
+                  ? response.toBuilder()
+                      .setGateways(
+                          0, response.getGateways(0).toBuilder().addUsedSequences(interval))
+                      .build()
+                  : message;
+    }
+
+    JsonNode result =
+        banks.runJson(
+            0,
+            "gateway revoke 2:1 --timeout 120 --admin-key @bank2/admin.key"
+                + TestConsortium.GENESIS);
+
+    assertThat(result.at("/entries/0/outcome").asString()).isEqualTo("APPLIED");
+  }
+
   private static void omitCredit(int bank, int creditIndex) {
     long height = getHeight(creditIndex);
     proxies.get(bank).editor =

@@ -20,6 +20,7 @@ import org.zinnia.client.QueryClient;
 import org.zinnia.client.SequenceConflictException;
 import org.zinnia.client.Submission;
 import org.zinnia.client.SubmissionResult;
+import org.zinnia.client.UnavailableException;
 import org.zinnia.client.grpc.Wire;
 import org.zinnia.protocol.chain.BlockHeader;
 import org.zinnia.protocol.codec.InvalidDataException;
@@ -60,7 +61,7 @@ final class AdminSession {
   }
 
   List<Result> executeOperations(List<? extends Operation> operations) throws InterruptedException {
-    long firstSequence = queries.findNextSequence(credentials.gatewayId());
+    long firstSequence = findUnusedSequence();
     operations.forEach(this::requireKnownTarget);
     List<Result> results = new ArrayList<>();
     List<GatewayClient> clients = new ArrayList<>(List.of(openClient(firstSequence)));
@@ -73,10 +74,8 @@ final class AdminSession {
         // A concurrent command stays ahead of every survey. A random number costs an interval.
         long sequence =
             clients.size() == 1
-                ? Math.max(
-                    firstSequence + operations.size(),
-                    queries.findNextSequence(credentials.gatewayId()))
-                : new SecureRandom().nextLong(1L << 40, 1L << 52);
+                ? Math.max(firstSequence + operations.size(), findUnusedSequence())
+                : createRandomSequence();
         clients.add(openClient(sequence));
         submissions.replaceAll(
             submission ->
@@ -103,6 +102,33 @@ final class AdminSession {
       results.forEach(this::requireUnrevokedGateway);
     }
     return results;
+  }
+
+  /** A survey also fails while the newest numbers of a concurrent command are not committed yet. */
+  private long findUnusedSequence() {
+    try {
+      return queries.findNextSequence(credentials.gatewayId());
+    } catch (UnavailableException exception) {
+      if (!isLogWritable()) {
+        throw exception;
+      }
+      return createRandomSequence();
+    }
+  }
+
+  private static long createRandomSequence() {
+    return new SecureRandom().nextLong(1L << 40, 1L << 52);
+  }
+
+  private boolean isLogWritable() {
+    Committee committee = runtime.getHistory().getCommittee();
+    return new GovernanceClient(runtime)
+            .collectStatuses(committee.getSeats()).values().stream()
+                .filter(
+                    status ->
+                        status.getWritable() && status.getView().getEpoch() >= committee.getEpoch())
+                .count()
+        > Thresholds.getFaultBound(committee.getSize());
   }
 
   private GatewayClient openClient(long firstSequence) {
@@ -168,16 +194,7 @@ final class AdminSession {
   private void awaitEndOfReplay() throws InterruptedException {
     long deadlineNanos = System.nanoTime() + wait.getTimeout().toNanos();
     while (System.nanoTime() - deadlineNanos < 0) {
-      Committee committee = runtime.getHistory().getCommittee();
-      long writableCount =
-          new GovernanceClient(runtime)
-              .collectStatuses(committee.getSeats()).values().stream()
-                  .filter(
-                      status ->
-                          status.getWritable()
-                              && status.getView().getEpoch() >= committee.getEpoch())
-                  .count();
-      if (writableCount > Thresholds.getFaultBound(committee.getSize())) {
+      if (isLogWritable()) {
         return;
       }
       Thread.sleep(POLL_MILLIS);
