@@ -55,7 +55,8 @@ final class AncestorFetcher {
   /** A peer that is backfilling itself can send a wrong root, so that is not a rejection. */
   void onResponse(Peer peer, SyncMessage.AncestorResponse response) {
     SyncMessage.AncestorRequest request =
-        requests.completeRequest(response.request().height(), peer);
+        requests.acceptAnswer(
+            response.request().height(), peer, !isKnown(response.request().height()));
     if (request == null) {
       return;
     }

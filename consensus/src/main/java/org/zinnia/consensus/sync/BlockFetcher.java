@@ -66,7 +66,9 @@ public final class BlockFetcher implements BlockSource {
     store = context.getStore();
     selector = new SourceSelector(context);
     ancestors = new AncestorFetcher(context, selector);
-    headerRequests = new RequestTable<>(context, selector, MAXIMUM_HEADER_REQUESTS);
+    headerRequests =
+        new RequestTable<>(
+            context, selector, MAXIMUM_HEADER_REQUESTS, RequestTimeout.createAdaptive(context));
     transfers = new BlockTransfers(context, this, selector);
     signatureGap = new SignatureGap(store);
   }
@@ -221,7 +223,8 @@ public final class BlockFetcher implements BlockSource {
   }
 
   public void onHeaderResponse(Peer peer, SyncMessage.HeaderResponse response) {
-    boolean wasRequested = headerRequests.completeRequest(response.tip(), peer) != null;
+    boolean isUseful = !response.headers().isEmpty() && getHeader(response.tip()) == null;
+    boolean wasRequested = headerRequests.acceptAnswer(response.tip(), peer, isUseful) != null;
     changeCount++;
     if (wasRequested && response.headers().isEmpty()) {
       selector.recordMiss(peer);

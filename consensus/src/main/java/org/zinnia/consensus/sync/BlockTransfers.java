@@ -69,7 +69,9 @@ final class BlockTransfers {
     this.fetcher = fetcher;
     this.selector = selector;
     store = context.getStore();
-    requests = new RequestTable<>(context, selector, MAXIMUM_REQUEST_COUNT);
+    requests =
+        new RequestTable<>(
+            context, selector, MAXIMUM_REQUEST_COUNT, RequestTimeout.createWithBackoff(context));
   }
 
   int getRequestCount() {
@@ -184,8 +186,14 @@ final class BlockTransfers {
 
   /** An answer after the timeout is still used: on a slow link every answer may be late. */
   private void onDeliveries(Peer peer, BlockId firstId, List<Delivery> deliveries) {
+    boolean isOutstanding = requests.isOutstanding(firstId, peer);
+    boolean hasMissingBlock =
+        !deliveries.isEmpty()
+            && isUseful(firstId, deliveries.getFirst().block)
+            && !(fetcher.isRecovering() && isArriving(firstId));
     List<BlockId> askedIds =
-        Objects.requireNonNullElse(requests.completeRequest(firstId, peer), List.of());
+        Objects.requireNonNullElse(
+            requests.acceptAnswer(firstId, peer, hasMissingBlock), List.of());
     Map<BlockId, Delivery> accepted = new LinkedHashMap<>();
 
     int entryCount = 0;
@@ -198,7 +206,9 @@ final class BlockTransfers {
         accepted.put(id, delivery);
       }
     }
-    askedIds.forEach(requestedIds::remove);
+    if (isOutstanding) {
+      askedIds.forEach(requestedIds::remove);
+    }
     askedIds.stream()
         .filter(id -> !accepted.containsKey(id))
         .findFirst()

@@ -6,6 +6,7 @@ import java.util.Iterator;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.WeakHashMap;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
@@ -30,6 +31,7 @@ final class RequestTable<K, V> {
   private static final int MAXIMUM_SKIP_COUNT = 24;
 
   private static final int MAXIMUM_REMEMBERED_KEY_COUNT = 4_096;
+  private static final int MAXIMUM_OVERDUE_COUNT = 256;
 
   /**
    * @param skipCount how many further requests faster holders will answer before {@code peer} does
@@ -48,6 +50,7 @@ final class RequestTable<K, V> {
   private final ReplicaContext context;
   private final SourceSelector selector;
   private final int capacity;
+  private final RequestTimeout timeout;
   private final Map<K, Request<V>> requests = new LinkedHashMap<>();
 
   /** The slow requests that went to a second peer too. */
@@ -61,7 +64,18 @@ final class RequestTable<K, V> {
 
   private final Map<Peer, RequestWindow> windows = new WeakHashMap<>();
 
+  /** The expired requests whose answers can still arrive, oldest first. */
+  private final List<Map.Entry<K, Request<V>>> overdueRequests = new ArrayList<>();
+
+  private final Map<Peer, Long> lateAnswerMillis = new WeakHashMap<>();
+
   RequestTable(ReplicaContext context, SourceSelector selector, int capacity) {
+    this(context, selector, capacity, RequestTimeout.createFixed(context));
+  }
+
+  RequestTable(
+      ReplicaContext context, SourceSelector selector, int capacity, RequestTimeout timeout) {
+    this.timeout = timeout;
     this.context = context;
     this.selector = selector;
     this.capacity = capacity;
@@ -69,6 +83,18 @@ final class RequestTable<K, V> {
 
   int getSize() {
     return requests.size();
+  }
+
+  /**
+   * Counts the outstanding requests, and the expired ones whose answers are probably still queued.
+   */
+  int countExpectedAnswers() {
+    return requests.size()
+        + overdueRequests.stream()
+            .map(entry -> entry.getValue().peer)
+            .distinct()
+            .mapToInt(this::countQueuedAnswers)
+            .sum();
   }
 
   boolean isFull() {
@@ -231,45 +257,97 @@ final class RequestTable<K, V> {
     return request == null ? null : request.peer;
   }
 
-  /** Removes the request for {@code key} if it went to {@code peer}, and returns its value. */
+  /** Returns whether {@code peer} has a request for {@code key} that has not expired. */
+  boolean isOutstanding(K key, Peer peer) {
+    Request<V> repeat = repeats.get(key);
+    return peer.equals(findPeer(key)) || (repeat != null && repeat.peer.equals(peer));
+  }
+
+  /**
+   * Removes the outstanding request for {@code key} if it went to {@code peer}, and returns its
+   * value.
+   */
   @Nullable V completeRequest(K key, Peer peer) {
-    Map<K, Request<V>> table = peer.equals(findPeer(key)) ? requests : repeats;
-    Request<V> request = table.get(key);
-    if (request == null || !request.peer.equals(peer)) {
-      return null;
+    return isOutstanding(key, peer) ? acceptAnswer(key, peer, false) : null;
+  }
+
+  /**
+   * Like {@link #completeRequest}, but also for an expired request: on a slow link every answer may
+   * be late.
+   *
+   * @param isUseful whether the answer has data that is still missing
+   */
+  @Nullable V acceptAnswer(K key, Peer peer, boolean isUseful) {
+    if (!isOutstanding(key, peer)) {
+      return acceptLateAnswer(key, peer, isUseful);
     }
-    table.remove(key);
+    Request<V> request =
+        Objects.requireNonNull((peer.equals(findPeer(key)) ? requests : repeats).remove(key));
     long latencyMillis = Math.max(1, context.getTimeMillis() - request.sentMillis);
     selector.recordLatency(latencyMillis);
+    if (isUseful) {
+      timeout.recordUsefulAnswer(latencyMillis, false);
+    }
     int divisor =
         context.getStore().getLowestHeight() > 0 ? BACKFILL_QUEUEING_DIVISOR : QUEUEING_DIVISOR;
     getWindow(peer).recordLatency(latencyMillis, selector.getRequestTimeoutMillis() / divisor);
     return request.value;
   }
 
+  private @Nullable V acceptLateAnswer(K key, Peer peer, boolean isUseful) {
+    for (int index = 0; index < overdueRequests.size(); index++) {
+      Request<V> request = overdueRequests.get(index).getValue();
+      if (request.peer.equals(peer) && overdueRequests.get(index).getKey().equals(key)) {
+        overdueRequests.remove(index);
+        lateAnswerMillis.put(peer, context.getTimeMillis());
+        if (isUseful) {
+          timeout.recordUsefulAnswer(context.getTimeMillis() - request.sentMillis, true);
+        }
+        return request.value;
+      }
+    }
+    return null;
+  }
+
   /** Removes the requests that timed out or whose connection is gone. */
   void expireRequests(Consumer<V> onExpired) {
     expireRequests(requests, onExpired);
     expireRequests(repeats, _ -> {});
+    overdueRequests.removeIf(
+        entry -> entry.getValue().connectionCount != entry.getValue().peer.getConnectionCount());
+    overdueRequests.subList(0, Math.max(0, overdueRequests.size() - MAXIMUM_OVERDUE_COUNT)).clear();
   }
 
   private void expireRequests(Map<K, Request<V>> table, Consumer<V> onExpired) {
     long nowMillis = context.getTimeMillis();
-    for (Iterator<Request<V>> iterator = table.values().iterator(); iterator.hasNext(); ) {
-      Request<V> request = iterator.next();
-      if (nowMillis - request.sentMillis >= selector.getRequestTimeoutMillis()) {
+    long timeoutMillis = timeout.getMillis();
+    for (Iterator<Map.Entry<K, Request<V>>> iterator = table.entrySet().iterator();
+        iterator.hasNext(); ) {
+      Map.Entry<K, Request<V>> entry = iterator.next();
+      Request<V> request = entry.getValue();
+      if (nowMillis - request.sentMillis >= timeoutMillis) {
+        overdueRequests.add(Map.Entry.copyOf(entry));
         iterator.remove();
+        timeout.recordExpiry(request.peer);
         selector.recordFailure(request.peer);
         windows.remove(request.peer);
         onExpired.accept(request.value);
       } else if (request.connectionCount != request.peer.getConnectionCount()
-          || !context.getPeers().isReachable(request.peer)) {
+          || !mayAnswer(request.peer)) {
         // When a partition heals, both ends dial, and one connection soon replaces the other.
         // So the peer is not avoided, but the next request for this key prefers another one.
+        overdueRequests.add(Map.Entry.copyOf(entry));
         iterator.remove();
         onExpired.accept(request.value);
       }
     }
+  }
+
+  /** A full link also delays the heartbeats, so a connected peer's silence means nothing then. */
+  private boolean mayAnswer(Peer peer) {
+    return timeout.isRaised()
+        ? context.getPeers().getConnectedPeers(peer.getBank()).contains(peer)
+        : context.getPeers().isReachable(peer);
   }
 
   private @Nullable Peer findFastestPeer(BankSet holders, Predicate<Peer> isEligible) {
@@ -306,13 +384,32 @@ final class RequestTable<K, V> {
   }
 
   private boolean hasCapacity(Peer peer) {
-    int freeCount = getWindow(peer).getSize();
+    int freeCount = getWindow(peer).getSize() - countQueuedAnswers(peer);
     for (Map<K, Request<V>> table : List.of(requests, repeats)) {
       for (Request<V> request : table.values()) {
         freeCount -= request.peer.equals(peer) ? request.weight : 0;
       }
     }
     return freeCount > 0;
+  }
+
+  /**
+   * On a slow link, an expired request is still in the peer's queue while its answers keep
+   * arriving.
+   */
+  private int countQueuedAnswers(Peer peer) {
+    if (overdueRequests.isEmpty() || !timeout.isRaised()) {
+      return 0;
+    }
+    long sinceMillis = context.getTimeMillis() - timeout.getMillis();
+    boolean isAnswering = lateAnswerMillis.getOrDefault(peer, Long.MIN_VALUE) > sinceMillis;
+    return overdueRequests.stream()
+        .map(Map.Entry::getValue)
+        .filter(
+            request ->
+                request.peer.equals(peer) && (isAnswering || request.sentMillis > sinceMillis))
+        .mapToInt(Request::weight)
+        .sum();
   }
 
   private RequestWindow getWindow(Peer peer) {

@@ -7,6 +7,7 @@ import org.jspecify.annotations.Nullable;
 import org.zinnia.consensus.api.CertifiedSnapshot;
 import org.zinnia.consensus.context.Peer;
 import org.zinnia.consensus.context.ReplicaContext;
+import org.zinnia.consensus.message.Priority;
 import org.zinnia.ledger.snapshot.LedgerSnapshot;
 import org.zinnia.protocol.hash.Digest;
 
@@ -36,6 +37,12 @@ final class RetainedSnapshots {
   /** Call this periodically. */
   void runTimers() {
     long nowMillis = context.getTimeMillis();
+    // A peer on a slow link sends its next request only when it has received the last answer.
+    holds.replaceAll(
+        (peer, hold) ->
+            context.getEnvironment().getQueuedBytes(peer.getKey(), Priority.BULK) > 0
+                ? new Hold(hold.state, hold.retainedMillis, nowMillis)
+                : hold);
     holds
         .values()
         .removeIf(

@@ -1,5 +1,6 @@
 package org.zinnia.consensus.sync;
 
+import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -22,6 +23,7 @@ import org.zinnia.protocol.hash.Merkle;
 final class SnapshotDownload {
   private static final int CHUNKS_PER_REQUEST = 256;
   private static final int MAXIMUM_REQUESTS = 16;
+  private static final int MINIMUM_REQUESTS = 2;
 
   /**
    * Progress is this many new bytes or one request's new chunks. A correct answer has that much, so
@@ -42,6 +44,11 @@ final class SnapshotDownload {
   /** The seats whose last answer had no chunk of this manifest. */
   private BankSet lackingSeats = BankSet.EMPTY;
 
+  private final RequestTimeout timeout;
+
+  /** Grows with each timely answer. On a slow link, parallel answers would all be late. */
+  private int requestLimit = MINIMUM_REQUESTS;
+
   private long lastProgressMillis;
   private int chunkCountAtProgress;
   private long bytesSinceProgress;
@@ -49,14 +56,32 @@ final class SnapshotDownload {
   SnapshotDownload(
       ReplicaContext context,
       SourceSelector selector,
+      RequestTimeout timeout,
       Peer sender,
       SyncMessage.ManifestResponse manifest) {
     this.context = context;
     this.selector = selector;
+    this.timeout = timeout;
     this.sender = sender;
     this.manifest = manifest;
-    requests = new RequestTable<>(context, selector, MAXIMUM_REQUESTS);
+    requests = new RequestTable<>(context, selector, MAXIMUM_REQUESTS, timeout);
     lastProgressMillis = context.getTimeMillis();
+  }
+
+  /**
+   * Takes the chunks of an abandoned download that this manifest lists too, and drops its others.
+   */
+  void moveChunksFrom(SnapshotDownload abandoned) {
+    Map<Digest, byte[]> chunksByHash = new HashMap<>();
+    abandoned.chunks.forEach(
+        (index, chunk) -> chunksByHash.put(abandoned.manifest.chunkHashes().get(index), chunk));
+    abandoned.chunks.clear();
+    for (int index = 0; index < manifest.chunkHashes().size(); index++) {
+      byte[] chunk = chunksByHash.get(manifest.chunkHashes().get(index));
+      if (chunk != null) {
+        chunks.put(index, chunk);
+      }
+    }
   }
 
   Peer getSender() {
@@ -105,8 +130,6 @@ final class SnapshotDownload {
     if (!response.stateRoot().equals(getStateRoot())) {
       return 0;
     }
-    boolean wasRequested =
-        requests.completeRequest(response.firstIndex() / CHUNKS_PER_REQUEST, peer) != null;
     int previousCount = chunks.size();
     long byteCount = 0;
     int index = response.firstIndex();
@@ -123,15 +146,21 @@ final class SnapshotDownload {
       index++;
     }
     BankSet seat = peer.getBank() < 0 ? BankSet.EMPTY : BankSet.of(peer.getBank());
+    boolean wasRequested =
+        requests.acceptAnswer(
+                response.firstIndex() / CHUNKS_PER_REQUEST,
+                peer,
+                isComplete() || isProgress(byteCount, chunks.size() - previousCount))
+            != null;
     if (chunks.size() > previousCount && !mismatches.containsKey(peer)) {
       lackingSeats = lackingSeats.subtract(seat);
+      requestLimit = Math.min(requestLimit + 1, MAXIMUM_REQUESTS);
     } else if (wasRequested) {
       lackingSeats = lackingSeats.union(seat);
       selector.recordMiss(peer);
     }
     bytesSinceProgress += byteCount;
-    if (bytesSinceProgress >= PROGRESS_BYTES
-        || chunks.size() - chunkCountAtProgress >= CHUNKS_PER_REQUEST) {
+    if (isProgress(bytesSinceProgress, chunks.size() - chunkCountAtProgress)) {
       lastProgressMillis = context.getTimeMillis();
       chunkCountAtProgress = chunks.size();
       bytesSinceProgress = 0;
@@ -140,9 +169,14 @@ final class SnapshotDownload {
   }
 
   void sendRequests() {
+    if (timeout.isRaised()) {
+      requestLimit = MINIMUM_REQUESTS;
+    }
     int chunkCount = manifest.chunkHashes().size();
     BankSet holders = context.getCommittee().getBanks().subtract(lackingSeats);
-    for (int group = 0; group * CHUNKS_PER_REQUEST < chunkCount && !requests.isFull(); group++) {
+    for (int group = 0;
+        group * CHUNKS_PER_REQUEST < chunkCount && requests.countExpectedAnswers() < requestLimit;
+        group++) {
       int end = Math.min(chunkCount, (group + 1) * CHUNKS_PER_REQUEST);
       int first = group * CHUNKS_PER_REQUEST;
       while (first < end && chunks.containsKey(first)) {
@@ -179,7 +213,11 @@ final class SnapshotDownload {
     return LedgerSnapshot.fromChunks(List.copyOf(chunks.values()));
   }
 
-  private Digest getStateRoot() {
+  private static boolean isProgress(long byteCount, int chunkCount) {
+    return byteCount >= PROGRESS_BYTES || chunkCount >= CHUNKS_PER_REQUEST;
+  }
+
+  Digest getStateRoot() {
     return manifest.checkpoint().statement().dataDigest();
   }
 }

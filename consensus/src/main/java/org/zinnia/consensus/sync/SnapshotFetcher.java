@@ -25,10 +25,11 @@ import org.zinnia.protocol.hash.MerkleTree;
  * Decides when to take the state of a certified checkpoint, and whose manifest to follow. Each seat
  * has one turn in each of two rounds, so faulty seats cost a bounded time. The first round ends a
  * download early if most seats lack its state. After the second, the replica fetches blocks
- * instead.
+ * instead, for at least twice as long as the attempt took.
  */
 public final class SnapshotFetcher {
   private static final int ROUND_COUNT = 2;
+  private static final int ABANDONED_DOWNLOAD_COUNT = 8;
 
   /** A download without progress for this many request timeouts is abandoned. */
   private static final int STALL_TIMEOUT_COUNT = 3;
@@ -51,7 +52,15 @@ public final class SnapshotFetcher {
   /** The peers that may send one manifest, even after the request's timeout. */
   private final Set<Peer> askedPeers = BoundedMap.createSet(Ids.MAXIMUM_BANK_COUNT);
 
+  private final RequestTimeout chunkTimeout;
   private @Nullable SnapshotDownload download;
+
+  /** The last failed downloads of this attempt. Their late answers show that the link is slow. */
+  private final Set<SnapshotDownload> abandonedDownloads =
+      BoundedMap.createSet(ABANDONED_DOWNLOAD_COUNT);
+
+  private long attemptStartMillis;
+  private long nextAttemptMillis = Long.MIN_VALUE;
   private @Nullable Statement knownCheckpoint;
   private BankSet askedSeats = BankSet.EMPTY;
   private int round;
@@ -66,6 +75,7 @@ public final class SnapshotFetcher {
     this.onComplete = onComplete;
     selector = new SourceSelector(context);
     manifestRequests = new RequestTable<>(context, selector, 1);
+    chunkTimeout = RequestTimeout.createWithBackoff(context);
     epoch = context.getEpoch();
   }
 
@@ -83,7 +93,11 @@ public final class SnapshotFetcher {
     knownCheckpoint = checkpoint.statement();
     BlockId tip = Objects.requireNonNull(context.getStore().getCommittedTip());
     long height = checkpoint.getRank().height();
-    if (!isActive() && height > consideredHeight && isFarBehind(tip, checkpoint)) {
+    if (!isActive()
+        && height > consideredHeight
+        && context.getTimeMillis() >= nextAttemptMillis
+        && isFarBehind(tip, checkpoint)) {
+      attemptStartMillis = context.getTimeMillis();
       minimumHeight = tip.height() + (height - tip.height()) / 2;
       consideredHeight = height;
       askedSeats = BankSet.EMPTY;
@@ -96,9 +110,16 @@ public final class SnapshotFetcher {
     followEpoch();
     manifestRequests.expireRequests(_ -> {});
     if (download != null
-        && download.getIdleMillis() >= STALL_TIMEOUT_COUNT * selector.getRequestTimeoutMillis()) {
+        && download.getIdleMillis()
+            >= Math.max(
+                STALL_TIMEOUT_COUNT * selector.getRequestTimeoutMillis(),
+                2 * chunkTimeout.getMillis())) {
       selector.recordFailure(download.getSender());
+      abandonedDownloads.add(download);
       download = null;
+      if (chunkTimeout.isBackoffExhausted()) {
+        abandonAttempt();
+      }
     }
     if (download != null) {
       download.runTimers();
@@ -123,17 +144,33 @@ public final class SnapshotFetcher {
       return;
     }
     verifyManifest(response);
-    download = new SnapshotDownload(context, selector, peer, response);
-    download.sendRequests();
+    SnapshotDownload started =
+        new SnapshotDownload(context, selector, chunkTimeout, peer, response);
+    abandonedDownloads.forEach(started::moveChunksFrom);
+    download = started;
+    advanceDownload(started);
   }
 
   public void onChunkResponse(Peer peer, SyncMessage.ChunkResponse response) {
     followEpoch();
     SnapshotDownload current = download;
+    if (current == null || !current.getStateRoot().equals(response.stateRoot())) {
+      current =
+          abandonedDownloads.stream()
+              .filter(abandoned -> abandoned.getStateRoot().equals(response.stateRoot()))
+              .findFirst()
+              .orElse(null);
+    }
     if (current == null) {
       return;
     }
     blockFetcher.addFetchedBytes(current.addChunks(peer, response));
+    if (current.equals(download) || current.isComplete()) {
+      advanceDownload(current);
+    }
+  }
+
+  private void advanceDownload(SnapshotDownload current) {
     if (!current.isComplete()
         && !current.isContradictedBySender()
         && !(round == 0 && current.isLackedByMost())) {
@@ -147,7 +184,10 @@ public final class SnapshotFetcher {
       CertifiedSnapshot state =
           new CertifiedSnapshot(manifest.checkpoint(), current.createSnapshot());
       minimumHeight = -1;
+      abandonedDownloads.clear();
       onComplete.accept(new Result(state, manifest.block(), manifest.history()));
+    } else {
+      abandonedDownloads.add(current);
     }
   }
 
@@ -179,6 +219,8 @@ public final class SnapshotFetcher {
     if (epoch != context.getEpoch()) {
       epoch = context.getEpoch();
       download = null;
+      abandonedDownloads.clear();
+      nextAttemptMillis = Long.MIN_VALUE;
       knownCheckpoint = null;
       minimumHeight = -1;
       consideredHeight = -1;
@@ -202,7 +244,7 @@ public final class SnapshotFetcher {
       askedSeats = BankSet.EMPTY;
       round++;
       if (round == ROUND_COUNT) {
-        minimumHeight = -1;
+        abandonAttempt();
       }
     } else if (manifestRequests.sendToSeat(
         true, true, remainingSeats, new SyncMessage.ManifestRequest())) {
@@ -210,6 +252,13 @@ public final class SnapshotFetcher {
       askedPeers.add(peer);
       askedSeats = askedSeats.add(peer.getBank());
     }
+  }
+
+  private void abandonAttempt() {
+    abandonedDownloads.clear();
+    nextAttemptMillis =
+        context.getTimeMillis() + 2 * (context.getTimeMillis() - attemptStartMillis);
+    minimumHeight = -1;
   }
 
   private void verifyManifest(SyncMessage.ManifestResponse response) {

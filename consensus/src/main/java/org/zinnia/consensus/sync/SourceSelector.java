@@ -32,14 +32,19 @@ final class SourceSelector {
   }
 
   /**
-   * Returns an available peer, one of {@code holders} if possible, or null. Among those it prefers
-   * one that was not asked for the same data, and then the one that was asked longest ago.
+   * Returns an available peer, or null: one of {@code holders} until all of them were asked. Among
+   * those it prefers one that was not asked for the same data, and then the one that was asked
+   * longest ago.
    *
    * @param askedKeys the peers that were asked for the same data, the most recent one last
    */
   @Nullable Peer selectPeer(
       BankSet holders, Predicate<Peer> hasCapacity, List<PublicKey> askedKeys) {
-    List<Peer> candidates = listAvailablePeers(holders, hasCapacity);
+    boolean areHoldersAsked =
+        !askedKeys.isEmpty()
+            && listAvailablePeers(holders, peer -> !askedKeys.contains(peer.getKey())).isEmpty();
+    List<Peer> candidates =
+        listAvailablePeers(areHoldersAsked ? BankSet.EMPTY : holders, hasCapacity);
     List<Peer> available =
         candidates.stream().filter(peer -> !askedKeys.contains(peer.getKey())).toList();
     if (available.isEmpty()) {
