@@ -56,7 +56,22 @@ final class CertificateRouter {
     if (isLateCommit) {
       parts.presentedCommits.addCertificate(presenter, certificate);
     }
-    routeCertificate(certificate, -1);
+    boolean isUnreached =
+        statement.kind() != StatementKind.PREPARE
+            && statement.epoch() == context.getEpoch()
+            && statement.getHeight() > parts.executor.getCommittedId().height();
+    if (isUnreached) {
+      parts.unreachedCertificates.addCertificate(certificate);
+    }
+    if (isUnreached
+        && statement.kind() == StatementKind.COMMIT
+        && !epochs.isFrozen()
+        && parts.fetcher.getHeader(certificate.getBlockId()) == null) {
+      parts.detector.examineCertificate(certificate);
+      epochs.observeCertificate(certificate);
+    } else {
+      routeCertificate(certificate, -1);
+    }
     if (statement.kind().isBlockVote()) {
       parts.detector.examineCertificate(certificate);
     }
@@ -91,6 +106,10 @@ final class CertificateRouter {
       } else {
         parts.checkpointer.onCertificate(certificate, senderBank);
       }
+      if (isNewEvidence(certificate)) {
+        context.verifyCertificate(certificate);
+        parts.detector.examineCertificate(certificate);
+      }
       return;
     }
     ConsensusInstance consensus = epochs.findConsensus(statement.epoch(), statement.instance());
@@ -109,6 +128,13 @@ final class CertificateRouter {
 
   private boolean isNewEvidence(Certificate certificate) {
     Statement statement = certificate.statement();
+    if (statement.kind() == StatementKind.CONFIRM) {
+      // The finalizer and the checkpointer keep a higher one until the chain reaches it.
+      return statement.epoch() == context.getEpoch()
+          && parts.committer.isReconciled()
+          && statement.getHeight() <= parts.executor.getCommittedId().height()
+          && !isKnown(certificate);
+    }
     if (statement.epoch() > context.getEpoch()
         || statement.instance() != Instance.MAIN
         || !statement.kind().isBlockVote()) {

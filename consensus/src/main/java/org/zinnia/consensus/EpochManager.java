@@ -33,8 +33,8 @@ final class EpochManager {
       StoredDocument.of("freeze", Freeze::read);
 
   /**
-   * {@code conflict} is a commit certificate that conflicts with the committed chain, if that was
-   * the cause.
+   * {@code conflict} is a COMMIT or CONFIRM certificate that conflicts with the committed chain, if
+   * that was the cause.
    */
   private record Freeze(int epoch, @Nullable Certificate conflict) implements Encodable {
     static Freeze read(ByteReader reader) {
@@ -175,6 +175,9 @@ final class EpochManager {
     parts.finalizer.beginEpoch();
     parts.frozenSeats.beginEpoch();
     parts.rejoin.beginEpoch();
+    if (parts.signer.getState().epoch() == context.getEpoch()) {
+      parts.retainAttestedCommit();
+    }
     parts.lastCommitMillis = context.getTimeMillis();
     monitor = new VoteMonitor(parts.proofs);
     main = createMainConsensus();
@@ -183,7 +186,7 @@ final class EpochManager {
 
   /** Acts on new proofs, governance documents and conflicts. Call this between events. */
   void applyPendingChanges() {
-    Certificate newConflict = conflict == null ? parts.changes.getConflict() : null;
+    Certificate newConflict = findNewConflict();
     boolean maySign =
         parts.rejoin.isSynced()
             && !isHalted
@@ -217,6 +220,16 @@ final class EpochManager {
       main.setRules(InstanceRules.forMainChain(context.getCommittee(), provenSeats));
     }
     assignKeys();
+  }
+
+  /** The first conflict stays, except that a COMMIT certificate replaces a CONFIRM certificate. */
+  private @Nullable Certificate findNewConflict() {
+    Certificate reported = parts.changes.getConflict();
+    return conflict != null
+            && reported != null
+            && reported.statement().kind() == conflict.statement().kind()
+        ? null
+        : reported;
   }
 
   private void saveTrustState() {
@@ -254,7 +267,7 @@ final class EpochManager {
   }
 
   private ConsensusInstance createMainConsensus() {
-    parts.signer.beginEpoch(context.getEpoch(), context.getDecisionHash());
+    parts.signer.beginEpoch(context.getEpoch(), context.getDecisionHash(context.getEpoch()));
     MainChain chain =
         new MainChain(
             context,

@@ -1,5 +1,6 @@
 package org.zinnia.consensus;
 
+import java.util.function.Consumer;
 import org.zinnia.consensus.context.Peer;
 import org.zinnia.consensus.context.ReplicaContext;
 import org.zinnia.consensus.message.GossipMessage;
@@ -52,6 +53,10 @@ final class GossipRouter {
           epochs.adoptRecord(record);
         }
       }
+      case GossipMessage.RelayRequest request ->
+          runInEpochChange(request.epoch(), change -> change.onRelayRequest(peer, request));
+      case GossipMessage.RelayResponse response ->
+          runInEpochChange(response.epoch(), change -> change.onRelayResponse(peer, response));
       case GossipMessage.DecisionList decisions -> gossip.compareDecisions(peer, decisions);
       case GossipMessage.CommitteeChangeMessage(CommitteeChange change) ->
           runInEpoch(change.epoch(), () -> parts.governance.addChange(change));
@@ -64,6 +69,13 @@ final class GossipRouter {
     EpochChange change = epochs.getChange();
     if (ordering.acceptOwnVote(peer, report.toVote()) && change != null) {
       change.onReport(report);
+    }
+  }
+
+  private void runInEpochChange(int epoch, Consumer<EpochChange> action) {
+    EpochChange change = epochs.getChange();
+    if (change != null) {
+      runInEpoch(epoch, () -> action.accept(change));
     }
   }
 

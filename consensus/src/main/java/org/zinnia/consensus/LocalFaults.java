@@ -112,6 +112,12 @@ final class LocalFaults {
     if (lostData != null) {
       return lostData;
     }
+    Diagnosis possibleFork =
+        diagnosePossibleFork(
+            ReplicaState.NO_QUORUM, parts.unreachedCertificates.findUnknownCertificate());
+    if (state == ReplicaState.ACTIVE && possibleFork != null) {
+      return possibleFork;
+    }
     String readRefusal = isStale && state != ReplicaState.SYNCING ? findReadRefusal() : null;
     return readRefusal == null
         ? diagnosis
@@ -173,7 +179,7 @@ final class LocalFaults {
     SignerState signerState = parts.signer.getState();
     Certificate lock = signerState.main().lock();
     if (lock != null
-        && signerState.epoch() == context.getEpoch()
+        && parts.signer.isInEpoch(context.getEpoch())
         && lock.getRank().height() > parts.executor.getCommittedId().height()
         && parts.fetcher.getHeader(lock.getBlockId()) == null) {
       return new Diagnosis(
@@ -185,7 +191,21 @@ final class LocalFaults {
               + ".",
           LOST_DATA_ACTION);
     }
-    return null;
+    Certificate target = parts.committer.findUnavailableTarget();
+    return diagnosePossibleFork(
+        state, target == null ? parts.unreachedCertificates.findUnknownCertificate() : target);
+  }
+
+  private static @Nullable Diagnosis diagnosePossibleFork(
+      ReplicaState state, @Nullable Certificate unavailable) {
+    return unavailable == null
+        ? null
+        : new Diagnosis(
+            state,
+            "A certificate names a block at height "
+                + unavailable.getRank().height()
+                + " that no reachable replica has supplied. The log may have forked.",
+            "Release no funds on receipts that are not final. Restore the links to all replicas, and compare them with `zinnia status --all`.");
   }
 
   private BankSet findSeatsOfOtherTransportKey() {

@@ -62,6 +62,8 @@ final class MessageRouter {
       case GossipMessage.ReportMessage(Report report) ->
           context.admitWork(
               peer, message, Budget.CERTIFICATES, 1 + report.body().getCertificates().size());
+      case GossipMessage.RelayResponse response ->
+          context.admitWork(peer, message, Budget.CERTIFICATES, response.countChecks());
       case GossipMessage.CommitteeChangeMessage _ ->
           context.admitWork(peer, message, Budget.CERTIFICATES, 1);
       case GossipMessage.Status status ->
@@ -71,6 +73,7 @@ final class MessageRouter {
       case DisseminationMessage.Heartbeat heartbeat when !heartbeat.acknowledgements().isEmpty() ->
           context.admitWork(peer, message, Budget.DIGESTS, heartbeat.acknowledgements().size());
       case GossipMessage.DecisionList _,
+          GossipMessage.RelayRequest _,
           OrderingMessage.Ping _,
           OrderingMessage.ProposalRequest _ ->
           context.admitWork(peer, message, Budget.LISTS, 1);

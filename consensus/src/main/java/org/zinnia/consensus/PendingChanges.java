@@ -2,6 +2,7 @@ package org.zinnia.consensus;
 
 import org.jspecify.annotations.Nullable;
 import org.zinnia.protocol.chain.Certificate;
+import org.zinnia.protocol.chain.StatementKind;
 
 /**
  * What the parts of a replica have reported. The replica acts on it between events, so no part is
@@ -22,9 +23,14 @@ final class PendingChanges {
     areRulesChanged = true;
   }
 
-  /** {@code certificate} commits a block that conflicts with the committed chain. */
+  /**
+   * {@code certificate} commits or confirms a block that conflicts with the committed chain. A
+   * commit certificate takes precedence, because only that yields proofs.
+   */
   void reportConflict(Certificate certificate) {
-    conflict = certificate;
+    if (conflict == null || certificate.statement().kind() == StatementKind.COMMIT) {
+      conflict = certificate;
+    }
   }
 
   /** Returns whether a change was reported since the last call. */

@@ -283,6 +283,9 @@ public final class Replica {
     Certificate checkpoint = parts.checkpointer.getHighestCertificate();
     if (checkpoint != null) {
       parts.snapshotFetcher.considerCheckpoint(checkpoint);
+      if (checkpoint.getRank().height() <= parts.executor.getCommittedId().height()) {
+        parts.detector.examineCertificate(checkpoint);
+      }
     }
     parts.snapshotFetcher.runTimers();
     parts.fetcher.runTimers();
@@ -292,12 +295,16 @@ public final class Replica {
     parts.syncServer.runTimers();
     parts.checkpointer.runTimers();
     parts.finalizer.runTimers();
+    parts.unreachedCertificates.runTimers();
     parts.retainedCommits.runTimers();
     parts.detector.runTimers();
     parts.displacedCommits.runTimers();
     if (change == null) {
 
       parts.pruner.runTimers();
+      parts.unreachedCertificates.listCommits().stream()
+          .filter(presented -> parts.fetcher.getHeader(presented.getBlockId()) != null)
+          .forEach(epochs.getMain()::onCertificate);
       boolean isCaughtUp = !parts.snapshotFetcher.isActive() && epochs.getMain().isChainReady();
       parts.rejoin.runTimers(context.getCommittee(), epochs.getMain(), isCaughtUp);
     } else {

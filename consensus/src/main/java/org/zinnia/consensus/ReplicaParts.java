@@ -17,6 +17,7 @@ import org.zinnia.consensus.evidence.ForkDetector;
 import org.zinnia.consensus.evidence.PresentedCommits;
 import org.zinnia.consensus.evidence.ProofPool;
 import org.zinnia.consensus.evidence.RetainedCommits;
+import org.zinnia.consensus.evidence.UnreachedCertificates;
 import org.zinnia.consensus.finality.Checkpointer;
 import org.zinnia.consensus.finality.Finalizer;
 import org.zinnia.consensus.recovery.DisplacedCommits;
@@ -36,6 +37,7 @@ import org.zinnia.protocol.chain.Certificate;
 import org.zinnia.protocol.codec.ByteReader;
 import org.zinnia.protocol.crypto.PublicKey;
 import org.zinnia.protocol.crypto.SigningKey;
+import org.zinnia.protocol.hash.Digest;
 
 /** Constructs and connects the parts of a replica that outlive an epoch. */
 final class ReplicaParts {
@@ -58,6 +60,7 @@ final class ReplicaParts {
   final DisplacedCommits displacedCommits;
   final RetainedCommits retainedCommits;
   final PresentedCommits presentedCommits;
+  final UnreachedCertificates unreachedCertificates;
   final Backfill backfill;
   final SyncServer syncServer;
   final AbandonedBlockPruner pruner;
@@ -90,6 +93,10 @@ final class ReplicaParts {
             committer,
             Ancestry.ofCommittedChain(fetcher),
             changes::reportHeadChange);
+    snapshotFetcher = new SnapshotFetcher(context, fetcher, this::installSnapshot);
+    governance = new Governance(context, changes::reportRuleChange);
+    proofs = new ProofPool(context, this::isMemberKey, changes::reportRuleChange);
+    detector = new ForkDetector(context, committer, fetcher, proofs, changes::reportConflict);
     finalizer =
         new Finalizer(
             context,
@@ -98,16 +105,15 @@ final class ReplicaParts {
             committer,
             checkpointer,
             Ancestry.ofCommittedChain(fetcher),
-            changes::reportHeadChange);
-    snapshotFetcher = new SnapshotFetcher(context, fetcher, this::installSnapshot);
-    governance = new Governance(context, changes::reportRuleChange);
-    proofs = new ProofPool(context, this::isMemberKey, changes::reportRuleChange);
-    detector = new ForkDetector(context, committer, fetcher, proofs, changes::reportConflict);
+            changes::reportHeadChange,
+            detector::examineCertificate);
     displacedCommits = new DisplacedCommits(context, committer, fetcher);
     retainedCommits =
         new RetainedCommits(
             context, committer, fetcher, detector, displacedCommits::pollCertificate);
     presentedCommits = new PresentedCommits(fetcher, detector, displacedCommits::pollCertificate);
+    unreachedCertificates =
+        new UnreachedCertificates(context, committer, detector, retainedCommits);
     backfill = new Backfill(context, fetcher);
     syncServer = new SyncServer(context);
     pruner = new AbandonedBlockPruner(context, signer);
@@ -134,12 +140,24 @@ final class ReplicaParts {
         governance);
   }
 
-  /** The signer attests again only on a chain that is shown to extend this certificate. */
-  private void retainAttestedCommit() {
+  /**
+   * The signer attests again only on a chain that is shown to extend this certificate. One of
+   * another successor of an epoch says nothing about this history.
+   */
+  void retainAttestedCommit() {
     Certificate committed = signer.getState().committed();
-    if (committed != null && !Branch.isCommitted(fetcher, committed.getBlockId())) {
+    if (committed != null
+        && isSignerStateOfHistory()
+        && !Branch.isCommitted(fetcher, committed.getBlockId())) {
       retainedCommits.retainCertificate(committed);
     }
+  }
+
+  private boolean isSignerStateOfHistory() {
+    SignerState state = signer.getState();
+    return state.epoch() <= context.getEpoch()
+        && (state.decisionHash().equals(Digest.ZERO)
+            || state.decisionHash().equals(context.getDecisionHash(state.epoch())));
   }
 
   private void restoreChain() {

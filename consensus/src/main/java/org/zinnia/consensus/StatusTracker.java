@@ -10,7 +10,9 @@ import org.zinnia.consensus.context.ReplicaContext;
 import org.zinnia.consensus.engine.ConsensusInstance;
 import org.zinnia.consensus.recovery.EpochChange;
 import org.zinnia.consensus.recovery.ReportShortage;
+import org.zinnia.protocol.chain.Certificate;
 import org.zinnia.protocol.chain.Instance;
+import org.zinnia.protocol.chain.StatementKind;
 import org.zinnia.protocol.committee.BankSet;
 import org.zinnia.protocol.committee.Committee;
 import org.zinnia.protocol.epoch.Decision;
@@ -329,7 +331,15 @@ final class StatusTracker {
 
   private String describeConflict() {
     int provenCount = epochs.getProvenSeats().size();
-    return (epochs.getConflict() == null ? "" : "Two commit certificates conflict. ")
+    Certificate conflict = epochs.getConflict();
+    String cause = "";
+    if (conflict != null) {
+      cause =
+          conflict.statement().kind() == StatementKind.CONFIRM
+              ? "A final block conflicts with this replica's chain. "
+              : "Two commit certificates conflict. ";
+    }
+    return cause
         + switch (provenCount) {
           case 0 -> "This replica has no proof against a key yet.";
           case 1 -> "The key of 1 replica is proven to have signed contradictory statements.";

@@ -133,7 +133,7 @@ public final class EvidenceCommand extends BaseCommand {
   @Command(
       name = "submit",
       description =
-          "Present evidence, a reversal proof or a receipt. A receipt that conflicts with the log yields proofs.",
+          "Present evidence, a reversal proof or a receipt. A receipt that conflicts with the open epoch stops writes. A conflicting saved receipt yields proofs.",
       footer = "  zinnia evidence submit receipt.json --config bank0/node.toml")
   static final class Submit extends EvidenceVerb {
     @Parameters(paramLabel = "FILE", description = "The file to present.")

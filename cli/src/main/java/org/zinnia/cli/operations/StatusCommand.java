@@ -4,7 +4,9 @@ import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Instant;
 import java.util.ArrayList;
+import java.util.HexFormat;
 import java.util.List;
+import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
@@ -18,11 +20,13 @@ import org.zinnia.cli.base.FieldTable;
 import org.zinnia.cli.option.GenesisOption;
 import org.zinnia.cli.option.OperatorOptions;
 import org.zinnia.client.ClientRuntime;
+import org.zinnia.client.GovernanceClient;
 import org.zinnia.client.QueryClient;
 import org.zinnia.client.UnavailableException;
 import org.zinnia.client.grpc.Wire;
 import org.zinnia.node.config.NodeConfig;
 import org.zinnia.protocol.codec.InvalidDataException;
+import org.zinnia.protocol.committee.ReplicaIdentity;
 import org.zinnia.protocol.document.Documents;
 import org.zinnia.protocol.epoch.EpochHistory;
 import picocli.CommandLine.Command;
@@ -155,22 +159,56 @@ public final class StatusCommand extends BaseCommand {
                       .toArray())
               .stripTrailing());
     }
+    if (runtime.findEpochConflict() != null) {
+      members
+          .valueStream()
+          .filter(member -> member.path("epoch").asInt(0) > 0)
+          .map(
+              member ->
+                  "Bank %s follows the decision %s."
+                      .formatted(
+                          member.path("bank").asString(), member.path("decision_hash").asString()))
+          .forEach(lines::add);
+    }
     printResult(createObject().set("members", members), lines);
     return members.valueStream().anyMatch(member -> member.has("height"))
         ? ExitCodes.SUCCESS
         : ExitCodes.UNAVAILABLE;
   }
 
+  /**
+   * Two successors of an epoch stop all queries, and the banks then need the statuses to choose
+   * one.
+   */
+  private static Wire.GetStatusResponse fetchStatus(
+      ClientRuntime runtime, int bank, ReplicaIdentity replica) {
+    try {
+      return new QueryClient(runtime, null).atBank(bank).getStatus();
+    } catch (UnavailableException | InvalidDataException exception) {
+      Wire.GetStatusResponse status =
+          runtime.findEpochConflict() == null
+              ? null
+              : new GovernanceClient(runtime).collectStatuses(Map.of(bank, replica)).get(bank);
+      if (status == null) {
+        throw exception;
+      }
+      return status;
+    }
+  }
+
   private static ObjectNode fetchMemberStatus(ClientRuntime runtime, int bank) {
     EpochHistory history = runtime.getHistory();
     ObjectNode json =
         createObject().put("bank", bank).put("name", history.getMembers().get(bank).name());
-    if (IntStream.rangeClosed(0, history.getEpoch())
-        .noneMatch(epoch -> history.getCommittee(epoch).getBanks().contains(bank))) {
+    ReplicaIdentity replica = null;
+    for (int epoch = history.getEpoch(); epoch >= 0 && replica == null; epoch--) {
+      replica = history.getCommittee(epoch).getSeats().get(bank);
+    }
+    if (replica == null) {
       return json.put("state", "NO_SEAT").put("reason", "This bank has never had a replica.");
     }
     try {
-      Wire.GetStatusResponse status = new QueryClient(runtime, null).atBank(bank).getStatus();
+      Wire.GetStatusResponse status = fetchStatus(runtime, bank, replica);
       return json.put("state", status.getView().getState().name().replace("REPLICA_STATE_", ""))
           .put("since", Instant.ofEpochMilli(status.getSinceMillis()).toString())
           .put("reason", status.getReason())
@@ -179,6 +217,9 @@ public final class StatusCommand extends BaseCommand {
           .put("stale", status.getView().getStale())
           .put("signing", status.getSigning())
           .put("epoch", status.getView().getEpoch())
+          .put(
+              "decision_hash",
+              HexFormat.of().formatHex(status.getView().getDecisionHash().toByteArray()))
           .put("height", status.getView().getHeight())
           .put("final_height", status.getFinalHeight())
           .put("finality_delayed", status.getView().getFinalityDelayed())

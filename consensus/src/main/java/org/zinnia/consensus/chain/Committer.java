@@ -85,6 +85,10 @@ public final class Committer {
   private @Nullable VerifiedCertificate target;
   private @Nullable VerifiedCertificate highestTarget;
   private @Nullable BranchDownload winnerDownload;
+
+  /** Since when no peer has supplied the header of {@link #target}. */
+  private long headerMissingSinceMillis = Long.MAX_VALUE;
+
   private int remainingWork;
   private long lastReplayHeight;
 
@@ -196,6 +200,15 @@ public final class Committer {
     return certificate == null ? null : certificate.certificate();
   }
 
+  /**
+   * Returns whether the chain's commit certificate has a higher rank in the epoch of {@code other}.
+   */
+  public boolean isOutranked(Certificate other) {
+    return certificate != null
+        && certificate.statement().epoch() == other.statement().epoch()
+        && other.getRank().isBelow(certificate.getRank());
+  }
+
   /** Returns whether the committed chain contains the current epoch's starting block. */
   public boolean isReconciled() {
     return executor.getLedger().getEpoch() == context.getEpoch();
@@ -218,6 +231,18 @@ public final class Committer {
     return Math.max(0, height - executor.getCommittedId().height());
   }
 
+  /**
+   * Returns the target if no peer has supplied its header for the stall timeout, or null. It can be
+   * of the other side of a fork.
+   */
+  public @Nullable Certificate findUnavailableTarget() {
+    return target != null
+            && context.getTimeMillis() - context.getTimeouts().getStallMillis()
+                > headerMissingSinceMillis
+        ? target.certificate()
+        : null;
+  }
+
   /** Takes a commit certificate of the current epoch, higher than any before. */
   public void addTarget(VerifiedCertificate committed) {
     if (highestTarget != null) {
@@ -236,15 +261,13 @@ public final class Committer {
       remainingWork = 0;
     }
     while (isReconciled() && !isFrozen && (target != null || highestTarget != null)) {
-      // Headers are fetched backward, so the target stays fixed until it is reached.
-      VerifiedCertificate current =
-          Objects.requireNonNull(
-              target == null
-                      || (highestTarget != null && executor.isExecuted(highestTarget.getBlockId()))
-                  ? highestTarget
-                  : target);
+      VerifiedCertificate current = selectTarget();
+      if (!current.equals(target)) {
+        headerMissingSinceMillis = Long.MAX_VALUE;
+      }
       target = current;
       if (!commitTarget(current)) {
+        trackMissingHeader(current);
         break;
       }
       target = null;
@@ -297,6 +320,29 @@ public final class Committer {
     }
   }
 
+  /**
+   * Headers are fetched backward, so the target stays fixed until it is reached, unless the highest
+   * one needs no fetch or cannot extend it.
+   */
+  private VerifiedCertificate selectTarget() {
+    boolean isReplaced =
+        target == null
+            || (highestTarget != null
+                && (executor.isExecuted(highestTarget.getBlockId())
+                    || highestTarget.getRank().height() <= target.getRank().height()));
+    return Objects.requireNonNull(isReplaced ? highestTarget : target);
+  }
+
+  private void trackMissingHeader(VerifiedCertificate unreached) {
+    headerMissingSinceMillis =
+        fetcher.getHeader(unreached.getBlockId()) == null
+            ? Math.min(headerMissingSinceMillis, context.getTimeMillis())
+            : Long.MAX_VALUE;
+    if (findUnavailableTarget() != null) {
+      listener.onCertificateReleased(unreached.certificate());
+    }
+  }
+
   /** Returns true when the target is reached or conflicts. */
   private boolean commitTarget(VerifiedCertificate committed) {
     BlockId id = committed.getBlockId();
@@ -325,9 +371,9 @@ public final class Committer {
     return true;
   }
 
-  /** Returns false while the committed chain is shorter than the target. */
+  /** Returns false while the committed chain can still grow to the target. */
   private boolean compareSkippedTarget(Certificate skipped) {
-    if (skipped.getRank().height() > executor.getCommittedId().height()) {
+    if (skipped.getRank().height() > executor.getCommittedId().height() && !isOutranked(skipped)) {
       return false;
     }
     if (!Branch.isCommitted(store, skipped.getBlockId())) {

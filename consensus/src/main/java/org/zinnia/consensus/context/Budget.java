@@ -8,7 +8,7 @@ public enum Budget {
   MESSAGES(10_000, 100_000),
   /** Certificates that are verified although they may tell nothing new. */
   CERTIFICATES(50, 1_024),
-  /** Pings, proposal requests, and block requests of an epoch change. */
+  /** Pings, proposal requests, and block and relay requests of an epoch change. */
   LISTS(50, 256),
   /** Acknowledged and requested batches. */
   DIGESTS(100_000, 131_072),

@@ -159,12 +159,12 @@ public final class ReplicaContext {
     return getHistory().getEpoch();
   }
 
-  /** Returns the hash of the decision block that started the current epoch, or zero in epoch 0. */
-  public Digest getDecisionHash() {
+  /** Returns the hash of the decision block that started {@code epoch}, or zero for epoch 0. */
+  public Digest getDecisionHash(int epoch) {
     List<EpochRecord> records = getHistory().getRecords();
-    return records.isEmpty()
+    return epoch == 0
         ? Digest.ZERO
-        : records.getLast().blockProof().header().computeId().hash();
+        : records.get(epoch - 1).blockProof().header().computeId().hash();
   }
 
   public Committee getCommittee() {

@@ -88,6 +88,9 @@ public final class ConsensusInstance {
         signer.reenterView(instance, pacemaker.getSeatCount());
         pacemaker.enterView(voting.viewEntry(), BankSet.EMPTY);
       }
+      if (voting.viewTip() != null) {
+        pacemaker.markViewInterrupted();
+      }
     }
   }
 

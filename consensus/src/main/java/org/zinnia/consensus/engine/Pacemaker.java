@@ -38,6 +38,10 @@ final class Pacemaker {
   private boolean hasTimedOut;
   private boolean hasTimedOutPreviousView;
   private boolean isDistant;
+
+  /** The view in which this replica signed a block before its restart, or 0. */
+  private long interruptedView;
+
   private long resendMillis = Long.MIN_VALUE;
 
   private long termFirstView = 1;
@@ -193,8 +197,15 @@ final class Pacemaker {
             > Thresholds.getFaultBound(schedule.getSeatCount());
   }
 
+  /** A leader cannot continue its chain of this view after a restart, so it declines the view. */
+  void markViewInterrupted() {
+    interruptedView = view;
+  }
+
   boolean isDeclining() {
-    return isDistant || candidacy.isDeclining(timeouts);
+    return isDistant
+        || (view == interruptedView && getLeader(view) == context.getPeers().getOwnBank())
+        || candidacy.isDeclining(timeouts);
   }
 
   /** Returns whether the leader has caused a long wait within the duration of a view. */

@@ -12,6 +12,7 @@ import org.zinnia.consensus.chain.Committer;
 import org.zinnia.consensus.context.BoundedMap;
 import org.zinnia.consensus.context.ReplicaContext;
 import org.zinnia.consensus.sync.BlockFetcher;
+import org.zinnia.protocol.chain.BlockId;
 import org.zinnia.protocol.chain.Certificate;
 import org.zinnia.protocol.chain.Statement;
 import org.zinnia.protocol.chain.StatementKind;
@@ -48,8 +49,8 @@ public final class ForkDetector {
   private int rotation;
 
   /**
-   * {@code onConflictingCommit} receives a commit certificate of the current epoch that conflicts
-   * with the committed chain.
+   * {@code onConflictingCommit} receives a COMMIT or CONFIRM certificate of the current epoch that
+   * conflicts with the committed chain.
    */
   public ForkDetector(
       ReplicaContext context,
@@ -76,7 +77,7 @@ public final class ForkDetector {
         || completedChecks.contains(certificate.statement());
   }
 
-  /** Takes a verified main-chain PREPARE or COMMIT certificate of any known epoch. */
+  /** Takes a verified main-chain PREPARE, COMMIT or CONFIRM certificate of any known epoch. */
   public void examineCertificate(Certificate certificate) {
     if (!isKnown(certificate)) {
       long deadlineMillis =
@@ -112,7 +113,8 @@ public final class ForkDetector {
       pendingChecks.remove(certificate.statement());
       lateChecks.remove(certificate.statement());
       completedChecks.add(certificate.statement());
-    } else if (certificate.statement().epoch() == context.getEpoch()) {
+    } else if (certificate.statement().epoch() == context.getEpoch()
+        && certificate.statement().kind().isBlockVote()) {
       compareWithOpenCommits(certificate);
     }
   }
@@ -153,6 +155,9 @@ public final class ForkDetector {
     if (Branch.isCommitted(fetcher, foreign.getBlockId())) {
       return true;
     }
+    if (foreign.statement().kind() == StatementKind.CONFIRM) {
+      return epoch < context.getEpoch() || compareConfirmation(foreign);
+    }
     if (epoch < context.getEpoch()) {
       compareWithReports(foreign);
     } else if (isCommit && fetcher.pollCommittedId(foreign.getRank().height()) != null) {
@@ -178,6 +183,17 @@ public final class ForkDetector {
             .findFirst()
             .orElse(null);
     return ownCommit == null || compareWithHigherBranch(ownCommit, foreign);
+  }
+
+  /**
+   * A CONFIRM vote is no offense, so the proofs come from the commit certificates in the reports.
+   */
+  private boolean compareConfirmation(Certificate confirmed) {
+    BlockId ownId = fetcher.pollCommittedId(confirmed.getRank().height());
+    if (ownId != null && !ownId.equals(confirmed.getBlockId())) {
+      onConflictingCommit.accept(confirmed);
+    }
+    return ownId != null;
   }
 
   private boolean compareWithHigherBranch(Certificate ownCommit, Certificate foreign) {

@@ -90,7 +90,8 @@ public final class RetainedCommits {
     boolean isDisplaced =
         isClosed
             && (ownId != null || height > context.getHistory().getStartHeader(epoch + 1).height());
-    if (isDisplaced || (ownId != null && epoch == context.getEpoch())) {
+    if (isDisplaced
+        || ((ownId != null || committer.isOutranked(committed)) && epoch == context.getEpoch())) {
       detector.examineCertificate(committed);
     }
     return isDisplaced && pollDisplaced.test(committed);

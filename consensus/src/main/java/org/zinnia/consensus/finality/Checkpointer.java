@@ -164,7 +164,7 @@ public final class Checkpointer {
 
   /**
    * Returns whether a closed epoch has certified a checkpoint above every one that counts here,
-   * which this replica's chain and state do not refute.
+   * which neither this replica's chain and state nor a quorum of the current seats refutes.
    */
   public boolean lacksClosedEpochCheckpoint() {
     return closedCheckpoints.hasStatement(
@@ -243,10 +243,17 @@ public final class Checkpointer {
   private boolean isRefuted(Statement confirmation) {
     long height = confirmation.getHeight();
     BlockId committedId = context.getStore().getCommittedId(height);
-    return committer.isReconciled()
-        && committedId != null
-        && (!committedId.equals(confirmation.getBlockId())
-            || (candidates.containsKey(height) && !isComputedHere(confirmation)));
+    if (!committer.isReconciled() || committedId == null) {
+      return false;
+    }
+    BlockHeader header = context.getStore().getHeader(committedId);
+    if (!committedId.equals(confirmation.getBlockId())
+        || (header != null && !header.isCheckpoint())) {
+      return true;
+    }
+    return candidates.containsKey(height)
+        ? !isComputedHere(confirmation)
+        : closedCheckpoints.isAboveQuorum(confirmation);
   }
 
   private boolean isAboveHighest(Statement statement) {

@@ -10,7 +10,8 @@ import org.zinnia.protocol.committee.Committee;
 
 /**
  * The checkpoints of closed epochs that current seats name as their highest. One seat's verified
- * certificate makes a lower checkpoint unfit for reads. Only a quorum vouches for its state root.
+ * certificate makes a lower checkpoint unfit for reads, unless a quorum names lower ones. Only a
+ * quorum vouches for its state root.
  */
 final class ClosedEpochCheckpoints {
   /** The key of the certificate that counted at this replica when its epoch closed. */
@@ -66,6 +67,20 @@ final class ClosedEpochCheckpoints {
     Committee committee = context.getCommittee();
     return committee.isSufficient(
         committee.getBanks().filter(bank -> statement.equals(namedStatements.get(bank))));
+  }
+
+  /** Returns whether a quorum names lower checkpoints. This replica's own one must be lower. */
+  boolean isAboveQuorum(Statement statement) {
+    Committee committee = context.getCommittee();
+    return committee.isSufficient(
+        committee
+            .getBanks()
+            .filter(
+                bank -> {
+                  Statement named = namedStatements.get(bank);
+                  return bank == context.getPeers().getOwnBank()
+                      || (named != null && isAbove(statement, named));
+                }));
   }
 
   /** Tests the verified statements of this replica and of the current seats. */

@@ -4,6 +4,7 @@ import java.util.Map;
 import java.util.NavigableMap;
 import java.util.Set;
 import java.util.TreeMap;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import org.zinnia.consensus.api.Branch;
 import org.zinnia.consensus.api.CertifiedSnapshot;
@@ -41,6 +42,7 @@ public final class Finalizer {
   private final Checkpointer checkpointer;
   private final Ancestry committedChain;
   private final Runnable onFinalChanged;
+  private final Consumer<Certificate> onForeignCertificate;
   private final Set<BlockId> unattestedIds = BoundedMap.createSet(UNATTESTED_BLOCK_COUNT);
 
   /** By height, the CONFIRM certificates that are not yet compared with the committed chain. */
@@ -53,7 +55,11 @@ public final class Finalizer {
   private @Nullable Certificate certificate;
   private boolean isCertificateSaved = true;
 
-  /** {@code committedChain} relates the committed blocks. */
+  /**
+   * @param committedChain relates the committed blocks
+   * @param onForeignCertificate receives a CONFIRM certificate whose height the committed chain has
+   *     reached without its block
+   */
   @SuppressWarnings("NullAway.Init") // The callback runs only after construction.
   public Finalizer(
       ReplicaContext context,
@@ -62,7 +68,8 @@ public final class Finalizer {
       Committer committer,
       Checkpointer checkpointer,
       Ancestry committedChain,
-      Runnable onFinalChanged) {
+      Runnable onFinalChanged,
+      Consumer<Certificate> onForeignCertificate) {
     this.context = context;
     this.signer = signer;
     this.executor = executor;
@@ -70,6 +77,7 @@ public final class Finalizer {
     this.checkpointer = checkpointer;
     this.committedChain = committedChain;
     this.onFinalChanged = onFinalChanged;
+    this.onForeignCertificate = onForeignCertificate;
     rounds = new AttestationRounds(context, signer, 0, this::onConfirmed);
   }
 
@@ -170,7 +178,13 @@ public final class Finalizer {
     if (!executor.isReplaying()) {
       Map<Long, Certificate> reached =
           unreachedCertificates.headMap(executor.getCommittedId().height(), true);
-      reached.values().stream().filter(this::isCommitted).forEach(this::raiseCertificate);
+      for (Certificate confirmed : reached.values()) {
+        if (isCommitted(confirmed)) {
+          raiseCertificate(confirmed);
+        } else {
+          onForeignCertificate.accept(confirmed);
+        }
+      }
       reached.clear();
     }
   }

@@ -6,6 +6,7 @@ import org.zinnia.protocol.chain.Vote;
 import org.zinnia.protocol.codec.ByteReader;
 import org.zinnia.protocol.codec.ByteWriter;
 import org.zinnia.protocol.committee.BankSet;
+import org.zinnia.protocol.entry.Ids;
 import org.zinnia.protocol.epoch.CommitteeChange;
 import org.zinnia.protocol.epoch.EpochRecord;
 import org.zinnia.protocol.epoch.Report;
@@ -30,7 +31,9 @@ public sealed interface GossipMessage extends Message {
             CommitteeChangeMessage.class,
             reader -> new CommitteeChangeMessage(CommitteeChange.read(reader))),
         new MessageType(10, WaiverMessage.class, reader -> new WaiverMessage(Waiver.read(reader))),
-        new MessageType(40, DecisionList.class, DecisionList::read));
+        new MessageType(40, DecisionList.class, DecisionList::read),
+        new MessageType(41, RelayRequest.class, RelayRequest::read),
+        new MessageType(42, RelayResponse.class, RelayResponse::read));
   }
 
   /**
@@ -111,6 +114,53 @@ public sealed interface GossipMessage extends Message {
     @Override
     public void write(ByteWriter writer) {
       writer.writeList(decisionHashes).writeInt(disputedEpoch);
+    }
+  }
+
+  /**
+   * Asks for what an epoch change lacks from seats that the sender does not reach.
+   *
+   * @param noticeSeats the seats whose freeze the sender does not know of
+   * @param reportSeats the seats whose report it lacks
+   */
+  record RelayRequest(int epoch, BankSet noticeSeats, BankSet reportSeats)
+      implements GossipMessage {
+    static RelayRequest read(ByteReader reader) {
+      return new RelayRequest(reader.readEpoch(), BankSet.read(reader), BankSet.read(reader));
+    }
+
+    @Override
+    public void write(ByteWriter writer) {
+      writer.writeInt(epoch).write(noticeSeats).write(reportSeats);
+    }
+  }
+
+  /**
+   * Answers a {@link RelayRequest}, or offers the sender's own notice for relaying.
+   *
+   * @param certificates the sender's view entry and highest prepare certificate in the epoch change
+   */
+  record RelayResponse(
+      int epoch, List<FreezeNotice> notices, List<Report> reports, List<Certificate> certificates)
+      implements GossipMessage {
+    static RelayResponse read(ByteReader reader) {
+      return new RelayResponse(
+          reader.readEpoch(),
+          reader.readList("notices", Ids.MAXIMUM_BANK_COUNT, FreezeNotice::read),
+          reader.readList("reports", 1, Report::read),
+          reader.readList("certificates", 2, Certificate::read));
+    }
+
+    /** Returns how many signatures and certificates the receiver may verify. */
+    public int countChecks() {
+      return notices.size()
+          + certificates.size()
+          + reports.stream().mapToInt(report -> 1 + report.body().getCertificates().size()).sum();
+    }
+
+    @Override
+    public void write(ByteWriter writer) {
+      writer.writeInt(epoch).writeList(notices).writeList(reports).writeList(certificates);
     }
   }
 

@@ -56,6 +56,7 @@ public final class EpochChange {
   private final DecisionChain chain;
   private final VoteMonitor monitor;
   private final ConsensusInstance consensus;
+  private final EpochChangeRelay relay;
   private ClosingRule rule;
   private boolean isReportSigned;
   private @Nullable Report ownReport;
@@ -102,6 +103,7 @@ public final class EpochChange {
             InstanceRules.forEpochChange(rule),
             onForeignCertificate.andThen(
                 certificate -> monitor.observeCertificate(certificate, rule)));
+    relay = new EpochChangeRelay(context, signer, reports, consensus);
   }
 
   public ConsensusInstance getConsensus() {
@@ -162,6 +164,18 @@ public final class EpochChange {
     reports.addReport(report, rule.provenSeats());
   }
 
+  public void onRelayRequest(Peer peer, GossipMessage.RelayRequest request) {
+    if (peer.getBank() >= 0) {
+      relay.onRequest(peer, request);
+    }
+  }
+
+  public void onRelayResponse(Peer peer, GossipMessage.RelayResponse response) {
+    if (peer.getBank() >= 0) {
+      relay.onResponse(response, rule);
+    }
+  }
+
   public void observeVote(Vote vote) {
     monitor.observeVote(vote, rule);
   }
@@ -195,6 +209,7 @@ public final class EpochChange {
       signReport();
     }
     consensus.runTasks();
+    relay.runTasks(rule, collectFrozenSeats());
     detectShortage();
     ReplayPlan plan =
         committer.isReconciled() && !snapshotFetcher.isActive() ? rules.predictPlan() : null;
@@ -229,7 +244,7 @@ public final class EpochChange {
   }
 
   private BankSet collectFrozenSeats() {
-    return frozenSeats.getSeats().union(reports.getReporters());
+    return frozenSeats.getSeats().union(relay.getNoticeSeats()).union(reports.getReporters());
   }
 
   private void detectShortage() {

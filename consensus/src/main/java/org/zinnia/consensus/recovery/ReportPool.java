@@ -133,8 +133,12 @@ final class ReportPool {
         .toList();
   }
 
+  Stream<Report> streamReports() {
+    return Stream.concat(reports.values().stream(), freshReports.values().stream());
+  }
+
   long countRemainingBlocks() {
-    return Stream.concat(reports.values().stream(), freshReports.values().stream())
+    return streamReports()
         .flatMap(report -> report.body().getCertificates().stream())
         .mapToLong(cited -> fetcher.getDownload(cited).getRemainingCount())
         .max()

@@ -9,6 +9,7 @@ import java.util.function.Consumer;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import org.zinnia.consensus.api.Environment;
+import org.zinnia.consensus.message.FreezeNotice;
 import org.zinnia.protocol.chain.BlockHeader;
 import org.zinnia.protocol.chain.BlockId;
 import org.zinnia.protocol.chain.Certificate;
@@ -237,6 +238,19 @@ public final class Signer {
             : createReport(culprits, change, selectCommittedTip(committedTip, ancestry));
     state = state.withReport(report);
     durableQueue.enqueue(() -> release.accept(report));
+    return new SignResult.Signed();
+  }
+
+  /** Signs that this replica has frozen {@code epoch}. The caller has stored the cause. */
+  public SignResult signFreezeNotice(int epoch, Consumer<FreezeNotice> release) {
+    SigningRule violated = findViolation(epoch, Instance.EPOCH_CHANGE);
+    if (violated != null) {
+      return new SignResult.Refused(violated);
+    }
+    int seat = bank;
+    SigningKey key = Objects.requireNonNull(activeKeys.get(Instance.EPOCH_CHANGE));
+    byte[] message = FreezeNotice.createSignedBytes(chainId, epoch, state.decisionHash());
+    durableQueue.enqueueSigning(() -> new FreezeNotice(seat, key.sign(message)), release);
     return new SignResult.Signed();
   }
 

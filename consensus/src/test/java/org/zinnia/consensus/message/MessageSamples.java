@@ -84,6 +84,12 @@ final class MessageSamples {
         new SyncMessage.ContentRequest(List.of(id), 2),
         new SyncMessage.ContentResponse(id, List.of(CompactBlock.encodeContent(block))),
         new OrderingMessage.Pong(7),
-        new GossipMessage.DecisionList(digests, -1));
+        new GossipMessage.DecisionList(digests, -1),
+        new GossipMessage.RelayRequest(2, BankSet.of(1), BankSet.of(1, 3)),
+        new GossipMessage.RelayResponse(
+            2,
+            List.of(new FreezeNotice(1, vote.signature())),
+            List.of(decision.reports().getFirst()),
+            List.of(certificate)));
   }
 }

@@ -21,7 +21,8 @@ public enum Domain {
   LEADER_ORDER,
   SEAT,
   CHAIN_MEMBER,
-  ADMIN_KEY_RESET;
+  ADMIN_KEY_RESET,
+  FREEZE_NOTICE;
 
   public static final int FORMAT_VERSION = 1;
 

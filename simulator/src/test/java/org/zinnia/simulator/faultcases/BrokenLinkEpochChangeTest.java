@@ -1,0 +1,66 @@
+package org.zinnia.simulator.faultcases;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.util.List;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.zinnia.consensus.api.ReplicaStatus;
+import org.zinnia.consensus.message.FreezeNotice;
+import org.zinnia.consensus.message.GossipMessage;
+import org.zinnia.protocol.committee.BankSet;
+import org.zinnia.protocol.hash.Digest;
+import org.zinnia.simulator.world.Host;
+import org.zinnia.simulator.world.SimulatedConsortium;
+
+/** All four seats must sign, and two of them have no link to each other. */
+class BrokenLinkEpochChangeTest {
+  @ParameterizedTest
+  @CsvSource({"0, 1, false", "2, 3, false", "0, 2, true", "1, 3, true"})
+  void closesTheEpoch(int firstBank, int secondBank, boolean isOneWay) {
+    var script = new ScriptedCluster(4, BankSet.EMPTY);
+    script.runUnderLoad(5);
+    List<Host> first = List.of(script.getHost(firstBank));
+    List<Host> second = List.of(script.getHost(secondBank));
+    if (isOneWay) {
+      script.simulation.getNetwork().partitionOneWay(first, second);
+    } else {
+      script.simulation.getNetwork().partitionHosts(first, second, false);
+    }
+
+    script.freezeEpoch();
+
+    script.runUntilWritable(script.getBanks(), 1);
+    script.assertNothingIsDisplaced();
+  }
+
+  @Test
+  void reportsOnlyOnANoticeThatTheUnreachableSeatHasSigned() {
+    var script = new ScriptedCluster(4, BankSet.of(2));
+    script.runUnderLoad(5);
+    script.isolateBanks(BankSet.of(3));
+    script.freezeEpoch();
+    script.runUntilAll(BankSet.of(0, 1, 2), ReplicaStatus::isStale);
+
+    relayNotice(script, 2, 0);
+    relayNotice(script, 3, 1);
+    assertThat(script.loadSignerState(0).report()).isNull();
+
+    relayNotice(script, 3, 0);
+    assertThat(script.loadSignerState(0).report()).isNotNull();
+  }
+
+  /** Sends replica 0 a notice for seat 3 and epoch 0. */
+  private static void relayNotice(ScriptedCluster script, int signingBank, int signedEpoch) {
+    byte[] message =
+        FreezeNotice.createSignedBytes(
+            script.cluster.getGenesisHistory().getChainId(), signedEpoch, Digest.ZERO);
+    var notice = new FreezeNotice(3, SimulatedConsortium.getReplicaKey(signingBank).sign(message));
+    script.injectMessage(
+        2,
+        BankSet.of(0),
+        new GossipMessage.RelayResponse(0, List.of(notice), List.of(), List.of()));
+    script.simulation.runFor(3_000);
+  }
+}

@@ -1,0 +1,49 @@
+package org.zinnia.simulator.faultcases;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+import org.zinnia.consensus.message.GossipMessage;
+import org.zinnia.protocol.chain.Statement;
+import org.zinnia.protocol.chain.StatementKind;
+import org.zinnia.protocol.committee.BankSet;
+import org.zinnia.protocol.hash.Digest;
+import org.zinnia.simulator.world.MemoryDisk;
+
+/** Epoch 1 freezes before its first checkpoint. Seat 6 has all keys of epoch 0. */
+class InventedCheckpointTest {
+  private static final BankSet HONEST = ScriptedCluster.createRange(0, 6);
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void servesStaleReadsAlthoughOneSeatNamesAnInventedCheckpoint(boolean isCheckpointBlock) {
+    var script = new ScriptedCluster(7, BankSet.of(6));
+    script.runUntilAll(script.getBanks(), status -> status.checkpointHeight() > 10);
+    script.dropMessages(
+        (_, _, message) -> ScriptedCluster.hasVote(message, vote -> vote.kind().isCheckpoint()));
+    script.simulation.runFor(30_000);
+    script.freezeEpoch();
+    script.runUntilWritable(HONEST, 1);
+    script.dropMessages((_, _, message) -> message instanceof GossipMessage.ReportMessage);
+    script.freezeEpoch();
+    script.runUntilAll(HONEST, status -> status.isStale() && status.isReadable());
+    long checkpointHeight = script.getStatus(0).checkpointHeight();
+    MemoryDisk disk = script.getHost(0).getDisk();
+    long height = checkpointHeight + 1;
+    while (disk.getCommittedBlock(height).getHeader().isCheckpoint() != isCheckpointBlock) {
+      height++;
+    }
+    Statement invented =
+        Statement.forAttestation(0, disk.getCommittedId(height), Digest.compute(new byte[1]))
+            .withKind(StatementKind.CONFIRM);
+
+    script.simulation.sendCertificate(
+        6, HONEST, script.simulation.signCertificate(script.getBanks(), invented));
+    script.simulation.runFor(3_000);
+
+    assertThat(script.getRejections()).isEmpty();
+    assertThat(script.getStatus(0).isReadable()).as(script.getStatus(0).reason()).isTrue();
+    assertThat(script.getStatus(0).checkpointHeight()).isEqualTo(checkpointHeight);
+  }
+}
