@@ -89,6 +89,10 @@ const LAYOUTS = {
     byteCount: 24,
   },
   approve_deadlines: { fields: defineStructure({}), byteCount: 0 },
+  claim: {
+    fields: defineStructure({ previous_token: I32, token: I32, first_sequence: I64 }),
+    byteCount: 16,
+  },
 };
 
 type Kind = keyof typeof LAYOUTS;

@@ -35,6 +35,9 @@ const START_MARKER_PREFIX = "0103";
 const REPLAY_FLAG = 2;
 const RULES_V3_FLAG = 16;
 
+/** The registry omits claims, so each of their numbers counts as used. An admin has none. */
+const FIRST_CLAIM_SEQUENCE = 2n ** 62n;
+
 /** The start of a bank's registry. */
 const REGISTRY = defineStructure({
   admin_keys: defineArray(defineStructure({ height: COUNTER, key: KEY })),
@@ -135,8 +138,9 @@ export async function verifyUnusedSequence(
   );
   const gateway = gateways.find((candidate) => candidate.gateway_id === gateway_id);
   checkRule(gateway !== undefined, `gateway ${gateway_id} is not registered`);
+  const isClaim = sequence >= FIRST_CLAIM_SEQUENCE && !gateway_id.endsWith(":0");
   checkRule(
-    !gateway.used.some(({ start, end }) => start <= sequence && sequence < end),
+    !isClaim && !gateway.used.some(({ start, end }) => start <= sequence && sequence < end),
     `sequence number ${sequence} is used`,
   );
   const provenStatus = gateway.is_revoked ? "UNUSABLE" : "STILL_USABLE";

@@ -32,6 +32,7 @@ const VECTOR_NAMES: [Codec<unknown>, string[]][] = [
       "approve_suspension",
       "approve_credit_limit",
       "approve_deadlines",
+      "claim",
       "malformed",
     ],
   ],

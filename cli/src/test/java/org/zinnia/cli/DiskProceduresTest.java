@@ -77,7 +77,8 @@ class DiskProceduresTest {
     // A checkpoint of four seats needs every signature.
     payFinally(3);
     TestConsortium.waitUntil(() -> banks.getHost(NODE).getStatus().lowestHeight() == 0);
-    assertThat(banks.runJson(0, "log verify" + CONFIG).get("entry_count").asInt()).isEqualTo(3);
+    assertThat(banks.runJson(0, "log verify" + CONFIG).get("entry_count").asInt())
+        .isEqualTo(3 * TestConsortium.ENTRIES_PER_SUBMIT);
   }
 
   @Test
@@ -107,7 +108,8 @@ class DiskProceduresTest {
     banks.stopNode(NODE);
     moveAway("bank3/data");
     banks.runJson(0, "backup restore @backup" + CONFIG);
-    assertThat(banks.runJson(0, "log verify" + CONFIG).get("entry_count").asInt()).isEqualTo(2);
+    assertThat(banks.runJson(0, "log verify" + CONFIG).get("entry_count").asInt())
+        .isEqualTo(2 * TestConsortium.ENTRIES_PER_SUBMIT);
   }
 
   @Test
@@ -216,7 +218,8 @@ class DiskProceduresTest {
             "backup export-accounts @backup --receipts @receipts --output @balances.csv"
                 + TestConsortium.GENESIS);
     assertThat(exported.get("receipt_count").asInt()).isOne();
-    assertThat(exported.get("missing_entry_count").asInt()).isOne();
+    // One transfer and the claims of both commands have no receipt file.
+    assertThat(exported.get("missing_entry_count").asInt()).isEqualTo(3);
     Path forged = directory.resolve("receipts/copy.json");
     Files.writeString(forged, Files.readString(forged).replace("\"20\"", "\"21\""));
     assertThat(

@@ -132,7 +132,7 @@ class ExportAccountsTest {
           bank,
           () -> {
             banks.runJson(0, payment);
-            fork.waitUntilCommitted(1);
+            fork.waitUntilCommitted(TestConsortium.ENTRIES_PER_SUBMIT);
           });
       CommandRun.execute(
           directory,

@@ -33,9 +33,10 @@ class ForkTest {
       int payee = listReversals(banks, 0).isEmpty() ? 1 : 0;
       assertThat(listReversals(banks, payee)).hasSize(1);
       assertThat(listReversals(banks, 1 - payee)).isEmpty();
+      // The winner's claim fences the other journal, so the replay skips its transfer.
       assertThat(directory.resolve("reversals" + payee + "/changed-payments.csv"))
           .content()
-          .contains("REVERSED,0,2,1,", ",EUR,-1000,");
+          .contains("NOT_EXECUTED,0,2,1,", ",EUR,-1000,");
       assertThat(directory.resolve("reversals" + payee + "/changed-payments.camt.054.xml"))
           .content()
           .contains("10.00</Amt><CdtDbtInd>DBIT</CdtDbtInd><RvslInd>true");

@@ -202,7 +202,8 @@ class SingleBankTest {
 
     assertThat(directory.resolve("backup").toFile().list())
         .containsExactlyInAnyOrder("FORMAT", "MANIFEST", "index", "log", "snapshots");
-    assertThat(runJson(0, "log verify" + backup).get("entry_count").asInt()).isEqualTo(1);
+    assertThat(runJson(0, "log verify" + backup).get("entry_count").asInt())
+        .isEqualTo(TestConsortium.ENTRIES_PER_SUBMIT);
     assertThat(runJson(0, "log compare @backup @node/node.toml").get("identical").asBoolean())
         .isTrue();
     runJson(0, "log export @entries.csv" + CONFIG);

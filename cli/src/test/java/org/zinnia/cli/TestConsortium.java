@@ -29,6 +29,9 @@ import tools.jackson.databind.JsonNode;
  * files.
  */
 final class TestConsortium implements AutoCloseable {
+  /** A claim and a transfer. */
+  static final int ENTRIES_PER_SUBMIT = 2;
+
   static final int BANK_COUNT = 4;
   static final String GENESIS = " --genesis @genesis.json";
   private static final Duration TIMEOUT = Duration.ofMinutes(2);

@@ -373,6 +373,8 @@ final class EntrySender implements ReplicaSelector.Handler {
     outbox.entries.requeueInFlight();
     if (refusal.getReason() == Wire.Refusal.Reason.REASON_SEQUENCE_GAP) {
       outbox.handler.onSequenceGap(sequences.getFirst());
+    } else if (refusal.getReason() == Wire.Refusal.Reason.REASON_WRONG_EPOCH) {
+      outbox.handler.onWrongEpoch();
     }
     outbox.prefersCancels = refusal.getReason() == Wire.Refusal.Reason.REASON_BANK_SUSPENDED;
     boolean isCongestion =

@@ -25,6 +25,9 @@ import org.zinnia.protocol.codec.InvalidDataException;
  * final receipt of each missing or released number. It consumes the unused ones with an abort,
  * because their entries may be in flight, and repeats that until the log has nothing new. Runs on
  * the client's loop.
+ *
+ * <p>If too few replicas answer a survey, a client with orders sends a claim in its place. That
+ * applies only if the journal lacks no higher number and no claim.
  */
 final class JournalCheck {
   private static final int WINDOW_SIZE = 16_384;
@@ -65,6 +68,7 @@ final class JournalCheck {
   private final ClientJournal journal;
   private final SubmissionRegistry registry;
   private final ReceiptImporter importer;
+  private final @Nullable ClaimTracker claims;
   private final Handler handler;
   private final Options options;
   private final CompletableFuture<Boolean> firstAttempt = new CompletableFuture<>();
@@ -75,10 +79,22 @@ final class JournalCheck {
 
   private final List<Submission> window = new ArrayList<>();
   private SequenceSurvey.Result survey =
-      new SequenceSurvey.Result(0, ImmutableRangeSet.of(), List.of(), 0);
+      new SequenceSurvey.Result(0, ImmutableRangeSet.of(), List.of(), 0, 0);
 
   /** The end of the last window. */
   private long importedSequence;
+
+  /** From this number on, a finished submission can have another journal's equal receipt. */
+  private long reimportSequence = Long.MAX_VALUE;
+
+  private boolean isReimporting;
+  private boolean hasSurveyFailed;
+
+  /** Whether a claim has been made in place of the next survey. */
+  private boolean isClaimRequested;
+
+  /** Whether a claim has replaced the last survey, which then names no used number. */
+  private boolean isSurveyReplaced;
 
   private boolean needsSurvey = true;
   private boolean hasReleased;
@@ -96,8 +112,10 @@ final class JournalCheck {
       Caller caller,
       ClientJournal journal,
       SubmissionRegistry registry,
+      @Nullable ClaimTracker claims,
       Handler handler,
       Options options) {
+    this.claims = claims;
     this.caller = caller;
     this.journal = journal;
     this.registry = registry;
@@ -150,6 +168,20 @@ final class JournalCheck {
     releaseOpenSequences();
   }
 
+  /** Starts again, because another journal may own the numbers from {@code firstSequence} on. */
+  void addForeignClaim(long firstSequence) {
+    markIncomplete();
+    releaseOpenSequences();
+    reimportSequence = Math.min(reimportSequence, firstSequence);
+    scheduleTasks();
+  }
+
+  /** Like {@link #addForeignClaim}, and also releases the numbers assigned during this check. */
+  void addFailedClaim(long firstSequence) {
+    hasReleased = false;
+    addForeignClaim(firstSequence);
+  }
+
   /** Starts again, because another journal may have used numbers. */
   void restartCheck() {
     markIncomplete();
@@ -159,7 +191,7 @@ final class JournalCheck {
   /** A recovery has displaced the use of a number that the check waits for. */
   void acceptUnused(Submission submission) {
     if (!isComplete && !submission.isReleased && awaited.remove(submission)) {
-      needsSurvey = true;
+      needsSurvey |= !isSurveyReplaced;
     }
   }
 
@@ -201,12 +233,31 @@ final class JournalCheck {
       }
       return;
     }
+    if (claims != null && !claims.isSettled()) {
+      if (!hasSurveyFailed) {
+        progress = "the journal is behind the log, and waits for the final receipt of a claim";
+      }
+      return;
+    }
     try {
       importWindow();
-      if (journal.getKnownSequence() < survey.nextSequence()) {
+      if (reimportSequence >= journal.getKnownSequence()) {
+        reimportSequence = Long.MAX_VALUE;
+      }
+      if (reimportSequence != Long.MAX_VALUE) {
+        openReimportWindow();
+      } else if (journal.getKnownSequence() < survey.nextSequence()) {
         openWindow(survey.nextSequence());
       } else if (!needsSurvey) {
         finishCheck();
+      } else if (claims != null && isClaimRequested && claims.isActive()) {
+        acceptSurvey(
+            new SequenceSurvey.Result(
+                claims.getFirstSequence(), ImmutableRangeSet.of(), List.of(), 0, 0),
+            /* isClaim= */ true);
+      } else if (claims != null && hasSurveyFailed && !isClaimRequested && hasOrders()) {
+        isClaimRequested = true;
+        claims.addClaim();
       } else if (nowMillis >= nextSurveyMillis) {
         startSurvey();
       }
@@ -215,6 +266,11 @@ final class JournalCheck {
       firstCompletion.completeExceptionally(exception);
       handler.onJournalBehind(exception);
     }
+  }
+
+  private boolean hasOrders() {
+    return registry.listAllSubmissions().stream()
+        .anyMatch(submission -> !submission.isHeld && !submission.isHistorical);
   }
 
   private void markIncomplete() {
@@ -228,6 +284,9 @@ final class JournalCheck {
       return;
     }
     hasReleased = true;
+    if (claims != null) {
+      claims.lookUpNextClaim();
+    }
     for (Submission submission : registry.listSubmissions()) {
       if (!submission.isHistorical) {
         handler.releaseSequence(submission);
@@ -249,12 +308,13 @@ final class JournalCheck {
                       : null;
               if (failure != null) {
                 needsSurvey = true;
+                hasSurveyFailed = true;
                 nextSurveyMillis = caller.getLoop().getNowMillis() + RETRY_MILLIS;
                 progress =
                     "cannot compare the journal with the log: " + Caller.describeFailure(failure);
                 firstAttempt.complete(false);
               } else if (!isClosed) {
-                acceptSurvey(result);
+                acceptSurvey(result, /* isClaim= */ false);
               }
             },
             caller.getLoop());
@@ -282,7 +342,14 @@ final class JournalCheck {
     }
   }
 
-  private void acceptSurvey(SequenceSurvey.Result result) {
+  private void acceptSurvey(SequenceSurvey.Result result, boolean isClaim) {
+    isSurveyReplaced = isClaim;
+    needsSurvey &= !isClaim;
+    hasSurveyFailed = false;
+    isClaimRequested = false;
+    if (claims != null) {
+      claims.acceptSurvey(result.appliedClaimSequence());
+    }
     progressMillis = caller.getLoop().getNowMillis();
     survey = result;
     progressCount.incrementAndGet();
@@ -290,8 +357,8 @@ final class JournalCheck {
     for (Submission submission : registry.listSubmissions()) {
       if (!submission.isHistorical
           && submission.needsReceipt()
-          && result.isUsed(submission.getContent().sequence())) {
-        submission.isKnownUsed = true;
+          && (isClaim || result.isUsed(submission.getContent().sequence()))) {
+        submission.isKnownUsed = !isClaim;
         awaited.add(submission);
         handler.lookUpReceipt(submission);
       }
@@ -312,7 +379,19 @@ final class JournalCheck {
     }
     long start = journal.getKnownSequence();
     importedSequence = Math.min(end, start + WINDOW_SIZE);
-    for (long sequence = start; sequence < importedSequence; sequence++) {
+    lookUpWindow(start, importedSequence);
+  }
+
+  private void openReimportWindow() {
+    long knownSequence = journal.getKnownSequence();
+    long start = Math.max(reimportSequence, knownSequence - options.maximumImportCount);
+    reimportSequence = Math.min(knownSequence, start + WINDOW_SIZE);
+    isReimporting = true;
+    lookUpWindow(start, reimportSequence);
+  }
+
+  private void lookUpWindow(long start, long end) {
+    for (long sequence = start; sequence < end; sequence++) {
       Submission lookup = registry.registerLookup(sequence);
       if (lookup != null) {
         lookup.isKnownUsed = survey.isUsed(sequence);
@@ -330,8 +409,16 @@ final class JournalCheck {
 
   private void importWindow() {
     if (!window.isEmpty()) {
-      importer.importReceipts(window.stream().map(ReceiptImporter::getReceipt).toList());
+      // Without a reference, an entry answers only one key, and a finished one has done so.
+      importer.importReceipts(
+          window.stream()
+              .map(ReceiptImporter::getReceipt)
+              .filter(
+                  receipt ->
+                      !isReimporting || KeyResolver.hasReference(receipt.content().operation()))
+              .toList());
     }
+    isReimporting = false;
     window.clear();
     journal.skipSequences(importedSequence);
   }

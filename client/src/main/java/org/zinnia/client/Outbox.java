@@ -8,6 +8,7 @@ import org.zinnia.client.grpc.Limits;
 import org.zinnia.client.grpc.Wire;
 import org.zinnia.client.grpc.WireCodec;
 import org.zinnia.protocol.codec.ByteWriter;
+import org.zinnia.protocol.entry.Claims;
 import org.zinnia.protocol.entry.Entry;
 import org.zinnia.protocol.entry.EntryContent;
 import org.zinnia.protocol.receipt.Receipt;
@@ -30,6 +31,9 @@ final class Outbox {
 
     void onSequenceGap(long sequence);
 
+    /** A replica has refused the epoch field of an entry. */
+    void onWrongEpoch();
+
     void onEpochChanged();
   }
 
@@ -41,6 +45,12 @@ final class Outbox {
 
   /** Set by a refusal for a suspension, in which the window stays full of refused transfers. */
   boolean prefersCancels;
+
+  /** The token of the last claim of this process that was applied. */
+  int token = Claims.NO_TOKEN;
+
+  /** See {@link ClaimTracker#isActive}. */
+  boolean isClaimActive;
 
   private final ClientRuntime runtime;
   private final Credentials credentials;
@@ -170,9 +180,13 @@ final class Outbox {
 
   private Entry signEntry(Submission submission, int epoch) {
     Entry entry = submission.entry;
-    if (entry == null || entry.epoch() != epoch) {
+    boolean usesToken =
+        submission.getContent().sequence() < Claims.FIRST_SEQUENCE
+            && (isClaimActive || submission.needsClaim());
+    int epochField = Claims.computeEpochField(epoch, usesToken ? token : Claims.NO_TOKEN);
+    if (entry == null || entry.epoch() != epochField) {
       EntryContent content = submission.getOutgoingContent();
-      entry = Entry.sign(runtime.getHistory().getChainId(), epoch, content, credentials.key());
+      entry = Entry.sign(runtime.getHistory().getChainId(), epochField, content, credentials.key());
       submission.entry = entry;
     }
     return entry;

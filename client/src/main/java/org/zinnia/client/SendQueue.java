@@ -6,6 +6,7 @@ import java.util.List;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 import org.zinnia.client.grpc.Limits;
+import org.zinnia.protocol.entry.Claims;
 
 /**
  * Submissions that wait for an answer, by sequence number: unsent, or in flight on the stream. A
@@ -15,6 +16,7 @@ import org.zinnia.client.grpc.Limits;
 final class SendQueue {
   private static final int MINIMUM_CAPACITY = 32;
 
+  /** As {@link #toggleClaimOrder} returns them. */
   private long[] sequences = {};
 
   /** A removed submission leaves null and its sequence number. The slot at start is never null. */
@@ -80,12 +82,12 @@ final class SendQueue {
 
   void removeAll() {
     while (start < end) {
-      removeSubmission(sequences[start]);
+      removeSubmission(toggleClaimOrder(sequences[start]));
     }
   }
 
   boolean isLowest(long sequence) {
-    return start < end && sequences[start] == sequence;
+    return start < end && sequences[start] == toggleClaimOrder(sequence);
   }
 
   boolean isInFlight(long sequence) {
@@ -166,7 +168,15 @@ final class SendQueue {
   }
 
   private int findIndex(long sequence) {
-    return Arrays.binarySearch(sequences, start, end, sequence);
+    return Arrays.binarySearch(sequences, start, end, toggleClaimOrder(sequence));
+  }
+
+  /**
+   * Makes the number of a claim negative, and is its own inverse. A claim is thus sent first, and
+   * the gap bound holds back the entries that need it.
+   */
+  private static long toggleClaimOrder(long sequence) {
+    return sequence ^ ((sequence & Claims.FIRST_SEQUENCE) << 1);
   }
 
   private void markUnsent(int index) {
@@ -185,7 +195,7 @@ final class SendQueue {
     int index = -findIndex(sequence) - 1;
     System.arraycopy(sequences, index, sequences, index + 1, end - index);
     System.arraycopy(submissions, index, submissions, index + 1, end - index);
-    sequences[index] = sequence;
+    sequences[index] = toggleClaimOrder(sequence);
     submissions[index] = null;
     end++;
     return index;

@@ -38,9 +38,14 @@ final class SequenceSurvey {
    *     gap bound, the lowest unused one
    * @param used the numbers that enough replicas claim, or one with a receipt
    * @param answers the used numbers according to each replica
+   * @param appliedClaimSequence the number of the last applied claim, or 0; it has no proof
    */
   record Result(
-      long nextSequence, RangeSet<Long> used, List<RangeSet<Long>> answers, int faultBound) {
+      long nextSequence,
+      RangeSet<Long> used,
+      List<RangeSet<Long>> answers,
+      int faultBound,
+      long appliedClaimSequence) {
     boolean isUsed(long sequence) {
       return used.contains(sequence);
     }
@@ -52,7 +57,7 @@ final class SequenceSurvey {
     }
   }
 
-  private record Answer(int bank, int epoch, RangeSet<Long> used) {}
+  private record Answer(int bank, int epoch, RangeSet<Long> used, long appliedClaimSequence) {}
 
   private final Caller caller;
   private final int gatewayId;
@@ -123,7 +128,11 @@ final class SequenceSurvey {
         !response.getView().getStale() || state == Wire.ReplicaState.REPLICA_STATE_NO_QUORUM,
         "its reads are stale in %s",
         state);
-    answers.add(new Answer(bank, response.getView().getEpoch(), decodeUsed(response)));
+    long appliedClaimSequence =
+        response.getGatewaysCount() == 0 ? 0 : response.getGateways(0).getAppliedClaimSequence();
+    answers.add(
+        new Answer(
+            bank, response.getView().getEpoch(), decodeUsed(response), appliedClaimSequence));
   }
 
   private void countReply(int bank, @Nullable Throwable exception) {
@@ -229,7 +238,13 @@ final class SequenceSurvey {
                         .formatted(Ids.formatGatewayId(gatewayId), agreed - 1)));
           } else {
             result.complete(
-                new Result(claimed, used, current.stream().map(Answer::used).toList(), faultBound));
+                new Result(
+                    claimed,
+                    used,
+                    current.stream().map(Answer::used).toList(),
+                    faultBound,
+                    selectAgreedValue(
+                        current.stream().map(Answer::appliedClaimSequence).toList(), faultBound)));
           }
         });
   }

@@ -196,6 +196,14 @@ public final class Submission {
     return result.receipt() == null || displacement != null;
   }
 
+  /**
+   * Returns false if its entry cannot pay: it consumes a gap, or its number is finally used. A
+   * client that only completes its journal or repeats finished keys therefore fences no other.
+   */
+  boolean needsClaim() {
+    return !isReleased && !isHistorical;
+  }
+
   boolean hasSequence() {
     return content.sequence() != NO_SEQUENCE;
   }

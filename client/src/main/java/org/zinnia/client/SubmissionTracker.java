@@ -10,6 +10,7 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 import org.zinnia.client.journal.ClientJournal;
 import org.zinnia.protocol.chain.BlockProof;
+import org.zinnia.protocol.entry.Claims;
 import org.zinnia.protocol.entry.Disposition;
 import org.zinnia.protocol.entry.Ids;
 import org.zinnia.protocol.entry.Outcome;
@@ -24,7 +25,8 @@ final class SubmissionTracker
     implements Outbox.Handler,
         ReceiptAuditor.Handler,
         JournalCheck.Handler,
-        SubmissionDecider.Handler {
+        SubmissionDecider.Handler,
+        ClaimTracker.Handler {
   private static final Logger LOGGER = LoggerFactory.getLogger(SubmissionTracker.class);
   private static final long TICK_MILLIS = 250;
 
@@ -54,6 +56,9 @@ final class SubmissionTracker
   private final ReceiptAuditor auditor;
   private final FinalReceiptAuditor finalAuditor;
 
+  /** Null without a journal, and for an admin identity. */
+  private final @Nullable ClaimTracker claims;
+
   /** Null without a journal, or without a listener to tell. */
   private final @Nullable StoredReceiptAuditor storedAuditor;
 
@@ -81,6 +86,14 @@ final class SubmissionTracker
     listener = options.listener;
     registry =
         new SubmissionRegistry(gatewayId, journal, options.firstSequence, this::scheduleSubmission);
+    outbox = new Outbox(caller.getRuntime(), options.credentials, this);
+    sender =
+        new EntrySender(
+            caller, outbox, listener, options.order, options.preferredCount, options.timeoutMillis);
+    claims =
+        journal == null || Ids.getGatewayIndex(gatewayId) == 0
+            ? null
+            : new ClaimTracker(caller, journal, outbox, sender, options, this);
     check =
         journal == null
             ? null
@@ -88,6 +101,7 @@ final class SubmissionTracker
                 caller,
                 journal,
                 registry,
+                claims,
                 this,
                 new JournalCheck.Options(
                     gatewayId, options.firstSequence, journal.getRetention().entryCount()));
@@ -101,10 +115,6 @@ final class SubmissionTracker
         journal == null
             ? null
             : new SubmissionDecider(caller.getRuntime(), journal, registry, this);
-    outbox = new Outbox(caller.getRuntime(), options.credentials, this);
-    sender =
-        new EntrySender(
-            caller, outbox, listener, options.order, options.preferredCount, options.timeoutMillis);
     auditor = new ReceiptAuditor(caller, this, options.order);
     finalAuditor = new FinalReceiptAuditor(caller, options.order, this::reopenSubmission);
     storedAuditor =
@@ -167,6 +177,10 @@ final class SubmissionTracker
       storedAuditor.close();
     }
     reversals.close();
+    if (claims != null) {
+      claims.getAuditor().close();
+      storeClaims();
+    }
     if (check != null) {
       check.close();
       Objects.requireNonNull(decider).close();
@@ -228,6 +242,10 @@ final class SubmissionTracker
 
   @Override
   public void onReceipt(Submission submission, Receipt receipt, TrackedBlock block, int bank) {
+    if (claims != null && claims.isRequest(submission)) {
+      claims.acceptReceipt(submission, receipt, block);
+      return;
+    }
     deadlines.removeSubmission(submission);
     SubmissionResult previous = submission.result;
     TrackedBlock.Displacement displacement = submission.displacement;
@@ -269,6 +287,11 @@ final class SubmissionTracker
 
   @Override
   public void onUnused(Submission submission) {
+    if (claims != null && claims.isRequest(submission)) {
+      claims.acceptUnused(submission);
+      Objects.requireNonNull(check).scheduleTasks();
+      return;
+    }
     if (check != null) {
       check.acceptUnused(submission);
     }
@@ -278,13 +301,43 @@ final class SubmissionTracker
   @Override
   public void onFinalProofs() {
     if (!isClosed && (check == null || check.hasSurveyed())) {
+      if (claims != null) {
+        claims.getAuditor().applyResolutions();
+      }
       auditor.applyResolutions();
     }
   }
 
   @Override
   public void onSequenceGap(long sequence) {
-    gapFiller.fillGapsBelow(sequence);
+    if (claims == null || sequence < Claims.FIRST_SEQUENCE) {
+      gapFiller.fillGapsBelow(sequence);
+    } else {
+      claims.acceptRefusal();
+    }
+  }
+
+  @Override
+  public void onWrongEpoch() {
+    if (claims != null) {
+      claims.acceptRefusal();
+    }
+  }
+
+  @Override
+  public void onClaimActive() {
+    registry.listSubmissions().forEach(this::queueIfPermitted);
+    Objects.requireNonNull(check).scheduleTasks();
+  }
+
+  @Override
+  public void onClaimFailed(long firstSequence) {
+    Objects.requireNonNull(check).addFailedClaim(firstSequence);
+  }
+
+  @Override
+  public void onForeignClaim(long firstSequence) {
+    Objects.requireNonNull(check).addForeignClaim(firstSequence);
   }
 
   @Override
@@ -413,6 +466,7 @@ final class SubmissionTracker
   @Override
   public void onJournalComplete(long nextSequence) {
     Objects.requireNonNull(idleCheck).recordCurrent(nextSequence);
+    storeClaims();
     decideSubmissions();
     registry.listSubmissions().forEach(this::queueIfPermitted);
     auditor.listSubmissions().forEach(this::publishSaved);
@@ -501,6 +555,11 @@ final class SubmissionTracker
     deadlines.pollLateSubmissions(getWallClockMillis()).forEach(this::cancelSubmission);
     sender.runTasks(nowMillis);
     reversals.runTasks(nowMillis, sender.isGatewayRefused());
+    // A backlog cannot drain while its claim is displaced.
+    if (claims != null) {
+      claims.getAuditor().runTasks(nowMillis, sender.getBank());
+      storeClaims();
+    }
     if ((check == null || check.hasSurveyed()) && !sender.isDrainingBacklog(nowMillis)) {
       auditor.runTasks(nowMillis, sender.getBank());
       finalAuditor.runTasks(nowMillis, sender.getBank());
@@ -557,8 +616,27 @@ final class SubmissionTracker
     if (submission.isReleased
         || (!submission.isHeld
             && isJournalComplete()
-            && (idleCheck == null || idleCheck.clearSubmission(submission)))) {
+            && (idleCheck == null || idleCheck.clearSubmission(submission))
+            && acquireClaim(submission))) {
       queueSubmission(submission);
+    }
+  }
+
+  /**
+   * Returns whether {@code submission} needs no further claim. Otherwise {@link #onClaimActive}
+   * follows.
+   */
+  private boolean acquireClaim(Submission submission) {
+    if (claims == null || !submission.needsClaim()) {
+      return true;
+    }
+    claims.addClaimIfAbsent();
+    return claims.isActive();
+  }
+
+  private void storeClaims() {
+    if (claims != null && isJournalComplete()) {
+      claims.storeChanges();
     }
   }
 
@@ -649,6 +727,12 @@ final class SubmissionTracker
     if (journal == null || submission.isHistorical) {
       onDurable.run();
     } else {
+      // A new number must follow a claim that covers it, or a later claim would take it as owned.
+      if (claims != null
+          && !claims.isActive()
+          && submission.getContent().sequence() >= journal.getNextSequence()) {
+        claims.addClaimIfAbsent();
+      }
       journal.appendEntry(submission.createOpenEntry(), () -> caller.getLoop().execute(onDurable));
     }
   }

@@ -45,6 +45,7 @@ class GatewayCrashTest {
     int emptyLength = (int) Files.size(original.resolve("journal"));
     var submissions = GatewayProcess.submitAll(client, 0);
     var executions = cluster.chain.listExecutions();
+    var claim = cluster.chain.listAppliedClaims().getFirst();
     long savedLength = Files.size(original.resolve("journal"));
     cluster.chain.certifyCheckpoint();
     submissions.forEach(submission -> submission.getFinal().join());
@@ -63,6 +64,9 @@ class GatewayCrashTest {
           executedCount <= sentCount;
           executedCount++) {
         cluster.resetChain();
+        if (sentCount > 0) {
+          cluster.chain.executeEntry(cluster.chain.signEntry(claim.sequence(), claim.operation()));
+        }
         executions.stream()
             .limit(executedCount)
             .forEach(execution -> cluster.chain.executeEntry(execution.entry()));

@@ -20,7 +20,6 @@ import org.zinnia.client.journal.JournalEntry;
 import org.zinnia.protocol.entry.Entry;
 import org.zinnia.protocol.entry.Operation;
 import org.zinnia.protocol.entry.Outcome;
-import org.zinnia.testing.ExpectedFailure;
 
 /** An idempotency key has one outcome in all journals of its gateway. */
 class JournalFailoverTest {
@@ -261,7 +260,6 @@ class JournalFailoverTest {
   }
 
   @Test
-  @ExpectedFailure("payments of the order")
   void paysOnceWhileTwoHostsSendAtTheSameTime() {
     try (var process = new SimulatedProcess(cluster)) {
       var first = process.openClient(active);
@@ -278,12 +276,17 @@ class JournalFailoverTest {
 
   /** A replica that was cut off has the active host's entry with number 1. */
   @Test
-  @ExpectedFailure("payments of the order")
   void paysOnceIfAnEntryOfTheStoppedHostArrivesAfterTheFailover() {
-    leavePending(active, "other", createTransfer(2));
     var delayed = new ArrayList<Entry>();
     cluster.replicas.forEach(replica -> replica.onEntry = delayed::add);
-    leavePending(active, "order", ORDER);
+    cluster.replicas.forEach(replica -> replica.isBankSuspended = true);
+    try (var process = new SimulatedProcess(cluster)) {
+      var client = process.openClient(active);
+      client.submit("other", createTransfer(2));
+      client.submit("order", ORDER);
+      process.runUntil(() -> delayed.size() >= 2);
+    }
+    cluster.replicas.forEach(replica -> replica.isBankSuspended = false);
     cluster.replicas.forEach(replica -> replica.onEntry = _ -> {});
 
     submitOrder(standby, "order", ORDER);
@@ -293,7 +296,6 @@ class JournalFailoverTest {
   }
 
   @Test
-  @ExpectedFailure("payments of the order")
   void paysOnceIfTheJournalIsLostDuringAFork() {
     MockChain displacedBranch = cluster.chain.copyBranch();
     cluster.replicas.forEach(replica -> replica.chain = displacedBranch);
@@ -305,16 +307,12 @@ class JournalFailoverTest {
     cluster.replicas.forEach(replica -> replica.chain = cluster.chain);
 
     submitOrder(standby, "order", ORDER);
-    // The recovery replays each displaced entry whose number is unused.
-    displacedBranch
-        .listExecutions()
-        .forEach(execution -> cluster.chain.executeEntry(execution.entry()));
+    cluster.chain.replayBranch(displacedBranch);
 
     assertOrderIsPaidOnce();
   }
 
   @Test
-  @ExpectedFailure("2 replicas say which numbers the gateway has used, and 3 are required")
   void paysAfterARestartWithoutAQuorumInReach() {
     submitOrder(active, "other", createTransfer(2));
     cluster.shaper = (_, bank, _) -> bank < 2 ? 0 : LinkShaper.CUT;

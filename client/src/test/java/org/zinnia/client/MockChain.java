@@ -23,6 +23,7 @@ import org.zinnia.protocol.committee.ReplicaIdentity;
 import org.zinnia.protocol.crypto.LibraryVerifier;
 import org.zinnia.protocol.crypto.Signature;
 import org.zinnia.protocol.crypto.SoftwareSigningKey;
+import org.zinnia.protocol.entry.Claims;
 import org.zinnia.protocol.entry.Entry;
 import org.zinnia.protocol.entry.EntryContent;
 import org.zinnia.protocol.entry.Ids;
@@ -108,7 +109,7 @@ final class MockChain {
   }
 
   synchronized List<Operation.Transfer> listPayments() {
-    return executions.stream()
+    return listExecutions().stream()
         .filter(execution -> execution.outcome == Outcome.APPLIED)
         .map(execution -> (Operation.Transfer) execution.entry.content().operation())
         .toList();
@@ -126,22 +127,81 @@ final class MockChain {
     return history;
   }
 
+  /** Omits claims. */
   synchronized List<Execution> listExecutions() {
-    return List.copyOf(executions);
+    return executions.stream().filter(execution -> !isClaim(execution.entry)).toList();
+  }
+
+  static boolean isClaim(Entry entry) {
+    return entry.content().operation() instanceof Operation.Claim;
+  }
+
+  synchronized List<EntryContent> listAppliedClaims() {
+    return executions.stream()
+        .filter(execution -> isClaim(execution.entry) && execution.outcome == Outcome.APPLIED)
+        .map(execution -> execution.entry.content())
+        .toList();
+  }
+
+  /**
+   * Returns whether the epoch field of {@code entry} has the current epoch, and no replaced token.
+   */
+  synchronized boolean passesFence(Entry entry) {
+    int epoch = history.getEpoch();
+    return entry.epoch() == epoch
+        || entry.epoch() == Claims.computeEpochField(epoch, findOwnerToken(Long.MAX_VALUE));
+  }
+
+  /** Executes the entries of {@code branch} whose numbers have the same owner in this chain. */
+  synchronized void replayBranch(MockChain branch) {
+    for (Execution execution : branch.executions) {
+      EntryContent content = execution.entry.content();
+      if (isClaim(execution.entry)
+          || findOwnerToken(content.sequence()) == branch.findOwnerToken(content.sequence())) {
+        executeEntry(signEntry(content.sequence(), content.operation()));
+      }
+    }
+  }
+
+  private int findOwnerToken(long sequence) {
+    return listAppliedClaims().reversed().stream()
+        .map(content -> (Operation.Claim) content.operation())
+        .filter(claim -> claim.firstSequence() <= sequence)
+        .mapToInt(Operation.Claim::token)
+        .findFirst()
+        .orElse(Claims.NO_TOKEN);
+  }
+
+  private Outcome checkClaim(Operation.Claim claim) {
+    return claim.previousToken() == findOwnerToken(Long.MAX_VALUE)
+            && listExecutions().stream()
+                .allMatch(execution -> execution.entry.content().sequence() < claim.firstSequence())
+        ? Outcome.APPLIED
+        : Outcome.REJECTED_ALREADY_EXISTS;
   }
 
   synchronized List<Operation> listOperations() {
-    return executions.stream().map(execution -> execution.entry.content().operation()).toList();
+    return listExecutions().stream()
+        .map(execution -> execution.entry.content().operation())
+        .toList();
   }
 
-  /** Returns the receipt for the entry's sequence number, which may be that of an earlier entry. */
+  /**
+   * Returns the receipt for the entry's sequence number, which may be that of an earlier entry, or
+   * null if the entry is skipped.
+   */
   synchronized Receipt executeEntry(Entry entry) {
-    if (findReceipt(entry.content().sequence()) == null) {
+    long sequence = entry.content().sequence();
+    boolean isSkipped =
+        (entry.epoch() < 0 && !passesFence(entry))
+            || (sequence > Claims.FIRST_SEQUENCE && findReceipt(sequence - 1) == null);
+    if (!isSkipped && findReceipt(sequence) == null) {
       byte[] message =
-          Entry.createSignedBytes(history.getChainId(), history.getEpoch(), entry.content());
+          Entry.createSignedBytes(history.getChainId(), entry.epoch(), entry.content());
       InvalidDataException.require(
-          LibraryVerifier.INSTANCE.verify(
-              createKey("gateway").getPublicKey(), message, entry.signature()),
+          passesFence(entry)
+              && LibraryVerifier.INSTANCE.verify(
+                  createKey("gateway").getPublicKey(), message, entry.signature()),
           "the entry is not signed for epoch %d",
           history.getEpoch());
       Outcome outcome =
@@ -152,7 +212,11 @@ final class MockChain {
               : entry.content().operation() instanceof Operation.Malformed
                   ? Outcome.REJECTED_MALFORMED
                   : Outcome.CANCELLED;
-      appendBlock(entry, outcome);
+      appendBlock(
+          entry,
+          entry.content().operation() instanceof Operation.Claim claim
+              ? checkClaim(claim)
+              : outcome);
     }
     return findReceipt(entry.content().sequence());
   }

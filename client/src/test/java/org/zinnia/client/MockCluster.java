@@ -35,6 +35,7 @@ final class MockCluster implements BeforeEachCallback, AfterEachCallback {
   final List<Integer> receiptBanks = new CopyOnWriteArrayList<>();
   volatile LinkShaper shaper = LinkShaper.NONE;
   MockChain chain;
+  int processCount;
   ClientRuntime runtime;
 
   private final List<GatewayClient> clients = new ArrayList<>();

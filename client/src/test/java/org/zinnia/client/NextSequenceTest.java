@@ -5,7 +5,6 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.zinnia.client.MockChain.createTransfer;
 
 import java.nio.file.Path;
-import java.time.Duration;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.extension.RegisterExtension;
@@ -26,7 +25,8 @@ class NextSequenceTest {
     var queries = new QueryClient(cluster.runtime, MockChain.createCredentials());
     assertThatThrownBy(() -> queries.findNextSequence(MockChain.GATEWAY_ID))
         .isInstanceOf(UnavailableException.class);
-    assertThat(submitTransfer("first", 0)).isEqualTo(Submission.NO_SEQUENCE);
+    // The applied claim proves that no number is used.
+    assertThat(submitTransfer("first", 0)).isZero();
 
     cluster.replicas.forEach(replica -> replica.isSyncing = false);
     assertThat(submitTransfer("second", queries.findNextSequence(MockChain.GATEWAY_ID)))
@@ -38,7 +38,7 @@ class NextSequenceTest {
         cluster.openClient(
             builder -> builder.setJournalDirectory(directory).setFirstSequence(firstSequence))) {
       var submission = client.submit(idempotencyKey, createTransfer(1));
-      submission.awaitSaved(Duration.ofSeconds(2));
+      submission.getSaved().get();
       return submission.getSequence();
     }
   }

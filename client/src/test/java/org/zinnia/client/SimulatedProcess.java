@@ -41,7 +41,7 @@ final class SimulatedProcess implements ClientLoop, ClientTransport, AutoCloseab
   private final Queue<Task> tasks =
       new PriorityQueue<>(
           Comparator.comparingLong(Task::timeMillis).thenComparingLong(Task::number));
-  private final RandomGenerator random = new SplittableRandom(1);
+  private final RandomGenerator random;
   private final List<GatewayClient> clients = new ArrayList<>();
   private long nowMillis;
   private long taskCount;
@@ -53,6 +53,8 @@ final class SimulatedProcess implements ClientLoop, ClientTransport, AutoCloseab
 
   SimulatedProcess(MockCluster cluster, EpochHistory anchor) {
     this.cluster = cluster;
+    // Each process needs its own claim tokens.
+    random = new SplittableRandom(++cluster.processCount);
     InstantSource clock = () -> Instant.ofEpochMilli(nowMillis);
     runtime =
         new ClientRuntime(

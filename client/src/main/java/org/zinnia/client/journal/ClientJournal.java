@@ -238,7 +238,16 @@ public final class ClientJournal implements AutoCloseable {
 
   /** Returns the open submissions in the order of their ids. */
   public synchronized List<JournalEntry> listOpenEntries() {
-    return openEntries.values().stream().filter(entry -> entry.importedOutcome() == null).toList();
+    return openEntries.values().stream()
+        .filter(entry -> entry.importedOutcome() == null && !entry.hasFlag(JournalEntry.CLAIM_FLAG))
+        .toList();
+  }
+
+  /** Returns the claims in the order of their ids. */
+  public synchronized List<JournalEntry> listClaims() {
+    return openEntries.values().stream()
+        .filter(entry -> entry.hasFlag(JournalEntry.CLAIM_FLAG))
+        .toList();
   }
 
   /** Returns other journals' cancels. Each stays open until the client knows its order. */
@@ -275,7 +284,10 @@ public final class ClientJournal implements AutoCloseable {
   }
 
   private synchronized void indexEntry(JournalEntry entry) {
-    long sequence = entry.content().sequence();
+    long sequence =
+        entry.hasFlag(JournalEntry.CLAIM_FLAG)
+            ? JournalEntry.NO_SEQUENCE
+            : entry.content().sequence();
     if (!entry.isFinal()) {
       openEntries.put(entry.id(), entry);
       nextId = Math.max(nextId, entry.id() + 1);

@@ -52,7 +52,10 @@ public record JournalEntry(
   /** Its receipt arrived while the journal was incomplete. */
   public static final int RECEIPT_UNCHECKED_FLAG = 32;
 
-  private static final int ALL_FLAGS = 63;
+  /** It is a claim and not a submission. It stays open until it is removed. */
+  static final int CLAIM_FLAG = 64;
+
+  private static final int ALL_FLAGS = 127;
   private static final int MAXIMUM_KEY_LENGTH = 256;
 
   /** For an entry that this journal's client submitted, with its sequence number as the id. */
@@ -94,6 +97,10 @@ public record JournalEntry(
   public static JournalEntry importReceipt(Receipt receipt, long finalMillis) {
     return new JournalEntry(
         NO_ID, null, receipt.content(), 0, null, null, null, finalMillis, receipt.outcome());
+  }
+
+  public static JournalEntry createClaim(long id, EntryContent content, @Nullable Receipt receipt) {
+    return new JournalEntry(id, null, content, CLAIM_FLAG, receipt, null, null, NOT_FINAL, null);
   }
 
   /** Records that the order with {@code content} has lost its sequence number. */

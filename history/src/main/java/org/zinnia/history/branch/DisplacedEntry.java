@@ -11,6 +11,7 @@ import org.zinnia.history.receipt.ResultReader;
 import org.zinnia.ledger.api.DataUnavailableException;
 import org.zinnia.protocol.chain.BlockId;
 import org.zinnia.protocol.entry.Batch;
+import org.zinnia.protocol.entry.Claims;
 import org.zinnia.protocol.entry.Disposition;
 
 /**
@@ -25,8 +26,8 @@ public record DisplacedEntry(
 
   /**
    * Passes the selected entries of one displaced block to {@code consumer}, in log order, with
-   * constant memory. The replay must be finished. Throws {@link DataUnavailableException} if a
-   * block is missing.
+   * constant memory. It omits claims, which no application submits. The replay must be finished.
+   * Throws {@link DataUnavailableException} if a block is missing.
    */
   public static void visitEntries(
       int epoch,
@@ -67,7 +68,8 @@ public record DisplacedEntry(
     for (int leafIndex = Math.max(0, firstLeafIndex); leafIndex < leafCount; leafIndex++) {
       Batch batch = block.getBatch(leafIndex);
       int index = block.getBatchIndex(leafIndex);
-      if (filter.test(batch, index)
+      if (!Claims.isClaimSequence(batch.getGatewayId(index), batch.getSequence(index))
+          && filter.test(batch, index)
           && !visitor.test(
               new DisplacedEntry(
                   epoch,

@@ -6,16 +6,22 @@ import org.zinnia.protocol.crypto.PublicKey;
 /**
  * A gateway, or a bank's admin identity with its current admin key.
  *
- * @param usedIntervals the used sequence numbers: ascending, disjoint and not adjacent
+ * @param usedIntervals the used numbers except those of claims: ascending, disjoint and not
+ *     adjacent
  */
 public record GatewayState(
-    int gatewayId, PublicKey key, boolean isRevoked, List<Interval> usedIntervals) {
+    int gatewayId,
+    PublicKey key,
+    boolean isRevoked,
+    List<Interval> usedIntervals,
+    ClaimState claims) {
   /** The sequence numbers from {@code start}, inclusive, to {@code end}, exclusive. */
   public record Interval(long start, long end) {}
 
   public boolean isUsed(long sequence) {
-    return usedIntervals.stream()
-        .anyMatch(interval -> interval.start <= sequence && sequence < interval.end);
+    return claims.isUsed(sequence)
+        || usedIntervals.stream()
+            .anyMatch(interval -> interval.start <= sequence && sequence < interval.end);
   }
 
   public long getFirstUnusedSequence() {

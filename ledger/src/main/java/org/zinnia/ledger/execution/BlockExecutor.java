@@ -10,6 +10,7 @@ import org.zinnia.ledger.state.Gateway;
 import org.zinnia.ledger.state.LedgerState;
 import org.zinnia.ledger.state.UndoLog;
 import org.zinnia.protocol.entry.Batch;
+import org.zinnia.protocol.entry.Claims;
 import org.zinnia.protocol.entry.GatewayLimits;
 import org.zinnia.protocol.entry.Ids;
 import org.zinnia.protocol.entry.Operation;
@@ -67,7 +68,7 @@ public final class BlockExecutor {
     return executeEntries(
         batches,
         (batch, index, position) -> {
-          Outcome skipReason = findSkipReason(batch, index, epoch);
+          Outcome skipReason = findSkipReason(batch, index, epoch, block.rules());
           if (skipReason != null) {
             return skipReason;
           }
@@ -81,7 +82,7 @@ public final class BlockExecutor {
           Outcome refusal = checkTransfer(gateway, batch, index);
           Outcome outcome = refusal != null ? refusal : applyOperation(gateway, batch, index);
           if (!outcome.isSkipped()) {
-            gateway.consumeSequence(batch.getSequence(index));
+            consumeSequence(gateway, batch.getSequence(index));
           }
           return outcome;
         });
@@ -110,7 +111,7 @@ public final class BlockExecutor {
   /** Returns why a block with only this entry would skip it, or null. It ignores a deadline. */
   public @Nullable Outcome checkAdmission(
       Batch batch, int index, int epoch, SignatureVerdicts verdicts) {
-    Outcome skipReason = findSkipReason(batch, index, epoch);
+    Outcome skipReason = findSkipReason(batch, index, epoch, RuleVersion.CURRENT);
     if (skipReason != null) {
       return skipReason;
     }
@@ -123,15 +124,43 @@ public final class BlockExecutor {
         : null;
   }
 
-  private @Nullable Outcome findSkipReason(Batch batch, int index, int epoch) {
-    if (batch.getEntryEpoch(index) != epoch) {
+  public void consumeSequence(Gateway gateway, long sequence) {
+    if (isClaimSequence(gateway, sequence)) {
+      gateway.consumeClaimSequence();
+    } else {
+      gateway.consumeSequence(sequence);
+    }
+  }
+
+  /** Returns whether the entry is a claim with its gateway's next claim number. */
+  public static boolean isNextClaim(Gateway gateway, Batch batch, int index) {
+    return batch.getSequence(index) == gateway.getClaims().nextSequence()
+        && batch.getOperationKind(index) == Operation.CLAIM;
+  }
+
+  private boolean isClaimSequence(Gateway gateway, long sequence) {
+    return Claims.isClaimSequence(gateway.getId(), sequence)
+        && block.rules() == RuleVersion.CURRENT;
+  }
+
+  private @Nullable Outcome findSkipReason(Batch batch, int index, int epoch, RuleVersion rules) {
+    Gateway gateway = state.findGateway(batch.getGatewayId(index));
+    int epochField = batch.getEntryEpoch(index);
+    if (epochField != epoch
+        && (gateway == null
+            || epochField != Claims.computeEpochField(epoch, gateway.getClaims().token()))) {
       return Outcome.SKIPPED_WRONG_EPOCH;
     }
-    Gateway gateway = state.findGateway(batch.getGatewayId(index));
     if (gateway == null || gateway.isRevoked()) {
       return Outcome.SKIPPED_UNKNOWN_KEY;
     }
-    return gateway.checkSequence(batch.getSequence(index));
+    long sequence = batch.getSequence(index);
+    if (Claims.isClaimSequence(gateway.getId(), sequence) && !gateway.isUsed(sequence)) {
+      return rules == RuleVersion.CURRENT && isNextClaim(gateway, batch, index)
+          ? null
+          : Outcome.SKIPPED_SEQUENCE_GAP;
+    }
+    return gateway.checkSequence(sequence);
   }
 
   /**
@@ -174,6 +203,8 @@ public final class BlockExecutor {
     if (!isTransfer(batch, index)) {
       boolean isUnknown =
           batch.hasDeadline(index)
+              || (batch.getOperationKind(index) == Operation.CLAIM
+                  && !isClaimSequence(gateway, batch.getSequence(index)))
               || (block.rules() == RuleVersion.ORIGINAL
                   && batch.getOperationKind(index) > Operation.LAST_ORIGINAL_CODE);
       return isUnknown
@@ -244,6 +275,7 @@ public final class BlockExecutor {
   private Outcome applyDecodedOperation(Gateway gateway, Operation operation) {
     return switch (operation) {
       case Operation.Cancel _ -> Outcome.CANCELLED;
+      case Operation.Claim claim -> gateway.applyClaim(claim, block.height(), undoLog);
       case Operation.Malformed _ -> Outcome.REJECTED_MALFORMED;
       default ->
           gateway.isAdmin()
@@ -270,7 +302,7 @@ public final class BlockExecutor {
       gateway.getAllowance().subtractAmount(batch.getAmount(index));
       accounts.moveFunds(
           batch.getCreditAccount(index), batch.getDebitAccount(index), batch.getAmount(index));
-    } else {
+    } else if (batch.getOperationKind(index) != Operation.CLAIM) {
       // The actions can refer to a gateway that the entry registered.
       undoLog.runActions(resultIndex);
       adminExecutor.undoOperation(gateway, batch.getEntry(index).content().operation());

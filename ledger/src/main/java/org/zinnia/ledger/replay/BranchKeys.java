@@ -116,19 +116,8 @@ final class BranchKeys {
   /** Returns the last change that precedes {@code address} on its branch, or null. */
   private @Nullable BranchKey findChange(
       Map<Scope, NavigableMap<Long, BranchKey>> table, int gatewayId, long address) {
-    long limit = address;
-    while (ReplayBlock.getBlockIndex(limit) != DisplacedBlocks.NO_BLOCK) {
-      DisplacedBlocks.Segment segment = getSegment(limit);
-      NavigableMap<Long, BranchKey> segmentChanges =
-          table.get(new Scope(segment.index(), gatewayId));
-      Map.Entry<Long, BranchKey> change =
-          segmentChanges == null ? null : segmentChanges.lowerEntry(limit);
-      if (change != null) {
-        return change.getValue();
-      }
-      limit = ReplayBlock.createAddress(segment.parentBlockIndex(), Integer.MAX_VALUE);
-    }
-    return null;
+    return blocks.findPrecedingValue(
+        address, segmentIndex -> table.get(new Scope(segmentIndex, gatewayId)));
   }
 
   private DisplacedBlocks.Segment getSegment(long address) {

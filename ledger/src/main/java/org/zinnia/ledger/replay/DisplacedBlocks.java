@@ -4,7 +4,9 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.NavigableMap;
 import java.util.function.Function;
+import java.util.function.IntFunction;
 import org.jspecify.annotations.Nullable;
 import org.zinnia.ledger.api.BlockSource;
 import org.zinnia.ledger.api.MissingBlockException;
@@ -82,6 +84,26 @@ final class DisplacedBlocks {
 
   Segment getSegment(int blockIndex) {
     return references.get(blockIndex).segment;
+  }
+
+  /**
+   * Returns the last value that precedes {@code address} on its branch, or null.
+   *
+   * @param valuesBySegment gives the values of a segment index by their {@link ReplayBlock} address
+   */
+  <T> @Nullable T findPrecedingValue(
+      long address, IntFunction<@Nullable NavigableMap<Long, T>> valuesBySegment) {
+    long limit = address;
+    while (ReplayBlock.getBlockIndex(limit) != NO_BLOCK) {
+      Segment segment = getSegment(ReplayBlock.getBlockIndex(limit));
+      NavigableMap<Long, T> values = valuesBySegment.apply(segment.index());
+      Map.Entry<Long, T> preceding = values == null ? null : values.lowerEntry(limit);
+      if (preceding != null) {
+        return preceding.getValue();
+      }
+      limit = ReplayBlock.createAddress(segment.parentBlockIndex(), Integer.MAX_VALUE);
+    }
+    return null;
   }
 
   BlockId getId(int blockIndex) {

@@ -15,6 +15,8 @@ import org.zinnia.ledger.state.Gateway;
 import org.zinnia.ledger.state.LedgerState;
 import org.zinnia.protocol.block.FullBlock;
 import org.zinnia.protocol.entry.Batch;
+import org.zinnia.protocol.entry.Claims;
+import org.zinnia.protocol.entry.Operation;
 import org.zinnia.protocol.entry.Outcome;
 
 /**
@@ -63,6 +65,12 @@ final class Replay {
    */
   private final @Nullable ReplayAuthority authority;
 
+  /** Null under the rule versions that have no claims. */
+  private final @Nullable ReplayFence fence;
+
+  /** The fences of the replays that follow this one in the queue. */
+  private final List<ReplayFence> laterFences = new ArrayList<>();
+
   private boolean isIndexApplied;
 
   /** {@code state} must be that of the winner. */
@@ -76,8 +84,16 @@ final class Replay {
         blocks.getRules() != RuleVersion.ORIGINAL
             ? new ReplayAuthority(blocks, state, executor)
             : null;
+    fence = blocks.getRules() == RuleVersion.CURRENT ? new ReplayFence(replayIndex, state) : null;
     for (int pass = 0; pass <= LedgerLimits.MAXIMUM_RETRY_PASSES; pass++) {
       deferredByPass.add(new LongArrayList());
+    }
+  }
+
+  /** {@code later} starts after this replay, so it must know the claims that this one applies. */
+  void addSuccessor(Replay later) {
+    if (later.fence != null) {
+      laterFences.add(later.fence);
     }
   }
 
@@ -86,6 +102,10 @@ final class Replay {
   }
 
   boolean isPrepared() {
+    return isAuthorityPrepared() && (fence == null || fence.isComplete());
+  }
+
+  private boolean isAuthorityPrepared() {
     return replayIndex.isComplete()
         && (authority == null || (isIndexApplied && authority.isComplete()));
   }
@@ -150,6 +170,9 @@ final class Replay {
   }
 
   private @Nullable FullBlock indexNextBlock() {
+    if (fence != null && isAuthorityPrepared()) {
+      return fence.indexNextBlock();
+    }
     if (authority == null || !replayIndex.isComplete()) {
       return replayIndex.indexNextBlock();
     }
@@ -188,6 +211,12 @@ final class Replay {
     if (!isAuthorized) {
       return Outcome.SKIPPED_INVALID_SIGNATURE;
     }
+    if (fence != null && Claims.isClaimSequence(gateway.getId(), sequence)) {
+      return replayClaim(fence, gateway, batch, index, original);
+    }
+    if (fence != null && fence.isFenced(gateway.getId(), sequence, address)) {
+      return Outcome.SKIPPED_WRONG_EPOCH;
+    }
     // A rejected or cancelled entry keeps its outcome, because its sender may have paid again.
     Outcome outcome =
         original == Outcome.APPLIED ? reapplyEntry(gateway, batch, index, address) : original;
@@ -195,6 +224,25 @@ final class Replay {
       deferredEntries.addEntry(address, batch, index);
     } else if (!outcome.isSkipped()) {
       gateway.consumeSequence(sequence);
+    }
+    return outcome;
+  }
+
+  /**
+   * A revocation does not stop a claim, which moves no money. Each later entry has its own check.
+   */
+  private Outcome replayClaim(
+      ReplayFence ownFence, Gateway gateway, Batch batch, int index, Outcome original) {
+    if (!BlockExecutor.isNextClaim(gateway, batch, index)) {
+      return Outcome.SKIPPED_SEQUENCE_GAP;
+    }
+    Outcome outcome =
+        original == Outcome.APPLIED ? executor.applyOperation(gateway, batch, index) : original;
+    gateway.consumeClaimSequence();
+    if (outcome == Outcome.APPLIED
+        && batch.getEntry(index).content().operation() instanceof Operation.Claim claim) {
+      ownFence.addClaim(gateway.getId(), claim);
+      laterFences.forEach(later -> later.addEarlierClaim(gateway.getId(), claim));
     }
     return outcome;
   }

@@ -10,11 +10,13 @@ import org.jspecify.annotations.Nullable;
 import org.zinnia.ledger.api.BlockSource;
 import org.zinnia.ledger.api.MissingBlockException;
 import org.zinnia.ledger.api.ReplayPlan;
+import org.zinnia.ledger.api.RuleVersion;
 import org.zinnia.ledger.state.LedgerState;
 import org.zinnia.protocol.block.FullBlock;
 import org.zinnia.protocol.chain.BlockHeader;
 import org.zinnia.protocol.chain.BlockId;
 import org.zinnia.protocol.entry.Batch;
+import org.zinnia.protocol.entry.Claims;
 import org.zinnia.protocol.entry.Ids;
 import org.zinnia.protocol.entry.Operation;
 import org.zinnia.protocol.entry.Outcome;
@@ -30,6 +32,9 @@ public final class ReplayIndex {
   /** An applied registration, rotation or change of limits, at its {@link ReplayBlock} address. */
   record KeyChange(long address, int adminId, Operation operation) {}
 
+  /** An applied claim, at its {@link ReplayBlock} address. */
+  record DisplacedClaim(long address, int gatewayId, Operation.Claim claim) {}
+
   private final ReplayPlan plan;
   private final DisplacedBlocks blocks;
   private final RepaymentIndex repayments;
@@ -38,6 +43,10 @@ public final class ReplayIndex {
   /** By gateway, the lowest fork of a commit-certified segment that applied one of its entries. */
   private final Int2LongOpenHashMap lowestForkHeights = new Int2LongOpenHashMap();
 
+  /** By gateway, the highest ordinary sequence number of a displaced entry. */
+  private final Int2LongOpenHashMap highestSequences = new Int2LongOpenHashMap();
+
+  private final List<DisplacedClaim> claims = new ArrayList<>();
   private int indexedBlockCount;
 
   /**
@@ -59,6 +68,7 @@ public final class ReplayIndex {
     blocks = new DisplacedBlocks(plan, headers, source);
     repayments = new RepaymentIndex(blocks, winnerState);
     lowestForkHeights.defaultReturnValue(Long.MAX_VALUE);
+    highestSequences.defaultReturnValue(-1);
   }
 
   public boolean isComplete() {
@@ -99,6 +109,16 @@ public final class ReplayIndex {
     return indexedBlockCount == blocks.getBlockCount();
   }
 
+  /** Returns them by ascending address. */
+  List<DisplacedClaim> getClaims() {
+    return claims;
+  }
+
+  /** Returns -1 if the gateway has no displaced entry with an ordinary number. */
+  long findHighestSequence(int gatewayId) {
+    return highestSequences.get(createKey(gatewayId));
+  }
+
   List<KeyChange> getKeyChanges() {
     return keyChanges;
   }
@@ -130,10 +150,14 @@ public final class ReplayIndex {
     int position = 0;
     for (Batch batch : block.batches()) {
       for (int index = 0; index < batch.getEntryCount(); index++, position++) {
+        int gatewayId = batch.getGatewayId(index);
+        long sequence = batch.getSequence(index);
+        if (sequence < Claims.FIRST_SEQUENCE) {
+          highestSequences.mergeLong(createKey(gatewayId), sequence, Math::max);
+        }
         if (outcomes[position] != Outcome.APPLIED.getCode()) {
           continue;
         }
-        int gatewayId = batch.getGatewayId(index);
         int kind = batch.getOperationKind(index);
         if (kind == Operation.REGISTER_GATEWAY
             || kind == Operation.ROTATE_ADMIN_KEY
@@ -143,6 +167,12 @@ public final class ReplayIndex {
                   ReplayBlock.createAddress(blockIndex, position),
                   gatewayId,
                   batch.getEntry(index).content().operation()));
+        } else if (Claims.isClaimSequence(gatewayId, sequence)
+            && plan.rules() == RuleVersion.CURRENT
+            && batch.getEntry(index).content().operation() instanceof Operation.Claim claim) {
+          claims.add(
+              new DisplacedClaim(
+                  ReplayBlock.createAddress(blockIndex, position), gatewayId, claim));
         } else if (segment.isCommitted()
             && Ids.getGatewayIndex(gatewayId) != 0
             && segment.forkHeight() < findLowestForkHeight(gatewayId)) {

@@ -58,7 +58,9 @@ public final class ReplayQueue {
     executedBlocks.clear();
     nextBlock = null;
     if (index.getBlocks().getBlockCount() > 0) {
-      replays.add(new Replay(index, state, executor));
+      Replay replay = new Replay(index, state, executor);
+      replays.forEach(earlier -> earlier.addSuccessor(replay));
+      replays.add(replay);
     }
     int bankCount = state.getBanks().size() + index.getPlan().bankChanges().newMembers().size();
     if (rules != RuleVersion.ORIGINAL && replays.isEmpty()) {

@@ -21,7 +21,7 @@ import org.zinnia.protocol.receipt.RegistryProof.StartMarker;
 
 /**
  * All replicated state, and its encoding as chunks: the header, each bank's registry in fragments,
- * and the account pages.
+ * the {@link ClaimChunks}, and the account pages.
  *
  * @param hasStartMarkers whether a {@link StartMarker} precedes each registry
  * @param pages frozen, in ascending order of account id
@@ -89,6 +89,10 @@ public record SnapshotContent(
       }
       banks.add(decodeBank(iterator, banks.size()));
     }
+    List<byte[]> claimChunks = new ArrayList<>();
+    while (iterator.hasNext() && ClaimChunks.isClaimChunk(chunks.get(iterator.nextIndex()))) {
+      claimChunks.add(iterator.next());
+    }
     List<AccountPage> pages = new ArrayList<>();
     while (pages.size() < header.pageCount) {
       AccountPage page = AccountPage.fromChunk(decodeNext(iterator, AccountProof.Page::read));
@@ -108,7 +112,7 @@ public record SnapshotContent(
         header.height,
         header.hasDeadlines,
         hasStartMarkers,
-        banks,
+        ClaimChunks.addClaims(banks, claimChunks),
         pages);
   }
 
@@ -127,6 +131,7 @@ public record SnapshotContent(
         chunks.add(new Fragment(bank, Arrays.copyOfRange(registry, start, end)).encode());
       }
     }
+    chunks.addAll(ClaimChunks.encodeChunks(banks));
     return chunks;
   }
 
@@ -159,7 +164,7 @@ public record SnapshotContent(
     return ByteReader.decode(chunks.next(), decoder);
   }
 
-  private static void readPrefix(ByteReader reader, int expectedType) {
+  static void readPrefix(ByteReader reader, int expectedType) {
     reader.readVersion("state chunk", FORMAT_VERSION);
     int type = reader.readByte();
     InvalidDataException.require(

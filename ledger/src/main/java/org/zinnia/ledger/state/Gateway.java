@@ -1,11 +1,13 @@
 package org.zinnia.ledger.state;
 
 import org.jspecify.annotations.Nullable;
+import org.zinnia.ledger.api.ClaimState;
 import org.zinnia.ledger.api.GatewayState;
 import org.zinnia.ledger.api.LedgerLimits;
 import org.zinnia.protocol.crypto.PublicKey;
 import org.zinnia.protocol.entry.GatewayLimits;
 import org.zinnia.protocol.entry.Ids;
+import org.zinnia.protocol.entry.Operation;
 import org.zinnia.protocol.entry.Outcome;
 
 /** The mutable state of a gateway or of a bank's admin identity. */
@@ -17,6 +19,7 @@ public final class Gateway {
   private final Allowance allowance = new Allowance(GatewayLimits.UNRESTRICTED);
   private PublicKey key;
   private boolean isRevoked;
+  private ClaimState claims;
 
   Gateway(Bank bank, GatewayRecord record) {
     GatewayState state = record.state();
@@ -26,6 +29,7 @@ public final class Gateway {
     usedSequences = new SequenceSet(state.usedIntervals());
     key = state.key();
     isRevoked = state.isRevoked();
+    claims = state.claims();
   }
 
   public Bank getBank() {
@@ -70,7 +74,31 @@ public final class Gateway {
   }
 
   public boolean isUsed(long sequence) {
-    return usedSequences.contains(sequence);
+    return usedSequences.contains(sequence) || claims.isUsed(sequence);
+  }
+
+  public long getFirstUnusedSequence() {
+    return usedSequences.getFirstUnused();
+  }
+
+  public ClaimState getClaims() {
+    return claims;
+  }
+
+  /** Executes the claim with the next claim number. The caller consumes that number. */
+  public Outcome applyClaim(Operation.Claim claim, long height, UndoLog undoLog) {
+    if (claim.token() <= 0) {
+      return Outcome.REJECTED_MALFORMED;
+    }
+    if (claim.previousToken() != claims.token()
+        || claim.firstSequence() < usedSequences.getNextSequence()) {
+      return Outcome.REJECTED_ALREADY_EXISTS;
+    }
+    ClaimState previous = claims;
+    undoLog.addAction(() -> claims = previous);
+    claims =
+        new ClaimState(previous.nextSequence(), claim.token(), previous.nextSequence(), height);
+    return Outcome.APPLIED;
   }
 
   int getDetachedIntervalCount() {
@@ -95,6 +123,10 @@ public final class Gateway {
     return isBeyondBound || exceedsIntervalLimit ? Outcome.SKIPPED_SEQUENCE_GAP : null;
   }
 
+  public void consumeClaimSequence() {
+    claims = claims.withNextSequence(claims.nextSequence() + 1);
+  }
+
   public void consumeSequence(long sequence) {
     int oldCount = getDetachedIntervalCount();
     usedSequences.add(sequence);
@@ -102,6 +134,10 @@ public final class Gateway {
   }
 
   public void releaseSequence(long sequence) {
+    if (claims.isUsed(sequence)) {
+      claims = claims.withNextSequence(sequence);
+      return;
+    }
     int oldCount = getDetachedIntervalCount();
     usedSequences.remove(sequence);
     bank.addToIntervalCount(getDetachedIntervalCount() - oldCount);
@@ -109,7 +145,7 @@ public final class Gateway {
 
   public GatewayRecord toRecord() {
     return new GatewayRecord(
-        new GatewayState(gatewayId, key, isRevoked, usedSequences.listIntervals()),
+        new GatewayState(gatewayId, key, isRevoked, usedSequences.listIntervals(), claims),
         registrationHeight);
   }
 

@@ -1,6 +1,7 @@
 package org.zinnia.ledger.state;
 
 import java.util.List;
+import org.zinnia.ledger.api.ClaimState;
 import org.zinnia.ledger.api.GatewayState;
 import org.zinnia.ledger.api.GatewayState.Interval;
 import org.zinnia.protocol.codec.ByteReader;
@@ -9,11 +10,14 @@ import org.zinnia.protocol.codec.Encodable;
 import org.zinnia.protocol.codec.InvalidDataException;
 import org.zinnia.protocol.crypto.PublicKey;
 
-/** All replicated state of one gateway, as a snapshot stores it. */
+/**
+ * All replicated state of one gateway, as a snapshot stores it. The encoding omits the claims,
+ * which have their own chunks.
+ */
 public record GatewayRecord(GatewayState state, long registrationHeight) implements Encodable {
   public static GatewayRecord createUnused(int gatewayId, PublicKey key, long registrationHeight) {
     return new GatewayRecord(
-        new GatewayState(gatewayId, key, false, List.of()), registrationHeight);
+        new GatewayState(gatewayId, key, false, List.of(), ClaimState.NONE), registrationHeight);
   }
 
   static GatewayRecord read(ByteReader reader) {
@@ -37,7 +41,15 @@ public record GatewayRecord(GatewayState state, long registrationHeight) impleme
       previousEnd = interval.end();
     }
     return new GatewayRecord(
-        new GatewayState(gatewayId, key, isRevoked, intervals), registrationHeight);
+        new GatewayState(gatewayId, key, isRevoked, intervals, ClaimState.NONE),
+        registrationHeight);
+  }
+
+  public GatewayRecord withClaims(ClaimState claims) {
+    return new GatewayRecord(
+        new GatewayState(
+            state.gatewayId(), state.key(), state.isRevoked(), state.usedIntervals(), claims),
+        registrationHeight);
   }
 
   @Override

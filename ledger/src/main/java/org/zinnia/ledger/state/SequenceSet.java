@@ -44,6 +44,11 @@ public final class SequenceSet {
     return firstUnused;
   }
 
+  /** Returns the number that follows the highest one in the set. */
+  long getNextSequence() {
+    return Math.max(firstUnused, lastEnd);
+  }
+
   /** Returns the number of intervals that have an unused number below them. */
   int getDetachedIntervalCount() {
     return endsByStart.size() + (lastEnd == 0 ? 0 : 1);

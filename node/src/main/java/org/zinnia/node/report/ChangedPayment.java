@@ -95,7 +95,9 @@ public record ChangedPayment(
   private static Kind classifyChange(
       EntryContent content, Outcome previousOutcome, @Nullable Receipt current) {
     if (!(content.operation() instanceof Operation.Transfer)) {
-      return isCancelOrAbort(content) ? Kind.NO_EFFECT : Kind.ADMINISTRATIVE;
+      return isCancelOrAbort(content) || content.operation() instanceof Operation.Claim
+          ? Kind.NO_EFFECT
+          : Kind.ADMINISTRATIVE;
     }
     if (previousOutcome == Outcome.APPLIED) {
       return current == null ? Kind.NOT_EXECUTED : Kind.REVERSED;

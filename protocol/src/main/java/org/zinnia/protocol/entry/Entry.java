@@ -8,7 +8,11 @@ import org.zinnia.protocol.crypto.Signature;
 import org.zinnia.protocol.crypto.SigningKey;
 import org.zinnia.protocol.hash.Digest;
 
-/** A signed log entry. It first executes only in its own {@code epoch}. */
+/**
+ * A signed log entry. It first executes only in its own epoch.
+ *
+ * @param epoch see {@link Claims#computeEpochField}
+ */
 public record Entry(int epoch, EntryContent content, Signature signature) implements Encodable {
   /** The encoded length of the epoch and the content, which the signature covers. */
   public static final int UNSIGNED_LENGTH = 4 + EntryContent.LENGTH;

@@ -33,6 +33,7 @@ public sealed interface Operation extends Encodable {
   int APPROVE_SUSPENSION = 10;
   int APPROVE_CREDIT_LIMIT = 11;
   int APPROVE_DEADLINES = 12;
+  int CLAIM = 13;
 
   /**
    * Moves {@code amount} minor units. A repayment reuses the {@code reference}.
@@ -156,6 +157,13 @@ public sealed interface Operation extends Encodable {
   /** One bank's approval of transfers with a deadline, on a chain that version 0.1.0 started. */
   record ApproveDeadlines() implements Operation {}
 
+  /**
+   * Makes {@code token} the gateway's current one, so that entries signed with another are skipped.
+   * It applies if {@code previousToken} is current, {@code token} is positive, and no ordinary
+   * number from {@code firstSequence} on is used. See {@link Claims}.
+   */
+  record Claim(int previousToken, int token, long firstSequence) implements Operation {}
+
   /** Bytes that are no operation. Such an entry is rejected, so it can still have a receipt. */
   record Malformed(String hex) implements Operation {
     /** Returns the operation that these bytes are now, if version 0.1.0 did not know their code. */
@@ -198,6 +206,7 @@ public sealed interface Operation extends Encodable {
           case APPROVE_CREDIT_LIMIT ->
               new ApproveCreditLimit(body.readLong(), body.readLong(), body.readLong());
           case APPROVE_DEADLINES -> new ApproveDeadlines();
+          case CLAIM -> new Claim(body.readInt(), body.readInt(), body.readLong());
           default -> null;
         };
     boolean isCanonical =
@@ -241,6 +250,8 @@ public sealed interface Operation extends Encodable {
               .writeLong(creditLimit)
               .writeLong(versionMillis);
       case ApproveDeadlines unused -> writer.writeByte(APPROVE_DEADLINES);
+      case Claim(int previousToken, int token, long firstSequence) ->
+          writer.writeByte(CLAIM).writeInt(previousToken).writeInt(token).writeLong(firstSequence);
       case Malformed(String hex) -> writer.writeBytes(HexFormat.of().parseHex(hex));
     }
     while (writer.getLength() < end) {

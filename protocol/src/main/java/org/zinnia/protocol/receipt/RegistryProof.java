@@ -10,6 +10,7 @@ import org.zinnia.protocol.codec.Encodable;
 import org.zinnia.protocol.codec.InvalidDataException;
 import org.zinnia.protocol.committee.Member;
 import org.zinnia.protocol.crypto.PublicKey;
+import org.zinnia.protocol.entry.Claims;
 import org.zinnia.protocol.entry.GatewayLimits;
 import org.zinnia.protocol.entry.Ids;
 import org.zinnia.protocol.epoch.EpochHistory;
@@ -102,8 +103,10 @@ public record RegistryProof(
       return isRevoked && !hasUsedSequence(sequence);
     }
 
+    /** The registry omits claims, so each of their numbers counts as used. */
     public boolean hasUsedSequence(long sequence) {
-      return usedSequences.stream().anyMatch(used -> used.start <= sequence && sequence < used.end);
+      return Claims.isClaimSequence(gatewayId, sequence)
+          || usedSequences.stream().anyMatch(used -> used.start <= sequence && sequence < used.end);
     }
   }
 

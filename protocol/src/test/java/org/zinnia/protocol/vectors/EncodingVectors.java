@@ -88,6 +88,7 @@ final class EncodingVectors {
         "approve_credit_limit",
         new Operation.ApproveCreditLimit(accountId, 7000, 1_800_000_000_000L));
     addValue("approve_deadlines", new Operation.ApproveDeadlines());
+    addValue("claim", new Operation.Claim(7, Integer.MAX_VALUE, 1L << 40));
     addValue("malformed", new Operation.Malformed("ff".repeat(Operation.LENGTH)));
   }
 

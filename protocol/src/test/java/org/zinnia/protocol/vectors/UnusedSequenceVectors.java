@@ -50,6 +50,8 @@ final class UnusedSequenceVectors {
             "unused-later-fragment",
             UnusedSequences.createFromLaterFragment(CHECKPOINT, 3),
             "does not start with the bank's first admin key"),
+        valid.replaceValue(
+            "unused-claim-number", "/sequence", "\"4611686018427387904\"", "is used"),
         valid.replaceValue("unused-negative-number", "/sequence", "\"-1\"", "is negative"),
         valid.replaceValue("unused-unknown-gateway", "/gateway_id", "\"0:9\"", "is not registered"),
         valid.replaceValue(

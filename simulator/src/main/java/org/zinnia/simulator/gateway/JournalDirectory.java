@@ -35,18 +35,27 @@ final class JournalDirectory implements AutoCloseable {
   }
 
   void takeBackup() {
-    backup = copyCurrent();
+    backup = copyDirectory(current);
   }
 
   /** Continues with a copy, which the writes that are still queued do not reach. */
   void loseQueuedWrites() {
-    current = copyCurrent();
+    current = copyDirectory(current);
   }
 
   /** Continues with the backup, or without one with an empty directory. */
   void restoreBackup() {
     current = backup == null ? createPath() : backup;
     backup = null;
+  }
+
+  /** Returns another host's journal: a copy of the backup, or an empty one. */
+  JournalDirectory copyBackup() {
+    JournalDirectory copy = new JournalDirectory();
+    if (backup != null) {
+      copy.current = copy.copyDirectory(backup);
+    }
+    return copy;
   }
 
   @Override
@@ -62,8 +71,8 @@ final class JournalDirectory implements AutoCloseable {
     return root.resolve("journal-" + copyCount++);
   }
 
-  private Path copyCurrent() {
-    try (Stream<Path> files = Files.list(current)) {
+  private Path copyDirectory(Path source) {
+    try (Stream<Path> files = Files.list(source)) {
       Path copy = Files.createDirectory(createPath());
       for (Path file : files.toList()) {
         Files.copy(file, copy.resolve(file.getFileName()));

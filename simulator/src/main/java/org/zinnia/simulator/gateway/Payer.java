@@ -46,11 +46,17 @@ public final class Payer implements AutoCloseable {
     REPEAT_KEY,
     RESTART,
     LOSE_JOURNAL,
+    /** Continues on the other host, while this one keeps sending its open orders. */
+    FAIL_OVER,
+    FAIL_BACK,
     ACKNOWLEDGE_GAP,
     REVOKE,
     PROVE_UNUSED,
     RECEIVE_REVERSAL
   }
+
+  /** The host that the application does not use at present. */
+  private record OtherHost(JournalDirectory journal, ClientProcess process, GatewayClient client) {}
 
   private static final int MAXIMUM_TICK_MILLIS = 500;
   private static final int MAXIMUM_AMOUNT = 80;
@@ -70,6 +76,9 @@ public final class Payer implements AutoCloseable {
   private int sideIndex;
   private ClientProcess process;
   private GatewayClient client;
+  private @Nullable OtherHost otherHost;
+  private int hostIndex;
+  private int tickGeneration;
   private boolean isActive = true;
 
   public Payer(GatewayNetwork network) {
@@ -79,7 +88,7 @@ public final class Payer implements AutoCloseable {
     bank = random.nextInt(SimulatedConsortium.TRADING_BANK_COUNT);
     losesJournals = random.nextBoolean();
     gatewayId = SimulatedConsortium.getLibraryGatewayId(bank, 0);
-    process = new ClientProcess(network, () -> sideIndex);
+    process = createProcess();
     client = openClient();
     scheduleTick();
   }
@@ -118,13 +127,31 @@ public final class Payer implements AutoCloseable {
 
   @Override
   public void close() {
+    if (otherHost != null) {
+      otherHost.process.terminate();
+      otherHost.client.close();
+      otherHost.journal.close();
+    }
     process.terminate();
     client.close();
     journal.close();
   }
 
+  /** The two hosts are on different sides of a split. */
+  private ClientProcess createProcess() {
+    int index = hostIndex;
+    return new ClientProcess(network, () -> sideIndex ^ index);
+  }
+
   private void scheduleTick() {
-    process.scheduleAfter(random.nextInt(1, MAXIMUM_TICK_MILLIS), this::runTick);
+    int generation = ++tickGeneration;
+    process.scheduleAfter(
+        random.nextInt(1, MAXIMUM_TICK_MILLIS),
+        () -> {
+          if (generation == tickGeneration) {
+            runTick();
+          }
+        });
   }
 
   private void runTick() {
@@ -168,7 +195,9 @@ public final class Payer implements AutoCloseable {
       restartProcess(Action.RESTART, false);
     } else if (draw < 85) {
       journal.takeBackup();
-    } else if (draw < 99 && losesJournals && open.stream().allMatch(Payer::isSaved)) {
+    } else if (draw < 93 && losesJournals) {
+      switchHost();
+    } else if (draw < 99 && losesJournals) {
       restartProcess(Action.LOSE_JOURNAL, true);
     } else if (draw == 99
         && !losesJournals
@@ -308,20 +337,13 @@ public final class Payer implements AutoCloseable {
     client.close();
     if (losesJournal) {
       journal.restoreBackup();
-      for (PaymentOrder order : listOpenOrders()) {
-        order.journalLossEpochs.add(client.getStatus().epoch());
-        order.hasLostJournalDuringSplit |= network.isSplit();
-      }
+
     } else if (action == Action.REVOKE) {
       journal.close();
       journal = new JournalDirectory();
       gatewayId = SimulatedConsortium.getLibraryGatewayId(bank, 1);
     }
-    process = new ClientProcess(network, () -> sideIndex);
-    try {
-      client = openClient();
-    } catch (UnavailableException exception) {
-      cluster.getTrace().recordEvent(this, "stopped: " + exception.getMessage());
+    if (!startProcess()) {
       return;
     }
     if (hasRevoked()) {
@@ -331,12 +353,50 @@ public final class Payer implements AutoCloseable {
           .open()
           .submit(new Operation.RevokeGateway(SimulatedConsortium.getLibraryGatewayId(bank, 0)));
     }
+    resumeOrders(losesJournal);
+  }
+
+  private void switchHost() {
+    OtherHost next = otherHost;
+    otherHost = new OtherHost(journal, process, client);
+    hostIndex = 1 - hostIndex;
+    recordAction(hostIndex == 0 ? Action.FAIL_BACK : Action.FAIL_OVER, "host " + hostIndex);
+    if (next == null) {
+      journal = journal.copyBackup();
+    } else {
+      journal = next.journal;
+      process = next.process;
+      client = next.client;
+    }
+    if (next != null || startProcess()) {
+      try {
+        resumeOrders(true);
+      } catch (RejectedExecutionException exception) {
+        restartProcess(Action.RESTART, false);
+      }
+    }
+  }
+
+  /** Returns false if the client cannot open. */
+  private boolean startProcess() {
+    process = createProcess();
+    try {
+      client = openClient();
+      return true;
+    } catch (UnavailableException exception) {
+      cluster.getTrace().recordEvent(this, "stopped: " + exception.getMessage());
+      tickGeneration++;
+      return false;
+    }
+  }
+
+  private void resumeOrders(boolean repeatsFinished) {
     List<PaymentOrder> repeated = new ArrayList<>(orders);
     Collections.shuffle(repeated, random);
     repeated.stream()
         .filter(
             order ->
-                order.state == PaymentOrder.State.OPEN || (losesJournal && random.nextBoolean()))
+                order.state == PaymentOrder.State.OPEN || (repeatsFinished && random.nextBoolean()))
         .forEach(this::repeatKey);
     scheduleTick();
   }
@@ -370,11 +430,6 @@ public final class Payer implements AutoCloseable {
 
   private boolean hasRevoked() {
     return gatewayId != SimulatedConsortium.getLibraryGatewayId(bank, 0);
-  }
-
-  /** Stands for the time that the documentation allows for entries in flight. */
-  private static boolean isSaved(PaymentOrder order) {
-    return order.submission != null && order.submission.getCurrentResult().receipt() != null;
   }
 
   private void recordAction(Action action, Object subject) {

@@ -2,9 +2,7 @@ package org.zinnia.simulator.gateway;
 
 import java.util.ArrayList;
 import java.util.Collections;
-import java.util.HashSet;
 import java.util.List;
-import java.util.Set;
 import org.jspecify.annotations.Nullable;
 import org.zinnia.client.Submission;
 import org.zinnia.protocol.entry.Operation;
@@ -29,11 +27,6 @@ public final class PaymentOrder {
   long sequence;
   @Nullable Submission submission;
 
-  /** The epochs in which a journal was lost while the order was not final. */
-  final Set<Integer> journalLossEpochs = new HashSet<>();
-
-  boolean hasLostJournalDuringSplit;
-
   PaymentOrder(Operation.Transfer transfer, int gatewayId) {
     this.transfer = transfer;
     this.gatewayId = gatewayId;
@@ -49,17 +42,6 @@ public final class PaymentOrder {
 
   public List<Receipt> getFinalReceipts() {
     return Collections.unmodifiableList(finalReceipts);
-  }
-
-  public Set<Integer> getJournalLossEpochs() {
-    return Collections.unmodifiableSet(journalLossEpochs);
-  }
-
-  /**
-   * Returns whether the order was open when its journal was lost, with clients split into sides.
-   */
-  public boolean hasLostJournalDuringSplit() {
-    return hasLostJournalDuringSplit;
   }
 
   /** Returns the idempotency key of the current attempt. */

@@ -12,7 +12,6 @@ import org.jspecify.annotations.Nullable;
 import org.zinnia.client.EventId;
 import org.zinnia.protocol.block.FullBlock;
 import org.zinnia.protocol.chain.BlockId;
-import org.zinnia.protocol.committee.Thresholds;
 import org.zinnia.protocol.entry.EntryContent;
 import org.zinnia.protocol.entry.Ids;
 import org.zinnia.protocol.entry.Operation;
@@ -32,13 +31,11 @@ public final class ClientAudit {
 
   private final Cluster cluster;
   private final ClusterOptions options;
-  private final SafetyMonitor monitor;
   private final List<Execution> executions = new ArrayList<>();
 
   /** Reads the longest honest history. */
   public ClientAudit(Cluster cluster, SafetyMonitor monitor) {
     this.cluster = cluster;
-    this.monitor = monitor;
     options = cluster.getOptions();
     Host reference =
         Collections.max(cluster.getHonestHosts(), Comparator.comparingLong(FinalAudit::getHeight));
@@ -65,15 +62,7 @@ public final class ClientAudit {
             () ->
                 "the history lacks the final outcome %s of %s".formatted(receipt.outcome(), order));
       }
-      // Two journals that send to different sides of a fork can pay twice. Beyond the fault bound
-      // each side has a quorum that can answer the second one, even if only one side commits.
-      boolean mayHaveUsedBothSides =
-          order.getJournalLossEpochs().stream().anyMatch(monitor::hasForked)
-              || (order.hasLostJournalDuringSplit()
-                  && options.malicious().size() > Thresholds.getFaultBound(options.replicaCount()));
-      if (!mayHaveUsedBothSides) {
-        checkPayments(order);
-      }
+      checkPayments(order);
     }
   }
 

@@ -7,6 +7,7 @@ import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
 import java.util.function.Predicate;
 import java.util.stream.Stream;
@@ -154,6 +155,13 @@ final class ReplayAudit implements BlockSource {
               ? winnerHeight - Math.max(segment.forkHeight(), decision.findAttestedHeight())
               : 0;
       limit += ledger.isReplaying() ? winnerHeight - segment.forkHeight() : 0;
+      limit +=
+          results.values().stream()
+              .filter(
+                  result ->
+                      result.header.height() > segment.forkHeight()
+                          && result.content.operation() instanceof Operation.Claim)
+              .count();
       // The attested limits of a gateway whose limits changed again are only in a block.
       boolean hasLaterLimit =
           hasApplied(
@@ -180,6 +188,7 @@ final class ReplayAudit implements BlockSource {
               case Operation.RotateAdminKey _ -> true;
               default ->
                   !lacksAuthority(saved, current)
+                      || (current == null && hasAnotherOwner(saved))
                       || hasWithdrawal(
                           saved.content.gatewayId(),
                           current,
@@ -197,6 +206,41 @@ final class ReplayAudit implements BlockSource {
                         current == null ? null : current.outcome));
       }
     }
+  }
+
+  /**
+   * Returns whether the history gives the number of {@code saved} to another claim than its branch
+   * did.
+   */
+  private boolean hasAnotherOwner(Result saved) {
+    List<Result> branch = new ArrayList<>();
+    for (BlockId id = saved.header.computeId();
+        id.height() > 0;
+        id = requireBlock(id).getHeader().getParentId()) {
+      branch.addAll(0, listResults(requireBlock(id)));
+    }
+    List<Result> surviving =
+        results.values().stream()
+            .filter(
+                result ->
+                    result.header.epoch() <= saved.header.epoch()
+                        || result.header.hasFlag(BlockHeader.REPLAY))
+            .toList();
+    return !findOwner(branch, saved.content).equals(findOwner(surviving, saved.content));
+  }
+
+  private static Optional<Operation> findOwner(List<Result> chain, EntryContent content) {
+    return chain.reversed().stream()
+        .filter(
+            result ->
+                result.outcome == Outcome.APPLIED
+                    && result.content.gatewayId() == content.gatewayId())
+        .map(result -> result.content.operation())
+        .filter(
+            operation ->
+                operation instanceof Operation.Claim claim
+                    && claim.firstSequence() <= content.sequence())
+        .findFirst();
   }
 
   /**

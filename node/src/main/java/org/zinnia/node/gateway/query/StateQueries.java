@@ -238,7 +238,8 @@ public final class StateQueries {
         Wire.Gateway.newBuilder()
             .setGatewayId(gateway.gatewayId())
             .setPublicKey(ByteString.copyFrom(gateway.key().toBytes()))
-            .setRevoked(gateway.isRevoked());
+            .setRevoked(gateway.isRevoked())
+            .setAppliedClaimSequence(gateway.claims().appliedSequence());
     gateway
         .usedIntervals()
         .forEach(
