@@ -11,6 +11,7 @@ import java.util.function.Consumer;
 import org.zinnia.protocol.codec.InvalidDataException;
 import org.zinnia.protocol.committee.BankSet;
 import org.zinnia.protocol.committee.Committee;
+import org.zinnia.protocol.committee.Thresholds;
 import org.zinnia.protocol.document.Documents;
 import org.zinnia.protocol.document.Proposal;
 import org.zinnia.protocol.document.RecordMapper;
@@ -45,11 +46,45 @@ record SigningRecord(Path keyFile, EpochHistory history) {
         appendSeats(
             "fresh",
             change.findFreshSeats(committee),
-            earlier ->
-                change.verifyFreshSeatLimit(
-                    committee, earlier.stream().reduce(BankSet.EMPTY, BankSet::union)));
+            earlier -> {
+              change.verifyFreshSeatLimit(
+                  committee, earlier.stream().reduce(BankSet.EMPTY, BankSet::union));
+              verifyAcrossQuorums(change.findFreshSeats(committee), earlier);
+            });
       }
     }
+  }
+
+  /**
+   * Keeps the limit on fresh seats over the changes that other quorums sign too. Any two quorums
+   * share an honest key, so a large set must contain every other set or be within it, and the
+   * largest then contains all. Without a large one, each honest key's sets together must be small.
+   */
+  private void verifyAcrossQuorums(BankSet seats, List<BankSet> earlier) {
+    BankSet smallSeats = isSmall(seats) ? seats : BankSet.EMPTY;
+    boolean isNested = true;
+    for (BankSet other : earlier) {
+      if (isSmall(seats) && isSmall(other)) {
+        smallSeats = smallSeats.union(other);
+      } else {
+        isNested &= seats.containsAll(other) || other.containsAll(seats);
+      }
+    }
+    InvalidDataException.require(
+        isNested && isSmall(smallSeats),
+        "the fresh seats %s could exceed the epoch's limit together with changes that other keys sign; propose one change that also has the earlier fresh seats %s",
+        seats,
+        earlier.stream().reduce(BankSet.EMPTY, BankSet::union));
+  }
+
+  /**
+   * Each fresh seat needs {@code q - f} of the {@code q} honest keys. Returns whether the limit
+   * holds if each of those signs as many seats as {@code seats} has.
+   */
+  private boolean isSmall(BankSet seats) {
+    int quorum = Thresholds.getQuorum(history.getBankCount());
+    return seats.size() * quorum / (quorum - Thresholds.getFaultBound(history.getBankCount()))
+        <= Thresholds.getMaximumFreshSeats(history.getCommittee().getSize());
   }
 
   /** Files are only created, so of two concurrent commands one sees the other's record. */

@@ -24,7 +24,6 @@ import org.zinnia.protocol.crypto.SoftwareSigningKey;
 import org.zinnia.protocol.document.Proposal;
 import org.zinnia.protocol.epoch.EpochHistory;
 import org.zinnia.protocol.epoch.SeatChange;
-import org.zinnia.testing.ExpectedFailure;
 
 /** Seven seats: at most three are fresh, and two waivers must share four. */
 class SigningRecordTest {
@@ -50,17 +49,18 @@ class SigningRecordTest {
   @Test
   void limitsFreshSeatsOverAllChangesOfAnEpoch() throws IOException {
     record.recordProposal(createChange(0, 1));
-    record.recordProposal(createChange(1, 2));
+    assertThatThrownBy(() -> record.recordProposal(createChange(1, 2)))
+        .hasMessageContaining("also has the earlier fresh seats [0, 1]");
+    record.recordProposal(createChange(0, 1, 2));
     record.recordProposal(createChange(0, 1));
 
     assertThatThrownBy(() -> record.recordProposal(createChange(3)))
         .hasMessageContaining("4 fresh seats, at most 3");
-    record.recordProposal(createChange(0, 2));
+    record.recordProposal(createChange(1));
   }
 
   /** Each of seven keys signs the single fresh seats that it is offered, at most three of four. */
   @Test
-  @ExpectedFailure("fresh seats with a quorum")
   void limitsFreshSeatsOverChangesThatDifferentQuorumsSign() throws IOException {
     int[] signatureCounts = new int[4];
     for (int signer = 0; signer < 7; signer++) {
