@@ -42,7 +42,7 @@ record ReadProbe(ClusterShape shape, GatewayPool pool, GatewayRecorder recorder)
     }
   }
 
-  private TrafficRecord readBalance(int gateway, int replica) {
+  private @Nullable TrafficRecord readBalance(int gateway, int replica) {
     int bank = shape.getBank(gateway);
     int account =
         bank
@@ -53,6 +53,13 @@ record ReadProbe(ClusterShape shape, GatewayPool pool, GatewayRecorder recorder)
     Wire.GetAccountResponse response =
         pool.createQueryClient(gateway).atBank(replica).getAccount(shape.toAccountId(account));
     Wire.ReplicaView view = response.getView();
+    // An excluded replica's stale answer can be of a checkpoint or of its newest state.
+    if (view.getState() == Wire.ReplicaState.REPLICA_STATE_EXCLUDED) {
+      return null;
+    }
+    // Without a quorum it is of the newest state, and is checked like a current one.
+    boolean isOfCheckpoint =
+        view.getStale() && view.getState() != Wire.ReplicaState.REPLICA_STATE_NO_QUORUM;
     return new TrafficRecord.BalanceRead(
         WallClock.getMicros(),
         requestMicros,
@@ -61,7 +68,7 @@ record ReadProbe(ClusterShape shape, GatewayPool pool, GatewayRecorder recorder)
         response.hasAccount() ? response.getAccount().getBalance() : -1,
         view.getEpoch(),
         view.getHeight(),
-        view.getStale());
+        isOfCheckpoint);
   }
 
   private @Nullable TrafficRecord readGateway(int gateway, int replica) {
