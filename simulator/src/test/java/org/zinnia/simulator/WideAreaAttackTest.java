@@ -15,6 +15,7 @@ import org.zinnia.simulator.adversary.Forgery;
 import org.zinnia.simulator.adversary.MisbehaviorMode;
 import org.zinnia.simulator.world.ClusterOptions;
 import org.zinnia.simulator.world.Host;
+import org.zinnia.testing.ExpectedFailure;
 
 /** Ten faulty replicas of 31 on the round trips of the reference network, whose margin is thin. */
 class WideAreaAttackTest {
@@ -54,6 +55,15 @@ class WideAreaAttackTest {
     assertLeaderIsKept(simulation, attacker, 2_500);
   }
 
+  @ParameterizedTest
+  @ValueSource(longs = {2, 3, 4, 5, 6, 7, 8, 9, 10})
+  void keepsAnHonestLeaderThatGetsTwoLargeWithheldBatchesWithOtherSeeds(long seed) {
+    var simulation = startSimulation(seed, BEST_CONNECTED);
+    var attacker = new SelectiveAttacker(simulation);
+    attacker.sendBurst(2, 8000, 0);
+    assertLeaderIsKept(simulation, attacker, 2_500);
+  }
+
   /** Most acknowledgements of that origin's batches then come from replicas that lack them. */
   @Test
   void keepsAnHonestLeaderWhenFillersFillTheQuotasOfMostReplicas() {
@@ -86,6 +96,45 @@ class WideAreaAttackTest {
     assertThat(bandwidth.getCopiedEntryCount()).isGreaterThan(10 * 8_160);
   }
 
+  @Test
+  void carriesALargeBank() {
+    assertThat(submitFromLargeBank(MisbehaviorMode.NONE)).isGreaterThan(27_000);
+  }
+
+  @Test
+  @ExpectedFailure("submitted entries of 30,000")
+  void carriesALargeBankWhileFaultyOriginsSendJunk() {
+    assertThat(submitFromLargeBank(MisbehaviorMode.UNEQUAL_JUNK))
+        .as("submitted entries of 30,000")
+        .isGreaterThan(27_000);
+  }
+
+  /**
+   * One honest origin offers 10,000 entries a second. Returns how many its window admits in 3 s.
+   */
+  private static int submitFromLargeBank(MisbehaviorMode mode) {
+    var simulation = startSimulation(BEST_CONNECTED);
+    BankSet faulty = simulation.getCluster().getOptions().malicious();
+    simulation.setMisbehavior(faulty, new AdversaryCommand.Misbehave(mode).withAccomplices(faulty));
+    simulation.runFor(500);
+    Host host = simulation.getHost(1);
+    int submittedCount = 0;
+    for (int elapsedMillis = 0; elapsedMillis < 3_000; elapsedMillis += 50) {
+      int entryCount =
+          Math.min(
+              10 * (elapsedMillis + 50) - submittedCount,
+              host.getReplica().getSubmissionCapacity());
+      if (entryCount > 0) {
+        Batch batch =
+            Forgery.createJunkBatch(0, host.getBank(), Math.min(entryCount, 2_000), elapsedMillis);
+        host.callReplica(replica -> assertThat(replica.submitBatch(batch)).isTrue());
+        submittedCount += Math.min(entryCount, 2_000);
+      }
+      simulation.runFor(50);
+    }
+    return submittedCount;
+  }
+
   /** The honest origins submit 60,000 entries a second. They are skipped, which saves time. */
   private static void runPeakLoad(Simulation simulation, int durationMillis) {
     for (int elapsedMillis = 0; elapsedMillis < durationMillis; elapsedMillis += 100) {
@@ -110,10 +159,14 @@ class WideAreaAttackTest {
   }
 
   private static Simulation startSimulation(String faultyBanks) {
+    return startSimulation(1, faultyBanks);
+  }
+
+  private static Simulation startSimulation(long seed, String faultyBanks) {
     BankSet faulty =
         BankSet.of(Arrays.stream(faultyBanks.split(",")).mapToInt(Integer::parseInt).toArray());
     var simulation =
-        new Simulation(new ClusterOptions(1, 31, faulty, ReplicaConfig.DEFAULT, 150, false));
+        new Simulation(new ClusterOptions(seed, 31, faulty, ReplicaConfig.DEFAULT, 150, false));
     for (Host sender : simulation.getCluster().getHosts()) {
       for (Host receiver : simulation.getCluster().getHosts()) {
         int[] roundTrips = ROUND_TRIPS_MILLIS[sender.getBank() % REGION_COUNT];
