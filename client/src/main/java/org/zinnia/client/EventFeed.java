@@ -90,7 +90,8 @@ public final class EventFeed implements AutoCloseable {
 
   /**
    * Waits for the next batch, which may be empty. Throws {@link UnavailableException} once every
-   * replica has failed; the next call tries them again.
+   * replica has failed; the next call tries them again. A feed of saved events can throw {@link
+   * LostBranchException}.
    */
   public Batch readBatch() throws InterruptedException {
     Batch batch;
@@ -112,6 +113,9 @@ public final class EventFeed implements AutoCloseable {
         failures.clear();
       }
       return batch;
+    } catch (LostBranchException exception) {
+      moveStream(stream.getReplicaBank(), RETRY_INTERVAL_MILLIS);
+      throw exception;
     } catch (UnavailableException exception) {
       failOver(Objects.requireNonNull(exception.getMessage()), RETRY_INTERVAL_MILLIS);
       failures.add(exception);
@@ -137,8 +141,24 @@ public final class EventFeed implements AutoCloseable {
       probeFirstReplica();
     }
     boolean isAuditing = isTrusted() && secondStream != null && pollAudit();
-    FeedVerifier.VerifiedBatch batch = stream.pollBatch(isAuditing ? 0 : POLL_MILLIS);
+    FeedVerifier.VerifiedBatch batch = pollStream(stream, isAuditing ? 0 : POLL_MILLIS);
     return batch == null ? null : deliverBatch(batch);
+  }
+
+  /** Only a trusted replica can make the caller withdraw events without their reversals. */
+  private FeedVerifier.@Nullable VerifiedBatch pollStream(EventStream source, long timeoutMillis)
+      throws InterruptedException {
+    try {
+      return source.pollBatch(timeoutMillis);
+    } catch (UnavailableException exception) {
+      if (!source.lacksReversals() || !isTrusted(source)) {
+        throw exception;
+      }
+      throw new LostBranchException(
+          source.getReplicaBank(),
+          tracker.getDeliveredPosition().toBuilder().setEpoch(epoch).build(),
+          tracker.getConfirmedFinalHeight());
+    }
   }
 
   private Batch deliverBatch(FeedVerifier.VerifiedBatch verified) {
@@ -188,9 +208,13 @@ public final class EventFeed implements AutoCloseable {
     }
   }
 
-  /** A bank without a seat, or a feed that is bound to one replica, has no better witness. */
   private boolean isTrusted() {
-    return stream.getReplicaBank() == ownBank || !banks.contains(ownBank);
+    return isTrusted(stream);
+  }
+
+  /** A bank without a seat, or a feed that is bound to one replica, has no better witness. */
+  private boolean isTrusted(EventStream source) {
+    return source.getReplicaBank() == ownBank || !banks.contains(ownBank);
   }
 
   private void failOver(String reason, long probeDelayMillis) {
@@ -233,7 +257,9 @@ public final class EventFeed implements AutoCloseable {
 
   private FeedVerifier.@Nullable VerifiedBatch pollSecondStream() throws InterruptedException {
     try {
-      return secondStream == null ? null : secondStream.pollBatch(1);
+      return secondStream == null ? null : pollStream(secondStream, 1);
+    } catch (LostBranchException exception) {
+      throw exception;
     } catch (UnavailableException exception) {
       closeSecondStream(RETRY_INTERVAL_MILLIS);
       return null;

@@ -23,6 +23,7 @@ final class EventStream implements AutoCloseable {
   private long progressMillis;
   private int idleBatchCount;
   private boolean isBehind;
+  private boolean lacksReversals;
 
   /** The start of the first poll since the last batch. Only a poll requests the next batch. */
   private @Nullable Long requestMillis;
@@ -44,11 +45,17 @@ final class EventStream implements AutoCloseable {
                 .setIncludeAllKinds(true)
                 .setWithWinnerPaths(true)
                 .setWithSharedPaths(true)
+                .setWithWithdrawalHeight(true)
                 .build());
   }
 
   int getReplicaBank() {
     return replicaBank;
+  }
+
+  /** Returns whether the stream failed because the replica cannot reverse delivered events. */
+  boolean lacksReversals() {
+    return lacksReversals;
   }
 
   /** Returns whether the replica keeps sending batches that do not advance the feed. */
@@ -87,6 +94,11 @@ final class EventStream implements AutoCloseable {
     EpochHistory history = transport.getHistory();
     if (history.getEpoch() != epoch) {
       return null;
+    }
+    if (batch.hasWithdrawAboveHeight()) {
+      verifier.requireDisplaceablePosition(history);
+      lacksReversals = true;
+      throw new UnavailableException("it lacks the blocks or the culprits of displaced events");
     }
     FeedVerifier.VerifiedBatch verified = verifier.verifyBatch(batch, history);
     isBehind = verified.isBehind();

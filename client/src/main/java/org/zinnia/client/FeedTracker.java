@@ -91,6 +91,10 @@ final class FeedTracker {
     return getDelivered().getPosition();
   }
 
+  long getConfirmedFinalHeight() {
+    return confirmed.getPosition().getFinalHeight();
+  }
+
   /** Returns whether the feed is passing again over blocks that it has delivered. */
   boolean isRepeating() {
     return state.getRepeatedHeight() > 0;
@@ -139,8 +143,17 @@ final class FeedTracker {
 
   /** Records the delivery of {@code batch}, which must continue from the delivered position. */
   void recordBatch(FeedVerifier.VerifiedBatch batch, int replicaBank, boolean isTrusted) {
+    Wire.EventCursor position = batch.position();
+    Wire.EventCursor previous = getDeliveredPosition();
+    // The events of a lost branch are withdrawn down to the final height, which is only a claim.
+    if (position.getFinalHeight() > previous.getFinalHeight()
+        ? !isTrusted
+        : position.getHeight() > previous.getHeight()
+            && position.getEpoch() == previous.getEpoch()) {
+      position = position.toBuilder().setFinalHeight(previous.getFinalHeight()).build();
+    }
     Wire.FeedState.Mark mark =
-        createMark(batch.position(), getDelivered().getSum() + computeSum(batch, Long.MAX_VALUE));
+        createMark(position, getDelivered().getSum() + computeSum(batch, Long.MAX_VALUE));
     if (batch.isSettled() && batch.position().getHeight() >= state.getRepeatedHeight()) {
       state.clearRepeatedHeight();
     }

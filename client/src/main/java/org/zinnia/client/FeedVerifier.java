@@ -104,6 +104,13 @@ final class FeedVerifier {
             || position.getHeight() != previous.getHeight());
   }
 
+  /** Throws unless a recovery in {@code history} can have displaced saved events of this feed. */
+  void requireDisplaceablePosition(EpochHistory history) {
+    InvalidDataException.require(
+        includeSaved && computeSettledHeight(history) < position.getHeight(),
+        "withdraw_above_height is set, but the cursor has no saved block of a closed epoch");
+  }
+
   /** Most blocks of a long fork can have nothing for this bank. */
   private boolean advanceReversedCount(EpochHistory history) {
     long previousCount = reversedBlockCount;

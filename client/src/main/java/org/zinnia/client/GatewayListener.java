@@ -23,7 +23,8 @@ public interface GatewayListener {
    * A recovery displaced the submission's saved receipt. {@code proof} is verified and has the
    * current receipt; its disposition tells whether the outcome changed. If the key is revoked or
    * the bank suspended, the current receipt can be null; a second call then follows if the number
-   * gets one. A crash can repeat the call.
+   * gets one. A crash can repeat the call. Beyond the bounds for fresh seats, {@code proof} can
+   * name too few culprits for {@link ReversalProof#verify}.
    */
   default void onReversal(Submission submission, ReversalProof proof) {}
 

@@ -192,11 +192,11 @@ final class ReceiptAuditor {
     isAskingNear = prefersNear;
     List<Integer> banks =
         prefersNear ? caller.getRuntime().getDistances().sortByDistance(caller, order) : order;
+    boolean asksEverySeat = prefersNear && blocks.getFirst().hasUnprovenDisplacement();
     for (int attempt = 0; attempt < banks.size(); attempt++, cursor++) {
       int bank = banks.get(Math.floorMod(cursor, banks.size()));
       if (seats.contains(bank)
-          && bank != order.getFirst()
-          && bank != submitBank
+          && (asksEverySeat || (bank != order.getFirst() && bank != submitBank))
           && !caller.isLinkCut(bank)) {
         return bank;
       }
@@ -235,7 +235,7 @@ final class ReceiptAuditor {
             false,
             CALL_TIMEOUT_MILLIS)
         .thenApplyAsync(
-            response -> verifyResolutions(bank, claimed, response),
+            response -> verifyResolutions(bank, claimed, response, nowMillis),
             caller.getRuntime().getWorkers())
         .whenCompleteAsync(
             (conflicting, failure) -> finishQuery(bank, claimed, conflicting, failure),
@@ -248,7 +248,7 @@ final class ReceiptAuditor {
    * branch, which may be lost. Commit certificates come first, because they prove the culprits.
    */
   private List<Claim> verifyResolutions(
-      int bank, List<Claim> claimed, Wire.ResolveBlocksResponse response) {
+      int bank, List<Claim> claimed, Wire.ResolveBlocksResponse response, long requestMillis) {
     caller.acceptView(bank, response.getView());
     InvalidDataException.require(
         response.getResolutionsCount() == claimed.size(),
@@ -278,12 +278,17 @@ final class ReceiptAuditor {
       } else if (status == Wire.BlockResolution.Status.STATUS_DISPLACED
           && claim.block.getDisplacement() == null) {
         claim.block.acceptDisplacement(
-            claim.receipt,
-            new TrackedBlock.Displacement(
-                WireCodec.decodeDisplacement(resolution.getDisplacement()), proofs),
-            getHistory());
+            claim.receipt, decodeDisplacement(resolution, proofs), getHistory());
       } else if (status == Wire.BlockResolution.Status.STATUS_CONFLICTING) {
         conflicting.put(claim.block.getId().height(), claim);
+        if (resolution.getLacksCulprits() && claim.block.getDisplacement() == null) {
+          claim.block.acceptUnprovenDisplacement(
+              claim.receipt,
+              decodeDisplacement(resolution, proofs),
+              getHistory(),
+              bank,
+              requestMillis);
+        }
       }
     }
     if (conflicting.values().stream().anyMatch(Claim::hasCommitCertificate)) {
@@ -292,6 +297,12 @@ final class ReceiptAuditor {
     return conflicting.size() <= 2
         ? List.copyOf(conflicting.values())
         : List.of(conflicting.firstEntry().getValue(), conflicting.lastEntry().getValue());
+  }
+
+  private static TrackedBlock.Displacement decodeDisplacement(
+      Wire.BlockResolution resolution, List<Proof> proofs) {
+    return new TrackedBlock.Displacement(
+        WireCodec.decodeDisplacement(resolution.getDisplacement()), proofs);
   }
 
   private void finishQuery(

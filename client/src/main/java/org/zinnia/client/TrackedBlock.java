@@ -1,12 +1,17 @@
 package org.zinnia.client;
 
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicLong;
 import org.jspecify.annotations.Nullable;
 import org.zinnia.protocol.chain.BlockId;
 import org.zinnia.protocol.chain.BlockProof;
 import org.zinnia.protocol.codec.InvalidDataException;
+import org.zinnia.protocol.committee.BankSet;
+import org.zinnia.protocol.committee.Committee;
+import org.zinnia.protocol.committee.Thresholds;
 import org.zinnia.protocol.epoch.EpochHistory;
 import org.zinnia.protocol.evidence.Proof;
 import org.zinnia.protocol.hash.Digest;
@@ -18,6 +23,9 @@ import org.zinnia.protocol.receipt.ReversalProof;
  * it, so that one question and one verification serve all its receipts. Thread-safe.
  */
 final class TrackedBlock {
+  /** How long a replica gets to prove the culprits from a presented receipt. */
+  private static final long PROOF_TIMEOUT_MILLIS = 30_000;
+
   /** The verified parts of a reversal proof that all receipts of the block have in common. */
   record Displacement(ReversalProof.@Nullable Displacement survivingBlock, List<Proof> proofs) {}
 
@@ -30,6 +38,11 @@ final class TrackedBlock {
   private final AtomicBoolean isBroadcast = new AtomicBoolean();
   private volatile @Nullable BlockProof finalProof;
   private volatile @Nullable Displacement displacement;
+
+  /** By bank, when its replica first showed the displacement without enough culprits. */
+  private final Map<Integer, Long> unprovenSinceMillis = new HashMap<>(0);
+
+  private BankSet timedOutBanks = BankSet.EMPTY;
 
   TrackedBlock(BlockProof proof, long verifiedMillis) {
     this.verifiedMillis = verifiedMillis;
@@ -103,6 +116,30 @@ final class TrackedBlock {
   void acceptDisplacement(Receipt receipt, Displacement candidate, EpochHistory history) {
     new ReversalProof(receipt, candidate.survivingBlock, candidate.proofs, null).verify(history);
     displacement = candidate;
+  }
+
+  /**
+   * Like {@link #acceptDisplacement}, for a candidate with too few culprits. Nothing proves that
+   * there are no more, so it counts only once more seats than the fault bound have found none in
+   * time.
+   */
+  synchronized void acceptUnprovenDisplacement(
+      Receipt receipt, Displacement candidate, EpochHistory history, int bank, long nowMillis) {
+    new ReversalProof(receipt, candidate.survivingBlock, candidate.proofs, null)
+        .verifyWithoutCulpritBound(history);
+    if (nowMillis - unprovenSinceMillis.computeIfAbsent(bank, unused -> nowMillis)
+        >= PROOF_TIMEOUT_MILLIS) {
+      timedOutBanks = timedOutBanks.add(bank);
+    }
+    Committee committee = history.getCommittee();
+    if (timedOutBanks.intersect(committee.getBanks()).size()
+        > Thresholds.getFaultBound(committee.getSize())) {
+      displacement = candidate;
+    }
+  }
+
+  synchronized boolean hasUnprovenDisplacement() {
+    return !unprovenSinceMillis.isEmpty();
   }
 
   /**

@@ -1,7 +1,7 @@
 package org.zinnia.client;
 
 /** No replica gave a valid answer. The message has the last cause. */
-public final class UnavailableException extends RuntimeException {
+public class UnavailableException extends RuntimeException {
   private static final long serialVersionUID = 1;
 
   UnavailableException(String message) {

@@ -282,6 +282,39 @@ class EventFeedTest {
     assertThat(feed.readBatch().isStale()).isFalse();
   }
 
+  /** Replica 3 claims that the credit is final, and later that its branch is lost. */
+  @Test
+  void reportsALostBranchDownToTheFinalHeightOfItsOwnReplica() throws Exception {
+    replicas.stoppedBanks.add(2);
+    feed = openFeedOfBankTwo(Wire.EventCursor.getDefaultInstance());
+    creditBankTwo(7);
+    readUntil(batch -> batch.completeHeight() == 1);
+    replicas.stoppedBanks.clear();
+    readUntil(batch -> batch.cursor().getHeight() == 1);
+    replicas.stoppedBanks.add(2);
+    replicas.chain.recoverFromFork(0);
+    replicas.edits.put(3, batch -> batch.setWithdrawAboveHeight(1));
+
+    assertThatThrownBy(feed::readBatch).isExactlyInstanceOf(UnavailableException.class);
+
+    replicas.stoppedBanks.clear();
+    replicas.edits.put(2, batch -> batch.setWithdrawAboveHeight(1));
+    assertThatThrownBy(feed::readBatch)
+        .isInstanceOfSatisfying(
+            LostBranchException.class, lost -> assertThat(lost.getHeight()).isZero());
+  }
+
+  @Test
+  void withdrawsNoEventOfTheCurrentEpochOnAReplicasRequest() throws Exception {
+    feed = openFeedOfBankTwo(Wire.EventCursor.getDefaultInstance());
+    creditBankTwo(7);
+    readUntil(batch -> batch.completeHeight() == 1);
+
+    replicas.edits.put(2, batch -> batch.setWithdrawAboveHeight(0));
+
+    assertThat(feed.readBatch().failoverReason()).contains("no saved block of a closed epoch");
+  }
+
   @Test
   void takesNoEventFromAReplicaInAnOlderEpoch() throws Exception {
     replicas.chain.recoverFromFork(0);

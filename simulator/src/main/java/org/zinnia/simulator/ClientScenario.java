@@ -59,10 +59,7 @@ final class ClientScenario implements AutoCloseable {
     boolean hasFinality =
         new FinalAudit(simulation.getCluster(), simulation.getMonitor()).isFinalityRequired();
     ClusterOptions options = simulation.getCluster().getOptions();
-    // A client gives up a displaced receipt or event only for a reversal proof.
-    boolean isCompletionPromised =
-        Invariant.BOOKS_EQUAL_THE_LEDGER.isPromised(options)
-            && Invariant.REVERSAL_HAS_PROOF.isPromised(options);
+    boolean isCompletionPromised = Invariant.BOOKS_EQUAL_THE_LEDGER.isPromised(options);
     long deadlineMillis = simulation.getTimeMillis() + COMPLETION_MILLIS;
     while (isCompletionPromised
         && !isComplete(hasFinality)

@@ -172,11 +172,12 @@ public final class FeedReader {
     }
     DisplacedBranch branch = listing.findBranch(lastDelivered);
     if (branch == null) {
-      throw new DataUnavailableException(
+      throw new MissingReversalsException(
           ("the feed delivered the displaced block at height %d, and the replica lacks its branch."
                   + " If this lasts at every replica, withdraw the events above height %d and"
                   + " resume with that start_height")
-              .formatted(lastDelivered.height(), position.finalHeight()));
+              .formatted(lastDelivered.height(), position.finalHeight()),
+          position.finalHeight());
     }
     FeedBatch batch =
         reversals.readBatch(

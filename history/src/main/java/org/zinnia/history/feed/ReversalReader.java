@@ -93,8 +93,9 @@ final class ReversalReader {
         return readBlock(head, view, id, causes, wasDelivered.test(id));
       }
       if (branch.listOwnBlocks().stream().anyMatch(wasDelivered)) {
-        throw new DataUnavailableException(
-            "the replica cannot prove yet who displaced the block at height " + id.height());
+        throw new MissingReversalsException(
+            "the replica cannot prove yet who displaced the block at height " + id.height(),
+            branch.getForkHeight());
       }
       state = FeedBatch.State.UNPROVEN_REVERSALS;
     }

@@ -97,6 +97,23 @@ public record ReversalProof(
    * {@link EpochHistory#classifyBlockProof} finds the current receipt saved or final.
    */
   public BankSet verify(EpochHistory history) {
+    BankSet culprits = verifyWithoutCulpritBound(history);
+    int epoch = displacedReceipt.getEpoch();
+    int requiredCount = Thresholds.getFaultBound(history.getCommittee(epoch).getSize()) + 1;
+    InvalidDataException.require(
+        culprits.size() >= requiredCount,
+        "proofs name %d replicas, %d required; only the seats and the offenses up to epoch %d count",
+        culprits.size(),
+        requiredCount,
+        epoch);
+    return culprits;
+  }
+
+  /**
+   * Like {@link #verify}, but accepts any number of culprits. Fresh seats can displace a block
+   * without one.
+   */
+  public BankSet verifyWithoutCulpritBound(EpochHistory history) {
     displacedReceipt.verify(history);
     int epoch = displacedReceipt.getEpoch();
     InvalidDataException.require(
@@ -105,15 +122,7 @@ public record ReversalProof(
     verifyCurrentReceipt(history);
     proofs.forEach(proof -> proof.verify(history.getVerifier()));
     Committee committee = history.getCommittee(epoch);
-    BankSet culprits = committee.findBanks(Proof.collectKeys(selectCauses(proofs, history, epoch)));
-    int requiredCount = Thresholds.getFaultBound(committee.getSize()) + 1;
-    InvalidDataException.require(
-        culprits.size() >= requiredCount,
-        "proofs name %d replicas, %d required; only the seats and the offenses up to epoch %d count",
-        culprits.size(),
-        requiredCount,
-        epoch);
-    return culprits;
+    return committee.findBanks(Proof.collectKeys(selectCauses(proofs, history, epoch)));
   }
 
   /** The part of {@link #verify} that differs between the receipts of one displaced block. */

@@ -9,10 +9,9 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.random.RandomGenerator;
-import java.util.regex.Matcher;
-import java.util.regex.Pattern;
 import org.zinnia.client.EventFeed;
 import org.zinnia.client.EventId;
+import org.zinnia.client.LostBranchException;
 import org.zinnia.client.QueryClient;
 import org.zinnia.client.UnavailableException;
 import org.zinnia.client.grpc.Wire;
@@ -33,9 +32,6 @@ public final class FeedConsumer {
 
   private static final int TICK_MILLIS = 100;
   private static final int POLLS_PER_TICK = 5;
-  private static final long LASTING_REFUSAL_MILLIS = 30_000;
-  private static final Pattern MISSING_BRANCH =
-      Pattern.compile("withdraw the events above height (\\d+)");
 
   private final GatewayNetwork network;
   private final RandomGenerator random;
@@ -51,7 +47,7 @@ public final class FeedConsumer {
   private int sideIndex;
   private ClientProcess process;
   private EventFeed feed;
-  private long refusedSinceMillis = -1;
+
   private String status = "no batch";
   private boolean isCrashing = true;
 
@@ -109,6 +105,8 @@ public final class FeedConsumer {
       for (int count = 0; count < POLLS_PER_TICK; count++) {
         Optional.ofNullable(feed.pollBatch()).ifPresent(this::bookBatch);
       }
+    } catch (LostBranchException exception) {
+      withdrawEvents(exception);
     } catch (UnavailableException exception) {
       handleRefusal(String.valueOf(exception.getMessage()));
     } catch (InterruptedException exception) {
@@ -134,7 +132,7 @@ public final class FeedConsumer {
     if (batch.mayRepeat()) {
       incidents.add(Incident.OMISSION);
     }
-    refusedSinceMillis = batch.replicaBank() == bank ? -1 : refusedSinceMillis;
+
     cursor = batch.cursor();
     status =
         "bank=%d epoch=%d completeHeight=%d confirmedHeight=%d transfers=%d reversals=%d isStale=%b mayRepeat=%b failoverReason=%s"
@@ -149,31 +147,19 @@ public final class FeedConsumer {
                 batch.mayRepeat(),
                 batch.failoverReason());
     network.getCluster().getTrace().record(Trace.Level.COMMITS, this, () -> status);
-    Optional.ofNullable(batch.failoverReason()).ifPresent(this::checkMissingBranch);
   }
 
   private void handleRefusal(String reason) {
     status = reason;
     network.getCluster().getTrace().record(Trace.Level.COMMITS, this, () -> status);
-    checkMissingBranch(reason);
   }
 
-  /** Only the bank's own replica is believed when it says that a booked branch is lost. */
-  private void checkMissingBranch(String reason) {
-    Matcher matcher = MISSING_BRANCH.matcher(reason);
-    if (!reason.startsWith("replica " + bank + ":") || !matcher.find()) {
-      return;
-    }
-    refusedSinceMillis = refusedSinceMillis < 0 ? process.getNowMillis() : refusedSinceMillis;
-    if (process.getNowMillis() - refusedSinceMillis >= LASTING_REFUSAL_MILLIS) {
-      long startHeight = Long.parseLong(matcher.group(1));
-      incidents.add(Incident.MISSING_BRANCH);
-      books.values().removeIf(height -> height > startHeight);
-      cursor = Wire.EventCursor.newBuilder().setStartHeight(startHeight).build();
-      refusedSinceMillis = -1;
-      feed.close();
-      feed = openFeed();
-    }
+  private void withdrawEvents(LostBranchException exception) {
+    incidents.add(Incident.MISSING_BRANCH);
+    books.values().removeIf(height -> height > exception.getHeight());
+    cursor = exception.getCursor();
+    feed.close();
+    feed = openFeed();
   }
 
   private EventFeed openFeed() {

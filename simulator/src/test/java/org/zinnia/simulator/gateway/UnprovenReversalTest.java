@@ -15,6 +15,7 @@ import org.zinnia.client.EventFeed;
 import org.zinnia.client.EventId;
 import org.zinnia.client.GatewayClient;
 import org.zinnia.client.GatewayListener;
+import org.zinnia.client.LostBranchException;
 import org.zinnia.client.QueryClient;
 import org.zinnia.client.Submission;
 import org.zinnia.client.UnavailableException;
@@ -30,7 +31,6 @@ import org.zinnia.simulator.world.ClusterOptions;
 import org.zinnia.simulator.world.GovernancePlan;
 import org.zinnia.simulator.world.Host;
 import org.zinnia.simulator.world.SimulatedConsortium;
-import org.zinnia.testing.ExpectedFailure;
 
 /**
  * Five honest replicas save a transfer and are destroyed. Three fresh seats and a waiver close the
@@ -63,7 +63,6 @@ class UnprovenReversalTest {
   private EventFeed feed;
 
   @Test
-  @ExpectedFailure("the submission has a final result")
   void reportsTheReversalAndSubmitsTheTransferAgain() {
     Submission submission = saveTransfer();
     Receipt saved = submission.getCurrentResult().receipt();
@@ -83,7 +82,6 @@ class UnprovenReversalTest {
   /** Bank 1 keeps its replica, and bank 2 gets a fresh seat. */
   @ParameterizedTest
   @ValueSource(ints = {1, 2})
-  @ExpectedFailure("the displaced event is withdrawn")
   void withdrawsTheEventsOfTheLostBranchAndResumesTheFeed(int bank) {
     Submission submission = saveTransfer();
     EventId displaced = EventId.of(submission.getCurrentResult().receipt());
@@ -172,6 +170,11 @@ class UnprovenReversalTest {
                     bookedHeights.put(EventId.of(receipt), receipt.blockProof().header().height()));
         cursor = batch.cursor();
       }
+    } catch (LostBranchException exception) {
+      bookedHeights.values().removeIf(height -> height > exception.getHeight());
+      cursor = exception.getCursor();
+      feed.close();
+      openFeed(bank);
     } catch (UnavailableException _) {
       // The next poll tries every replica again.
     } catch (InterruptedException exception) {

@@ -31,7 +31,6 @@ final class FeedCheck {
   private final Map<BlockId, Long> deliveryMicrosByBlock = new HashMap<>();
   private long deliveredHeight;
   private long lastReversalMicros;
-  private boolean hasStopped;
 
   /** Both collections hold transfer keys, because a run at the peak has 15 million events. */
   private record BlockEvents(int epoch, LongSet events, Long2LongMap reversalMicros) {}
@@ -104,27 +103,6 @@ final class FeedCheck {
         });
   }
 
-  /**
-   * No replica can withdraw the events of a lost branch, so a feed must stop on it. If this one
-   * has, only its events below that branch are checked.
-   */
-  void dropLostBranch(ChainExport chain) {
-    long survivingHeight =
-        deliveryMicrosByBlock.keySet().stream()
-            .filter(chain::containsBlock)
-            .mapToLong(BlockId::height)
-            .max()
-            .orElse(0);
-    hasStopped =
-        blocks
-            .entrySet()
-            .removeIf(
-                block ->
-                    block.getKey().height() > survivingHeight
-                        && !block.getValue().events.isEmpty());
-    deliveredHeight = hasStopped ? survivingHeight : deliveredHeight;
-  }
-
   /** Requires that the history has been replayed into {@code transfers}. */
   void checkEvents(
       ClusterShape shape, TransferTable transfers, ChainExport chain, Verdicts verdicts) {
@@ -133,7 +111,7 @@ final class FeedCheck {
           // Another shard's transfers can follow the end of the shard that read the feed.
           boolean isDue =
               transfer.getHeight() <= deliveredHeight
-                  || (transfer.gateway() == bank && !isFinalFeed && !hasStopped);
+                  || (transfer.gateway() == bank && !isFinalFeed);
           if (transfer.getOutcome() == Outcome.APPLIED && transfer.involvesBank(shape, bank)) {
             BlockId block = Objects.requireNonNull(chain.findId(transfer.getHeight()));
             BlockEvents delivered = blocks.get(block);

@@ -165,14 +165,15 @@ public final class PromiseChecker {
       Scenario scenario, BankSet servedBanks, ChainExport chain, FaultBounds bounds) {
     for (int bank : scenario.getSavedFeedBanks().intersect(servedBanks).toArray()) {
       FeedCheck savedFeed = log.getFeed(bank, false);
-      if (bounds.wasOnLostBranch(bank)) {
-        savedFeed.dropLostBranch(chain);
-      }
+
       savedFeed.checkEvents(input.shape(), log.getTransfers(), chain, verdicts);
       if (scenario.getFinalFeedBanks().contains(bank)) {
         FeedCheck finalFeed = log.getFeed(bank, true);
         finalFeed.checkEvents(input.shape(), log.getTransfers(), chain, verdicts);
-        finalFeed.checkReversals(savedFeed, log.getTransfers(), verdicts);
+        // No replica can list the reversals of a lost branch.
+        if (!bounds.wasOnLostBranch(bank)) {
+          finalFeed.checkReversals(savedFeed, log.getTransfers(), verdicts);
+        }
       }
     }
   }

@@ -1,12 +1,23 @@
 package org.zinnia.testbed.load;
 
 import java.util.concurrent.atomic.AtomicLong;
+import org.jspecify.annotations.Nullable;
 import org.zinnia.client.grpc.Wire;
 
 /** How far one feed has advanced. Thread-safe. */
 final class FeedProgress {
   private final AtomicLong eventCount = new AtomicLong();
   private volatile long finalHeight;
+  private volatile boolean isAwaitingBranch;
+
+  /** {@code reason} is why the bank's own replica does not serve the feed, or null. */
+  void recordFailure(@Nullable String reason) {
+    isAwaitingBranch = reason != null && reason.contains("the replica lacks its branch");
+  }
+
+  boolean isAwaitingBranch() {
+    return isAwaitingBranch;
+  }
 
   void recordBatch(Wire.EventCursor cursor, int batchEventCount) {
     eventCount.addAndGet(batchEventCount);

@@ -208,7 +208,7 @@ final class GatewayRecorder implements GatewayListener, Closeable {
     writer.close();
   }
 
-  private void recordFeedEvent(int bank, Receipt receipt, boolean isReversal, boolean isFinalFeed) {
+  void recordFeedEvent(int bank, Receipt receipt, boolean isReversal, boolean isFinalFeed) {
     writer.writeRecord(
         new TrafficRecord.FeedEvent(
             WallClock.getMicros(),

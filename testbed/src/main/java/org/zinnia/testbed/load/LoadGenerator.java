@@ -213,6 +213,7 @@ public final class LoadGenerator implements Closeable {
         isSent
             && getCounts().getPendingCount() == 0
             && (epoch > 0 || scenario.listForks().isEmpty())
+            && feeds.stream().noneMatch(FeedProgress::isAwaitingBranch)
             && statuses.stream()
                 .allMatch(status -> status.epoch() == epoch && status.pendingCount() == 0);
     int unaccountedCount = statuses.stream().mapToInt(ClientStatus::unaccountedCount).sum();

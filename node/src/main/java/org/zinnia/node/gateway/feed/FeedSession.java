@@ -11,6 +11,7 @@ import org.zinnia.history.feed.FeedBatch;
 import org.zinnia.history.feed.FeedCursor;
 import org.zinnia.history.feed.FeedFilter;
 import org.zinnia.history.feed.FeedReader;
+import org.zinnia.history.feed.MissingReversalsException;
 import org.zinnia.ledger.api.DataUnavailableException;
 import org.zinnia.node.gateway.common.ChainAccess;
 import org.zinnia.node.gateway.common.Principal;
@@ -29,12 +30,22 @@ public final class FeedSession {
 
   /** The parts of the gateway API that all sessions of a replica share. */
   public record Source(
-      ReplicaHost host, ReplicaViews views, ChainAccess chain, BranchRegistry branches) {}
+      ReplicaHost host,
+      ReplicaViews views,
+      ChainAccess chain,
+      BranchRegistry branches,
+      ReversalTimeouts reversalTimeouts) {
+    public Source(
+        ReplicaHost host, ReplicaViews views, ChainAccess chain, BranchRegistry branches) {
+      this(host, views, chain, branches, new ReversalTimeouts());
+    }
+  }
 
   private final Source source;
   private final Principal principal;
   private final FeedCodec codec;
   private final FeedReader reader;
+  private final boolean sendsWithdrawalHeight;
   private FeedCursor.Position sentPosition;
   private int knownEpoch;
   private long lastReadMillis;
@@ -58,6 +69,7 @@ public final class FeedSession {
     reader = new FeedReader(source.chain, source.branches, filter, codec.decodeCursor(request));
     sentPosition = reader.getCursor().position();
     knownEpoch = request.getKnownEpoch();
+    sendsWithdrawalHeight = request.getWithWithdrawalHeight() && request.getIncludeSaved();
     lastReadMillis = nowMillis;
   }
 
@@ -81,6 +93,15 @@ public final class FeedSession {
       if (nowMillis - lastReadMillis < REFUSAL_DELAY_MILLIS) {
         return false;
       }
+      if (exception instanceof MissingReversalsException missing
+          && missing.getRetainedHeight() >= previous.position().finalHeight()
+          && isWithdrawalDue(head, nowMillis)) {
+        sender.accept(
+            Wire.EventBatch.newBuilder()
+                .setView(source.views.createView(head, knownEpoch))
+                .setWithdrawAboveHeight(previous.position().finalHeight())
+                .build());
+      }
       throw exception;
     }
     FeedCursor cursor = reader.getCursor();
@@ -101,6 +122,14 @@ public final class FeedSession {
       sender.accept(message.build());
     }
     return !cursor.equals(previous);
+  }
+
+  /** The branches that a decision lists will arrive, because its voters hold them. */
+  private boolean isWithdrawalDue(ChainHead head, long nowMillis) {
+    return sendsWithdrawalHeight
+        && source.branches.listBranches(head).missingTips().isEmpty()
+        && source.reversalTimeouts.recordRefusal(
+            principal.getBank(), reader.getCursor().position(), nowMillis);
   }
 
   /** The time in which the caller did not read does not count toward a refusal. */

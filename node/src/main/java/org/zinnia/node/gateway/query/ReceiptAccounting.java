@@ -87,7 +87,8 @@ public final class ReceiptAccounting {
       Wire.BlockResolution resolution = resolutions.getIfPresent(key);
       resolution = resolution != null ? resolution : resolveBlock(head, key);
       hasFinalBlock |= resolution.getStatus() == Wire.BlockResolution.Status.STATUS_FINAL;
-      if (resolution.getStatus() == Wire.BlockResolution.Status.STATUS_DISPLACED) {
+      if (resolution.getStatus() == Wire.BlockResolution.Status.STATUS_DISPLACED
+          || resolution.getLacksCulprits()) {
         displacedEpoch = Math.max(displacedEpoch, key.certificateEpoch);
       }
       response.addResolutions(resolution);
@@ -198,14 +199,20 @@ public final class ReceiptAccounting {
     } else if (committedId == null
         && !(isClosed && id.height() > head.history().getStartHeader(epoch + 1).height())) {
       return resolution.build();
-    } else if (!isClosed || reader.findCauses(epoch) == null) {
+    } else if (!isClosed) {
       return resolution.setStatus(Wire.BlockResolution.Status.STATUS_CONFLICTING).build();
     } else {
       try {
         resolution.setDisplacement(
             WireCodec.encodeDisplacement(reader.readDisplacement(epoch, id.height())));
       } catch (DataUnavailableException exception) {
-        return resolution.build();
+        return resolution.setStatus(Wire.BlockResolution.Status.STATUS_CONFLICTING).build();
+      }
+      if (reader.findCauses(epoch) == null) {
+        return resolution
+            .setStatus(Wire.BlockResolution.Status.STATUS_CONFLICTING)
+            .setLacksCulprits(true)
+            .build();
       }
       resolution.setStatus(Wire.BlockResolution.Status.STATUS_DISPLACED);
     }
