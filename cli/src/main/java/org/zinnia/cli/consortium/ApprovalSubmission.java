@@ -15,6 +15,7 @@ import java.util.concurrent.ExecutionException;
 import java.util.concurrent.ExecutorCompletionService;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
+import java.util.concurrent.Future;
 import org.zinnia.cli.base.CommandException;
 import org.zinnia.cli.base.ExitCodes;
 import org.zinnia.client.ClientRuntime;
@@ -53,7 +54,8 @@ public final class ApprovalSubmission {
     BankSet applied = BankSet.EMPTY;
     boolean isRejected = false;
     long deadlineNanos = System.nanoTime() + timeout.toNanos();
-    Map<Integer, Entry> entriesByBank = new HashMap<>();
+    // A bank can have a second signature, under a replaced key, which replicas refuse.
+    Map<Future<Optional<Receipt>>, Entry> entriesByResult = new HashMap<>();
     NavigableMap<Long, Entry> appliedByHeight = new TreeMap<>();
     try (ExecutorService threads = Executors.newVirtualThreadPerTaskExecutor()) {
       CompletionService<Optional<Receipt>> results = new ExecutorCompletionService<>(threads);
@@ -61,11 +63,11 @@ public final class ApprovalSubmission {
         Entry entry =
             new Entry(
                 proposal.epoch(), proposal.createContent(signature.bank()), signature.signature());
-        entriesByBank.put(signature.bank(), entry);
-        results.submit(() -> submitEntry(signature.bank(), entry));
+        entriesByResult.put(results.submit(() -> submitEntry(signature.bank(), entry)), entry);
       }
       for (int count = 0; count < signatures.size() && applied.size() < requiredCount; count++) {
-        Receipt receipt = results.take().get().orElse(null);
+        Future<Optional<Receipt>> result = results.take();
+        Receipt receipt = result.get().orElse(null);
         if (receipt != null) {
           int bank = Ids.getGatewayBank(receipt.content().gatewayId());
           failures.put(bank, receipt.outcome().name());
@@ -74,7 +76,7 @@ public final class ApprovalSubmission {
             applied = applied.add(bank);
             appliedByHeight.put(
                 receipt.blockProof().header().height(),
-                Objects.requireNonNull(entriesByBank.get(bank)));
+                Objects.requireNonNull(entriesByResult.get(result)));
           }
         }
       }
