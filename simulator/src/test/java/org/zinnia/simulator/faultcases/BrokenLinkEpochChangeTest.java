@@ -13,6 +13,7 @@ import org.zinnia.protocol.committee.BankSet;
 import org.zinnia.protocol.hash.Digest;
 import org.zinnia.simulator.world.Host;
 import org.zinnia.simulator.world.SimulatedConsortium;
+import org.zinnia.testing.ExpectedFailure;
 
 /** All four seats must sign, and two of them have no link to each other. */
 class BrokenLinkEpochChangeTest {
@@ -49,6 +50,28 @@ class BrokenLinkEpochChangeTest {
 
     relayNotice(script, 3, 0);
     assertThat(script.loadSignerState(0).report()).isNotNull();
+  }
+
+  /** A started replica signs only after direct answers of a sufficient set. */
+  @Test
+  @ExpectedFailure("the epoch after a restart behind a broken link")
+  void closesTheEpochAfterARestartBehindTheBrokenLink() {
+    var script = new ScriptedCluster(4, BankSet.EMPTY);
+    script.runUnderLoad(5);
+    script
+        .simulation
+        .getNetwork()
+        .partitionHosts(List.of(script.getHost(2)), List.of(script.getHost(3)), false);
+    script.freezeEpoch();
+    script.runUntilAll(script.getBanks(), ReplicaStatus::isStale);
+    script.simulation.runFor(1_000);
+
+    script.restartBanks(BankSet.of(3));
+    script.simulation.runFor(60_000);
+
+    assertThat(script.getStatus(0).epoch())
+        .as("the epoch after a restart behind a broken link")
+        .isOne();
   }
 
   /** Sends replica 0 a notice for seat 3 and epoch 0. */

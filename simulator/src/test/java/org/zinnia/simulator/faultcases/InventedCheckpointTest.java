@@ -2,6 +2,7 @@ package org.zinnia.simulator.faultcases;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 import org.zinnia.consensus.message.GossipMessage;
@@ -10,15 +11,44 @@ import org.zinnia.protocol.chain.StatementKind;
 import org.zinnia.protocol.committee.BankSet;
 import org.zinnia.protocol.hash.Digest;
 import org.zinnia.simulator.world.MemoryDisk;
+import org.zinnia.testing.ExpectedFailure;
 
 /** Epoch 1 freezes before its first checkpoint. Seat 6 has all keys of epoch 0. */
 class InventedCheckpointTest {
   private static final BankSet HONEST = ScriptedCluster.createRange(0, 6);
+  private static final Digest INVENTED_ROOT = Digest.compute(new byte[1]);
 
   @ParameterizedTest
   @ValueSource(booleans = {false, true})
   void servesStaleReadsAlthoughOneSeatNamesAnInventedCheckpoint(boolean isCheckpointBlock) {
-    var script = new ScriptedCluster(7, BankSet.of(6));
+    assertReadableAfterForgery(new ScriptedCluster(7, BankSet.of(6)), isCheckpointBlock);
+  }
+
+  @Test
+  void refutesABlockThatIsNoCheckpointWithoutAQuorum() {
+    assertReadableAfterForgery(createClusterWithoutStatusQuorum(), false);
+  }
+
+  @Test
+  @ExpectedFailure("lacks the checkpoints of the closed epochs")
+  void refutesTheRootOfAnUncertifiedCheckpointWithoutAQuorum() {
+    assertReadableAfterForgery(createClusterWithoutStatusQuorum(), true);
+  }
+
+  private static ScriptedCluster createClusterWithoutStatusQuorum() {
+    var script = new ScriptedCluster(7, BankSet.of(4, 5, 6));
+    script.dropMessages(
+        (sender, _, message) ->
+            sender.isMalicious()
+                && message instanceof GossipMessage.Status status
+                && status.epoch() == 1
+                && !ScriptedCluster.hasCertificate(
+                    message, statement -> statement.dataDigest().equals(INVENTED_ROOT)));
+    return script;
+  }
+
+  private static void assertReadableAfterForgery(
+      ScriptedCluster script, boolean isCheckpointBlock) {
     script.runUntilAll(script.getBanks(), status -> status.checkpointHeight() > 10);
     script.dropMessages(
         (_, _, message) -> ScriptedCluster.hasVote(message, vote -> vote.kind().isCheckpoint()));
@@ -35,7 +65,7 @@ class InventedCheckpointTest {
       height++;
     }
     Statement invented =
-        Statement.forAttestation(0, disk.getCommittedId(height), Digest.compute(new byte[1]))
+        Statement.forAttestation(0, disk.getCommittedId(height), INVENTED_ROOT)
             .withKind(StatementKind.CONFIRM);
 
     script.simulation.sendCertificate(
