@@ -25,9 +25,10 @@ The simulator hid this: its payer had one host, lost its journal only with nothi
 - The state has the height of the last applied claim, so a replay normally reads no block for claims. Its chunks precede the account pages.
 - An entry with another token does not compete with a pending one at a replica. It is refused with that entry and sent again.
 
-**Failed attempt.** The first client repeated the survey after the claim that replaced it, and so claimed forever.
+**Failed attempts.** The first client repeated the survey after the claim that replaced it, and so claimed forever. A recovery that displaced a final claim stopped the journal for good; with that proof, the client now forgets its claims.
+Displaced claims appeared as reversals, and are now left out of feeds and incidents. Claims had no limit for a block, so one gateway could have filled the undo log.
 
 **Cost.** Each sending process adds an entry and a commit before its first order, and a takeover waits for finality. A second journal's claim can revert displaced transfers, with proof.
-Without a quorum in reach, each pause of 2 s costs two failed surveys and a claim. The state, the operations and the journal have new elements within their format versions 3.
+Without a quorum in reach, each pause of 2 s costs two failed surveys and a claim. `backup export-accounts` counts claims as missing entries. The state, the operations and the journal have new elements within their format versions 3.
 
 **Tests.** `ClaimTest`, `JournalClaimTest`, the last four cases of `JournalFailoverTest`, and the simulator's payer, which now has two hosts and no exemption.

@@ -59,7 +59,7 @@ public final class GatewayClient implements AutoCloseable {
 
     /**
      * Keeps a journal in {@code directory}, which is created if needed. Idempotency keys need one.
-     * It serves one host at a time; hosts that may overlap need an {@link OrderTable}.
+     * A host that sends fences the others; hosts that share the load need an {@link OrderTable}.
      */
     public Builder setJournalDirectory(Path directory) {
       journalDirectory = directory;

@@ -61,9 +61,9 @@ class JournalClaimTest {
       var copy = process.openClient(standby);
       var submissions =
           List.of(
+              original.submit("second", SECOND),
               copy.submit("third", THIRD),
-              copy.submit("second", SECOND),
-              original.submit("second", SECOND));
+              copy.submit("second", SECOND));
       assertThat(submissions)
           .allMatch(submission -> process.awaitFinal(submission).getOutcome() == Kind.APPLIED);
     }

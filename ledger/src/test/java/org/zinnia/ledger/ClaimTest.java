@@ -12,6 +12,7 @@ import static org.zinnia.protocol.entry.Outcome.APPLIED;
 import static org.zinnia.protocol.entry.Outcome.CANCELLED;
 import static org.zinnia.protocol.entry.Outcome.REJECTED_ALREADY_EXISTS;
 import static org.zinnia.protocol.entry.Outcome.REJECTED_MALFORMED;
+import static org.zinnia.protocol.entry.Outcome.SKIPPED_DEFERRED;
 import static org.zinnia.protocol.entry.Outcome.SKIPPED_SEQUENCE_GAP;
 import static org.zinnia.protocol.entry.Outcome.SKIPPED_SEQUENCE_USED;
 import static org.zinnia.protocol.entry.Outcome.SKIPPED_WRONG_EPOCH;
@@ -19,6 +20,7 @@ import static org.zinnia.protocol.entry.Outcome.SKIPPED_WRONG_EPOCH;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Random;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -75,6 +77,14 @@ class ClaimTest {
             REJECTED_MALFORMED,
             APPLIED);
     assertThat(chain.ledger.getGateway(GATEWAY).getNextSequence()).isEqualTo(4);
+  }
+
+  @Test
+  void defersClaimsBeyondTheirBanksLimitForABlock() {
+    var claims =
+        IntStream.range(0, 257).mapToObj(index -> createClaim(index, index, index + 1, 0)).toList();
+    assertThat(chain.executeEntries(claims)).endsWith(APPLIED, SKIPPED_DEFERRED);
+    assertThat(chain.executeEntries(claims.getLast())).containsExactly(APPLIED);
   }
 
   @Test

@@ -90,6 +90,6 @@ final class ClientScenario implements AutoCloseable {
   }
 
   private ClientAudit createAudit() {
-    return new ClientAudit(simulation.getCluster(), simulation.getMonitor());
+    return new ClientAudit(simulation.getCluster());
   }
 }

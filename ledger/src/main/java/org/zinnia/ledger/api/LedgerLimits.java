@@ -41,5 +41,8 @@ public final class LedgerLimits {
   /** How often a replayed transfer that lacks funds is tried again. */
   public static final int MAXIMUM_RETRY_PASSES = 8;
 
+  /** Each applied claim stays in the undo log, and in the memory of a replay. */
+  public static final int MAXIMUM_CLAIMS_PER_BANK_AND_BLOCK = 256;
+
   private LedgerLimits() {}
 }

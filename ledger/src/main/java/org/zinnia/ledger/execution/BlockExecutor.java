@@ -1,7 +1,9 @@
 package org.zinnia.ledger.execution;
 
+import java.util.Arrays;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
+import org.zinnia.ledger.api.LedgerLimits;
 import org.zinnia.ledger.api.RuleVersion;
 import org.zinnia.ledger.signature.SignatureVerdicts;
 import org.zinnia.ledger.state.AccountTable;
@@ -33,6 +35,7 @@ public final class BlockExecutor {
   private final AccountTable accounts;
   private final AdminExecutor adminExecutor;
   private final UndoLog undoLog;
+  private final int[] claimCountsByBank = new int[Ids.MAXIMUM_BANK_COUNT];
   private BlockContext block = BlockContext.GENESIS;
 
   public BlockExecutor(LedgerState state, AdminExecutor adminExecutor) {
@@ -44,6 +47,7 @@ public final class BlockExecutor {
 
   public void beginBlock(BlockContext nextBlock) {
     block = nextBlock;
+    Arrays.fill(claimCountsByBank, 0);
     adminExecutor.beginBlock(block);
     undoLog.selectBlock(block.height());
     // Only a chain that version 0.1.0 started can have gateways that cannot decode a deadline.
@@ -78,6 +82,11 @@ public final class BlockExecutor {
           }
           if (!verdicts.isSigned(batch, index, position, gateway.getKey())) {
             return Outcome.SKIPPED_INVALID_SIGNATURE;
+          }
+          if (isClaimSequence(gateway, batch.getSequence(index))
+              && ++claimCountsByBank[Ids.getGatewayBank(gateway.getId())]
+                  > LedgerLimits.MAXIMUM_CLAIMS_PER_BANK_AND_BLOCK) {
+            return Outcome.SKIPPED_DEFERRED;
           }
           Outcome refusal = checkTransfer(gateway, batch, index);
           Outcome outcome = refusal != null ? refusal : applyOperation(gateway, batch, index);

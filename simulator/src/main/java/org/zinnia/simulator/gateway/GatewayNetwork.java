@@ -74,9 +74,4 @@ public final class GatewayNetwork {
         host,
         (_, api) -> api != null && api.replica == host.getReplica() ? api : new ReplicaApi(host));
   }
-
-  /** Returns whether clients reach only their own side of a fork attack. */
-  boolean isSplit() {
-    return cluster.getGateways().getFirst().getReachableHosts() != null;
-  }
 }

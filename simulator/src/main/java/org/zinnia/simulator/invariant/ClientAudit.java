@@ -34,7 +34,7 @@ public final class ClientAudit {
   private final List<Execution> executions = new ArrayList<>();
 
   /** Reads the longest honest history. */
-  public ClientAudit(Cluster cluster, SafetyMonitor monitor) {
+  public ClientAudit(Cluster cluster) {
     this.cluster = cluster;
     options = cluster.getOptions();
     Host reference =
