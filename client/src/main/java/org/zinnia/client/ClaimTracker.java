@@ -266,13 +266,16 @@ final class ClaimTracker implements ReceiptAuditor.Handler {
     }
     ownClaim = null;
     isActive = false;
-    if (hasOpenClaim) {
-      long firstSequence = chain.getOpenClaim(0).firstSequence();
-      chain.dropOpenClaims();
-      handler.onClaimFailed(firstSequence);
+    Operation.Claim failed = hasOpenClaim ? chain.getOpenClaim(0) : null;
+    chain.dropOpenClaims();
+    // A handler can apply later receipts, so the anchor must move before any is called.
+    if (isApplied && operation instanceof Operation.Claim) {
+      chain.advanceAnchor(receipt);
+    }
+    if (failed != null) {
+      handler.onClaimFailed(failed.firstSequence());
     }
     if (isApplied && operation instanceof Operation.Claim claim) {
-      chain.advanceAnchor(receipt);
       handler.onForeignClaim(claim.firstSequence());
     }
   }

@@ -50,7 +50,8 @@ class SeededRunTest {
   @ParameterizedTest(name = "{1}")
   @CsvSource({
     "83773, a winner block is corrupt before the replay",
-    "85227, no peer holds the state of the highest checkpoint"
+    "85227, no peer holds the state of the highest checkpoint",
+    "1069, two final claims of other journals moved the anchor back"
   })
   void keepsEveryPromiseInARunThatOnceFailed(long seed, String description) {
     var result =
