@@ -2,7 +2,7 @@ package org.zinnia.cli.consortium;
 
 import java.time.Duration;
 import java.util.Arrays;
-import java.util.HashMap;
+import java.util.IdentityHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
@@ -55,7 +55,7 @@ public final class ApprovalSubmission {
     boolean isRejected = false;
     long deadlineNanos = System.nanoTime() + timeout.toNanos();
     // A bank can have a second signature, under a replaced key, which replicas refuse.
-    Map<Future<Optional<Receipt>>, Entry> entriesByResult = new HashMap<>();
+    IdentityHashMap<Future<Optional<Receipt>>, Entry> entriesByResult = new IdentityHashMap<>();
     NavigableMap<Long, Entry> appliedByHeight = new TreeMap<>();
     try (ExecutorService threads = Executors.newVirtualThreadPerTaskExecutor()) {
       CompletionService<Optional<Receipt>> results = new ExecutorCompletionService<>(threads);
