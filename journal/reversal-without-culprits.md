@@ -17,6 +17,6 @@ No key has broken a rule, so any proof would name an honest replica. Keeping mor
 
 **Rejected.** With a new field in the batch, programs that ignore it would credit a resubmitted transfer twice. A cursor with every receipt that is not final would grow without bound in a fork.
 
-**Cost and limits.** Both wait at least 30 s. A program must handle the exception, because only it still has those events. A revoked gateway or a suspended bank gets no call for such a reversal.
+**Cost and limits.** Both wait at least 30 s. A program must handle the exception, because only it still has those events.
 
 **Tests.** `UnprovenReversalTest`, and `EventFeedTest` for false claims. The simulator now checks orders and books in these runs, and `LostBranchRunTest` the whole feed.

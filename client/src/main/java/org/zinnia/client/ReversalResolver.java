@@ -99,6 +99,7 @@ final class ReversalResolver {
             .setKnownEpoch(caller.getRuntime().getHistory().getEpoch())
             .setReceipt(WireCodec.encodeValue(query.displacedReceipt))
             .setWithWinnerPaths(true)
+            .setAcceptsMissingCulprits(true)
             .build();
     callCount++;
     // After a failed call or an invalid answer the query stays open for the next replica.

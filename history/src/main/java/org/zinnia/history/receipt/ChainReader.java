@@ -128,6 +128,12 @@ public final class ChainReader {
    * and the replica can read what became of its sequence number.
    */
   public @Nullable ReversalProof findReversalProof(Receipt receipt) {
+    return findReversalProof(receipt, /* acceptsMissingCulprits= */ false);
+  }
+
+  /** With {@code acceptsMissingCulprits}, the result names no culprit if too few are proven. */
+  public @Nullable ReversalProof findReversalProof(
+      Receipt receipt, boolean acceptsMissingCulprits) {
     int epoch = receipt.getEpoch();
     BlockId displacedId = receipt.blockProof().header().computeId();
     if (epoch >= head.history().getEpoch()
@@ -136,6 +142,9 @@ public final class ChainReader {
       return null;
     }
     List<Proof> causes = findCauses(epoch);
+    if (causes == null && acceptsMissingCulprits) {
+      causes = List.of();
+    }
     EntryContent content = receipt.content();
     Receipt current = findReceipt(content.gatewayId(), content.sequence());
     boolean isKnown =

@@ -21,6 +21,9 @@ import org.zinnia.client.Submission;
 import org.zinnia.client.UnavailableException;
 import org.zinnia.client.grpc.Wire;
 import org.zinnia.protocol.committee.BankSet;
+import org.zinnia.protocol.entry.Batch;
+import org.zinnia.protocol.entry.Entry;
+import org.zinnia.protocol.entry.EntryContent;
 import org.zinnia.protocol.entry.Ids;
 import org.zinnia.protocol.entry.Operation;
 import org.zinnia.protocol.entry.Outcome;
@@ -77,6 +80,29 @@ class UnprovenReversalTest {
     assertThat(current.content()).isEqualTo(saved.content());
     assertThat(current.outcome()).isEqualTo(Outcome.APPLIED);
     assertThat(reversals).extracting(EventId::of).containsExactly(EventId.of(saved));
+  }
+
+  @Test
+  void reportsTheReversalToARevokedGateway() {
+    Receipt saved = saveTransfer().getCurrentResult().receipt();
+    replaceDestroyedReplicas();
+    int adminId = Ids.createAdminId(2);
+    Entry revocation =
+        Entry.sign(
+            process.getRuntime().getHistory().getChainId(),
+            2,
+            new EntryContent(adminId, 0, new Operation.RevokeGateway(saved.content().gatewayId())),
+            SimulatedConsortium.getGatewayKey(adminId));
+
+    simulation
+        .getHost(0)
+        .callReplica(
+            replica ->
+                assertThat(replica.submitBatch(Batch.of(2, 0, List.of(revocation)))).isTrue());
+    simulation.runUntil(() -> !reversals.isEmpty(), TIMEOUT_MILLIS);
+
+    assertThat(reversals).extracting(EventId::of).containsExactly(EventId.of(saved));
+    assertThat(reversals.getFirst().current()).isNull();
   }
 
   /** Bank 1 keeps its replica, and bank 2 gets a fresh seat. */

@@ -136,7 +136,10 @@ public final class ReceiptAccounting {
                 && head.history().classifyBlockProof(own) == BlockVerdict.FINAL
             ? own
             : reader.findBlockProof(receipt.blockProof().header());
-    ReversalProof reversal = proof == null ? reader.findReversalProof(receipt) : null;
+    ReversalProof reversal =
+        proof == null
+            ? reader.findReversalProof(receipt, request.getAcceptsMissingCulprits())
+            : null;
     if (proof != null) {
       response.setBlockProof(WireCodec.encodeValue(format.convertProof(proof)));
     } else if (reversal != null) {
