@@ -15,6 +15,7 @@ function createPayment(kind: string, netChange: string, previous: string, curren
     kind: "transfer",
     debit_account: "0:7",
     credit_account: "1:4",
+    amount: "933",
     reference: "eb6305c9-1f7f-49de-aed0-16487c27b42d",
   };
   return {
@@ -55,6 +56,7 @@ function createFork() {
     ],
     proofs: [{ offense: "EQUIVOCATION", first: statement, second: statement, banks: [2, 3] }],
     decision: { winner_height: 440, winner_hash: HASH, displaced: [segment] },
+    incomplete_reason: null,
     summary: {
       kept_count: "10",
       replayed_count: "78",
@@ -76,6 +78,7 @@ export function createResponses() {
       next_action: "None.",
       writable: true,
       stale: false,
+      reads: "CURRENT",
       signing: true,
       epoch: 2,
       view: 12,
@@ -105,6 +108,7 @@ export function createResponses() {
     "/v1/incidents/0/reversals": {
       count: 2,
       has_bookings: true,
+      incomplete_reason: null,
       counts: { NOW_APPLIED: 1, REVERSED: 1 },
       payments: [
         createPayment("NOW_APPLIED", "-1500000", "REJECTED_INSUFFICIENT_FUNDS", "APPLIED"),
