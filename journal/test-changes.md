@@ -261,4 +261,5 @@ does not cover a node that is stopped and started again. Now a process owns whol
 ## The handover of the lead
 
 `LeadHandoverTest` failed once on a loaded machine, although the lead had passed before the node stopped. The three peers had formed the timeout certificate without the leader,
-and the test took the leader's own timeout for its refusal. It now also accepts the declining heartbeat together with all three peers' timeouts. Requiring a later view in the stopped node's status failed, because a timer refreshes that status.
+and the test took the leader's own timeout for its refusal. It now accepts any new view that the leader itself sends before it stops.
+Requiring a later view in the stopped node's status failed, because a timer refreshes that status. Accepting the three peers' timeouts let a mutant pass that did not wait for the handover, as a second reader showed.

@@ -26,6 +26,9 @@ import org.zinnia.protocol.receipt.Receipt;
  * that it has seen.
  */
 final class OrderSession implements AutoCloseable {
+  /** How far the clock of the host that cancelled a late order may be ahead. */
+  private static final long CLOCK_TOLERANCE_MILLIS = 300_000;
+
   private static final int WINDOW_SIZE = 32_768;
   private static final int TRANSACTION_ORDER_COUNT = 1_024;
   private static final long CANCEL_POLL_MILLIS = 250;
@@ -313,14 +316,19 @@ final class OrderSession implements AutoCloseable {
   }
 
   /**
-   * A cancel names no order. But a relay sends one only on request, for a deadline, or after a
+   * A cancel names no order. But a relay sends one only on request, after a deadline, or after a
    * recovery, so any other belongs to an order that the database has lost.
    */
   private boolean isForeignCancel(Connection connection, FinalOrder next) throws SQLException {
     if (next.order.state() != Order.State.CANCELLED
         || next.order.operation() instanceof Operation.Cancel
         || (next.order.operation() instanceof Operation.Transfer transfer
-            && transfer.notAfterMillis() != null)
+            && transfer.notAfterMillis() != null
+            && transfer.notAfterMillis()
+                <= Math.max(
+                        runtime.getClock().millis(),
+                        next.receipt.blockProof().header().timestampMillis())
+                    + CLOCK_TOLERANCE_MILLIS)
         || runtime.getHistory().getRecords().stream()
             .limit(next.receipt.blockProof().header().epoch())
             .anyMatch(OrderSession::mayHaveDisplacedBlocks)) {

@@ -6,7 +6,6 @@ import java.sql.PreparedStatement;
 import java.sql.ResultSet;
 import java.sql.SQLException;
 import java.sql.SQLTransactionRollbackException;
-import java.sql.Savepoint;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
@@ -30,12 +29,14 @@ final class Sql {
       """;
 
   /**
-   * Far below the idle timeout. It has no row if the administrator limits the wait, or if the
-   * transaction has already locked the row that both parameters name.
+   * Below the idle timeout, and above the time after which the server looks for a deadlock. It has
+   * no row if the administrator limits the wait, or if the transaction has already locked the row
+   * that both parameters name.
    */
   private static final String SET_LOCK_TIMEOUT =
       """
-      SELECT set_config('lock_timeout', '1s', true), set_config('zinnia.locked_row', ?, true)
+      SELECT set_config('zinnia.locked_row', ?, true), set_config('lock_timeout',
+          (1 + extract(epoch FROM current_setting('deadlock_timeout')::interval)) || 's', true)
         WHERE current_setting('lock_timeout') = '0' AND current_setting('statement_timeout') = '0'
         AND current_setting('zinnia.locked_row', true) IS DISTINCT FROM ?\
       """;
@@ -108,7 +109,7 @@ final class Sql {
   /**
    * Like {@link #updateSharedRow}, for a row that many threads of one host can wait for. If that
    * host pauses, each would get the lock in turn and keep it for the idle timeout. So on PostgreSQL
-   * a waiter leaves the queue every second, and only a running host enters it again.
+   * a waiter leaves the queue every few seconds, and only a running host enters it again.
    */
   static void updateContendedRow(
       Connection connection, String rowName, String sql, Object... parameters) throws SQLException {
@@ -118,7 +119,8 @@ final class Sql {
       executeUpdate(connection, sql, parameters);
       return;
     }
-    Savepoint savepoint = connection.setSavepoint();
+    // JDBC forbids its own savepoint methods in an XA transaction.
+    executeUpdate(connection, "SAVEPOINT zinnia_lock");
     while (true) {
       try {
         executeUpdate(connection, sql, parameters);
@@ -127,10 +129,10 @@ final class Sql {
         if (!LOCK_NOT_AVAILABLE.equals(exception.getSQLState())) {
           throw exception;
         }
-        connection.rollback(savepoint);
+        executeUpdate(connection, "ROLLBACK TO SAVEPOINT zinnia_lock");
       }
     }
-    connection.releaseSavepoint(savepoint);
+    executeUpdate(connection, "RELEASE SAVEPOINT zinnia_lock");
     executeUpdate(connection, "SET LOCAL lock_timeout = 0");
   }
 

@@ -8,6 +8,7 @@ import java.io.IOException;
 import java.nio.file.Path;
 import java.sql.Connection;
 import java.sql.SQLException;
+import java.time.Instant;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.HashSet;
@@ -381,6 +382,29 @@ class OrderRelayTest {
     finishOrders(host);
 
     assertThat(database.listBookings()).containsExactly("1 CANCELLED", "2 SUPERSEDED");
+  }
+
+  @Test
+  void stopsIfAnOrderWithAFutureDeadlineGetsTheNumberOfALostCancel() throws Exception {
+    assertStopAfterLostCancel(
+        MockChain.createTransfer(2).withDeadline(Instant.parse("2999-01-01T00:00:00Z")));
+  }
+
+  @Test
+  @ExpectedFailure("Expecting code to raise a throwable")
+  void stopsIfANewOrderGetsTheNumberOfALostCancelAfterARecovery() throws Exception {
+    cluster.chain.recoverFromFork(0);
+    assertStopAfterLostCancel(MockChain.createTransfer(2));
+  }
+
+  private void assertStopAfterLostCancel(Operation.Transfer transfer) throws Exception {
+    addOrders(1);
+    database.runTransaction(next -> table.requestCancel(next, "1"));
+    finishOrders(new Host());
+    loseAllOrders();
+    database.runTransaction(next -> table.addOrder(next, "2", transfer));
+
+    assertThatThrownBy(() -> finishOrders(new Host())).isInstanceOf(JournalBehindException.class);
   }
 
   @Test

@@ -10,7 +10,6 @@ import java.util.concurrent.ConcurrentHashMap;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
-import org.zinnia.consensus.message.DisseminationMessage;
 import org.zinnia.consensus.message.Message;
 import org.zinnia.consensus.message.OrderingMessage;
 import org.zinnia.node.hook.MessageInterceptor;
@@ -23,7 +22,6 @@ class LeadHandoverTest {
   @Test
   void declinesToLeadBeforeItStops() throws IOException {
     Set<Integer> timeoutSenders = ConcurrentHashMap.newKeySet();
-    Set<Integer> decliningBanks = ConcurrentHashMap.newKeySet();
     try (var cluster = new TestCluster(directory, 4)) {
       for (int index = 0; index < 4; index++) {
         int bank = index;
@@ -31,15 +29,11 @@ class LeadHandoverTest {
             new MessageInterceptor() {
               @Override
               public Message interceptOutbound(PublicKey peer, Message message) {
-                // A replica whose own timeout completes the certificate sends only the new view.
+                // A replica sends only the new view if the certificate is complete with or before
+                // its own timeout.
                 if (message instanceof OrderingMessage.Timeout
-                    || (message instanceof OrderingMessage.NewView newView
-                        && newView.viewEntry().signers().contains(bank))) {
+                    || message instanceof OrderingMessage.NewView) {
                   timeoutSenders.add(bank);
-                }
-                if (message instanceof DisseminationMessage.Heartbeat heartbeat
-                    && heartbeat.state().isDeclining()) {
-                  decliningBanks.add(bank);
                 }
                 return message;
               }
@@ -56,16 +50,10 @@ class LeadHandoverTest {
       TestNetwork.waitUntil(
           "the leader's own status", () -> cluster.getHost(leader).getStatus().leader() == leader);
       timeoutSenders.clear();
-      decliningBanks.clear();
 
       cluster.stopNode(leader);
 
-      // The three peers' timeouts can end the view before the leader has signed its own.
-      assertThat(timeoutSenders)
-          .matches(
-              senders ->
-                  senders.contains(leader)
-                      || (senders.size() == 3 && decliningBanks.contains(leader)));
+      assertThat(timeoutSenders).contains(leader);
     }
   }
 }
