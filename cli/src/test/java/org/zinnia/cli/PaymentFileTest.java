@@ -16,6 +16,9 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+import org.zinnia.client.grpc.Wire;
 import org.zinnia.protocol.hash.Digest;
 import org.zinnia.testing.ExpectedFailure;
 import tools.jackson.databind.JsonNode;
@@ -224,6 +227,26 @@ class PaymentFileTest {
     consortium.runJson(0, SUBMIT_XML + CALLER);
 
     consortium.runJson(1, SUBMIT_XML + secondCaller);
+
+    assertRejectedAsDuplicate();
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"", " --replica 0"})
+  void rejectsAPaidUetrThatTheOwnReplicaOmits(String option) throws IOException {
+    String secondCaller = addSecondGateway();
+    writeReturn("FIRST");
+    consortium.runJson(0, SUBMIT_XML + CALLER);
+    try (GatewayProxy proxy = consortium.restartBehindProxy("bank0")) {
+      consortium.waitUntilSigning(0, TestConsortium.BANK_COUNT);
+      proxy.editor =
+          message ->
+              message instanceof Wire.EventBatch batch
+                  ? batch.toBuilder().clearBlocks().build()
+                  : message;
+
+      consortium.runJson(1, SUBMIT_XML + option + secondCaller);
+    }
 
     assertRejectedAsDuplicate();
   }

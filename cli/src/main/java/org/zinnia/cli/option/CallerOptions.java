@@ -45,6 +45,15 @@ public final class CallerOptions {
     return IdParser.parseGatewayId(gateway);
   }
 
+  /** Returns these options without --replica, for a read that decides whether money moves. */
+  public CallerOptions withAllReplicas() {
+    CallerOptions options = new CallerOptions();
+    options.genesis = genesis;
+    options.gateway = gateway;
+    options.keyFile = keyFile;
+    return options;
+  }
+
   public ClientRuntime createRuntime() throws IOException {
     return genesis.createRuntime();
   }

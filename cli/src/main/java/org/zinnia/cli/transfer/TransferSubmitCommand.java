@@ -87,7 +87,8 @@ final class TransferSubmitCommand extends SubmissionCommand {
     @Option(
         names = "--reference",
         paramLabel = "UUID",
-        description = "Such as a UETR. It is paid once. Default: derived from the idempotency key.")
+        description =
+            "Such as a UETR. A gateway pays it once. Default: derived from the idempotency key.")
     private @Nullable String reference;
 
     @Option(
@@ -223,8 +224,8 @@ final class TransferSubmitCommand extends SubmissionCommand {
                   ? _ -> Map.of()
                   : new UetrSearch(
                       runtime,
-                      caller.createQueryClient(runtime),
-                      caller,
+                      caller.withAllReplicas().createQueryClient(runtime),
+                      caller.withAllReplicas(),
                       message.creationTime(),
                       this::printProgress),
               getLookupTimeout(),

@@ -5,7 +5,6 @@ import com.google.common.collect.Maps;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.HashMap;
-import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.UUID;
@@ -61,7 +60,7 @@ record UetrSearch(
     }
   }
 
-  /** Like a feed, it trusts the bank's own replica. {@code visitor} can see a transfer twice. */
+  /** {@code visitor} can see a transfer twice. */
   private void visitTransfers(int bank, Consumer<Receipt> visitor) throws InterruptedException {
     long finalHeight = client.findFinalHeight();
     BlockHeader first =
@@ -71,15 +70,7 @@ record UetrSearch(
     }
     ComparedScan scan =
         new ComparedScan(runtime, client, first.height() - 1, finalHeight, printProgress);
-    List<Integer> banks = caller.listReplicas(runtime);
-    if (banks.size() > 1 && banks.getFirst() == bank) {
-      try {
-        scan.visitTransfers(List.of(bank), 1, () -> visitor);
-        return;
-      } catch (CommandException exception) {
-        banks = banks.subList(1, banks.size());
-      }
-    }
-    scan.visitTransfers(banks, caller.countRequiredReplicas(runtime), () -> visitor);
+    scan.visitTransfers(
+        caller.listReplicas(runtime), caller.countRequiredReplicas(runtime), () -> visitor);
   }
 }
