@@ -85,9 +85,31 @@ class ExportAccountsTest {
 
     rotateReplicaKeys(1, 1, 2);
     banks.runJson(0, "trust export @anchor.json" + GENESIS);
-    String export = EXPORT + " --genesis @anchor.json";
+    String export = EXPORT + " --genesis @anchor.json --confirmed-backup";
     banks.assertError(1, export, "nothing shows that the block at height " + height);
     banks.runJson(0, export + " --confirmed-receipts @receipts/first.json");
+    assertThat(takeRows()).contains("BANKDEF1,0,EUR,0,bank 1,1700");
+  }
+
+  @Test
+  void trustsAClosedEpochsBackupOnlyWhileItsSignersHaveSeats() throws IOException {
+    long height = payAmount("0:0", "1:0", 700, "first.json");
+    ReplicaHost host = banks.getHost("bank0");
+    TestConsortium.waitUntil(() -> host.getStatus().checkpointHeight() >= height);
+    ((FileChainStore) host.getStore()).sync();
+    banks.runJson(0, "backup create @later --config @bank0/node.toml");
+    String export = "backup export-accounts @later --output @balances.csv --genesis ";
+
+    rotateReplicaKeys(0, 3);
+    banks.runJson(0, "trust export @anchor1.json" + GENESIS);
+    banks.runJson(0, export + "@anchor1.json");
+    assertThat(takeRows()).contains("BANKDEF1,0,EUR,0,bank 1,1700");
+
+    rotateReplicaKeys(1, 1, 2);
+    banks.runJson(0, "trust export @anchor2.json" + GENESIS);
+    banks.assertError(1, export + "@anchor2.json", "retired keys of epoch 0");
+    assertThat(directory.resolve("balances.csv")).doesNotExist();
+    banks.runJson(0, export + "@anchor2.json --confirmed-backup");
     assertThat(takeRows()).contains("BANKDEF1,0,EUR,0,bank 1,1700");
   }
 

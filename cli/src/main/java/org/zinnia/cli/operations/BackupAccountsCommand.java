@@ -52,6 +52,12 @@ final class BackupAccountsCommand extends BackupCommand.BackupVerb {
           "Like --receipts, for entries that the sending bank accepts as executed. They are applied even if their signers have retired, or they overdraw an account.")
   private List<Path> confirmedPaths = new ArrayList<>();
 
+  @Option(
+      names = "--confirmed-backup",
+      description =
+          "Every bank accepts the backup as authentic. It is used even if the signers of its last block have retired.")
+  private boolean isBackupConfirmed;
+
   @Override
   public Integer call() throws IOException {
     verifyBackup();
@@ -60,7 +66,10 @@ final class BackupAccountsCommand extends BackupCommand.BackupVerb {
       ReceiptFiles files = new ReceiptFiles();
       LaterReceipts receipts =
           LaterReceipts.applyFiles(
-              chain, files.listFiles(receiptPaths), files.listFiles(confirmedPaths));
+              chain,
+              files.listFiles(receiptPaths),
+              files.listFiles(confirmedPaths),
+              isBackupConfirmed);
       List<Member> members = receipts.getHistory().getMembers();
       long accountCount = 0;
       for (Iterator<Account> accounts = receipts.getAccounts().streamAccounts().iterator();

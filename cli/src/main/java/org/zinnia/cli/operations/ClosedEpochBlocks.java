@@ -2,6 +2,7 @@ package org.zinnia.cli.operations;
 
 import org.zinnia.protocol.chain.BlockId;
 import org.zinnia.protocol.chain.BlockProof;
+import org.zinnia.protocol.chain.Certificate;
 import org.zinnia.protocol.committee.BankSet;
 import org.zinnia.protocol.committee.Committee;
 import org.zinnia.protocol.committee.Thresholds;
@@ -38,23 +39,24 @@ final class ClosedEpochBlocks {
                         && (segment.isCommitted() || id.height() < segment.tip().height()));
   }
 
-  /**
-   * The same for a verified {@code proof} of a closed epoch. Retired keys can sign anything, so its
-   * certificate must have an honest signer: more keys of the newest committee than may be faulty.
-   */
+  /** The same for a verified {@code proof} of a closed epoch. */
   static boolean isKept(EpochHistory history, BlockProof proof) {
-    int epoch = proof.certificate().statement().epoch();
-    Committee closed = history.getCommittee(epoch);
-    Committee newest = history.getCommittee();
-    BankSet seatedSigners =
-        proof
-            .certificate()
-            .signers()
-            .filter(bank -> closed.getKeys(bank).equals(newest.getKeys(bank)));
-    EpochRecord record = history.getRecords().get(epoch);
+    EpochRecord record = history.getRecords().get(proof.certificate().statement().epoch());
     BlockId id = proof.header().computeId();
     boolean isAttested = proof.isFinal() && id.height() <= record.decision().findAttestedHeight();
-    return seatedSigners.size() > Thresholds.getFaultBound(newest.getSize())
+    return hasHonestSigner(history, proof.certificate())
         && (isAttested ? !isDisplaced(record, id) : isKept(record, id));
+  }
+
+  /**
+   * Returns whether more keys of the newest committee than may be faulty signed the verified {@code
+   * certificate}. Retired keys can sign anything.
+   */
+  static boolean hasHonestSigner(EpochHistory history, Certificate certificate) {
+    Committee closed = history.getCommittee(certificate.statement().epoch());
+    Committee newest = history.getCommittee();
+    BankSet seatedSigners =
+        certificate.signers().filter(bank -> closed.getKeys(bank).equals(newest.getKeys(bank)));
+    return seatedSigners.size() > Thresholds.getFaultBound(newest.getSize());
   }
 }

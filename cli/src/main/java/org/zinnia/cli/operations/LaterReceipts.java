@@ -17,6 +17,7 @@ import org.zinnia.ledger.snapshot.LedgerSnapshot;
 import org.zinnia.protocol.chain.BlockHeader;
 import org.zinnia.protocol.chain.BlockId;
 import org.zinnia.protocol.chain.BlockProof;
+import org.zinnia.protocol.chain.Certificate;
 import org.zinnia.protocol.codec.InvalidDataException;
 import org.zinnia.protocol.document.Documents;
 import org.zinnia.protocol.document.ReceiptDocument;
@@ -55,8 +56,10 @@ final class LaterReceipts {
    * A receipt may occur repeatedly.
    *
    * @param confirmedFiles receipts of entries that their senders accept as executed
+   * @param isBackupConfirmed whether the banks accept the backup without a seated signer
    */
-  static LaterReceipts applyFiles(StoredChain chain, List<Path> files, List<Path> confirmedFiles)
+  static LaterReceipts applyFiles(
+      StoredChain chain, List<Path> files, List<Path> confirmedFiles, boolean isBackupConfirmed)
       throws IOException {
     // An epoch record in any file can displace the receipt of another.
     EpochHistory history = chain.newestHistory();
@@ -72,7 +75,7 @@ final class LaterReceipts {
               });
     }
     LaterReceipts receipts = new LaterReceipts(chain, history);
-    receipts.requireSurvivingBackup();
+    receipts.requireSurvivingBackup(isBackupConfirmed);
     receipts.addFiles(confirmedFiles, true);
     receipts.addFiles(files, false);
     receipts.unprovenReceipts.forEach(receipts::requireOtherReceipt);
@@ -106,15 +109,33 @@ final class LaterReceipts {
     return getHighestHeader().entryCount() - backupTip.entryCount() - getReceiptCount();
   }
 
-  private void requireSurvivingBackup() {
+  private void requireSurvivingBackup(boolean isConfirmed) {
     int epoch = chain.history().getEpoch();
+    boolean isClosed = epoch < history.getEpoch();
+    if (backupTip.equals(history.getStartHeader(epoch))
+        || (isClosed && backupTip.equals(history.getStartHeader(epoch + 1)))) {
+      return;
+    }
+    List<Certificate> certificates = chain.listVerifiedCertificates(backupTip);
     InvalidDataException.require(
-        epoch == history.getEpoch()
-            || backupTip.equals(history.getStartHeader(epoch))
-            || ClosedEpochBlocks.isKept(history.getRecords().get(epoch), backupTip.computeId()),
-        "epoch %d has closed, and its recovery may have displaced the backup's block at height %d; use an older backup",
-        epoch,
-        backupTip.height());
+        backupTip.epoch() == epoch && !certificates.isEmpty(),
+        "the backup's block at height %d has no certificate of epoch %d",
+        backupTip.height(),
+        epoch);
+    if (isClosed) {
+      InvalidDataException.require(
+          ClosedEpochBlocks.isKept(history.getRecords().get(epoch), backupTip.computeId()),
+          "epoch %d has closed, and its recovery may have displaced the backup's block at height %d; use an older backup",
+          epoch,
+          backupTip.height());
+      InvalidDataException.require(
+          isConfirmed
+              || certificates.stream()
+                  .anyMatch(certificate -> ClosedEpochBlocks.hasHonestSigner(history, certificate)),
+          "retired keys of epoch %d could have forged the backup's block at height %d; use a backup of a later epoch, or add --confirmed-backup if every bank accepts this one as authentic",
+          epoch,
+          backupTip.height());
+    }
   }
 
   private void addFiles(List<Path> files, boolean isConfirmed) throws IOException {

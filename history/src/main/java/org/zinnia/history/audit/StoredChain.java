@@ -17,9 +17,11 @@ import org.zinnia.ledger.api.StoreRead;
 import org.zinnia.ledger.signature.GatewayKeys;
 import org.zinnia.ledger.snapshot.LedgerSnapshot;
 import org.zinnia.protocol.block.FullBlock;
+import org.zinnia.protocol.chain.BlockHeader;
 import org.zinnia.protocol.chain.BlockId;
 import org.zinnia.protocol.chain.Certificate;
 import org.zinnia.protocol.chain.CertificateVerifier;
+import org.zinnia.protocol.chain.StatementKind;
 import org.zinnia.protocol.codec.InvalidDataException;
 import org.zinnia.protocol.committee.Genesis;
 import org.zinnia.protocol.crypto.LibraryVerifier;
@@ -115,6 +117,25 @@ public record StoredChain(FileChainStore store, EpochHistory history, EpochHisto
         .mapToLong(BlockId::height)
         .max()
         .orElse(0);
+  }
+
+  /**
+   * Returns the stored certificates of {@code header} by its own epoch. Throws if one is invalid.
+   */
+  public List<Certificate> listVerifiedCertificates(BlockHeader header) {
+    List<Certificate> certificates =
+        listCertificates().stream()
+            .filter(
+                certificate ->
+                    certificate.getBlockId().equals(header.computeId())
+                        && certificate.statement().epoch() == header.epoch())
+            .toList();
+    for (Certificate certificate : certificates) {
+      boolean isCommit = certificate.statement().kind() == StatementKind.COMMIT;
+      ChainChecker.verifyCertificate(
+          certificate, isCommit ? StatementKind.COMMIT : StatementKind.CONFIRM, history);
+    }
+    return certificates;
   }
 
   /** Returns the stored certificates of the committed chain, without verifying them. */
