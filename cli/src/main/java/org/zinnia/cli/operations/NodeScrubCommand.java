@@ -2,6 +2,7 @@ package org.zinnia.cli.operations;
 
 import java.io.IOException;
 import java.nio.charset.StandardCharsets;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import org.zinnia.cli.base.BaseCommand;
@@ -21,6 +22,11 @@ import picocli.CommandLine.Mixin;
     },
     footer = "  zinnia node scrub --config bank0/node.toml")
 final class NodeScrubCommand extends BaseCommand {
+  /**
+   * A request reads at least one whole file, so it may take the operator API's connection timeout.
+   */
+  private static final Duration REQUEST_TIMEOUT = Duration.ofMinutes(11);
+
   @Mixin private OperatorOptions operator;
 
   @Override
@@ -70,6 +76,7 @@ final class NodeScrubCommand extends BaseCommand {
     byte[] body =
         Documents.formatJson(RecordMapper.toJson(request)).getBytes(StandardCharsets.UTF_8);
     return RecordMapper.fromJson(
-        Documents.parseJson(operator.postResource(ScrubRoute.PATH, body)), responseType);
+        Documents.parseJson(operator.postResource(ScrubRoute.PATH, body, REQUEST_TIMEOUT)),
+        responseType);
   }
 }

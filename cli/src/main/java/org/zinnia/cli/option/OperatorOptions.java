@@ -45,8 +45,14 @@ public final class OperatorOptions {
   }
 
   public byte[] postResource(String path, byte[] body) throws IOException, InterruptedException {
+    return postResource(path, body, TIMEOUT);
+  }
+
+  public byte[] postResource(String path, byte[] body, Duration timeout)
+      throws IOException, InterruptedException {
     return sendRequest(
         createRequest(path)
+            .timeout(timeout)
             .header("Content-Type", "application/json")
             .POST(HttpRequest.BodyPublishers.ofByteArray(body))
             .build());

@@ -19,7 +19,7 @@ import tools.jackson.databind.JsonNode;
 
 /**
  * Reads a range of the store's files or blocks, and has the replica repair what is damaged. One
- * request takes a few seconds, and the caller continues where it ends.
+ * request takes a few seconds and the read of one file, and the caller continues where it ends.
  */
 public final class ScrubRoute {
   public static final String PATH = "/v1/scrub";
