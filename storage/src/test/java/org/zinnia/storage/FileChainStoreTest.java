@@ -277,7 +277,7 @@ class FileChainStoreTest {
       store.sync();
       assertThat(store.archiveSegments(2))
           .isPositive()
-          .isEqualTo(Disk.listFiles(archive, ".*log").size());
+          .isEqualTo(Disk.listFiles(archive, "(?!MOUNTED$).*").size());
     }
     assertThat(listFiles(directory.resolve("log"))).hasSize(2);
     try (var store =

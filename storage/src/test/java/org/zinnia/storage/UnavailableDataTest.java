@@ -204,7 +204,7 @@ class UnavailableDataTest {
         .hasMessageContaining("No space left");
 
     try (var store = openStore(options)) {
-      assertThat(Disk.listFiles(archive, ".*log")).hasSize(4);
+      assertThat(Disk.listFiles(archive, "(?!MOUNTED$).*")).hasSize(4);
       assertChain(store, BLOCK_COUNT - 1);
     }
   }
