@@ -8,7 +8,9 @@ import java.nio.file.Path;
 import java.util.Arrays;
 import java.util.List;
 import java.util.NavigableSet;
+import java.util.PrimitiveIterator;
 import java.util.concurrent.ThreadLocalRandom;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 import org.zinnia.storage.archive.Archive;
 import org.zinnia.storage.archive.ArchiveUnavailableException;
@@ -75,23 +77,34 @@ record Archiver(DataDirectory directory, SegmentFiles segments, SequenceFiles se
   }
 
   /**
-   * Throws if the object store supplies neither the oldest nor the newest segment that has moved.
-   * After a change of its address, further moves would split the log between two stores.
+   * Throws if the object store supplies neither the oldest nor the newest non-empty segment that
+   * has moved. After a change of its address, further moves would split the log between two stores.
    */
   void requireArchivedSegments() throws IOException {
-    if (segments.isInObjectStore(0)) {
+    if (!Files.isDirectory(segments.logDirectory().resolve(Archive.REFERENCE_DIRECTORY_NAME))) {
+      return;
+    }
+    NavigableSet<Integer> local = segments.listLocalSegments();
+    int endSegment = local.isEmpty() ? 1 : local.last();
+    try {
+      probeFirstObject(IntStream.range(0, endSegment));
+    } catch (ArchiveUnavailableException | NoSuchFileException _) {
       try {
-        segments.archive().probeObject(segments.getLocalPath(0));
-      } catch (ArchiveUnavailableException | NoSuchFileException _) {
-        try {
-          segments
-              .archive()
-              .probeObject(segments.getLocalPath(segments.listLocalSegments().first() - 1));
-        } catch (ArchiveUnavailableException exception) {
-          throw new IOException(
-              "archive_url does not supply the segments that were moved: " + exception.getMessage(),
-              exception);
-        }
+        probeFirstObject(IntStream.range(0, endSegment).map(index -> endSegment - 1 - index));
+      } catch (ArchiveUnavailableException exception) {
+        throw new IOException(
+            "archive_url does not supply the segments that were moved: " + exception.getMessage(),
+            exception);
+      }
+    }
+  }
+
+  /** Probes the first of {@code candidates} that has moved and is not empty. */
+  private void probeFirstObject(IntStream candidates) throws IOException {
+    PrimitiveIterator.OfInt moved = candidates.filter(segments::isInObjectStore).iterator();
+    while (moved.hasNext()) {
+      if (segments.archive().probeObject(segments.getLocalPath(moved.nextInt())) > 0) {
+        return;
       }
     }
   }

@@ -161,6 +161,14 @@ public final class Backup {
     List<Path> paths = new ArrayList<>(sequences.listFiles());
     NavigableSet<Integer> segments = sourceFiles.listSegments();
     int openSegment = segments.isEmpty() ? 0 : segments.last();
+    // A table is saved only after the successor of its last segment exists.
+    if (listTables(target).stream()
+        .anyMatch(table -> IndexTable.SegmentRange.parseName(table).last() >= openSegment)) {
+      throw new IOException(
+          "the newest segment is missing from "
+              + source.getLogDirectory()
+              + "; run 'zinnia node scrub' on the running node");
+    }
     IntStream.range(0, openSegment).mapToObj(sourceFiles::getLocalPath).forEach(paths::add);
     Set<Path> archivedPaths = new HashSet<>();
     if (targetArchive != null) {

@@ -516,7 +516,7 @@ public final class FileChainStore implements ChainStore, Closeable {
     }
   }
 
-  /** Returns whether the archive directory shows none of the segments that were moved there. */
+  /** Returns whether the archive directory is not mounted, although segments were moved there. */
   public boolean isArchiveMissing() throws IOException {
     return segments.isArchiveMissing();
   }
@@ -531,6 +531,12 @@ public final class FileChainStore implements ChainStore, Closeable {
       throw new IOException("store in " + directory.root() + " is closed");
     }
     change.run();
+  }
+
+  /** Returns the newest segment that a sync has reached, even if its file is lost. */
+  int getSyncedSegment() {
+    return LogRecord.getSegment(
+        writer == null ? recoveredPosition : writer.getLog().getSyncedPosition());
   }
 
   void requestSeal(int segment) throws IOException {

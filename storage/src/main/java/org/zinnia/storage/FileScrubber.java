@@ -73,7 +73,7 @@ public final class FileScrubber {
     for (Path path : summaries.listSummaries()) {
       checks.put(path, () -> store.changeFiles(() -> summaries.verifySummary(path)));
     }
-    IntStream.rangeClosed(0, segments.listSegments().last())
+    IntStream.rangeClosed(0, store.getSyncedSegment())
         .forEach(
             segment -> checks.put(segments.getLocalPath(segment), () -> checkSegment(segment)));
     checks.put(directory.getSnapshotDirectory(), store::replaceCorruptSnapshots);
@@ -125,7 +125,7 @@ public final class FileScrubber {
 
   private void checkSegment(int segment) throws IOException {
     requireMountedArchive();
-    boolean isSealed = segment < segments.listLocalSegments().last();
+    boolean isSealed = segment < store.getSyncedSegment();
     SegmentScanner scanner = scanSegment(segment, isSealed);
     if (scanner != null && !scanner.isAtCorruption() && scanner.getSkippedBlockCount() == 0) {
       return;

@@ -20,6 +20,8 @@ import java.util.stream.Stream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 import org.zinnia.storage.archive.ArchiveLocation;
 import org.zinnia.storage.disk.FaultInjector;
 
@@ -53,6 +55,25 @@ class ArchiveFaultTest {
   void movesNothingToABucketThatWasEmptiedMeanwhile() throws IOException {
     try (var store = openStore(bucketOptions)) {
       assertThat(store.archiveSegments(6)).isEqualTo(3);
+      objects.versionsByName.clear();
+
+      assertThatThrownBy(() -> store.archiveSegments(1)).hasMessageContaining("does not supply");
+      assertThat(objects.versionsByName).isEmpty();
+    }
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void checksTheBucketDespiteEmptyOrMissingSegments(boolean isFirstSegmentMissing)
+      throws IOException {
+    try (var store = openStore(bucketOptions)) {
+      // A scrub replaces a lost segment by an empty file.
+      Files.write(getSegmentPath(data, 0), new byte[0]);
+      Files.write(getSegmentPath(data, 2), new byte[0]);
+      if (isFirstSegmentMissing) {
+        Files.delete(getSegmentPath(data, 0));
+      }
+      assertThat(store.archiveSegments(6)).isEqualTo(isFirstSegmentMissing ? 2 : 3);
       objects.versionsByName.clear();
 
       assertThatThrownBy(() -> store.archiveSegments(1)).hasMessageContaining("does not supply");

@@ -24,6 +24,7 @@ import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
+import org.junit.jupiter.params.provider.ValueSource;
 import org.zinnia.ledger.api.StoreRead;
 import org.zinnia.storage.archive.ArchiveLocation;
 import org.zinnia.storage.disk.Disk;
@@ -136,6 +137,44 @@ class FileScrubberTest {
     try (var store = FileChainStore.open(data, CHAIN_ID, options)) {
       assertChain(store, BLOCK_COUNT - 1);
     }
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {0, 3})
+  void repairsADeletedOpenSegmentAndRefusesBackupsUntilThen(int openSegment) throws Exception {
+    writeSegments(openSegment, 3);
+    try (var store = FileChainStore.open(data, CHAIN_ID)) {
+      commitBlocks(store, 3);
+      store.putDocument("document1", new byte[] {1});
+      store.sync();
+      Files.delete(getSegmentPath(data, openSegment));
+
+      assertThatThrownBy(() -> Backup.create(data, null, directory.resolve("unrepaired")))
+          .hasMessageContaining(openSegment == 0 ? "cannot be read" : "newest segment is missing");
+      scrubUntilIntact(store);
+
+      assertThat(store.getMetrics().getCorruptionCount()).isPositive();
+      assertBackupSurvivesRebuild(null, 3 * openSegment + 3);
+    }
+    FileChainStore.open(data, CHAIN_ID).close();
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {0, 1})
+  void repairsTheOldestSegmentWithAMountedArchive(int movedCount) throws Exception {
+    writeSegments(6, 3);
+    Path archive = directory.resolve("archive");
+    var options = StoreOptions.DEFAULTS.withArchive(new ArchiveLocation.Directory(archive));
+    try (var store = FileChainStore.open(data, CHAIN_ID, options)) {
+      assertThat(store.archiveSegments(7 - movedCount)).isEqualTo(movedCount);
+      Files.delete(movedCount == 0 ? getSegmentPath(data, 0) : archive.resolve("0000000000.log"));
+
+      assertThat(store.isArchiveMissing()).isFalse();
+      scrubUntilIntact(store);
+    }
+
+    FileChainStore.open(data, CHAIN_ID, options).close();
+    assertBackupSurvivesRebuild(options.archive(), BLOCK_COUNT);
   }
 
   private void writeSegments(int segmentCount, int blocksPerSegment) throws IOException {

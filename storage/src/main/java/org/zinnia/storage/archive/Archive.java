@@ -124,9 +124,12 @@ public final class Archive implements Closeable {
     }
   }
 
-  /** Throws unless the object store supplies the start of a moved file now, whatever is cached. */
-  public void probeObject(Path localPath) throws IOException {
-    readAnywhere(
+  /**
+   * Throws unless the object store supplies the start of a moved file now, whatever is cached.
+   * Returns the file's length. An empty file needs no request.
+   */
+  public long probeObject(Path localPath) throws IOException {
+    return readAnywhere(
         localPath,
         Files::size,
         reference -> {

@@ -49,6 +49,11 @@ public final class LogWriter implements Closeable {
     return endPosition;
   }
 
+  /** The file of this position's segment has been created. */
+  public long getSyncedPosition() {
+    return syncedPosition;
+  }
+
   public LogRecord appendRecord(LogRecord.Type type, Encodable payload) {
     failures.requireNoFailure();
     long position = endPosition;

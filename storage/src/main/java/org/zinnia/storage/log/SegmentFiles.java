@@ -134,17 +134,19 @@ public record SegmentFiles(Archive archive, Path logDirectory) {
     return archive.isInObjectStore(getLocalPath(segment));
   }
 
-  /** Returns whether {@code segment} is in an archive that shows none of its segments. */
+  /** Returns whether {@code segment} is in an archive that is not mounted. */
   public boolean isInMissingArchive(int segment) throws IOException {
     return !Files.exists(getLocalPath(segment)) && isArchiveMissing();
   }
 
   /**
-   * Returns whether segments were archived and the archive has none, as at an empty mount point.
+   * Returns whether the oldest segments are absent and the archive has neither one of them nor its
+   * marker file, as at an empty mount point.
    */
   public boolean isArchiveMissing() throws IOException {
     Path archiveDirectory = archive.getDirectory();
-    if (archiveDirectory == null) {
+    if (archiveDirectory == null
+        || Files.exists(archiveDirectory.resolve(Archive.MARKER_FILE_NAME))) {
       return false;
     }
     NavigableSet<Integer> localSegments = listSegments(logDirectory);
