@@ -29,6 +29,7 @@ import org.zinnia.protocol.block.FullBlock;
 import org.zinnia.protocol.committee.Genesis;
 import org.zinnia.protocol.committee.Member;
 import org.zinnia.protocol.crypto.PublicKey;
+import org.zinnia.protocol.entry.Claims;
 import org.zinnia.protocol.entry.Disposition;
 import org.zinnia.protocol.entry.EntryContent;
 import org.zinnia.protocol.entry.GatewayLimits;
@@ -55,6 +56,8 @@ final class FormatFixtureGenerator {
   static final long FUNDING_ACCOUNT_ID = Ids.createAccountId(1, 1);
   static final GatewayLimits LIMITS =
       new GatewayLimits(1, GatewayLimits.Role.FUNDING, 0, 1, 50, 70, 86_400);
+
+  static final Operation.Claim CLAIM = new Operation.Claim(Claims.NO_TOKEN, 5, 8);
 
   /** Keeps the blocks of the other branch content-only. */
   private static final NodeHooks WITHOUT_BACKFILL =
@@ -85,11 +88,13 @@ final class FormatFixtureGenerator {
       TestNetwork.waitUntil(
           "the summary", () -> cluster.getJson(0, "/v1/incidents/0").hasNonNull("summary"));
       var host = cluster.getHost(0);
+      RecoveredCluster.commitEntries(
+          cluster, 0, List.of(new EntryContent(GATEWAY_ID, Claims.FIRST_SEQUENCE, CLAIM)));
+      commitControls(cluster);
       writeJournal(
           nodeDirectory.resolve("journal"),
           genesis.computeChainId(),
           new ChainReader(host.getStore(), host.getHead()));
-      commitControls(cluster);
       changeBanks(cluster);
       saveSnapshot(cluster, dataDirectory.resolve("snapshots"));
     }
@@ -182,7 +187,7 @@ final class FormatFixtureGenerator {
         () -> snapshotDirectory.toFile().list((_, name) -> name.endsWith(".snapshot")).length > 0);
   }
 
-  /** Writes a final, a saved and an unanswered submission. */
+  /** Writes a final, a saved and an unanswered submission, and an applied claim. */
   private static void writeJournal(Path directory, Digest chainId, ChainReader chain) {
     Receipt replayed = chain.findReceipt(GATEWAY_ID, 0);
     Receipt saved = chain.findReceipt(GATEWAY_ID, 2);
@@ -196,6 +201,9 @@ final class FormatFixtureGenerator {
             new JournalEntry(null, unanswered, true, null, null, null, JournalEntry.NOT_FINAL));
     try (var journal = ClientJournal.open(directory, chainId, GATEWAY_ID, Retention.DEFAULT)) {
       entries.forEach(entry -> journal.appendEntry(entry, () -> {}));
+      Receipt claim = chain.findReceipt(GATEWAY_ID, Claims.FIRST_SEQUENCE);
+      journal.appendEntry(
+          JournalEntry.createClaim(journal.allocateId(), claim.content(), claim), () -> {});
     }
   }
 

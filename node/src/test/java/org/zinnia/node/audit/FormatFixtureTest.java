@@ -1,6 +1,7 @@
 package org.zinnia.node.audit;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.zinnia.node.audit.FormatFixtureGenerator.CLAIM;
 import static org.zinnia.node.audit.FormatFixtureGenerator.FUNDING_ACCOUNT_ID;
 import static org.zinnia.node.audit.FormatFixtureGenerator.GATEWAY_ID;
 import static org.zinnia.node.audit.FormatFixtureGenerator.LIMITED_GATEWAY_ID;
@@ -47,6 +48,7 @@ import org.zinnia.protocol.crypto.LibraryVerifier;
 import org.zinnia.protocol.crypto.PublicKey;
 import org.zinnia.protocol.document.Culprit;
 import org.zinnia.protocol.document.Documents;
+import org.zinnia.protocol.entry.Claims;
 import org.zinnia.protocol.entry.Disposition;
 import org.zinnia.protocol.entry.GatewayLimits;
 import org.zinnia.protocol.entry.Ids;
@@ -64,10 +66,11 @@ import org.zinnia.storage.signer.FileSignerStore;
  * Never change an archive; add one with {@link FormatFixtureGenerator} for each new version. The
  * exports archive holds the output of {@code backup create} and {@code incident export} for its
  * data. Version 2 also has content-only blocks, each kind of ledger control, and a second epoch
- * change, which adds a bank and resets an admin key.
+ * change, which adds a bank and resets an admin key. Version 3 has the same under rule version 3,
+ * and a claim.
  */
 @ParameterizedClass
-@ValueSource(ints = {1, 2})
+@ValueSource(ints = {1, 2, 3})
 class FormatFixtureTest {
   @Parameter int version;
   @TempDir Path directory;
@@ -122,7 +125,7 @@ class FormatFixtureTest {
                   assertThat(certificate).isEqualTo(replica.getHead().commitCertificate());
                 }
               });
-      assertThat(replica.getStatus().epoch()).isEqualTo(version);
+      assertThat(replica.getStatus().epoch()).isEqualTo(getExpectedEpoch());
       assertThat(replica.getStatus().provenFaulty()).isEqualTo(BankSet.of(2, 3));
       assertThat(replica.readAccount(Ids.createAccountId(0, 0)).account().balance())
           .isEqualTo(199_987);
@@ -153,6 +156,8 @@ class FormatFixtureTest {
           .isEqualTo(hasControls ? 9 : 0);
       assertThat(snapshot.createState().getBanks()).hasSize(hasControls ? 5 : 4);
       assertThat(snapshot.createState().hasDeadlines()).isEqualTo(hasControls);
+      assertThat(snapshot.getGateway(GATEWAY_ID).claims().token())
+          .isEqualTo(version > 2 ? CLAIM.token() : Claims.NO_TOKEN);
     }
   }
 
@@ -161,7 +166,7 @@ class FormatFixtureTest {
     var bundle = new ByteArrayOutputStream();
     try (var chain = StoredChain.open(directory.resolve("data"), null, genesis)) {
       LogVerifier.Result log = LogVerifier.verifyLog(chain, _ -> {});
-      assertThat(log.epoch()).isEqualTo(version);
+      assertThat(log.epoch()).isEqualTo(getExpectedEpoch());
       assertThat(log.contentOnlyCount() > 0).isEqualTo(version > 1);
       assertThat(Timeline.load(chain.store(), 0).events())
           .map(Timeline.Event::kind)
@@ -200,7 +205,7 @@ class FormatFixtureTest {
   void loadsTheSignerStateWithItsLock() throws IOException {
     SignerState state = ByteReader.decode(loadSignerState(), SignerState::read);
 
-    assertThat(state.epoch()).isEqualTo(version);
+    assertThat(state.epoch()).isEqualTo(getExpectedEpoch());
     assertThat(state.isRejoining()).isFalse();
     try (var chain = StoredChain.open(directory.resolve("data"), null, genesis)) {
       ChainChecker.verifyCertificate(state.main().lock(), StatementKind.PREPARE, chain.history());
@@ -223,7 +228,14 @@ class FormatFixtureTest {
       assertThat(journal.listOpenEntries())
           .map(JournalEntry::isCancelRequested)
           .containsExactly(false, true);
+      assertThat(journal.listClaims())
+          .map(entry -> entry.receipt().content().operation())
+          .isEqualTo(version > 2 ? List.of(CLAIM) : List.of());
     }
+  }
+
+  private int getExpectedEpoch() {
+    return version == 1 ? 1 : 2;
   }
 
   private byte[] loadSignerState() throws IOException {
