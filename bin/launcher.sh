@@ -45,6 +45,10 @@ Install one, then set JAVA_HOME if it is in another directory:
   macOS:           brew install --cask temurin@$REQUIRED_JAVA_VERSION"
 }
 
+read_project_version() {
+  sed -n 's|^  <version>\(.*\)</version>$|\1|p' "$ZINNIA_HOME/pom.xml"
+}
+
 run_maven() {
   command -v mvn >/dev/null ||
     exit_unavailable "mvn is not in PATH. Install Maven 3.8.7 or later: apt install maven"
@@ -80,7 +84,7 @@ build_libraries() {
   MAVEN_OPTS="-XX:TieredStopAtLevel=1 -XX:+UseParallelGC ${MAVEN_OPTS:-}" \
     run_maven --quiet --threads 2 -Dquick -Dlib.directory="$staging_directory" -pl testbed -am \
     package </dev/null >&2 || exit_unavailable "the build failed; see the Maven output above"
-  cp "$ZINNIA_HOME"/testbed/target/zinnia-testbed-*.jar "$staging_directory"
+  cp "$ZINNIA_HOME"/testbed/target/zinnia-testbed-"$(read_project_version)".jar "$staging_directory"
   for platform_directory in "$staging_directory"/native/*; do
     find "$platform_directory" -mindepth 2 -name '*.so' -exec mv -f {} "$platform_directory" \;
     find "$platform_directory" -mindepth 1 -depth -type d -delete
