@@ -43,7 +43,6 @@ record UetrSearch(
     Map<UUID, PaymentResult.Cause> causes = new HashMap<>();
     try {
       visitTransfers(
-          bank,
           receipt -> {
             if (receipt.content().operation() instanceof Operation.Transfer transfer
                 && Ids.getAccountBank(transfer.debitAccount()) == bank
@@ -61,7 +60,7 @@ record UetrSearch(
   }
 
   /** {@code visitor} can see a transfer twice. */
-  private void visitTransfers(int bank, Consumer<Receipt> visitor) throws InterruptedException {
+  private void visitTransfers(Consumer<Receipt> visitor) throws InterruptedException {
     long finalHeight = client.findFinalHeight();
     BlockHeader first =
         client.findFinalHeader(Comparators.min(creationTime, Instant.now()).minus(CLOCK_TOLERANCE));
