@@ -12,4 +12,4 @@ and the console reads the committed state.
 
 **Limit.** A bank's list sees only its own approvals. If it did not approve its own funding account, opened that id in another currency on the winner, and paid an account that the genesis lacks, its list has the winner's currency. The bundle is right.
 
-**Test.** `NetChangeTest`.
+**Test.** `NetChangeTest`. `DisplacedCurrencyTest` is the expected failure for the limit.
