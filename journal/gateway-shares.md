@@ -9,6 +9,7 @@
 | One bank with 16,384 idle streams | No other bank could submit. | A total without shares |
 | Four addresses without a token | No gateway could connect. | The same |
 | Unfinished requests of 1 MiB | The direct memory ran out. | Calls were counted, and bytes were not. |
+| A paused submit stream | Its 256 KiB window was outside the byte limit. | The window was not counted. |
 | 64 late transfers a second | Another bank got 83 of 6,000 receipts. | A skipped entry held its slot for 8 s, and shares went by stream. |
 
 **Fix.** `FairPool` holds connections, calls, request and response bytes, submit streams and feeds. A full pool evicts from the largest gateway of the largest party.

@@ -37,6 +37,6 @@ The idle check believed one replica. Gaps were closed with cancels, which the ne
 **Cost.** A failure takes another entry and another round to finality. The first submission after 2 s without a receipt waits for a quorum's answers, and is not sent without them.
 A journal has at most 32,768 numbers in flight. A revoked gateway cannot send its abort, so its last rejections stay unreported.
 
-**Still open.** Nothing fences another journal, so hosts that overlap, late entries of a stopped host, and a journal that is lost during a fork can pay twice. `JournalFailoverTest` has an expected failure for each, and one for a restart without a quorum in reach.
+**Left to [claims](journals-are-not-fenced.md).** Hosts that overlap, late entries of a stopped host, a journal that is lost during a fork, and a restart without a quorum in reach.
 
 **Tests.** `JournalFailoverTest`; `RandomFailoverTest`, of whose 20 seeds the old code fails 14; `JournalCommandsTest`; the conversions in `ClientJournalTest`.

@@ -1,4 +1,4 @@
-/** An application that pays and books exactly once, on any number of hosts. */
+/** An application that pays and books exactly once, on several hosts. */
 @NullMarked
 package org.zinnia.example;
 

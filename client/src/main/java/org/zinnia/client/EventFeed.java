@@ -15,7 +15,7 @@ import org.zinnia.protocol.receipt.ReversalProof;
  *
  * <p>Every event is verified, but nothing proves that a replica omits none. So the feed prefers the
  * bank's own replica, and has it confirm in the background what others have supplied. Events repeat
- * only if that finds a difference. Not thread-safe.
+ * only in a batch with {@link Batch#mayRepeat}. Not thread-safe.
  */
 public final class EventFeed implements AutoCloseable {
   private static final long RETRY_INTERVAL_MILLIS = 5_000;
@@ -32,7 +32,8 @@ public final class EventFeed implements AutoCloseable {
    * @param replicaBank the bank whose replica supplied the batch
    * @param completeHeight the height up to which, by that replica, every event is delivered
    * @param hasMoreReversals whether that replica has reversals that it has not delivered
-   * @param mayRepeat whether the feed went back for omitted events, and so repeats others
+   * @param mayRepeat whether the feed went back for omitted events, or below a final height after a
+   *     recovery, and so may repeat events
    * @param failoverReason why the feed left its first replica, or null while it is there
    */
   public record Batch(
