@@ -9,6 +9,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.concurrent.ConcurrentHashMap;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 import org.zinnia.client.grpc.Wire;
@@ -26,11 +27,16 @@ final class EpochFollower {
   private static final long COMPARISON_INTERVAL_MILLIS = 10_000;
   private static final long REFRESH_INTERVAL_MILLIS = 1_000;
 
+  /** How long a timeout counts, unless the replica answers. */
+  private static final long UNRESPONSIVE_INTERVAL_MILLIS = 60_000;
+
   private final EpochHistory anchor;
   private final Map<Path, TrustFile> files = new LinkedHashMap<>();
   private final Map<Integer, Long> nextComparisonMillis = new HashMap<>();
+  private final Map<Integer, Long> unresponsiveUntilMillis = new ConcurrentHashMap<>();
   private volatile TrustState state;
   private volatile long nextRefreshMillis;
+  private volatile long nextPartialRefreshMillis;
 
   EpochFollower(EpochHistory anchor) {
     this.anchor = anchor;
@@ -94,6 +100,28 @@ final class EpochFollower {
 
   void recordRefresh(long nowMillis) {
     nextRefreshMillis = nowMillis + REFRESH_INTERVAL_MILLIS;
+  }
+
+  /** Returns whether the responsive replicas have just been asked for newer records. */
+  boolean isPartiallyRefreshed(long nowMillis) {
+    return nowMillis < nextPartialRefreshMillis || isRefreshed(nowMillis);
+  }
+
+  void recordPartialRefresh(long nowMillis) {
+    nextPartialRefreshMillis = nowMillis + REFRESH_INTERVAL_MILLIS;
+  }
+
+  /** Returns whether the last request for the records of {@code bank} has recently timed out. */
+  boolean isUnresponsive(int bank, long nowMillis) {
+    return nowMillis < unresponsiveUntilMillis.getOrDefault(bank, Long.MIN_VALUE);
+  }
+
+  void recordTimeout(int bank, long nowMillis) {
+    unresponsiveUntilMillis.put(bank, nowMillis + UNRESPONSIVE_INTERVAL_MILLIS);
+  }
+
+  void recordResponse(int bank) {
+    unresponsiveUntilMillis.remove(bank);
   }
 
   /** Limits how often a replica's claim makes this process fetch its records. */

@@ -8,12 +8,16 @@ import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 import org.zinnia.client.grpc.GatewayServiceGrpc;
 import org.zinnia.client.grpc.Wire;
+import org.zinnia.protocol.codec.InvalidDataException;
 import org.zinnia.protocol.committee.Thresholds;
 import org.zinnia.protocol.entry.Ids;
 import org.zinnia.protocol.epoch.EpochHistory;
 
 /** Builds the calls of a {@link QueryClient}, and chooses their replicas and order. Thread-safe. */
 final class QueryRouter {
+  /** A call that fails after this time counts as timed out, also if its connection did. */
+  private static final long MINIMUM_TIMEOUT_MILLIS = 1_000;
+
   private final ClientRuntime runtime;
   private final Caller caller;
   private final @Nullable Credentials credentials;
@@ -35,11 +39,15 @@ final class QueryRouter {
   }
 
   EpochHistory listEpochs() {
+    return listEpochs(List.of());
+  }
+
+  private EpochHistory listEpochs(List<Integer> backgroundBanks) {
     int knownEpoch;
     do {
       knownEpoch = getEpoch();
       // A quorum has an honest member even if the faulty replicas of a past fork answer first.
-      createEpochsFanOut()
+      createEpochsFanOut(backgroundBanks)
           .collectAnswers(response -> response, runtime.getHistory().getCommittee().getQuorum());
     } while (getEpoch() > knownEpoch);
     return runtime.getHistory();
@@ -71,14 +79,45 @@ final class QueryRouter {
   }
 
   FanOut<Wire.ListEpochsResponse> createEpochsFanOut() {
+    return createEpochsFanOut(List.of());
+  }
+
+  /** Does not wait for {@code backgroundBanks}, whose records are accepted when they arrive. */
+  private FanOut<Wire.ListEpochsResponse> createEpochsFanOut(List<Integer> backgroundBanks) {
     Wire.ListEpochsRequest request =
         Wire.ListEpochsRequest.newBuilder().setKnownEpoch(getEpoch()).build();
-    return createFanOut(
-        GatewayServiceGrpc.getListEpochsMethod(), request, Wire.ListEpochsResponse::getView);
+    return new FanOut<>(
+        listBanks(),
+        bank -> {
+          CompletableFuture<Wire.ListEpochsResponse> call = startEpochsCall(bank, request);
+          return backgroundBanks.contains(bank)
+              ? CompletableFuture.failedFuture(
+                  new UnavailableException("the previous call timed out"))
+              : call;
+        });
+  }
+
+  private CompletableFuture<Wire.ListEpochsResponse> startEpochsCall(
+      int bank, Wire.ListEpochsRequest request) {
+    long startMillis = runtime.getNowMillis();
+    return startCall(
+            bank,
+            GatewayServiceGrpc.getListEpochsMethod(),
+            request,
+            Wire.ListEpochsResponse::getView)
+        .whenComplete(
+            (response, failure) -> {
+              long nowMillis = runtime.getNowMillis();
+              if (failure == null) {
+                runtime.getEpochs().recordResponse(bank);
+              } else if (nowMillis - startMillis >= MINIMUM_TIMEOUT_MILLIS) {
+                runtime.getEpochs().recordTimeout(bank, nowMillis);
+              }
+            });
   }
 
   FanOut<Wire.GetGatewayResponse> createGatewayFanOut(@Nullable Integer gatewayId) {
-    refreshEpochs();
+    refreshEpochsFromResponsiveReplicas();
     Wire.GetGatewayRequest.Builder request =
         Wire.GetGatewayRequest.newBuilder().setKnownEpoch(getEpoch());
     if (gatewayId != null) {
@@ -91,7 +130,11 @@ final class QueryRouter {
   }
 
   FanOut<Wire.GetAccountResponse> createAccountFanOut(long accountId, boolean withProof) {
-    refreshEpochs();
+    if (withProof) {
+      refreshEpochs();
+    } else {
+      refreshEpochsFromResponsiveReplicas();
+    }
     Wire.GetAccountRequest request =
         Wire.GetAccountRequest.newBuilder()
             .setKnownEpoch(getEpoch())
@@ -106,27 +149,31 @@ final class QueryRouter {
       MethodDescriptor<RequestT, ResponseT> method,
       RequestT request,
       Function<ResponseT, Wire.ReplicaView> viewGetter) {
-    return new FanOut<>(
-        listBanks(),
-        bank ->
-            CompletableFuture.completedFuture(bank)
-                .thenComposeAsync(
-                    unused ->
-                        caller.callReplica(bank, method, request, true, FanOut.CALL_TIMEOUT_MILLIS),
-                    caller.getLoop())
-                .thenApplyAsync(
-                    response -> {
-                      Wire.ReplicaView view = viewGetter.apply(response);
-                      caller.acceptView(bank, view);
-                      // Its state can be of a displaced branch. Its epoch records are verified.
-                      if (onlyBank == null
-                          && view.getState() == Wire.ReplicaState.REPLICA_STATE_EXCLUDED
-                          && !(response instanceof Wire.ListEpochsResponse)) {
-                        throw new UnavailableException("the replica is EXCLUDED");
-                      }
-                      return response;
-                    },
-                    runtime.getWorkers()));
+    return new FanOut<>(listBanks(), bank -> startCall(bank, method, request, viewGetter));
+  }
+
+  private <RequestT, ResponseT> CompletableFuture<ResponseT> startCall(
+      int bank,
+      MethodDescriptor<RequestT, ResponseT> method,
+      RequestT request,
+      Function<ResponseT, Wire.ReplicaView> viewGetter) {
+    return CompletableFuture.completedFuture(bank)
+        .thenComposeAsync(
+            unused -> caller.callReplica(bank, method, request, true, FanOut.CALL_TIMEOUT_MILLIS),
+            caller.getLoop())
+        .thenApplyAsync(
+            response -> {
+              Wire.ReplicaView view = viewGetter.apply(response);
+              caller.acceptView(bank, view);
+              // Its state can be of a displaced branch. Its epoch records are verified.
+              if (onlyBank == null
+                  && view.getState() == Wire.ReplicaState.REPLICA_STATE_EXCLUDED
+                  && !(response instanceof Wire.ListEpochsResponse)) {
+                throw new UnavailableException("the replica is EXCLUDED");
+              }
+              return response;
+            },
+            runtime.getWorkers());
   }
 
   /** A far link cannot carry a feed, so the nearest replicas follow the bank's own. */
@@ -160,6 +207,28 @@ final class QueryRouter {
     if (onlyBank == null && !runtime.getEpochs().isRefreshed(runtime.getNowMillis())) {
       listEpochs();
       runtime.getEpochs().recordRefresh(runtime.getNowMillis());
+    }
+  }
+
+  /** A read without a proof must stay fast during an outage, when no quorum answers. */
+  private void refreshEpochsFromResponsiveReplicas() {
+    EpochFollower epochs = runtime.getEpochs();
+    long nowMillis = runtime.getNowMillis();
+    if (onlyBank != null || epochs.isPartiallyRefreshed(nowMillis)) {
+      return;
+    }
+    List<Integer> unresponsiveBanks =
+        listBanks().stream().filter(bank -> epochs.isUnresponsive(bank, nowMillis)).toList();
+    if (unresponsiveBanks.isEmpty()) {
+      refreshEpochs();
+      return;
+    }
+    try {
+      listEpochs(unresponsiveBanks);
+      epochs.recordPartialRefresh(runtime.getNowMillis());
+    } catch (UnavailableException | InvalidDataException exception) {
+      // No other replica answers, and those of unresponsiveBanks may have recovered.
+      refreshEpochs();
     }
   }
 

@@ -1,11 +1,14 @@
 package org.zinnia.client;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.awaitility.Awaitility.await;
 
 import io.grpc.BindableService;
 import io.grpc.stub.StreamObserver;
 import java.util.List;
+import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.extension.RegisterExtension;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -46,6 +49,43 @@ class ExcludedReplicaReadTest {
         assertThat(read.apply(new QueryClient(runtime, MockChain.createCredentials())).getEpoch())
             .isOne();
       }
+    }
+  }
+
+  @Test
+  void readsWithoutWaitingAgainForReplicasThatTimedOutAndAcceptsTheirLateRecords()
+      throws Exception {
+    cluster.chain.recoverFromFork(0);
+    var lateResponse = new CompletableFuture<Wire.ListEpochsResponse>();
+    var delayedService =
+        new GatewayServiceGrpc.GatewayServiceImplBase() {
+          @Override
+          public void listEpochs(
+              Wire.ListEpochsRequest request, StreamObserver<Wire.ListEpochsResponse> responses) {
+            var unused = lateResponse.thenAccept(responses::onNext).thenRun(responses::onCompleted);
+          }
+        };
+    for (int bank = 0; bank < MockChain.SIZE; bank++) {
+      cluster.replaceServer(
+          bank, bank < 2 ? createService(Wire.ReplicaView.getDefaultInstance()) : delayedService);
+    }
+    try (var runtime = new ClientRuntime(cluster.chain.getHistory().getGenesis())) {
+      var queries = new QueryClient(runtime, MockChain.createCredentials());
+      queries.getAccount(1);
+      await().until(() -> !runtime.getEpochs().isRefreshed(runtime.getNowMillis()));
+
+      assertThat(queries.getAccount(1).getView().getEpoch()).isZero();
+
+      // The client receives this only if the read has returned before its calls timed out.
+      lateResponse.complete(
+          Wire.ListEpochsResponse.newBuilder()
+              .setView(
+                  Wire.ReplicaView.newBuilder()
+                      .setEpoch(1)
+                      .addAllEpochRecords(
+                          WireCodec.encodeValues(cluster.chain.getHistory().getRecords())))
+              .build());
+      await().untilAsserted(() -> assertThat(runtime.getHistory().getEpoch()).isOne());
     }
   }
 
