@@ -14,7 +14,7 @@
 
 **Fix.** `FairPool` holds connections, calls, request and response bytes, submit streams and feeds. A full pool evicts from the largest gateway of the largest party.
 An admin is a party of its own, and all callers without a token are one. `GuardedCall` ends a call at its timeout or when its key becomes invalid, and a query checks the key again when it runs.
-`PendingTable` gives turns and shares to banks first, and an entry that its block skips is refused at once.
+`PendingTable` gives turns and shares to banks first, and an entry that its block skips is refused at once, [except a late transfer](late-transfer-stalls-gateway.md).
 
 **Rejected.**
 
@@ -23,6 +23,6 @@ An admin is a party of its own, and all callers without a token are one. `Guarde
 - Closing a submit stream as soon as its key is invalid. The receipt of an admin key's rotation arrives on it afterwards.
 
 **Cost.** Throughput was not measured. In an overload a replica's own bank gets as many turns as each other bank there, however many gateways it has.
-A gateway whose clock is behind sends a late transfer again after each refusal, and no longer every 8 s. A caller that reads nothing of a response for 5 minutes loses its connection.
+A caller that reads nothing of a response for 5 minutes loses its connection.
 
 **Tests.** `SharedResourceTest`, `SmallServerTest`, `SessionTableTest` and `PendingTableTest`.

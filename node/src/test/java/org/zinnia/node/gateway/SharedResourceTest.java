@@ -166,27 +166,50 @@ class SharedResourceTest {
 
   @Test
   void refusesASkippedEntryNoLaterThanItAnswersTheNextOneOfItsBatch() throws Exception {
-    var credentials = gateways.getGateway(0);
-    var operations =
-        List.of(createTransfer(0, 1, 1).withDeadline(Instant.EPOCH), new Operation.Cancel());
+    var credentials =
+        new Credentials(Ids.createAdminId(0), cluster.network.banks().getFirst().adminKey());
     try (var stream = new RawStream(cluster.network, 0, credentials)) {
       stream.sendEntries(
-          IntStream.range(0, 2)
-              .mapToObj(
-                  index -> new EntryContent(credentials.gatewayId(), index, operations.get(index)))
-              .map(
-                  content ->
-                      Entry.sign(
-                          cluster.network.genesis().computeChainId(),
-                          0,
-                          content,
-                          credentials.key()))
-              .toList());
+          List.of(
+              signEntry(credentials, 500, new Operation.RevokeGateway(Ids.createGatewayId(0, 901))),
+              signEntry(credentials, 501, new Operation.Cancel())));
+
+      assertThat(stream.readAnswer().getRefusalsList())
+          .filteredOn(Wire.Refusal::getReason, Wire.Refusal.Reason.REASON_EXPIRED)
+          .flatMap(Wire.Refusal::getSequencesList)
+          .contains(500L);
+    }
+  }
+
+  @Test
+  void refusesALateTransferOnlyAtItsTimeoutAndAdmitsACancelBefore() throws Exception {
+    var credentials = gateways.getGateway(0);
+    var lateTransfer = createTransfer(0, 1, 1).withDeadline(Instant.EPOCH);
+    try (var stream = new RawStream(cluster.network, 0, credentials)) {
+      long startNanos = System.nanoTime();
+      stream.sendEntries(
+          List.of(
+              signEntry(credentials, 0, lateTransfer),
+              signEntry(credentials, 1, lateTransfer),
+              signEntry(credentials, 2, new Operation.Cancel())));
+      assertThat(stream.readAnswer().getRefusalsList()).isEmpty();
+
+      stream.sendEntries(List.of(signEntry(credentials, 0, new Operation.Cancel())));
+      assertThat(stream.readAnswer().getRefusalsList()).isEmpty();
 
       assertThat(stream.readAnswer().getRefusalsList())
           .flatMap(Wire.Refusal::getSequencesList)
-          .contains(0L);
+          .containsExactly(1L);
+      assertThat(System.nanoTime() - startNanos).isGreaterThan(TimeUnit.SECONDS.toNanos(7));
     }
+  }
+
+  private static Entry signEntry(Credentials credentials, long sequence, Operation operation) {
+    return Entry.sign(
+        cluster.network.genesis().computeChainId(),
+        0,
+        new EntryContent(credentials.gatewayId(), sequence, operation),
+        credentials.key());
   }
 
   private String takeStatus() throws InterruptedException {

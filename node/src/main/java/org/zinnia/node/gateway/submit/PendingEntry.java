@@ -12,8 +12,10 @@ final class PendingEntry {
   enum Stage {
     /** Waits for the number of batched entries to fall below the limit. */
     QUEUED(2_000),
-    /** An entry can be dropped with its batch, or skipped by its block. A retry is batched then. */
+    /** An entry can be dropped with its batch. A retry is batched then. */
     BATCHED(8_000),
+    /** Skipped because its deadline has passed. It holds no batch slot. */
+    LATE(8_000),
     /** After a long fork, the lookup thread reads thousands of blocks in one pass. */
     LOOKUP(60_000);
 

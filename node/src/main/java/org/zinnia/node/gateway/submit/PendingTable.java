@@ -209,6 +209,18 @@ final class PendingTable {
     }
   }
 
+  /** Frees the slot of a batched entry. Returns false if its bank has too many late entries. */
+  boolean markLate(PendingEntry entry) {
+    if (getBankEntries(entry.gatewayId).getCount(Stage.LATE)
+        >= Limits.MAXIMUM_GATEWAY_PENDING_COUNT) {
+      return false;
+    }
+    updateCounts(entry, -1);
+    entry.stage = Stage.LATE;
+    updateCounts(entry, 1);
+    return true;
+  }
+
   /** Returns false if {@code entry} has been answered or replaced. */
   boolean removeEntry(PendingEntry entry) {
     GatewayEntries entries = byGateway.get(entry.gatewayId);
@@ -221,7 +233,8 @@ final class PendingTable {
 
   /** Returns for how long the oldest batched entry has been without an answer, or 0. */
   long pollOldestWaitMillis(long nowMillis) {
-    while (!batched.isEmpty() && !isPending(batched.element())) {
+    while (!batched.isEmpty()
+        && (!isPending(batched.element()) || batched.element().stage == Stage.LATE)) {
       batched.remove();
     }
     return batched.isEmpty() ? 0 : nowMillis - batched.element().stageStartMillis;

@@ -102,7 +102,11 @@ final class Responder {
     }
   }
 
-  /** An entry that {@code block} has skipped would hold its slot until it expires. */
+  /**
+   * An entry that {@code block} has skipped would hold its slot until it expires. A late transfer
+   * only loses its slot: a gateway whose clock is behind would back off and resend it after each
+   * refusal.
+   */
   void refuseSkippedEntries(FullBlock block) {
     byte[] outcomes = block.getOutcomes();
     if (outcomes.length == block.getHeader().resultCount()) {
@@ -126,7 +130,8 @@ final class Responder {
                 Entry.LENGTH,
                 batch.getEntryBytes(),
                 offset,
-                offset + Entry.LENGTH)) {
+                offset + Entry.LENGTH)
+            && !(outcome == Outcome.SKIPPED_DEADLINE_PASSED && pending.markLate(entry))) {
           refuseEntry(entry, Wire.Refusal.Reason.REASON_EXPIRED);
         }
       }

@@ -136,6 +136,24 @@ class PendingTableTest {
     assertThat(table.hasLookupCapacity(Ids.createGatewayId(1, 1))).isTrue();
   }
 
+  @Test
+  void freesTheSlotsOfLateEntriesUpToALimitForEachBank() {
+    var key = SoftwareSigningKey.generate().getPublicKey();
+    var session = new SubmitSession(new Principal(2, key), null, null);
+    for (int sequence = 0; sequence < 8_192; sequence++) {
+      var entry = new PendingEntry(session, sequence, Stage.BATCHED, 0);
+      table.addEntry(entry);
+      assertThat(table.markLate(entry)).isTrue();
+      assertThat(table.isPending(entry)).isTrue();
+    }
+    assertThat(table.pollOldestWaitMillis(5_000)).isZero();
+
+    List<PendingEntry> entries = fillTable();
+
+    assertThat(entries.subList(0, ENTRY_LIMIT)).allMatch(entry -> entry.stage == Stage.BATCHED);
+    assertThat(table.markLate(entries.getFirst())).isFalse();
+  }
+
   private List<PendingEntry> fillTable() {
     return fillTable(BUSY_GATEWAY);
   }
