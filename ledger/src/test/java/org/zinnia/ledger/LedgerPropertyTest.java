@@ -111,8 +111,11 @@ class LedgerPropertyTest {
     var chain = new TestChain();
     executeRandomBlocks(random, chain);
     var follower = chain.restoreLedger(chain.ledger.takeSnapshot());
+    int originalEpochCount = Math.floorMod(seed, 3);
+    int firstCurrentEpoch = originalEpochCount + Math.floorMod(seed / 3, 3);
     for (int epoch = 0; epoch < 3; epoch++) {
-      chain.rules = epoch < Math.floorMod(seed, 3) ? RuleVersion.ORIGINAL : RuleVersion.CURRENT;
+      var laterRules = epoch < firstCurrentEpoch ? RuleVersion.VERSION_2 : RuleVersion.CURRENT;
+      chain.rules = epoch < originalEpochCount ? RuleVersion.ORIGINAL : laterRules;
       long forkHeight = chain.ledger.getHeight();
       var segments = new DisplacedSegment[2];
       for (int index = 0; index < segments.length; index++) {
