@@ -7,6 +7,7 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.time.Instant;
 import java.util.Arrays;
 import java.util.HashMap;
 import java.util.List;
@@ -40,6 +41,7 @@ final class TestConsortium implements AutoCloseable {
   private final @Nullable String keyScheme;
   private final Map<String, Node> nodes = new HashMap<>();
   private final Map<String, List<String>> addresses = new HashMap<>();
+  private volatile Duration clockOffset = Duration.ZERO;
 
   TestConsortium(Path directory) {
     this(directory, null);
@@ -206,7 +208,18 @@ final class TestConsortium implements AutoCloseable {
     nodes.put(
         machine,
         Node.start(
-            NodeConfig.read(directory.resolve(machine + "/node.toml"), overrides), NodeHooks.NONE));
+            NodeConfig.read(directory.resolve(machine + "/node.toml"), overrides),
+            new NodeHooks(
+                NodeHooks.NONE.socketHook(),
+                NodeHooks.NONE.interceptor(),
+                false,
+                () -> {},
+                () -> Instant.now().plus(clockOffset))));
+  }
+
+  /** Sets the wall clock of every replica. It keeps running. */
+  void setClocks(Instant time) {
+    clockOffset = Duration.between(Instant.now(), time);
   }
 
   void stopNode(String machine) {

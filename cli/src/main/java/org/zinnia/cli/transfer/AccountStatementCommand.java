@@ -10,6 +10,7 @@ import org.zinnia.cli.base.BaseCommand;
 import org.zinnia.cli.base.CommandException;
 import org.zinnia.cli.base.ExitCodes;
 import org.zinnia.cli.option.CallerOptions;
+import org.zinnia.cli.transfer.TimeOverlap.HeightRange;
 import org.zinnia.client.AccountListing;
 import org.zinnia.client.ClientRuntime;
 import org.zinnia.client.QueryClient;
@@ -74,6 +75,12 @@ final class AccountStatementCommand extends BaseCommand {
   private long afterHeight;
 
   @Option(
+      names = "--to-height",
+      paramLabel = "HEIGHT",
+      description = "End with this block, instead of at --to.")
+  private @Nullable Long toHeight;
+
+  @Option(
       names = "--format",
       paramLabel = "FORMAT",
       defaultValue = "text",
@@ -92,29 +99,48 @@ final class AccountStatementCommand extends BaseCommand {
       long openingHeight =
           range.from == null ? afterHeight : TimeRange.findStartHeight(client, range.from);
       Checkpoint checkpoint = fetchCheckpoint(client, accountId);
-      long endHeight = range.findEndHeight(client, checkpoint.height);
+      long endHeight = toHeight == null ? range.findEndHeight(client, checkpoint.height) : toHeight;
       long closingHeight = Math.min(endHeight, checkpoint.height);
+      String endOption = toHeight == null ? "--to" : "--to-height";
       if (openingHeight > closingHeight) {
         throw new CommandException(
             range.from == null ? ExitCodes.INVALID : ExitCodes.UNAVAILABLE,
-            "the range starts after height %d, but --to or the last checkpoint ends it at height %d"
-                .formatted(openingHeight, closingHeight));
+            "the range starts after height %d, but %s or the last checkpoint ends it at height %d"
+                .formatted(openingHeight, endOption, closingHeight));
       }
       Instant endTime = endHeight == closingHeight ? range.to : null;
-      if (range.to != null && endTime == null) {
+      if ((range.to != null || toHeight != null) && endHeight != closingHeight) {
         printProgress(
-            "The statement ends before --to, at the last checkpoint (height "
-                + closingHeight
-                + ").");
+            "The statement ends before %s, at the last checkpoint (height %d)."
+                .formatted(endOption, closingHeight));
       }
+      TimeOverlap overlap =
+          TimeOverlap.create(
+              runtime,
+              client,
+              range.from == null ? Long.MIN_VALUE : range.from.toEpochMilli(),
+              range.getEndMillis());
+      HeightRange listed = new HeightRange(openingHeight, closingHeight);
       try (StatementSpool spool = new StatementSpool(checkpoint.accounts, closingHeight)) {
+        Consumer<Receipt> timeCheck = receipt -> checkTransferTime(receipt, spool, overlap, listed);
+        for (HeightRange earlier :
+            range.from == null
+                ? List.<HeightRange>of()
+                : overlap.listEarlierRanges(openingHeight)) {
+          new ComparedScan(
+                  runtime, client, earlier.startHeight(), earlier.endHeight(), this::printProgress)
+              .visitTransfers(
+                  caller.listReplicas(runtime),
+                  caller.countRequiredReplicas(runtime),
+                  () -> timeCheck);
+        }
         // It reads on to the checkpoint, because only there the balances have a proof.
         List<Integer> replicaBanks =
             new ComparedScan(runtime, client, openingHeight, checkpoint.height, this::printProgress)
                 .visitTransfers(
                     caller.listReplicas(runtime),
                     caller.countRequiredReplicas(runtime),
-                    () -> restartSpool(spool));
+                    () -> timeCheck.andThen(restartSpool(spool)));
         if (openingHeight == 0) {
           checkOpeningBalances(new GenesisAccounts(runtime.getHistory().getGenesis()), spool);
         }
@@ -134,9 +160,11 @@ final class AccountStatementCommand extends BaseCommand {
           }
           case CAMT_053 -> {
             Instant openingTime =
-                range.from == null ? fetchTime(runtime, client, openingHeight) : range.from;
+                range.from == null
+                    ? TimeRange.fetchTime(runtime, client, openingHeight)
+                    : range.from;
             Instant closingTime =
-                endTime == null ? fetchTime(runtime, client, closingHeight) : endTime;
+                endTime == null ? TimeRange.fetchTime(runtime, client, closingHeight) : endTime;
             printFile(
                 output ->
                     statements.writeCamt(
@@ -153,6 +181,12 @@ final class AccountStatementCommand extends BaseCommand {
     InvalidDataException.require(afterHeight >= 0, "--after-height %d is negative", afterHeight);
     if (afterHeight != 0 && range.from != null) {
       throw new CommandException(ExitCodes.USAGE, "--after-height and --from exclude each other");
+    }
+    if (toHeight != null && range.to != null) {
+      throw new CommandException(ExitCodes.USAGE, "--to-height and --to exclude each other");
+    }
+    if (toHeight != null) {
+      InvalidDataException.require(toHeight >= 0, "--to-height %d is negative", toHeight);
     }
     if (isJson() && format != Format.TEXT) {
       throw new CommandException(ExitCodes.USAGE, "--json and --format exclude each other");
@@ -171,14 +205,31 @@ final class AccountStatementCommand extends BaseCommand {
         listing.getAccounts(), listing.getCheckpoint().statement().getHeight(), listing.isStale());
   }
 
-  private static Instant fetchTime(ClientRuntime runtime, QueryClient client, long height) {
-    BlockHeader header =
-        height == 0 ? runtime.getHistory().getStartHeader(0) : client.getFinalHeader(height);
-    if (header == null) {
-      throw new CommandException(
-          ExitCodes.UNAVAILABLE, "no replica proves the block at height " + height);
+  /**
+   * Balances exist only between consecutive blocks, so no statement can list exactly such a range.
+   */
+  private void checkTransferTime(
+      Receipt receipt, StatementSpool spool, TimeOverlap overlap, HeightRange listed) {
+    BlockHeader header = receipt.blockProof().header();
+    boolean isListed =
+        header.height() > listed.startHeight() && header.height() <= listed.endHeight();
+    boolean isRequested =
+        overlap.containsTime(header.timestampMillis())
+            && (toHeight == null || header.height() <= toHeight);
+    if (isListed != isRequested
+        && receipt.content().operation() instanceof Operation.Transfer transfer
+        && (spool.hasAccount(transfer.debitAccount())
+            || spool.hasAccount(transfer.creditAccount()))) {
+      throw new InvalidDataException(
+          ("block time fell at the start of an epoch, so this statement would %s the transfer at height %d with the time %s;"
+                  + " select the blocks with --after-height %d --to-height %d")
+              .formatted(
+                  isListed ? "include" : "omit",
+                  header.height(),
+                  Instant.ofEpochMilli(header.timestampMillis()),
+                  listed.startHeight(),
+                  listed.endHeight()));
     }
-    return Instant.ofEpochMilli(header.timestampMillis());
   }
 
   private Consumer<Receipt> restartSpool(StatementSpool spool) {

@@ -106,6 +106,10 @@ final class StatementSpool implements Closeable {
     length = 0;
   }
 
+  boolean hasAccount(long accountId) {
+    return accounts.containsKey(accountId);
+  }
+
   Collection<Account> getAccounts() {
     return accounts.values();
   }

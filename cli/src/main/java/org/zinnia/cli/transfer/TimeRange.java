@@ -5,6 +5,7 @@ import org.jspecify.annotations.Nullable;
 import org.zinnia.cli.base.CommandException;
 import org.zinnia.cli.base.ExitCodes;
 import org.zinnia.cli.base.Inputs;
+import org.zinnia.client.ClientRuntime;
 import org.zinnia.client.QueryClient;
 import org.zinnia.protocol.chain.BlockHeader;
 import org.zinnia.protocol.codec.InvalidDataException;
@@ -46,6 +47,20 @@ final class TimeRange {
     if (from != null && to != null) {
       InvalidDataException.require(from.isBefore(to), "--from %s is not before --to %s", from, to);
     }
+  }
+
+  long getEndMillis() {
+    return to == null ? Long.MAX_VALUE : to.toEpochMilli();
+  }
+
+  static Instant fetchTime(ClientRuntime runtime, QueryClient client, long height) {
+    BlockHeader header =
+        height == 0 ? runtime.getHistory().getStartHeader(0) : client.getFinalHeader(height);
+    if (header == null) {
+      throw new CommandException(
+          ExitCodes.UNAVAILABLE, "no replica proves the block at height " + height);
+    }
+    return Instant.ofEpochMilli(header.timestampMillis());
   }
 
   /** Returns the height of the last block before {@code start}. */

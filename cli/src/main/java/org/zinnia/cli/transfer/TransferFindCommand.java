@@ -17,6 +17,7 @@ import org.zinnia.cli.base.ExitCodes;
 import org.zinnia.cli.base.FieldTable;
 import org.zinnia.cli.option.CallerOptions;
 import org.zinnia.cli.payment.Payment;
+import org.zinnia.cli.transfer.TimeOverlap.HeightRange;
 import org.zinnia.client.ClientRuntime;
 import org.zinnia.client.QueryClient;
 import org.zinnia.protocol.chain.BlockHeader;
@@ -84,14 +85,21 @@ final class TransferFindCommand extends BaseCommand {
       long finalHeight = client.findFinalHeight();
       long endHeight = Math.min(finalHeight, range.findEndHeight(client, finalHeight));
       List<Receipt> receipts = new ArrayList<>();
-      new ComparedScan(runtime, client, startHeight, endHeight, this::printProgress)
-          .visitTransfers(
-              caller.listReplicas(runtime),
-              caller.countRequiredReplicas(runtime),
-              () -> {
-                receipts.clear();
-                return receipt -> addMatch(receipts, receipt, expectedReference);
-              });
+      TimeOverlap overlap =
+          TimeOverlap.create(runtime, client, start.toEpochMilli(), range.getEndMillis());
+      for (HeightRange heights :
+          overlap.listCoveringRanges(new HeightRange(startHeight, endHeight), finalHeight)) {
+        int previousCount = receipts.size();
+        new ComparedScan(
+                runtime, client, heights.startHeight(), heights.endHeight(), this::printProgress)
+            .visitTransfers(
+                caller.listReplicas(runtime),
+                caller.countRequiredReplicas(runtime),
+                () -> {
+                  receipts.subList(previousCount, receipts.size()).clear();
+                  return receipt -> addMatch(receipts, receipt, expectedReference, overlap);
+                });
+      }
       if (receipts.isEmpty()) {
         throw new CommandException(
             ExitCodes.UNAVAILABLE,
@@ -113,9 +121,11 @@ final class TransferFindCommand extends BaseCommand {
     return ExitCodes.SUCCESS;
   }
 
-  private static void addMatch(List<Receipt> receipts, Receipt receipt, UUID expectedReference) {
+  private static void addMatch(
+      List<Receipt> receipts, Receipt receipt, UUID expectedReference, TimeOverlap overlap) {
     if (receipt.content().operation() instanceof Operation.Transfer transfer
-        && transfer.reference().equals(expectedReference)) {
+        && transfer.reference().equals(expectedReference)
+        && overlap.containsTime(receipt.blockProof().header().timestampMillis())) {
       InvalidDataException.require(
           receipts.size() < MAXIMUM_MATCH_COUNT,
           "more than %d transfers have the reference; narrow --from and --to",

@@ -58,7 +58,11 @@ public final class BlockTimes {
         : bestHeight;
   }
 
-  private static long searchEpoch(
+  /**
+   * Returns the first height whose block is not before {@code timeMillis}. The heights are of one
+   * epoch, and the block at {@code highestHeight} is not before that time.
+   */
+  public static long searchEpoch(
       long timeMillis, long lowestHeight, long highestHeight, LongUnaryOperator readTimeMillis) {
     long low = lowestHeight;
     long high = readTimeMillis.applyAsLong(low) < timeMillis ? highestHeight : low;

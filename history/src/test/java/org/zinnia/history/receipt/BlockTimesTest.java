@@ -37,6 +37,22 @@ class BlockTimesTest {
     assertThat(findHeight(hour, 9_010, 9_020, 9_020, 9_025, 1, 2, 9_060)).isEqualTo(expectedHeight);
   }
 
+  /** Both epochs pass the seconds 16 to 40, and the first has the smaller gaps. */
+  @ParameterizedTest
+  @CsvSource({"15, 2", "16, 6", "25, 6", "35, 6", "36, 7", "40, 7", "41, 7", "61, -1"})
+  void takesTheLaterEpochIfBothPassATimeWithRegularGaps(long second, long expectedHeight) {
+    long[] blockSeconds = {10, 20, 30, 40, 15, 35, 60};
+
+    assertThat(
+            BlockTimes.findFirstHeight(
+                1_000 * second,
+                1,
+                blockSeconds.length,
+                List.of(4L),
+                height -> 1_000 * blockSeconds[(int) height - 1]))
+        .isEqualTo(expectedHeight);
+  }
+
   /** {@code blockHours} are the times from height 1 on. Epoch 1 starts at height 5. */
   private static long findHeight(long hour, long... blockHours) {
     return BlockTimes.findFirstHeight(

@@ -105,7 +105,7 @@ final class ReplicaSession implements Environment {
 
   @Override
   public long getWallClockMillis() {
-    return System.currentTimeMillis();
+    return link.getHooks().wallClock().millis();
   }
 
   @Override
