@@ -82,6 +82,17 @@ class JournalCommandsTest {
   }
 
   @Test
+  void reportsAReferenceThatIsPaidWithOtherValuesWhenCancellingAll() throws IOException {
+    writeNumberedRows();
+    banks.runJson(0, SUBMIT_ONE + "a --journal @standby");
+
+    JsonNode result = banks.runJson(1, "transfer cancel --all" + CALLER);
+    assertThat(result.at("/transfers/0/error").asString()).contains("different operation");
+    assertThat(result.findValuesAsString("outcome")).endsWith("CANCELLED", "CANCELLED");
+    assertBalance(1000 - 8);
+  }
+
+  @Test
   void refusesOnAStandbyASecondKeyForAPaidReference() {
     String reference = " --reference eb6305c9-1f7f-49de-aed0-16487c27b42d";
     banks.runJson(0, SUBMIT_ONE + "first" + reference);

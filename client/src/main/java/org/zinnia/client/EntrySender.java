@@ -366,6 +366,10 @@ final class EntrySender implements ReplicaSelector.Handler {
       loop.scheduleAt(current.nextLookupMillis, this::scheduleFlush);
     }
     if (!refusesEntry) {
+      // In a suspension, the refusal of the transfers ends each round before that of a cancel.
+      if (refusal.getReason() == Wire.Refusal.Reason.REASON_WRONG_EPOCH && isGatewayRefused) {
+        outbox.handler.onWrongEpoch();
+      }
       return;
     }
     recordError(current.bank, cause);

@@ -12,9 +12,9 @@ import java.util.concurrent.ExecutionException;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.TimeoutException;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.stream.LongStream;
 import org.jspecify.annotations.Nullable;
 import org.zinnia.client.journal.ClientJournal;
-import org.zinnia.client.journal.JournalEntry;
 import org.zinnia.protocol.codec.InvalidDataException;
 
 /**
@@ -36,6 +36,9 @@ final class JournalCheck {
 
   /** A survey can count numbers of a block that is abandoned or displaced afterwards. */
   private static final long STALL_MILLIS = 5_000;
+
+  /** How long another journal may take from a final cancel to its abort. */
+  private static final long ABORT_TIMEOUT_MILLIS = 2_000;
 
   interface Handler {
     /** Fetches the receipt of a submission whose number is used. */
@@ -87,6 +90,11 @@ final class JournalCheck {
   /** From this number on, a finished submission can have another journal's equal receipt. */
   private long reimportSequence = Long.MAX_VALUE;
 
+  /** The lowest imported cancel that lacked an abort when the import last ended. */
+  private long unexplainedCancelSequence = Submission.NO_SEQUENCE;
+
+  private long abortDeadlineMillis;
+  private long surveyStartMillis;
   private boolean isReimporting;
   private boolean hasSurveyFailed;
 
@@ -297,6 +305,7 @@ final class JournalCheck {
 
   private void startSurvey() {
     isSurveying = true;
+    surveyStartMillis = caller.getLoop().getNowMillis();
     needsSurvey = false;
     SequenceSurvey.surveyQuorum(caller, options.gatewayId, journal.getNextSequence())
         .whenCompleteAsync(
@@ -451,6 +460,9 @@ final class JournalCheck {
       return;
     }
     importer.importReleasedSequences(released);
+    if (scheduleAbortSurvey()) {
+      return;
+    }
     closeImportedCancels();
     hasReleased = false;
     isComplete = true;
@@ -459,12 +471,44 @@ final class JournalCheck {
     firstCompletion.complete(true);
   }
 
+  /**
+   * A running host sends an abort only after its cancel is final. Returns whether another survey
+   * must look for one.
+   */
+  private boolean scheduleAbortSurvey() {
+    long sequence =
+        streamUnexplainedCancels()
+            .filter(cancelled -> cancelled >= options.firstSequence)
+            .min()
+            .orElse(Submission.NO_SEQUENCE);
+    if (sequence == Submission.NO_SEQUENCE) {
+      return false;
+    }
+    long nowMillis = caller.getLoop().getNowMillis();
+    if (sequence != unexplainedCancelSequence) {
+      unexplainedCancelSequence = sequence;
+      abortDeadlineMillis = nowMillis + ABORT_TIMEOUT_MILLIS;
+    }
+    if (surveyStartMillis >= abortDeadlineMillis) {
+      return false;
+    }
+    progress =
+        "the journal is behind the log, and waits for the abort of cancelled sequence number "
+            + sequence;
+    needsSurvey = true;
+    return true;
+  }
+
+  /** Returns the sequence numbers of the imported cancels that no abort names. */
+  private LongStream streamUnexplainedCancels() {
+    return journal.listImportedCancels().stream()
+        .mapToLong(cancel -> cancel.content().sequence())
+        .filter(sequence -> !journal.isAborted(sequence));
+  }
+
   /** A cancel's abort has a higher number, so only a complete import shows that there is none. */
   private void closeImportedCancels() {
-    List<JournalEntry> cancels = journal.listImportedCancels();
-    cancels.stream()
-        .mapToLong(cancel -> cancel.content().sequence())
-        .filter(sequence -> !journal.isAborted(sequence))
+    streamUnexplainedCancels()
         .max()
         .ifPresent(
             sequence -> {
@@ -474,7 +518,7 @@ final class JournalCheck {
                       .formatted(sequence));
               handler.holdResumedKeys();
             });
-    cancels.forEach(cancel -> journal.removeEntry(cancel.id()));
+    journal.listImportedCancels().forEach(cancel -> journal.removeEntry(cancel.id()));
   }
 
   private void requireAcknowledged(long sequence, String cause) {

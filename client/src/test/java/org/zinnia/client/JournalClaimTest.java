@@ -12,6 +12,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.extension.RegisterExtension;
 import org.junit.jupiter.api.io.TempDir;
 import org.zinnia.client.SubmissionResult.Kind;
+import org.zinnia.client.journal.ClientJournal;
 import org.zinnia.protocol.entry.Claims;
 import org.zinnia.protocol.entry.Entry;
 import org.zinnia.protocol.entry.Operation;
@@ -158,6 +159,34 @@ class JournalClaimTest {
     }
     payOrder(standby, "first", FIRST);
     assertThat(cluster.chain.listPayments()).containsExactly(FIRST);
+  }
+
+  @Test
+  void opensAStandbyBetweenTheActiveHostsCancelAndItsAbort() {
+    cluster.chain.executeEntry(cluster.chain.signEntry(0, new Operation.Cancel()));
+    cluster.chain.certifyCheckpoint();
+    try (var process = new SimulatedProcess(cluster)) {
+      var abort = cluster.chain.signEntry(1, ClientJournal.createAbort("first", 0).toOperation());
+      process.scheduleAt(1_500, () -> cluster.chain.executeEntry(abort));
+      var client = process.openClient(standby);
+      assertThat(process.awaitFinal(client.submit("first", FIRST)).getOutcome())
+          .isEqualTo(Kind.CANCELLED);
+    }
+    assertThat(cluster.chain.listPayments()).isEmpty();
+  }
+
+  @Test
+  void cancelsDuringASuspensionAfterAnotherJournalHasFencedIt() {
+    cluster.replicas.forEach(replica -> replica.isBankSuspended = true);
+    try (var process = new SimulatedProcess(cluster)) {
+      var client = process.openClient(active);
+      client.submit("first", FIRST);
+      var second = client.submit("second", SECOND);
+      process.runFor(1_000);
+      executeForeignClaim(0);
+      client.cancel(second);
+      assertThat(process.awaitFinal(second).getOutcome()).isEqualTo(Kind.CANCELLED);
+    }
   }
 
   private void executeForeignClaim(long firstSequence) {

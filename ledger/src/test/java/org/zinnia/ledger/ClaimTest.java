@@ -12,6 +12,7 @@ import static org.zinnia.protocol.entry.Outcome.APPLIED;
 import static org.zinnia.protocol.entry.Outcome.CANCELLED;
 import static org.zinnia.protocol.entry.Outcome.REJECTED_ALREADY_EXISTS;
 import static org.zinnia.protocol.entry.Outcome.REJECTED_MALFORMED;
+import static org.zinnia.protocol.entry.Outcome.SKIPPED_BANK_SUSPENDED;
 import static org.zinnia.protocol.entry.Outcome.SKIPPED_DEFERRED;
 import static org.zinnia.protocol.entry.Outcome.SKIPPED_SEQUENCE_GAP;
 import static org.zinnia.protocol.entry.Outcome.SKIPPED_SEQUENCE_USED;
@@ -52,6 +53,19 @@ class ClaimTest {
                 payWithToken(3, 6),
                 signForEpoch(Claims.computeEpochField(1, 6), createPayment(3, 1))))
         .containsExactly(SKIPPED_WRONG_EPOCH, APPLIED);
+  }
+
+  @Test
+  void refusesAFencedTransferForTheSuspensionWhileItsNumberIsUnused() {
+    chain.executeEntries(createClaim(0, 0, 5, 0), createClaim(1, 5, 6, 0), payWithToken(0, 6));
+    chain.executeEntries(Fixtures.createApprovals(0, new Operation.ApproveSuspension(0, true, 1)));
+    var cancel =
+        signForEpoch(Claims.computeEpochField(0, 5), createEntry(GATEWAY, 2, Fixtures.CANCEL));
+    var batch =
+        Fixtures.createBatches(List.of(payWithToken(0, 5), payWithToken(1, 5), cancel), 3)
+            .getFirst();
+    assertThat(IntStream.range(0, 3).mapToObj(index -> chain.ledger.checkAdmission(batch, index)))
+        .containsExactly(SKIPPED_WRONG_EPOCH, SKIPPED_BANK_SUSPENDED, SKIPPED_WRONG_EPOCH);
   }
 
   @Test

@@ -1,15 +1,18 @@
 package org.zinnia.cli.transfer;
 
 import java.io.IOException;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 import org.zinnia.cli.base.CommandException;
 import org.zinnia.cli.base.ExitCodes;
 import org.zinnia.cli.base.Inputs;
 import org.zinnia.client.ClientRuntime;
 import org.zinnia.client.GatewayClient;
+import org.zinnia.client.SequenceConflictException;
 import org.zinnia.client.Submission;
 import org.zinnia.client.SubmissionResult;
 import org.zinnia.protocol.codec.InvalidDataException;
@@ -88,6 +91,19 @@ final class TransferCancelCommand extends SubmissionCommand {
     return submission;
   }
 
+  /** Returns a message if another journal has paid the reference with other values. */
+  private static @Nullable String findRefusal(Submission submission) throws InterruptedException {
+    try {
+      submission.awaitFinal(Duration.ZERO);
+      return null;
+    } catch (SequenceConflictException exception) {
+      // The submission's current result reports the conflict.
+      return null;
+    } catch (IllegalArgumentException exception) {
+      return "Paid with other values, and not cancelled: " + exception.getMessage();
+    }
+  }
+
   private int awaitResults(GatewayClient client, List<Submission> submissions)
       throws InterruptedException {
     wait.awaitSubmissions(submissions, this::printProgress);
@@ -97,9 +113,17 @@ final class TransferCancelCommand extends SubmissionCommand {
     int exitCode = ExitCodes.SUCCESS;
     for (Submission submission : submissions) {
       SubmissionResult result = submission.getCurrentResult();
-      transfers.add(formatResult(createFields(submission, result), result));
-      lines.add(TransferPendingCommand.formatLine(submission, result));
-      exitCode = Math.max(exitCode, wait.selectExitCode(result, SubmissionResult.Kind.CANCELLED));
+      ObjectNode transfer = formatResult(createFields(submission, result), result);
+      transfers.add(transfer);
+      String refusal = findRefusal(submission);
+      if (refusal == null) {
+        lines.add(TransferPendingCommand.formatLine(submission, result));
+        exitCode = Math.max(exitCode, wait.selectExitCode(result, SubmissionResult.Kind.CANCELLED));
+      } else {
+        transfer.put("error", refusal);
+        lines.add(refusal);
+        exitCode = Math.max(exitCode, ExitCodes.INVALID);
+      }
     }
     printResult(json, lines.isEmpty() ? List.of("No transfer is pending.") : lines);
     if (exitCode == ExitCodes.UNAVAILABLE) {

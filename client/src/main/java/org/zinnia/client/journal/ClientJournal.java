@@ -363,6 +363,7 @@ public final class ClientJournal implements AutoCloseable {
     List<Write> covered;
     long next;
     long known;
+    long abortCount;
     synchronized (this) {
       entries = List.copyOf(openEntries.values());
       records = finalEntries.listBufferedRecords();
@@ -370,7 +371,13 @@ public final class ClientJournal implements AutoCloseable {
       writes.clear();
       next = nextSequence;
       known = knownSequence;
+      abortCount = finalEntries.countAborts();
     }
+    // An abort takes a sequence number, and is not one of the retention's submissions.
+    abortCount +=
+        entries.stream()
+            .filter(entry -> Abort.fromOperation(entry.content().operation()) != null)
+            .count();
     Retention retention = getRetention();
     // An older format does not say how long its application retains keys.
     boolean isRetentionKnown = options.retention != null || storedRetention != null;
@@ -379,7 +386,7 @@ public final class ClientJournal implements AutoCloseable {
         !isRetentionKnown
             ? FinalIndex.Expiry.NONE
             : new FinalIndex.Expiry(
-                next - retention.entryCount(),
+                next - retention.entryCount() - abortCount,
                 options.clock.millis() - retention.duration().toMillis()));
     receiptStore.flushEntries();
     file.replaceEntries(

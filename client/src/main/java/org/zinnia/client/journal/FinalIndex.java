@@ -80,6 +80,12 @@ final class FinalIndex implements AutoCloseable {
     return List.copyOf(found.values());
   }
 
+  /** Returns the count of the retained aborts, or more if one was added twice. */
+  synchronized long countAborts() {
+    return buffered.values().stream().filter(record -> record.countsAsAbort()).count()
+        + tables.stream().mapToLong(RecordTable::getAbortCount).sum();
+  }
+
   synchronized boolean isBufferFull() {
     return buffered.size() >= MAXIMUM_BUFFERED_COUNT;
   }

@@ -15,7 +15,8 @@ import org.zinnia.protocol.hash.Digest;
  * A final submission in a fixed length, under the hash by which it is looked up.
  *
  * @param entry has no idempotency key and no receipt
- * @param isClaimed whether an idempotency key has been bound to this imported entry
+ * @param isClaimed whether an idempotency key has been bound to this imported entry. It is false in
+ *     exactly one record of each abort.
  */
 record FinalRecord(Key key, JournalEntry entry, boolean isClaimed) {
   static final int LENGTH = 96;
@@ -62,6 +63,10 @@ record FinalRecord(Key key, JournalEntry entry, boolean isClaimed) {
       return computeKey(new ByteWriter().writeByte(5).writeLong(failedSequence), sequence);
     }
 
+    static Key forGap(long sequence) {
+      return computeKey(new ByteWriter().writeByte(6).writeLong(sequence), sequence);
+    }
+
     /** Returns the highest key with this hash. */
     Key createUpperBound() {
       return new Key(hashHigh, hashLow, Long.MAX_VALUE);
@@ -96,11 +101,11 @@ record FinalRecord(Key key, JournalEntry entry, boolean isClaimed) {
       if (abort.hasKey()) {
         records.add(new FinalRecord(Key.forAbortedKey(abort, sequence), stored, true));
       }
-      if (abort.failedSequence() != sequence) {
-        records.add(
-            new FinalRecord(
-                Key.forAbortedSequence(abort.failedSequence(), sequence), stored, true));
-      }
+      Key key =
+          abort.failedSequence() == sequence
+              ? Key.forGap(sequence)
+              : Key.forAbortedSequence(abort.failedSequence(), sequence);
+      records.add(new FinalRecord(key, stored, false));
       return records;
     }
     if (entry.content().operation() instanceof Operation.Transfer transfer) {
@@ -121,6 +126,16 @@ record FinalRecord(Key key, JournalEntry entry, boolean isClaimed) {
   static boolean isIntact(ByteBuffer bytes) {
     return bytes.getInt(CHECKSUM_OFFSET)
         == FrameFile.computeChecksum(bytes.slice(0, CHECKSUM_OFFSET));
+  }
+
+  /** Returns whether this is the one record by which an abort is counted. */
+  boolean countsAsAbort() {
+    return !isClaimed && Abort.fromOperation(entry.content().operation()) != null;
+  }
+
+  /** Like {@link #countsAsAbort()}, and decodes {@code bytes} only if isClaimed is false. */
+  static boolean countsAsAbort(ByteBuffer bytes) {
+    return bytes.get(2 * Long.BYTES) == 0 && decode(bytes).countsAsAbort();
   }
 
   static Key decodeKey(ByteBuffer bytes) {

@@ -53,6 +53,7 @@ final class RecordTable implements AutoCloseable {
   private final Descriptor descriptor;
   private final Path path;
   private final MappedFile bytes;
+  private int abortCount;
 
   RecordTable(Path directory, Descriptor descriptor) throws IOException {
     this.descriptor = descriptor;
@@ -73,6 +74,7 @@ final class RecordTable implements AutoCloseable {
       throws IOException {
     Path path = directory.resolve(FILE_PREFIX + number);
     int recordCount = 0;
+    int abortCount = 0;
     long highestSequence = 0;
     long newestFinalMillis = 0;
     try (FileChannel file =
@@ -85,6 +87,7 @@ final class RecordTable implements AutoCloseable {
       for (; records.hasNext(); recordCount++) {
         FinalRecord record = records.next();
         output.write(record.encode());
+        abortCount += record.countsAsAbort() ? 1 : 0;
         highestSequence = Math.max(highestSequence, record.key().sequence());
         newestFinalMillis = Math.max(newestFinalMillis, record.entry().finalMillis());
       }
@@ -92,8 +95,16 @@ final class RecordTable implements AutoCloseable {
       file.force(false);
     }
     DurableFiles.syncParentDirectory(path);
-    return new RecordTable(
-        directory, new Descriptor(number, recordCount, highestSequence, newestFinalMillis));
+    RecordTable table =
+        new RecordTable(
+            directory, new Descriptor(number, recordCount, highestSequence, newestFinalMillis));
+    table.abortCount = abortCount;
+    return table;
+  }
+
+  /** Valid after {@link #writeTable} or {@link #verifyRecords}. */
+  int getAbortCount() {
+    return abortCount;
   }
 
   Descriptor getDescriptor() {
@@ -123,14 +134,17 @@ final class RecordTable implements AutoCloseable {
 
   /** Throws {@link InvalidDataException} unless every record has its checksum. */
   void verifyRecords() {
+    abortCount = 0;
     for (int start = 0; start < descriptor.recordCount; start += VERIFICATION_RECORD_COUNT) {
       int count = Math.min(VERIFICATION_RECORD_COUNT, descriptor.recordCount - start);
       ByteBuffer records =
           bytes.copySlice((long) start * FinalRecord.LENGTH, count * FinalRecord.LENGTH);
       for (int index = 0; index < count; index++) {
-        if (!FinalRecord.isIntact(records.slice(index * FinalRecord.LENGTH, FinalRecord.LENGTH))) {
+        ByteBuffer record = records.slice(index * FinalRecord.LENGTH, FinalRecord.LENGTH);
+        if (!FinalRecord.isIntact(record)) {
           throw new InvalidDataException(describeCorruption(start + index));
         }
+        abortCount += FinalRecord.countsAsAbort(record) ? 1 : 0;
       }
     }
   }

@@ -104,6 +104,33 @@ class ClientJournalTest {
   }
 
   @Test
+  void countsNoAbortAgainstTheRetention() throws IOException {
+    var options = createOptions(new Retention(Duration.ofHours(1), 20));
+    try (var journal = new ClientJournal(directory, Digest.ZERO, GATEWAY_ID, options, 0)) {
+      // Each submission is followed by its abort and by the aborts of two gaps.
+      for (int sequence = 0; sequence < 400; sequence += 4) {
+        appendEntry(journal, createEntry(sequence, 0));
+        for (int offset = 1; offset < 4; offset++) {
+          var abort =
+              offset == 1
+                  ? ClientJournal.createAbort("key-" + sequence, sequence)
+                  : ClientJournal.createAbort(null, sequence + offset);
+          var content = new EntryContent(GATEWAY_ID, sequence + offset, abort.toOperation());
+          appendEntry(journal, new JournalEntry(null, content, false, null, null, null, 0));
+        }
+        assertThat(journal.findEntry("key-" + Math.max(0, sequence - 19 * 4))).isNotNull();
+      }
+      assertThat(journal.findEntry("key-0")).isNull();
+    }
+
+    // The changed duration causes a compaction, with the counts from the stored tables.
+    var retention = new Retention(Duration.ofHours(2), 20);
+    try (var journal = ClientJournal.open(directory, Digest.ZERO, GATEWAY_ID, retention)) {
+      assertThat(journal.findEntry("key-320")).isNotNull();
+    }
+  }
+
+  @Test
   void reportsAFailedWrite() throws IOException {
     try (var journal =
         new ClientJournal(

@@ -121,6 +121,9 @@ public final class BlockExecutor {
   public @Nullable Outcome checkAdmission(
       Batch batch, int index, int epoch, SignatureVerdicts verdicts) {
     Outcome skipReason = findSkipReason(batch, index, epoch, RuleVersion.CURRENT);
+    if (skipReason == Outcome.SKIPPED_WRONG_EPOCH && isFencedInSuspension(batch, index)) {
+      return Outcome.SKIPPED_BANK_SUSPENDED;
+    }
     if (skipReason != null) {
       return skipReason;
     }
@@ -131,6 +134,19 @@ public final class BlockExecutor {
     return gateway.getBank().isSuspended() && isTransfer(batch, index)
         ? Outcome.SKIPPED_BANK_SUSPENDED
         : null;
+  }
+
+  /**
+   * A new claim would not let such a transfer execute. If admission reported the fence, two hosts
+   * would replace each other's claims until the suspension ends.
+   */
+  private boolean isFencedInSuspension(Batch batch, int index) {
+    Gateway gateway = state.findGateway(batch.getGatewayId(index));
+    return batch.getEntryEpoch(index) < 0
+        && gateway != null
+        && gateway.getBank().isSuspended()
+        && isTransfer(batch, index)
+        && !gateway.isUsed(batch.getSequence(index));
   }
 
   public void consumeSequence(Gateway gateway, long sequence) {
