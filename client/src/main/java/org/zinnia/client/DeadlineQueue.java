@@ -6,14 +6,19 @@ import java.util.List;
 import java.util.NavigableSet;
 import java.util.Objects;
 import java.util.TreeSet;
+import java.util.function.ToLongFunction;
 import org.zinnia.protocol.entry.Operation;
 
-/** The transfers that have a deadline and await a receipt. Runs on the client's loop. */
+/** Orders transfers by their deadlines. Not thread-safe. */
 final class DeadlineQueue {
-  private final NavigableSet<Submission> submissions =
-      new TreeSet<>(
-          Comparator.comparingLong(DeadlineQueue::getNotAfterMillis)
-              .thenComparingLong(submission -> submission.getContent().sequence()));
+  private final NavigableSet<Submission> submissions;
+
+  /** The result of {@code getKey} must be unique, and constant while a submission is queued. */
+  DeadlineQueue(ToLongFunction<Submission> getKey) {
+    submissions =
+        new TreeSet<>(
+            Comparator.comparingLong(DeadlineQueue::getNotAfterMillis).thenComparingLong(getKey));
+  }
 
   /** Ignores a submission without a deadline. */
   void addSubmission(Submission submission) {

@@ -37,6 +37,9 @@ final class SubmissionRegistry {
    */
   static final long ASSIGNMENT_WINDOW = Outbox.GAP_BOUND / 2;
 
+  /** The same distance for a cancel, which a suspended bank can send beyond its refused orders. */
+  private static final long CANCEL_ASSIGNMENT_WINDOW = (ASSIGNMENT_WINDOW + Outbox.GAP_BOUND) / 2;
+
   private final int gatewayId;
   private final @Nullable ClientJournal journal;
   private final Consumer<Submission> onAdded;
@@ -60,6 +63,11 @@ final class SubmissionRegistry {
 
   /** Those of them that wait for {@link #decideUnnumbered}. The others are held. */
   private final NavigableMap<Long, Submission> undecided = new TreeMap<>();
+
+  /** The undecided submissions with a cancel request, by id. */
+  private final NavigableMap<Long, Submission> undecidedCancels = new TreeMap<>();
+
+  private final DeadlineQueue undecidedDeadlines = new DeadlineQueue(submission -> submission.id);
 
   /** The open submissions that have a number and no receipt, if there is a journal. */
   private final NavigableMap<Long, Submission> unanswered = new TreeMap<>();
@@ -243,7 +251,7 @@ final class SubmissionRegistry {
   synchronized Map<Submission, IllegalArgumentException> decideUnnumbered() {
     if (!isJournalComplete) {
       isJournalComplete = true;
-      undecided.putAll(unnumbered);
+      unnumbered.values().forEach(this::requestDecision);
     }
     Map<Submission, IllegalArgumentException> refusals = new LinkedHashMap<>();
     while (closeCause == null && !undecided.isEmpty()) {
@@ -257,18 +265,33 @@ final class SubmissionRegistry {
           && !applyResolution(submission, resolution)) {
         break;
       }
-      undecided.remove(submission.id);
+      removeUndecided(submission);
     }
+    assignCancelSequences();
     return refusals;
+  }
+
+  /** Removes and returns the late transfers that the full window leaves without a number. */
+  synchronized List<Submission> pollLateUndecided(long wallClockMillis) {
+    return isJournalComplete && isWindowFull(ASSIGNMENT_WINDOW)
+        ? undecidedDeadlines.pollLateSubmissions(wallClockMillis).stream()
+            .filter(submission -> !submission.isHeld)
+            .toList()
+        : List.of();
   }
 
   synchronized boolean hasUndecided() {
     return !undecided.isEmpty();
   }
 
-  /** {@code submission} has no number, and is not held any more. */
+  /** {@code submission} has no number, and is new, not held any more, or cancelled. */
   synchronized void requestDecision(Submission submission) {
     undecided.put(submission.id, submission);
+    if (submission.isCancelRequested) {
+      undecidedCancels.put(submission.id, submission);
+    } else {
+      undecidedDeadlines.addSubmission(submission);
+    }
   }
 
   /**
@@ -302,7 +325,9 @@ final class SubmissionRegistry {
   }
 
   synchronized boolean isBlockedByHeldSubmission() {
-    return !undecided.isEmpty() && isWindowFull() && unanswered.firstEntry().getValue().isHeld;
+    return !undecided.isEmpty()
+        && isWindowFull(ASSIGNMENT_WINDOW)
+        && unanswered.firstEntry().getValue().isHeld;
   }
 
   /** Assigns no number below {@code sequence} from now on. */
@@ -408,8 +433,28 @@ final class SubmissionRegistry {
     return holder != null && !holder.isHistorical;
   }
 
-  private boolean isWindowFull() {
-    return !unanswered.isEmpty() && nextSequence - unanswered.firstKey() >= ASSIGNMENT_WINDOW;
+  private boolean isWindowFull(long windowSize) {
+    return !unanswered.isEmpty() && nextSequence - unanswered.firstKey() >= windowSize;
+  }
+
+  /** A cancel precedes the waiting orders, unless it could take an imported entry from one. */
+  private void assignCancelSequences() {
+    while (closeCause == null
+        && !undecidedCancels.isEmpty()
+        && !isWindowFull(CANCEL_ASSIGNMENT_WINDOW)) {
+      Submission submission = undecidedCancels.pollFirstEntry().getValue();
+      if (!submission.isHeld
+          && resolveSubmission(submission) == null
+          && applyResolution(submission, null)) {
+        removeUndecided(submission);
+      }
+    }
+  }
+
+  private void removeUndecided(Submission submission) {
+    undecided.remove(submission.id);
+    undecidedCancels.remove(submission.id);
+    undecidedDeadlines.removeSubmission(submission);
   }
 
   private Submission addOperation(@Nullable String key, Operation operation, boolean isHeld) {
@@ -446,7 +491,8 @@ final class SubmissionRegistry {
         return false;
       }
       submission.setSequence(sequence);
-    } else if (isWindowFull()) {
+    } else if (isWindowFull(
+        submission.isCancelRequested ? CANCEL_ASSIGNMENT_WINDOW : ASSIGNMENT_WINDOW)) {
       return false;
     } else {
       submission.setSequence(nextSequence++);
@@ -531,7 +577,7 @@ final class SubmissionRegistry {
     long sequence = submission.getContent().sequence();
     if (!submission.hasSequence()) {
       unnumbered.put(submission.id, submission);
-      undecided.put(submission.id, submission);
+      requestDecision(submission);
       onAdded.accept(submission);
     } else if (bySequence.putIfAbsent(sequence, submission) == null) {
       updateReceiptState(submission);

@@ -64,7 +64,8 @@ final class SubmissionTracker
 
   private final ReversalResolver reversals;
   private final GapFiller gapFiller;
-  private final DeadlineQueue deadlines = new DeadlineQueue();
+  private final DeadlineQueue deadlines =
+      new DeadlineQueue(submission -> submission.getContent().sequence());
 
   /** The calls of {@link #completeJournal} that wait for the check. */
   private final List<CompletableFuture<Boolean>> journalCompletions = new ArrayList<>();
@@ -235,6 +236,9 @@ final class SubmissionTracker
       if (!submission.isFinished) {
         outbox.entries.removeSubmission(submission.getContent().sequence());
         recordEntry(submission);
+        if (!submission.hasSequence()) {
+          registry.requestDecision(submission);
+        }
       }
     }
     releaseSubmission(submission);
@@ -553,6 +557,7 @@ final class SubmissionTracker
     // The ledger skips a late transfer, so only a cancel gives it a receipt. No replica's claim
     // causes that, or a faulty one could cancel transfers early.
     deadlines.pollLateSubmissions(getWallClockMillis()).forEach(this::cancelSubmission);
+    registry.pollLateUndecided(getWallClockMillis()).forEach(this::cancelSubmission);
     sender.runTasks(nowMillis);
     reversals.runTasks(nowMillis, sender.isGatewayRefused());
     // A backlog cannot drain while its claim is displaced.

@@ -6,6 +6,7 @@ import static org.zinnia.client.MockChain.createTransfer;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
 import org.junit.jupiter.api.Test;
@@ -187,6 +188,34 @@ class JournalClaimTest {
       client.cancel(second);
       assertThat(process.awaitFinal(second).getOutcome()).isEqualTo(Kind.CANCELLED);
     }
+  }
+
+  @Test
+  void cancelsOrdersBeyondTheAssignmentWindowDuringASuspension() {
+    cluster.replicas.forEach(replica -> replica.isBankSuspended = true);
+    cluster.writeJournal(active, MockChain.createJournalEntry("first", 0, FIRST, false));
+    try (var process = new SimulatedProcess(cluster)) {
+      var client =
+          process.openClient(
+              builder ->
+                  builder
+                      .setJournalDirectory(active)
+                      .setFirstSequence(SubmissionRegistry.ASSIGNMENT_WINDOW));
+      var waiting = client.submit("second", SECOND);
+      var cancelled = client.submit("third", THIRD);
+      var late = client.submit("late", createTransfer(4).withDeadline(Instant.ofEpochSecond(10)));
+      process.runFor(1_000);
+      assertThat(List.of(waiting, cancelled, late)).noneMatch(Submission::hasSequence);
+
+      client.cancel(cancelled);
+      assertThat(process.awaitFinal(cancelled).getOutcome()).isEqualTo(Kind.CANCELLED);
+      assertThat(process.awaitFinal(late).getOutcome()).isEqualTo(Kind.CANCELLED);
+      assertThat(waiting.hasSequence()).isFalse();
+
+      cluster.replicas.forEach(replica -> replica.isBankSuspended = false);
+      process.awaitFinal(waiting);
+    }
+    assertThat(cluster.chain.listPayments()).containsExactly(FIRST, SECOND);
   }
 
   private void executeForeignClaim(long firstSequence) {

@@ -100,7 +100,10 @@ final class TransferCancelCommand extends SubmissionCommand {
       // The submission's current result reports the conflict.
       return null;
     } catch (IllegalArgumentException exception) {
-      return "Paid with other values, and not cancelled: " + exception.getMessage();
+      // Without a key, the exception says that the number has an abort and no known order.
+      return submission.getIdempotencyKey() == null
+          ? null
+          : "Paid with other values, and not cancelled: " + exception.getMessage();
     }
   }
 
