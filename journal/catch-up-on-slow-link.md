@@ -8,6 +8,6 @@
 
 **Options and wrong guesses.** Accepting any unrequested block would let a faulty peer shadow honest answers. A backoff on silence for headers delayed a catch-up after an outage (`LateReplicaTest`). With the timeout alone, the state still took over 150 s and 43 MB of traffic; it passed with fewer parallel requests, which also outlive a silent peer.
 
-**Cost.** If `f + 1` connected seats withhold answers, a retry can take 34 s instead of 2.1 s. A state download needs three more round trips to reach 16 requests.
+**Cost.** If `f + 1` connected seats withhold answers, a retry can take 34 s instead of 2.1 s, and [134 s after late answers](one-slow-seat.md). A state download needs three more round trips to reach 16 requests.
 
 **Test.** `SlowLinkSyncTest`.

@@ -185,7 +185,7 @@ public final class BlockFetcher implements BlockSource {
   public void runTimers() {
     ancestors.runTimers();
     headerRequests.expireRequests(_ -> {});
-    if (isRecovering()) {
+    if (isRecovering() || headerRequests.isTimeoutRaised()) {
       headerRequests.repeatSlowRequests(id -> getHeader(id) == null);
     }
     transfers.runTimers();

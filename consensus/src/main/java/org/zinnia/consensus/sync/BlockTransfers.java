@@ -161,7 +161,7 @@ final class BlockTransfers {
   }
 
   private void repeatSlowRequests() {
-    if (fetcher.isRecovering()) {
+    if (fetcher.isRecovering() || requests.isTimeoutRaised()) {
       requests.repeatSlowRequests(ids -> !ids.stream().allMatch(this::isArriving));
     }
   }

@@ -97,6 +97,11 @@ final class RequestTable<K, V> {
             .sum();
   }
 
+  /** One slow seat can raise the timeout, so the caller must then repeat slow requests. */
+  boolean isTimeoutRaised() {
+    return timeout.isRaised();
+  }
+
   boolean isFull() {
     return requests.size() >= capacity;
   }
@@ -220,7 +225,8 @@ final class RequestTable<K, V> {
   /**
    * Sends each slow request once more, to another holder, oldest first. A faulty holder could
    * otherwise delay its part until the timeout. A request is slow once its holder has taken half as
-   * long again as usual, and the other holder could have answered twice.
+   * long again as usual or exceeded the base timeout, and the other holder could have answered
+   * twice.
    */
   void repeatSlowRequests(Predicate<V> isNeeded) {
     long nowMillis = context.getTimeMillis();
@@ -228,8 +234,12 @@ final class RequestTable<K, V> {
     requests.forEach(
         (key, slow) -> {
           long ageMillis = nowMillis - slow.sentMillis;
+          long slowMillis =
+              Math.min(
+                  3 * getUsualLatencyMillis(slow.peer) / 2,
+                  context.getTimeouts().getRequestMillis());
           Peer peer =
-              ageMillis > Math.max(unitMillis, 3 * getUsualLatencyMillis(slow.peer) / 2)
+              ageMillis > Math.max(unitMillis, slowMillis)
                       && !repeats.containsKey(key)
                       && isNeeded.test(slow.value)
                   ? findFastestPeer(

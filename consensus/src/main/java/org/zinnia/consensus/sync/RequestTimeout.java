@@ -6,9 +6,9 @@ import org.zinnia.protocol.committee.BankSet;
 import org.zinnia.protocol.committee.Thresholds;
 
 /**
- * The timeout of one kind of request. It rises only on signs that this replica's own link is slow,
- * which a slow or faulty peer cannot give alone: more seats than the fault bound have not answered
- * in time, or no other peer was faster than a late answer.
+ * The timeout of one kind of request. It rises only on signs that this replica's own link is slow:
+ * more seats than the fault bound have not answered in time, or no other peer was faster than a
+ * late answer.
  */
 final class RequestTimeout {
   private static final int BACKOFF_FACTOR = 4;

@@ -3,6 +3,7 @@ package org.zinnia.simulator.faultcases;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.List;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicInteger;
 import org.junit.jupiter.api.Test;
 import org.zinnia.consensus.message.Message;
@@ -59,6 +60,44 @@ class SlowLinkSyncTest {
 
     script.runUntil(() -> script.getHeight(0) >= height);
     assertThat(responseCount).hasValueLessThan(2 * groupCount);
+  }
+
+  @Test
+  void asksOtherSeatsAlthoughOneSlowSeatHasRaisedTheTimeout() {
+    var script = createCluster(4, Long.MAX_VALUE);
+    script.dropMessages((sender, receiver, _) -> sender.getBank() == 0 || receiver.getBank() == 0);
+    // A longer backlog would give the other seats requests, whose answers lower the timeout.
+    long height = 3L * Message.MAXIMUM_BLOCK_COUNT;
+    script.simulation.runUntil(() -> script.getHeight(1) >= height, 3_600_000);
+    script.removeFilters();
+    var isPartitioned = new AtomicBoolean(true);
+    script.dropMessages(
+        (sender, receiver, _) ->
+            isPartitioned.get()
+                && Math.min(sender.getBank(), receiver.getBank()) == 0
+                && Math.max(sender.getBank(), receiver.getBank()) > 1);
+    script.delayMessages(
+        40_000,
+        (sender, _, message) ->
+            sender.getBank() == 1 && message instanceof SyncMessage.BlockResponse);
+    script.runUntil(() -> script.getHeight(0) >= Message.MAXIMUM_BLOCK_COUNT);
+    var hasRequest = new AtomicBoolean();
+    script.dropMessages(
+        (sender, receiver, message) -> {
+          if (sender.getBank() == 0
+              && receiver.getBank() == 1
+              && message instanceof SyncMessage.BlockRequest) {
+            hasRequest.set(true);
+          }
+          return false;
+        });
+    script.runUntil(hasRequest::get);
+    long targetHeight = script.getHeight(1);
+    assertThat(script.getHeight(0)).isLessThan(targetHeight);
+
+    isPartitioned.set(false);
+
+    script.simulation.runUntil(() -> script.getHeight(0) >= targetHeight, 10_000);
   }
 
   @Test
