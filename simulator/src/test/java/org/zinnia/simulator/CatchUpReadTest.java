@@ -2,13 +2,44 @@ package org.zinnia.simulator;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 import org.zinnia.protocol.committee.BankSet;
+import org.zinnia.protocol.entry.Ids;
 import org.zinnia.simulator.world.MessageFilter;
+import org.zinnia.testing.ExpectedFailure;
 
 /** A replica that comes back answers nothing from a state that it knows to be old. */
 class CatchUpReadTest {
+  @Test
+  @ExpectedFailure("an unmarked balance lacks a final block")
+  void marksABalanceThatLacksAFinalBlockAfterAShortInterruption() {
+    var simulation = Clusters.startCluster(1, 7, BankSet.EMPTY);
+    simulation.runUntil(() -> simulation.getStatus(0).finality().height() > 3, 60_000);
+    int leader = simulation.getStatus(0).leader();
+    int bank = (leader + 6) % 7;
+    simulation
+        .getNetwork()
+        .addFilter(
+            (_, receiver, _) ->
+                receiver.getBank() == bank
+                    ? MessageFilter.Verdict.DROP
+                    : MessageFilter.Verdict.DELIVER);
+    long missedHeight = simulation.getStatus(leader).committedTip().height() + 1;
+    simulation.runUntil(
+        () -> simulation.getStatus(leader).finality().height() >= missedHeight, 60_000);
+
+    var account = simulation.getHost(bank).getReplica().readAccount(Ids.createAccountId(bank, 0));
+
+    assertThat(
+            account.height() < missedHeight
+                && !account.isStale()
+                && simulation.getStatus(bank).isWritable())
+        .as("an unmarked balance lacks a final block")
+        .isFalse();
+  }
+
   @ParameterizedTest
   @ValueSource(booleans = {true, false})
   void servesCurrentReadsOnlyWithTheBlocksThatItMissed(boolean isRestart) {

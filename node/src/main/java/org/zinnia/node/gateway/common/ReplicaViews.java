@@ -74,13 +74,23 @@ public final class ReplicaViews {
 
   /** Throws while the replica is catching up, when its answers could be outdated without a mark. */
   public ChainHead getReadableHead() {
-    ReplicaStatus status = host.getStatus();
+    requireReadable(host.getStatus());
+    return host.getHead();
+  }
+
+  public static void requireReadable(ReplicaStatus status) {
     if (!status.isReadable()) {
       throw Status.FAILED_PRECONDITION
           .withDescription("the replica is " + status.state() + ": " + status.reason())
           .asRuntimeException();
     }
-    return host.getHead();
+  }
+
+  /** For an answer without a proof. The replica can have become SYNCING since the read began. */
+  public Wire.ReplicaView.Builder createReadableView(
+      ChainHead head, ReplicaStatus status, int knownEpoch) {
+    requireReadable(status);
+    return addRecords(createView(head, status.state()).toBuilder(), head.history(), knownEpoch);
   }
 
   /** Returns the view with the epoch records that a caller at {@code knownEpoch} lacks. */

@@ -9,7 +9,6 @@ import org.zinnia.client.grpc.WireCodec;
 import org.zinnia.consensus.api.CertifiedSnapshot;
 import org.zinnia.consensus.api.ChainHead;
 import org.zinnia.consensus.api.CommittedAccount;
-import org.zinnia.consensus.api.ReplicaState;
 import org.zinnia.consensus.api.ReplicaStatus;
 import org.zinnia.history.branch.BranchListing;
 import org.zinnia.history.branch.BranchReader;
@@ -90,7 +89,7 @@ public final class StateQueries {
     ChainHead head = views.getReadableHead();
     Wire.GetTransferResponse.Builder response =
         Wire.GetTransferResponse.newBuilder()
-            .setView(views.createView(head, request.getKnownEpoch()));
+            .setView(views.createReadableView(head, host.getStatus(), request.getKnownEpoch()));
     ResultReader.Result result =
         chain.getResults().requireCommittedResult(request.getGatewayId(), request.getSequence());
     BlockProof proof =
@@ -151,11 +150,14 @@ public final class StateQueries {
           .setCheckpoint(WireCodec.encodeValue(checkpoint.checkpoint()));
     } else if (request.hasGatewayId()) {
       // The head is read on the core thread, so that a freeze cannot come between it and the read.
-      record Reading(ChainHead head, @Nullable GatewayState gateway) {}
+      record Reading(ChainHead head, ReplicaStatus status, @Nullable GatewayState gateway) {}
       Reading reading =
           host.callReplica(
                   replica ->
-                      new Reading(replica.getHead(), replica.readGateway(request.getGatewayId())))
+                      new Reading(
+                          replica.getHead(),
+                          replica.getStatus(),
+                          replica.readGateway(request.getGatewayId())))
               .join();
       head = reading.head;
       GatewayState gateway =
@@ -165,7 +167,8 @@ public final class StateQueries {
       if (gateway != null) {
         response.addGateways(encodeGateway(gateway));
       }
-      Wire.ReplicaView.Builder view = views.createView(head, request.getKnownEpoch());
+      Wire.ReplicaView.Builder view =
+          views.createReadableView(head, reading.status, request.getKnownEpoch());
       if (head.isStale()) {
         view.setHeight(requireCheckpoint(head).snapshot().getHeight());
       }
@@ -201,16 +204,16 @@ public final class StateQueries {
       view.setHeight(checkpoint.snapshot().getHeight());
     } else {
       views.requireCurrentState(head, request.getKnownEpoch());
-      record Reading(CommittedAccount account, ReplicaState state) {}
+      record Reading(CommittedAccount account, ReplicaStatus status) {}
       Reading reading =
           host.callReplica(
-                  replica ->
-                      new Reading(replica.readAccount(accountId), replica.getStatus().state()))
+                  replica -> new Reading(replica.readAccount(accountId), replica.getStatus()))
               .join();
+      ReplicaViews.requireReadable(reading.status);
       account = reading.account.account();
       view.setHeight(reading.account.height())
-          .setStale(reading.account.isStale() || ReplicaViews.isCutOff(reading.state))
-          .setState(ReplicaViews.encodeState(reading.state));
+          .setStale(reading.account.isStale() || ReplicaViews.isCutOff(reading.status.state()))
+          .setState(ReplicaViews.encodeState(reading.status.state()));
     }
     if (account != null) {
       response.setAccount(
