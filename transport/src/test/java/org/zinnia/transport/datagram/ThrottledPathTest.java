@@ -6,6 +6,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.zinnia.testing.ExpectedFailure;
 import org.zinnia.transport.api.Lane;
 
 /** A rate limit applies to UDP, and not to TCP. All times are virtual. */
@@ -37,6 +38,24 @@ class ThrottledPathTest {
     assertThat(link.first.protocol.usesDatagrams()).isTrue();
     link.first.assertCompleteDelivery();
     link.second.assertCompleteDelivery();
+  }
+
+  @Test
+  @ExpectedFailure("the link uses UDP 45 s after the limit has ended")
+  void returnsToUdpSoonAfterALongRateLimitEnds() {
+    network.runFor(1_000);
+    link.configurePaths(path -> path.bottleneck = network.new Bottleneck(0.064, 500));
+    network.repeat(40, 300_000, () -> link.first.sendMessage(Lane.CONTROL, 500));
+    network.repeat(40, 300_000, () -> link.second.sendMessage(Lane.CONTROL, 500));
+    network.runFor(220_000);
+    assertThat(link.first.protocol.usesDatagrams()).isFalse();
+
+    link.configurePaths(path -> path.bottleneck = null);
+    network.runFor(45_000);
+
+    assertThat(link.first.protocol.usesDatagrams())
+        .as("the link uses UDP 45 s after the limit has ended")
+        .isTrue();
   }
 
   @Test
