@@ -4,7 +4,6 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.function.Predicate;
-import java.util.stream.IntStream;
 import org.zinnia.protocol.committee.BankSet;
 import org.zinnia.protocol.committee.Thresholds;
 import org.zinnia.protocol.epoch.CommitteeChange;
@@ -155,10 +154,6 @@ final class FaultBounds {
   }
 
   /** Returns whether the replica of {@code bank} has followed a branch that is lost. */
-  boolean wasOnLostBranch(int bank) {
-    return IntStream.range(0, epochs.size()).anyMatch(epoch -> wasOnLostBranch(bank, epoch));
-  }
-
   boolean wasOnLostBranch(int bank, int epoch) {
     return testEpoch(epoch, closed -> closed.mayMissBranch() && closed.lostSide.contains(bank));
   }

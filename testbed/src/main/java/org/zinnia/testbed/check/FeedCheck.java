@@ -7,6 +7,7 @@ import it.unimi.dsi.fastutil.longs.LongSet;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.Objects;
+import java.util.function.IntPredicate;
 import org.zinnia.protocol.chain.BlockId;
 import org.zinnia.protocol.entry.Outcome;
 import org.zinnia.testbed.record.ChainExport;
@@ -80,8 +81,15 @@ final class FeedCheck {
     lastBatchMicros = cursor.timeMicros();
   }
 
-  /** A bank that books only final events must still learn that a saved transfer was reverted. */
-  void checkReversals(FeedCheck savedFeed, TransferTable transfers, Verdicts verdicts) {
+  /**
+   * A bank that books only final events must still learn that a saved transfer was reverted. No
+   * replica can list the reversals of a lost branch.
+   */
+  void checkReversals(
+      FeedCheck savedFeed,
+      TransferTable transfers,
+      IntPredicate isBranchLostInEpoch,
+      Verdicts verdicts) {
     savedFeed.blocks.forEach(
         (id, savedBlock) -> {
           BlockEvents block = blocks.get(id);
@@ -91,6 +99,7 @@ final class FeedCheck {
             if (transfer != null
                 && transfer.hasFlag(TransferTable.Flag.HAS_REVERSAL_PROOF)
                 && savedBlock.epoch < highestEpoch
+                && !isBranchLostInEpoch.test(savedBlock.epoch)
                 && reversal.getLongValue() + REVERSAL_DELAY_MICROS < lastBatchMicros) {
               verdicts.checkCase(
                   Promise.FEED_MATCHES_HISTORY,

@@ -170,10 +170,8 @@ public final class PromiseChecker {
       if (scenario.getFinalFeedBanks().contains(bank)) {
         FeedCheck finalFeed = log.getFeed(bank, true);
         finalFeed.checkEvents(input.shape(), log.getTransfers(), chain, verdicts);
-        // No replica can list the reversals of a lost branch.
-        if (!bounds.wasOnLostBranch(bank)) {
-          finalFeed.checkReversals(savedFeed, log.getTransfers(), verdicts);
-        }
+        finalFeed.checkReversals(
+            savedFeed, log.getTransfers(), epoch -> bounds.wasOnLostBranch(bank, epoch), verdicts);
       }
     }
   }

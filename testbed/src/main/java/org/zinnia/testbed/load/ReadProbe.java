@@ -5,6 +5,7 @@ import java.util.concurrent.RejectedExecutionException;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.random.RandomGenerator;
 import org.jspecify.annotations.Nullable;
+import org.zinnia.client.QueryClient;
 import org.zinnia.client.UnavailableException;
 import org.zinnia.client.grpc.Wire;
 import org.zinnia.protocol.codec.InvalidDataException;
@@ -42,7 +43,7 @@ record ReadProbe(ClusterShape shape, GatewayPool pool, GatewayRecorder recorder)
     }
   }
 
-  private @Nullable TrafficRecord readBalance(int gateway, int replica) {
+  private TrafficRecord readBalance(int gateway, int replica) {
     int bank = shape.getBank(gateway);
     int account =
         bank
@@ -50,16 +51,14 @@ record ReadProbe(ClusterShape shape, GatewayPool pool, GatewayRecorder recorder)
                 * ThreadLocalRandom.current()
                     .nextInt(Math.min(BUSY_ACCOUNT_COUNT, shape.countAccounts(bank)));
     long requestMicros = WallClock.getMicros();
-    Wire.GetAccountResponse response =
-        pool.createQueryClient(gateway).atBank(replica).getAccount(shape.toAccountId(account));
+    QueryClient client = pool.createQueryClient(gateway).atBank(replica);
+    Wire.GetAccountResponse response = client.getAccount(shape.toAccountId(account));
     Wire.ReplicaView view = response.getView();
-    // An excluded replica's stale answer can be of a checkpoint or of its newest state.
-    if (view.getState() == Wire.ReplicaState.REPLICA_STATE_EXCLUDED) {
-      return null;
-    }
-    // Without a quorum it is of the newest state, and is checked like a current one.
+    // A cut-off replica also marks its newest state as stale. That is checked like a current one.
     boolean isOfCheckpoint =
-        view.getStale() && view.getState() != Wire.ReplicaState.REPLICA_STATE_NO_QUORUM;
+        view.getStale()
+            && (!CUT_OFF_STATES.contains(view.getState())
+                || view.getHeight() == client.getStatus().getCheckpointHeight());
     return new TrafficRecord.BalanceRead(
         WallClock.getMicros(),
         requestMicros,
