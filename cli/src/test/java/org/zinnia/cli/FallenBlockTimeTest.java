@@ -37,7 +37,7 @@ class FallenBlockTimeTest {
       var transfer = banks.runJson(0, FIND).get("transfers").get(0);
       Instant time = Instant.parse(transfer.get("time").asString());
       long height = transfer.get("height").asLong();
-      restartWithCorrectClocks(banks);
+      restartWithClocks(banks, Instant.now());
       banks.runJson(0, "proposal submit @change.json --force --timeout 120" + GENESIS);
       waitForFinalTime(banks, futureTime::isAfter);
       advanceClocks(banks, time.minusSeconds(30));
@@ -62,23 +62,23 @@ class FallenBlockTimeTest {
   }
 
   /** A running replica would keep the other clocks until their next heartbeats. */
-  private static void restartWithCorrectClocks(TestConsortium banks) throws IOException {
+  static void restartWithClocks(TestConsortium banks, Instant time) throws IOException {
     for (int bank = 0; bank < TestConsortium.BANK_COUNT; bank++) {
       banks.stopNode("bank" + bank);
     }
-    banks.setClocks(Instant.now());
+    banks.setClocks(time);
     for (int bank = 0; bank < TestConsortium.BANK_COUNT; bank++) {
       banks.startNode("bank" + bank);
     }
     banks.waitUntilSigning(0, TestConsortium.BANK_COUNT);
   }
 
-  private static void advanceClocks(TestConsortium banks, Instant time) {
+  static void advanceClocks(TestConsortium banks, Instant time) {
     banks.setClocks(time);
     waitForFinalTime(banks, time::isBefore);
   }
 
-  private static void waitForFinalTime(TestConsortium banks, Predicate<Instant> condition) {
+  static void waitForFinalTime(TestConsortium banks, Predicate<Instant> condition) {
     for (int bank = 0; bank < TestConsortium.BANK_COUNT; bank++) {
       var host = banks.getHost("bank" + bank);
       TestConsortium.waitUntil(

@@ -8,6 +8,8 @@ import java.io.IOException;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Duration;
+import java.time.Instant;
 import java.util.List;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
@@ -247,6 +249,31 @@ class PaymentFileTest {
 
       consortium.runJson(1, SUBMIT_XML + option + secondCaller);
     }
+
+    assertRejectedAsDuplicate();
+  }
+
+  @Test
+  void rejectsAUetrThatWasPaidBeforeBlockTimeFell() throws IOException {
+    String secondCaller = addSecondGateway();
+    consortium.runJson(
+        0,
+        "proposal create committee-change --keep-seats --output @change.json"
+            + TestConsortium.GENESIS);
+    consortium.signProposal("change.json", 0, 1, 2, 3);
+    Instant earlierTime = Instant.now().minus(Duration.ofHours(1));
+    writeReturn("FIRST");
+    consortium.runJson(0, SUBMIT_XML + CALLER);
+    FallenBlockTimeTest.restartWithClocks(consortium, earlierTime.minus(Duration.ofHours(1)));
+    consortium.runJson(
+        0, "proposal submit @change.json --force --timeout 120" + TestConsortium.GENESIS);
+    FallenBlockTimeTest.waitForFinalTime(consortium, earlierTime::isAfter);
+    FallenBlockTimeTest.advanceClocks(consortium, Instant.now());
+    Path file = directory.resolve("file.xml");
+    Files.writeString(
+        file, Files.readString(file).replaceFirst("<CreDtTm>[^<]*", "<CreDtTm>" + earlierTime));
+
+    consortium.runJson(1, SUBMIT_XML + secondCaller);
 
     assertRejectedAsDuplicate();
   }

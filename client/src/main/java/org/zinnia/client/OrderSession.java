@@ -26,8 +26,11 @@ import org.zinnia.protocol.receipt.Receipt;
  * that it has seen.
  */
 final class OrderSession implements AutoCloseable {
-  /** How far the clock of the host that cancelled a late order may be ahead. */
-  private static final long CLOCK_TOLERANCE_MILLIS = 300_000;
+  /**
+   * How far the clock of the host that cancelled a late order may be ahead. Beyond it, the relay
+   * stops.
+   */
+  private static final long CLOCK_TOLERANCE_MILLIS = 2_000;
 
   private static final int WINDOW_SIZE = 32_768;
   private static final int TRANSACTION_ORDER_COUNT = 1_024;

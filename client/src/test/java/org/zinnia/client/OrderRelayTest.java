@@ -386,8 +386,7 @@ class OrderRelayTest {
 
   @Test
   void stopsIfAnOrderWithAFutureDeadlineGetsTheNumberOfALostCancel() throws Exception {
-    assertStopAfterLostCancel(
-        MockChain.createTransfer(2).withDeadline(Instant.parse("2999-01-01T00:00:00Z")));
+    assertStopAfterLostCancel(MockChain.createTransfer(2).withDeadline(Instant.ofEpochSecond(240)));
   }
 
   @Test

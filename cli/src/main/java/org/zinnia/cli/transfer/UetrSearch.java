@@ -13,6 +13,7 @@ import org.zinnia.cli.base.CommandException;
 import org.zinnia.cli.option.CallerOptions;
 import org.zinnia.cli.payment.PaymentResult;
 import org.zinnia.cli.payment.PaymentRun;
+import org.zinnia.cli.transfer.TimeOverlap.HeightRange;
 import org.zinnia.client.ClientRuntime;
 import org.zinnia.client.QueryClient;
 import org.zinnia.client.UnavailableException;
@@ -62,14 +63,16 @@ record UetrSearch(
   /** {@code visitor} can see a transfer twice. */
   private void visitTransfers(Consumer<Receipt> visitor) throws InterruptedException {
     long finalHeight = client.findFinalHeight();
-    BlockHeader first =
-        client.findFinalHeader(Comparators.min(creationTime, Instant.now()).minus(CLOCK_TOLERANCE));
-    if (first == null) {
-      return;
+    Instant start = Comparators.min(creationTime, Instant.now()).minus(CLOCK_TOLERANCE);
+    BlockHeader first = client.findFinalHeader(start);
+    HeightRange selected =
+        new HeightRange(first == null ? finalHeight : first.height() - 1, finalHeight);
+    for (HeightRange heights :
+        TimeOverlap.create(runtime, client, start.toEpochMilli(), Long.MAX_VALUE)
+            .listCoveringRanges(selected, finalHeight)) {
+      new ComparedScan(runtime, client, heights.startHeight(), heights.endHeight(), printProgress)
+          .visitTransfers(
+              caller.listReplicas(runtime), caller.countRequiredReplicas(runtime), () -> visitor);
     }
-    ComparedScan scan =
-        new ComparedScan(runtime, client, first.height() - 1, finalHeight, printProgress);
-    scan.visitTransfers(
-        caller.listReplicas(runtime), caller.countRequiredReplicas(runtime), () -> visitor);
   }
 }
