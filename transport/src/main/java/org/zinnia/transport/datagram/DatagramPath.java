@@ -1,6 +1,7 @@
 package org.zinnia.transport.datagram;
 
 import java.util.ArrayDeque;
+import org.jspecify.annotations.Nullable;
 import org.zinnia.protocol.codec.InvalidDataException;
 
 /**
@@ -46,6 +47,9 @@ final class DatagramPath {
   /** Packets below this number were sent before the path became usable, and are not in flight. */
   private long firstCountedNumber;
 
+  /** Non-null from the abandonment of a degraded path until it is usable again. */
+  private @Nullable ThroughputTrial trial;
+
   private long probeResumeMicros = Long.MIN_VALUE;
   private long backoffMicros = MINIMUM_BACKOFF_MICROS;
   private long usableSinceMicros;
@@ -90,6 +94,9 @@ final class DatagramPath {
         sentPackets.remove();
       }
     }
+    if (trial != null) {
+      trial.updateTime(nowMicros);
+    }
     if (isEliciting) {
       lastElicitingMicros = nowMicros;
       pingIntervalMicros =
@@ -108,6 +115,10 @@ final class DatagramPath {
    * of a transmission, and distinguish an idle path from a failed one.
    */
   long getPingMicros(boolean hasUnacknowledgedData) {
+    if (trial != null) {
+      return Math.max(
+          trial.getStartMicros(), lastElicitingMicros + ThroughputTrial.PROBE_INTERVAL_MICROS);
+    }
     if (!isUsable) {
       return Math.max(probeResumeMicros, lastElicitingMicros + pingIntervalMicros);
     }
@@ -152,8 +163,9 @@ final class DatagramPath {
   /**
    * Makes the path unusable until a new probe succeeds.
    *
-   * @param isDegraded whether the path passes probes but not data. Probes then resume after an
-   *     exponential backoff, because each return to such a path delays messages.
+   * @param isDegraded whether the path passes single probes but not data. It must then pass a
+   *     {@link ThroughputTrial}. The backoff before that grows if the path fails soon after passing
+   *     one, because each such return delays messages.
    */
   void abandonPath(boolean isDegraded, long nowMicros) {
     isUsable = false;
@@ -162,7 +174,7 @@ final class DatagramPath {
       backoffMicros = MINIMUM_BACKOFF_MICROS;
     }
     if (isDegraded) {
-      probeResumeMicros += backoffMicros;
+      trial = new ThroughputTrial(nowMicros + backoffMicros);
       backoffMicros = Math.min(2 * backoffMicros, MAXIMUM_BACKOFF_MICROS);
     }
     sentPackets.clear();
@@ -197,7 +209,11 @@ final class DatagramPath {
           nowMicros)) {
         reductionCount++;
       }
-    } else if (!isUsable && largestAcknowledgedSentMicros >= probeResumeMicros) {
+    } else if (!isUsable
+        && (trial == null
+            ? largestAcknowledgedSentMicros >= probeResumeMicros
+            : trial.recordDelivery(packetCount - lostCount, largestAcknowledgedSentMicros))) {
+      trial = null;
       isUsable = true;
       usableSinceMicros = nowMicros;
       firstCountedNumber = nextPacketNumber;

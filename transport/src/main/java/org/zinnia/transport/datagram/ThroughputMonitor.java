@@ -16,7 +16,7 @@ final class ThroughputMonitor {
   private static final int ROUND_TRIP_COUNT = 3;
 
   /** TCP carries more than this even with a round trip of 300 ms and 0.5% loss. */
-  private static final long MINIMUM_BYTES_PER_SECOND = 64_000;
+  static final long MINIMUM_BYTES_PER_SECOND = 64_000;
 
   /** Ends when {@code stream} has {@code targetByteCount} acknowledged bytes. */
   private static final class Measurement {

@@ -6,7 +6,6 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.zinnia.testing.ExpectedFailure;
 import org.zinnia.transport.api.Lane;
 
 /** A rate limit applies to UDP, and not to TCP. All times are virtual. */
@@ -21,27 +20,29 @@ class ThrottledPathTest {
     "0.25, 500, BATCH, 3000",
     "0.25, 500, BULK, 3000"
   })
-  void movesToTcpAndRetriesUdpAtGrowingIntervals(
+  void movesToTcpAndStaysThereWhileTheLimitLasts(
       double megabits, int queueMillis, Lane lane, int messageLength) {
     network.runFor(1_000);
     link.configurePaths(path -> path.bottleneck = network.new Bottleneck(megabits, queueMillis));
     network.repeat(40, 300_000, () -> link.first.sendMessage(lane, messageLength));
     network.repeat(40, 300_000, () -> link.second.sendMessage(lane, messageLength));
-    network.runFor(300_000);
+    network.runFor(10_000);
+    long fallbackCount = link.first.getStatistics().fallbacks();
+    network.runFor(290_000);
 
     assertThat(link.second.measureAddedDelay(lane, 85)).isLessThan(50);
     assertThat(link.first.measureAddedDelay(lane, 85)).isLessThan(50);
     assertThat(link.second.measureAddedDelay(lane, 100)).isLessThan(4_000);
+    assertThat(link.first.getStatistics().fallbacks()).isPositive().isEqualTo(fallbackCount);
 
     link.configurePaths(path -> path.bottleneck = null);
-    network.runFor(170_000);
+    network.runFor(15_000);
     assertThat(link.first.protocol.usesDatagrams()).isTrue();
     link.first.assertCompleteDelivery();
     link.second.assertCompleteDelivery();
   }
 
   @Test
-  @ExpectedFailure("the link uses UDP 45 s after the limit has ended")
   void returnsToUdpSoonAfterALongRateLimitEnds() {
     network.runFor(1_000);
     link.configurePaths(path -> path.bottleneck = network.new Bottleneck(0.064, 500));
@@ -56,6 +57,22 @@ class ThrottledPathTest {
     assertThat(link.first.protocol.usesDatagrams())
         .as("the link uses UDP 45 s after the limit has ended")
         .isTrue();
+  }
+
+  @Test
+  void returnsToALongAndLossyPathAfterARateLimitEnds() {
+    link.configurePaths(path -> path.delayMicros = 150_000);
+    network.runFor(2_000);
+    link.configurePaths(path -> path.bottleneck = network.new Bottleneck(0.064, 500));
+    network.repeat(40, 100_000, () -> link.first.sendMessage(Lane.CONTROL, 500));
+    network.runFor(60_000);
+    assertThat(link.first.protocol.usesDatagrams()).isFalse();
+
+    link.configurePaths(path -> path.bottleneck = null);
+    link.configurePaths(path -> path.lossRate = 0.3);
+    network.runFor(10_000);
+
+    assertThat(link.first.protocol.usesDatagrams()).isTrue();
   }
 
   @Test
