@@ -58,6 +58,14 @@ A faulty origin's real batches wait behind its junk, which now takes longer to d
 
 Only a batch that a quorum had from its origin started a wait, so a leader could censor an origin that lacked one link. Any other due batch now starts its wait 5Δ later, which leaves the voters time to fetch it.
 
+## Giving heavy origins the idle rate
+
+Under `unequal-junk`, a correct bank that offers 10,000 entries a second gets 4,600 (`WideAreaAttackTest.carriesALargeBankWhileFaultyOriginsSendJunk`).
+A second token bucket let heavy origins also use what the others left of 109,000 a second. With the other 20 banks idle, that bank then got 8,100. It was not kept:
+the test still failed, `OverloadTest` saw 116,600 entries where it allows 100,000, and by calculation the gain ends as the other banks approach the peak.
+
+Faulty origins can send valid entries and obey their window, and then look like correct large banks. So no rule guarantees one of eleven such origins more than an eleventh of the capacity that the others leave.
+
 ## What remains
 
 - Origins that stay just within their allowance are not limited. By calculation ten of them add about 80,000 entries a second at the peak. No mode does this.
