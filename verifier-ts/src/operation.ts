@@ -53,7 +53,8 @@ const LAYOUTS = {
     }),
     byteCount: 40,
   },
-  cancel: { fields: defineStructure({}), byteCount: 0 },
+  // Its JSON form omits a key_hash of zeros.
+  cancel: { fields: defineStructure({ key_hash: UUID }), byteCount: 16 },
   register_gateway: { fields: defineStructure({ gateway_id: GATEWAY, key: KEY }), byteCount: 36 },
   revoke_gateway: { fields: defineStructure({ gateway_id: GATEWAY }), byteCount: 4 },
   open_account: {
@@ -107,6 +108,8 @@ const MALFORMED_FIELDS = defineStructure({ hex: defineFixedBytes(BYTE_COUNT) });
 /** The highest code that version 0.1.0 decodes. It wrote any higher one as "malformed". */
 const LAST_ORIGINAL_CODE = 7;
 
+const NO_KEY_HASH = "00000000-0000-0000-0000-000000000000";
+
 function getByte(hex: Hex, offset: number): number {
   return Number.parseInt(hex.slice(2 * offset, 2 * offset + 2), 16);
 }
@@ -121,17 +124,30 @@ function isWellFormed(hex: Hex): boolean {
   );
 }
 
+/** Returns whether version 0.1.0 wrote this well-formed operation as "malformed". */
+function isNewer(hex: Hex): boolean {
+  const code = getByte(hex, 0);
+  return code > LAST_ORIGINAL_CODE || (KINDS[code - 1] === "cancel" && !/^0*$/.test(hex.slice(2)));
+}
+
 export const OPERATION: Codec<Operation> = {
   parse(json, path) {
     const { kind: kindJson, ...fieldsJson } = parseObject(json, path);
     checkRule(kindJson !== "transfer_with_deadline", `${path}.kind is unknown`);
     const hasDeadline = kindJson === "transfer" && Object.hasOwn(fieldsJson, "not_after_millis");
     const kind = hasDeadline ? "transfer_with_deadline" : KIND.parse(kindJson, `${path}.kind`);
+    if (kind === "cancel") {
+      checkRule(fieldsJson.key_hash !== NO_KEY_HASH, `${path}.key_hash must not be zero`);
+      return {
+        kind,
+        ...LAYOUTS[kind].fields.parse({ key_hash: NO_KEY_HASH, ...fieldsJson }, path),
+      };
+    }
     if (kind !== "malformed") {
       return { kind, ...LAYOUTS[kind].fields.parse(fieldsJson, path) } as Operation;
     }
     const { hex } = MALFORMED_FIELDS.parse(fieldsJson, path);
-    if (getByte(hex, 0) > LAST_ORIGINAL_CODE && isWellFormed(hex)) {
+    if (isNewer(hex) && isWellFormed(hex)) {
       return OPERATION.parse(OPERATION.read(new ByteReader(parseHex(hex))), path);
     }
     checkRule(!isWellFormed(hex), `${path} is "malformed", but hex is a well-formed operation`);
@@ -152,6 +168,9 @@ export const OPERATION: Codec<Operation> = {
     }
     const operationReader = new ByteReader(parseHex(hex));
     const kind = KIND.read(operationReader) as Kind;
+    if (kind === "cancel" && !isNewer(hex)) {
+      return { kind };
+    }
     return {
       kind: kind === "transfer_with_deadline" ? "transfer" : kind,
       ...(LAYOUTS[kind].fields.read(operationReader) as object),

@@ -33,6 +33,7 @@ const VECTOR_NAMES: [Codec<unknown>, string[]][] = [
       "approve_credit_limit",
       "approve_deadlines",
       "claim",
+      "cancel_with_key_hash",
       "malformed",
     ],
   ],
@@ -63,3 +64,17 @@ for (const [codec, names] of VECTOR_NAMES) {
     });
   }
 }
+
+test("accepts the malformed spelling of a cancel only with a key hash", () => {
+  const { encoding } = ENCODINGS.cancel_with_key_hash;
+  const parseOperation = (json: object) => OPERATION.parse(json, "operation");
+  assert.equal(OPERATION.encode(parseOperation({ kind: "malformed", hex: encoding })), encoding);
+  assert.throws(
+    () => parseOperation({ kind: "malformed", hex: ENCODINGS.cancel.encoding }),
+    /well-formed/,
+  );
+  assert.throws(
+    () => parseOperation({ kind: "cancel", key_hash: "00000000-0000-0000-0000-000000000000" }),
+    /must not be zero/,
+  );
+});

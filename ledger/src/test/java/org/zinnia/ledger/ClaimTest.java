@@ -21,6 +21,7 @@ import static org.zinnia.protocol.entry.Outcome.SKIPPED_WRONG_EPOCH;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Random;
+import java.util.UUID;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -111,6 +112,16 @@ class ClaimTest {
                 createEntry(ADMIN, Claims.FIRST_SEQUENCE, new Operation.Claim(0, 5, 0)),
                 createEntry(ADMIN, Claims.FIRST_SEQUENCE + 9, Fixtures.CANCEL)))
         .containsExactly(REJECTED_MALFORMED, CANCELLED);
+  }
+
+  @Test
+  void rejectsACancelWithAKeyHashOnlyUnderEarlierRules() {
+    var cancel = new Operation.Cancel(new UUID(1, 2));
+    chain.rules = RuleVersion.VERSION_2;
+    assertThat(chain.executeEntries(createEntry(GATEWAY, 0, cancel)))
+        .containsExactly(REJECTED_MALFORMED);
+    chain.rules = RuleVersion.CURRENT;
+    assertThat(chain.executeEntries(createEntry(GATEWAY, 1, cancel))).containsExactly(CANCELLED);
   }
 
   @Test

@@ -79,7 +79,7 @@ class ExecutionTest {
                 createEntry(GATEWAY, 4, createTransfer(PAYER, -1, 1)),
                 createEntry(GATEWAY, 5, createTransfer(PAYER, dollarAccount, 1)),
                 createEntry(GATEWAY, 6, new Operation.OpenAccount(UNOPENED, EUR)),
-                createEntry(GATEWAY, 7, new Operation.Malformed("02ff")),
+                createEntry(GATEWAY, 7, new Operation.Malformed("02" + "00".repeat(16) + "ff")),
                 createEntry(ADMIN, 0, createTransfer(PAYER, PAYEE, 1))))
         .containsExactly(
             REJECTED_INVALID_AMOUNT,

@@ -14,7 +14,7 @@ public final class Disclosure {
 
   /**
    * Returns {@code proof} without its current receipt if that is for other content, which the
-   * caller's bank did not send and which did not credit it. A cancel has no content to hide. The
+   * caller's bank did not send and which did not credit it. A cancel has no payment to hide. The
    * disposition stays the same.
    */
   public static ReversalProof restrictReversal(ReversalProof proof, IntPredicate isCallerBank) {

@@ -299,7 +299,10 @@ public final class BlockExecutor {
 
   private Outcome applyDecodedOperation(Gateway gateway, Operation operation) {
     return switch (operation) {
-      case Operation.Cancel _ -> Outcome.CANCELLED;
+      case Operation.Cancel cancel ->
+          cancel.keyHash() == null || block.rules() == RuleVersion.CURRENT
+              ? Outcome.CANCELLED
+              : Outcome.REJECTED_MALFORMED;
       case Operation.Claim claim -> gateway.applyClaim(claim, block.height(), undoLog);
       case Operation.Malformed _ -> Outcome.REJECTED_MALFORMED;
       default ->

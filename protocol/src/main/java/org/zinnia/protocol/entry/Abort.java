@@ -2,6 +2,7 @@ package org.zinnia.protocol.entry;
 
 import java.nio.ByteBuffer;
 import java.util.HexFormat;
+import java.util.UUID;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -34,6 +35,20 @@ public record Abort(long keyHashHigh, long keyHashLow, long failedSequence) {
     ByteBuffer body = ByteBuffer.wrap(operation.encode()).position(1);
     Abort abort = new Abort(body.getLong(), body.getLong(), body.getLong());
     return abort.toOperation().equals(operation) ? abort : null;
+  }
+
+  /** Like {@link #fromOperation}, and a cancel with a key hash is the abort of its own number. */
+  public static @Nullable Abort fromContent(EntryContent content) {
+    if (content.operation() instanceof Operation.Cancel cancel) {
+      UUID keyHash = cancel.keyHash();
+      return keyHash == null
+          ? null
+          : new Abort(
+              keyHash.getMostSignificantBits(),
+              keyHash.getLeastSignificantBits(),
+              content.sequence());
+    }
+    return fromOperation(content.operation());
   }
 
   public boolean hasKey() {

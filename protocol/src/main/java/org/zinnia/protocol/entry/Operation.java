@@ -114,8 +114,39 @@ public sealed interface Operation extends Encodable {
     }
   }
 
-  /** Consumes a sequence number, which turns an unknown outcome into a known one. */
-  record Cancel() implements Operation {}
+  /**
+   * Consumes a sequence number, which turns an unknown outcome into a known one.
+   *
+   * @param keyHash the hash of the cancelled order's idempotency key, as in an {@link Abort}. A
+   *     cancel that has one is malformed before version 3 of the rules.
+   */
+  record Cancel(@OmittedIfNull @Nullable UUID keyHash) implements Operation {
+    private static final UUID NO_KEY_HASH = new UUID(0, 0);
+
+    public Cancel {
+      if (NO_KEY_HASH.equals(keyHash)) {
+        throw new IllegalArgumentException("keyHash is 0, expected a nonzero value or none");
+      }
+    }
+
+    public Cancel() {
+      this(null);
+    }
+
+    private static Cancel readBody(ByteReader body) {
+      UUID keyHash = new UUID(body.readLong(), body.readLong());
+      return new Cancel(keyHash.equals(NO_KEY_HASH) ? null : keyHash);
+    }
+
+    private void writeBody(ByteWriter writer) {
+      writer.writeByte(CANCEL);
+      if (keyHash != null) {
+        writer
+            .writeLong(keyHash.getMostSignificantBits())
+            .writeLong(keyHash.getLeastSignificantBits());
+      }
+    }
+  }
 
   record RegisterGateway(int gatewayId, PublicKey key) implements Operation {}
 
@@ -166,14 +197,17 @@ public sealed interface Operation extends Encodable {
 
   /** Bytes that are no operation. Such an entry is rejected, so it can still have a receipt. */
   record Malformed(String hex) implements Operation {
-    /** Returns the operation that these bytes are now, if version 0.1.0 did not know their code. */
+    /** Returns the operation that these bytes are now, if version 0.1.0 could not decode them. */
     public Operation decodeNewerCode() {
       byte[] bytes = HexFormat.of().parseHex(hex);
+      if (bytes.length != LENGTH || !HexFormat.of().formatHex(bytes).equals(hex)) {
+        return this;
+      }
+      Operation decoded = ByteReader.decode(bytes, Operation::read);
       boolean isNewer =
-          bytes.length == LENGTH
-              && bytes[0] > LAST_ORIGINAL_CODE
-              && HexFormat.of().formatHex(bytes).equals(hex);
-      return isNewer ? ByteReader.decode(bytes, Operation::read) : this;
+          bytes[0] > LAST_ORIGINAL_CODE
+              || (decoded instanceof Cancel cancel && cancel.keyHash() != null);
+      return isNewer ? decoded : this;
     }
   }
 
@@ -188,7 +222,7 @@ public sealed interface Operation extends Encodable {
                   body.readLong(),
                   body.readLong(),
                   new UUID(body.readLong(), body.readLong()));
-          case CANCEL -> new Cancel();
+          case CANCEL -> Cancel.readBody(body);
           case REGISTER_GATEWAY -> new RegisterGateway(body.readInt(), body.readKey());
           case REVOKE_GATEWAY -> new RevokeGateway(body.readInt());
           case OPEN_ACCOUNT -> new OpenAccount(body.readLong(), body.readInt());
@@ -222,7 +256,7 @@ public sealed interface Operation extends Encodable {
     int end = writer.getLength() + LENGTH;
     switch (this) {
       case Transfer transfer -> transfer.writeBody(writer);
-      case Cancel unused -> writer.writeByte(CANCEL);
+      case Cancel cancel -> cancel.writeBody(writer);
       case RegisterGateway(int gatewayId, PublicKey key) ->
           writer.writeByte(REGISTER_GATEWAY).writeInt(gatewayId).writeKey(key);
       case RevokeGateway(int gatewayId) -> writer.writeByte(REVOKE_GATEWAY).writeInt(gatewayId);

@@ -101,4 +101,15 @@ class EntryTest {
     assertThatThrownBy(() -> transfer.withDeadline(Instant.ofEpochMilli(-1)))
         .hasMessageContaining("notAfterMillis=-1");
   }
+
+  @Test
+  void acceptsTheMalformedSpellingOfACancelOnlyWithAKeyHash() {
+    var cancel = new Operation.Cancel(new UUID(0, 1));
+    var plain = new Operation.Malformed(HexFormat.of().formatHex(new Operation.Cancel().encode()));
+
+    assertThat(new Operation.Malformed(HexFormat.of().formatHex(cancel.encode())).decodeNewerCode())
+        .isEqualTo(cancel);
+    assertThat(plain.decodeNewerCode()).isEqualTo(plain);
+    assertThatThrownBy(() -> new Operation.Cancel(new UUID(0, 0))).hasMessageContaining("keyHash");
+  }
 }
