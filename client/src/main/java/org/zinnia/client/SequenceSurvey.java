@@ -93,6 +93,7 @@ final class SequenceSurvey {
         Wire.GetGatewayRequest.newBuilder()
             .setKnownEpoch(survey.surveyEpoch)
             .setGatewayId(gatewayId)
+            .setWithoutConfirmation(true)
             .build();
     for (int bank : survey.banks) {
       caller
@@ -257,6 +258,7 @@ final class SequenceSurvey {
             .setGatewayId(gatewayId)
             .setSequence(sequence)
             .setWithWinnerPaths(true)
+            .setWithoutConfirmation(true)
             .build();
     return caller
         .callReplica(

@@ -57,6 +57,8 @@ final class GossipRouter {
           runInEpochChange(request.epoch(), change -> change.onRelayRequest(peer, request));
       case GossipMessage.RelayResponse response ->
           runInEpochChange(response.epoch(), change -> change.onRelayResponse(peer, response));
+      case GossipMessage.ReadIndexRequest request -> parts.readIndex.onRequest(peer, request);
+      case GossipMessage.ReadIndexResponse response -> parts.readIndex.onResponse(peer, response);
       case GossipMessage.DecisionList decisions -> gossip.compareDecisions(peer, decisions);
       case GossipMessage.CommitteeChangeMessage(CommitteeChange change) ->
           runInEpoch(change.epoch(), () -> parts.governance.addChange(change));

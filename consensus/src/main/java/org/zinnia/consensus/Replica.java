@@ -1,5 +1,6 @@
 package org.zinnia.consensus;
 
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import org.zinnia.consensus.api.CertifiedSnapshot;
 import org.zinnia.consensus.api.ChainHead;
@@ -154,6 +155,7 @@ public final class Replica {
     parts.signer.flush();
     timeline.reportSteps();
     publishChanges(isTick);
+    dueMillis = Math.min(dueMillis, parts.readIndex.runTasks(statusTracker.isWritable()));
     return hasMoreWork ? nowMillis : Math.min(nextTickMillis, dueMillis);
   }
 
@@ -250,6 +252,15 @@ public final class Replica {
     return gatewayKeys;
   }
 
+  /**
+   * Passes true to {@code callback} once a quorum has confirmed that the head contains every block
+   * that was saved before this call. Passes false after 3 s, or if the replica is not ACTIVE. The
+   * callback runs in {@link #runTasks}.
+   */
+  public void confirmRead(Consumer<Boolean> callback) {
+    parts.readIndex.addRead(callback);
+  }
+
   /** Reads the committed state, or the certified checkpoint while reads are stale. */
   public CommittedAccount readAccount(long accountId) {
     if (statusTracker.isStale()) {
@@ -306,9 +317,9 @@ public final class Replica {
           .filter(presented -> parts.fetcher.getHeader(presented.getBlockId()) != null)
           .forEach(epochs.getMain()::onCertificate);
       boolean isCaughtUp = !parts.snapshotFetcher.isActive() && epochs.getMain().isChainReady();
-      parts.rejoin.runTimers(context.getCommittee(), epochs.getMain(), isCaughtUp);
+      parts.rejoin.runTimers(epochs.getMain(), isCaughtUp);
     } else {
-      parts.rejoin.runTimers(change.getRule(), null, true);
+      parts.rejoin.runFrozenTimers(change.getRule());
     }
     gossip.runTimers();
   }

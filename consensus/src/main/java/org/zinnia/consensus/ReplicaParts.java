@@ -64,6 +64,7 @@ final class ReplicaParts {
   final Backfill backfill;
   final SyncServer syncServer;
   final AbandonedBlockPruner pruner;
+  final ReadIndex readIndex;
   final PendingChanges changes = new PendingChanges();
   long lastCommitMillis;
 
@@ -115,6 +116,7 @@ final class ReplicaParts {
     unreachedCertificates =
         new UnreachedCertificates(context, committer, detector, retainedCommits);
     backfill = new Backfill(context, fetcher);
+    readIndex = new ReadIndex(context, signer, committer);
     syncServer = new SyncServer(context);
     pruner = new AbandonedBlockPruner(context, signer);
     Certificate storedCommit = StoredDocument.COMMIT_CERTIFICATE.loadValue(setup.store());

@@ -1,5 +1,6 @@
 package org.zinnia.simulator;
 
+import java.util.concurrent.CompletableFuture;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import org.junit.jupiter.api.Test;
@@ -8,12 +9,10 @@ import org.junit.jupiter.params.provider.ValueSource;
 import org.zinnia.protocol.committee.BankSet;
 import org.zinnia.protocol.entry.Ids;
 import org.zinnia.simulator.world.MessageFilter;
-import org.zinnia.testing.ExpectedFailure;
 
 /** A replica that comes back answers nothing from a state that it knows to be old. */
 class CatchUpReadTest {
   @Test
-  @ExpectedFailure("an unmarked balance lacks a final block")
   void marksABalanceThatLacksAFinalBlockAfterAShortInterruption() {
     var simulation = Clusters.startCluster(1, 7, BankSet.EMPTY);
     simulation.runUntil(() -> simulation.getStatus(0).finality().height() > 3, 60_000);
@@ -30,12 +29,15 @@ class CatchUpReadTest {
     simulation.runUntil(
         () -> simulation.getStatus(leader).finality().height() >= missedHeight, 60_000);
 
+    var isConfirmed = new CompletableFuture<Boolean>();
+    simulation.getHost(bank).callReplica(replica -> replica.confirmRead(isConfirmed::complete));
+    simulation.runUntil(isConfirmed::isDone, 60_000);
     var account = simulation.getHost(bank).getReplica().readAccount(Ids.createAccountId(bank, 0));
 
     assertThat(
             account.height() < missedHeight
                 && !account.isStale()
-                && simulation.getStatus(bank).isWritable())
+                && isConfirmed.join())
         .as("an unmarked balance lacks a final block")
         .isFalse();
   }

@@ -73,7 +73,9 @@ class MessageMutationTest {
         Clusters.startCluster(new ClusterOptions(seed, 7, malicious).withConfig(config));
     List<Message> recorded = new ArrayList<>();
     addMutationFilter(simulation, random, recorded);
-    simulation.runFor(3_000);
+    simulation.runFor(2_000);
+    simulation.getHost(0).callReplica(replica -> replica.confirmRead(_ -> {}));
+    simulation.runFor(1_000);
     simulation.startFork(
         new AdversaryCommand.Fork(
             ForkMode.values()[random.nextInt(3)],

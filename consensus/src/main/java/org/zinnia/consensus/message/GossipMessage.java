@@ -33,7 +33,9 @@ public sealed interface GossipMessage extends Message {
         new MessageType(10, WaiverMessage.class, reader -> new WaiverMessage(Waiver.read(reader))),
         new MessageType(40, DecisionList.class, DecisionList::read),
         new MessageType(41, RelayRequest.class, RelayRequest::read),
-        new MessageType(42, RelayResponse.class, RelayResponse::read));
+        new MessageType(42, RelayResponse.class, RelayResponse::read),
+        new MessageType(43, ReadIndexRequest.class, reader -> new ReadIndexRequest(reader.readLong())),
+        new MessageType(44, ReadIndexResponse.class, ReadIndexResponse::read));
   }
 
   /**
@@ -161,6 +163,27 @@ public sealed interface GossipMessage extends Message {
     @Override
     public void write(ByteWriter writer) {
       writer.writeInt(epoch).writeList(notices).writeList(reports).writeList(certificates);
+    }
+  }
+
+  /** Asks a seat for the height of its lock, for the reads that arrived before this was sent. */
+  record ReadIndexRequest(long nonce) implements GossipMessage {
+    @Override
+    public void write(ByteWriter writer) {
+      writer.writeLong(nonce);
+    }
+  }
+
+  /** {@code lockHeight} is that of the sender's last commit vote in {@code epoch}, or 0. */
+  record ReadIndexResponse(long nonce, int epoch, long lockHeight) implements GossipMessage {
+    static ReadIndexResponse read(ByteReader reader) {
+      return new ReadIndexResponse(
+          reader.readLong(), reader.readEpoch(), reader.readCounter("lockHeight"));
+    }
+
+    @Override
+    public void write(ByteWriter writer) {
+      writer.writeLong(nonce).writeInt(epoch).writeLong(lockHeight);
     }
   }
 

@@ -1,5 +1,6 @@
 package org.zinnia.consensus.rejoin;
 
+import org.zinnia.protocol.epoch.ClosingRule;
 import java.util.List;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
@@ -35,6 +36,7 @@ public final class Rejoin {
   private long nonce;
   private BankSet answeredSeats = BankSet.EMPTY;
   private long graceEndMillis = Long.MAX_VALUE;
+  private long frozenQuorumEndMillis = Long.MAX_VALUE;
   private boolean isSynced;
   private boolean isCloneDetected;
   private long provenView = -1;
@@ -107,29 +109,54 @@ public final class Rejoin {
     }
   }
 
-  /**
-   * Call this periodically.
-   *
-   * @param rule the rule of the current epoch: a quorum, or the closing rule if it is frozen
-   * @param main the main chain's consensus, or null if the epoch is frozen
-   */
-  public void runTimers(SignerRule rule, @Nullable ConsensusInstance main, boolean isCaughtUp) {
-    long nowMillis = context.getTimeMillis();
-    boolean isRejoining = signer.getState().isRejoining();
-    int ownBank = context.getPeers().getOwnBank();
-    BankSet countedSeats =
-        main == null ? answeredSeats : answeredSeats.subtract(frozenSeats.getSeats());
+  /** Call this periodically while the epoch is not frozen. */
+  public void runTimers(ConsensusInstance main, boolean isCaughtUp) {
     boolean hasEnoughAnswers =
-        rule.isSufficient(isRejoining || ownBank < 0 ? countedSeats : countedSeats.add(ownBank));
+        context.getCommittee().isSufficient(addOwnSeat(answeredSeats.subtract(frozenSeats.getSeats())));
+    updateSynced(hasEnoughAnswers, isCaughtUp);
+    if (signer.getState().isRejoining() && hasEnoughAnswers) {
+      adoptLock(main);
+    }
+    sendHellos();
+  }
+
+  /**
+   * Call this periodically while the epoch is frozen. The closing rule can need a seat behind a
+   * broken link, which cannot answer. So after the request timeout a quorum suffices, as in any
+   * other start. A report still waits until the frozen seats satisfy {@code rule}.
+   */
+  public void runFrozenTimers(ClosingRule rule) {
+    long nowMillis = context.getTimeMillis();
+    BankSet countedSeats = addOwnSeat(answeredSeats);
+    frozenQuorumEndMillis =
+        context.getCommittee().isSufficient(countedSeats.union(rule.provenSeats()))
+            ? Math.min(frozenQuorumEndMillis, nowMillis + context.getTimeouts().getRequestMillis())
+            : Long.MAX_VALUE;
+    updateSynced(
+        rule.isSufficient(countedSeats) || nowMillis >= frozenQuorumEndMillis,
+        /* isCaughtUp= */ true);
+    sendHellos();
+  }
+
+  private BankSet addOwnSeat(BankSet seats) {
+    int ownBank = context.getPeers().getOwnBank();
+    return signer.getState().isRejoining() || ownBank < 0 ? seats : seats.add(ownBank);
+  }
+
+  private void updateSynced(boolean hasEnoughAnswers, boolean isCaughtUp) {
+    long nowMillis = context.getTimeMillis();
     if (!isSynced && hasEnoughAnswers) {
       // A late answer may be the one that shows that the disk is old.
       graceEndMillis =
           Math.min(graceEndMillis, nowMillis + context.getTimeouts().getRejoinGraceMillis());
       isSynced = isCaughtUp && (nowMillis >= graceEndMillis || listSilentPeers().isEmpty());
     }
-    if (isRejoining && main != null && hasEnoughAnswers) {
-      adoptLock(main);
-    }
+  }
+
+  private void sendHellos() {
+    long nowMillis = context.getTimeMillis();
+    boolean isRejoining = signer.getState().isRejoining();
+    int ownBank = context.getPeers().getOwnBank();
     if ((!isSynced || (isRejoining && provenView < 0)) && helloTimer.tryRestart(nowMillis)) {
       listSilentPeers().forEach(this::sendHello);
     } else if (isSynced && ownBank >= 0 && cloneCheckTimer.tryRestart(nowMillis)) {

@@ -85,6 +85,8 @@ final class MessageSamples {
         new SyncMessage.ContentResponse(id, List.of(CompactBlock.encodeContent(block))),
         new OrderingMessage.Pong(7),
         new GossipMessage.DecisionList(digests, -1),
+        new GossipMessage.ReadIndexRequest(7),
+        new GossipMessage.ReadIndexResponse(7, 2, 9),
         new GossipMessage.RelayRequest(2, BankSet.of(1), BankSet.of(1, 3)),
         new GossipMessage.RelayResponse(
             2,

@@ -1,5 +1,9 @@
 package org.zinnia.node.gateway;
 
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.CompletableFuture;
+import com.google.protobuf.Message;
+import com.google.protobuf.Descriptors.FieldDescriptor;
 import io.grpc.stub.ServerCallStreamObserver;
 import io.grpc.stub.StreamObserver;
 import java.util.concurrent.ScheduledThreadPoolExecutor;
@@ -30,6 +34,9 @@ import org.zinnia.node.host.ReplicaHost;
 final class GatewayService extends GatewayServiceGrpc.GatewayServiceImplBase
     implements AutoCloseable {
   private static final int QUERY_THREAD_COUNT = 2;
+
+  /** Above the replica's own timeout, which does not fire if that replica is discarded. */
+  private static final long CONFIRMATION_TIMEOUT_MILLIS = 4_000;
 
   private final ReplicaHost host;
   private final Intake intake;
@@ -102,37 +109,32 @@ final class GatewayService extends GatewayServiceGrpc.GatewayServiceImplBase
   @Override
   public void getTransfer(
       Wire.GetTransferRequest request, StreamObserver<Wire.GetTransferResponse> responses) {
-    queueQuery(responses, caller -> queries.getTransfer(request, caller.requirePrincipal()));
+    queueRead(responses, !request.getWithoutConfirmation(), principal -> queries.getTransfer(request, principal));
   }
 
   @Override
   public void getGateway(
       Wire.GetGatewayRequest request, StreamObserver<Wire.GetGatewayResponse> responses) {
-    queueQuery(responses, caller -> queries.getGateway(request, caller.requirePrincipal()));
+    queueRead(responses, !request.getWithoutConfirmation(), principal -> queries.getGateway(request, principal));
   }
 
   @Override
   public void getAccount(
       Wire.GetAccountRequest request, StreamObserver<Wire.GetAccountResponse> responses) {
-    queueQuery(responses, caller -> queries.getAccount(request, caller.requirePrincipal()));
+    queueRead(responses, principal -> queries.getAccount(request, principal));
   }
 
   @Override
   public void listAccounts(
       Wire.ListAccountsRequest request, StreamObserver<Wire.ListAccountsResponse> responses) {
-    queueQuery(
-        responses, caller -> statementQueries.listAccounts(request, caller.requirePrincipal()));
+    // A request that names its checkpoint continues a listing.
+    queueRead(responses, request.getCheckpointHeight() == 0, principal -> statementQueries.listAccounts(request, principal));
   }
 
   @Override
   public void getBlockProof(
       Wire.GetBlockProofRequest request, StreamObserver<Wire.GetBlockProofResponse> responses) {
-    queueQuery(
-        responses,
-        caller -> {
-          caller.requirePrincipal();
-          return statementQueries.getBlockProof(request);
-        });
+    queueRead(responses, _ -> statementQueries.getBlockProof(request));
   }
 
   @Override
@@ -180,7 +182,43 @@ final class GatewayService extends GatewayServiceGrpc.GatewayServiceImplBase
     GatewayThreads.stopScheduler(queryThreads);
   }
 
+  private <T extends Message> void queueRead(StreamObserver<T> responses, Function<Principal, T> read) {
+    queueRead(responses, /* needsConfirmation= */ true, read);
+  }
+
+  /** A read occupies no query thread while it waits for its confirmation. */
+  private <T extends Message> void queueRead(
+      StreamObserver<T> responses, boolean needsConfirmation, Function<Principal, T> read) {
+    CompletableFuture<Boolean> confirmation =
+        needsConfirmation && CallerIdentity.getCurrent().principal() != null
+            ? host.confirmRead()
+                .completeOnTimeout(false, CONFIRMATION_TIMEOUT_MILLIS, TimeUnit.MILLISECONDS)
+            : CompletableFuture.completedFuture(true);
+    queueQuery(
+        responses,
+        confirmation,
+        caller -> {
+          T response = read.apply(caller.requirePrincipal());
+          return confirmation.join() ? response : markUnconfirmed(response);
+        });
+  }
+
+  @SuppressWarnings("unchecked") // The builder of a message builds a message of the same type.
+  private static <T extends Message> T markUnconfirmed(T response) {
+    FieldDescriptor field = response.getDescriptorForType().findFieldByName("view");
+    Wire.ReplicaView view = (Wire.ReplicaView) response.getField(field);
+    return (T) response.toBuilder().setField(field, ReplicaViews.markUnconfirmed(view)).build();
+  }
+
   private <T> void queueQuery(StreamObserver<T> responses, Function<CallerIdentity, T> query) {
+    queueQuery(responses, CompletableFuture.completedFuture(true), query);
+  }
+
+  /** Queues {@code query} once {@code precondition} has completed, unless the call is cancelled. */
+  private <T> void queueQuery(
+      StreamObserver<T> responses,
+      CompletableFuture<Boolean> precondition,
+      Function<CallerIdentity, T> query) {
     CallerIdentity caller = CallerIdentity.getCurrent();
     FairQueue queue = caller.principal() == null ? anonymousQueries : authenticatedQueries;
     Runnable task =
@@ -197,8 +235,11 @@ final class GatewayService extends GatewayServiceGrpc.GatewayServiceImplBase
                 });
     // With a handler, a write to a cancelled call is also dropped instead of throwing.
     ((ServerCallStreamObserver<T>) responses)
-        .setOnCancelHandler(() -> queue.removeTask(caller.getParty(), task));
-    queue.addTask(caller.getParty(), task);
+        .setOnCancelHandler(() -> {
+          precondition.cancel(false);
+          queue.removeTask(caller.getParty(), task);
+        });
+    precondition.thenRun(() -> queue.addTask(caller.getParty(), task));
   }
 
   private static <T> void answerQuery(StreamObserver<T> responses, Supplier<T> query) {

@@ -44,6 +44,17 @@ public interface ReplicaHost {
   }
 
   /**
+   * See {@link Replica#confirmRead}. The result is false if no replica is loaded. The future does
+   * not complete if the replica is discarded meanwhile.
+   */
+  default CompletableFuture<Boolean> confirmRead() {
+    CompletableFuture<Boolean> result = new CompletableFuture<>();
+    runOnCore(replica -> replica.confirmRead(result::complete))
+        .exceptionally(_ -> result.complete(false));
+    return result;
+  }
+
+  /**
    * Adds a listener, which outlives a discarded replica. A discard is announced by {@code
    * onStatusChanged}, and a load by {@code onHeadChanged} and {@code onStatusChanged}. A loaded
    * replica can be at a lower height than the discarded one.

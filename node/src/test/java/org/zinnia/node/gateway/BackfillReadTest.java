@@ -1,5 +1,6 @@
 package org.zinnia.node.gateway;
 
+import java.util.concurrent.atomic.AtomicLong;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import java.io.IOException;
@@ -90,7 +91,9 @@ class BackfillReadTest {
     var session =
         new FeedSession(source, Wire.WatchEventsRequest.getDefaultInstance(), createPrincipal(), 0);
 
-    assertThatThrownBy(() -> session.sendBatch(60_000, () -> {}, _ -> {}))
+    // The first calls send nothing while the feed awaits its confirmation.
+    var nowMillis = new AtomicLong();
+    assertThatThrownBy(() -> TestNetwork.waitUntil("a batch", () -> session.sendBatch(nowMillis.addAndGet(60_000), () -> {}, _ -> {})))
         .isInstanceOf(DataUnavailableException.class);
   }
 

@@ -1,5 +1,6 @@
 package org.zinnia.simulator.faultcases;
 
+import org.junit.jupiter.params.provider.ValueSource;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.List;
@@ -13,7 +14,6 @@ import org.zinnia.protocol.committee.BankSet;
 import org.zinnia.protocol.hash.Digest;
 import org.zinnia.simulator.world.Host;
 import org.zinnia.simulator.world.SimulatedConsortium;
-import org.zinnia.testing.ExpectedFailure;
 
 /** All four seats must sign, and two of them have no link to each other. */
 class BrokenLinkEpochChangeTest {
@@ -52,9 +52,7 @@ class BrokenLinkEpochChangeTest {
     assertThat(script.loadSignerState(0).report()).isNotNull();
   }
 
-  /** A started replica signs only after direct answers of a sufficient set. */
   @Test
-  @ExpectedFailure("the epoch after a restart behind a broken link")
   void closesTheEpochAfterARestartBehindTheBrokenLink() {
     var script = new ScriptedCluster(4, BankSet.EMPTY);
     script.runUnderLoad(5);
@@ -72,6 +70,39 @@ class BrokenLinkEpochChangeTest {
     assertThat(script.getStatus(0).epoch())
         .as("the epoch after a restart behind a broken link")
         .isOne();
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {0, 1_000, 2_500})
+  void closesTheEpochAfterRestartsOnBothSidesOfTheBrokenLink(int delayMillis) {
+    var script = new ScriptedCluster(4, BankSet.EMPTY);
+    script.runUnderLoad(5);
+    script.simulation.getNetwork().partitionHosts(List.of(script.getHost(2)), List.of(script.getHost(3)), false);
+    script.freezeEpoch();
+    script.runUntilAll(script.getBanks(), ReplicaStatus::isStale);
+    script.simulation.runFor(delayMillis);
+
+    script.restartBanks(BankSet.of(2, 3));
+
+    script.runUntilWritable(script.getBanks(), 1);
+    script.assertNothingIsDisplaced();
+  }
+
+  /** One seat can replay the notices, so they do not show that the signer state is current. */
+  @Test
+  void signsNothingAfterARestartWithoutTheAnswersOfAQuorum() {
+    var script = new ScriptedCluster(4, BankSet.EMPTY);
+    script.runUnderLoad(5);
+    script.simulation.getNetwork().partitionHosts(List.of(script.getHost(1), script.getHost(2)), List.of(script.getHost(3)), false);
+    script.freezeEpoch();
+    script.runUntilAll(script.getBanks(), ReplicaStatus::isStale);
+    script.simulation.runFor(1_000);
+
+    script.restartBanks(BankSet.of(3));
+    script.simulation.runFor(20_000);
+
+    assertThat(script.getStatus(3).isSigning()).isFalse();
+    assertThat(script.loadSignerState(3).report()).isNull();
   }
 
   /** Sends replica 0 a notice for seat 3 and epoch 0. */

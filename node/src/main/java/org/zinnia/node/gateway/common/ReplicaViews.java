@@ -38,6 +38,13 @@ public final class ReplicaViews {
     return state == ReplicaState.NO_QUORUM || state == ReplicaState.EXCLUDED;
   }
 
+  /** Marks the view of a read for which {@link ReplicaHost#confirmRead} has failed. */
+  public static Wire.ReplicaView markUnconfirmed(Wire.ReplicaView view) {
+    return view.getStale()
+        ? view
+        : view.toBuilder().setStale(true).setState(encodeState(ReplicaState.NO_QUORUM)).build();
+  }
+
   /**
    * Throws if the others can have a newer state than the committed one. Such a read has no proof
    * that a caller could compare, and its state may be displaced, so a mark is not enough.

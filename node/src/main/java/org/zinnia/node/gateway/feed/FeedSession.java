@@ -45,12 +45,14 @@ public final class FeedSession {
   private final Principal principal;
   private final FeedCodec codec;
   private final FeedReader reader;
+  private final FeedConfirmation confirmation;
   private final boolean sendsWithdrawalHeight;
   private FeedCursor.Position sentPosition;
   private int knownEpoch;
   private long lastReadMillis;
   private long lastSendMillis;
   private FeedBatch.@Nullable State sentState;
+  private boolean isSentConfirmed;
 
   /** Throws {@link InvalidDataException} for a cursor that is malformed or of another feed. */
   public FeedSession(
@@ -71,6 +73,7 @@ public final class FeedSession {
     knownEpoch = request.getKnownEpoch();
     sendsWithdrawalHeight = request.getWithWithdrawalHeight() && request.getIncludeSaved();
     lastReadMillis = nowMillis;
+    confirmation = new FeedConfirmation(source.host);
   }
 
   /**
@@ -82,7 +85,15 @@ public final class FeedSession {
   public boolean sendBatch(
       long nowMillis, Runnable capacityCheck, Consumer<Wire.EventBatch> sender) {
     principal.requireValid(source.host);
+    FeedConfirmation.State confirmationState = confirmation.pollState();
     ChainHead head = source.views.getReadableHead();
+    if (!head.isStale() && source.host.getStatus().isWritable()) {
+      confirmation.startAttempt();
+      if (confirmationState == FeedConfirmation.State.PENDING) {
+        restartRefusalDelay(nowMillis);
+        return false;
+      }
+    }
     FeedCursor previous = reader.getCursor();
     FeedBatch batch;
     try {
@@ -105,16 +116,22 @@ public final class FeedSession {
       throw exception;
     }
     FeedCursor cursor = reader.getCursor();
+    boolean isConfirmed = confirmationState == FeedConfirmation.State.CONFIRMED;
     if (!batch.transfers().isEmpty()
         || !batch.reversals().isEmpty()
         || batch.state() != sentState
+        || isConfirmed != isSentConfirmed
         || nowMillis - lastSendMillis >= HEARTBEAT_MILLIS) {
       Wire.ReplicaView.Builder view = source.views.createView(head, knownEpoch);
       view.setStale(view.getStale() || batch.state() == FeedBatch.State.BEHIND);
       knownEpoch += view.getEpochRecordsCount();
       sentState = batch.state();
+      isSentConfirmed = isConfirmed;
       lastSendMillis = nowMillis;
-      Wire.EventBatch.Builder message = codec.encodeBatch(batch, cursor).setView(view);
+      Wire.EventBatch.Builder message =
+          codec
+              .encodeBatch(batch, cursor)
+              .setView(isSentConfirmed ? view.build() : ReplicaViews.markUnconfirmed(view.build()));
       reader
           .findAncestorPaths(head, sentPosition, batch.transfers())
           .forEach((height, path) -> message.putAncestorPaths(height, WireCodec.encodePath(path)));
