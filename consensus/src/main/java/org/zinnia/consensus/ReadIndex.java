@@ -1,17 +1,17 @@
 package org.zinnia.consensus;
 
-import org.zinnia.consensus.chain.Committer;
-import org.zinnia.consensus.signer.Signer;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.function.Consumer;
+import org.zinnia.consensus.chain.Committer;
 import org.zinnia.consensus.context.IntervalTimer;
 import org.zinnia.consensus.context.Peer;
 import org.zinnia.consensus.context.ReplicaContext;
 import org.zinnia.consensus.message.GossipMessage.ReadIndexRequest;
 import org.zinnia.consensus.message.GossipMessage.ReadIndexResponse;
+import org.zinnia.consensus.signer.Signer;
 import org.zinnia.protocol.chain.Certificate;
 import org.zinnia.protocol.chain.Instance;
 import org.zinnia.protocol.committee.Committee;

@@ -1,8 +1,8 @@
 package org.zinnia.simulator;
 
-import java.util.concurrent.CompletableFuture;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -34,10 +34,7 @@ class CatchUpReadTest {
     simulation.runUntil(isConfirmed::isDone, 60_000);
     var account = simulation.getHost(bank).getReplica().readAccount(Ids.createAccountId(bank, 0));
 
-    assertThat(
-            account.height() < missedHeight
-                && !account.isStale()
-                && isConfirmed.join())
+    assertThat(account.height() < missedHeight && !account.isStale() && isConfirmed.join())
         .as("an unmarked balance lacks a final block")
         .isFalse();
   }

@@ -34,7 +34,8 @@ public sealed interface GossipMessage extends Message {
         new MessageType(40, DecisionList.class, DecisionList::read),
         new MessageType(41, RelayRequest.class, RelayRequest::read),
         new MessageType(42, RelayResponse.class, RelayResponse::read),
-        new MessageType(43, ReadIndexRequest.class, reader -> new ReadIndexRequest(reader.readLong())),
+        new MessageType(
+            43, ReadIndexRequest.class, reader -> new ReadIndexRequest(reader.readLong())),
         new MessageType(44, ReadIndexResponse.class, ReadIndexResponse::read));
   }
 

@@ -1,9 +1,7 @@
 package org.zinnia.consensus.rejoin;
 
-import org.zinnia.protocol.epoch.ClosingRule;
 import java.util.List;
 import java.util.Set;
-import org.jspecify.annotations.Nullable;
 import org.zinnia.consensus.context.IntervalTimer;
 import org.zinnia.consensus.context.Peer;
 import org.zinnia.consensus.context.ReplicaContext;
@@ -17,9 +15,9 @@ import org.zinnia.protocol.chain.Statement;
 import org.zinnia.protocol.chain.StatementKind;
 import org.zinnia.protocol.chain.Vote;
 import org.zinnia.protocol.committee.BankSet;
-import org.zinnia.protocol.committee.SignerRule;
 import org.zinnia.protocol.crypto.PublicKey;
 import org.zinnia.protocol.crypto.SigningKey;
+import org.zinnia.protocol.epoch.ClosingRule;
 
 /**
  * Decides when a started replica may sign. It asks its peers for the newest votes that they hold
@@ -112,7 +110,9 @@ public final class Rejoin {
   /** Call this periodically while the epoch is not frozen. */
   public void runTimers(ConsensusInstance main, boolean isCaughtUp) {
     boolean hasEnoughAnswers =
-        context.getCommittee().isSufficient(addOwnSeat(answeredSeats.subtract(frozenSeats.getSeats())));
+        context
+            .getCommittee()
+            .isSufficient(addOwnSeat(answeredSeats.subtract(frozenSeats.getSeats())));
     updateSynced(hasEnoughAnswers, isCaughtUp);
     if (signer.getState().isRejoining() && hasEnoughAnswers) {
       adoptLock(main);

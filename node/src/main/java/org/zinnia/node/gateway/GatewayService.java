@@ -1,12 +1,12 @@
 package org.zinnia.node.gateway;
 
-import java.util.concurrent.TimeUnit;
-import java.util.concurrent.CompletableFuture;
-import com.google.protobuf.Message;
 import com.google.protobuf.Descriptors.FieldDescriptor;
+import com.google.protobuf.Message;
 import io.grpc.stub.ServerCallStreamObserver;
 import io.grpc.stub.StreamObserver;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ScheduledThreadPoolExecutor;
+import java.util.concurrent.TimeUnit;
 import java.util.function.Function;
 import java.util.function.Supplier;
 import org.zinnia.client.grpc.GatewayServiceGrpc;
@@ -109,13 +109,19 @@ final class GatewayService extends GatewayServiceGrpc.GatewayServiceImplBase
   @Override
   public void getTransfer(
       Wire.GetTransferRequest request, StreamObserver<Wire.GetTransferResponse> responses) {
-    queueRead(responses, !request.getWithoutConfirmation(), principal -> queries.getTransfer(request, principal));
+    queueRead(
+        responses,
+        !request.getWithoutConfirmation(),
+        principal -> queries.getTransfer(request, principal));
   }
 
   @Override
   public void getGateway(
       Wire.GetGatewayRequest request, StreamObserver<Wire.GetGatewayResponse> responses) {
-    queueRead(responses, !request.getWithoutConfirmation(), principal -> queries.getGateway(request, principal));
+    queueRead(
+        responses,
+        !request.getWithoutConfirmation(),
+        principal -> queries.getGateway(request, principal));
   }
 
   @Override
@@ -128,7 +134,10 @@ final class GatewayService extends GatewayServiceGrpc.GatewayServiceImplBase
   public void listAccounts(
       Wire.ListAccountsRequest request, StreamObserver<Wire.ListAccountsResponse> responses) {
     // A request that names its checkpoint continues a listing.
-    queueRead(responses, request.getCheckpointHeight() == 0, principal -> statementQueries.listAccounts(request, principal));
+    queueRead(
+        responses,
+        request.getCheckpointHeight() == 0,
+        principal -> statementQueries.listAccounts(request, principal));
   }
 
   @Override
@@ -182,7 +191,8 @@ final class GatewayService extends GatewayServiceGrpc.GatewayServiceImplBase
     GatewayThreads.stopScheduler(queryThreads);
   }
 
-  private <T extends Message> void queueRead(StreamObserver<T> responses, Function<Principal, T> read) {
+  private <T extends Message> void queueRead(
+      StreamObserver<T> responses, Function<Principal, T> read) {
     queueRead(responses, /* needsConfirmation= */ true, read);
   }
 
@@ -235,10 +245,11 @@ final class GatewayService extends GatewayServiceGrpc.GatewayServiceImplBase
                 });
     // With a handler, a write to a cancelled call is also dropped instead of throwing.
     ((ServerCallStreamObserver<T>) responses)
-        .setOnCancelHandler(() -> {
-          precondition.cancel(false);
-          queue.removeTask(caller.getParty(), task);
-        });
+        .setOnCancelHandler(
+            () -> {
+              precondition.cancel(false);
+              queue.removeTask(caller.getParty(), task);
+            });
     precondition.thenRun(() -> queue.addTask(caller.getParty(), task));
   }
 

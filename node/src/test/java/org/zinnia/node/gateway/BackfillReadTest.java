@@ -1,12 +1,12 @@
 package org.zinnia.node.gateway;
 
-import java.util.concurrent.atomic.AtomicLong;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import java.io.IOException;
 import java.lang.reflect.Proxy;
 import java.nio.file.Path;
 import java.util.Map;
+import java.util.concurrent.atomic.AtomicLong;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
@@ -93,7 +93,11 @@ class BackfillReadTest {
 
     // The first calls send nothing while the feed awaits its confirmation.
     var nowMillis = new AtomicLong();
-    assertThatThrownBy(() -> TestNetwork.waitUntil("a batch", () -> session.sendBatch(nowMillis.addAndGet(60_000), () -> {}, _ -> {})))
+    assertThatThrownBy(
+            () ->
+                TestNetwork.waitUntil(
+                    "a batch",
+                    () -> session.sendBatch(nowMillis.addAndGet(60_000), () -> {}, _ -> {})))
         .isInstanceOf(DataUnavailableException.class);
   }
 

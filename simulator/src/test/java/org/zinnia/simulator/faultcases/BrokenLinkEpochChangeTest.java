@@ -1,12 +1,12 @@
 package org.zinnia.simulator.faultcases;
 
-import org.junit.jupiter.params.provider.ValueSource;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 import org.zinnia.consensus.api.ReplicaStatus;
 import org.zinnia.consensus.message.FreezeNotice;
 import org.zinnia.consensus.message.GossipMessage;
@@ -77,7 +77,10 @@ class BrokenLinkEpochChangeTest {
   void closesTheEpochAfterRestartsOnBothSidesOfTheBrokenLink(int delayMillis) {
     var script = new ScriptedCluster(4, BankSet.EMPTY);
     script.runUnderLoad(5);
-    script.simulation.getNetwork().partitionHosts(List.of(script.getHost(2)), List.of(script.getHost(3)), false);
+    script
+        .simulation
+        .getNetwork()
+        .partitionHosts(List.of(script.getHost(2)), List.of(script.getHost(3)), false);
     script.freezeEpoch();
     script.runUntilAll(script.getBanks(), ReplicaStatus::isStale);
     script.simulation.runFor(delayMillis);
@@ -93,7 +96,11 @@ class BrokenLinkEpochChangeTest {
   void signsNothingAfterARestartWithoutTheAnswersOfAQuorum() {
     var script = new ScriptedCluster(4, BankSet.EMPTY);
     script.runUnderLoad(5);
-    script.simulation.getNetwork().partitionHosts(List.of(script.getHost(1), script.getHost(2)), List.of(script.getHost(3)), false);
+    script
+        .simulation
+        .getNetwork()
+        .partitionHosts(
+            List.of(script.getHost(1), script.getHost(2)), List.of(script.getHost(3)), false);
     script.freezeEpoch();
     script.runUntilAll(script.getBanks(), ReplicaStatus::isStale);
     script.simulation.runFor(1_000);
