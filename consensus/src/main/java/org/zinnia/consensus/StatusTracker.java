@@ -1,5 +1,6 @@
 package org.zinnia.consensus;
 
+import org.zinnia.consensus.signer.SignerState;
 import java.util.List;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
@@ -372,6 +373,14 @@ final class StatusTracker {
           ReplicaState.SYNCING,
           parts.committer.getRemainingCount() + " committed blocks remain to be fetched.",
           NO_ACTION);
+    }
+    if (parts.signer.getState().abandoned().size() >= SignerState.MAXIMUM_ABANDONED_COUNT) {
+      return new Diagnosis(
+          isStalled() ? ReplicaState.NO_QUORUM : ReplicaState.ACTIVE,
+          "Not signing commit votes for another branch: "
+              + SignerState.MAXIMUM_ABANDONED_COUNT
+              + " abandoned blocks have entries that are not in the log, and a report can cite no more.",
+          "If this lasts, start a new epoch with `zinnia proposal create committee-change --keep-seats`.");
     }
     if (isStalled()) {
       return new Diagnosis(

@@ -149,6 +149,9 @@ public final class Signer {
     if (statement.instance() == Instance.MAIN
         && previousLock != null
         && !ancestry.isAncestor(previousLock.getBlockId(), statement.getBlockId())) {
+      if (state.abandoned().size() >= SignerState.MAXIMUM_ABANDONED_COUNT) {
+        return new SignResult.Refused(SigningRule.REPORT_CITES_EVERY_BRANCH);
+      }
       abandonBlock(previousLock);
     }
     state = state.withVoting(statement.instance(), voting.recordCommit(prepared.certificate()));
@@ -266,7 +269,7 @@ public final class Signer {
     durableQueue.enqueue(() -> {});
   }
 
-  /** Stops reporting an abandoned block whose entries are all in the log with the same outcomes. */
+  /** Stops reporting an abandoned block whose entries a recovery would find without it. */
   public void forgetAbandonedBlock(Certificate prepared) {
     state =
         state.withAbandoned(
@@ -372,10 +375,6 @@ public final class Signer {
 
   private void abandonBlock(Certificate prepared) {
     List<Certificate> abandoned = new ArrayList<>(state.abandoned());
-    // One slot of a report is kept for the lock.
-    if (abandoned.size() == Report.Body.MAXIMUM_BRANCH_COUNT - 1) {
-      abandoned.removeFirst();
-    }
     abandoned.add(prepared);
     state = state.withAbandoned(abandoned);
   }

@@ -37,6 +37,9 @@ public record SignerState(
     @Nullable Certificate attested,
     @Nullable Report report)
     implements Encodable {
+  /** A report cites these and the lock. */
+  public static final int MAXIMUM_ABANDONED_COUNT = Report.Body.MAXIMUM_BRANCH_COUNT - 1;
+
   private static final int FORMAT_VERSION = 2;
 
   /** This format lacks {@code decisionHash} and {@code committed}. */

@@ -20,6 +20,8 @@ public enum SigningRule {
   JUSTIFY_AT_LEAST_LOCK,
   /** A commit vote raises the lock. */
   LOCK_RISES,
+  /** A commit vote abandons the lock only if the report can still cite it. */
+  REPORT_CITES_EVERY_BRANCH,
   /** A commit certificate of the attestation's epoch covers the attested block. */
   ATTESTED_BLOCK_IS_COMMITTED,
   /** The commit certificates of all attestations in an epoch are on one chain. */

@@ -25,7 +25,6 @@ import org.zinnia.protocol.crypto.SigningKey;
 import org.zinnia.protocol.crypto.SoftwareSigningKey;
 import org.zinnia.protocol.epoch.Report;
 import org.zinnia.protocol.hash.Digest;
-import org.zinnia.testing.ExpectedFailure;
 
 class SignerTest {
   private static final Digest DECISION_HASH = Digest.compute(new byte[] {2});
@@ -385,28 +384,32 @@ class SignerTest {
   }
 
   @Test
-  void aReportStaysDecodableAndKeepsTheLockAfterManyAbandonedBlocks() {
-    BlockHeader lock = ROOT;
-    for (int index = 1; index <= Report.Body.MAXIMUM_BRANCH_COUNT + 1; index++) {
-      lock = commitConflictingBlock(2L * index + 1);
-    }
+  void reportsTheOldestOfMoreAbandonedBlocksThanAReportHolds() {
+    List<Certificate> commitVoted = fillAbandonedBlocks().stream().map(block -> createPrepared(block)).toList();
+    driver.enterView(201);
 
+    assertRefused(
+        driver.signCommit(tree.addBlock(tree.addBlock(ROOT, 200), 201)),
+        SigningRule.REPORT_CITES_EVERY_BRANCH);
     assertThat(driver.releaseReport().commitVoted())
         .hasSize(Report.Body.MAXIMUM_BRANCH_COUNT)
-        .endsWith(createPrepared(lock));
+        .isEqualTo(commitVoted);
   }
 
   @Test
-  @ExpectedFailure("the report cites the oldest abandoned block")
-  void reportsTheOldestOfMoreAbandonedBlocksThanAReportHolds() {
-    Certificate oldest = createPrepared(commitConflictingBlock(3));
-    for (int index = 2; index <= Report.Body.MAXIMUM_BRANCH_COUNT + 1; index++) {
-      commitConflictingBlock(2L * index + 1);
-    }
+  void extendsItsLockWithAFullListAndAbandonsItOnceABlockIsForgotten() {
+    List<BlockHeader> blocks = fillAbandonedBlocks();
+    driver.enterView(199);
+    BlockHeader extension = tree.addBlock(blocks.getLast(), 199);
+    assertSigned(driver.signCommit(extension));
+
+    driver.signer.forgetAbandonedBlock(createPrepared(blocks.get(1)));
+    BlockHeader lock = commitConflictingBlock(201);
 
     assertThat(driver.releaseReport().commitVoted())
-        .as("the report cites the oldest abandoned block")
-        .contains(oldest);
+        .hasSize(Report.Body.MAXIMUM_BRANCH_COUNT)
+        .startsWith(createPrepared(blocks.getFirst()))
+        .endsWith(createPrepared(extension), createPrepared(lock));
   }
 
   @Test
@@ -470,6 +473,12 @@ class SignerTest {
   /**
    * Commit-votes a block that extends no earlier lock, justified by a block of the previous view.
    */
+  private List<BlockHeader> fillAbandonedBlocks() {
+    return IntStream.rangeClosed(1, Report.Body.MAXIMUM_BRANCH_COUNT)
+        .mapToObj(index -> commitConflictingBlock(2L * index + 1))
+        .toList();
+  }
+
   private BlockHeader commitConflictingBlock(long view) {
     BlockHeader block = tree.addBlock(tree.addBlock(ROOT, view - 1), view);
     driver.enterView(view);

@@ -1,5 +1,7 @@
 package org.zinnia.simulator.faultcases;
 
+import org.zinnia.protocol.chain.Certificate;
+import java.util.Collections;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -142,9 +144,72 @@ class AbandonedBlockTest {
     assertThat(Entries.getCreditedAmount(auditor, 1)).isEqualTo(10);
   }
 
+  @Test
+  void replaysTheTransferOfAFullListAndResumesCommitVotesInTheNextEpoch() {
+    var script = new ScriptedCluster(7, BankSet.EMPTY);
+    blockCommitVotes(script);
+
+    script.freezeEpoch();
+    script.runUntilWritable(script.getBanks(), 1);
+    script.runUnderLoad(3);
+
+    assertThat(Entries.findReceipt(script.getHost(VOTER), HiddenLock.TRANSFER).outcome())
+        .isEqualTo(Outcome.APPLIED);
+    assertThat(script.loadSignerState(VOTER).main().lock().statement().epoch()).isEqualTo(1);
+  }
+
+  @Test
+  void resumesCommitVotesOnceTheLogHasUsedTheNumbersOfAFullList() {
+    var script = new ScriptedCluster(7, BankSet.EMPTY);
+    HiddenLock lock = blockCommitVotes(script);
+
+    Entries.saveCancellations(script, LEADERS[1], HiddenLock.TRANSFER.gatewayId(), 1);
+    script.simulation.runFor(PRUNING_MILLIS);
+
+    assertThat(script.loadSignerState(VOTER).main().getLockRank()).isGreaterThan(lock.getRank());
+    assertThat(script.getStatus(VOTER).reason()).doesNotContain("abandoned");
+  }
+
+  @Test
+  void dropsTheBlocksOfAFullListWhoseEntriesTheLockHas() {
+    var script = new ScriptedCluster(7, BankSet.EMPTY);
+    HiddenLock lock = HiddenLock.createLock(script, BankSet.of(VOTER), true);
+    lock.commitOtherBranch();
+    Certificate prepared = script.loadSignerState(VOTER).main().lock();
+
+    fillAbandonedBlocks(script, prepared);
+
+    assertThat(script.loadSignerState(VOTER).abandoned()).containsExactly(prepared);
+  }
+
   /**
-   * Each voter's list of abandoned blocks has evicted this one, as 64 later ones would make it do.
+   * Returns the abandoned lock of {@link #VOTER}, whose full list cites {@link HiddenLock#TRANSFER}.
    */
+  private static HiddenLock blockCommitVotes(ScriptedCluster script) {
+    HiddenLock.createLock(script, BankSet.of(VOTER), true).commitOtherBranch();
+    script.healNetwork();
+    script.simulation.runFor(PRUNING_MILLIS);
+    script.simulation.moveLeadTo(LEADERS[0]);
+    HiddenLock lock = HiddenLock.createLock(script, BankSet.of(VOTER), false);
+    lock.commitOtherBranch();
+    fillAbandonedBlocks(script, script.loadSignerState(VOTER).abandoned().getFirst());
+    assertThat(script.loadSignerState(VOTER).main().getLockRank()).isEqualTo(lock.getRank());
+    assertThat(script.getStatus(VOTER).reason()).contains("63 abandoned blocks");
+    return lock;
+  }
+
+  private static void fillAbandonedBlocks(ScriptedCluster script, Certificate prepared) {
+    Host host = script.getHost(VOTER);
+    host.crashReplica();
+    var abandoned = Collections.nCopies(SignerState.MAXIMUM_ABANDONED_COUNT, prepared);
+    byte[] state =
+        Records.replaceComponent(script.loadSignerState(VOTER), "abandoned", abandoned).encode();
+    script.restartWithDisk(VOTER, host.getDisk().copyWithSignerState(state));
+    script.healNetwork();
+    script.simulation.runFor(PRUNING_MILLIS);
+  }
+
+  /** Each voter's list of abandoned blocks has evicted this one, as version 0.2.0 could. */
   @Test
   void provesTheReversalOfATransferThatEveryReportHasEvicted() {
     int[] leaders = ScriptedCluster.listLeaders(7, 0);
