@@ -27,23 +27,50 @@ A displaced commit certificate that is known before the decision proves more tha
 
 **Cost.** In such a recovery, a transfer of a block that really was abandoned executes too, unless its number was cancelled, as the library does. A passed deadline never proved non-payment.
 
-**What cannot be fixed.** If the certificate stays hidden until after a decision that proves at most `f` seats, honest replicas have seen exactly what they see when the leader crashes before it forms one.
-That run must not pay after the deadline, so this one cannot either, and a later epoch must not, because the payer may have cancelled the number for good. The receipt still gets its reversal proof.
-The simulator's `SAVED_TRANSFER_IS_FOUND` now exempts only those decisions.
+`DeadlineTest.replaysATimelyTransferWhoseCertificateTheCulpritsCanHaveWithheld` shows the fix.
 
-`DeadlineTest.replaysATimelyTransferWhoseCertificateTheCulpritsCanHaveWithheld` shows the fix, and the expected failure `replaysATimelyTransferWhoseCertificateUnprovenSeatsWithheld` what remains.
+## A certificate that unproven seats withhold: no fix is possible
 
-## A copy that the winner rejected: not fixed
+Take 31 seats, a set `F` of 14, a set `V` of 7 others, and this schedule. `F` and `V` prepare block `B`, only `V` gets the prepare certificate and commit-votes, and `V` is then cut off.
+The leader crashes, and the other 24 commit and go on without `B`. `V` returns, that chain becomes final, and a planned committee change ends the epoch. The reports of `V` cite `B`.
 
-One side saves a transfer and then a lower limit. Attackers give the winner both in the other order, and it rejects the transfer before the limit is final.
+- In **run 1** nobody is faulty: the seats of `F` never got the prepare certificate. `B` is not saved.
+- In **run 2** `F` also signs commit votes for `B`, and shows them only to the payer, who presents nothing until after the decision.
 
-The winning side sees exactly a run without a fork in which the other side has crashed, and the bank really lowered the limit first. There the transfer must get a receipt although nothing becomes final, and must not exceed the limit. So it is rejected.
-Then two saved receipts give one number opposite outcomes, and any recovery reverts one of them.
+The 17 honest replicas of run 2 receive the same messages at the same times as in run 1. Any protocol, with any reports, therefore replays the same entries in both. Asking every seat whether it voted changes nothing, because `F` answers as in run 1.
 
-| Option, each only argued | Why not |
+**A deadline.** Let `B` have a transfer whose deadline is before the winner's time. In run 1 it was not saved in time, so it must not execute: with no faulty seat, a deadline would otherwise mean nothing. So it does not execute in run 2 either.
+The two cases of `DeadlineTest` with `withholdCommit` are these runs: they give the ledger the same input and expect opposite outcomes.
+
+**A replaced admin key.** Let a thief's entry in `B` revoke the bank's gateway, and let the surviving chain rotate the stolen key. In run 1 the revocation was never saved and the rotation is final.
+If it executed, a key would act months after its final replacement, with no faulty seat, and a revocation cannot be undone. So it does not execute in run 2 either, where the same entry can be the bank's own.
+The ledger cannot tell who signed it. The same holds for the key's approvals, and for a gateway that it registers with that gateway's transfers.
+
+**A later replay does not close it.** Continue both runs, still alike: the payer's library cancels the late transfer, or the new admin key uses the entry's number. Run 1 must make that final, so run 2 does, and only then the receipt is presented.
+The number now has a final result, and executing the saved entry too would execute it twice. Replaying only the numbers that are still unused would rarely apply, because the library cancels at the deadline, and would let a closed epoch's keys revive any abandoned block.
+
+The receipt gets its reversal proof against at least 11 seats. The simulator's `SAVED_TRANSFER_IS_FOUND` exempts only such decisions.
+The expected failures are `DeadlineTest.replaysATimelyTransferWhoseCertificateUnprovenSeatsWithheld` and `ReplayAuthorityTest.replaysARevocationWhoseCertificateUnprovenSeatsWithheld`.
+
+## A copy that the winner rejected
+
+One side saved a transfer and then a lower limit. Attackers gave the winner both in the other order, and it rejected the transfer before the limit was final.
+That receipt verifies as final and proves non-payment, so the replay could not apply the transfer.
+
+Now a transfer beyond a limit is skipped until the limit is final, which with at most 14 faulty seats it never becomes on one side of a partition. The same holds for the initial role of a gateway whose registration is not final.
+The state does not know what is final, so the leader decides, and the outcome in the block records that, as it records a signature's verdict. A voter waits with a rejection until it has the `CONFIRM` certificate itself.
+It also refuses a deferral under a limit that has been final for 10 s, or a faulty leader could withhold the receipt for good.
+
+| Other option | Why not |
 |---|---|
-| Apply the transfer in the replay | The rejection is below the winner, so its receipt verifies as final and proves non-payment. |
+| Apply the transfer in the replay | A transfer with a final rejection would execute. |
 | Prefer the branch that applied it | Attackers can do the same to both sides. |
-| Defer the transfer until the limit is final | With 7 of 31 replicas down it gets no answer, and is paid when its period renews or the limit rises. A copy without its funds, or without a raised limit, is still rejected. |
+| Order the limit after the gateway's earlier numbers | It misses the transfers that are saved after the admin has read those numbers, and a limit that was sent only to the winner. |
+| A header flag that all limits are final | One bank that changes a limit in every block would keep it off. |
 
-`GatewayLimitTest.keepsASavedPaymentWhoseCopyALimitThatIsNotFinalRejected` is its expected failure.
+**Cost.** While finality is down, a transfer beyond a new limit has no receipt, and later transfers of its gateway overtake it. It is paid if its period renews or the limit rises first, unless it is cancelled.
+A replica refuses an identical batch for 256 blocks, so a single resent transfer needs a failover, and on an idle chain can wait up to 100 s after it has tried every replica. Transfers within their limits cost nothing more.
+
+A copy that lacks funds, or exceeds a limit that was final, is still rejected. Those rejections are the ordinary answer while finality is down, and the reversal has its proof.
+
+`GatewayLimitTest.keepsASavedPaymentWhoseCopyALimitThatIsNotFinalRejected` and `LimitFinalityTest` show it.

@@ -276,6 +276,7 @@ final class EpochManager {
             parts.fetcher,
             parts.batchPool,
             parts.dissemination,
+            parts.finalizer::getFinalHeight,
             parts.detector::examineCertificate);
     InstanceRules rules =
         InstanceRules.forMainChain(context.getCommittee(), parts.proofs.getProvenSeats());

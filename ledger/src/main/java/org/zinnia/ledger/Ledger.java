@@ -1,5 +1,6 @@
 package org.zinnia.ledger;
 
+import org.zinnia.ledger.api.LimitFinality;
 import java.util.List;
 import java.util.Map;
 import java.util.stream.LongStream;
@@ -114,26 +115,32 @@ public final class Ledger {
     return execute(batches, 0);
   }
 
-  /** Executes a stored block with all signature checks. A replay has its own time and rules. */
+  /** Executes a block in which every gateway's limits count as final. */
   public byte[] execute(List<Batch> batches, long timeMillis, RuleVersion rules) {
+    return execute(batches, timeMillis, rules, LimitFinality.ALL_FINAL);
+  }
+
+  /** Executes a block with all signature checks. A replay has its own time and rules. */
+  public byte[] execute(List<Batch> batches, long timeMillis, RuleVersion rules, LimitFinality finality) {
     return executeBlock(
         batches,
         timeMillis,
         rules,
+        finality,
         isReplaying()
             ? keys.createVerdicts(replayQueue.getNextBlock(epoch)::selectKey)
             : keys.createVerdicts());
   }
 
   /**
-   * Like {@link #execute}, but takes the signature verdicts from {@code certifiedOutcomes}. The
+   * Like {@link #execute}, but takes the signature and finality verdicts from {@code certifiedOutcomes}. The
    * caller compares the result with them.
    */
   public byte[] executeCertified(
       List<Batch> batches, byte[] certifiedOutcomes, long timeMillis, RuleVersion rules) {
     requireOutcomeCount(batches, certifiedOutcomes);
     return executeBlock(
-        batches, timeMillis, rules, SignatureVerdicts.fromOutcomes(certifiedOutcomes));
+        batches, timeMillis, rules, LimitFinality.fromOutcomes(certifiedOutcomes), SignatureVerdicts.fromOutcomes(certifiedOutcomes));
   }
 
   /** The same with the time and the rules that the block's header names. */
@@ -320,7 +327,7 @@ public final class Ledger {
   }
 
   private byte[] executeBlock(
-      List<Batch> batches, long timeMillis, RuleVersion rules, SignatureVerdicts verdicts) {
+      List<Batch> batches, long timeMillis, RuleVersion rules, LimitFinality finality, SignatureVerdicts verdicts) {
     ReplayBlock replayBlock = isReplaying() ? replayQueue.getNextBlock(epoch) : null;
     if (replayBlock != null && !replayBlock.hasSameEntries(batches)) {
       throw new InvalidDataException(
@@ -332,7 +339,7 @@ public final class Ledger {
             ? new BlockContext(height, timeMillis, rules, false)
             : replayQueue.createContext(height));
     return replayBlock == null
-        ? executor.executeBlock(batches, epoch, verdicts)
+        ? executor.executeBlock(batches, epoch, finality, verdicts)
         : replayQueue.executeBlock(replayBlock, verdicts);
   }
 

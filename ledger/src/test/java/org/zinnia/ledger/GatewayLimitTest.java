@@ -44,7 +44,6 @@ import org.zinnia.protocol.entry.GatewayLimits.Role;
 import org.zinnia.protocol.entry.Ids;
 import org.zinnia.protocol.entry.Operation;
 import org.zinnia.protocol.entry.Outcome;
-import org.zinnia.testing.ExpectedFailure;
 
 class GatewayLimitTest {
   private static final long FUNDING = Ids.createAccountId(0, 20);
@@ -380,7 +379,6 @@ class GatewayLimitTest {
   }
 
   @Test
-  @ExpectedFailure("the payee's balance after the saved payment")
   void keepsASavedPaymentWhoseCopyALimitThatIsNotFinalRejected() {
     var displaced = chain.displaceEntries(createPayment(0, 20), limitPeriod(1, 10));
     chain.executeOnWinner(/* isAttested= */ false, limitPeriod(1, 10), createPayment(0, 20));
@@ -390,6 +388,31 @@ class GatewayLimitTest {
     assertThat(chain.getBalance(PAYEE))
         .as("the payee's balance after the saved payment")
         .isEqualTo(120);
+  }
+
+  @Test
+  void defersOnlyTransfersBeyondALimitAndOnlyUntilItIsFinal() {
+    chain.setFinalHeight(0);
+    var initial = chain.ledger.takeSnapshot();
+    assertThat(chain.executeEntries(limitPeriod(1, 10), createPayment(0, 20), createPayment(1, 5)))
+        .containsExactly(APPLIED, SKIPPED_DEFERRED, APPLIED);
+    chain.setFinalHeight(1);
+    assertThat(chain.executeEntries(createPayment(0, 20))).containsExactly(REJECTED_LIMIT_EXCEEDED);
+
+    Ledger follower = chain.restoreLedger(initial);
+    for (var block : chain.chain.subList(1, 3)) {
+      assertThat(follower.executeCertified(block)).isEqualTo(block.getOutcomes());
+    }
+    assertThat(follower.takeSnapshot().getStateRoot()).isEqualTo(chain.getStateRoot());
+  }
+
+  @Test
+  void defersNothingUnderTheRulesOfVersion2() {
+    chain.rules = RuleVersion.VERSION_2;
+    chain.setFinalHeight(0);
+
+    assertThat(chain.executeEntries(limitPeriod(1, 10), createPayment(0, 20)))
+        .containsExactly(APPLIED, REJECTED_LIMIT_EXCEEDED);
   }
 
   private static Entry limitPeriod(int version, long periodLimit) {

@@ -1,5 +1,6 @@
 package org.zinnia.ledger;
 
+import org.zinnia.ledger.api.LimitFinality;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
@@ -52,6 +53,7 @@ final class TestChain implements BlockSource {
   long timeMillis;
   BankChanges bankChanges;
   int culpritCount;
+  LimitFinality limitFinality = LimitFinality.ALL_FINAL;
   private List<Report> reports = List.of();
 
   TestChain(Genesis genesis) {
@@ -71,7 +73,7 @@ final class TestChain implements BlockSource {
   }
 
   byte[] executeBatches(List<Batch> batches) {
-    byte[] outcomes = ledger.execute(batches, timeMillis, rules);
+    byte[] outcomes = ledger.execute(batches, timeMillis, rules, limitFinality);
     appendBlock(batches, outcomes);
     return outcomes;
   }
@@ -130,10 +132,17 @@ final class TestChain implements BlockSource {
   void executeOnWinner(boolean isAttested, Entry... entries) {
     executeEntries();
     attestTip();
+    LimitFinality previous = limitFinality;
+    setFinalHeight(ledger.getHeight());
     executeEntries(entries);
+    limitFinality = previous;
     if (isAttested) {
       attestTip();
     }
+  }
+
+  void setFinalHeight(long finalHeight) {
+    limitFinality = (_, limitHeight) -> limitHeight <= finalHeight;
   }
 
   /** Executes one block and undoes it. */

@@ -1,5 +1,8 @@
 package org.zinnia.consensus.chain;
 
+import org.zinnia.ledger.api.RuleVersion;
+import org.zinnia.ledger.api.LimitFinality;
+import java.util.function.LongSupplier;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Consumer;
@@ -55,6 +58,7 @@ public final class MainChain implements InstanceChain {
   private final BatchSelector selector;
   private final CheckpointFilter checkpointFilter;
   private final ReplayChain replay;
+  private final LimitFinalityRule limitRule;
 
   /** The branch of the last prepare certificate whose blocks were fetched. */
   private @Nullable Branch preparedBranch;
@@ -71,6 +75,7 @@ public final class MainChain implements InstanceChain {
       BlockFetcher fetcher,
       BatchPool pool,
       Dissemination dissemination,
+      LongSupplier finalHeight,
       Consumer<Certificate> onConflict) {
     this.context = context;
     this.executor = executor;
@@ -80,6 +85,7 @@ public final class MainChain implements InstanceChain {
     this.dissemination = dissemination;
     this.onConflict = onConflict;
     startId = context.getHistory().getStartHeader(context.getEpoch()).computeId();
+    limitRule = new LimitFinalityRule(context, finalHeight, startId.height());
     checkpointFilter = new CheckpointFilter(context.getConfig().checkpointIntervalMillis());
     refresher =
         new SignatureRefresher(
@@ -237,7 +243,7 @@ public final class MainChain implements InstanceChain {
     boolean isCheckpointDue =
         context.getTimeMillis() - lastCheckpointMillis
             >= context.getConfig().checkpointIntervalMillis();
-    BuiltBlock built = executeBlock(slot, batches, isCheckpointDue);
+    BuiltBlock built = executeBlock(slot, batches, isCheckpointDue, limitRule.createLeaderFinality());
     storeBlock(built.block().getHeader().computeId(), built);
 
     return built.block().block();
@@ -327,7 +333,7 @@ public final class MainChain implements InstanceChain {
     }
     boolean isExempt =
         startsView(slot) && (isReplay || block.getEntryPayload().batchDigests().isEmpty());
-    if ((isOverUncommittedLimit() && !isExempt) || !executor.prepareNextBlock()) {
+    if ((isOverUncommittedLimit() && !isExempt) || limitRule.isWaiting(id) || !executor.prepareNextBlock()) {
       return Validity.PENDING;
     }
     List<Batch> batches = isReplay ? List.of() : batchSource.get();
@@ -340,7 +346,7 @@ public final class MainChain implements InstanceChain {
     BuiltBlock built =
         isReplay
             ? replay.buildBlock(slot, this)
-            : executeBlock(slot, batches, header.isCheckpoint());
+            : executeBlock(slot, batches, header.isCheckpoint(), limitRule.beginProposal(id, block.getEntryPayload().outcomes()));
     if (built == null) {
       return Validity.VERIFYING;
     }
@@ -350,6 +356,10 @@ public final class MainChain implements InstanceChain {
       }
       throw new InvalidDataException(
           "the header at height " + id.height() + " differs from the recomputed one");
+    }
+    if (limitRule.isWaiting(id)) {
+      executor.getLedger().undo(batches, built.block().getOutcomes());
+      return Validity.PENDING;
     }
     storeBlock(id, built);
     return Validity.VALID;
@@ -399,9 +409,9 @@ public final class MainChain implements InstanceChain {
    * same.
    */
   private BuiltBlock executeBlock(
-      BlockSlot slot, List<Batch> batches, boolean isCheckpointRequested) {
+      BlockSlot slot, List<Batch> batches, boolean isCheckpointRequested, LimitFinality finality) {
     BlockHeader parent = executor.getHeadHeader();
-    byte[] outcomes = executor.getLedger().execute(batches, slot.getHeaderTimeMillis(parent));
+    byte[] outcomes = executor.getLedger().execute(batches, slot.getHeaderTimeMillis(parent), RuleVersion.CURRENT, finality);
     MerkleTree results = ResultsTree.build(batches, outcomes);
     boolean isCheckpoint =
         isCheckpointRequested

@@ -1,5 +1,6 @@
 package org.zinnia.history.audit;
 
+import org.zinnia.ledger.api.LimitFinality;
 import java.util.Arrays;
 import java.util.List;
 import java.util.function.LongConsumer;
@@ -111,7 +112,7 @@ public final class LogVerifier {
     byte[] outcomes =
         block.isContentOnly()
             ? ledger.executeCertified(block)
-            : ledger.execute(block.batches(), header.timestampMillis(), RuleVersion.of(header));
+            : ledger.execute(block.batches(), header.timestampMillis(), RuleVersion.of(header), LimitFinality.fromOutcomes(block.getOutcomes()));
     int index = Arrays.mismatch(outcomes, block.getOutcomes());
     InvalidDataException.require(
         index < 0,

@@ -1,5 +1,6 @@
 package org.zinnia.ledger.execution;
 
+import org.zinnia.ledger.api.LimitFinality;
 import java.util.Arrays;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -68,7 +69,7 @@ public final class BlockExecutor {
   }
 
   /** Executes a block outside a replay. */
-  public byte[] executeBlock(List<Batch> batches, int epoch, SignatureVerdicts verdicts) {
+  public byte[] executeBlock(List<Batch> batches, int epoch, LimitFinality finality, SignatureVerdicts verdicts) {
     return executeEntries(
         batches,
         (batch, index, position) -> {
@@ -89,6 +90,12 @@ public final class BlockExecutor {
             return Outcome.SKIPPED_DEFERRED;
           }
           Outcome refusal = checkTransfer(gateway, batch, index);
+          if (refusal != null
+              && refusal.isRejected()
+              && block.rules() == RuleVersion.CURRENT
+              && !finality.isFinal(position, gateway.getLimitHeight())) {
+            return Outcome.SKIPPED_DEFERRED;
+          }
           Outcome outcome = refusal != null ? refusal : applyOperation(gateway, batch, index);
           if (!outcome.isSkipped()) {
             consumeSequence(gateway, batch.getSequence(index));

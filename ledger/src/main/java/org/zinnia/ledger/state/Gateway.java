@@ -61,6 +61,11 @@ public final class Gateway {
     return isAdmin() ? bank.getAdminKeyHeight() : registrationHeight;
   }
 
+  /** Returns the height of the block that gave the gateway its present limits. */
+  public long getLimitHeight() {
+    return Math.max(registrationHeight, allowance.getHeight());
+  }
+
   public void setKey(PublicKey newKey) {
     key = newKey;
   }

@@ -1,5 +1,7 @@
 package org.zinnia.simulator.faultcases;
 
+import java.util.function.Consumer;
+import org.zinnia.simulator.world.MessageFilter.Verdict;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.List;
@@ -81,8 +83,34 @@ class ContinuedCulpritTest {
     assertThat(simulation.getCluster().getHosts().getLast().getReplica().getBank()).isEqualTo(2);
   }
 
-  /** The decision has changed the key of bank 2 before the proof against banks 2 and 3 arrives. */
+  /** The replica of bank 2 follows every rule. While it is delayed, it looks like a silent one. */
+  @Test
+  void keepsADelayedSeatWhoseRetiredKeyIsStolen() {
+    var simulation = proveCulpritsAfterKeyChange(run -> dropMessagesOf(run, BankSet.of(2, 3)));
+    simulation.runFor(60_000);
+    assertThat(simulation.getStatus(0).recovery().waitingFor()).isEqualTo(BankSet.of(2));
+
+    dropMessagesOf(simulation, BankSet.of(3));
+    simulation.runUntil(
+        () -> simulation.getStatus(0).epoch() == 2 && simulation.getStatus(0).isWritable(), 60_000);
+
+    assertThat(simulation.getStatus(0).committee().getBanks()).isEqualTo(BankSet.of(0, 1, 2));
+  }
+
+  private static void dropMessagesOf(Simulation simulation, BankSet senders) {
+    simulation.getNetwork().removeFilters();
+    simulation
+        .getNetwork()
+        .addFilter(
+            (sender, _, _) -> senders.contains(sender.getBank()) ? Verdict.DROP : Verdict.DELIVER);
+  }
+
   private static Simulation proveCulpritsAfterKeyChange() {
+    return proveCulpritsAfterKeyChange(run -> Clusters.setMode(run, MisbehaviorMode.SILENT));
+  }
+
+  /** The decision has changed the key of bank 2 before the proof against banks 2 and 3 arrives. */
+  private static Simulation proveCulpritsAfterKeyChange(Consumer<Simulation> silenceBanks) {
     BankSet malicious = BankSet.of(2, 3);
     var simulation = Clusters.startCluster(1, 4, malicious);
     var governanceDriver = simulation.getGovernanceDriver();
@@ -90,7 +118,7 @@ class ContinuedCulpritTest {
         0, List.of(governanceDriver.rekeyReplica(simulation.getHost(2), 0)));
     simulation.runUntil(
         () -> simulation.getStatus(0).epoch() == 1 && simulation.getStatus(0).isWritable(), 30_000);
-    Clusters.setMode(simulation, MisbehaviorMode.SILENT);
+    silenceBanks.accept(simulation);
     Proof proof = simulation.signEquivocation(malicious);
     simulation.getHost(0).callReplica(replica -> replica.submitProof(proof));
     return simulation;
