@@ -1,6 +1,5 @@
 package org.zinnia.consensus;
 
-import org.zinnia.consensus.signer.SignerState;
 import java.util.List;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
@@ -11,6 +10,7 @@ import org.zinnia.consensus.context.ReplicaContext;
 import org.zinnia.consensus.engine.ConsensusInstance;
 import org.zinnia.consensus.recovery.EpochChange;
 import org.zinnia.consensus.recovery.ReportShortage;
+import org.zinnia.consensus.signer.SignerState;
 import org.zinnia.protocol.chain.Certificate;
 import org.zinnia.protocol.chain.Instance;
 import org.zinnia.protocol.chain.StatementKind;

@@ -1,6 +1,5 @@
 package org.zinnia.ledger;
 
-import org.zinnia.ledger.api.LimitFinality;
 import java.util.List;
 import java.util.Map;
 import java.util.stream.LongStream;
@@ -9,6 +8,7 @@ import org.zinnia.ledger.api.Account;
 import org.zinnia.ledger.api.BlockSource;
 import org.zinnia.ledger.api.GatewayState;
 import org.zinnia.ledger.api.LedgerLimits;
+import org.zinnia.ledger.api.LimitFinality;
 import org.zinnia.ledger.api.ReplayPlan;
 import org.zinnia.ledger.api.RuleVersion;
 import org.zinnia.ledger.execution.AdminExecutor;
@@ -121,7 +121,8 @@ public final class Ledger {
   }
 
   /** Executes a block with all signature checks. A replay has its own time and rules. */
-  public byte[] execute(List<Batch> batches, long timeMillis, RuleVersion rules, LimitFinality finality) {
+  public byte[] execute(
+      List<Batch> batches, long timeMillis, RuleVersion rules, LimitFinality finality) {
     return executeBlock(
         batches,
         timeMillis,
@@ -133,14 +134,18 @@ public final class Ledger {
   }
 
   /**
-   * Like {@link #execute}, but takes the signature and finality verdicts from {@code certifiedOutcomes}. The
-   * caller compares the result with them.
+   * Like {@link #execute}, but takes the signature and finality verdicts from {@code
+   * certifiedOutcomes}. The caller compares the result with them.
    */
   public byte[] executeCertified(
       List<Batch> batches, byte[] certifiedOutcomes, long timeMillis, RuleVersion rules) {
     requireOutcomeCount(batches, certifiedOutcomes);
     return executeBlock(
-        batches, timeMillis, rules, LimitFinality.fromOutcomes(certifiedOutcomes), SignatureVerdicts.fromOutcomes(certifiedOutcomes));
+        batches,
+        timeMillis,
+        rules,
+        LimitFinality.fromOutcomes(certifiedOutcomes),
+        SignatureVerdicts.fromOutcomes(certifiedOutcomes));
   }
 
   /** The same with the time and the rules that the block's header names. */
@@ -327,7 +332,11 @@ public final class Ledger {
   }
 
   private byte[] executeBlock(
-      List<Batch> batches, long timeMillis, RuleVersion rules, LimitFinality finality, SignatureVerdicts verdicts) {
+      List<Batch> batches,
+      long timeMillis,
+      RuleVersion rules,
+      LimitFinality finality,
+      SignatureVerdicts verdicts) {
     ReplayBlock replayBlock = isReplaying() ? replayQueue.getNextBlock(epoch) : null;
     if (replayBlock != null && !replayBlock.hasSameEntries(batches)) {
       throw new InvalidDataException(

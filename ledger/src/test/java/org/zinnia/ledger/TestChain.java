@@ -1,11 +1,11 @@
 package org.zinnia.ledger;
 
-import org.zinnia.ledger.api.LimitFinality;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import org.zinnia.ledger.api.BlockSource;
+import org.zinnia.ledger.api.LimitFinality;
 import org.zinnia.ledger.api.ReplayPlan;
 import org.zinnia.ledger.api.RuleVersion;
 import org.zinnia.ledger.signature.GatewayKeys;

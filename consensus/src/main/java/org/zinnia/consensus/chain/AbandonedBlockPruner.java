@@ -1,6 +1,5 @@
 package org.zinnia.consensus.chain;
 
-import org.zinnia.consensus.signer.SignerState;
 import java.util.HashSet;
 import java.util.NavigableSet;
 import java.util.Set;
@@ -11,6 +10,7 @@ import org.zinnia.consensus.context.BoundedMap;
 import org.zinnia.consensus.context.IntervalTimer;
 import org.zinnia.consensus.context.ReplicaContext;
 import org.zinnia.consensus.signer.Signer;
+import org.zinnia.consensus.signer.SignerState;
 import org.zinnia.protocol.block.FullBlock;
 import org.zinnia.protocol.chain.BlockId;
 import org.zinnia.protocol.chain.Certificate;
@@ -125,7 +125,8 @@ public final class AbandonedBlockPruner {
   }
 
   /** Visits the uncommitted blocks up to {@code tip}. Returns false if one is unreadable. */
-  private static boolean visitBranch(ChainStore store, BlockId tip, FullBlock.ResultVisitor visitor) {
+  private static boolean visitBranch(
+      ChainStore store, BlockId tip, FullBlock.ResultVisitor visitor) {
     Branch branch = Branch.find(store, tip);
     if (branch == null) {
       return false;

@@ -1,11 +1,9 @@
 package org.zinnia.consensus.chain;
 
-import org.zinnia.ledger.api.RuleVersion;
-import org.zinnia.ledger.api.LimitFinality;
-import java.util.function.LongSupplier;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Consumer;
+import java.util.function.LongSupplier;
 import java.util.function.Supplier;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -22,6 +20,8 @@ import org.zinnia.consensus.engine.InstanceChain;
 import org.zinnia.consensus.engine.ReplayWait;
 import org.zinnia.consensus.sync.BlockFetcher;
 import org.zinnia.consensus.sync.BranchDownload;
+import org.zinnia.ledger.api.LimitFinality;
+import org.zinnia.ledger.api.RuleVersion;
 import org.zinnia.protocol.block.Block;
 import org.zinnia.protocol.block.FullBlock;
 import org.zinnia.protocol.chain.BlockHeader;
@@ -243,7 +243,8 @@ public final class MainChain implements InstanceChain {
     boolean isCheckpointDue =
         context.getTimeMillis() - lastCheckpointMillis
             >= context.getConfig().checkpointIntervalMillis();
-    BuiltBlock built = executeBlock(slot, batches, isCheckpointDue, limitRule.createLeaderFinality());
+    BuiltBlock built =
+        executeBlock(slot, batches, isCheckpointDue, limitRule.createLeaderFinality());
     storeBlock(built.block().getHeader().computeId(), built);
 
     return built.block().block();
@@ -333,7 +334,9 @@ public final class MainChain implements InstanceChain {
     }
     boolean isExempt =
         startsView(slot) && (isReplay || block.getEntryPayload().batchDigests().isEmpty());
-    if ((isOverUncommittedLimit() && !isExempt) || limitRule.isWaiting(id) || !executor.prepareNextBlock()) {
+    if ((isOverUncommittedLimit() && !isExempt)
+        || limitRule.isWaiting(id)
+        || !executor.prepareNextBlock()) {
       return Validity.PENDING;
     }
     List<Batch> batches = isReplay ? List.of() : batchSource.get();
@@ -346,7 +349,11 @@ public final class MainChain implements InstanceChain {
     BuiltBlock built =
         isReplay
             ? replay.buildBlock(slot, this)
-            : executeBlock(slot, batches, header.isCheckpoint(), limitRule.beginProposal(id, block.getEntryPayload().outcomes()));
+            : executeBlock(
+                slot,
+                batches,
+                header.isCheckpoint(),
+                limitRule.beginProposal(id, block.getEntryPayload().outcomes()));
     if (built == null) {
       return Validity.VERIFYING;
     }
@@ -411,7 +418,10 @@ public final class MainChain implements InstanceChain {
   private BuiltBlock executeBlock(
       BlockSlot slot, List<Batch> batches, boolean isCheckpointRequested, LimitFinality finality) {
     BlockHeader parent = executor.getHeadHeader();
-    byte[] outcomes = executor.getLedger().execute(batches, slot.getHeaderTimeMillis(parent), RuleVersion.CURRENT, finality);
+    byte[] outcomes =
+        executor
+            .getLedger()
+            .execute(batches, slot.getHeaderTimeMillis(parent), RuleVersion.CURRENT, finality);
     MerkleTree results = ResultsTree.build(batches, outcomes);
     boolean isCheckpoint =
         isCheckpointRequested

@@ -385,7 +385,8 @@ class SignerTest {
 
   @Test
   void reportsTheOldestOfMoreAbandonedBlocksThanAReportHolds() {
-    List<Certificate> commitVoted = fillAbandonedBlocks().stream().map(block -> createPrepared(block)).toList();
+    List<Certificate> commitVoted =
+        fillAbandonedBlocks().stream().map(block -> createPrepared(block)).toList();
     driver.enterView(201);
 
     assertRefused(

@@ -1,6 +1,5 @@
 package org.zinnia.history.audit;
 
-import org.zinnia.ledger.api.LimitFinality;
 import java.util.Arrays;
 import java.util.List;
 import java.util.function.LongConsumer;
@@ -8,6 +7,7 @@ import java.util.stream.Stream;
 import org.zinnia.consensus.api.Branch;
 import org.zinnia.consensus.api.CertifiedSnapshot;
 import org.zinnia.ledger.Ledger;
+import org.zinnia.ledger.api.LimitFinality;
 import org.zinnia.ledger.api.RuleVersion;
 import org.zinnia.protocol.block.FullBlock;
 import org.zinnia.protocol.chain.BlockHeader;
@@ -112,7 +112,11 @@ public final class LogVerifier {
     byte[] outcomes =
         block.isContentOnly()
             ? ledger.executeCertified(block)
-            : ledger.execute(block.batches(), header.timestampMillis(), RuleVersion.of(header), LimitFinality.fromOutcomes(block.getOutcomes()));
+            : ledger.execute(
+                block.batches(),
+                header.timestampMillis(),
+                RuleVersion.of(header),
+                LimitFinality.fromOutcomes(block.getOutcomes()));
     int index = Arrays.mismatch(outcomes, block.getOutcomes());
     InvalidDataException.require(
         index < 0,

@@ -1,10 +1,10 @@
 package org.zinnia.ledger.execution;
 
-import org.zinnia.ledger.api.LimitFinality;
 import java.util.Arrays;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 import org.zinnia.ledger.api.LedgerLimits;
+import org.zinnia.ledger.api.LimitFinality;
 import org.zinnia.ledger.api.RuleVersion;
 import org.zinnia.ledger.signature.SignatureVerdicts;
 import org.zinnia.ledger.state.AccountTable;
@@ -69,7 +69,8 @@ public final class BlockExecutor {
   }
 
   /** Executes a block outside a replay. */
-  public byte[] executeBlock(List<Batch> batches, int epoch, LimitFinality finality, SignatureVerdicts verdicts) {
+  public byte[] executeBlock(
+      List<Batch> batches, int epoch, LimitFinality finality, SignatureVerdicts verdicts) {
     return executeEntries(
         batches,
         (batch, index, position) -> {

@@ -30,7 +30,10 @@ public enum Outcome implements Encodable {
   SKIPPED_SEQUENCE_USED,
   SKIPPED_UNKNOWN_KEY,
   SKIPPED_INVALID_SIGNATURE,
-  /** In a replay the entry lacks funds for now. Otherwise it exceeds a limit of its block, or a gateway limit that is not final. */
+  /**
+   * In a replay the entry lacks funds for now. Otherwise it exceeds a limit of its block, or a
+   * gateway limit that is not final.
+   */
   SKIPPED_DEFERRED,
   SKIPPED_BANK_SUSPENDED,
   SKIPPED_DEADLINE_PASSED;

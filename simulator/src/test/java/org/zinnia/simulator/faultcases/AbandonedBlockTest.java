@@ -1,12 +1,11 @@
 package org.zinnia.simulator.faultcases;
 
-import org.zinnia.protocol.chain.Certificate;
-import java.util.Collections;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.Collections;
 import java.util.List;
 import java.util.Objects;
 import java.util.function.Predicate;
@@ -19,6 +18,7 @@ import org.zinnia.consensus.api.LateCertificates;
 import org.zinnia.consensus.message.OrderingMessage;
 import org.zinnia.consensus.signer.SignerState;
 import org.zinnia.history.branch.DisplacedBranch;
+import org.zinnia.protocol.chain.Certificate;
 import org.zinnia.protocol.chain.Instance;
 import org.zinnia.protocol.chain.Statement;
 import org.zinnia.protocol.chain.StatementKind;
@@ -183,7 +183,8 @@ class AbandonedBlockTest {
   }
 
   /**
-   * Returns the abandoned lock of {@link #VOTER}, whose full list cites {@link HiddenLock#TRANSFER}.
+   * Returns the abandoned lock of {@link #VOTER}, whose full list cites {@link
+   * HiddenLock#TRANSFER}.
    */
   private static HiddenLock blockCommitVotes(ScriptedCluster script) {
     HiddenLock.createLock(script, BankSet.of(VOTER), true).commitOtherBranch();

@@ -1,10 +1,9 @@
 package org.zinnia.simulator.faultcases;
 
-import java.util.function.Consumer;
-import org.zinnia.simulator.world.MessageFilter.Verdict;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.List;
+import java.util.function.Consumer;
 import org.junit.jupiter.api.Test;
 import org.zinnia.protocol.committee.BankSet;
 import org.zinnia.protocol.epoch.SeatChange;
@@ -14,6 +13,7 @@ import org.zinnia.simulator.Simulation;
 import org.zinnia.simulator.adversary.AdversaryCommand;
 import org.zinnia.simulator.adversary.ForkMode;
 import org.zinnia.simulator.adversary.MisbehaviorMode;
+import org.zinnia.simulator.world.MessageFilter.Verdict;
 import org.zinnia.testing.ExpectedFailure;
 
 /** A continued seat is the same machine, so a proof against its old key must remove it. */

@@ -88,7 +88,9 @@ class LimitFinalityTest {
 
   /** Fails over as a gateway does, because a replica refuses a batch that a recent block has. */
   private void assertRejection() {
-    for (int bank = 1; bank < 7 && Entries.findReceipt(script.getHost(0), TRANSFER) == null; bank++) {
+    for (int bank = 1;
+        bank < 7 && Entries.findReceipt(script.getHost(0), TRANSFER) == null;
+        bank++) {
       Host host = script.getHost(bank);
       Entries.submitEntries(host, List.of(Entries.signEntry(host, 0, TRANSFER)));
       script.simulation.runFor(5_000);
