@@ -7,6 +7,7 @@ import java.nio.file.Path;
 import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -22,6 +23,7 @@ class LeadHandoverTest {
   @Test
   void declinesToLeadBeforeItStops() throws IOException {
     Set<Integer> timeoutSenders = ConcurrentHashMap.newKeySet();
+    var stoppingBank = new AtomicInteger(-1);
     try (var cluster = new TestCluster(directory, 4)) {
       for (int index = 0; index < 4; index++) {
         int bank = index;
@@ -29,13 +31,19 @@ class LeadHandoverTest {
             new MessageInterceptor() {
               @Override
               public Message interceptOutbound(PublicKey peer, Message message) {
-                // A replica sends only the new view if the certificate is complete with or before
-                // its own timeout.
-                if (message instanceof OrderingMessage.Timeout
-                    || message instanceof OrderingMessage.NewView) {
+                if (message instanceof OrderingMessage.Timeout) {
                   timeoutSenders.add(bank);
                 }
                 return message;
+              }
+
+              /**
+               * The peers' timeouts could otherwise end the view before the leader sends its own.
+               */
+              @Override
+              public Message interceptInbound(PublicKey peer, Message message) {
+                boolean isWithheld = bank == stoppingBank.get() && !timeoutSenders.contains(bank);
+                return isWithheld && message instanceof OrderingMessage ? null : message;
               }
             };
         // The leader must stay until the test stops it, also on a loaded machine.
@@ -50,6 +58,7 @@ class LeadHandoverTest {
       TestNetwork.waitUntil(
           "the leader's own status", () -> cluster.getHost(leader).getStatus().leader() == leader);
       timeoutSenders.clear();
+      stoppingBank.set(leader);
 
       cluster.stopNode(leader);
 
