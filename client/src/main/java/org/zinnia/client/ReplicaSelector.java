@@ -266,23 +266,27 @@ final class ReplicaSelector {
   /**
    * Leaves {@code currentBank} if half of the probed replicas deliver receipts in much less than
    * {@code waitMillis}. A few always do while the cluster is short of processors, and clients that
-   * followed those would overload each in turn. After {@code timeoutMillis} two suffice, because
-   * most of a sample can be faulty.
+   * followed those would overload each in turn. Most of the near replicas can be faulty, but not
+   * half of all. So after {@code timeoutMillis} the sample is random, and its idle replicas count
+   * too.
    */
   void searchFaster(int currentBank, LongSupplier waitMillis, long timeoutMillis, long nowMillis) {
     if (nowMillis < nextComparisonMillis) {
       return;
     }
     nextComparisonMillis = nowMillis + COMPARISON_INTERVAL_MILLIS;
+    boolean isOverdue = waitMillis.getAsLong() > timeoutMillis;
     Consumer<ProbeRound> selectFaster =
         probes -> {
           List<ProbeRound.Answer> faster =
               probes.listAnswers(answer -> isFaster(answer, waitMillis.getAsLong()));
+          List<ProbeRound.Answer> alternatives =
+              probes.listAnswers(
+                  answer -> faster.contains(answer) || (isOverdue && isIdle(answer)));
           if (faster.size() >= FASTER_REPLICA_COUNT
-              && (2 * faster.size() >= probes.getProbeCount()
-                  || waitMillis.getAsLong() > timeoutMillis)) {
+              && 2 * alternatives.size() >= probes.getProbeCount()) {
             recordFault(currentBank, caller.getLoop().getNowMillis());
-            connectReplica(selectAnswer(faster, this::isNear));
+            connectReplica(selectAnswer(alternatives, this::isNear));
           } else if (!faster.isEmpty()
               && !probes.isAwaitingAnswers()
               && probes.getProbeCount() < 2 * COMPARISON_PROBE_COUNT) {
@@ -290,8 +294,10 @@ final class ReplicaSelector {
             probes.probeBest(COMPARISON_PROBE_COUNT);
           }
         };
-    List<Integer> banks = sampleGroups(currentBank, nowMillis);
-    startRound(consecutiveFaultCount > 0 ? rankSiteLast(banks, currentBank) : banks, selectFaster)
+    List<Integer> banks =
+        isOverdue ? sampleRandomly(currentBank, nowMillis) : sampleGroups(currentBank, nowMillis);
+    boolean avoidsSite = consecutiveFaultCount > 0 && !isOverdue;
+    startRound(avoidsSite ? rankSiteLast(banks, currentBank) : banks, selectFaster)
         .probeBest(COMPARISON_PROBE_COUNT);
   }
 
@@ -398,6 +404,17 @@ final class ReplicaSelector {
     return Stream.concat(samples, listOthers(currentBank, nowMillis).stream()).distinct().toList();
   }
 
+  /** Returns the other candidates in random order, but the first sample in the order of rank. */
+  private List<Integer> sampleRandomly(int currentBank, long nowMillis) {
+    List<Integer> ranked = listOthers(currentBank, nowMillis);
+    List<Integer> banks = new ArrayList<>(ranked);
+    Collections.shuffle(banks, caller.getLoop().getRandom());
+    banks
+        .subList(0, Math.min(COMPARISON_PROBE_COUNT, banks.size()))
+        .sort(Comparator.comparingInt(ranked::indexOf));
+    return banks;
+  }
+
   /**
    * Moves the distance group of {@code faultyBank} to the end of {@code banks}. After a failover
    * that did not help, the client would otherwise time out at each replica of a faulty site.
@@ -491,6 +508,10 @@ final class ReplicaSelector {
     return isUsable(answer)
         && latencyMillis > 0
         && waitMillis - 2 * latencyMillis - COMPARISON_MARGIN_MILLIS > roundTripMillis;
+  }
+
+  private boolean isIdle(ProbeRound.Answer answer) {
+    return isUsable(answer) && answer.response().getReceiptLatencyMillis() == 0;
   }
 
   private boolean isCaughtUp(ProbeRound.Answer answer, long receiptHeight) {

@@ -8,7 +8,6 @@ import org.junit.jupiter.api.extension.RegisterExtension;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.zinnia.protocol.entry.Ids;
-import org.zinnia.testing.ExpectedFailure;
 
 /** The client's own replica is slow, and so are all others but the last few. */
 class SlowClusterTest {
@@ -34,7 +33,6 @@ class SlowClusterTest {
   }
 
   @Test
-  @ExpectedFailure("gateways at the two fast replicas")
   void keepsMostGatewaysOffTheTwoFastReplicasAfterTheReceiptTimeout() {
     cluster.setBehavior(MockReplica.Behavior.SILENT, IntStream.range(0, REPLICA_COUNT).toArray());
     for (int bank = 0; bank < REPLICA_COUNT; bank++) {
