@@ -244,6 +244,7 @@ final class ClaimTracker implements ReceiptAuditor.Handler {
     isActive = ownClaim != null && appliedCount == chain.getOpenCount();
     outbox.isClaimActive = isActive;
     if (isActive && !wasActive) {
+      outbox.prefersCancels = true;
       outbox.token = Objects.requireNonNull(ownClaim).token();
       handler.onClaimActive();
     }

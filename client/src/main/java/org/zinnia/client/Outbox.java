@@ -43,7 +43,11 @@ final class Outbox {
   /** Submissions whose numbers are probably used already, so they are not signed again. */
   final SendQueue lookups = new SendQueue();
 
-  /** Set by a refusal for a suspension, in which the window stays full of refused transfers. */
+  /**
+   * Whether the next request also has the cancels and aborts beyond the window, which a suspension
+   * keeps full of refused transfers. Set by such a refusal, and by a new claim, which another host
+   * can replace before the first retry.
+   */
   boolean prefersCancels;
 
   /** The token of the last claim of this process that was applied. */

@@ -19,7 +19,7 @@ record ReceiptImporter(ClientJournal journal, InstantSource clock) {
     journal.listImportedCancels().forEach(entry -> cancels.add(entry.content()));
     long nowMillis = clock.millis();
     for (Receipt receipt : receipts) {
-      if (!(receipt.content().operation() instanceof Operation.Cancel)) {
+      if (!receipt.content().operation().equals(new Operation.Cancel())) {
         if (!journal.isImported(receipt.content())) {
           journal.appendEntry(JournalEntry.importReceipt(receipt, nowMillis), () -> {});
         }
@@ -37,7 +37,7 @@ record ReceiptImporter(ClientJournal journal, InstantSource clock) {
    * be another journal's too, for another attempt of the same order.
    */
   void importReleasedSequences(List<Submission> released) {
-    // Aborts first, because they decide about the matching receipts.
+    // Aborts and other keys' cancels first, because they decide about the matching receipts.
     importReceipts(
         released.stream()
             .filter(

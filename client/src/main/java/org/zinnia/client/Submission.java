@@ -8,6 +8,7 @@ import java.util.concurrent.Future;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.TimeoutException;
 import org.jspecify.annotations.Nullable;
+import org.zinnia.client.journal.ClientJournal;
 import org.zinnia.client.journal.JournalEntry;
 import org.zinnia.protocol.entry.Abort;
 import org.zinnia.protocol.entry.Entry;
@@ -222,15 +223,26 @@ public final class Submission {
     return new EntryContent(
         content.gatewayId(),
         sequence,
-        isReleased ? Abort.forGap(sequence).toOperation() : new Operation.Cancel());
+        isReleased ? Abort.forGap(sequence).toOperation() : createCancel());
   }
 
-  /** Returns whether {@code receipt} has its content, or a cancel that it may have sent. */
+  /** Only a journal knows which order a number has, and not for a cancel of a bare number. */
+  private Operation.Cancel createCancel() {
+    return id == JournalEntry.NO_ID || content.operation() instanceof Operation.Cancel
+        ? new Operation.Cancel()
+        : ClientJournal.createCancel(idempotencyKey);
+  }
+
+  /**
+   * Returns whether {@code receipt} has its content, or a cancel that it may have sent. Version
+   * 0.2.0 sent every cancel without a key hash.
+   */
   boolean matchesReceipt(Receipt receipt) {
     return receipt.content().equals(content)
         || (isCancelRequested
             && wasSent
-            && receipt.content().operation() instanceof Operation.Cancel);
+            && receipt.content().operation() instanceof Operation.Cancel cancel
+            && (cancel.keyHash() == null || cancel.equals(createCancel())));
   }
 
   /** Returns whether {@code receipt} is for an entry that this submission did not send. */

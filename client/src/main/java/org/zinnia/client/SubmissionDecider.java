@@ -30,6 +30,9 @@ final class SubmissionDecider {
     /** The final receipt of {@code submission} is its result. */
     void reportResult(Submission submission, FirstReceipt first);
 
+    /** See {@link PredecessorCheck#clearResult}. If false, {@link #resumeSubmission} follows. */
+    boolean clearFinalResult(Submission submission);
+
     /** The epoch of its final proof has closed, so it needs another one. */
     void auditAgain(Submission submission, FirstReceipt first);
   }
@@ -62,6 +65,13 @@ final class SubmissionDecider {
   void addFinalSubmission(Submission submission, FirstReceipt first) {
     unreported.put(submission, first);
     decidable.add(submission);
+  }
+
+  /** Decides {@code submission} again, if it has a final receipt and no result. */
+  void resumeSubmission(Submission submission) {
+    if (unreported.containsKey(submission)) {
+      decidable.add(submission);
+    }
   }
 
   int getUnreportedCount() {
@@ -98,8 +108,8 @@ final class SubmissionDecider {
     } else if (submission.isAbort()) {
       reportResult(submission);
       Submission failed = failedByAbort.remove(operation);
-      if (failed != null && unreported.containsKey(failed)) {
-        decidable.add(failed);
+      if (failed != null) {
+        resumeSubmission(failed);
       }
     } else if (submission.isReleased && !regainsSequence(submission, receipt)) {
       // Without a key, nothing shows whether another journal has executed the same order.
@@ -110,8 +120,8 @@ final class SubmissionDecider {
       }
     } else if (needsAbort(submission, receipt)) {
       submission.isReleased = false;
-      decideFailure(submission);
-    } else {
+      decideFailure(submission, receipt);
+    } else if (handler.clearFinalResult(submission)) {
       if (key != null && submission.isReleased) {
         claimImportedEntry(key, receipt);
       }
@@ -124,7 +134,7 @@ final class SubmissionDecider {
   private static boolean needsAbort(Submission submission, Receipt receipt) {
     return submission.getIdempotencyKey() == null
         ? receipt.outcome() == Outcome.CANCELLED
-            && !receipt.content().equals(submission.getContent())
+            && !(submission.getContent().operation() instanceof Operation.Cancel)
         : receipt.outcome() != Outcome.APPLIED;
   }
 
@@ -151,10 +161,16 @@ final class SubmissionDecider {
     }
   }
 
-  private void decideFailure(Submission submission) {
+  private void decideFailure(Submission submission, Receipt receipt) {
     String key = submission.getIdempotencyKey();
     long sequence = submission.getContent().sequence();
-    KeyResolver.Resolution resolution = registry.resolveSubmission(submission);
+    // Other journals take a cancel that names the key as its outcome, and can pay a later attempt.
+    boolean isCancelDecisive =
+        key != null
+            && receipt.content().operation().equals(ClientJournal.createCancel(key))
+            && journal.findAbortedEntry(key, submission.getContent().operation()) == null;
+    KeyResolver.Resolution resolution =
+        isCancelDecisive ? null : registry.resolveSubmission(submission);
     if (key == null
         ? journal.isAborted(sequence)
         : resolution instanceof KeyResolver.Answered(JournalEntry entry)

@@ -9,14 +9,17 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
+import java.util.NavigableSet;
 import java.util.Objects;
 import java.util.Queue;
 import java.util.Set;
 import java.util.TreeMap;
+import java.util.TreeSet;
 import java.util.UUID;
 import java.util.concurrent.RejectedExecutionException;
 import java.util.function.BinaryOperator;
 import java.util.function.Consumer;
+import java.util.function.LongPredicate;
 import org.jspecify.annotations.Nullable;
 import org.zinnia.client.journal.ClientJournal;
 import org.zinnia.client.journal.JournalEntry;
@@ -71,6 +74,9 @@ final class SubmissionRegistry {
 
   /** The open submissions that have a number and no receipt, if there is a journal. */
   private final NavigableMap<Long, Submission> unanswered = new TreeMap<>();
+
+  /** The numbers of the open submissions whose receipt is not final, if there is a journal. */
+  private final NavigableSet<Long> savedSequences = new TreeSet<>();
 
   private final Set<Operation> openAborts = new HashSet<>();
   private boolean isJournalComplete;
@@ -305,16 +311,44 @@ final class SubmissionRegistry {
     startSubmission(submission);
   }
 
-  /** Records that {@code submission} has got a receipt, or that its receipt is displaced. */
+  /** Records that {@code submission} has got a receipt, or that this is final or displaced. */
   synchronized void updateReceiptState(Submission submission) {
     if (journal == null || submission.isHistorical) {
       return;
     }
+    long sequence = submission.getContent().sequence();
     if (submission.needsReceipt()) {
-      unanswered.put(submission.getContent().sequence(), submission);
+      unanswered.put(sequence, submission);
     } else {
-      unanswered.remove(submission.getContent().sequence());
+      unanswered.remove(sequence);
     }
+    if (submission.needsReceipt() || submission.isProvenFinal) {
+      savedSequences.remove(sequence);
+    } else {
+      savedSequences.add(sequence);
+    }
+  }
+
+  /**
+   * Returns the lowest open number that has no receipt and passes {@code filter}, or else
+   * MAX_VALUE.
+   */
+  synchronized long findUnansweredSequence(LongPredicate filter) {
+    for (long sequence : unanswered.keySet()) {
+      if (filter.test(sequence)) {
+        return sequence;
+      }
+    }
+    return Long.MAX_VALUE;
+  }
+
+  /** Returns the lowest open number whose receipt is not final, or else MAX_VALUE. */
+  synchronized long findSavedSequence() {
+    return savedSequences.isEmpty() ? Long.MAX_VALUE : savedSequences.first();
+  }
+
+  synchronized boolean isLowestUnansweredHeld() {
+    return !unanswered.isEmpty() && unanswered.firstEntry().getValue().isHeld;
   }
 
   /** Returns the held submissions for whose numbers nothing is sent. Only on the client's loop. */
@@ -325,9 +359,7 @@ final class SubmissionRegistry {
   }
 
   synchronized boolean isBlockedByHeldSubmission() {
-    return !undecided.isEmpty()
-        && isWindowFull(ASSIGNMENT_WINDOW)
-        && unanswered.firstEntry().getValue().isHeld;
+    return !undecided.isEmpty() && isWindowFull(ASSIGNMENT_WINDOW) && isLowestUnansweredHeld();
   }
 
   /** Assigns no number below {@code sequence} from now on. */

@@ -59,6 +59,9 @@ final class SubmissionTracker
   /** Null without a journal, and for an admin identity. */
   private final @Nullable ClaimTracker claims;
 
+  /** Null if {@link #claims} is. */
+  private final @Nullable PredecessorCheck predecessorCheck;
+
   /** Null without a journal, or without a listener to tell. */
   private final @Nullable StoredReceiptAuditor storedAuditor;
 
@@ -95,6 +98,10 @@ final class SubmissionTracker
         journal == null || Ids.getGatewayIndex(gatewayId) == 0
             ? null
             : new ClaimTracker(caller, journal, outbox, sender, options, this);
+    predecessorCheck =
+        claims == null
+            ? null
+            : new PredecessorCheck(caller, gatewayId, registry, this::resumeResult);
     check =
         journal == null
             ? null
@@ -287,6 +294,7 @@ final class SubmissionTracker
     }
     checkOrigin(submission, receipt);
     recordState(submission, () -> trackReceipt(submission, block));
+    resumeResults();
   }
 
   @Override
@@ -362,11 +370,13 @@ final class SubmissionTracker
     Receipt receipt = firstReceipt.withBlockProof(finalProof);
     submission.result = submission.result.withReceipt(receipt);
     submission.isProvenFinal = true;
+    registry.updateReceiptState(submission);
     SubmissionDecider.FirstReceipt first = new SubmissionDecider.FirstReceipt(firstReceipt, block);
     boolean isOwnPayment =
         receipt.outcome() == Outcome.APPLIED
             && !submission.isReleased
-            && (isJournalComplete() || !submission.isReceiptUnchecked);
+            && (isJournalComplete() || !submission.isReceiptUnchecked)
+            && (submission.isHistorical || clearFinalResult(submission));
     if (decider == null || submission.isHistorical || isOwnPayment) {
       reportResult(submission, first);
     } else {
@@ -374,6 +384,13 @@ final class SubmissionTracker
       scheduleDecisions();
       Objects.requireNonNull(check).scheduleTasks();
     }
+    resumeResults();
+  }
+
+  @Override
+  public boolean clearFinalResult(Submission submission) {
+    return predecessorCheck == null
+        || predecessorCheck.clearResult(submission, /* isFinal= */ true);
   }
 
   @Override
@@ -387,6 +404,7 @@ final class SubmissionTracker
   @Override
   public void auditAgain(Submission submission, SubmissionDecider.FirstReceipt first) {
     submission.isProvenFinal = false;
+    registry.updateReceiptState(submission);
     submission.result = submission.result.withReceipt(first.receipt());
     auditor.trackReceipt(submission, first.block());
   }
@@ -408,6 +426,10 @@ final class SubmissionTracker
               ? receipt.outcome() != Outcome.APPLIED && !submission.isAbort()
               : !submission.isReleased;
       registry.updateReceiptState(submission);
+      if (predecessorCheck != null) {
+        predecessorCheck.removeSubmission(submission);
+        predecessorCheck.invalidateSurveys();
+      }
       displacedCount++;
       reversals.addSubmission(submission);
     }
@@ -575,6 +597,9 @@ final class SubmissionTracker
     if (check != null) {
       check.runTasks();
       Objects.requireNonNull(heldCheck).runTasks(nowMillis);
+      if (predecessorCheck != null) {
+        predecessorCheck.runTasks(nowMillis);
+      }
       decideSubmissions();
     }
     if (!isClosed) {
@@ -712,8 +737,27 @@ final class SubmissionTracker
         && isJournalComplete()
         && caller.getRuntime().isInHistory(receipt.blockProof())
         && !submission.isReleased
-        && submission.matchesReceipt(receipt)) {
+        && submission.matchesReceipt(receipt)
+        && (predecessorCheck == null
+            || predecessorCheck.clearResult(submission, /* isFinal= */ false))) {
       submission.completeSaved();
+    }
+  }
+
+  private void resumeResults() {
+    if (predecessorCheck != null) {
+      predecessorCheck.resumeResults();
+    }
+  }
+
+  private void resumeResult(Submission submission) {
+    if (isClosed || submission.isFinished || submission.needsReceipt()) {
+      return;
+    }
+    publishSaved(submission);
+    if (submission.isProvenFinal) {
+      Objects.requireNonNull(decider).resumeSubmission(submission);
+      scheduleDecisions();
     }
   }
 
@@ -723,6 +767,9 @@ final class SubmissionTracker
     }
     if (journal != null && !submission.isHistorical) {
       journal.appendEntry(submission.createFinalEntry(getWallClockMillis()), () -> {});
+    }
+    if (predecessorCheck != null) {
+      predecessorCheck.removeSubmission(submission);
     }
     registry.removeSubmission(submission);
     submission.completeFinal(submission.result);

@@ -7,9 +7,13 @@ import java.nio.file.Path;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.extension.RegisterExtension;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 import org.zinnia.client.SubmissionResult.Kind;
+import org.zinnia.client.journal.ClientJournal;
+import org.zinnia.client.journal.JournalEntry;
+import org.zinnia.protocol.entry.EntryContent;
 import org.zinnia.protocol.entry.Operation;
-import org.zinnia.testing.ExpectedFailure;
 
 /** A standby takes over while the active host has unfinished entries. */
 class JournalTakeoverTest {
@@ -25,7 +29,6 @@ class JournalTakeoverTest {
   }
 
   @Test
-  @ExpectedFailure("outcome on the fenced host")
   void reportsACancelledKeyIfAReplicaReturnsTheLaterAttemptsReceipt() {
     assertThat(resolveKeyOnFencedHost(true))
         .as("outcome on the fenced host")
@@ -34,7 +37,6 @@ class JournalTakeoverTest {
 
   /** The cancel has number 0, and the replicas omit its abort, which has number 1. */
   @Test
-  @ExpectedFailure("sequence number 0 was cancelled, and the log does not say for which order")
   void paysOnAStandbyThatTakesOverBetweenACancelAndItsAbort() {
     cluster.replicas.forEach(replica -> replica.omittedSequence = 1);
     try (var process = new SimulatedProcess(cluster)) {
@@ -49,6 +51,131 @@ class JournalTakeoverTest {
       process.awaitFinal(process.openClient(standby).submit("order", ORDER));
     }
     assertThat(cluster.chain.listPayments()).containsExactly(ORDER);
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void answersAKeyFromItsCancelWithoutAnAbort(boolean hasOpenEntry) {
+    if (hasOpenEntry) {
+      cluster.writeJournal(standby, MockChain.createJournalEntry("attempt-1", 0, ORDER, false));
+    }
+    cancelWithoutAbort("attempt-1");
+
+    try (var process = new SimulatedProcess(cluster)) {
+      var client = process.openClient(standby);
+      assertThat(process.awaitFinal(client.submit("attempt-1", ORDER)).getOutcome())
+          .isEqualTo(Kind.CANCELLED);
+      assertThat(process.awaitFinal(client.submit("attempt-2", ORDER)).getOutcome())
+          .isEqualTo(Kind.APPLIED);
+    }
+    try (var process = new SimulatedProcess(cluster)) {
+      assertThat(
+              process
+                  .awaitFinal(process.openClient(active).submit("attempt-1", ORDER))
+                  .getOutcome())
+          .isEqualTo(Kind.CANCELLED);
+    }
+    assertThat(cluster.chain.listPayments()).containsExactly(ORDER);
+  }
+
+  @Test
+  void paysOnAStandbyAfterTheCancelOfASubmissionWithoutAKey() {
+    cancelWithoutAbort(null);
+
+    try (var process = new SimulatedProcess(cluster)) {
+      process.awaitFinal(process.openClient(standby).submit("order", ORDER));
+    }
+    assertThat(cluster.chain.listPayments()).containsExactly(ORDER);
+  }
+
+  /** Both journals have a cancel request under number 0, for different keys. */
+  @Test
+  void takesNoOtherKeysCancelForItsOwn() {
+    var paid = createTransfer(2);
+    var content = new EntryContent(MockChain.GATEWAY_ID, 0, paid);
+    cluster.writeJournal(
+        standby, new JournalEntry("paid", content, true, null, null, null, JournalEntry.NOT_FINAL));
+    cancelWithoutAbort("attempt-1");
+    cluster.chain.executeEntry(cluster.chain.signEntry(1, paid));
+
+    try (var process = new SimulatedProcess(cluster)) {
+      var client = process.openClient(standby);
+      assertThat(process.awaitFinal(client.submit("paid", paid)).getOutcome())
+          .isEqualTo(Kind.APPLIED);
+      assertThat(process.awaitFinal(client.submit("attempt-1", ORDER)).getOutcome())
+          .isEqualTo(Kind.CANCELLED);
+    }
+    assertThat(cluster.chain.listPayments()).containsExactly(paid);
+  }
+
+  @Test
+  void reportsNoSavedResultWhileALowerUsedNumberLacksItsReceipt() {
+    try (var process = new SimulatedProcess(cluster)) {
+      var client = process.openClient(active);
+      process.awaitFinal(client.submit("other-0", createTransfer(2)));
+      cluster.chain.executeEntry(
+          cluster.chain.signEntry(1, ClientJournal.createCancel("attempt-1")));
+      cluster.replicas.get(client.getStatus().bank()).omittedSequence = 1;
+
+      client.submit("other-1", createTransfer(3));
+      var submission = client.submit("attempt-1", ORDER);
+      process.runFor(2_500);
+
+      assertThat(cluster.chain.listPayments()).contains(ORDER);
+      assertThat(submission.getSaved()).isNotDone();
+    }
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void reportsAPaymentAboveAnUnusedNumber(boolean isHeld) {
+    cluster.writeJournal(
+        active, MockChain.createJournalEntry("other", 0, createTransfer(2), false));
+    cluster.replicas.forEach(replica -> replica.omittedSequence = 0);
+    try (var process = new SimulatedProcess(cluster)) {
+      var client =
+          process.openClient(
+              builder -> builder.setJournalDirectory(active).setResumePending(!isHeld));
+
+      assertThat(process.awaitFinal(client.submit("order", ORDER)).getOutcome())
+          .isEqualTo(Kind.APPLIED);
+    }
+    assertThat(cluster.chain.listPayments()).containsExactly(ORDER);
+  }
+
+  /** Number 1 has a saved receipt of another branch, and the final one has the key's cancel. */
+  @Test
+  void reportsNoFinalResultWhileALowerNumbersReceiptIsNotFinal() {
+    try (var process = new SimulatedProcess(cluster)) {
+      var client = process.openClient(active);
+      process.awaitFinal(client.submit("other-0", createTransfer(2)));
+      MockChain otherBranch = cluster.chain.copyBranch();
+      cluster.replicas.forEach(replica -> replica.chain = otherBranch);
+      process.awaitSaved(client.submit("other-1", createTransfer(3)));
+      cluster.replicas.forEach(replica -> replica.answersResolutions = false);
+      cluster.replicas.forEach(replica -> replica.chain = cluster.chain);
+      cluster.chain.executeEntry(
+          cluster.chain.signEntry(1, ClientJournal.createCancel("attempt-1")));
+      cluster.chain.executeEntry(cluster.chain.signEntry(2, ORDER));
+      cluster.chain.certifyCheckpoint();
+
+      var submission = client.submit("attempt-1", ORDER);
+      process.runFor(2_500);
+
+      assertThat(submission.result.receipt().blockProof().isFinal()).isTrue();
+      assertThat(submission.getFinal()).isNotDone();
+    }
+  }
+
+  private void cancelWithoutAbort(String key) {
+    cluster.replicas.forEach(replica -> replica.omittedSequence = 1);
+    try (var process = new SimulatedProcess(cluster)) {
+      var client = process.openClient(active);
+      process.awaitSaved(
+          client.cancel(key == null ? client.submit(ORDER) : client.submit(key, ORDER)));
+    }
+    cluster.chain.certifyCheckpoint();
+    cluster.replicas.forEach(replica -> replica.omittedSequence = -1);
   }
 
   /**

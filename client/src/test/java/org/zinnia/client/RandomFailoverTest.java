@@ -54,16 +54,7 @@ class RandomFailoverTest {
     cluster.replicas.forEach(replica -> replica.onEntry = entry -> rejectAtRandom(replica, entry));
     Path journal = createJournal();
     for (int index = 0; index < PROCESS_COUNT; index++) {
-      // Another journal stops at a cancel that has no abort yet.
-      boolean hasCancelled = runProcess(journal);
-      if (hasCancelled) {
-        try (var process = new SimulatedProcess(cluster)) {
-          process
-              .openClient(journal)
-              .listOpenSubmissions()
-              .forEach(open -> awaitCompletion(process, open));
-        }
-      }
+      runProcess(journal);
       journal = selectJournal();
     }
 
@@ -88,9 +79,7 @@ class RandomFailoverTest {
     }
   }
 
-  /** Returns whether it has cancelled a submission. */
-  private boolean runProcess(Path journal) {
-    boolean hasCancelled = false;
+  private void runProcess(Path journal) {
     try (var process = new SimulatedProcess(cluster)) {
       selectFaults();
       var client = process.openClient(journal);
@@ -104,7 +93,6 @@ class RandomFailoverTest {
           submitAttempt(client, attempt, submissions);
         } else if (draw < 7 && submissions.containsKey(attempt)) {
           client.cancel(submissions.get(attempt));
-          hasCancelled = true;
         } else if (draw == 7) {
           selectFaults();
         } else {
@@ -118,7 +106,6 @@ class RandomFailoverTest {
     cluster.setBehavior(MockReplica.Behavior.HONEST, 0, 1, 2, 3);
     cluster.replicas.forEach(replica -> replica.isSyncing = false);
     cluster.replicas.forEach(replica -> replica.omittedSequence = -1);
-    return hasCancelled;
   }
 
   private void submitAttempt(

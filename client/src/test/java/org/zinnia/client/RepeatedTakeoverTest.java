@@ -13,7 +13,6 @@ import org.junit.jupiter.api.extension.RegisterExtension;
 import org.junit.jupiter.api.io.TempDir;
 import org.zinnia.client.SubmissionResult.Kind;
 import org.zinnia.protocol.entry.EntryContent;
-import org.zinnia.testing.ExpectedFailure;
 
 class RepeatedTakeoverTest {
   /** Exceeds the send window after a takeover, so the last order's cancel waits for one retry. */
@@ -36,7 +35,6 @@ class RepeatedTakeoverTest {
    * #STANDBY_DELAY_MILLIS} after each claim, by more than one retry interval.
    */
   @Test
-  @ExpectedFailure("the cancel after repeated takeovers")
   void cancelsWhileTwoHostsOfASuspendedBankHaveOpenOrders() {
     for (MockReplica replica : cluster.replicas) {
       replica.isBankSuspended = true;

@@ -142,6 +142,13 @@ public final class ClientJournal implements AutoCloseable {
     return new Abort(key.hashHigh(), key.hashLow(), failedSequence);
   }
 
+  /** Returns the cancel of an order. One without a key has the hash of the invalid empty key. */
+  public static Operation.Cancel createCancel(@Nullable String idempotencyKey) {
+    FinalRecord.Key key =
+        FinalRecord.Key.forIdempotencyKey(Objects.requireNonNullElse(idempotencyKey, ""), 0);
+    return new Operation.Cancel(new UUID(key.hashHigh(), key.hashLow()));
+  }
+
   public Retention getRetention() {
     return Objects.requireNonNullElse(
         options.retention, Objects.requireNonNullElse(storedRetention, Retention.DEFAULT));
@@ -200,8 +207,9 @@ public final class ClientJournal implements AutoCloseable {
   }
 
   /**
-   * Returns the final entry for {@code operation} if a final abort names its key. It has the failed
-   * number, and a cancel request, so that repeating it can never send the operation.
+   * Returns the final entry for {@code operation} if a final abort or an imported cancel names its
+   * key. It has the failed number, and a cancel request, so that repeating it can never send the
+   * operation.
    */
   public @Nullable JournalEntry findAbortedEntry(String idempotencyKey, Operation operation) {
     List<FinalRecord> records =
@@ -210,7 +218,7 @@ public final class ClientJournal implements AutoCloseable {
       return null;
     }
     JournalEntry stored = records.getLast().entry();
-    Abort abort = Objects.requireNonNull(Abort.fromOperation(stored.content().operation()));
+    Abort abort = Objects.requireNonNull(Abort.fromContent(stored.content()));
     return new JournalEntry(
         JournalEntry.NO_ID,
         idempotencyKey,
@@ -250,7 +258,7 @@ public final class ClientJournal implements AutoCloseable {
         .toList();
   }
 
-  /** Returns other journals' cancels. Each stays open until the client knows its order. */
+  /** Returns other senders' cancels without a key hash. Each stays open until it is explained. */
   public synchronized List<JournalEntry> listImportedCancels() {
     return openEntries.values().stream().filter(entry -> entry.importedOutcome() != null).toList();
   }

@@ -96,10 +96,13 @@ record FinalRecord(Key key, JournalEntry entry, boolean isClaimed) {
       records.add(new FinalRecord(Key.forSupersededSequence(sequence), stored, true));
       return records;
     }
-    Abort abort = Abort.fromOperation(entry.content().operation());
+    Abort abort = Abort.fromContent(entry.content());
     if (abort != null) {
       if (abort.hasKey()) {
         records.add(new FinalRecord(Key.forAbortedKey(abort, sequence), stored, true));
+      }
+      if (entry.content().operation() instanceof Operation.Cancel) {
+        return records;
       }
       Key key =
           abort.failedSequence() == sequence
