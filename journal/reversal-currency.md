@@ -10,6 +10,7 @@ In another run the console exported `900 XXX` for an account that was opened aft
 **Fix.** On a branch, the last applied opening or approval gives the currency, since an open account admits only approvals of its own. A bank's list takes the genesis currency of either account first,
 and the console reads the committed state.
 
-**Limit.** A bank's list sees only its own approvals. If it did not approve its own funding account, opened that id in another currency on the winner, and paid an account that the genesis lacks, its list has the winner's currency. The bundle is right.
+A bank's list still saw only its own reverted approvals, so it had the winner's currency if only other banks had approved the account. It now asks the feed for every displaced opening and approval of the bank's accounts (`include_openings`), also kept and replayed ones.
+They are proven, but a replica can omit one, so `transfer reversals` takes the last that any replica of its majority proves. Other feeds are unchanged.
 
-**Test.** `NetChangeTest`. `DisplacedCurrencyTest` is the expected failure for the limit.
+**Tests.** `NetChangeTest`, `DisplacedCurrencyTest`, `ReversalCurrencyTest` and `ChangedPaymentsTest`.

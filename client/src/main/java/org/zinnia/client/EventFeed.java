@@ -51,6 +51,7 @@ public final class EventFeed implements AutoCloseable {
   private final Supplier<List<Integer>> listBanks;
   private final FeedTracker tracker;
   private final boolean includeSaved;
+  private final boolean includeOpenings;
   private final int ownBank;
 
   /** Those since the last batch. */
@@ -71,12 +72,22 @@ public final class EventFeed implements AutoCloseable {
 
   private boolean isClosed;
 
-  /** {@code listBanks} gives the replicas of the newest epoch, with the bank's own first. */
   EventFeed(
       FeedTransport transport,
       Supplier<List<Integer>> listBanks,
       FeedTracker tracker,
       boolean includeSaved) {
+    this(transport, listBanks, tracker, includeSaved, /* includeOpenings= */ false);
+  }
+
+  /** {@code listBanks} gives the replicas of the newest epoch, with the bank's own first. */
+  EventFeed(
+      FeedTransport transport,
+      Supplier<List<Integer>> listBanks,
+      FeedTracker tracker,
+      boolean includeSaved,
+      boolean includeOpenings) {
+    this.includeOpenings = includeOpenings;
     this.transport = transport;
     this.listBanks = listBanks;
     this.tracker = tracker;
@@ -286,6 +297,6 @@ public final class EventFeed implements AutoCloseable {
   }
 
   private EventStream openStream(int bank, Wire.EventCursor position) {
-    return new EventStream(transport, bank, position, includeSaved);
+    return new EventStream(transport, bank, position, includeSaved, includeOpenings);
   }
 }

@@ -29,11 +29,15 @@ final class EventStream implements AutoCloseable {
   private @Nullable Long requestMillis;
 
   EventStream(
-      FeedTransport transport, int replicaBank, Wire.EventCursor position, boolean includeSaved) {
+      FeedTransport transport,
+      int replicaBank,
+      Wire.EventCursor position,
+      boolean includeSaved,
+      boolean includeOpenings) {
     this.transport = transport;
     this.replicaBank = replicaBank;
     epoch = transport.getHistory().getEpoch();
-    verifier = new FeedVerifier(position, includeSaved);
+    verifier = new FeedVerifier(position, includeSaved, includeOpenings);
     progressMillis = transport.getTimeMillis();
     call =
         transport.startCall(
@@ -43,6 +47,7 @@ final class EventStream implements AutoCloseable {
                 .setCursor(position)
                 .setIncludeSaved(includeSaved)
                 .setIncludeAllKinds(true)
+                .setIncludeOpenings(includeOpenings)
                 .setWithWinnerPaths(true)
                 .setWithSharedPaths(true)
                 .setWithWithdrawalHeight(true)

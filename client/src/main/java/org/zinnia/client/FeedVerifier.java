@@ -16,6 +16,7 @@ import org.zinnia.protocol.chain.BlockHeader;
 import org.zinnia.protocol.chain.BlockId;
 import org.zinnia.protocol.chain.BlockProof;
 import org.zinnia.protocol.codec.InvalidDataException;
+import org.zinnia.protocol.entry.AccountOpening;
 import org.zinnia.protocol.entry.Ids;
 import org.zinnia.protocol.entry.Operation;
 import org.zinnia.protocol.entry.Outcome;
@@ -56,13 +57,15 @@ final class FeedVerifier {
   }
 
   private final boolean includeSaved;
+  private final boolean includeOpenings;
   private final Map<BlockHeader, Integer> reversedLeafIndexes = new HashMap<>();
   private final PathCache pathCache = new PathCache();
   private Wire.EventCursor position;
   private long reversedBlockCount;
 
   /** {@code position} must name the caller's bank. */
-  FeedVerifier(Wire.EventCursor position, boolean includeSaved) {
+  FeedVerifier(Wire.EventCursor position, boolean includeSaved, boolean includeOpenings) {
+    this.includeOpenings = includeOpenings;
     this.position = position;
     this.includeSaved = includeSaved;
   }
@@ -155,7 +158,10 @@ final class FeedVerifier {
     for (Receipt displaced : verifyReceipts(block.getReceipts(), blockProof)) {
       InvalidDataException.require(
           isTransferOfBank(displaced)
-              || Ids.getGatewayBank(displaced.content().gatewayId()) == position.getBank(),
+              || Ids.getGatewayBank(displaced.content().gatewayId()) == position.getBank()
+              || (includeOpenings
+                  && AccountOpening.isOfBank(
+                      displaced.content().operation(), displaced.outcome(), position.getBank())),
           "a reversal is not of an entry of bank %d",
           position.getBank());
       Receipt current = currentReceipts.get(createIdentity(displaced));

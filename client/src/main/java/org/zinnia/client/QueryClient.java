@@ -512,6 +512,23 @@ public final class QueryClient {
    * @throws InvalidDataException if the cursor is of another chain or bank
    */
   public EventFeed watchEvents(Wire.EventCursor cursor, boolean includeSaved) {
+    return openFeed(cursor, includeSaved, /* includeOpenings= */ false);
+  }
+
+  /**
+   * Opens a final feed from height 1. Its reversals also have each applied opening and approval of
+   * the bank's accounts on a displaced branch, whatever its sender and disposition. Do not pass its
+   * cursor to {@link #watchEvents}.
+   */
+  public EventFeed watchEventsWithOpenings() {
+    return openFeed(
+        Wire.EventCursor.getDefaultInstance(),
+        /* includeSaved= */ false,
+        /* includeOpenings= */ true);
+  }
+
+  private EventFeed openFeed(
+      Wire.EventCursor cursor, boolean includeSaved, boolean includeOpenings) {
     if (credentials == null) {
       throw new IllegalStateException("watchEvents needs credentials");
     }
@@ -525,7 +542,11 @@ public final class QueryClient {
         .getLoop()
         .execute(() -> runtime.getDistances().surveyReplicas(caller, runtime.getNowMillis()));
     return new EventFeed(
-        new GrpcFeedTransport(runtime, caller), router::listFeedBanks, tracker, includeSaved);
+        new GrpcFeedTransport(runtime, caller),
+        router::listFeedBanks,
+        tracker,
+        includeSaved,
+        includeOpenings);
   }
 
   private int getFaultBound() {

@@ -21,10 +21,17 @@ final class FeedScan implements AutoCloseable {
   private long blockCount;
 
   FeedScan(ClientRuntime runtime, QueryClient client, long startHeight) {
-    this.runtime = runtime;
-    feed =
+    this(
+        runtime,
         client.watchEvents(
-            Wire.EventCursor.newBuilder().setStartHeight(startHeight).build(), false);
+            Wire.EventCursor.newBuilder().setStartHeight(startHeight).build(), false),
+        startHeight);
+  }
+
+  /** Takes over {@code feed}, which starts above {@code startHeight}. */
+  FeedScan(ClientRuntime runtime, EventFeed feed, long startHeight) {
+    this.runtime = runtime;
+    this.feed = feed;
     height = startHeight;
     blockCount = startHeight;
   }

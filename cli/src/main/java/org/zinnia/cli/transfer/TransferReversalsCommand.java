@@ -9,6 +9,7 @@ import java.util.ArrayList;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Set;
+import java.util.function.Consumer;
 import org.zinnia.cli.base.BaseCommand;
 import org.zinnia.cli.base.CommandException;
 import org.zinnia.cli.base.ExitCodes;
@@ -121,9 +122,11 @@ final class TransferReversalsCommand extends BaseCommand {
     boolean isOwnListIncomplete = false;
     for (int index = 0; index < banks.size() && !tally.isComplete(); index++) {
       int bank = banks.get(index);
+      Consumer<ReversalProof> openingTracker = payments.createOpeningTracker();
       ProofVisitor visitor =
           proof -> {
-            if (tally.addProof(bank, proof)) {
+            openingTracker.accept(proof);
+            if (payments.isEntryOfBank(proof) && tally.addProof(bank, proof)) {
               Path file =
                   directory.resolve(ChangedPayment.formatProofFileName(proof.displacedReceipt()));
               Documents.write(file, ReversalDocument.of(proof, runtime.getHistory()));
@@ -148,14 +151,14 @@ final class TransferReversalsCommand extends BaseCommand {
   }
 
   /**
-   * Returns whether the replica's list is complete. A final feed has only the reverted entries, and
-   * delivers them before its first block.
+   * Returns whether the replica's list is complete. A final feed has only the reverted entries and
+   * the openings, and delivers them before its first block.
    */
   private boolean visitProofs(ClientRuntime runtime, QueryClient client, ProofVisitor visitor)
       throws IOException, InterruptedException {
     ThrottledProgress progress = new ThrottledProgress(this::printProgress);
     long proofCount = 0;
-    try (FeedScan feed = new FeedScan(runtime, client, 0)) {
+    try (FeedScan feed = new FeedScan(runtime, client.watchEventsWithOpenings(), 0)) {
       EventFeed.Batch batch;
       do {
         batch = feed.readBatch();

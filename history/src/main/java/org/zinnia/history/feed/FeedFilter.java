@@ -2,6 +2,7 @@ package org.zinnia.history.feed;
 
 import org.zinnia.history.branch.DisplacedEntry;
 import org.zinnia.history.receipt.ResultReader;
+import org.zinnia.protocol.entry.AccountOpening;
 import org.zinnia.protocol.entry.Batch;
 import org.zinnia.protocol.entry.Disposition;
 import org.zinnia.protocol.entry.EntryContent;
@@ -14,8 +15,14 @@ import org.zinnia.protocol.entry.Outcome;
  *
  * @param includesSaved whether blocks are delivered when they are saved, instead of final
  * @param includesAllKinds whether the caller can decode a reversal of a cancel or an admin entry
+ * @param includesOpenings whether every displaced {@link AccountOpening} of the bank is reported,
+ *     whatever its sender and disposition. It requires {@code includesAllKinds}.
  */
-public record FeedFilter(int bank, boolean includesSaved, boolean includesAllKinds) {
+public record FeedFilter(
+    int bank, boolean includesSaved, boolean includesAllKinds, boolean includesOpenings) {
+  public FeedFilter(int bank, boolean includesSaved, boolean includesAllKinds) {
+    this(bank, includesSaved, includesAllKinds, false);
+  }
 
   boolean isTransferOfBank(Batch batch, int index) {
     return batch.isTransfer(index)
@@ -26,13 +33,25 @@ public record FeedFilter(int bank, boolean includesSaved, boolean includesAllKin
   /** Returns whether {@link #isReported} can hold for the entry. */
   boolean isCandidate(Batch batch, int index) {
     return isTransferOfBank(batch, index)
-        || (includesAllKinds && Ids.getGatewayBank(batch.getGatewayId(index)) == bank);
+        || (includesAllKinds && Ids.getGatewayBank(batch.getGatewayId(index)) == bank)
+        || (includesOpenings
+            && !batch.isTransfer(index)
+            && AccountOpening.isOfBank(
+                batch.getEntry(index).content().operation(), Outcome.APPLIED, bank));
   }
 
   /** A payee learns nothing of a transfer that applied on neither branch. */
   boolean isReported(DisplacedEntry entry, boolean wasDelivered) {
     EntryContent content = entry.previous().getContent();
     boolean wasApplied = entry.previous().getOutcome() == Outcome.APPLIED;
+    if (includesOpenings
+        && AccountOpening.isOfBank(content.operation(), entry.previous().getOutcome(), bank)) {
+      return true;
+    }
+    if (!(content.operation() instanceof Operation.Transfer)
+        && Ids.getGatewayBank(content.gatewayId()) != bank) {
+      return false;
+    }
     if (entry.getDisposition() != Disposition.REVERTED) {
       return wasApplied
           && content.operation() instanceof Operation.Transfer

@@ -11,7 +11,10 @@ import org.zinnia.history.incident.IncidentScope;
 import org.zinnia.ledger.api.DataUnavailableException;
 import org.zinnia.protocol.receipt.ReversalProof;
 
-/** Reads the reversals that a bank's final feed delivers from height 0, without its transfers. */
+/**
+ * Reads the reversals that a bank's final feed delivers from height 0, with the displaced openings
+ * of its accounts and without its transfers.
+ */
 public final class ReversalScan {
   private final ChainSource chain;
   private final ChainHead head;
@@ -26,7 +29,7 @@ public final class ReversalScan {
     this.chain = chain;
     this.head = head;
     listing = new BranchRegistry(chain).listBranches(head);
-    reader = new ReversalReader(chain, new FeedFilter(bank, false, true), 0, Map.of());
+    reader = new ReversalReader(chain, new FeedFilter(bank, false, true, true), 0, Map.of());
   }
 
   /**

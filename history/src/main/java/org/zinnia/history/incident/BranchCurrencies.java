@@ -5,18 +5,14 @@ import it.unimi.dsi.fastutil.longs.Long2IntOpenHashMap;
 import org.zinnia.ledger.api.Account;
 import org.zinnia.ledger.snapshot.LedgerSnapshot;
 import org.zinnia.protocol.block.FullBlock;
+import org.zinnia.protocol.entry.AccountOpening;
 import org.zinnia.protocol.entry.Ids;
-import org.zinnia.protocol.entry.Operation;
-import org.zinnia.protocol.entry.Outcome;
 
 /** The currency of an account, which a displaced branch may have opened differently or alone. */
 final class BranchCurrencies {
   private final LedgerSnapshot survivingState;
 
-  /**
-   * By the last applied opening or approval. Once an account is open, only an approval of its own
-   * currency applies.
-   */
+  /** By the last {@link AccountOpening}. */
   private final Long2IntMap openedAccounts = new Long2IntOpenHashMap();
 
   BranchCurrencies(LedgerSnapshot survivingState) {
@@ -27,14 +23,12 @@ final class BranchCurrencies {
   void recordOpenings(FullBlock block) {
     block.visitResults(
         (batch, index, outcome, _) -> {
-          if (outcome == Outcome.APPLIED && !batch.isTransfer(index)) {
-            switch (batch.getEntry(index).content().operation()) {
-              case Operation.OpenAccount opening ->
-                  openedAccounts.put(opening.accountId(), opening.currency());
-              case Operation.ApproveFundingAccount approval ->
-                  openedAccounts.put(approval.accountId(), approval.currency());
-              default -> {}
-            }
+          AccountOpening opening =
+              batch.isTransfer(index)
+                  ? null
+                  : AccountOpening.fromResult(batch.getEntry(index).content().operation(), outcome);
+          if (opening != null) {
+            openedAccounts.put(opening.accountId(), opening.currency());
           }
         });
   }

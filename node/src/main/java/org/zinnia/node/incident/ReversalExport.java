@@ -8,6 +8,7 @@ import java.nio.charset.StandardCharsets;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.function.Consumer;
 import java.util.zip.ZipEntry;
 import java.util.zip.ZipOutputStream;
 import org.zinnia.consensus.api.ChainHead;
@@ -24,6 +25,7 @@ import org.zinnia.protocol.document.Documents;
 import org.zinnia.protocol.document.RecordMapper;
 import org.zinnia.protocol.document.ReversalDocument;
 import org.zinnia.protocol.entry.Currency;
+import org.zinnia.protocol.entry.Disposition;
 import org.zinnia.protocol.receipt.ReversalProof;
 import tools.jackson.databind.node.ArrayNode;
 import tools.jackson.databind.node.JsonNodeFactory;
@@ -130,6 +132,7 @@ public final class ReversalExport {
             bank,
             head.history().getGenesis(),
             accountId -> currencies.computeIfAbsent(accountId, this::findCurrency));
+    Consumer<ReversalProof> openingTracker = payments.createOpeningTracker();
     for (List<ReversalProof> proofs = scan.readProofs();
         proofs != null;
         proofs = scan.readProofs()) {
@@ -137,7 +140,11 @@ public final class ReversalExport {
         throw new DataUnavailableException("another epoch change has begun");
       }
       for (ReversalProof proof : proofs) {
-        if (proof.displacedReceipt().getEpoch() == epoch) {
+        if (proof.displacedReceipt().getEpoch() != epoch) {
+          continue;
+        }
+        openingTracker.accept(proof);
+        if (payments.isEntryOfBank(proof) && proof.getDisposition() == Disposition.REVERTED) {
           payments.addProof(proof);
           proofWriter.writeProof(proof);
         }

@@ -12,6 +12,7 @@ import org.zinnia.protocol.entry.Currency;
 import org.zinnia.protocol.entry.EntryContent;
 import org.zinnia.protocol.entry.Ids;
 import org.zinnia.protocol.entry.Operation;
+import org.zinnia.protocol.hash.Digest;
 
 /** Streams one camt.053 or camt.054 message. The caller writes at least one account. */
 public final class CamtWriter {
@@ -39,13 +40,25 @@ public final class CamtWriter {
    * @param isDebitSide whether the account is the transfer's debit account
    * @param isReversal whether the booking undoes the transfer
    * @param code the proprietary bank transaction code
+   * @param hasHashedReference whether AcctSvcrRef has a hash of {@code content} in place of the
+   *     sequence number, which several reverted transfers can share
    */
   public record Booking(
       EntryContent content,
       boolean isDebitSide,
       boolean isReversal,
       @Nullable Instant time,
-      String code) {}
+      String code,
+      boolean hasHashedReference) {
+    public Booking(
+        EntryContent content,
+        boolean isDebitSide,
+        boolean isReversal,
+        @Nullable Instant time,
+        String code) {
+      this(content, isDebitSide, isReversal, time, code, false);
+    }
+  }
 
   /** The balances of a statement, in minor units. */
   public record Balances(Instant openingTime, long opening, Instant closingTime, long closing) {}
@@ -114,8 +127,13 @@ public final class CamtWriter {
     Operation.Transfer transfer = (Operation.Transfer) booking.content.operation();
     String clearingReference =
         Ids.formatGatewayId(booking.content.gatewayId()) + "/" + booking.content.sequence();
+    // With a part index, either form has at most the schema's 35 characters.
     String entryReference =
-        clearingReference + (booking.isDebitSide ? "/D" : "/C") + (booking.isReversal ? "R" : "");
+        (booking.hasHashedReference
+                ? Digest.compute(booking.content.encode()).toHex().substring(0, 30)
+                : clearingReference)
+            + (booking.isDebitSide ? "/D" : "/C")
+            + (booking.isReversal ? "R" : "");
     long remaining = transfer.amount();
     for (int partIndex = 0; remaining > 0; partIndex++) {
       long amount = Math.min(remaining, MAXIMUM_AMOUNT);

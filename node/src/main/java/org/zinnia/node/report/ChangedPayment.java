@@ -4,6 +4,7 @@ import java.time.Instant;
 import java.util.function.ToIntFunction;
 import org.jspecify.annotations.Nullable;
 import org.zinnia.history.incident.Reversal;
+import org.zinnia.protocol.chain.BlockHeader;
 import org.zinnia.protocol.entry.Abort;
 import org.zinnia.protocol.entry.EntryContent;
 import org.zinnia.protocol.entry.Ids;
@@ -19,6 +20,8 @@ import org.zinnia.protocol.receipt.ReversalProof;
  * @param currentOutcome an {@link Outcome}, SEQUENCE_USED_BY_OTHER_CONTENT or NO_RECEIPT
  * @param currency 0 if no money is affected or the account does not exist any more
  * @param currentTime the time of the surviving receipt's block
+ * @param hasHashedReference see {@link CamtWriter.Booking}. It is false for a block of rule version
+ *     2 or earlier, whose reversals version 0.2.0 may have exported.
  */
 public record ChangedPayment(
     Kind kind,
@@ -28,7 +31,8 @@ public record ChangedPayment(
     String currentOutcome,
     int currency,
     @Nullable Instant currentTime,
-    String proofFileName) {
+    String proofFileName,
+    boolean hasHashedReference) {
 
   /** In the order of urgency. */
   public enum Kind {
@@ -73,7 +77,21 @@ public record ChangedPayment(
         current == null
             ? null
             : Instant.ofEpochMilli(current.blockProof().header().timestampMillis()),
-        formatProofFileName(previous));
+        formatProofFileName(previous),
+        kind.direction < 0 && previous.blockProof().header().hasFlag(BlockHeader.RULES_V3));
+  }
+
+  ChangedPayment withCurrency(int newCurrency) {
+    return new ChangedPayment(
+        kind,
+        incident,
+        content,
+        previousOutcome,
+        currentOutcome,
+        newCurrency,
+        currentTime,
+        proofFileName,
+        hasHashedReference);
   }
 
   /** An entry can be displaced on several branches, so the name has the block's hash. */

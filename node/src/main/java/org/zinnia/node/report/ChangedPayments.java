@@ -9,9 +9,12 @@ import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.function.BinaryOperator;
+import java.util.function.Consumer;
 import java.util.function.LongToIntFunction;
 import java.util.stream.Stream;
 import org.zinnia.protocol.committee.Genesis;
+import org.zinnia.protocol.entry.AccountOpening;
 import org.zinnia.protocol.entry.Currency;
 import org.zinnia.protocol.entry.EntryContent;
 import org.zinnia.protocol.entry.Ids;
@@ -44,10 +47,16 @@ public final class ChangedPayments {
 
   private record DisplacedAccount(int incident, long accountId) {}
 
+  private record DisplacedOpening(long height, int leafIndex, int currency) {}
+
+  private static final Comparator<DisplacedOpening> LOG_ORDER =
+      Comparator.comparingLong(DisplacedOpening::height)
+          .thenComparingInt(DisplacedOpening::leafIndex);
+
   private final int bank;
   private final GenesisAccounts genesisAccounts;
   private final LongToIntFunction findAccountCurrency;
-  private final Map<DisplacedAccount, Integer> displacedCurrencies = new HashMap<>();
+  private final Map<String, DisplacedOpening> openingsByProofFile = new HashMap<>();
   private final Map<Change, ChangedPayment> payments = new LinkedHashMap<>();
 
   /** {@code findAccountCurrency} returns 0 for an account of {@code bank} that is not open. */
@@ -57,20 +66,47 @@ public final class ChangedPayments {
     this.findAccountCurrency = findAccountCurrency;
   }
 
-  /** Takes the verified proofs of reverted entries, in log order. */
+  /** Returns false for another bank's approval, which only tells a currency. */
+  public boolean isEntryOfBank(ReversalProof proof) {
+    EntryContent content = proof.displacedReceipt().content();
+    return content.operation() instanceof Operation.Transfer
+        || Ids.getGatewayBank(content.gatewayId()) == bank;
+  }
+
+  /**
+   * Returns a consumer for all verified proofs of one replica's feed with openings, in its order. A
+   * displaced branch can have opened an account alone, or in another currency. A replica can omit
+   * an opening, so the last one that any replica proves for a transfer decides.
+   */
+  public Consumer<ReversalProof> createOpeningTracker() {
+    Map<DisplacedAccount, DisplacedOpening> lastOpenings = new HashMap<>();
+    return proof -> {
+      Receipt displaced = proof.displacedReceipt();
+      Operation operation = displaced.content().operation();
+      long height = displaced.blockProof().header().height();
+      AccountOpening opening = AccountOpening.fromResult(operation, displaced.outcome());
+      if (opening != null) {
+        lastOpenings.put(
+            new DisplacedAccount(displaced.getEpoch(), opening.accountId()),
+            new DisplacedOpening(height, displaced.leafIndex(), opening.currency()));
+      } else if (displaced.outcome() == Outcome.APPLIED
+          && operation instanceof Operation.Transfer transfer) {
+        DisplacedOpening last =
+            lastOpenings.get(new DisplacedAccount(displaced.getEpoch(), selectAccount(transfer)));
+        if (last != null && last.height <= height) {
+          openingsByProofFile.merge(
+              ChangedPayment.formatProofFileName(displaced), last, BinaryOperator.maxBy(LOG_ORDER));
+        }
+      }
+    };
+  }
+
+  /**
+   * Takes the verified proofs of reverted entries that satisfy {@link #isEntryOfBank}, in log
+   * order.
+   */
   public void addProof(ReversalProof proof) {
-    Receipt displaced = proof.displacedReceipt();
-    boolean wasApplied = displaced.outcome() == Outcome.APPLIED;
-    if (wasApplied && displaced.content().operation() instanceof Operation.OpenAccount opening) {
-      displacedCurrencies.put(
-          new DisplacedAccount(displaced.getEpoch(), opening.accountId()), opening.currency());
-    } else if (wasApplied
-        && displaced.content().operation() instanceof Operation.ApproveFundingAccount approval) {
-      displacedCurrencies.put(
-          new DisplacedAccount(displaced.getEpoch(), approval.accountId()), approval.currency());
-    }
-    ChangedPayment payment =
-        ChangedPayment.of(proof, transfer -> findCurrency(transfer, displaced));
+    ChangedPayment payment = ChangedPayment.of(proof, this::findSurvivingCurrency);
     payments.putIfAbsent(new Change(payment.content(), payment.kind()), payment);
   }
 
@@ -80,7 +116,10 @@ public final class ChangedPayments {
 
   /** Returns the most urgent kind first, and each kind in log order. */
   public List<ChangedPayment> listPayments() {
-    return payments.values().stream().sorted(Comparator.comparing(ChangedPayment::kind)).toList();
+    return payments.values().stream()
+        .map(this::applyOpening)
+        .sorted(Comparator.comparing(ChangedPayment::kind))
+        .toList();
   }
 
   /** Returns the number of payments of every kind. */
@@ -141,13 +180,18 @@ public final class ChangedPayments {
               isDebitSide,
               payment.kind() != ChangedPayment.Kind.NOW_APPLIED,
               payment.currentTime(),
-              payment.kind().name()));
+              payment.kind().name(),
+              payment.hasHashedReference()));
       writer.finishAccount();
     }
   }
 
-  /** A displaced branch can have opened an account alone, or in another currency. */
-  private int findCurrency(Operation.Transfer transfer, Receipt displaced) {
+  private ChangedPayment applyOpening(ChangedPayment payment) {
+    DisplacedOpening opening = openingsByProofFile.get(payment.proofFileName());
+    return opening == null ? payment : payment.withCurrency(opening.currency);
+  }
+
+  private int findSurvivingCurrency(Operation.Transfer transfer) {
     // An applied transfer has one currency, and an account of the genesis has its own on every
     // branch.
     for (long accountId : List.of(transfer.debitAccount(), transfer.creditAccount())) {
@@ -156,16 +200,12 @@ public final class ChangedPayments {
         return range.currency();
       }
     }
-    long accountId =
-        Ids.getAccountBank(transfer.debitAccount()) == bank
-            ? transfer.debitAccount()
-            : transfer.creditAccount();
-    Integer displacedCurrency =
-        displaced.outcome() == Outcome.APPLIED
-            ? displacedCurrencies.get(new DisplacedAccount(displaced.getEpoch(), accountId))
-            : null;
-    return displacedCurrency == null
-        ? findAccountCurrency.applyAsInt(accountId)
-        : displacedCurrency;
+    return findAccountCurrency.applyAsInt(selectAccount(transfer));
+  }
+
+  private long selectAccount(Operation.Transfer transfer) {
+    return Ids.getAccountBank(transfer.debitAccount()) == bank
+        ? transfer.debitAccount()
+        : transfer.creditAccount();
   }
 }

@@ -16,7 +16,6 @@ import org.zinnia.protocol.entry.Currency;
 import org.zinnia.protocol.entry.EntryContent;
 import org.zinnia.protocol.entry.Ids;
 import org.zinnia.protocol.entry.Operation;
-import org.zinnia.testing.ExpectedFailure;
 
 /**
  * On the displaced branch, the other banks open bank 0's funding account in EUR, and it pays an
@@ -28,7 +27,6 @@ class DisplacedCurrencyTest {
   private static final int EUR = Currency.parseCode("EUR");
 
   @Test
-  @ExpectedFailure("but was: \"USD\"")
   void listsAPaymentBetweenTwoNewAccountsInItsDisplacedCurrency(@TempDir Path directory)
       throws IOException {
     List<EntryContent> displaced = new ArrayList<>();

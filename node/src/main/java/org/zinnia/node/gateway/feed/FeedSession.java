@@ -67,7 +67,10 @@ public final class FeedSession {
             request.getWithSharedPaths());
     FeedFilter filter =
         new FeedFilter(
-            principal.getBank(), request.getIncludeSaved(), request.getIncludeAllKinds());
+            principal.getBank(),
+            request.getIncludeSaved(),
+            request.getIncludeAllKinds(),
+            request.getIncludeAllKinds() && request.getIncludeOpenings());
     reader = new FeedReader(source.chain, source.branches, filter, codec.decodeCursor(request));
     sentPosition = reader.getCursor().position();
     knownEpoch = request.getKnownEpoch();
