@@ -264,6 +264,7 @@ final class EntrySender implements ReplicaSelector.Handler {
   private void handleResponse(Wire.SubmitResponse response) {
     SubmitStream current = Objects.requireNonNull(stream);
     long nowMillis = caller.getLoop().getNowMillis();
+    Submission oldest = outbox.entries.findLowestSubmission();
     try {
       caller.acceptView(current.bank, response.getView());
       response
@@ -278,7 +279,10 @@ final class EntrySender implements ReplicaSelector.Handler {
       lastError = "";
       consecutiveTimeoutCount = 0;
       isGatewayRefused = false;
-      selector.recordProgress();
+      // A replica that omits the oldest entry has not made the last failover a success.
+      if (oldest == null || !outbox.isQueued(oldest)) {
+        selector.recordProgress();
+      }
     }
     response.getUnusedSequencesList().forEach(outbox::acceptUnused);
     response.getRefusalsList().forEach(refusal -> handleRefusal(current, refusal, nowMillis));

@@ -113,7 +113,7 @@ final class ReplicaSelector {
 
   private long redirectMillis;
 
-  /** How many replicas the client has left for a fault since its last receipt. */
+  /** How many replicas the client has left for a fault since its oldest entry advanced. */
   private int consecutiveFaultCount;
 
   private int lastFaultyBank = -1;
@@ -267,8 +267,8 @@ final class ReplicaSelector {
    * Leaves {@code currentBank} if half of the probed replicas deliver receipts in much less than
    * {@code waitMillis}. A few always do while the cluster is short of processors, and clients that
    * followed those would overload each in turn. Most of the near replicas can be faulty, but not
-   * half of all. So after {@code timeoutMillis} the sample is random, and its idle replicas count
-   * too.
+   * half of all. So the sample is random after {@code timeoutMillis}, when its idle replicas count
+   * too, and after a failover that has not helped.
    */
   void searchFaster(int currentBank, LongSupplier waitMillis, long timeoutMillis, long nowMillis) {
     if (nowMillis < nextComparisonMillis) {
@@ -286,7 +286,7 @@ final class ReplicaSelector {
           if (faster.size() >= FASTER_REPLICA_COUNT
               && 2 * alternatives.size() >= probes.getProbeCount()) {
             recordFault(currentBank, caller.getLoop().getNowMillis());
-            connectReplica(selectAnswer(alternatives, this::isNear));
+            connectReplica(selectAnswer(faster, this::isNear));
           } else if (!faster.isEmpty()
               && !probes.isAwaitingAnswers()
               && probes.getProbeCount() < 2 * COMPARISON_PROBE_COUNT) {
@@ -294,10 +294,11 @@ final class ReplicaSelector {
             probes.probeBest(COMPARISON_PROBE_COUNT);
           }
         };
-    List<Integer> banks =
-        isOverdue ? sampleRandomly(currentBank, nowMillis) : sampleGroups(currentBank, nowMillis);
-    boolean avoidsSite = consecutiveFaultCount > 0 && !isOverdue;
-    startRound(avoidsSite ? rankSiteLast(banks, currentBank) : banks, selectFaster)
+    List<Integer> banks = new ArrayList<>(sampleGroups(currentBank, nowMillis));
+    if (isOverdue || consecutiveFaultCount > 0) {
+      Collections.shuffle(banks, caller.getLoop().getRandom());
+    }
+    startRound(consecutiveFaultCount > 0 ? rankSiteLast(banks, currentBank) : banks, selectFaster)
         .probeBest(COMPARISON_PROBE_COUNT);
   }
 
@@ -402,17 +403,6 @@ final class ReplicaSelector {
                         .filter(bank -> bank != currentBank)
                         .limit(COMPARISON_PROBES_PER_GROUP));
     return Stream.concat(samples, listOthers(currentBank, nowMillis).stream()).distinct().toList();
-  }
-
-  /** Returns the other candidates in random order, but the first sample in the order of rank. */
-  private List<Integer> sampleRandomly(int currentBank, long nowMillis) {
-    List<Integer> ranked = listOthers(currentBank, nowMillis);
-    List<Integer> banks = new ArrayList<>(ranked);
-    Collections.shuffle(banks, caller.getLoop().getRandom());
-    banks
-        .subList(0, Math.min(COMPARISON_PROBE_COUNT, banks.size()))
-        .sort(Comparator.comparingInt(ranked::indexOf));
-    return banks;
   }
 
   /**

@@ -86,6 +86,10 @@ final class SendQueue {
     }
   }
 
+  @Nullable Submission findLowestSubmission() {
+    return start == end ? null : submissions[start];
+  }
+
   boolean isLowest(long sequence) {
     return start < end && sequences[start] == toggleClaimOrder(sequence);
   }
