@@ -47,18 +47,43 @@ class SeededRunTest {
     }
   }
 
-  @ParameterizedTest(name = "{1}")
+  /**
+   * The journal describes each failure. A run also depends on the code, so a seed need not take the
+   * path on which it failed.
+   */
+  @ParameterizedTest(name = "seed {0}")
   @CsvSource({
-    "83773, a winner block is corrupt before the replay",
-    "85227, no peer holds the state of the highest checkpoint",
-    "1069, two final claims of other journals moved the anchor back"
+    "1069,,",
+    "26174,,",
+    "35139,,",
+    "40658,,",
+    "42236,,",
+    "46086,,",
+    "57476,,",
+    "66462,,",
+    "81161,,",
+    "83773,,",
+    "85227,,",
+    "89459,,",
+    "100154,,",
+    "296189,,",
+    "1040974,,",
+    "334, 4, 2",
+    "528, 4, 2",
+    "3641, 4, 2",
+    "4717, 4, 2",
+    "11150, 4, 2",
+    "512596, 4, 2",
+    "3480816, 4, 1",
+    "1080070, 7, 2",
+    "3591499, 7, 2",
+    "5161, 7, 3",
+    "2297, 7, 4",
+    "3340, 7, 4",
+    "413940, 31, 20"
   })
-  void keepsEveryPromiseInARunThatOnceFailed(long seed, String description) {
-    var result =
-        RunResult.executeRun(
-            RandomScenario.createOptions(seed, null, null), Trace.Level.OFF, _ -> {});
-
-    assertThat(result.report()).as(description).isEmpty();
+  void keepsEveryPromiseInARunThatOnceFailed(long seed, Integer replicaCount, Integer maliciousCount) {
+    executePassingRun(seed, replicaCount, maliciousCount);
   }
 
   @Test
@@ -80,7 +105,7 @@ class SeededRunTest {
     }
   }
 
-  private static RunResult executePassingRun(long seed, int replicaCount, int maliciousCount) {
+  private static RunResult executePassingRun(long seed, Integer replicaCount, Integer maliciousCount) {
     var result =
         RunResult.executeRun(
             RandomScenario.createOptions(seed, replicaCount, maliciousCount),

@@ -49,7 +49,6 @@ public final class Payer implements AutoCloseable {
     /** Continues on the other host, while this one keeps sending its open orders. */
     FAIL_OVER,
     FAIL_BACK,
-    ACKNOWLEDGE_GAP,
     REVOKE,
     PROVE_UNUSED,
     RECEIVE_REVERSAL
@@ -72,7 +71,6 @@ public final class Payer implements AutoCloseable {
   private final List<String> wrongAnswers = new ArrayList<>();
   private JournalDirectory journal = new JournalDirectory();
   private int gatewayId;
-  private long firstSequence;
   private int sideIndex;
   private ClientProcess process;
   private GatewayClient client;
@@ -159,7 +157,7 @@ public final class Payer implements AutoCloseable {
     try {
       client.awaitJournalCheck(Duration.ZERO);
     } catch (JournalBehindException exception) {
-      acknowledgeGap(exception);
+      recordStop(exception);
       return;
     } catch (InvalidDataException exception) {
       cluster.getTrace().recordEvent(this, "refused: " + exception.getMessage());
@@ -175,8 +173,7 @@ public final class Payer implements AutoCloseable {
         runRandomAction();
       }
     } catch (RejectedExecutionException exception) {
-      // A later check of the journal has stopped the client, and the next open says why.
-      restartProcess(Action.RESTART, false);
+      recordStop(exception);
     }
   }
 
@@ -248,7 +245,7 @@ public final class Payer implements AutoCloseable {
 
   /** Idempotency keys do not carry over to another gateway. */
   private void repeatKey(PaymentOrder order) {
-    if (order.gatewayId == gatewayId && order.state != PaymentOrder.State.ABANDONED) {
+    if (order.gatewayId == gatewayId) {
       recordAction(Action.REPEAT_KEY, order);
       submitOrder(order);
     }
@@ -323,11 +320,14 @@ public final class Payer implements AutoCloseable {
     submitOrder(order);
   }
 
-  /** No earlier order may be repeated afterwards. */
-  private void acknowledgeGap(JournalBehindException exception) {
-    orders.forEach(order -> order.state = PaymentOrder.State.ABANDONED);
-    firstSequence = exception.getNextSequence();
-    restartProcess(Action.ACKNOWLEDGE_GAP, false);
+  /** Only two records that close one epoch differently may stop this payer's client. */
+  private void recordStop(RuntimeException exception) {
+    if (process.getRuntime().findEpochConflict() == null) {
+      wrongAnswers.add(
+          "at %d ms, the client stopped: %s"
+              .formatted(process.getNowMillis(), exception.getMessage()));
+    }
+    tickGeneration++;
   }
 
   private void restartProcess(Action action, boolean losesJournal) {
@@ -337,7 +337,7 @@ public final class Payer implements AutoCloseable {
     client.close();
     if (losesJournal) {
       journal.restoreBackup();
-
+      cluster.recordSecondJournal(gatewayId);
     } else if (action == Action.REVOKE) {
       journal.close();
       journal = new JournalDirectory();
@@ -363,6 +363,7 @@ public final class Payer implements AutoCloseable {
     recordAction(hostIndex == 0 ? Action.FAIL_BACK : Action.FAIL_OVER, "host " + hostIndex);
     if (next == null) {
       journal = journal.copyBackup();
+      cluster.recordSecondJournal(gatewayId);
     } else {
       journal = next.journal;
       process = next.process;
@@ -372,7 +373,7 @@ public final class Payer implements AutoCloseable {
       try {
         resumeOrders(true);
       } catch (RejectedExecutionException exception) {
-        restartProcess(Action.RESTART, false);
+        recordStop(exception);
       }
     }
   }
@@ -413,7 +414,6 @@ public final class Payer implements AutoCloseable {
         };
     return GatewayClient.builder(process.getRuntime(), ClientProcess.createCredentials(gatewayId))
         .setJournalDirectory(journal.getPath())
-        .setFirstSequence(firstSequence)
         .setListener(listener)
         .open();
   }

@@ -14,9 +14,7 @@ public final class PaymentOrder {
   public enum State {
     OPEN,
     PAID,
-    UNPAID,
-    /** The journal could not be completed, so the order is never repeated. */
-    ABANDONED
+    UNPAID
   }
 
   final Operation.Transfer transfer;

@@ -7,7 +7,6 @@ import java.util.Comparator;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Set;
-import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 import org.zinnia.client.EventId;
 import org.zinnia.protocol.block.FullBlock;
@@ -16,7 +15,6 @@ import org.zinnia.protocol.entry.EntryContent;
 import org.zinnia.protocol.entry.Ids;
 import org.zinnia.protocol.entry.Operation;
 import org.zinnia.protocol.entry.Outcome;
-import org.zinnia.protocol.epoch.EpochHistory;
 import org.zinnia.protocol.receipt.Receipt;
 import org.zinnia.simulator.gateway.FeedConsumer;
 import org.zinnia.simulator.gateway.Payer;
@@ -121,11 +119,6 @@ public final class ClientAudit {
   }
 
   public void checkBooks(FeedConsumer feedConsumer, boolean hasFinality) {
-    EpochHistory history = cluster.getNewestHistory();
-    // A bank without a seat trusts the replica that it reads.
-    if (IntStream.rangeClosed(0, history.getEpoch())
-        .allMatch(
-            epoch -> history.getCommittee(epoch).getBanks().contains(feedConsumer.getBank()))) {
       String difference = findDifference(feedConsumer, hasFinality);
       Invariant.BOOKS_EQUAL_THE_LEDGER.check(
           options, difference == null, () -> String.valueOf(difference));
@@ -135,7 +128,6 @@ public final class ClientAudit {
           () ->
               "the feed repeated %s without mayRepeat"
                   .formatted(feedConsumer.getRepeatedEvents().getFirst()));
-    }
   }
 
   private void checkPayments(PaymentOrder order) {

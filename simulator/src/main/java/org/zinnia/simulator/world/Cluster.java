@@ -3,6 +3,7 @@ package org.zinnia.simulator.world;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Collections;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
 import java.util.SplittableRandom;
@@ -43,6 +44,7 @@ public final class Cluster {
   private final List<SimulatedGateway> gateways = new ArrayList<>();
   private final List<AdversaryEvent> adversaryEvents = new ArrayList<>();
   private final List<Receipt> hiddenReceipts = new ArrayList<>();
+  private final Set<Integer> gatewaysWithSecondJournal = new HashSet<>();
   private EpochHistory anchor;
   private EpochHistory newestHistory;
   private @Nullable Host activeHost;
@@ -96,6 +98,16 @@ public final class Cluster {
         original.getTransportKey(),
         original.getReplicaKeys(),
         disk.copyWithSignerState(disk.getSignerState()));
+  }
+
+  /** The gateway has continued from a copied, old or empty journal. */
+  public void recordSecondJournal(int gatewayId) {
+    gatewaysWithSecondJournal.add(gatewayId);
+  }
+
+  /** Returns whether a claim may fence entries of the gateway. */
+  public boolean hasSecondJournal(int gatewayId) {
+    return gatewaysWithSecondJournal.contains(gatewayId);
   }
 
   /** Sets the mean number of new transfers a second of each gateway, at most about 3. */
