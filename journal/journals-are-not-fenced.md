@@ -31,7 +31,6 @@ Displaced claims appeared as reversals, and are now left out of feeds and incide
 **Cost.** Each sending process adds an entry and a commit before its first order, and a takeover waits for finality. A second journal's claim can revert displaced transfers, with proof.
 Without a quorum in reach, each pause of 2 s costs two failed surveys and a claim. `backup export-accounts` counts claims as missing entries. The state, the operations and the journal have new elements within their format versions 3.
 
-**Still open,** with expected failures in `JournalTakeoverTest`. If a later attempt gets the number that a failed attempt has in the fenced journal, that journal can take the receipt for its own. That reproduced only with a replica that returns it instead of refusing the fenced entries.
-A takeover between a cancel and its abort stops the standby, which cannot know the cancelled key.
+**Fixed later:** [a later attempt's receipt](fenced-host-takes-later-attempt.md), and [a takeover between a cancel and its abort](running-hosts-cancel-stops-standby.md).
 
 **Tests.** `ClaimTest`, `JournalClaimTest`, the last four cases of `JournalFailoverTest`, and the simulator's payer, which now has two hosts and no exemption.

@@ -11,3 +11,11 @@
 **Cost.** A host can learn of the fence only when the suspension ends.
 
 **Tests.** `ClaimTest.refusesAFencedTransferForTheSuspensionWhileItsNumberIsUnused`, `JournalClaimTest.cancelsDuringASuspensionAfterAnotherJournalHasFencedIt`.
+
+## A cancel beyond the send window
+
+With more open orders than the window, a cancel was sent only in the retry after a refusal, about 1 s after the claim. By then the other host had claimed again, and that repeated for more than 25 s.
+
+**Fix.** The first request after a claim also has the cancels and aborts beyond the window. It leaves when the claim is saved, while the other host needs that claim to be final. `RepeatedTakeoverTest` shows it.
+
+**Cost.** One pass over the send queue for each claim. The hosts can still take over from each other once for the cancel and once for its abort.

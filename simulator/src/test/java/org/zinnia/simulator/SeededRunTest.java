@@ -82,7 +82,8 @@ class SeededRunTest {
     "3340, 7, 4",
     "413940, 31, 20"
   })
-  void keepsEveryPromiseInARunThatOnceFailed(long seed, Integer replicaCount, Integer maliciousCount) {
+  void keepsEveryPromiseInARunThatOnceFailed(
+      long seed, Integer replicaCount, Integer maliciousCount) {
     executePassingRun(seed, replicaCount, maliciousCount);
   }
 
@@ -105,7 +106,8 @@ class SeededRunTest {
     }
   }
 
-  private static RunResult executePassingRun(long seed, Integer replicaCount, Integer maliciousCount) {
+  private static RunResult executePassingRun(
+      long seed, Integer replicaCount, Integer maliciousCount) {
     var result =
         RunResult.executeRun(
             RandomScenario.createOptions(seed, replicaCount, maliciousCount),

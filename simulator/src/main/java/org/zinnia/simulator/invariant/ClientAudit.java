@@ -119,15 +119,15 @@ public final class ClientAudit {
   }
 
   public void checkBooks(FeedConsumer feedConsumer, boolean hasFinality) {
-      String difference = findDifference(feedConsumer, hasFinality);
-      Invariant.BOOKS_EQUAL_THE_LEDGER.check(
-          options, difference == null, () -> String.valueOf(difference));
-      Invariant.BOOKS_EQUAL_THE_LEDGER.check(
-          options,
-          feedConsumer.getRepeatedEvents().isEmpty(),
-          () ->
-              "the feed repeated %s without mayRepeat"
-                  .formatted(feedConsumer.getRepeatedEvents().getFirst()));
+    String difference = findDifference(feedConsumer, hasFinality);
+    Invariant.BOOKS_EQUAL_THE_LEDGER.check(
+        options, difference == null, () -> String.valueOf(difference));
+    Invariant.BOOKS_EQUAL_THE_LEDGER.check(
+        options,
+        feedConsumer.getRepeatedEvents().isEmpty(),
+        () ->
+            "the feed repeated %s without mayRepeat"
+                .formatted(feedConsumer.getRepeatedEvents().getFirst()));
   }
 
   private void checkPayments(PaymentOrder order) {

@@ -188,7 +188,9 @@ final class ReplayAudit implements BlockSource {
               case Operation.RotateAdminKey _ -> true;
               default ->
                   !lacksAuthority(saved, current)
-                      || (current == null && cluster.hasSecondJournal(saved.content.gatewayId()) && hasAnotherOwner(saved))
+                      || (current == null
+                          && cluster.hasSecondJournal(saved.content.gatewayId())
+                          && hasAnotherOwner(saved))
                       || hasWithdrawal(
                           saved.content.gatewayId(),
                           current,
