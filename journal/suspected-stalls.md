@@ -10,7 +10,7 @@
 | Gateways converge on a few replicas in an overload | **Reproduced** against mock replicas with fixed latencies: all 20 were at the 2 fast ones of 7 after 7 s. | `SlowClusterTest.keepsMostGatewaysOffTheTwoFastReplicasAfterTheReceiptTimeout` |
 
 The second test found another fault. After two such leaders in a row, the next honest one was timed out too for 5 of the 13 rotations, and the commit took 6.5 to 7.0 s where the bound is 6 s.
-The cause was not traced. `LaggingVoterTest.commitsWithinTheBoundAfterTwoSuchLeaders` shows it.
+That one is [fixed](withheld-last-proposal.md).
 
 The three faults are expected failures, and no fix was tried. A replica cannot tell a large bank from a faulty origin before it has checked the entries, and
 a gateway cannot tell an overload from faulty neighbours in a small sample.

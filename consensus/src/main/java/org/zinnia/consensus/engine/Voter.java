@@ -181,9 +181,13 @@ final class Voter {
     return header.instance() == Instance.MAIN;
   }
 
+  /**
+   * A block of the previous view can be the next leader's parent. A block request for it could wait
+   * for a faulty holder until that leader is timed out.
+   */
   private boolean isMissing(Statement prepare) {
     return prepare.instance() == Instance.MAIN
-        && prepare.getView() == pacemaker.getView()
+        && (prepare.getView() == pacemaker.getView() || prepare.getView() == pacemaker.getPreviousView())
         && pacemaker.getLeader(prepare.getView()) != context.getPeers().getOwnBank()
         && prepare.getHeight() > chain.getCommittedHeight()
         && chain.isReady()

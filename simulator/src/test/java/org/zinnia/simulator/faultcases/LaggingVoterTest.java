@@ -15,7 +15,6 @@ import org.zinnia.consensus.message.SyncMessage;
 import org.zinnia.protocol.committee.BankSet;
 import org.zinnia.simulator.world.ClusterOptions;
 import org.zinnia.simulator.world.Host;
-import org.zinnia.testing.ExpectedFailure;
 
 /**
  * A censoring leader withholds each proposal from two honest replicas, to keep all behind a commit.
@@ -35,9 +34,8 @@ class LaggingVoterTest {
         .isLessThan(TIMEOUTS.computeCommitBoundMillis(0));
   }
 
-  /** The second malicious seat leads next, and the honest leader after it is timed out too. */
+  /** The second malicious seat leads next, and withholds its last block as its view ends. */
   @Test
-  @ExpectedFailure("milliseconds until the commit")
   void commitsWithinTheBoundAfterTwoSuchLeaders() {
     for (int blocksPerRotation = 4; blocksPerRotation <= 8; blocksPerRotation++) {
       assertThat(
