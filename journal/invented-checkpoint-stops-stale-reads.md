@@ -5,9 +5,13 @@
 **Cause.** A replica could refute the certificate only while it held the state of that block.
 
 **Fix.** A committed header that is no checkpoint refutes it. So does a quorum of current seats that name lower checkpoints, once the replica has the block.
+If neither applies, `CheckpointValidator` executes the blocks from the last certified state up to that one on a copy of the ledger. A wrong root is then refuted, and a true one is adopted.
 
-**Options and wrong guesses.** The header alone leaves the checkpoint blocks that were never certified. The quorum alone fails when more than `f` seats withhold it. Both together still refuse reads; that is the safe side.
+**Options and wrong guesses.** The header alone leaves the checkpoint blocks that were never certified. The quorum alone fails when more than `f` seats withhold it.
+Remembering only the roots would not do: the attestations show the true root to everyone, and a certificate for it can be answered only with that state.
+The decision's attested height refutes only the blocks above it, and faulty seats can let finality advance while they withhold the checkpoints.
 
 **Cost.** If a quorum missed a real checkpoint and no longer holds its state, they serve the previous one, marked stale.
+Stale reads are refused for 2Δ and the time to execute those blocks. The copy of the ledger stays in memory until the current epoch has a checkpoint.
 
-**Test.** `InventedCheckpointTest`.
+**Tests.** `InventedCheckpointTest`, `StaleCheckpointTest`.

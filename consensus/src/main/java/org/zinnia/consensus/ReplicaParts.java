@@ -92,6 +92,7 @@ final class ReplicaParts {
             signer,
             executor,
             committer,
+            fetcher,
             Ancestry.ofCommittedChain(fetcher),
             changes::reportHeadChange);
     snapshotFetcher = new SnapshotFetcher(context, fetcher, this::installSnapshot);

@@ -1,5 +1,6 @@
 package org.zinnia.simulator;
 
+import org.zinnia.consensus.message.SyncMessage;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.nio.ByteBuffer;
@@ -75,6 +76,7 @@ class MessageMutationTest {
     addMutationFilter(simulation, random, recorded);
     simulation.runFor(2_000);
     simulation.getHost(0).callReplica(replica -> replica.confirmRead(_ -> {}));
+    simulation.getNetwork().sendMessage(simulation.getHost(0), List.of(simulation.getHost(1).getTransportKey()), new SyncMessage.EntryHeightRequest(0, 1, 0));
     simulation.runFor(1_000);
     simulation.startFork(
         new AdversaryCommand.Fork(

@@ -37,13 +37,12 @@ class ReplayCaseTest {
   private static final long REJECTED_SEQUENCE = 1_000;
 
   private final Simulation simulation = startForkedCluster();
-  private final int gatewayId = simulation.getCluster().getGateways().getFirst().getGatewayId();
 
   @ParameterizedTest
   @ValueSource(booleans = {false, true})
   void fetchesABlockThatBecomesCorruptDuringTheReplay(boolean isWinnerBlock) {
-    BlockId winnerId = commitRejectedTransfer(0);
-    BlockId displacedId = commitRejectedTransfer(2);
+    BlockId winnerId = commitRejectedTransfer(simulation, 0);
+    BlockId displacedId = commitRejectedTransfer(simulation, 2);
     simulation.runFor(6_000);
     healFork();
     var disk = simulation.getHost(1).getDisk();
@@ -74,8 +73,8 @@ class ReplayCaseTest {
   /** After a restart no copy of the ledger has read the block, so the replay itself finds it. */
   @Test
   void fetchesADisplacedBlockThatARestartedReplayFindsDamaged() {
-    commitRejectedTransfer(0);
-    BlockId displacedId = commitRejectedTransfer(2);
+    commitRejectedTransfer(simulation, 0);
+    BlockId displacedId = commitRejectedTransfer(simulation, 2);
     simulation.runFor(6_000);
     healFork();
     simulation
@@ -104,8 +103,8 @@ class ReplayCaseTest {
 
   @Test
   void waitsForTheBackfillOfAWinnerBlock() {
-    BlockId winnerId = commitRejectedTransfer(0);
-    commitRejectedTransfer(2);
+    BlockId winnerId = commitRejectedTransfer(simulation, 0);
+    commitRejectedTransfer(simulation, 2);
     simulation.runUntil(
         () -> simulation.getStatus(1).checkpointHeight() > winnerId.height(), 30_000);
     var host = simulation.getHost(0);
@@ -145,7 +144,8 @@ class ReplayCaseTest {
   }
 
   /** Returns the block in which the side of {@code bank} rejects a transfer without funds. */
-  private BlockId commitRejectedTransfer(int bank) {
+  static BlockId commitRejectedTransfer(Simulation simulation, int bank) {
+    int gatewayId = simulation.getCluster().getGateways().getFirst().getGatewayId();
     var transfer =
         new Operation.Transfer(
             Ids.createAccountId(Ids.getGatewayBank(gatewayId), 0),

@@ -1,5 +1,6 @@
 package org.zinnia.consensus.finality;
 
+import org.zinnia.consensus.sync.BlockFetcher;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.NavigableMap;
@@ -48,6 +49,7 @@ public final class Checkpointer {
   private final NavigableMap<Long, Candidate> candidates = new TreeMap<>();
   private final Map<Integer, Statement> newestAttestations = new HashMap<>();
   private final ClosedEpochCheckpoints closedCheckpoints;
+  private final CheckpointValidator validator;
 
   private AttestationRounds rounds;
   private @Nullable Candidate unattestedCandidate;
@@ -62,6 +64,7 @@ public final class Checkpointer {
       Signer signer,
       Executor executor,
       Committer committer,
+      BlockFetcher fetcher,
       Ancestry committedChain,
       Runnable onCheckpointChanged) {
     this.context = context;
@@ -71,6 +74,7 @@ public final class Checkpointer {
     this.committedChain = committedChain;
     this.onCheckpointChanged = onCheckpointChanged;
     closedCheckpoints = new ClosedEpochCheckpoints(context);
+    validator = new CheckpointValidator(context, executor, fetcher, this::publishIfHighest);
     // While checkpoints are stalled, no later block can stand in for the certified one.
     hasher =
         new StateHasher(context.getEnvironment(), this::isHighestCheckpoint, this::addCandidate);
@@ -121,7 +125,7 @@ public final class Checkpointer {
   /** Forgets what the closed epoch certified, except for the state that this replica holds. */
   public void beginEpoch() {
     if (highestCertificate != null) {
-      closedCheckpoints.addOwnStatement(highestCertificate.statement());
+      closedCheckpoints.addOwnCertificate(highestCertificate);
     }
     highestCertificate = checkpoint == null ? null : checkpoint.checkpoint();
     closedCheckpoints.beginEpoch();
@@ -167,14 +171,19 @@ public final class Checkpointer {
    * which neither this replica's chain and state nor a quorum of the current seats refutes.
    */
   public boolean lacksClosedEpochCheckpoint() {
-    return closedCheckpoints.hasStatement(
-        statement -> isAboveHighest(statement) && !isRefuted(statement));
+    return closedCheckpoints.hasStatement(this::isUndecided);
   }
 
   /** Call this periodically. */
   public void runTimers() {
     hasher.runTimers();
     attestCandidate();
+    validator.runTimers(
+        closedCheckpoints
+            .streamCertificates()
+            .filter(certificate -> isUndecided(certificate.statement()) && canRecompute(certificate))
+            .toList(),
+        checkpoint);
   }
 
   public void onBlockCommitted(ExecutedBlock block) {
@@ -240,6 +249,22 @@ public final class Checkpointer {
         && candidate.attestation.withKind(StatementKind.CONFIRM).equals(confirmation);
   }
 
+  private boolean isUndecided(Statement confirmation) {
+    return isAboveHighest(confirmation) && !isRefuted(confirmation);
+  }
+
+  private boolean canRecompute(Certificate certificate) {
+    return committer.isReconciled()
+        && Branch.isCommitted(context.getStore(), certificate.getBlockId())
+        && certificate.getRank().height() > (checkpoint == null ? 0 : checkpoint.snapshot().getHeight());
+  }
+
+  private void publishIfHighest(CertifiedSnapshot state) {
+    if (isAboveHighest(state.checkpoint().statement())) {
+      publishCheckpoint(state);
+    }
+  }
+
   private boolean isRefuted(Statement confirmation) {
     long height = confirmation.getHeight();
     BlockId committedId = context.getStore().getCommittedId(height);
@@ -248,7 +273,8 @@ public final class Checkpointer {
     }
     BlockHeader header = context.getStore().getHeader(committedId);
     if (!committedId.equals(confirmation.getBlockId())
-        || (header != null && !header.isCheckpoint())) {
+        || (header != null && !header.isCheckpoint())
+        || validator.isRefuted(confirmation)) {
       return true;
     }
     return candidates.containsKey(height)

@@ -1,5 +1,6 @@
 package org.zinnia.consensus.finality;
 
+import java.util.stream.Stream;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.function.Predicate;
@@ -23,7 +24,7 @@ final class ClosedEpochCheckpoints {
   private final Map<Integer, Statement> namedStatements = new HashMap<>();
 
   /** The highest verified one of each seat, which outlives epochs. */
-  private final Map<Integer, Statement> verifiedStatements = new HashMap<>();
+  private final Map<Integer, Certificate> verifiedCertificates = new HashMap<>();
 
   ClosedEpochCheckpoints(ReplicaContext context) {
     this.context = context;
@@ -40,10 +41,10 @@ final class ClosedEpochCheckpoints {
     namedStatements.clear();
   }
 
-  /** {@code statement} is of a verified certificate. */
-  void addOwnStatement(Statement statement) {
-    if (isAboveVerified(OWN_KEY, statement)) {
-      verifiedStatements.put(OWN_KEY, statement);
+  /** {@code certificate} is verified. */
+  void addOwnCertificate(Certificate certificate) {
+    if (isAboveVerified(OWN_KEY, certificate.statement())) {
+      verifiedCertificates.put(OWN_KEY, certificate);
     }
   }
 
@@ -56,10 +57,12 @@ final class ClosedEpochCheckpoints {
     Statement statement = certificate.statement();
     namedStatements.put(bank, statement);
     if (isMissing && isAboveVerified(bank, statement)) {
-      if (!verifiedStatements.containsValue(statement)) {
-        context.verifyCertificate(certificate);
-      }
-      verifiedStatements.put(bank, statement);
+      verifiedCertificates.put(
+          bank,
+          verifiedCertificates.values().stream()
+              .filter(verified -> verified.statement().equals(statement))
+              .findFirst()
+              .orElseGet(() -> context.verifyCertificate(certificate).certificate()));
     }
   }
 
@@ -85,20 +88,24 @@ final class ClosedEpochCheckpoints {
 
   /** Tests the verified statements of this replica and of the current seats. */
   boolean hasStatement(Predicate<Statement> condition) {
-    return verifiedStatements.entrySet().stream()
+    return streamCertificates().map(Certificate::statement).anyMatch(condition);
+  }
+
+  /** Returns the verified certificates of this replica and of the current seats. */
+  Stream<Certificate> streamCertificates() {
+    return verifiedCertificates.entrySet().stream()
         .filter(
             entry ->
                 entry.getKey() == OWN_KEY
                     || context.getCommittee().getBanks().contains(entry.getKey()))
-        .map(Map.Entry::getValue)
-        .anyMatch(condition);
+        .map(Map.Entry::getValue);
   }
 
   /** No checkpoint of the surviving history is above its epoch's winner. */
   private boolean isAboveVerified(int key, Statement statement) {
-    Statement verified = verifiedStatements.get(key);
+    Certificate verified = verifiedCertificates.get(key);
     return statement.getHeight()
             <= context.getHistory().getStartHeader(statement.epoch() + 1).height()
-        && (verified == null || isAbove(statement, verified));
+        && (verified == null || isAbove(statement, verified.statement()));
   }
 }

@@ -43,6 +43,7 @@ public final class BlockFetcher implements BlockSource {
   private final ChainStore store;
   private final SourceSelector selector;
   final AncestorFetcher ancestors;
+  private final EntryHeightFetcher entryHeights;
   private final RequestTable<BlockId, BlockId> headerRequests;
   private final BlockTransfers transfers;
   private final SignatureGap signatureGap;
@@ -66,6 +67,7 @@ public final class BlockFetcher implements BlockSource {
     store = context.getStore();
     selector = new SourceSelector(context);
     ancestors = new AncestorFetcher(context, selector);
+    entryHeights = new EntryHeightFetcher(context);
     headerRequests =
         new RequestTable<>(
             context, selector, MAXIMUM_HEADER_REQUESTS, RequestTimeout.createAdaptive(context));
@@ -160,6 +162,10 @@ public final class BlockFetcher implements BlockSource {
     isRecovering = isReplicaRecovering;
   }
 
+  public EntryHeightFetcher getEntryHeights() {
+    return entryHeights;
+  }
+
   public SignatureGap getSignatureGap() {
     return signatureGap;
   }
@@ -167,6 +173,7 @@ public final class BlockFetcher implements BlockSource {
   public void beginEpoch() {
     isFrozen = false;
     ranges = null;
+    entryHeights.beginEpoch();
     proposals.clearProposals();
     lateBudget.renewBudget();
   }
@@ -184,6 +191,7 @@ public final class BlockFetcher implements BlockSource {
   /** Expires requests and downloads. Call this periodically. */
   public void runTimers() {
     ancestors.runTimers();
+    entryHeights.runTimers();
     headerRequests.expireRequests(_ -> {});
     if (isRecovering() || headerRequests.isTimeoutRaised()) {
       headerRequests.repeatSlowRequests(id -> getHeader(id) == null);

@@ -1,5 +1,6 @@
 package org.zinnia.consensus.sync;
 
+import org.zinnia.ledger.api.StoreRead;
 import java.util.ArrayList;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -83,6 +84,21 @@ public final class SyncServer {
                           store::getHistoryNodeOrZero, id.height(), request.treeSize())));
         },
         unknown);
+  }
+
+  /** Sends no answer if the index is incomplete or unavailable. */
+  public void onEntryHeightRequest(Peer peer, SyncMessage.EntryHeightRequest request) {
+    responses.addJob(
+        peer,
+        () ->
+            switch (store.readEntryHeight(request.gatewayId(), request.sequence())) {
+              case StoreRead.Present<Long>(Long height) ->
+                  ResponseQueue.Response.of(new SyncMessage.EntryHeightResponse(request, height));
+              case StoreRead.Absent<Long> _ ->
+                  ResponseQueue.Response.of(new SyncMessage.EntryHeightResponse(request, -1));
+              case StoreRead.Unavailable<Long> _ -> ResponseQueue.Response.NONE;
+            },
+        null);
   }
 
   public void onManifestRequest(Peer peer, @Nullable CertifiedSnapshot checkpoint) {

@@ -1,5 +1,6 @@
 package org.zinnia.simulator.world;
 
+import org.zinnia.ledger.api.StoreRead;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.util.ArrayList;
@@ -35,6 +36,7 @@ public final class MemoryDisk implements ChainStore {
   private final Map<BlockId, Integer> writeCountsAfterPut = new HashMap<>();
   private int durableWriteCount;
   private int stallMillis;
+  private boolean isEntryIndexArchived;
   private @Nullable BlockId unreadableIndexEntry;
   private long committedReadCount;
   private byte @Nullable [] signerState;
@@ -280,7 +282,19 @@ public final class MemoryDisk implements ChainStore {
 
   @Override
   public long findEntryHeight(int gatewayId, long sequence) {
-    return content.findEntryHeight(gatewayId, sequence);
+    return isEntryIndexArchived ? PENDING_HEIGHT : content.findEntryHeight(gatewayId, sequence);
+  }
+
+  @Override
+  public StoreRead<Long> readEntryHeight(int gatewayId, long sequence, long firstHeight) {
+    return isEntryIndexArchived
+        ? new StoreRead.Unavailable<>(StoreRead.Cause.ARCHIVE_MISSING, "the entry index is archived")
+        : ChainStore.super.readEntryHeight(gatewayId, sequence, firstHeight);
+  }
+
+  /** An archived entry index is in an object store that does not answer. */
+  public void setEntryIndexArchived(boolean isArchived) {
+    isEntryIndexArchived = isArchived;
   }
 
   @Override

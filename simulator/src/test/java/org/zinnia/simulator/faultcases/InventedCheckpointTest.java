@@ -1,5 +1,7 @@
 package org.zinnia.simulator.faultcases;
 
+import java.util.ArrayList;
+import java.util.List;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import org.junit.jupiter.api.Test;
@@ -11,7 +13,6 @@ import org.zinnia.protocol.chain.StatementKind;
 import org.zinnia.protocol.committee.BankSet;
 import org.zinnia.protocol.hash.Digest;
 import org.zinnia.simulator.world.MemoryDisk;
-import org.zinnia.testing.ExpectedFailure;
 
 /** Epoch 1 freezes before its first checkpoint. Seat 6 has all keys of epoch 0. */
 class InventedCheckpointTest {
@@ -30,9 +31,51 @@ class InventedCheckpointTest {
   }
 
   @Test
-  @ExpectedFailure("lacks the checkpoints of the closed epochs")
   void refutesTheRootOfAnUncertifiedCheckpointWithoutAQuorum() {
     assertReadableAfterForgery(createClusterWithoutStatusQuorum(), true);
+  }
+
+  /** The attestations show the true root to everyone. Epoch 1 needs blocks of two epochs. */
+  @ParameterizedTest
+  @ValueSource(ints = {0, 1})
+  void adoptsTheTrueRootOfAnUncertifiedCheckpointFromOneMessage(int forgedEpoch) {
+    var script = new ScriptedCluster(7, BankSet.of(4, 5, 6));
+    script.dropMessages(
+        (sender, _, message) ->
+            sender.isMalicious()
+                && message instanceof GossipMessage.Status status
+                && status.epoch() > forgedEpoch
+                && status.certificates().size() > 1);
+    script.runUntilAll(script.getBanks(), status -> status.checkpointHeight() > 10);
+    List<Statement> attestations = new ArrayList<>();
+    script.dropMessages(
+        (_, _, message) ->
+            ScriptedCluster.hasVote(
+                message, vote -> vote.kind().isCheckpoint() && attestations.add(vote)));
+    for (int epoch = 0; epoch <= forgedEpoch; epoch++) {
+      script.runUnderLoad(5);
+      script.simulation.runFor(30_000);
+      script.freezeEpoch();
+      script.runUntilWritable(HONEST, epoch + 1);
+    }
+    script.dropMessages((_, _, message) -> message instanceof GossipMessage.ReportMessage);
+    script.freezeEpoch();
+    script.runUntilAll(HONEST, status -> status.isStale() && status.isReadable());
+    long checkpointHeight = script.getStatus(0).checkpointHeight();
+    Statement forged =
+        attestations.stream()
+            .filter(vote -> vote.epoch() == forgedEpoch && vote.getHeight() > checkpointHeight)
+            .filter(vote -> !vote.dataDigest().equals(Digest.ZERO))
+            .findFirst()
+            .orElseThrow()
+            .withKind(StatementKind.CONFIRM);
+
+    script.simulation.sendCertificate(
+        6, BankSet.of(0), script.simulation.signCertificate(script.getBanks(), forged));
+    script.simulation.runFor(3_000);
+
+    assertThat(script.getStatus(0).isReadable()).as(script.getStatus(0).reason()).isTrue();
+    assertThat(script.getStatus(0).checkpointHeight()).isEqualTo(forged.getHeight());
   }
 
   private static ScriptedCluster createClusterWithoutStatusQuorum() {

@@ -58,7 +58,10 @@ class StaleCheckpointTest {
     assertThat(script.getStatus(0).checkpointHeight()).isEqualTo(checkpointHeight);
   }
 
-  /** The replica has committed every block, and missed only the votes for the last checkpoints. */
+  /**
+   * The replica has committed every block, and missed only the votes for the last checkpoints. It
+   * cannot compute their states again while it lacks one block.
+   */
   @Test
   void refusesReadsWhileOneSeatNamesAHigherCheckpoint() {
     script.runUntilAll(script.getBanks(), status -> status.checkpointHeight() > 10);
@@ -71,6 +74,13 @@ class StaleCheckpointTest {
         (_, receiver, message) ->
             receiver.getBank() == 0
                 && ScriptedCluster.hasVote(message, vote -> vote.kind().isCheckpoint()));
+    script.simulation.runFor(3_000);
+    MemoryDisk disk = script.getHost(0).getDisk();
+    disk.corruptBlock(disk.getCommittedId(script.getStatus(0).checkpointHeight() + 1));
+    boolean[] isSyncBlocked = {true};
+    script.dropMessages(
+        (sender, _, message) ->
+            isSyncBlocked[0] && sender.getBank() == 0 && message instanceof SyncMessage);
 
     freezeSecondEpoch();
 
@@ -78,6 +88,13 @@ class StaleCheckpointTest {
     assertThat(script.getStatus(0).isStale()).isTrue();
     assertThat(script.getStatus(0).isReadable()).isFalse();
     assertThat(script.getStatus(0).reason()).contains("lacks the checkpoints of the closed epochs");
+    isSyncBlocked[0] = false;
+    script.runUntil(
+        () -> {
+          assertNoOldRead();
+          return script.getStatus(0).isReadable();
+        });
+    assertThat(script.getStatus(0).checkpointHeight()).isEqualTo(checkpointHeight);
   }
 
   private void freezeSecondEpoch() {

@@ -1,0 +1,86 @@
+package org.zinnia.simulator;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.util.ArrayList;
+import java.util.List;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.zinnia.consensus.message.SyncMessage.EntryHeightRequest;
+import org.zinnia.consensus.message.SyncMessage.EntryHeightResponse;
+import org.zinnia.protocol.committee.BankSet;
+import org.zinnia.simulator.adversary.AdversaryCommand;
+import org.zinnia.simulator.adversary.ForkMode;
+import org.zinnia.simulator.world.ClusterOptions;
+import org.zinnia.simulator.world.MessageFilter.Verdict;
+
+/**
+ * Both branches of a fork reject one transfer, so the replay looks up its number. Replica 0 misses
+ * the recovery, and its entry index is in an object store that stays down. Six seats remain.
+ */
+class ArchivedIndexReplayTest {
+  private static final BankSet MALICIOUS = BankSet.of(6, 7, 8, 9);
+
+  private final Simulation simulation =
+      Clusters.startCluster(new ClusterOptions(1, 10, MALICIOUS, ClusterOptions.DEFAULT_CONFIG, 30, true));
+  private final List<EntryHeightRequest> requests = new ArrayList<>();
+  private boolean dropsRequests;
+
+  @BeforeEach
+  void recoverWithoutTheFirstReplica() {
+    simulation.startFork(
+        new AdversaryCommand.Fork(
+            ForkMode.CROSS_VIEW, MALICIOUS, BankSet.of(0, 1, 2), BankSet.of(3, 4, 5), BankSet.EMPTY));
+    simulation.runUntil(simulation.getMonitor()::hasForked, 30_000);
+    ReplayCaseTest.commitRejectedTransfer(simulation, 0);
+    ReplayCaseTest.commitRejectedTransfer(simulation, 3);
+    simulation.runFor(6_000);
+    simulation.getHost(0).crashReplica();
+    simulation.healNetwork();
+    simulation.runUntil(() -> hasRecovered(1), 60_000);
+    simulation
+        .getNetwork()
+        .addFilter(
+            (_, _, message) ->
+                message instanceof EntryHeightRequest request && requests.add(request) && dropsRequests
+                    ? Verdict.DROP
+                    : Verdict.DELIVER);
+    simulation.getHost(0).getDisk().setEntryIndexArchived(true);
+  }
+
+  @Test
+  void replaysWhileTheObjectStoreWithholdsTheEntryIndex() {
+    simulation.getHost(0).startReplica();
+
+    simulation.runUntil(() -> hasRecovered(0), 30_000);
+
+    assertThat(requests).isNotEmpty();
+    assertSameHistory();
+  }
+
+  @Test
+  void ignoresTheHeightOfOneSeatAndRepeatsItsRequest() {
+    dropsRequests = true;
+    simulation.getHost(0).startReplica();
+    simulation.runUntil(() -> !requests.isEmpty(), 30_000);
+
+    for (int count = 0; count < 3; count++) {
+      simulation.injectMessage(1, BankSet.of(0), new EntryHeightResponse(requests.getFirst(), 1));
+    }
+    simulation.runFor(5_000);
+
+    assertThat(hasRecovered(0)).isFalse();
+    dropsRequests = false;
+    simulation.runUntil(() -> hasRecovered(0), 30_000);
+    assertSameHistory();
+  }
+
+  private boolean hasRecovered(int bank) {
+    return simulation.getStatus(bank).epoch() == 1 && simulation.getStatus(bank).isWritable();
+  }
+
+  private void assertSameHistory() {
+    simulation.getHost(0).getDisk().setEntryIndexArchived(false);
+    assertThat(simulation.finishRun()).isNotEmpty();
+  }
+}
