@@ -22,7 +22,8 @@ class ArchivedIndexReplayTest {
   private static final BankSet MALICIOUS = BankSet.of(6, 7, 8, 9);
 
   private final Simulation simulation =
-      Clusters.startCluster(new ClusterOptions(1, 10, MALICIOUS, ClusterOptions.DEFAULT_CONFIG, 30, true));
+      Clusters.startCluster(
+          new ClusterOptions(1, 10, MALICIOUS, ClusterOptions.DEFAULT_CONFIG, 30, true));
   private final List<EntryHeightRequest> requests = new ArrayList<>();
   private boolean dropsRequests;
 
@@ -30,7 +31,11 @@ class ArchivedIndexReplayTest {
   void recoverWithoutTheFirstReplica() {
     simulation.startFork(
         new AdversaryCommand.Fork(
-            ForkMode.CROSS_VIEW, MALICIOUS, BankSet.of(0, 1, 2), BankSet.of(3, 4, 5), BankSet.EMPTY));
+            ForkMode.CROSS_VIEW,
+            MALICIOUS,
+            BankSet.of(0, 1, 2),
+            BankSet.of(3, 4, 5),
+            BankSet.EMPTY));
     simulation.runUntil(simulation.getMonitor()::hasForked, 30_000);
     ReplayCaseTest.commitRejectedTransfer(simulation, 0);
     ReplayCaseTest.commitRejectedTransfer(simulation, 3);
@@ -42,7 +47,9 @@ class ArchivedIndexReplayTest {
         .getNetwork()
         .addFilter(
             (_, _, message) ->
-                message instanceof EntryHeightRequest request && requests.add(request) && dropsRequests
+                message instanceof EntryHeightRequest request
+                        && requests.add(request)
+                        && dropsRequests
                     ? Verdict.DROP
                     : Verdict.DELIVER);
     simulation.getHost(0).getDisk().setEntryIndexArchived(true);

@@ -1,6 +1,5 @@
 package org.zinnia.simulator;
 
-import org.zinnia.consensus.message.SyncMessage;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.nio.ByteBuffer;
@@ -18,6 +17,7 @@ import org.zinnia.consensus.message.GossipMessage;
 import org.zinnia.consensus.message.Message;
 import org.zinnia.consensus.message.MessageCodec;
 import org.zinnia.consensus.message.OrderingMessage;
+import org.zinnia.consensus.message.SyncMessage;
 import org.zinnia.protocol.chain.Statement;
 import org.zinnia.protocol.chain.StatementKind;
 import org.zinnia.protocol.chain.Vote;
@@ -76,7 +76,12 @@ class MessageMutationTest {
     addMutationFilter(simulation, random, recorded);
     simulation.runFor(2_000);
     simulation.getHost(0).callReplica(replica -> replica.confirmRead(_ -> {}));
-    simulation.getNetwork().sendMessage(simulation.getHost(0), List.of(simulation.getHost(1).getTransportKey()), new SyncMessage.EntryHeightRequest(0, 1, 0));
+    simulation
+        .getNetwork()
+        .sendMessage(
+            simulation.getHost(0),
+            List.of(simulation.getHost(1).getTransportKey()),
+            new SyncMessage.EntryHeightRequest(0, 1, 0));
     simulation.runFor(1_000);
     simulation.startFork(
         new AdversaryCommand.Fork(

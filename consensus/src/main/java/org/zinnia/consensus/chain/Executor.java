@@ -162,7 +162,8 @@ public final class Executor {
    */
   boolean tryBeginEpoch(EpochRecord record) {
     undoUncommittedBlocks();
-    return replayGuard.tryRunStep(() -> ledger.beginEpoch(record, context.getHistory(), fetcher.getEntryHeights()));
+    return replayGuard.tryRunStep(
+        () -> ledger.beginEpoch(record, context.getHistory(), fetcher.getEntryHeights()));
   }
 
   /** Starts the epoch after the committed tip with the replay that was prepared for its record. */

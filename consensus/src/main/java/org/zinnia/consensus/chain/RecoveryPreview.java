@@ -220,7 +220,8 @@ final class RecoveryPreview {
   }
 
   private BlockSource createSource(Branch winner) {
-    return new WinnerSource(new Branch(fetcher.getEntryHeights(), winner.forkHeight(), winner.suffix()));
+    return new WinnerSource(
+        new Branch(fetcher.getEntryHeights(), winner.forkHeight(), winner.suffix()));
   }
 
   private void advanceWinner(ReplayPlan current, Branch winner) {

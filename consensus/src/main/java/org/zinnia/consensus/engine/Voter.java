@@ -187,7 +187,8 @@ final class Voter {
    */
   private boolean isMissing(Statement prepare) {
     return prepare.instance() == Instance.MAIN
-        && (prepare.getView() == pacemaker.getView() || prepare.getView() == pacemaker.getPreviousView())
+        && (prepare.getView() == pacemaker.getView()
+            || prepare.getView() == pacemaker.getPreviousView())
         && pacemaker.getLeader(prepare.getView()) != context.getPeers().getOwnBank()
         && prepare.getHeight() > chain.getCommittedHeight()
         && chain.isReady()

@@ -83,7 +83,9 @@ final class CheckpointValidator {
       rebuilder.discardLedger();
       return;
     }
-    Statement expected = Statement.forAttestation(header.epoch(), id, snapshot.getStateRoot()).withKind(StatementKind.CONFIRM);
+    Statement expected =
+        Statement.forAttestation(header.epoch(), id, snapshot.getStateRoot())
+            .withKind(StatementKind.CONFIRM);
     trueStatements.put(id, expected);
     undecided.stream()
         .filter(certificate -> certificate.statement().equals(expected))

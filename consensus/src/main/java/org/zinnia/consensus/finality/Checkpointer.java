@@ -1,6 +1,5 @@
 package org.zinnia.consensus.finality;
 
-import org.zinnia.consensus.sync.BlockFetcher;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.NavigableMap;
@@ -17,6 +16,7 @@ import org.zinnia.consensus.chain.Executor;
 import org.zinnia.consensus.context.ReplicaContext;
 import org.zinnia.consensus.signer.Ancestry;
 import org.zinnia.consensus.signer.Signer;
+import org.zinnia.consensus.sync.BlockFetcher;
 import org.zinnia.ledger.snapshot.LedgerSnapshot;
 import org.zinnia.protocol.chain.BlockHeader;
 import org.zinnia.protocol.chain.BlockId;
@@ -181,7 +181,8 @@ public final class Checkpointer {
     validator.runTimers(
         closedCheckpoints
             .streamCertificates()
-            .filter(certificate -> isUndecided(certificate.statement()) && canRecompute(certificate))
+            .filter(
+                certificate -> isUndecided(certificate.statement()) && canRecompute(certificate))
             .toList(),
         checkpoint);
   }
@@ -256,7 +257,8 @@ public final class Checkpointer {
   private boolean canRecompute(Certificate certificate) {
     return committer.isReconciled()
         && Branch.isCommitted(context.getStore(), certificate.getBlockId())
-        && certificate.getRank().height() > (checkpoint == null ? 0 : checkpoint.snapshot().getHeight());
+        && certificate.getRank().height()
+            > (checkpoint == null ? 0 : checkpoint.snapshot().getHeight());
   }
 
   private void publishIfHighest(CertifiedSnapshot state) {

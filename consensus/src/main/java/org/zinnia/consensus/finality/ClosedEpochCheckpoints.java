@@ -1,9 +1,9 @@
 package org.zinnia.consensus.finality;
 
-import java.util.stream.Stream;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.function.Predicate;
+import java.util.stream.Stream;
 import org.zinnia.consensus.context.ReplicaContext;
 import org.zinnia.protocol.chain.Certificate;
 import org.zinnia.protocol.chain.Statement;

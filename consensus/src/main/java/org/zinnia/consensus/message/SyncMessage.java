@@ -280,8 +280,10 @@ public sealed interface SyncMessage extends Message {
   /** Asks which block has used a sequence number, on a chain that has reached {@code epoch}. */
   record EntryHeightRequest(int epoch, int gatewayId, long sequence) implements SyncMessage {
     static EntryHeightRequest read(ByteReader reader) {
-      EntryHeightRequest request = new EntryHeightRequest(reader.readEpoch(), reader.readInt(), reader.readLong());
-      InvalidDataException.require(request.sequence >= 0, "sequence=%d is negative", request.sequence);
+      EntryHeightRequest request =
+          new EntryHeightRequest(reader.readEpoch(), reader.readInt(), reader.readLong());
+      InvalidDataException.require(
+          request.sequence >= 0, "sequence=%d is negative", request.sequence);
       return request;
     }
 
@@ -294,7 +296,8 @@ public sealed interface SyncMessage extends Message {
   /** {@code height} is -1 if no committed block has used the number. */
   record EntryHeightResponse(EntryHeightRequest request, long height) implements SyncMessage {
     static EntryHeightResponse read(ByteReader reader) {
-      EntryHeightResponse response = new EntryHeightResponse(EntryHeightRequest.read(reader), reader.readLong());
+      EntryHeightResponse response =
+          new EntryHeightResponse(EntryHeightRequest.read(reader), reader.readLong());
       InvalidDataException.require(response.height >= -1, "height=%d is below -1", response.height);
       return response;
     }

@@ -1,6 +1,5 @@
 package org.zinnia.simulator.world;
 
-import org.zinnia.ledger.api.StoreRead;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.util.ArrayList;
@@ -16,6 +15,7 @@ import org.jspecify.annotations.Nullable;
 import org.zinnia.consensus.api.CertifiedSnapshot;
 import org.zinnia.consensus.api.ChainStore;
 import org.zinnia.consensus.api.RestartSnapshot;
+import org.zinnia.ledger.api.StoreRead;
 import org.zinnia.ledger.snapshot.LedgerSnapshot;
 import org.zinnia.protocol.block.FullBlock;
 import org.zinnia.protocol.chain.BlockHeader;
@@ -288,7 +288,8 @@ public final class MemoryDisk implements ChainStore {
   @Override
   public StoreRead<Long> readEntryHeight(int gatewayId, long sequence, long firstHeight) {
     return isEntryIndexArchived
-        ? new StoreRead.Unavailable<>(StoreRead.Cause.ARCHIVE_MISSING, "the entry index is archived")
+        ? new StoreRead.Unavailable<>(
+            StoreRead.Cause.ARCHIVE_MISSING, "the entry index is archived")
         : ChainStore.super.readEntryHeight(gatewayId, sequence, firstHeight);
   }
 
