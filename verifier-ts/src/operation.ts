@@ -94,6 +94,10 @@ const LAYOUTS = {
     fields: defineStructure({ previous_token: I32, token: I32, first_sequence: I64 }),
     byteCount: 16,
   },
+  reservation: {
+    fields: defineStructure({ reference: UUID, key_hash: UUID, attempt: I64 }),
+    byteCount: 40,
+  },
 };
 
 type Kind = keyof typeof LAYOUTS;

@@ -33,6 +33,7 @@ const VECTOR_NAMES: [Codec<unknown>, string[]][] = [
       "approve_credit_limit",
       "approve_deadlines",
       "claim",
+      "reservation",
       "cancel_with_key_hash",
       "malformed",
     ],

@@ -10,7 +10,9 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.time.Instant;
+import java.util.ArrayList;
 import java.util.List;
+import java.util.concurrent.CompletableFuture;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.AfterEach;
@@ -22,7 +24,6 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 import org.zinnia.client.grpc.Wire;
 import org.zinnia.protocol.hash.Digest;
-import org.zinnia.testing.ExpectedFailure;
 import tools.jackson.databind.JsonNode;
 
 /** Submits payment files to four banks, each with the accounts 0 and 1 of 10.00 EUR. */
@@ -207,7 +208,6 @@ class PaymentFileTest {
   }
 
   @Test
-  @ExpectedFailure("new ids that are reported as repeated")
   void tellsANewIdFromARepeatedOneInAnEmptyJournal() throws IOException {
     String text =
         "reference," + HEADER + "eb6305c9-1f7f-49de-aed0-16487c27b42d,%s,0,BANKDEF1,0,1,EUR\n";
@@ -220,6 +220,119 @@ class PaymentFileTest {
     assertThat(run.parseOutput().path("repeated_count").asInt(0))
         .as("new ids that are reported as repeated")
         .isZero();
+    assertThat(run.exitCode()).isOne();
+    consortium.assertError(1, SUBMIT_CSV + " --journal @standby", "was paid under another id");
+    Files.writeString(directory.resolve("file.csv"), text.formatted("first"));
+    assertThat(
+            consortium.runJson(0, SUBMIT_CSV + " --journal @standby").get("repeated_count").asInt())
+        .isOne();
+  }
+
+  @Test
+  void rejectsANewTransactionWithAPaidUetrInAnEmptyJournal() throws IOException {
+    writeReturn("FIRST");
+    consortium.runJson(0, SUBMIT_XML + CALLER);
+    writeReturn("SECOND");
+
+    consortium.runJson(1, SUBMIT_XML + " --journal @standby" + CALLER);
+
+    assertRejectedAsDuplicate();
+  }
+
+  @Test
+  void paysAnotherAttemptInAnEmptyJournalAfterACancel() throws IOException {
+    String submit =
+        "transfer submit --from 0:0 --to 1:0 --amount 100 --timeout 120 --reference eb6305c9-1f7f-49de-aed0-16487c27b42d"
+            + CALLER;
+    consortium.runJson(1, submit + " --idempotency-key first --not-after 2020-01-01T00:00Z");
+
+    consortium.runJson(0, submit + " --idempotency-key second --journal @standby");
+
+    consortium.runJson(0, submit + " --idempotency-key second --journal @third");
+    consortium.assertError(
+        1, submit + " --idempotency-key other --journal @fourth", "was paid under another id");
+    assertThat(consortium.runJson(0, "account get 0:0" + CALLER).get("balance").asString())
+        .isEqualTo("900");
+  }
+
+  @Test
+  void rejectsAPaidUetrInAMessageWithALaterCreationTime() throws IOException {
+    String secondCaller = addSecondGateway();
+    prepareEpochChange();
+    lowerBlockTime(Instant.now().minus(Duration.ofHours(1)));
+    writeReturn("FIRST");
+    consortium.runJson(0, SUBMIT_XML + CALLER);
+    FallenBlockTimeTest.advanceClocks(consortium, Instant.now());
+    setCreationTime(Instant.now());
+
+    consortium.runJson(1, SUBMIT_XML + secondCaller);
+
+    assertRejectedWithReason("RESERVED_UETR");
+  }
+
+  @Test
+  void paysAUetrOnceIfTwoGatewaysSubmitItConcurrently() throws IOException {
+    List<String> callers = List.of(CALLER, addSecondGateway());
+    writeReturn("FIRST");
+
+    List<CompletableFuture<CommandRun>> runs =
+        IntStream.range(0, 2)
+            .mapToObj(
+                index ->
+                    CompletableFuture.supplyAsync(
+                        () ->
+                            CommandRun.execute(
+                                directory,
+                                SUBMIT_XML
+                                    + TestConsortium.formatEach(
+                                        "--results @results%d.csv --status-report @report%d.xml",
+                                        index)
+                                    + callers.get(index))))
+            .toList();
+
+    assertThat(runs).map(run -> run.join().exitCode()).containsExactlyInAnyOrder(0, 1);
+    assertThat(consortium.runJson(0, "account get 0:0" + CALLER).get("balance").asString())
+        .isEqualTo("750");
+  }
+
+  @Test
+  void sendsNoTransferBeforeItsReservationIsFinal() throws IOException {
+    writeReturn("FIRST");
+    consortium.stopNode("bank3");
+
+    consortium.runJson(3, SUBMIT_XML.replace("120", "3") + CALLER);
+
+    assertThat(readStatuses()).extracting(PaymentTransaction110::getTxSts).containsExactly("PDNG");
+    assertThat(consortium.runJson(0, "transfer pending" + CALLER).get("transfers")).isEmpty();
+    consortium.startNode("bank3");
+    assertThat(consortium.runJson(0, SUBMIT_XML + CALLER).get("repeated_count").asInt()).isZero();
+  }
+
+  @Test
+  void findsAPaidUetrIfNoReplicaNamesTheFirstBlockOfTheSearch() throws IOException {
+    String secondCaller = addSecondGateway();
+    writeReturn("FIRST");
+    consortium.runJson(0, SUBMIT_XML + CALLER);
+    List<GatewayProxy> proxies = new ArrayList<>();
+    try {
+      for (int bank = 0; bank < TestConsortium.BANK_COUNT; bank++) {
+        proxies.add(consortium.restartBehindProxy("bank" + bank));
+      }
+      consortium.waitUntilSigning(0, TestConsortium.BANK_COUNT);
+      for (GatewayProxy proxy : proxies) {
+        proxy.editor =
+            message ->
+                message instanceof Wire.GetBlockProofRequest request && request.hasNotBeforeMillis()
+                    ? request.toBuilder().setNotBeforeMillis(Long.MAX_VALUE).build()
+                    : message;
+      }
+
+      consortium.runJson(1, SUBMIT_XML + secondCaller);
+
+      assertRejectedAsDuplicate();
+    } finally {
+      proxies.forEach(GatewayProxy::close);
+    }
   }
 
   @Test
@@ -256,22 +369,13 @@ class PaymentFileTest {
   @Test
   void rejectsAUetrThatWasPaidBeforeBlockTimeFell() throws IOException {
     String secondCaller = addSecondGateway();
-    consortium.runJson(
-        0,
-        "proposal create committee-change --keep-seats --output @change.json"
-            + TestConsortium.GENESIS);
-    consortium.signProposal("change.json", 0, 1, 2, 3);
+    prepareEpochChange();
     Instant earlierTime = Instant.now().minus(Duration.ofHours(1));
     writeReturn("FIRST");
     consortium.runJson(0, SUBMIT_XML + CALLER);
-    FallenBlockTimeTest.restartWithClocks(consortium, earlierTime.minus(Duration.ofHours(1)));
-    consortium.runJson(
-        0, "proposal submit @change.json --force --timeout 120" + TestConsortium.GENESIS);
-    FallenBlockTimeTest.waitForFinalTime(consortium, earlierTime::isAfter);
+    lowerBlockTime(earlierTime);
     FallenBlockTimeTest.advanceClocks(consortium, Instant.now());
-    Path file = directory.resolve("file.xml");
-    Files.writeString(
-        file, Files.readString(file).replaceFirst("<CreDtTm>[^<]*", "<CreDtTm>" + earlierTime));
+    setCreationTime(earlierTime);
 
     consortium.runJson(1, SUBMIT_XML + secondCaller);
 
@@ -279,20 +383,32 @@ class PaymentFileTest {
   }
 
   @Test
-  @ExpectedFailure("new payments of the second gateway")
   void paysAUetrOnceWhileItsPaymentByAnotherGatewayIsNotFinal() throws IOException {
     String secondCaller = addSecondGateway();
     writeReturn("FIRST");
     consortium.stopNode("bank3");
     consortium.runJson(0, SUBMIT_XML + " --wait saved" + CALLER);
 
-    JsonNode second =
-        CommandRun.execute(directory, SUBMIT_XML + " --wait saved --json" + secondCaller)
-            .parseOutput();
+    CompletableFuture<CommandRun> run =
+        CompletableFuture.supplyAsync(
+            () ->
+                CommandRun.execute(directory, SUBMIT_XML + " --wait saved --json" + secondCaller));
+    // The command waits for finality if the second gateway's first entry is rejected.
+    TestConsortium.waitUntil(
+        () ->
+            run.isDone()
+                || CommandRun.execute(directory, "transfer get 0 --timeout 1 --json" + secondCaller)
+                    .parseOutput()
+                    .path("finality")
+                    .asString("")
+                    .equals("SAVED"));
+    consortium.startNode("bank3");
+    JsonNode second = run.join().parseOutput();
 
     assertThat(second.get("applied_count").asInt() - second.get("repeated_count").asInt())
         .as("new payments of the second gateway")
         .isZero();
+    assertRejectedWithReason("RESERVED_UETR");
   }
 
   @Test
@@ -359,7 +475,35 @@ class PaymentFileTest {
             .replace("<RtrId>RETURN-1</RtrId>", ""));
   }
 
+  private void prepareEpochChange() {
+    consortium.runJson(
+        0,
+        "proposal create committee-change --keep-seats --output @change.json"
+            + TestConsortium.GENESIS);
+    consortium.signProposal("change.json", 0, 1, 2, 3);
+  }
+
+  /** Starts the prepared epoch an hour before {@code time}. */
+  private void lowerBlockTime(Instant time) throws IOException {
+    FallenBlockTimeTest.restartWithClocks(consortium, time.minus(Duration.ofHours(1)));
+    consortium.runJson(
+        0, "proposal submit @change.json --force --timeout 120" + TestConsortium.GENESIS);
+    FallenBlockTimeTest.waitForFinalTime(consortium, time::isAfter);
+  }
+
+  private void setCreationTime(Instant time) throws IOException {
+    Path file = directory.resolve("file.xml");
+    Files.writeString(
+        file, Files.readString(file).replaceFirst("<CreDtTm>[^<]*", "<CreDtTm>" + time));
+  }
+
+  /** The journal or the search must find the payment, which may lack a reservation. */
   private void assertRejectedAsDuplicate() throws IOException {
+    assertRejectedWithReason("DUPLICATE_UETR");
+  }
+
+  private void assertRejectedWithReason(String reason) throws IOException {
+    assertThat(directory.resolve("file.xml.results.csv")).content().contains(reason);
     assertThat(readStatuses().getFirst().getStsRsnInf().getFirst().getRsn().getCd())
         .isEqualTo("AM05");
     assertThat(consortium.runJson(0, "account get 0:0 --proof" + CALLER).get("balance").asString())

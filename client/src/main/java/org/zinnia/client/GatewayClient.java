@@ -231,12 +231,30 @@ public final class GatewayClient implements AutoCloseable {
 
   /**
    * Returns whether {@code idempotencyKey} is unknown, and another journal's payment of the
-   * reference already answers another key. {@link #submit(String, Operation)} would then pay
-   * nothing, although the order may be a new one.
+   * reference already answers another key, or follows a reservation for one. {@link #submit(String,
+   * Operation)} would then pay nothing, although the order may be a new one.
    */
   public boolean isPaidUnderOtherKey(String idempotencyKey, Operation operation) {
     checkKey(idempotencyKey);
     return registry.isPaidUnderOtherKey(idempotencyKey, operation);
+  }
+
+  /**
+   * Returns the operation that reserves {@code reference} for {@code idempotencyKey}. Submit it
+   * without a key, and the transfer only if it is applied. The journal must be complete.
+   *
+   * @param isOnlyAttempt whether any reservation of the bank for another gateway or key rejects it.
+   *     Otherwise only one of this gateway does, unless its key has failed finally.
+   * @throws IllegalStateException if the client has no journal
+   */
+  public Operation.Reservation createReservation(
+      String idempotencyKey, UUID reference, boolean isOnlyAttempt) {
+    JournalEntry.checkKey(idempotencyKey);
+    if (journal == null) {
+      throw new IllegalStateException(
+          "createReservation needs a journal; call setJournalDirectory");
+    }
+    return journal.createReservation(idempotencyKey, reference, isOnlyAttempt);
   }
 
   /**

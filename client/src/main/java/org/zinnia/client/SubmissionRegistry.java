@@ -145,7 +145,13 @@ final class SubmissionRegistry {
         && journal.findAbortedEntry(key, operation) == null
         && journal.findImportedEntries(operation).stream()
             .anyMatch(
-                match -> match.isClaimed() && match.entry().importedOutcome() == Outcome.APPLIED);
+                match ->
+                    match.entry().importedOutcome() == Outcome.APPLIED
+                        && (match.isClaimed()
+                            || journal.isReservedForOtherKey(
+                                key,
+                                ((Operation.Transfer) operation).reference(),
+                                match.entry().content().sequence())));
   }
 
   /** A key that is final but retained becomes a submission again, which fetches its receipt. */
@@ -542,7 +548,10 @@ final class SubmissionRegistry {
       requireCapacity();
     }
     Submission submission = Submission.restoreEntry(entry);
-    submission.isHeld = (isHeld || submission.needsRepeat) && !submission.isAbort();
+    submission.isHeld =
+        (isHeld || submission.needsRepeat)
+            && !submission.isAbort()
+            && !(entry.content().operation() instanceof Operation.Reservation);
     recordAmbiguity(submission);
     indexSubmission(submission);
     startSubmission(submission);

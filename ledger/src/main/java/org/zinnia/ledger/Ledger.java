@@ -328,6 +328,7 @@ public final class Ledger {
             state.hasDeadlines(),
             state.hasStartMarkers(),
             banks,
+            state.freezeReservations(),
             state.getAccounts().freezePages()));
   }
 

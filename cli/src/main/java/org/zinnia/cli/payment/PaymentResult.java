@@ -55,14 +55,16 @@ public sealed interface PaymentResult {
 
     @Override
     public boolean isFinal() {
-      return cause == Cause.DUPLICATE_UETR;
+      return cause != Cause.UNCHECKED_UETR;
     }
   }
 
   enum Cause {
     /** Another transaction has the UETR. */
     DUPLICATE_UETR,
-    /** Too few replicas answer to tell whether another host has sent the UETR. */
+    /** Another transaction has reserved the UETR, and may not have paid it. */
+    RESERVED_UETR,
+    /** It is unknown whether another host has sent the UETR. */
     UNCHECKED_UETR
   }
 

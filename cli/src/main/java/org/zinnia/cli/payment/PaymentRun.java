@@ -25,6 +25,7 @@ import org.zinnia.client.SubmissionResult;
 import org.zinnia.client.UnavailableException;
 import org.zinnia.protocol.codec.InvalidDataException;
 import org.zinnia.protocol.entry.EntryContent;
+import org.zinnia.protocol.entry.Operation;
 import org.zinnia.protocol.receipt.Receipt;
 
 /** Submits the payments of one file and collects their results. */
@@ -52,6 +53,7 @@ public final class PaymentRun {
       GatewayClient client,
       List<Payment> payments,
       LogSearch logSearch,
+      Reservations reservations,
       Duration timeout,
       Consumer<String> progress)
       throws InterruptedException {
@@ -65,6 +67,15 @@ public final class PaymentRun {
             previousSubmissions,
             logSearch,
             isJournalComplete ? timeout : Duration.ZERO);
+    reservations
+        .reserveReferences(createReservations(client, payments, previousSubmissions, refusedUetrs))
+        .forEach(
+            (uetr, refusal) ->
+                refusedUetrs.put(
+                    uetr,
+                    refusal == Reservations.Refusal.RESERVED
+                        ? PaymentResult.Cause.RESERVED_UETR
+                        : PaymentResult.Cause.UNCHECKED_UETR));
     if (refusedUetrs.containsValue(PaymentResult.Cause.DUPLICATE_UETR)) {
       // The lookups may have completed the journal.
       previousSubmissions = findPreviousSubmissions(client, payments);
@@ -180,6 +191,28 @@ public final class PaymentRun {
       causes.putAll(logSearch.findRefusedUetrs(unknownUetrs));
     }
     return causes;
+  }
+
+  /** Returns a reservation for the first transaction of each new UETR that is not refused. */
+  private static List<Operation.Reservation> createReservations(
+      GatewayClient client,
+      List<Payment> payments,
+      List<@Nullable Submission> previousSubmissions,
+      Map<UUID, PaymentResult.Cause> refusedUetrs) {
+    List<Operation.Reservation> reservations = new ArrayList<>();
+    Set<UUID> uetrs = new HashSet<>();
+    for (int index = 0; index < payments.size(); index++) {
+      Payment payment = payments.get(index);
+      UUID uetr = payment.transfer().reference();
+      if (payment.hasUetr()
+          && uetrs.add(uetr)
+          && previousSubmissions.get(index) == null
+          && !refusedUetrs.containsKey(uetr)) {
+        reservations.add(
+            client.createReservation(payment.idempotencyKey(), uetr, /* isOnlyAttempt= */ true));
+      }
+    }
+    return reservations;
   }
 
   private PaymentResult createResult(Payment payment, Submission submission, boolean isRepeated) {

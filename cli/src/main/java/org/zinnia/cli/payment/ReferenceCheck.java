@@ -1,7 +1,6 @@
 package org.zinnia.cli.payment;
 
 import java.time.Duration;
-import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.Map;
 import java.util.UUID;
@@ -19,19 +18,19 @@ import org.zinnia.protocol.codec.InvalidDataException;
 import org.zinnia.protocol.entry.Operation;
 
 /**
- * Keeps a reference that the user states to one payment. The log has no idempotency keys, so a
- * journal that is completed from it cannot tell two payments with one reference apart.
+ * Keeps a reference that the user states to one payment of the gateway. A transfer in the log has
+ * no idempotency key, so a reservation before it tells other journals which key it has.
  */
-public record ReferenceCheck(GatewayClient client, Duration timeout) {
+public record ReferenceCheck(GatewayClient client, Reservations reservations, Duration timeout) {
   private record Lookup(Operation.Transfer transfer, Future<@Nullable Submission> holder) {}
 
   /**
    * Throws if a new idempotency key has the reference of another transfer, unless that has failed
-   * finally. Sends nothing.
+   * finally. Otherwise reserves the references of the new keys. Sends no transfer.
    */
   public void checkTransfers(Map<String, Operation.Transfer> transfersByKey)
       throws InterruptedException {
-    Map<UUID, String> keysByReference = new HashMap<>();
+    Map<UUID, String> keysByReference = new LinkedHashMap<>();
     Map<String, Lookup> lookups = new LinkedHashMap<>();
     transfersByKey.forEach(
         (key, transfer) -> {
@@ -52,6 +51,33 @@ public record ReferenceCheck(GatewayClient client, Duration timeout) {
     }
     for (Map.Entry<String, Lookup> lookup : lookups.entrySet()) {
       checkNewKey(lookup.getKey(), lookup.getValue());
+    }
+    // checkNewKey has bound the keys that another journal has paid.
+    keysByReference
+        .values()
+        .removeIf(key -> !lookups.containsKey(key) || client.findSubmission(key) != null);
+    reserveReferences(keysByReference);
+  }
+
+  private void reserveReferences(Map<UUID, String> keysByReference) throws InterruptedException {
+    Map<UUID, Reservations.Refusal> refusals =
+        reservations.reserveReferences(
+            keysByReference.entrySet().stream()
+                .map(
+                    entry ->
+                        client.createReservation(
+                            entry.getValue(), entry.getKey(), /* isOnlyAttempt= */ false))
+                .toList());
+    keysByReference.forEach(
+        (reference, key) ->
+            InvalidDataException.require(
+                refusals.get(reference) != Reservations.Refusal.RESERVED,
+                "the reference %s of \"%s\" is reserved for another id, so no transfer was sent; repeat that id, or give each payment its own reference",
+                reference,
+                key));
+    if (!refusals.isEmpty()) {
+      throw createUnavailableException(
+          "%d references have no settled reservation".formatted(refusals.size()));
     }
   }
 

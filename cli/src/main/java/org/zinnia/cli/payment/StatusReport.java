@@ -74,7 +74,7 @@ public final class StatusReport {
     writeField("TxSts", result.getStatus().name());
     switch (result) {
       case PaymentResult.Unsent unsent -> {
-        if (unsent.cause() == PaymentResult.Cause.DUPLICATE_UETR) {
+        if (unsent.isFinal()) {
           writeReason("AM05", unsent.cause().name());
         }
       }

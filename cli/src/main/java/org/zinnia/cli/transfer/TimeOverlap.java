@@ -81,6 +81,11 @@ record TimeOverlap(
     return ranges;
   }
 
+  /** Returns the blocks of the time range up to {@code finalHeight}, by a search of each epoch. */
+  List<HeightRange> listEpochRanges(long finalHeight) {
+    return listCoveringRanges(new HeightRange(1, 0), finalHeight);
+  }
+
   private void addEpochRange(List<HeightRange> ranges, long startHeight, long endHeight) {
     long low = findLastHeightBefore(fromMillis, startHeight, endHeight);
     long high = findLastHeightBefore(toMillis, low, endHeight);

@@ -10,6 +10,7 @@ import org.jspecify.annotations.Nullable;
 import org.zinnia.cli.base.CommandException;
 import org.zinnia.cli.base.ExitCodes;
 import org.zinnia.cli.base.Inputs;
+import org.zinnia.cli.payment.Reservations;
 import org.zinnia.client.ClientRuntime;
 import org.zinnia.client.GatewayClient;
 import org.zinnia.client.SequenceConflictException;
@@ -62,7 +63,7 @@ final class TransferCancelCommand extends SubmissionCommand {
         GatewayClient client = openClient(runtime, ExitCodes.UNAVAILABLE)) {
       List<Submission> named =
           cancelsAll
-              ? client.listSubmissionsHeldAtOpen()
+              ? Reservations.selectOrders(client.listSubmissionsHeldAtOpen())
               : idempotencyKeys.stream().map(key -> getSubmission(client, key)).toList();
       // The highest comes first, so a number that was never assigned cancels nothing.
       List<Submission> numbered =

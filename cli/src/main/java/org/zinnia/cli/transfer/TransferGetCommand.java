@@ -12,6 +12,7 @@ import org.zinnia.protocol.chain.Statement;
 import org.zinnia.protocol.codec.InvalidDataException;
 import org.zinnia.protocol.document.IdParser;
 import org.zinnia.protocol.entry.Abort;
+import org.zinnia.protocol.entry.Operation;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Option;
 import picocli.CommandLine.Parameters;
@@ -98,7 +99,8 @@ final class TransferGetCommand extends ResultCommand {
       printProgress(NOT_FINAL_ADVICE);
     }
     if (result.receipt() != null
-        && Abort.fromOperation(result.receipt().content().operation()) != null) {
+        && (Abort.fromOperation(result.receipt().content().operation()) != null
+            || result.receipt().content().operation() instanceof Operation.Reservation)) {
       printProgress(
           "This number has no transfer. An order that had it may be paid under another one, so do not pay again; repeat its 'submit' with the same idempotency key.");
       return ExitCodes.UNAVAILABLE;

@@ -8,6 +8,7 @@ import java.util.Objects;
 import org.zinnia.cli.base.BaseCommand;
 import org.zinnia.cli.base.ExitCodes;
 import org.zinnia.cli.option.CallerOptions;
+import org.zinnia.cli.payment.Reservations;
 import org.zinnia.client.ClientRuntime;
 import org.zinnia.client.GatewayClient;
 import org.zinnia.client.Submission;
@@ -61,7 +62,7 @@ final class TransferPendingCommand extends BaseCommand {
       ObjectNode json = createObject();
       ArrayNode transfers = json.putArray("transfers");
       List<String> lines = new ArrayList<>();
-      for (Submission submission : client.listOpenSubmissions()) {
+      for (Submission submission : Reservations.selectOrders(client.listOpenSubmissions())) {
         SubmissionResult result = submission.getCurrentResult();
         transfers
             .addObject()
@@ -72,7 +73,7 @@ final class TransferPendingCommand extends BaseCommand {
             .set("operation", RecordMapper.toJson(submission.getContent().operation()));
         lines.add(formatLine(submission, result));
       }
-      for (Submission submission : client.listSubmissionsHeldAtOpen()) {
+      for (Submission submission : Reservations.selectOrders(client.listSubmissionsHeldAtOpen())) {
         if (submission.getFinal().isDone()) {
           printProgress(
               "Finished since the last command: "

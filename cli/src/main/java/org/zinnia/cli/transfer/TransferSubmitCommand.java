@@ -19,6 +19,7 @@ import org.zinnia.cli.payment.PaymentResult;
 import org.zinnia.cli.payment.PaymentRun;
 import org.zinnia.cli.payment.PaymentSummary;
 import org.zinnia.cli.payment.ReferenceCheck;
+import org.zinnia.cli.payment.Reservations;
 import org.zinnia.client.ClientRuntime;
 import org.zinnia.client.GatewayClient;
 import org.zinnia.client.QueryClient;
@@ -138,7 +139,7 @@ final class TransferSubmitCommand extends SubmissionCommand {
                 runtime,
                 options.idempotencyKey == null ? ExitCodes.INVALID : ExitCodes.UNAVAILABLE)) {
       if (options.reference != null) {
-        new ReferenceCheck(client, getLookupTimeout()).checkTransfers(Map.of(key, transfer));
+        createReferenceCheck(client).checkTransfers(Map.of(key, transfer));
       }
       return awaitResult(
           runtime, client, client.submit(key, transfer), SubmissionResult.Kind.APPLIED);
@@ -189,6 +190,14 @@ final class TransferSubmitCommand extends SubmissionCommand {
     return Comparators.max(wait.getTimeout(), MINIMUM_LOOKUP_TIMEOUT);
   }
 
+  private Reservations createReservations(GatewayClient client) {
+    return new Reservations(client, wait, this::printProgress);
+  }
+
+  private ReferenceCheck createReferenceCheck(GatewayClient client) {
+    return new ReferenceCheck(client, createReservations(client), getLookupTimeout());
+  }
+
   private void checkStatedReferences(GatewayClient client, List<Payment> payments)
       throws InterruptedException {
     int gatewayId = caller.getGatewayId();
@@ -199,7 +208,7 @@ final class TransferSubmitCommand extends SubmissionCommand {
         transfersByKey.put(key, payment.transfer());
       }
     }
-    new ReferenceCheck(client, getLookupTimeout()).checkTransfers(transfersByKey);
+    createReferenceCheck(client).checkTransfers(transfersByKey);
   }
 
   private int submitPayments(
@@ -228,6 +237,7 @@ final class TransferSubmitCommand extends SubmissionCommand {
                       caller.withAllReplicas(),
                       message.creationTime(),
                       this::printProgress),
+              createReservations(client),
               getLookupTimeout(),
               this::printProgress);
       wait.awaitSubmissions(run.listSubmissions(), this::printProgress);

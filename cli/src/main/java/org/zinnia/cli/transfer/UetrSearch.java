@@ -24,8 +24,9 @@ import org.zinnia.protocol.entry.Operation;
 import org.zinnia.protocol.receipt.Receipt;
 
 /**
- * Finds the UETRs of a message that any gateway of the bank has paid. The log has no index of
- * references, so the search covers only the blocks since the message's {@code creationTime}.
+ * Finds the UETRs of a message that any gateway of the bank has paid. Not every payment has a
+ * reservation, and the log has no index of references, so the search covers only the blocks since
+ * the message's {@code creationTime}.
  */
 record UetrSearch(
     ClientRuntime runtime,
@@ -65,11 +66,13 @@ record UetrSearch(
     long finalHeight = client.findFinalHeight();
     Instant start = Comparators.min(creationTime, Instant.now()).minus(CLOCK_TOLERANCE);
     BlockHeader first = client.findFinalHeader(start);
-    HeightRange selected =
-        new HeightRange(first == null ? finalHeight : first.height() - 1, finalHeight);
+    TimeOverlap overlap = TimeOverlap.create(runtime, client, start.toEpochMilli(), Long.MAX_VALUE);
+    // The answer that there is no such block has no proof, so proven headers decide then.
     for (HeightRange heights :
-        TimeOverlap.create(runtime, client, start.toEpochMilli(), Long.MAX_VALUE)
-            .listCoveringRanges(selected, finalHeight)) {
+        first == null
+            ? overlap.listEpochRanges(finalHeight)
+            : overlap.listCoveringRanges(
+                new HeightRange(first.height() - 1, finalHeight), finalHeight)) {
       new ComparedScan(runtime, client, heights.startHeight(), heights.endHeight(), printProgress)
           .visitTransfers(
               caller.listReplicas(runtime), caller.countRequiredReplicas(runtime), () -> visitor);

@@ -22,6 +22,7 @@ import org.zinnia.protocol.codec.InvalidDataException;
 import org.zinnia.protocol.entry.Abort;
 import org.zinnia.protocol.entry.EntryContent;
 import org.zinnia.protocol.entry.Operation;
+import org.zinnia.protocol.entry.Outcome;
 import org.zinnia.protocol.hash.Digest;
 
 /**
@@ -144,9 +145,7 @@ public final class ClientJournal implements AutoCloseable {
 
   /** Returns the cancel of an order. One without a key has the hash of the invalid empty key. */
   public static Operation.Cancel createCancel(@Nullable String idempotencyKey) {
-    FinalRecord.Key key =
-        FinalRecord.Key.forIdempotencyKey(Objects.requireNonNullElse(idempotencyKey, ""), 0);
-    return new Operation.Cancel(new UUID(key.hashHigh(), key.hashLow()));
+    return new Operation.Cancel(computeKeyHash(Objects.requireNonNullElse(idempotencyKey, "")));
   }
 
   public Retention getRetention() {
@@ -229,6 +228,70 @@ public final class ClientJournal implements AutoCloseable {
         null,
         stored.finalMillis(),
         null);
+  }
+
+  /**
+   * Returns the reservation of {@code reference} for {@code idempotencyKey}. Unless it is the only
+   * attempt, it replaces those of keys that have failed finally.
+   */
+  public Operation.Reservation createReservation(
+      String idempotencyKey, UUID reference, boolean isOnlyAttempt) {
+    long attempt = Operation.Reservation.ONLY_ATTEMPT;
+    if (!isOnlyAttempt) {
+      // Hosts that know the same failures use the same attempt, so only one of them succeeds.
+      attempt =
+          2
+              + listReservations(reference).stream()
+                  .map(ClientJournal::getKeyHash)
+                  .map(
+                      hash ->
+                          new Abort(
+                              hash.getMostSignificantBits(), hash.getLeastSignificantBits(), 0))
+                  .flatMap(
+                      abort ->
+                          finalEntries
+                              .findRecords(FinalRecord.Key.forAbortedKey(abort, 0))
+                              .stream())
+                  .mapToLong(
+                      record ->
+                          Objects.requireNonNull(Abort.fromContent(record.entry().content()))
+                              .failedSequence())
+                  .max()
+                  .orElse(JournalEntry.NO_SEQUENCE);
+    }
+    return new Operation.Reservation(reference, computeKeyHash(idempotencyKey), attempt);
+  }
+
+  /**
+   * Returns whether the last applied, imported reservation of {@code reference} below {@code
+   * sequence} is for a key other than {@code idempotencyKey}. Returns false if there is none.
+   */
+  public boolean isReservedForOtherKey(String idempotencyKey, UUID reference, long sequence) {
+    List<JournalEntry> reservations =
+        listReservations(reference).stream()
+            .filter(
+                entry ->
+                    entry.importedOutcome() == Outcome.APPLIED
+                        && entry.content().sequence() < sequence)
+            .toList();
+    return !reservations.isEmpty()
+        && !getKeyHash(reservations.getLast()).equals(computeKeyHash(idempotencyKey));
+  }
+
+  /** Returns the final ones, own or imported, by ascending sequence number. */
+  private List<JournalEntry> listReservations(UUID reference) {
+    return findImportedEntries(new Operation.Reservation(reference, new UUID(0, 0), 0)).stream()
+        .map(ImportedEntry::entry)
+        .toList();
+  }
+
+  private static UUID getKeyHash(JournalEntry reservation) {
+    return ((Operation.Reservation) reservation.content().operation()).keyHash();
+  }
+
+  private static UUID computeKeyHash(String idempotencyKey) {
+    FinalRecord.Key key = FinalRecord.Key.forIdempotencyKey(idempotencyKey, 0);
+    return new UUID(key.hashHigh(), key.hashLow());
   }
 
   /** Returns whether a final abort under another number names {@code failedSequence}. */
@@ -381,10 +444,9 @@ public final class ClientJournal implements AutoCloseable {
       known = knownSequence;
       abortCount = finalEntries.countAborts();
     }
-    // An abort takes a sequence number, and is not one of the retention's submissions.
     abortCount +=
         entries.stream()
-            .filter(entry -> Abort.fromOperation(entry.content().operation()) != null)
+            .filter(entry -> FinalRecord.isAuxiliary(entry.content().operation()))
             .count();
     Retention retention = getRetention();
     // An older format does not say how long its application retains keys.

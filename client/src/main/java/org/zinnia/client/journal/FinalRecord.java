@@ -16,7 +16,7 @@ import org.zinnia.protocol.hash.Digest;
  *
  * @param entry has no idempotency key and no receipt
  * @param isClaimed whether an idempotency key has been bound to this imported entry. It is false in
- *     exactly one record of each abort.
+ *     exactly one record of each abort and reservation.
  */
 record FinalRecord(Key key, JournalEntry entry, boolean isClaimed) {
   static final int LENGTH = 96;
@@ -33,12 +33,17 @@ record FinalRecord(Key key, JournalEntry entry, boolean isClaimed) {
       return computeKey(new ByteWriter().writeByte(0).writeString(idempotencyKey), sequence);
     }
 
-    /** For an imported entry. Transfers with one reference have one hash. */
+    /**
+     * For an imported entry or any reservation. Transfers with one reference have one hash, and
+     * reservations another.
+     */
     static Key forOperation(Operation operation, long sequence) {
       Operation identity =
           operation instanceof Operation.Transfer transfer
               ? new Operation.Transfer(0, 0, 0, transfer.reference())
-              : operation;
+              : operation instanceof Operation.Reservation reservation
+                  ? new Operation.Reservation(reservation.reference(), new UUID(0, 0), 0)
+                  : operation;
       return computeKey(new ByteWriter().writeByte(1).write(identity), sequence);
     }
 
@@ -111,6 +116,10 @@ record FinalRecord(Key key, JournalEntry entry, boolean isClaimed) {
       records.add(new FinalRecord(key, stored, false));
       return records;
     }
+    if (entry.content().operation() instanceof Operation.Reservation reservation) {
+      records.add(new FinalRecord(Key.forOperation(reservation, sequence), stored, false));
+      return records;
+    }
     if (entry.content().operation() instanceof Operation.Transfer transfer) {
       records.add(new FinalRecord(Key.forReference(transfer.reference(), sequence), stored, true));
     }
@@ -131,9 +140,14 @@ record FinalRecord(Key key, JournalEntry entry, boolean isClaimed) {
         == FrameFile.computeChecksum(bytes.slice(0, CHECKSUM_OFFSET));
   }
 
-  /** Returns whether this is the one record by which an abort is counted. */
+  /** Returns whether this is the one record by which an abort, or a reservation, is counted. */
   boolean countsAsAbort() {
-    return !isClaimed && Abort.fromOperation(entry.content().operation()) != null;
+    return !isClaimed && isAuxiliary(entry.content().operation());
+  }
+
+  /** Such an entry takes a sequence number, and is not one of the retention's submissions. */
+  static boolean isAuxiliary(Operation operation) {
+    return operation instanceof Operation.Reservation || Abort.fromOperation(operation) != null;
   }
 
   /** Like {@link #countsAsAbort()}, and decodes {@code bytes} only if isClaimed is false. */

@@ -44,5 +44,8 @@ public final class LedgerLimits {
   /** Each applied claim stays in the undo log, and in the memory of a replay. */
   public static final int MAXIMUM_CLAIMS_PER_BANK_AND_BLOCK = 256;
 
+  /** A bank's older reservations are evicted, a page at a time. */
+  public static final int RETAINED_RESERVATIONS_PER_BANK = 1 << 20;
+
   private LedgerLimits() {}
 }

@@ -312,12 +312,25 @@ public final class BlockExecutor {
               ? Outcome.CANCELLED
               : Outcome.REJECTED_MALFORMED;
       case Operation.Claim claim -> gateway.applyClaim(claim, block.height(), undoLog);
+      case Operation.Reservation reservation -> applyReservation(gateway, reservation);
       case Operation.Malformed _ -> Outcome.REJECTED_MALFORMED;
       default ->
           gateway.isAdmin()
               ? adminExecutor.applyOperation(gateway, operation)
               : Outcome.REJECTED_NOT_AUTHORIZED;
     };
+  }
+
+  private Outcome applyReservation(Gateway gateway, Operation.Reservation reservation) {
+    if (block.rules() != RuleVersion.CURRENT) {
+      return Outcome.REJECTED_MALFORMED;
+    }
+    return gateway.isAdmin()
+            || gateway.getAllowance().getLimits().role() == GatewayLimits.Role.READ_ONLY
+        ? Outcome.REJECTED_NOT_AUTHORIZED
+        : state
+            .getReservations(Ids.getGatewayBank(gateway.getId()))
+            .applyReservation(gateway.getId(), reservation, undoLog);
   }
 
   private void undoEntry(Batch batch, int index, int resultIndex, Outcome outcome) {
@@ -338,7 +351,8 @@ public final class BlockExecutor {
       gateway.getAllowance().subtractAmount(batch.getAmount(index));
       accounts.moveFunds(
           batch.getCreditAccount(index), batch.getDebitAccount(index), batch.getAmount(index));
-    } else if (batch.getOperationKind(index) != Operation.CLAIM) {
+    } else if (batch.getOperationKind(index) != Operation.CLAIM
+        && batch.getOperationKind(index) != Operation.RESERVATION) {
       // The actions can refer to a gateway that the entry registered.
       undoLog.runActions(resultIndex);
       adminExecutor.undoOperation(gateway, batch.getEntry(index).content().operation());

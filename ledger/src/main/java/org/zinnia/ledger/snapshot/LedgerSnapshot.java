@@ -3,6 +3,7 @@ package org.zinnia.ledger.snapshot;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
+import java.util.function.Function;
 import java.util.function.ToLongFunction;
 import java.util.stream.LongStream;
 import java.util.stream.Stream;
@@ -12,6 +13,7 @@ import org.zinnia.ledger.api.GatewayState;
 import org.zinnia.ledger.state.AccountPage;
 import org.zinnia.ledger.state.GatewayRecord;
 import org.zinnia.ledger.state.LedgerState;
+import org.zinnia.ledger.state.ReservationPage;
 import org.zinnia.protocol.codec.ByteReader;
 import org.zinnia.protocol.entry.Ids;
 import org.zinnia.protocol.entry.Operation;
@@ -75,14 +77,17 @@ public final class LedgerSnapshot {
   }
 
   public int getChunkCount() {
-    return getLeadingChunks().size() + content.pages().size();
+    return getFirstPageChunkIndex() + content.pages().size();
   }
 
   public byte[] getChunk(int index) {
     List<byte[]> chunks = getLeadingChunks();
-    return index < chunks.size()
-        ? chunks.get(index).clone()
-        : content.pages().get(index - chunks.size()).toChunk().encode();
+    if (index < chunks.size()) {
+      return chunks.get(index).clone();
+    }
+    return index < getFirstPageChunkIndex()
+        ? content.reservationPages().get(index - chunks.size()).encodeChunk()
+        : content.pages().get(index - getFirstPageChunkIndex()).toChunk().encode();
   }
 
   public @Nullable Account getAccount(long accountId) {
@@ -136,7 +141,7 @@ public final class LedgerSnapshot {
     if (getAccount(accountId) == null) {
       return null;
     }
-    int chunkIndex = getLeadingChunks().size() + findPageIndex(accountId);
+    int chunkIndex = getFirstPageChunkIndex() + findPageIndex(accountId);
     // Decoding gives the caller its own array instead of the one that ledgers share.
     AccountProof.Page page = ByteReader.decode(getChunk(chunkIndex), AccountProof.Page::read);
     return new AccountProof(
@@ -188,7 +193,15 @@ public final class LedgerSnapshot {
 
   public LedgerState createState() {
     return new LedgerState(
-        content.banks(), content.pages(), content.hasDeadlines(), content.hasStartMarkers());
+        content.banks(),
+        content.reservationPages(),
+        content.pages(),
+        content.hasDeadlines(),
+        content.hasStartMarkers());
+  }
+
+  private int getFirstPageChunkIndex() {
+    return getLeadingChunks().size() + content.reservationPages().size();
   }
 
   /** A race only repeats the encoding. */
@@ -204,9 +217,11 @@ public final class LedgerSnapshot {
   private synchronized Commitment getCommitment() {
     if (commitment == null) {
       List<Digest> hashes =
-          Stream.concat(
+          Stream.of(
                   getLeadingChunks().stream().map(Merkle::hashLeaf),
+                  content.reservationPages().stream().map(ReservationPage::getChunkHash),
                   content.pages().stream().map(AccountPage::getChunkHash))
+              .flatMap(Function.identity())
               .toList();
       commitment = new Commitment(hashes, MerkleTree.fromLeafHashes(hashes));
     }

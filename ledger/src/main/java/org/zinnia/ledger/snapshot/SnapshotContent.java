@@ -9,6 +9,7 @@ import java.util.function.Function;
 import org.zinnia.ledger.api.LedgerLimits;
 import org.zinnia.ledger.state.AccountPage;
 import org.zinnia.ledger.state.BankRecord;
+import org.zinnia.ledger.state.ReservationPage;
 import org.zinnia.protocol.codec.ByteReader;
 import org.zinnia.protocol.codec.ByteWriter;
 import org.zinnia.protocol.codec.Encodable;
@@ -21,7 +22,7 @@ import org.zinnia.protocol.receipt.RegistryProof.StartMarker;
 
 /**
  * All replicated state, and its encoding as chunks: the header, each bank's registry in fragments,
- * the {@link ClaimChunks}, and the account pages.
+ * the {@link ClaimChunks}, the reservation pages, and the account pages.
  *
  * @param hasStartMarkers whether a {@link StartMarker} precedes each registry
  * @param pages frozen, in ascending order of account id
@@ -33,6 +34,7 @@ public record SnapshotContent(
     boolean hasDeadlines,
     boolean hasStartMarkers,
     List<BankRecord> banks,
+    List<ReservationPage> reservationPages,
     List<AccountPage> pages) {
   private static final int FORMAT_VERSION = AccountProof.Page.FORMAT_VERSION;
   private static final int HEADER_TYPE = 1;
@@ -93,6 +95,7 @@ public record SnapshotContent(
     while (iterator.hasNext() && ClaimChunks.isClaimChunk(chunks.get(iterator.nextIndex()))) {
       claimChunks.add(iterator.next());
     }
+    List<ReservationPage> reservationPages = decodeReservations(chunks, iterator, header.bankCount);
     List<AccountPage> pages = new ArrayList<>();
     while (pages.size() < header.pageCount) {
       AccountPage page = AccountPage.fromChunk(decodeNext(iterator, AccountProof.Page::read));
@@ -113,10 +116,11 @@ public record SnapshotContent(
         header.hasDeadlines,
         hasStartMarkers,
         ClaimChunks.addClaims(banks, claimChunks),
+        reservationPages,
         pages);
   }
 
-  /** Returns the chunks that precede the pages. */
+  /** Returns the chunks that precede the reservation pages. */
   List<byte[]> encodeLeadingChunks() {
     List<byte[]> chunks = new ArrayList<>();
     chunks.add(
@@ -133,6 +137,29 @@ public record SnapshotContent(
     }
     chunks.addAll(ClaimChunks.encodeChunks(banks));
     return chunks;
+  }
+
+  private static List<ReservationPage> decodeReservations(
+      List<byte[]> chunks, ListIterator<byte[]> iterator, int bankCount) {
+    List<ReservationPage> pages = new ArrayList<>();
+    int previousBank = -1;
+    int bankRowCount = 0;
+    while (iterator.hasNext()
+        && ReservationPage.isReservationChunk(chunks.get(iterator.nextIndex()))) {
+      ReservationPage page = decodeNext(iterator, ReservationPage::read);
+      int earlierRowCount = page.getBank() == previousBank ? bankRowCount : 0;
+      bankRowCount = earlierRowCount + page.getRowCount();
+      InvalidDataException.require(
+          page.getBank() >= previousBank
+              && page.getBank() < bankCount
+              && earlierRowCount % ReservationPage.SIZE == 0
+              && bankRowCount < LedgerLimits.RETAINED_RESERVATIONS_PER_BANK + ReservationPage.SIZE,
+          "the reservation chunks of bank %d are not canonical",
+          page.getBank());
+      previousBank = page.getBank();
+      pages.add(page);
+    }
+    return pages;
   }
 
   private static void skipStartMarkers(ListIterator<byte[]> chunks, int bank) {

@@ -22,7 +22,8 @@ public final class GenesisLoader {
     List<BankRecord> banks = new ArrayList<>();
     members.forEach(member -> banks.add(BankRecord.createInitial(banks.size(), member.adminKey())));
     LedgerState state =
-        new LedgerState(banks, List.of(), /* hasDeadlines= */ false, /* hasStartMarkers= */ false);
+        new LedgerState(
+            banks, List.of(), List.of(), /* hasDeadlines= */ false, /* hasStartMarkers= */ false);
     genesis.gateways().forEach(gateway -> addGateway(state, gateway));
     genesis.accounts().forEach(range -> addAccounts(state.getAccounts(), range));
     state.getAccounts().freezePages();

@@ -5,6 +5,7 @@ import java.util.Arrays;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.NavigableMap;
 import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
 import org.zinnia.protocol.committee.Member;
@@ -19,6 +20,7 @@ import org.zinnia.protocol.epoch.BankChanges;
 public final class LedgerState {
   private final AccountTable accounts;
   private final UndoLog undoLog = new UndoLog();
+  private final NavigableMap<Integer, ReservationTable> reservationsByBank = new TreeMap<>();
   private Bank[] banks;
 
   /** The banks that an admin quorum counts. New ones join when the old approvals expire. */
@@ -27,9 +29,10 @@ public final class LedgerState {
   private boolean hasDeadlines;
   private boolean hasStartMarkers;
 
-  /** Shares {@code frozenPages}. */
+  /** Shares {@code reservationPages} and {@code frozenPages}. */
   public LedgerState(
       List<BankRecord> bankRecords,
+      List<ReservationPage> reservationPages,
       List<AccountPage> frozenPages,
       boolean hasDeadlines,
       boolean hasStartMarkers) {
@@ -39,6 +42,7 @@ public final class LedgerState {
     votingBankCount = banks.length;
     accounts = new AccountTable(banks.length);
     frozenPages.forEach(accounts::putPage);
+    reservationPages.forEach(page -> getReservations(page.getBank()).addPage(page));
   }
 
   public List<Bank> getBanks() {
@@ -47,6 +51,17 @@ public final class LedgerState {
 
   public AccountTable getAccounts() {
     return accounts;
+  }
+
+  public ReservationTable getReservations(int bank) {
+    return reservationsByBank.computeIfAbsent(bank, ReservationTable::new);
+  }
+
+  /** Returns the pages by bank, and each bank's oldest first. */
+  public List<ReservationPage> freezeReservations() {
+    return reservationsByBank.values().stream()
+        .flatMap(table -> table.freezePages().stream())
+        .toList();
   }
 
   public UndoLog getUndoLog() {

@@ -113,7 +113,9 @@ public record ChangedPayment(
   private static Kind classifyChange(
       EntryContent content, Outcome previousOutcome, @Nullable Receipt current) {
     if (!(content.operation() instanceof Operation.Transfer)) {
-      return isCancelOrAbort(content) || content.operation() instanceof Operation.Claim
+      return isCancelOrAbort(content)
+              || content.operation() instanceof Operation.Claim
+              || content.operation() instanceof Operation.Reservation
           ? Kind.NO_EFFECT
           : Kind.ADMINISTRATIVE;
     }

@@ -34,6 +34,7 @@ public sealed interface Operation extends Encodable {
   int APPROVE_CREDIT_LIMIT = 11;
   int APPROVE_DEADLINES = 12;
   int CLAIM = 13;
+  int RESERVATION = 14;
 
   /**
    * Moves {@code amount} minor units. A repayment reuses the {@code reference}.
@@ -195,6 +196,18 @@ public sealed interface Operation extends Encodable {
    */
   record Claim(int previousToken, int token, long firstSequence) implements Operation {}
 
+  /**
+   * Reserves {@code reference} for one idempotency key of the sender, before that key's transfer.
+   * It binds only senders that reserve: no transfer is checked against it.
+   *
+   * @param keyHash as in an {@link Abort}
+   * @param attempt a higher one replaces the sender's reservation for another key
+   */
+  record Reservation(UUID reference, UUID keyHash, long attempt) implements Operation {
+    /** The lowest attempt. Unlike any other, it also replaces no other gateway's reservation. */
+    public static final long ONLY_ATTEMPT = 0;
+  }
+
   /** Bytes that are no operation. Such an entry is rejected, so it can still have a receipt. */
   record Malformed(String hex) implements Operation {
     /** Returns the operation that these bytes are now, if version 0.1.0 could not decode them. */
@@ -240,6 +253,11 @@ public sealed interface Operation extends Encodable {
           case APPROVE_CREDIT_LIMIT ->
               new ApproveCreditLimit(body.readLong(), body.readLong(), body.readLong());
           case APPROVE_DEADLINES -> new ApproveDeadlines();
+          case RESERVATION ->
+              new Reservation(
+                  new UUID(body.readLong(), body.readLong()),
+                  new UUID(body.readLong(), body.readLong()),
+                  body.readLong());
           case CLAIM -> new Claim(body.readInt(), body.readInt(), body.readLong());
           default -> null;
         };
@@ -284,6 +302,14 @@ public sealed interface Operation extends Encodable {
               .writeLong(creditLimit)
               .writeLong(versionMillis);
       case ApproveDeadlines unused -> writer.writeByte(APPROVE_DEADLINES);
+      case Reservation(UUID reference, UUID keyHash, long attempt) ->
+          writer
+              .writeByte(RESERVATION)
+              .writeLong(reference.getMostSignificantBits())
+              .writeLong(reference.getLeastSignificantBits())
+              .writeLong(keyHash.getMostSignificantBits())
+              .writeLong(keyHash.getLeastSignificantBits())
+              .writeLong(attempt);
       case Claim(int previousToken, int token, long firstSequence) ->
           writer.writeByte(CLAIM).writeInt(previousToken).writeInt(token).writeLong(firstSequence);
       case Malformed(String hex) -> writer.writeBytes(HexFormat.of().parseHex(hex));

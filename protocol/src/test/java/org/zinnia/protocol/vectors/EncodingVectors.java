@@ -89,6 +89,7 @@ final class EncodingVectors {
         new Operation.ApproveCreditLimit(accountId, 7000, 1_800_000_000_000L));
     addValue("approve_deadlines", new Operation.ApproveDeadlines());
     addValue("claim", new Operation.Claim(7, Integer.MAX_VALUE, 1L << 40));
+    addValue("reservation", new Operation.Reservation(new UUID(1, -2), new UUID(-3, 4), 1L << 40));
     addValue("cancel_with_key_hash", new Operation.Cancel(new UUID(1, -2)));
     addValue("malformed", new Operation.Malformed("ff".repeat(Operation.LENGTH)));
   }
