@@ -12,6 +12,8 @@ public interface LimitFinality {
   LimitFinality ALL_FINAL = (_, _) -> true;
 
   /**
+   * Returns whether the limits are final for this transfer.
+   *
    * @param position the index of the transfer within the whole block
    * @param limitHeight the height of the block that set the limits or registered the gateway
    */
