@@ -35,6 +35,8 @@ public final class EventFeed implements AutoCloseable {
    * @param mayRepeat whether the feed went back for omitted events, or below a final height after a
    *     recovery, and so may repeat events
    * @param failoverReason why the feed left its first replica, or null while it is there
+   * @param isFromOwnReceipts whether the feed has built {@code reversals} from the events that it
+   *     delivered, because no replica could list them. They can then name too few culprits.
    */
   public record Batch(
       List<Receipt> transfers,
@@ -45,7 +47,8 @@ public final class EventFeed implements AutoCloseable {
       long completeHeight,
       boolean hasMoreReversals,
       boolean mayRepeat,
-      @Nullable String failoverReason) {}
+      @Nullable String failoverReason,
+ boolean isFromOwnReceipts) {}
 
   private final FeedTransport transport;
   private final Supplier<List<Integer>> listBanks;
@@ -53,6 +56,10 @@ public final class EventFeed implements AutoCloseable {
   private final boolean includeSaved;
   private final boolean includeOpenings;
   private final int ownBank;
+  private final NonFinalEvents nonFinalEvents;
+
+  /** While it is set, the streams are not read. */
+  private @Nullable EventWithdrawal withdrawal;
 
   /** Those since the last batch. */
   private final List<UnavailableException> failures = new ArrayList<>();
@@ -93,6 +100,7 @@ public final class EventFeed implements AutoCloseable {
     this.tracker = tracker;
     this.includeSaved = includeSaved;
     ownBank = tracker.getDeliveredPosition().getBank();
+    nonFinalEvents = new NonFinalEvents(tracker.getMaximumHeight());
     epoch = transport.getHistory().getEpoch();
     banks = listBanks.get();
     tracker.distrustProvenReplicas(transport.getHistory());
@@ -119,6 +127,9 @@ public final class EventFeed implements AutoCloseable {
     if (isClosed) {
       throw new UnavailableException("the feed is closed");
     }
+    if (withdrawal != null) {
+      return pollWithdrawal(withdrawal);
+    }
     try {
       Batch batch = pollStreams();
       if (batch != null) {
@@ -127,17 +138,20 @@ public final class EventFeed implements AutoCloseable {
       return batch;
     } catch (LostBranchException exception) {
       moveStream(stream.getReplicaBank(), RETRY_INTERVAL_MILLIS);
-      throw exception;
+      startWithdrawal(exception);
     } catch (UnavailableException exception) {
       failOver(Objects.requireNonNull(exception.getMessage()), RETRY_INTERVAL_MILLIS);
       failures.add(exception);
-      if (failures.size() < banks.size()) {
-        return null;
+      if (failures.size() >= banks.size()) {
+        UnavailableException first = failures.getFirst();
+        failures.clear();
+        if (!stream.isDisplaceable()) {
+          throw first;
+        }
+        startWithdrawal(first);
       }
-      UnavailableException first = failures.getFirst();
-      failures.clear();
-      throw first;
     }
+    return null;
   }
 
   @Override
@@ -145,6 +159,44 @@ public final class EventFeed implements AutoCloseable {
     isClosed = true;
     stream.close();
     closeSecondStream(0);
+  }
+
+  /** Throws {@code cause} unless this feed has the receipts of all events that are not final. */
+  private void startWithdrawal(UnavailableException cause) {
+    List<Receipt> events =
+        nonFinalEvents.listEventsAbove(tracker.createRestartCursor(epoch).getStartHeight());
+    if (events == null) {
+      throw cause;
+    }
+    int bank = banks.contains(ownBank) ? ownBank : stream.getReplicaBank();
+    withdrawal = new EventWithdrawal(transport, bank, events, cause);
+  }
+
+  private @Nullable Batch pollWithdrawal(EventWithdrawal current) throws InterruptedException {
+    // A failure ends the attempt.
+    withdrawal = null;
+    if (!current.pollReplica(POLL_MILLIS)) {
+      withdrawal = current;
+      return null;
+    }
+    Wire.EventCursor cursor = tracker.createRestartCursor(epoch);
+    tracker.restartFeed(cursor, current.getSurvivingHeight());
+    failures.clear();
+    moveStream(banks.getFirst(), 0);
+    Batch batch =
+        new Batch(
+            List.of(),
+            current.getReversals(),
+            tracker.createCursor(),
+            /* isStale= */ true,
+            current.getReplicaBank(),
+            cursor.getStartHeight(),
+            /* hasMoreReversals= */ true,
+            /* mayRepeat= */ false,
+            null,
+            /* isFromOwnReceipts= */ true);
+    nonFinalEvents.recordBatch(batch);
+    return batch;
   }
 
   private @Nullable Batch pollStreams() throws InterruptedException {
@@ -166,10 +218,7 @@ public final class EventFeed implements AutoCloseable {
       if (!source.lacksReversals() || !isTrusted(source)) {
         throw exception;
       }
-      throw new LostBranchException(
-          source.getReplicaBank(),
-          tracker.getDeliveredPosition().toBuilder().setEpoch(epoch).build(),
-          tracker.getConfirmedFinalHeight());
+      throw new LostBranchException(source.getReplicaBank(), tracker.createRestartCursor(epoch));
     }
   }
 
@@ -199,7 +248,11 @@ public final class EventFeed implements AutoCloseable {
                 : position.getHeight(),
             verified.reversalState() != Wire.EventBatch.Reversals.REVERSALS_DELIVERED,
             mayRepeat,
-            replicaBank == banks.getFirst() ? null : failoverReason);
+            replicaBank == banks.getFirst() ? null : failoverReason,
+ /* isFromOwnReceipts= */ false);
+    if (includeSaved) {
+      nonFinalEvents.recordBatch(batch);
+    }
     if (isStalled && banks.size() > 1) {
       // A probe cannot tell that a replica which claims to be current will stall again.
       failOver(

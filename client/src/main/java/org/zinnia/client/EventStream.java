@@ -63,6 +63,11 @@ final class EventStream implements AutoCloseable {
     return lacksReversals;
   }
 
+  /** See {@link FeedVerifier#isDisplaceable}. */
+  boolean isDisplaceable() {
+    return verifier.isDisplaceable(transport.getHistory());
+  }
+
   /** Returns whether the replica keeps sending batches that do not advance the feed. */
   boolean isStalled() {
     return idleBatchCount >= STALL_BATCH_COUNT
@@ -101,7 +106,9 @@ final class EventStream implements AutoCloseable {
       return null;
     }
     if (batch.hasWithdrawAboveHeight()) {
-      verifier.requireDisplaceablePosition(history);
+      InvalidDataException.require(
+          isDisplaceable(),
+          "withdraw_above_height is set, but the cursor has no saved block of a closed epoch");
       lacksReversals = true;
       throw new UnavailableException("it lacks the blocks or the culprits of displaced events");
     }

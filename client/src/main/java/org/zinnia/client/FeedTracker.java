@@ -91,8 +91,36 @@ final class FeedTracker {
     return getDelivered().getPosition();
   }
 
-  long getConfirmedFinalHeight() {
-    return confirmed.getPosition().getFinalHeight();
+  /** Returns a cursor for a new feed that has no event above the confirmed final height. */
+  Wire.EventCursor createRestartCursor(int epoch) {
+    Wire.EventCursor position = confirmed.getPosition();
+    return Wire.EventCursor.newBuilder()
+        .setChainId(position.getChainId())
+        .setBank(position.getBank())
+        .setEpoch(epoch)
+        .setStartHeight(Math.max(position.getFinalHeight(), position.getStartHeight()))
+        .build();
+  }
+
+  /**
+   * Continues from {@code cursor}, a result of {@link #createRestartCursor}. The caller keeps the
+   * events up to {@code repeatedHeight}, and has withdrawn the later ones. Reversals can
+   * repeat at any height.
+   */
+  void restartFeed(Wire.EventCursor cursor, long repeatedHeight) {
+    confirmed = createMark(cursor.toBuilder().setHeight(cursor.getStartHeight()).build(), 0);
+    audit = null;
+    state.clearDelivered().clearClosedEpochMarks().clearConfirmingBanks();
+    state.clearAnchors().addAnchors(confirmed).setRepeatedHeight(Math.max(1, repeatedHeight));
+  }
+
+  /** Returns a height above which no event has been delivered. */
+  long getMaximumHeight() {
+    long height = Math.max(getDeliveredPosition().getHeight(), state.getRepeatedHeight());
+    for (Wire.FeedState.Mark mark : state.getClosedEpochMarksList()) {
+      height = Math.max(height, mark.getPosition().getHeight());
+    }
+    return height;
   }
 
   /** Returns whether the feed is passing again over blocks that it has delivered. */

@@ -18,7 +18,15 @@ interface FeedTransport {
     void cancel();
   }
 
+  /** One SubmitReceipt call. */
+  interface ReceiptCall {
+    /** Returns null after the timeout. Throws {@link UnavailableException} if the call has failed. */
+    Wire.@Nullable SubmitReceiptResponse pollResponse(long timeoutMillis) throws InterruptedException;
+  }
+
   Call startCall(int bank, Wire.WatchEventsRequest request);
+
+  ReceiptCall submitReceipt(int bank, Wire.SubmitReceiptRequest request);
 
   /**
    * Verifies the epoch records in {@code view}, and adds them to the history. Throws {@link

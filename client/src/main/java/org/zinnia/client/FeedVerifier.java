@@ -107,11 +107,18 @@ final class FeedVerifier {
             || position.getHeight() != previous.getHeight());
   }
 
-  /** Throws unless a recovery in {@code history} can have displaced saved events of this feed. */
-  void requireDisplaceablePosition(EpochHistory history) {
+  /** Returns whether a recovery in {@code history} can have displaced saved events of this feed. */
+  boolean isDisplaceable(EpochHistory history) {
+    return includeSaved && computeSettledHeight(history) < position.getHeight();
+  }
+
+  /** Throws if the verified {@code current} receipt of a reversal can be displaced itself. */
+  static void requireSurvivingReceipt(@Nullable Receipt current, EpochHistory history) {
     InvalidDataException.require(
-        includeSaved && computeSettledHeight(history) < position.getHeight(),
-        "withdraw_above_height is set, but the cursor has no saved block of a closed epoch");
+        current == null
+            || history.classifyBlockProof(current.blockProof())
+                != BlockVerdict.CERTIFIED_IN_CLOSED_EPOCH,
+        "a current receipt is certified only in a closed epoch");
   }
 
   /** Most blocks of a long fork can have nothing for this bank. */
@@ -172,10 +179,7 @@ final class FeedVerifier {
       }
       if (current != null && verifiedProofs.add(current.blockProof())) {
         reversal.verifyCurrentReceipt(history);
-        InvalidDataException.require(
-            history.classifyBlockProof(current.blockProof())
-                != BlockVerdict.CERTIFIED_IN_CLOSED_EPOCH,
-            "a current receipt is certified only in a closed epoch");
+        requireSurvivingReceipt(current, history);
       }
       if (displaced.leafIndex() > reversedLeafIndexes.getOrDefault(blockProof.header(), -1)) {
         reversedLeafIndexes.put(blockProof.header(), displaced.leafIndex());

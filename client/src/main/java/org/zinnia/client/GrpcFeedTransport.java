@@ -5,6 +5,10 @@ import io.grpc.Channel;
 import io.grpc.ClientCall;
 import io.grpc.Metadata;
 import io.grpc.Status;
+import java.util.Objects;
+import java.util.concurrent.TimeoutException;
+import java.util.concurrent.ExecutionException;
+import java.util.concurrent.Future;
 import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.LinkedBlockingQueue;
 import java.util.concurrent.TimeUnit;
@@ -32,6 +36,24 @@ record GrpcFeedTransport(ClientRuntime runtime, Caller caller) implements FeedTr
     call.sendMessage(request);
     call.halfClose();
     return queued;
+  }
+
+  @Override
+  public ReceiptCall submitReceipt(int bank, Wire.SubmitReceiptRequest request) {
+    Future<Wire.SubmitReceiptResponse> response =
+        caller.callReplica(
+            bank, GatewayServiceGrpc.getSubmitReceiptMethod(), request, true, FanOut.CALL_TIMEOUT_MILLIS);
+    return timeoutMillis -> {
+      try {
+        return response.get(
+            caller.getLoop().isCurrentThread() ? 0 : timeoutMillis, TimeUnit.MILLISECONDS);
+      } catch (TimeoutException exception) {
+        return null;
+      } catch (ExecutionException exception) {
+        throw new UnavailableException(
+            Caller.describeFailure(Objects.requireNonNullElse(exception.getCause(), exception)));
+      }
+    };
   }
 
   @Override

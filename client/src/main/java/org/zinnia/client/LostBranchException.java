@@ -3,8 +3,9 @@ package org.zinnia.client;
 import org.zinnia.client.grpc.Wire;
 
 /**
- * A recovery displaced saved events that a feed has delivered, and their reversals do not exist: no
- * replica holds the blocks, or nobody is proven. In one transaction, withdraw the events above
+ * A recovery displaced saved events of a feed, and neither side can build their reversals: no
+ * replica holds the blocks or the culprits, and the feed lacks the receipts, because an earlier one
+ * delivered them or they are too many. In one transaction, withdraw the events above
  * {@link #getHeight} and store {@link #getCursor}. A new feed with that cursor delivers those that
  * survived again.
  */
@@ -13,18 +14,7 @@ public final class LostBranchException extends UnavailableException {
 
   private final Wire.EventCursor cursor;
 
-  LostBranchException(int replicaBank, Wire.EventCursor position, long height) {
-    this(
-        replicaBank,
-        Wire.EventCursor.newBuilder()
-            .setChainId(position.getChainId())
-            .setBank(position.getBank())
-            .setEpoch(position.getEpoch())
-            .setStartHeight(Math.max(height, position.getStartHeight()))
-            .build());
-  }
-
-  private LostBranchException(int replicaBank, Wire.EventCursor cursor) {
+  LostBranchException(int replicaBank, Wire.EventCursor cursor) {
     super(
         "replica %d: displaced events have no reversals; withdraw the events above height %d and resume with that start_height"
             .formatted(replicaBank, cursor.getStartHeight()));

@@ -304,6 +304,63 @@ class EventFeedTest {
             LostBranchException.class, lost -> assertThat(lost.getHeight()).isZero());
   }
 
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void buildsTheReversalsOfALostBranchFromItsOwnReceipts(boolean hasCulprits) throws Exception {
+    Receipt displaced = loseSecondCredit();
+    replicas.hasCulprits = hasCulprits;
+    if (hasCulprits) {
+      replicas.stoppedBanks.addAll(List.of(2, 3));
+    } else {
+      replicas.edits.put(2, batch -> batch.setWithdrawAboveHeight(0));
+    }
+
+    var withdrawal = feed.readBatch();
+
+    assertThat(withdrawal.isFromOwnReceipts()).isTrue();
+    assertThat(withdrawal.reversals()).map(EventId::of).containsExactly(EventId.of(displaced));
+    replicas.stoppedBanks.clear();
+    replicas.edits.clear();
+    batches.clear();
+    feed = openFeedOfBankTwo(withdrawal.cursor());
+    readUntil(batch -> batch.completeHeight() == 2);
+    assertThat(listAmounts()).containsExactly(7L, 9L);
+    assertThat(batches.getFirst().mayRepeat()).isTrue();
+  }
+
+  @Test
+  void acceptsNoReversalWithoutCulpritsBeforeItsOwnReplicaReportsALostBranch() throws Exception {
+    loseSecondCredit();
+    replicas.hasCulprits = false;
+    replicas.stoppedBanks.addAll(List.of(2, 3));
+
+    assertThatThrownBy(feed::readBatch).isExactlyInstanceOf(UnavailableException.class);
+  }
+
+  @Test
+  void reportsALostBranchWhoseEventsAnEarlierFeedDelivered() throws Exception {
+    loseSecondCredit();
+    feed = openFeedOfBankTwo(batches.getLast().cursor());
+    replicas.edits.put(2, batch -> batch.setWithdrawAboveHeight(0));
+
+    assertThatThrownBy(feed::readBatch).isInstanceOf(LostBranchException.class);
+    assertThatThrownBy(feed::readBatch).isInstanceOf(LostBranchException.class);
+  }
+
+  /** Delivers the saved credits 7 and 8. A recovery keeps the first, and 9 follows it. */
+  private Receipt loseSecondCredit() throws Exception {
+    replicas.answersReceipts = true;
+    replicas.edits.put(2, batch -> batch.setCursor(batch.getCursorBuilder().clearFinalHeight()));
+    feed = openFeedOfBankTwo(Wire.EventCursor.getDefaultInstance());
+    creditBankTwo(7);
+    creditBankTwo(8);
+    Receipt displaced = readUntil(batch -> batch.completeHeight() == 2).transfers().getFirst();
+    replicas.chain.recoverFromFork(1);
+    creditBankTwo(9);
+    replicas.chain.certifyCheckpoint();
+    return displaced;
+  }
+
   @Test
   void withdrawsNoEventOfTheCurrentEpochOnAReplicasRequest() throws Exception {
     feed = openFeedOfBankTwo(Wire.EventCursor.getDefaultInstance());

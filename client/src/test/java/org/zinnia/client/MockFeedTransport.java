@@ -1,5 +1,7 @@
 package org.zinnia.client;
 
+import org.zinnia.protocol.receipt.ReversalProof;
+import org.zinnia.protocol.evidence.Proof;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
@@ -34,6 +36,8 @@ final class MockFeedTransport implements FeedTransport {
   final Set<Integer> silentCallIndexes = new HashSet<>();
 
   int callCount;
+  boolean answersReceipts;
+  boolean hasCulprits = true;
 
   /** If not negative, a call goes back to this height first. */
   long forkHeight = -1;
@@ -101,6 +105,26 @@ final class MockFeedTransport implements FeedTransport {
 
       @Override
       public void cancel() {}
+    };
+  }
+
+  /** A block that is not in {@link #chain} must be above the winner of the last recovery. */
+  @Override
+  public ReceiptCall submitReceipt(int bank, Wire.SubmitReceiptRequest request) {
+    return _ -> {
+      if (!answersReceipts) {
+        throw new UnavailableException("connection refused");
+      }
+      Receipt receipt = WireCodec.decodeValue(request.getReceipt(), Receipt::read);
+      Receipt current = chain.findReceipt(receipt.content().sequence());
+      var response = Wire.SubmitReceiptResponse.newBuilder();
+      if (current != null && current.blockProof().header().equals(receipt.blockProof().header())) {
+        return response.setBlockProof(WireCodec.encodeValue(current.blockProof())).build();
+      }
+      var proofs = hasCulprits ? getHistory().getRecords().getLast().getAllProofs() : List.<Proof>of();
+      return response
+          .setReversalProof(WireCodec.encodeValue(new ReversalProof(receipt, null, proofs, null)))
+          .build();
     };
   }
 

@@ -10,7 +10,7 @@ import java.util.UUID;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.params.provider.ValueSource;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.zinnia.client.EventFeed;
 import org.zinnia.client.EventId;
 import org.zinnia.client.GatewayClient;
@@ -64,6 +64,7 @@ class UnprovenReversalTest {
   private final Map<EventId, Long> bookedHeights = new HashMap<>();
   private Wire.EventCursor cursor = Wire.EventCursor.getDefaultInstance();
   private EventFeed feed;
+  private boolean hasLostBranchException;
 
   @Test
   void reportsTheReversalAndSubmitsTheTransferAgain() {
@@ -105,15 +106,22 @@ class UnprovenReversalTest {
     assertThat(reversals.getFirst().current()).isNull();
   }
 
-  /** Bank 1 keeps its replica, and bank 2 gets a fresh seat. */
+  /**
+   * Bank 1 keeps its replica, and bank 2 gets a fresh seat. Only a reopened feed lacks the event's
+   * receipt.
+   */
   @ParameterizedTest
-  @ValueSource(ints = {1, 2})
-  void withdrawsTheEventsOfTheLostBranchAndResumesTheFeed(int bank) {
+  @CsvSource({"1, false", "1, true", "2, false", "2, true"})
+  void withdrawsTheEventsOfTheLostBranchAndResumesTheFeed(int bank, boolean reopensFeed) {
     Submission submission = saveTransfer();
     EventId displaced = EventId.of(submission.getCurrentResult().receipt());
     openFeed(bank);
     pollFeed(bank);
     simulation.runUntil(() -> bookedHeights.containsKey(displaced), TIMEOUT_MILLIS);
+    if (reopensFeed) {
+      feed.close();
+      openFeed(bank);
+    }
 
     replaceDestroyedReplicas();
 
@@ -123,6 +131,7 @@ class UnprovenReversalTest {
     simulation.runUntil(
         () -> submission.getFinal().isDone() && bookedHeights.size() == 2, TIMEOUT_MILLIS);
     assertThat(bookedHeights).containsKey(EventId.of(submission.getFinal().join().receipt()));
+    assertThat(hasLostBranchException).isEqualTo(reopensFeed);
   }
 
   /** One earlier transfer is final. */
@@ -197,6 +206,7 @@ class UnprovenReversalTest {
         cursor = batch.cursor();
       }
     } catch (LostBranchException exception) {
+      hasLostBranchException = true;
       bookedHeights.values().removeIf(height -> height > exception.getHeight());
       cursor = exception.getCursor();
       feed.close();

@@ -4,6 +4,8 @@ import it.unimi.dsi.fastutil.longs.Long2LongMap;
 import it.unimi.dsi.fastutil.longs.Long2LongOpenHashMap;
 import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
 import it.unimi.dsi.fastutil.longs.LongSet;
+import java.util.Set;
+import java.util.HashSet;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.Objects;
@@ -27,6 +29,10 @@ final class FeedCheck {
   private final int bank;
   private final boolean isFinalFeed;
   private final Map<BlockId, BlockEvents> blocks = new HashMap<>();
+
+  /** The displaced blocks of which a replica has listed a reversal in this feed. */
+  private final Set<BlockId> listedBlocks = new HashSet<>();
+
   private int highestEpoch;
   private long lastBatchMicros;
   private final Map<BlockId, Long> deliveryMicrosByBlock = new HashMap<>();
@@ -53,6 +59,9 @@ final class FeedCheck {
       block.events.remove(key);
       block.reversalMicros.put(key, event.timeMicros());
       lastReversalMicros = event.timeMicros();
+      if (!event.isFromOwnReceipt()) {
+        listedBlocks.add(event.block().id());
+      }
     } else {
       block.events.add(key);
       deliveryMicrosByBlock.put(event.block().id(), event.timeMicros());
@@ -82,8 +91,8 @@ final class FeedCheck {
   }
 
   /**
-   * A bank that books only final events must still learn that a saved transfer was reverted. No
-   * replica can list the reversals of a lost branch.
+   * A bank that books only final events must still learn that a saved transfer was reverted. In an
+   * epoch with a lost branch, that holds for each block that a replica has listed in either feed.
    */
   void checkReversals(
       FeedCheck savedFeed,
@@ -93,13 +102,17 @@ final class FeedCheck {
     savedFeed.blocks.forEach(
         (id, savedBlock) -> {
           BlockEvents block = blocks.get(id);
+          boolean isBlockLost =
+              isBranchLostInEpoch.test(savedBlock.epoch)
+                  && !savedFeed.listedBlocks.contains(id)
+                  && !listedBlocks.contains(id);
           for (Long2LongMap.Entry reversal : savedBlock.reversalMicros.long2LongEntrySet()) {
             long key = reversal.getLongKey();
             TransferTable.Row transfer = transfers.findTransfer(getGateway(key), getSequence(key));
             if (transfer != null
                 && transfer.hasFlag(TransferTable.Flag.HAS_REVERSAL_PROOF)
                 && savedBlock.epoch < highestEpoch
-                && !isBranchLostInEpoch.test(savedBlock.epoch)
+                && !isBlockLost
                 && reversal.getLongValue() + REVERSAL_DELAY_MICROS < lastBatchMicros) {
               verdicts.checkCase(
                   Promise.FEED_MATCHES_HISTORY,

@@ -62,7 +62,7 @@ final class FeedProbe {
       } catch (LostBranchException exception) {
         nonFinalEvents.values().stream()
             .filter(receipt -> getHeight(receipt) > exception.getHeight())
-            .forEach(receipt -> recorder.recordFeedEvent(bank, receipt, true, isFinalFeed));
+            .forEach(receipt -> recorder.recordFeedEvent(bank, receipt, true, isFinalFeed, true));
         nonFinalEvents.clear();
         cursor = exception.getCursor();
       } catch (UnavailableException | RejectedExecutionException exception) {

@@ -127,8 +127,8 @@ final class GatewayRecorder implements GatewayListener, Closeable {
   void recordFeedBatch(int bank, boolean isFinalFeed, EventFeed.Batch batch) {
     batch
         .reversals()
-        .forEach(proof -> recordFeedEvent(bank, proof.displacedReceipt(), true, isFinalFeed));
-    batch.transfers().forEach(receipt -> recordFeedEvent(bank, receipt, false, isFinalFeed));
+        .forEach(proof -> recordFeedEvent(bank, proof.displacedReceipt(), true, isFinalFeed, batch.isFromOwnReceipts()));
+    batch.transfers().forEach(receipt -> recordFeedEvent(bank, receipt, false, isFinalFeed, false));
     writer.writeRecord(
         new TrafficRecord.FeedCursor(
             WallClock.getMicros(), bank, batch.cursor().getHeight(), isFinalFeed));
@@ -208,7 +208,7 @@ final class GatewayRecorder implements GatewayListener, Closeable {
     writer.close();
   }
 
-  void recordFeedEvent(int bank, Receipt receipt, boolean isReversal, boolean isFinalFeed) {
+  void recordFeedEvent(int bank, Receipt receipt, boolean isReversal, boolean isFinalFeed, boolean isFromOwnReceipt) {
     writer.writeRecord(
         new TrafficRecord.FeedEvent(
             WallClock.getMicros(),
@@ -217,7 +217,7 @@ final class GatewayRecorder implements GatewayListener, Closeable {
             receipt.content().sequence(),
             describeBlock(receipt.blockProof()),
             isReversal,
-            isFinalFeed));
+            isFinalFeed, isFromOwnReceipt));
   }
 
   private TrafficRecord.CertifiedBlock describeBlock(BlockProof proof) {

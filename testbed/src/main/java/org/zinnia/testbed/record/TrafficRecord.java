@@ -37,7 +37,11 @@ public sealed interface TrafficRecord {
       long timeMicros, int replica, ReplicaState state, int transferCount, boolean isRetryable)
       implements TrafficRecord {}
 
-  /** A verified event of {@code bank}'s feed. A reversal names the displaced block. */
+  /**
+   * A verified event of {@code bank}'s feed. A reversal names the displaced block.
+   *
+   * @param isFromOwnReceipt whether it is a reversal that no replica listed
+   */
   record FeedEvent(
       long timeMicros,
       int bank,
@@ -45,7 +49,8 @@ public sealed interface TrafficRecord {
       long sequence,
       CertifiedBlock block,
       boolean isReversal,
-      boolean isFinalFeed)
+      boolean isFinalFeed,
+      boolean isFromOwnReceipt)
       implements TrafficRecord {}
 
   /** The feed of {@code bank} has delivered its events up to {@code height}. */

@@ -108,6 +108,7 @@ public final class TrafficRecordReader {
               input.readNumber(),
               readBlock(),
               input.readBoolean(),
+              input.readBoolean(),
               input.readBoolean());
       case FEED_CURSOR ->
           new TrafficRecord.FeedCursor(

@@ -8,7 +8,7 @@ import java.util.Map;
 
 /** Writes about 33 bytes for a transfer with its receipt. Thread-safe. */
 public final class TrafficRecordWriter implements Closeable {
-  static final String FORMAT = "zinnia-gateway-records-6";
+  static final String FORMAT = "zinnia-gateway-records-7";
 
   /** Ordinals are part of the format. {@code BLOCK} defines the next block index. */
   enum Tag {
@@ -85,7 +85,8 @@ public final class TrafficRecordWriter implements Closeable {
             .writeNumber(event.sequence())
             .writeNumber(blockIndexes.size() - 1 - blockIndex)
             .writeBoolean(event.isReversal())
-            .writeBoolean(event.isFinalFeed());
+            .writeBoolean(event.isFinalFeed())
+.writeBoolean(event.isFromOwnReceipt());
       }
       case TrafficRecord.FeedCursor cursor ->
           writeTag(Tag.FEED_CURSOR, record)

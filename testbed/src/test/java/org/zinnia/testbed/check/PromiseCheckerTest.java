@@ -406,7 +406,8 @@ class PromiseCheckerTest {
                     event.sequence(),
                     new TrafficRecord.CertifiedBlock(block.id(), 1, block.isReplay(), true),
                     false,
-                    true);
+                    true,
+                    false);
               }
               default -> record;
             });
