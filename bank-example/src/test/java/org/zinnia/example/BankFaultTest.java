@@ -17,7 +17,6 @@ import org.h2.tools.Server;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
-import org.junit.jupiter.api.condition.EnabledIfSystemProperty;
 import org.junit.jupiter.api.io.CleanupMode;
 import org.junit.jupiter.api.io.TempDir;
 import org.zinnia.client.LinkShaper;
@@ -26,10 +25,9 @@ import org.zinnia.testbed.layout.ClusterDirectory;
 
 /**
  * Two banks run two instances each, which share only a database server. They are killed and paused
- * at random, and are on different sides of each fork. It takes four minutes: {@code scripts/test
- * -pl bank-example -am -Dtest=BankFaultTest -Dbank.seed=1}.
+ * at random, and are on different sides of each fork. It takes four minutes. The system property
+ * {@code bank.seed} selects other faults.
  */
-@EnabledIfSystemProperty(named = "bank.seed", matches = "[0-9]+")
 @Timeout(900)
 class BankFaultTest {
   private static final String SCENARIO =
@@ -56,7 +54,7 @@ class BankFaultTest {
   @TempDir(cleanup = CleanupMode.ON_SUCCESS)
   Path directory;
 
-  private final Random random = new Random(Long.getLong("bank.seed"));
+  private final Random random = new Random(Long.getLong("bank.seed", 1));
   private final List<Process> processes = new ArrayList<>();
   private final List<Instance> instances = new ArrayList<>();
   private final List<TestBank> banks = new ArrayList<>();

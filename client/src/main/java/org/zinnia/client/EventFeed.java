@@ -48,7 +48,7 @@ public final class EventFeed implements AutoCloseable {
       boolean hasMoreReversals,
       boolean mayRepeat,
       @Nullable String failoverReason,
- boolean isFromOwnReceipts) {}
+      boolean isFromOwnReceipts) {}
 
   private final FeedTransport transport;
   private final Supplier<List<Integer>> listBanks;
@@ -249,7 +249,7 @@ public final class EventFeed implements AutoCloseable {
             verified.reversalState() != Wire.EventBatch.Reversals.REVERSALS_DELIVERED,
             mayRepeat,
             replicaBank == banks.getFirst() ? null : failoverReason,
- /* isFromOwnReceipts= */ false);
+            /* isFromOwnReceipts= */ false);
     if (includeSaved) {
       nonFinalEvents.recordBatch(batch);
     }

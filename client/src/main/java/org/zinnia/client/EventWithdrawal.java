@@ -105,7 +105,8 @@ final class EventWithdrawal {
     }
     ReversalProof answer = WireCodec.decodeValue(response.getReversalProof(), ReversalProof::read);
     Receipt current = answer.current();
-    ReversalProof reversal = new ReversalProof(event, answer.displacement(), answer.proofs(), current);
+    ReversalProof reversal =
+        new ReversalProof(event, answer.displacement(), answer.proofs(), current);
     if (cause instanceof LostBranchException) {
       reversal.verifyWithoutCulpritBound(history);
     } else {

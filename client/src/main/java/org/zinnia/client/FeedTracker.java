@@ -104,8 +104,8 @@ final class FeedTracker {
 
   /**
    * Continues from {@code cursor}, a result of {@link #createRestartCursor}. The caller keeps the
-   * events up to {@code repeatedHeight}, and has withdrawn the later ones. Reversals can
-   * repeat at any height.
+   * events up to {@code repeatedHeight}, and has withdrawn the later ones. Reversals can repeat at
+   * any height.
    */
   void restartFeed(Wire.EventCursor cursor, long repeatedHeight) {
     confirmed = createMark(cursor.toBuilder().setHeight(cursor.getStartHeight()).build(), 0);

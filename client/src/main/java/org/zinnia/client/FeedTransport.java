@@ -20,8 +20,11 @@ interface FeedTransport {
 
   /** One SubmitReceipt call. */
   interface ReceiptCall {
-    /** Returns null after the timeout. Throws {@link UnavailableException} if the call has failed. */
-    Wire.@Nullable SubmitReceiptResponse pollResponse(long timeoutMillis) throws InterruptedException;
+    /**
+     * Returns null after the timeout. Throws {@link UnavailableException} if the call has failed.
+     */
+    Wire.@Nullable SubmitReceiptResponse pollResponse(long timeoutMillis)
+        throws InterruptedException;
   }
 
   Call startCall(int bank, Wire.WatchEventsRequest request);

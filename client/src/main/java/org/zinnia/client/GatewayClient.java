@@ -347,8 +347,13 @@ public final class GatewayClient implements AutoCloseable {
   /**
    * For a client without a journal directory, whose numbers all come from an {@link OrderTable}.
    */
-  Submission submitOrder(Order order) {
-    return registry.registerOrder(order);
+  Submission submitOrder(Order order, boolean isKnownUsed) {
+    return registry.registerOrder(order, isKnownUsed);
+  }
+
+  /** For such a client: the ledger skips its entries unless {@code token} is current. */
+  void setClaimToken(int token) {
+    loop.execute(() -> tracker.setClaimToken(token));
   }
 
   private void start() {

@@ -6,12 +6,12 @@ import io.grpc.ClientCall;
 import io.grpc.Metadata;
 import io.grpc.Status;
 import java.util.Objects;
-import java.util.concurrent.TimeoutException;
+import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.Future;
-import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.LinkedBlockingQueue;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.TimeoutException;
 import org.jspecify.annotations.Nullable;
 import org.zinnia.client.grpc.GatewayServiceGrpc;
 import org.zinnia.client.grpc.Wire;
@@ -42,7 +42,11 @@ record GrpcFeedTransport(ClientRuntime runtime, Caller caller) implements FeedTr
   public ReceiptCall submitReceipt(int bank, Wire.SubmitReceiptRequest request) {
     Future<Wire.SubmitReceiptResponse> response =
         caller.callReplica(
-            bank, GatewayServiceGrpc.getSubmitReceiptMethod(), request, true, FanOut.CALL_TIMEOUT_MILLIS);
+            bank,
+            GatewayServiceGrpc.getSubmitReceiptMethod(),
+            request,
+            true,
+            FanOut.CALL_TIMEOUT_MILLIS);
     return timeoutMillis -> {
       try {
         return response.get(

@@ -5,8 +5,8 @@ import org.zinnia.client.grpc.Wire;
 /**
  * A recovery displaced saved events of a feed, and neither side can build their reversals: no
  * replica holds the blocks or the culprits, and the feed lacks the receipts, because an earlier one
- * delivered them or they are too many. In one transaction, withdraw the events above
- * {@link #getHeight} and store {@link #getCursor}. A new feed with that cursor delivers those that
+ * delivered them or they are too many. In one transaction, withdraw the events above {@link
+ * #getHeight} and store {@link #getCursor}. A new feed with that cursor delivers those that
  * survived again.
  */
 public final class LostBranchException extends UnavailableException {

@@ -1,5 +1,6 @@
 package org.zinnia.client;
 
+import org.zinnia.client.journal.ClientJournal;
 import org.zinnia.protocol.entry.Operation;
 
 /** A row of an {@link OrderTable}. Its operation can execute only under {@code sequence}. */
@@ -20,6 +21,10 @@ public record Order(
     CANCELLED,
     /** Another entry has used the number; see {@link OrderTable#skipSequences}. */
     SUPERSEDED
+  }
+
+  Operation.Cancel createCancel() {
+    return ClientJournal.createCancel(idempotencyKey);
   }
 
   Order withState(State newState) {

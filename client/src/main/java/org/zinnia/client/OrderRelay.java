@@ -10,7 +10,7 @@ import org.zinnia.protocol.receipt.Receipt;
 
 /**
  * Sends the open orders of an {@link OrderTable} and stores their final outcomes. Run one on every
- * host. They need no election, because they all send the same entries.
+ * host. The one with the newest claim sends, and another takes over if it stops.
  */
 public final class OrderRelay implements AutoCloseable {
   private static final long POLL_MILLIS = 20;
@@ -31,6 +31,7 @@ public final class OrderRelay implements AutoCloseable {
   private final DataSource database;
   private final Handler handler;
   private final RelayLoop loop = new RelayLoop();
+  private final TakeoverPolicy policy = new TakeoverPolicy();
   private final LastOrderFile lastOrder;
   private @Nullable OrderSession session;
 
@@ -76,7 +77,7 @@ public final class OrderRelay implements AutoCloseable {
   /** One step of {@link #run}. It does not wait for the log. */
   long pollDatabase() throws SQLException {
     if (session == null) {
-      session = new OrderSession(runtime, credentials, database, handler, lastOrder);
+      session = new OrderSession(runtime, credentials, database, handler, lastOrder, policy);
     }
     if (!session.pollDatabase()) {
       closeSession();

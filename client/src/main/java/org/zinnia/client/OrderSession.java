@@ -1,5 +1,6 @@
 package org.zinnia.client;
 
+import java.security.SecureRandom;
 import java.sql.Connection;
 import java.sql.SQLException;
 import java.util.ArrayList;
@@ -12,32 +13,36 @@ import java.util.concurrent.Future;
 import javax.sql.DataSource;
 import org.jspecify.annotations.Nullable;
 import org.zinnia.protocol.codec.InvalidDataException;
+import org.zinnia.protocol.entry.Claims;
+import org.zinnia.protocol.entry.Ids;
 import org.zinnia.protocol.entry.Operation;
-import org.zinnia.protocol.epoch.EpochRecord;
 import org.zinnia.protocol.receipt.Receipt;
 
 /**
  * The state of an {@link OrderRelay} between two failures of its database.
  *
  * <p>A database that was restored from a backup gives used numbers to new orders, and may accept a
- * paid order again. So a session first sends only the orders whose numbers the log has used, which
- * cannot pay anything, and the others once those have their own receipts. A lost order that is
- * still in flight is not in the log, so the relay also checks that the database has the newest one
- * that it has seen.
+ * paid order again. So a session first looks up the orders whose numbers the log has used, and
+ * requires their own receipts. A lost order that is still in flight is not in the log. If this host
+ * has sent it, {@link LastOrderFile} shows the loss. Otherwise the session's claim fences it: the
+ * session compares the database with the log once more after that, and only then sends.
  */
 final class OrderSession implements AutoCloseable {
-  /**
-   * How far the clock of the host that cancelled a late order may be ahead. Beyond it, the relay
-   * stops.
-   */
-  private static final long CLOCK_TOLERANCE_MILLIS = 2_000;
-
   private static final int WINDOW_SIZE = 32_768;
   private static final int TRANSACTION_ORDER_COUNT = 1_024;
   private static final long CANCEL_POLL_MILLIS = 250;
-  private static final long OUTCOME_CHECK_MILLIS = 1_000;
+  private static final long PROGRESS_POLL_MILLIS = 250;
 
-  private static final long KEY_CHECK_MILLIS = 10_000;
+  /** Also how long the oldest order must wait before the first survey. */
+  private static final long SURVEY_INTERVAL_MILLIS = 1_000;
+
+  /** A quorum can lag behind the receipt of the session's claim. */
+  private static final long CLAIM_SURVEY_INTERVAL_MILLIS = 100;
+
+  private static final long NO_ORDER = Long.MAX_VALUE;
+  private static final SecureRandom RANDOM = new SecureRandom();
+
+  private record Survey(SequenceSurvey.Result result, int epoch) {}
 
   private record SentOrder(Order order, Submission submission) {}
 
@@ -50,8 +55,12 @@ final class OrderSession implements AutoCloseable {
   private final LastOrderFile lastOrder;
   private final GatewayClient client;
   private final Caller caller;
-  private final int gatewayId;
-  private final CompletableFuture<SequenceSurvey.Result> survey;
+  private final Credentials credentials;
+  private final TakeoverPolicy policy;
+
+  /** No other session or host has it. An admin identity cannot claim, and has none. */
+  private final int token;
+
   private final NavigableMap<Long, SentOrder> sentOrders = new TreeMap<>();
 
   /** Numbers commit in ascending order, because each transaction locks the counter. */
@@ -60,69 +69,98 @@ final class OrderSession implements AutoCloseable {
   /** The number of outcomes in the next transaction. A long one loses every conflict. */
   private int groupSize = TRANSACTION_ORDER_COUNT;
 
-  /** When the log last showed that the database accounts for its entries. */
-  private long lastCurrentMillis;
+  private @Nullable CompletableFuture<Survey> pendingSurvey;
+  private SequenceSurvey.@Nullable Result survey;
 
-  private @Nullable CompletableFuture<Boolean> idleCheck;
-  private @Nullable CompletableFuture<SequenceSurvey.Result> keyCheck;
-  private long nextKeyCheckMillis;
+  /** That of the first survey, and so of the claim. */
+  private int startEpoch;
+
+  /** Whether {@link #survey} has been compared with the database, and acted on. */
+  private boolean isSurveyHandled;
+
+  /** The lowest open order that {@link #survey} lacks, among those below {@link #cursor}. */
+  private long unusedSequence = NO_ORDER;
+
+  private @Nullable CompletableFuture<Long> pendingClaim;
+
+  /** The number of the session's applied claim, or 0. */
+  private long claimSequence;
+
+  /** The lowest open order, or while {@link #isSending} the lowest of {@link #sentOrders}. */
+  private long oldestSequence = NO_ORDER;
+
+  private long oldestStartMillis;
+  private long claimMillis;
+  private long nextSurveyMillis;
   private long nextCancelPollMillis;
-  private long nextOutcomeCheckMillis;
-  private boolean isDatabaseVerified;
+  private long nextProgressPollMillis;
+  private boolean isSending;
 
   OrderSession(
       ClientRuntime runtime,
       Credentials credentials,
       DataSource database,
       OrderRelay.Handler handler,
-      LastOrderFile lastOrder) {
+      LastOrderFile lastOrder,
+      TakeoverPolicy policy) {
     this.lastOrder = lastOrder;
-    gatewayId = credentials.gatewayId();
+    this.policy = policy;
+    this.credentials = credentials;
+    int gatewayId = credentials.gatewayId();
+    token =
+        Ids.getGatewayIndex(gatewayId) == 0
+            ? Claims.NO_TOKEN
+            : RANDOM.nextInt(1, Integer.MAX_VALUE);
     this.runtime = runtime;
     this.database = database;
     this.handler = handler;
     table = new OrderTable(runtime.getHistory().getChainId(), gatewayId);
     client = GatewayClient.builder(runtime, credentials).open();
+    client.setClaimToken(token);
     caller = new Caller(runtime, credentials);
-    survey = startSurvey();
+    startSurvey();
   }
 
   /** Returns false if a new session must compare the database with the log. */
   boolean pollDatabase() throws SQLException {
     // The counter is read afterwards, so that it covers every number that the survey counts.
-    boolean isSurveyDone = survey.isDone();
-    boolean hasSurvey = isSurveyDone && !survey.isCompletedExceptionally();
-    OrderTable.Counter counter = verifyCounter(hasSurvey ? survey.resultNow().nextSequence() : 0);
-    if (!isSurveyDone) {
+    Future<Survey> done = pendingSurvey != null && pendingSurvey.isDone() ? pendingSurvey : null;
+    OrderTable.Counter counter =
+        verifyCounter(
+            done != null && done.state() == Future.State.SUCCESS
+                ? done.resultNow().result.nextSequence()
+                : 0);
+    if (done != null) {
+      acceptSurvey(done);
+    }
+    SequenceSurvey.Result used = survey;
+    if (used == null) {
       return true;
     }
-    requireAcceptedKey(survey);
-    if (survey.isCompletedExceptionally()) {
-      throw new UnavailableException(Caller.describeFailure(survey.exceptionNow()));
-    }
-    SequenceSurvey.Result used = survey.resultNow();
-    if (!storeOutcomes(counter.skippedSequence()) || hasLostOutcome()) {
+    boolean isNewEpoch = runtime.getHistory().getEpoch() != startEpoch;
+    if (!storeOutcomes(counter.skippedSequence())
+        || !pollProgress()
+        || (isSending ? isFenced(used, isNewEpoch) : isNewEpoch)) {
       return false;
     }
-    if (!isDatabaseVerified
-        && cursor >= used.nextSequence()
-        && sentOrders.values().stream()
-            .allMatch(sent -> sent.submission.getCurrentResult().receipt() != null)) {
-      isDatabaseVerified = true;
-      cursor = 0;
-      lastCurrentMillis = runtime.getNowMillis();
+    if (!isSending) {
+      pollTakeover(used);
     }
-    if (isIdle() && cursor < counter.nextSequence()) {
-      return pollIdleCheck();
+    if (isSending) {
+      submitOpenOrders(used, counter.nextSequence());
+      sendCancels();
     }
-    sendOpenOrders(used, counter.nextSequence());
-    sendCancels();
-    pollKeyCheck();
+    if (isSurveyDue(used)) {
+      startSurvey();
+    }
     return true;
   }
 
   @Override
   public void close() {
+    if (pendingClaim != null) {
+      pendingClaim.cancel(false);
+    }
     client.close();
   }
 
@@ -155,73 +193,139 @@ final class OrderSession implements AutoCloseable {
     return table.readCounter(connection, lastOrder.getRow()).hasLostOrders();
   }
 
-  /** Returns whether an order that the cursor has passed as final is open again. */
-  private boolean hasLostOutcome() throws SQLException {
-    if (!isDatabaseVerified || runtime.getNowMillis() < nextOutcomeCheckMillis) {
+  /** Returns false if an order that the cursor has passed as final is open again. */
+  private boolean pollProgress() throws SQLException {
+    long nowMillis = runtime.getNowMillis();
+    if (nowMillis < nextProgressPollMillis) {
+      return true;
+    }
+    nextProgressPollMillis = nowMillis + PROGRESS_POLL_MILLIS;
+    long sequence = findOpenSequence(0);
+    if (isSending && sequence < cursor && !sentOrders.containsKey(sequence)) {
       return false;
     }
-    nextOutcomeCheckMillis = runtime.getNowMillis() + OUTCOME_CHECK_MILLIS;
-    return Sql.runTransaction(database, connection -> table.listOpenOrders(connection, 0, 1))
-        .stream()
-        .anyMatch(order -> order.sequence() < cursor && !sentOrders.containsKey(order.sequence()));
-  }
-
-  private CompletableFuture<SequenceSurvey.Result> startSurvey() {
-    return CompletableFuture.completedFuture(gatewayId)
-        .thenComposeAsync(id -> SequenceSurvey.surveyQuorum(caller, id, 0), caller.getLoop());
-  }
-
-  /** The replicas also refuse a token that the key's device could not sign, which is temporary. */
-  private void requireAcceptedKey(Future<SequenceSurvey.Result> result) {
-    if (result.state() == Future.State.FAILED
-        && caller.getKeyError() == null
-        && result.exceptionNow() instanceof InvalidDataException refusal) {
-      throw refusal;
+    // A fenced session gets no receipts while another host finishes its orders.
+    sequence = isSending && !sentOrders.isEmpty() ? sentOrders.firstKey() : sequence;
+    if (sequence != oldestSequence) {
+      if (sequence > oldestSequence) {
+        policy.recordProgress();
+      }
+      oldestSequence = sequence;
+      oldestStartMillis = nowMillis;
     }
+    return true;
+  }
+
+  private long findOpenSequence(long startSequence) throws SQLException {
+    List<Order> orders =
+        Sql.runTransaction(
+            database, connection -> table.listOpenOrders(connection, startSequence, 1));
+    return orders.isEmpty() ? NO_ORDER : orders.getFirst().sequence();
+  }
+
+  private boolean isSurveyDue(SequenceSurvey.Result used) {
+    long nowMillis = runtime.getNowMillis();
+    return pendingSurvey == null
+        && pendingClaim == null
+        && oldestSequence != NO_ORDER
+        && nowMillis >= nextSurveyMillis
+        && (nowMillis - oldestStartMillis >= SURVEY_INTERVAL_MILLIS
+            || (!isSending && policy.isPreferred(used)));
+  }
+
+  private void startSurvey() {
+    long nowMillis = runtime.getNowMillis();
+    boolean awaitsClaim =
+        !isSending && claimSequence != 0 && nowMillis - claimMillis < SURVEY_INTERVAL_MILLIS;
+    nextSurveyMillis =
+        nowMillis + (awaitsClaim ? CLAIM_SURVEY_INTERVAL_MILLIS : SURVEY_INTERVAL_MILLIS);
+    pendingSurvey =
+        CompletableFuture.completedFuture(credentials.gatewayId())
+            .thenComposeAsync(
+                id ->
+                    SequenceSurvey.surveyQuorum(caller, id, 0)
+                        .thenApply(result -> new Survey(result, runtime.getHistory().getEpoch())),
+                caller.getLoop());
   }
 
   /** The client retries after any refusal, so only a survey shows that the key is revoked. */
-  private void pollKeyCheck() {
-    long nowMillis = runtime.getNowMillis();
-    if (keyCheck != null && keyCheck.isDone()) {
-      requireAcceptedKey(keyCheck);
-      keyCheck = null;
-    }
-    if (keyCheck == null
-        && !sentOrders.isEmpty()
-        && nowMillis >= Math.max(nextKeyCheckMillis, lastCurrentMillis + KEY_CHECK_MILLIS)) {
-      nextKeyCheckMillis = nowMillis + KEY_CHECK_MILLIS;
-      keyCheck = startSurvey();
+  private void acceptSurvey(Future<Survey> done) {
+    pendingSurvey = null;
+    if (done.state() == Future.State.SUCCESS) {
+      startEpoch = survey == null ? done.resultNow().epoch : startEpoch;
+      survey = done.resultNow().result;
+      isSurveyHandled = false;
+      unusedSequence = NO_ORDER;
+      cursor = isSending ? cursor : 0;
+    } else if (done.exceptionNow() instanceof InvalidDataException refusal
+        // The replicas also refuse a token that the key's device could not sign, which is
+        // temporary.
+        && caller.getKeyError() == null) {
+      throw refusal;
+    } else if (survey == null) {
+      throw new UnavailableException(Caller.describeFailure(done.exceptionNow()));
     }
   }
 
-  private boolean isIdle() {
-    return isDatabaseVerified
-        && sentOrders.isEmpty()
-        && runtime.getNowMillis() - lastCurrentMillis > IdleCheck.IDLE_MILLIS;
+  /** After a recovery, the claim's number can be unused, or belong to another host's claim. */
+  private boolean isFenced(SequenceSurvey.Result used, boolean isNewEpoch) {
+    if (isSurveyHandled) {
+      return false;
+    }
+    isSurveyHandled = true;
+    long waitingSequence =
+        sentOrders.keySet().stream()
+            .filter(next -> !used.isUsed(next))
+            .findFirst()
+            .orElse(NO_ORDER);
+    return used.appliedClaimSequence() > claimSequence
+        || (isNewEpoch
+            && waitingSequence != NO_ORDER
+            && policy.pollTimeout(used, waitingSequence, runtime.getNowMillis()));
   }
 
-  /** Returns false if entries that this session has not sent may have executed since its survey. */
-  private boolean pollIdleCheck() {
-    if (idleCheck == null) {
-      idleCheck =
-          CompletableFuture.completedFuture(cursor)
-              .thenComposeAsync(
-                  sequence -> IdleCheck.isUnusedFrom(caller, gatewayId, sequence), caller.getLoop())
-              .exceptionally(failure -> false);
+  /** Compares the database with {@code used}. Then it claims, or begins to send, if that is due. */
+  private void pollTakeover(SequenceSurvey.Result used) throws SQLException {
+    if (pendingClaim != null && pendingClaim.isDone()) {
+      claimSequence = pendingClaim.resultNow();
+      claimMillis = runtime.getNowMillis();
+      nextSurveyMillis = claimSequence == 0 ? nextSurveyMillis : claimMillis;
+      pendingClaim = null;
+      policy.recordClaim(claimSequence);
     }
-    if (!idleCheck.isDone()) {
-      return true;
+    if (isSurveyHandled) {
+      return;
     }
-    boolean isCurrent = idleCheck.resultNow();
-    idleCheck = null;
-    lastCurrentMillis = runtime.getNowMillis();
-    return isCurrent;
+    submitOpenOrders(used, used.nextSequence());
+    if (cursor < used.nextSequence()
+        || !sentOrders.values().stream().allMatch(this::hasOwnReceipt)) {
+      return;
+    }
+    isSurveyHandled = true;
+    if (token == Claims.NO_TOKEN
+        || (claimSequence != 0 && claimSequence == used.appliedClaimSequence())) {
+      isSending = true;
+      cursor = 0;
+      return;
+    }
+    long waitingSequence = Math.min(unusedSequence, findOpenSequence(used.nextSequence()));
+    // The sender does not pass a full window either.
+    if (waitingSequence != NO_ORDER
+        && sentOrders.size() < WINDOW_SIZE
+        && ((claimSequence == 0 && policy.isPreferred(used))
+            || policy.pollTimeout(used, waitingSequence, runtime.getNowMillis()))) {
+      policy.recordAttempt();
+      pendingClaim = new ClaimSender(caller, credentials, token, used).startAttempt();
+    }
   }
 
-  private void sendOpenOrders(SequenceSurvey.Result used, long databaseSequence)
-      throws SQLException {
-    long end = isDatabaseVerified ? databaseSequence : used.nextSequence();
+  private boolean hasOwnReceipt(SentOrder sent) {
+    Receipt receipt = sent.submission.getCurrentResult().receipt();
+    return receipt != null && isOwnReceipt(sent.order, receipt);
+  }
+
+  /** Unless {@link #isSending}, it only looks up the orders that {@code used} has. */
+  private void submitOpenOrders(SequenceSurvey.Result used, long end) throws SQLException {
     // Until the window restarts from number 0, it can be full of higher ones.
     int count = WINDOW_SIZE - sentOrders.headMap(cursor).size();
     if (cursor >= end || count <= 0) {
@@ -230,9 +334,12 @@ final class OrderSession implements AutoCloseable {
     List<Order> orders =
         Sql.runTransaction(database, connection -> readOpenOrders(connection, count));
     for (Order order : orders) {
-      if (isDatabaseVerified || used.isUsed(order.sequence())) {
+      if (isSending || used.isUsed(order.sequence())) {
         sentOrders.computeIfAbsent(
-            order.sequence(), unused -> new SentOrder(order, client.submitOrder(order)));
+            order.sequence(),
+            unused -> new SentOrder(order, client.submitOrder(order, !isSending)));
+      } else {
+        unusedSequence = Math.min(unusedSequence, order.sequence());
       }
       cursor = order.sequence() + 1;
     }
@@ -272,13 +379,11 @@ final class OrderSession implements AutoCloseable {
     for (int index = 0; index < finished.size(); ) {
       List<FinalOrder> remaining = finished.subList(index, finished.size());
       List<FinalOrder> group =
-          Sql.runTransaction(
-              database, connection -> storeGroup(connection, remaining, skippedSequence));
+          Sql.runTransaction(database, connection -> storeGroup(connection, remaining));
       if (group.isEmpty()) {
         return false;
       }
       groupSize = Math.min(TRANSACTION_ORDER_COUNT, 2 * group.size());
-      lastCurrentMillis = runtime.getNowMillis();
       group.forEach(next -> sentOrders.remove(next.order.sequence()));
       index += group.size();
     }
@@ -289,8 +394,8 @@ final class OrderSession implements AutoCloseable {
    * Returns the first of {@code remaining}, which it has stored. Rows are locked by ascending
    * number, so two relays do not deadlock on them.
    */
-  private List<FinalOrder> storeGroup(
-      Connection connection, List<FinalOrder> remaining, long skippedSequence) throws SQLException {
+  private List<FinalOrder> storeGroup(Connection connection, List<FinalOrder> remaining)
+      throws SQLException {
     List<FinalOrder> group = remaining.subList(0, Math.min(groupSize, remaining.size()));
     // This applies to the next attempt, unless the transaction commits.
     groupSize = Math.max(1, group.size() / 4);
@@ -303,13 +408,9 @@ final class OrderSession implements AutoCloseable {
     }
     Order first = null;
     for (FinalOrder next : group) {
-      Order order =
-          isForeignCancel(connection, next)
-              ? supersedeOrder(next.order, skippedSequence)
-              : next.order;
-      if (table.finishOrder(connection, order)) {
-        first = first == null ? order : first;
-        handler.onFinal(connection, order, next.receipt);
+      if (table.finishOrder(connection, next.order)) {
+        first = first == null ? next.order : first;
+        handler.onFinal(connection, next.order, next.receipt);
       }
     }
     // The handler may have deleted the row.
@@ -319,41 +420,31 @@ final class OrderSession implements AutoCloseable {
   }
 
   /**
-   * A cancel names no order. But a relay sends one only on request, after a deadline, or after a
-   * recovery, so any other belongs to an order that the database has lost.
+   * A relay's cancel names its order. One of version 0.2.0 does not, and counts only if the order
+   * would be cancelled anyway.
    */
-  private boolean isForeignCancel(Connection connection, FinalOrder next) throws SQLException {
-    if (next.order.state() != Order.State.CANCELLED
-        || next.order.operation() instanceof Operation.Cancel
-        || (next.order.operation() instanceof Operation.Transfer transfer
-            && transfer.notAfterMillis() != null
-            && transfer.notAfterMillis()
-                <= Math.max(
-                        runtime.getClock().millis(),
-                        next.receipt.blockProof().header().timestampMillis())
-                    + CLOCK_TOLERANCE_MILLIS)
-        || runtime.getHistory().getRecords().stream()
-            .limit(next.receipt.blockProof().header().epoch())
-            .anyMatch(OrderSession::mayHaveDisplacedBlocks)) {
-      return false;
+  private boolean isOwnReceipt(Order order, Receipt receipt) {
+    Operation executed = receipt.content().operation();
+    if (executed.equals(new Operation.Cancel())
+        && (order.isCancelRequested()
+            || (order.operation() instanceof Operation.Transfer transfer
+                && transfer.notAfterMillis() != null
+                && transfer.notAfterMillis() < runtime.getClock().millis()))) {
+      return true;
     }
-    Order stored = table.findOrder(connection, next.order.idempotencyKey());
-    return stored != null && stored.state() == Order.State.OPEN && !stored.isCancelRequested();
-  }
-
-  private static boolean mayHaveDisplacedBlocks(EpochRecord record) {
-    return !record.getAllProofs().isEmpty()
-        || !record.decision().displaced().isEmpty()
-        || record.waiver() != null;
+    return executed.equals(order.operation()) || executed.equals(order.createCancel());
   }
 
   private FinalOrder createFinalOrder(
       Order order, Future<SubmissionResult> future, long skippedSequence) {
     if (future.state() == Future.State.SUCCESS) {
       SubmissionResult result = future.resultNow();
+      Receipt receipt = Objects.requireNonNull(result.receipt());
       return new FinalOrder(
-          order.withState(Order.State.valueOf(result.getOutcome().name())),
-          Objects.requireNonNull(result.receipt()));
+          isOwnReceipt(order, receipt)
+              ? order.withState(Order.State.valueOf(result.getOutcome().name()))
+              : supersedeOrder(order, skippedSequence),
+          receipt);
     }
     if (!(future.exceptionNow() instanceof SequenceConflictException conflict)) {
       throw new UnavailableException(Caller.describeFailure(future.exceptionNow()));
@@ -367,7 +458,7 @@ final class OrderSession implements AutoCloseable {
       throw new JournalBehindException(
           "the log has another entry under sequence number %d of order \"%s\""
               .formatted(order.sequence(), order.idempotencyKey()),
-          Math.max(survey.resultNow().nextSequence(), order.sequence() + 1));
+          Math.max(Objects.requireNonNull(survey).nextSequence(), order.sequence() + 1));
     }
     return order.withState(Order.State.SUPERSEDED);
   }

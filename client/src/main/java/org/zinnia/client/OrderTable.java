@@ -18,8 +18,8 @@ import org.zinnia.protocol.hash.Digest;
 /**
  * A gateway's journal in the application's own database. An order gets its sequence number in the
  * transaction that creates it, and the ledger executes each number once. So several {@link
- * OrderRelay}s can send the orders at the same time, at most 8 through one replica. Thread-safe; it
- * never commits.
+ * OrderRelay}s can run at the same time, at most 8 through one replica. Thread-safe; it never
+ * commits.
  */
 public final class OrderTable {
   /** Creates the tables, which all gateways of a database share. */

@@ -43,6 +43,9 @@ public final class Submission {
   /** False until the application has submitted or cancelled it in this process. */
   volatile boolean isRequested = true;
 
+  /** Set before it starts if it is an {@link Order}: the cancel that names that. */
+  volatile Operation.@Nullable Cancel orderCancel;
+
   private final @Nullable String idempotencyKey;
   private final boolean isAbort;
   private volatile EntryContent content;
@@ -226,8 +229,13 @@ public final class Submission {
         isReleased ? Abort.forGap(sequence).toOperation() : createCancel());
   }
 
-  /** Only a journal knows which order a number has, and not for a cancel of a bare number. */
+  /**
+   * A cancel names no order if it is of a bare number, or of a client without a journal or table.
+   */
   private Operation.Cancel createCancel() {
+    if (orderCancel != null) {
+      return orderCancel;
+    }
     return id == JournalEntry.NO_ID || content.operation() instanceof Operation.Cancel
         ? new Operation.Cancel()
         : ClientJournal.createCancel(idempotencyKey);
@@ -239,6 +247,7 @@ public final class Submission {
    */
   boolean matchesReceipt(Receipt receipt) {
     return receipt.content().equals(content)
+        || receipt.content().operation().equals(orderCancel)
         || (isCancelRequested
             && wasSent
             && receipt.content().operation() instanceof Operation.Cancel cancel

@@ -105,11 +105,14 @@ final class SubmissionRegistry {
     return submission == null ? addOperation(key, operation, false) : submission;
   }
 
-  synchronized Submission registerOrder(Order order) {
+  synchronized Submission registerOrder(Order order, boolean isKnownUsed) {
     Submission submission =
         new Submission(
             null, new EntryContent(gatewayId, order.sequence(), order.operation()), false);
     submission.isCancelRequested = order.isCancelRequested();
+    submission.orderCancel = order.createCancel();
+    submission.isKnownUsed = isKnownUsed;
+    submission.wasSent = isKnownUsed;
     skipSequences(order.sequence() + 1);
     return addSubmission(submission);
   }

@@ -163,6 +163,11 @@ final class SubmissionTracker
     return status;
   }
 
+  /** Only without a journal, which has its own claims. */
+  void setClaimToken(int token) {
+    outbox.token = token;
+  }
+
   void start() {
     sender.start();
     if (check != null) {
@@ -455,7 +460,10 @@ final class SubmissionTracker
     if (!submission.needsReceipt() || outbox.isQueued(submission)) {
       return;
     }
-    boolean isLookup = submission.isReleased ? submission.isKnownUsed : submission.isHeld;
+    boolean isLookup =
+        (submission.isReleased || submission.orderCancel != null)
+            ? submission.isKnownUsed
+            : submission.isHeld;
     if (!isLookup && !submission.isReleased) {
       deadlines.addSubmission(submission);
       submission.wasSent = true;

@@ -1,7 +1,5 @@
 package org.zinnia.client;
 
-import org.zinnia.protocol.receipt.ReversalProof;
-import org.zinnia.protocol.evidence.Proof;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
@@ -17,7 +15,9 @@ import org.zinnia.protocol.entry.Entry;
 import org.zinnia.protocol.entry.EntryContent;
 import org.zinnia.protocol.entry.Outcome;
 import org.zinnia.protocol.epoch.EpochHistory;
+import org.zinnia.protocol.evidence.Proof;
 import org.zinnia.protocol.receipt.Receipt;
+import org.zinnia.protocol.receipt.ReversalProof;
 
 /** The feeds of four replicas of a {@link MockChain}, under a clock that each poll advances. */
 final class MockFeedTransport implements FeedTransport {
@@ -121,7 +121,8 @@ final class MockFeedTransport implements FeedTransport {
       if (current != null && current.blockProof().header().equals(receipt.blockProof().header())) {
         return response.setBlockProof(WireCodec.encodeValue(current.blockProof())).build();
       }
-      var proofs = hasCulprits ? getHistory().getRecords().getLast().getAllProofs() : List.<Proof>of();
+      var proofs =
+          hasCulprits ? getHistory().getRecords().getLast().getAllProofs() : List.<Proof>of();
       return response
           .setReversalProof(WireCodec.encodeValue(new ReversalProof(receipt, null, proofs, null)))
           .build();

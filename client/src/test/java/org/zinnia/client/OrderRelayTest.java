@@ -14,6 +14,7 @@ import java.util.Arrays;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
+import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 import javax.sql.ConnectionPoolDataSource;
@@ -33,7 +34,6 @@ import org.zinnia.protocol.entry.Entry;
 import org.zinnia.protocol.entry.EntryContent;
 import org.zinnia.protocol.entry.Operation;
 import org.zinnia.protocol.hash.Digest;
-import org.zinnia.testing.ExpectedFailure;
 
 /** Hosts that share only a database. An order's key and reference follow from its amount. */
 class OrderRelayTest {
@@ -41,6 +41,7 @@ class OrderRelayTest {
   @TempDir Path directory;
   private TestDatabase database = new TestDatabase(OrderTable.SCHEMA);
   private final List<Host> hosts = new ArrayList<>();
+  private final List<Entry> entriesInFlight = new CopyOnWriteArrayList<>();
   private OrderTable table;
   private int remainingFailureCount;
   private boolean isDeviceDown;
@@ -108,7 +109,7 @@ class OrderRelayTest {
   }
 
   @Test
-  void paysAndBooksOnceWhileTwoHostsSendAtTheSameMoment() throws Exception {
+  void paysAndBooksOnceWhileTwoHostsClaimAtTheSameMoment() throws Exception {
     Host[] both = {new Host(), new Host()};
     runHosts(1_000, both);
     addOrders(1, 2, MockChain.BALANCE + 1);
@@ -116,7 +117,8 @@ class OrderRelayTest {
 
     finishOrders(both);
 
-    assertThat(cluster.replicas.get(0).entryCount).hasValue(8);
+    assertThat(cluster.replicas.get(0).entryCount).hasValue(4);
+    assertThat(cluster.chain.listAppliedClaims()).hasSize(1);
     assertPaidOnce(1, 2, MockChain.BALANCE + 1, 3);
     assertThat(database.listBookings())
         .containsExactlyInAnyOrder("1 APPLIED", "2 APPLIED", "1001 REJECTED", "3 APPLIED");
@@ -347,20 +349,162 @@ class OrderRelayTest {
   }
 
   @Test
-  @ExpectedFailure("payments of the lost order")
   void paysALostOrderInFlightOnceFromAHostThatHasNeverSeenIt() throws Exception {
     loseOrdersInFlight();
 
-    try {
-      runHosts(5_000, new Host());
-    } catch (JournalBehindException expected) {
-      // Stopping is correct too.
-    }
-    cluster.chain.executeEntry(signTransfer(1, 2));
+    runHosts(5_000, new Host());
+    deliverEntriesInFlight();
 
-    assertThat(cluster.chain.listOperations())
-        .as("payments of the lost order")
-        .containsOnlyOnce(createTransfer(2));
+    assertPaidOnce(2);
+  }
+
+  /** The first host has sent before, and keeps its session through the loss. */
+  @Test
+  void paysALostOrderInFlightOnceFromAPausedSenderThatHasNeverSeenIt() throws Exception {
+    var paused = new Host();
+    addOrders(7);
+    finishOrders(paused);
+    loseOrdersInFlight(1);
+
+    runHosts(10_000, paused);
+    deliverEntriesInFlight();
+
+    assertPaidOnce(7, 2);
+  }
+
+  /** The entry has a number below the used one, so the claim applies. */
+  @Test
+  void stopsIfALostOrderExecutesBetweenTheSurveyAndTheClaim() throws Exception {
+    var first = new Host();
+    cluster.replicas.forEach(replica -> replica.onEntry = entriesInFlight::add);
+    cluster.replicas.forEach(replica -> replica.omittedSequence = 0);
+    addOrders(1, 2);
+    runHosts(1_000, first);
+    first.relay.closeSession();
+    cluster.replicas.forEach(replica -> replica.omittedSequence = -1);
+    loseAllOrders();
+    addOrders(3, 2, 1);
+    var host = new Host();
+    runHosts(500, host);
+    host.relay.pollDatabase();
+    assertThat(cluster.chain.listAppliedClaims()).hasSize(1);
+    cluster.chain.executeEntry(entriesInFlight.getFirst());
+
+    assertThatThrownBy(() -> finishOrders(host)).isInstanceOf(JournalBehindException.class);
+    assertThat(cluster.chain.listAppliedClaims()).hasSize(2);
+    assertPaidOnce(1, 2);
+  }
+
+  @Test
+  void paysALostOrderOnceThatARecoveryWouldReplay() throws Exception {
+    var first = new Host();
+    addOrders(7);
+    finishOrders(first);
+    MockChain loser = cluster.chain.copyBranch();
+    cluster.replicas.forEach(replica -> replica.chain = loser);
+    addOrders(1, 2);
+    runHosts(1_000, first);
+    assertThat(loser.listPayments()).hasSize(3);
+    first.relay.closeSession();
+    loseOrdersFrom(1);
+    addOrders(2);
+    cluster.replicas.forEach(replica -> replica.chain = cluster.chain);
+
+    runHosts(5_000, new Host());
+    cluster.chain.replayBranch(loser);
+
+    assertPaidOnce(7, 2);
+  }
+
+  @Test
+  void takesOverOnlyFromASenderThatHasStopped() throws Exception {
+    Host[] both = {new Host(), new Host()};
+    for (int amount = 1; amount <= 5; amount++) {
+      addOrders(amount);
+      runHosts(3_000, both);
+    }
+    assertThat(cluster.chain.listAppliedClaims()).hasSize(1);
+
+    addOrders(6);
+    runHosts(5_000, both[1]);
+    addOrders(7);
+    runHosts(7_000, both[0]);
+
+    assertThat(cluster.chain.listAppliedClaims()).hasSize(3);
+    assertPaidOnce(1, 2, 3, 4, 5, 6, 7);
+  }
+
+  @Test
+  void cancelsAnOrderOfASuspendedBankWhileTwoHostsRun() throws Exception {
+    Host[] both = {new Host(), new Host()};
+    cluster.replicas.forEach(replica -> replica.isBankSuspended = true);
+    addOrders(1, 2);
+    runHosts(20_000, both);
+    database.runTransaction(next -> table.requestCancel(next, "2"));
+    runHosts(5_000, both);
+    assertThat(cluster.chain.listOperations()).hasSize(1);
+
+    cluster.replicas.forEach(replica -> replica.isBankSuspended = false);
+    finishOrders(both);
+
+    assertThat(database.listBookings()).containsExactlyInAnyOrder("1 APPLIED", "2 CANCELLED");
+  }
+
+  @Test
+  void claimsAgainAfterARecoveryHasMissedItsClaim() throws Exception {
+    var host = new Host();
+    addOrders(1);
+    runHosts(1_000, host);
+    assertPaidOnce(1);
+    cluster.chain.recoverFromFork(0);
+
+    finishOrders(host);
+
+    assertPaidOnce(1);
+  }
+
+  @Test
+  void acceptsTheCancelOfAHostWhoseClockIsAhead() throws Exception {
+    var transfer = createTransfer(1).withDeadline(Instant.ofEpochSecond(240));
+    database.runTransaction(next -> table.addOrder(next, "1", transfer));
+    var first = new Host();
+    cluster.replicas.forEach(replica -> replica.isBankSuspended = true);
+    for (int step = 0; step < 300 && cluster.chain.listOperations().isEmpty(); step++) {
+      runHosts(1_000, first);
+    }
+
+    var second = new Host();
+    finishOrders(second);
+
+    assertThat(second.process.runtime.getClock().millis()).isLessThan(60_000);
+    assertThat(database.listBookings()).containsExactly("1 CANCELLED");
+  }
+
+  /** Version 0.2.0 has the same tables. It signs without a token, and its cancels name no order. */
+  @Test
+  void continuesTheOpenOrdersOfVersionTwo() throws Exception {
+    addOrders(1, 2);
+    database.runTransaction(
+        next -> table.addOrder(next, "3", createTransfer(3).withDeadline(Instant.EPOCH)));
+    addOrders(4);
+    database.runTransaction(next -> table.requestCancel(next, "2"));
+    cluster.chain.executeEntry(signTransfer(0, 1));
+    cluster.chain.executeEntry(cluster.chain.signEntry(1, new Operation.Cancel()));
+    cluster.chain.executeEntry(cluster.chain.signEntry(2, new Operation.Cancel()));
+
+    finishOrders(new Host());
+
+    assertThat(database.listBookings())
+        .containsExactlyInAnyOrder("1 APPLIED", "2 CANCELLED", "3 CANCELLED", "4 APPLIED");
+    assertPaidOnce(1, 4);
+  }
+
+  @Test
+  void stopsIfANewOrderGetsTheNumberOfALostCancelOfVersionTwo() throws Exception {
+    cluster.chain.executeEntry(cluster.chain.signEntry(0, new Operation.Cancel()));
+    addOrders(1);
+
+    assertThatThrownBy(() -> finishOrders(new Host())).isInstanceOf(JournalBehindException.class);
   }
 
   @Test
@@ -390,7 +534,6 @@ class OrderRelayTest {
   }
 
   @Test
-  @ExpectedFailure("Expecting code to raise a throwable")
   void stopsIfANewOrderGetsTheNumberOfALostCancelAfterARecovery() throws Exception {
     cluster.chain.recoverFromFork(0);
     assertStopAfterLostCancel(MockChain.createTransfer(2));
@@ -409,20 +552,22 @@ class OrderRelayTest {
   @Test
   void acceptsAnotherHostsCancelOfARejectionThatARecoveryDisplaced() throws Exception {
     var first = new Host();
+    addOrders(1);
+    finishOrders(first);
     addOrders(MockChain.BALANCE + 1);
     MockChain loser = cluster.chain.copyBranch();
     cluster.replicas.forEach(replica -> replica.chain = loser);
     runHosts(2_000, first);
-    assertThat(loser.listOperations()).hasSize(1);
-    cluster.chain.recoverFromFork(0);
+    assertThat(loser.listOperations()).hasSize(2);
+    cluster.chain.recoverFromFork(2);
     cluster.replicas.forEach(replica -> replica.chain = cluster.chain);
-    for (int step = 0; step < 400 && cluster.chain.listOperations().isEmpty(); step++) {
+    for (int step = 0; step < 400 && cluster.chain.listOperations().size() < 2; step++) {
       runHosts(250, first);
     }
 
     finishOrders(new Host());
 
-    assertThat(database.listBookings()).containsExactly("1001 CANCELLED");
+    assertThat(database.listBookings()).containsExactly("1 APPLIED", "1001 CANCELLED");
   }
 
   @Test
@@ -508,7 +653,9 @@ class OrderRelayTest {
   @Test
   void throwsIfTheGatewayIsRevokedWhileItHasOpenOrders() throws Exception {
     var host = new Host();
-    runHosts(1_000, host);
+    addOrders(7);
+    finishOrders(host);
+    cluster.replicas.get(0).entryCount.set(0);
     cluster.setBehavior(MockReplica.Behavior.CLAIM_UNKNOWN_KEY, 0, 1, 2, 3);
     cluster.replicas.forEach(replica -> replica.refusesCredentials = true);
     addOrders(1);
@@ -570,21 +717,38 @@ class OrderRelayTest {
 
   /** Order 2 is in flight as number 1, and is added again as number 0. Returns its sender. */
   private Host loseOrdersInFlight() throws Exception {
+    return loseOrdersInFlight(0);
+  }
+
+  /** Like the other overload, with both numbers raised by {@code firstSequence}. */
+  private Host loseOrdersInFlight(long firstSequence) throws Exception {
     var host = new Host();
     cluster.replicas.forEach(replica -> replica.isBankSuspended = true);
+    cluster.replicas.forEach(replica -> replica.onEntry = entriesInFlight::add);
     addOrders(1, 2);
     runHosts(2_000, host);
-    assertThat(cluster.replicas.get(0).entryCount).hasPositiveValue();
+    assertThat(entriesInFlight)
+        .map(Entry::content)
+        .contains(new EntryContent(MockChain.GATEWAY_ID, firstSequence + 1, createTransfer(2)));
     host.relay.closeSession();
-    loseAllOrders();
+    cluster.replicas.forEach(replica -> replica.onEntry = _ -> {});
+    loseOrdersFrom(firstSequence);
     addOrders(2);
     cluster.replicas.forEach(replica -> replica.isBankSuspended = false);
     return host;
   }
 
+  private void deliverEntriesInFlight() {
+    entriesInFlight.forEach(cluster.chain::executeEntry);
+  }
+
   private void loseAllOrders() {
-    database.executeUpdate("DELETE FROM zinnia_orders");
-    database.executeUpdate("UPDATE zinnia_gateways SET next_sequence = 0");
+    loseOrdersFrom(0);
+  }
+
+  private void loseOrdersFrom(long sequence) {
+    database.executeUpdate("DELETE FROM zinnia_orders WHERE sequence_number >= " + sequence);
+    database.executeUpdate("UPDATE zinnia_gateways SET next_sequence = " + sequence);
   }
 
   private Entry signTransfer(long sequence, long amount) {

@@ -127,7 +127,10 @@ final class GatewayRecorder implements GatewayListener, Closeable {
   void recordFeedBatch(int bank, boolean isFinalFeed, EventFeed.Batch batch) {
     batch
         .reversals()
-        .forEach(proof -> recordFeedEvent(bank, proof.displacedReceipt(), true, isFinalFeed, batch.isFromOwnReceipts()));
+        .forEach(
+            proof ->
+                recordFeedEvent(
+                    bank, proof.displacedReceipt(), true, isFinalFeed, batch.isFromOwnReceipts()));
     batch.transfers().forEach(receipt -> recordFeedEvent(bank, receipt, false, isFinalFeed, false));
     writer.writeRecord(
         new TrafficRecord.FeedCursor(
@@ -208,7 +211,12 @@ final class GatewayRecorder implements GatewayListener, Closeable {
     writer.close();
   }
 
-  void recordFeedEvent(int bank, Receipt receipt, boolean isReversal, boolean isFinalFeed, boolean isFromOwnReceipt) {
+  void recordFeedEvent(
+      int bank,
+      Receipt receipt,
+      boolean isReversal,
+      boolean isFinalFeed,
+      boolean isFromOwnReceipt) {
     writer.writeRecord(
         new TrafficRecord.FeedEvent(
             WallClock.getMicros(),
@@ -217,7 +225,8 @@ final class GatewayRecorder implements GatewayListener, Closeable {
             receipt.content().sequence(),
             describeBlock(receipt.blockProof()),
             isReversal,
-            isFinalFeed, isFromOwnReceipt));
+            isFinalFeed,
+            isFromOwnReceipt));
   }
 
   private TrafficRecord.CertifiedBlock describeBlock(BlockProof proof) {

@@ -86,7 +86,7 @@ public final class TrafficRecordWriter implements Closeable {
             .writeNumber(blockIndexes.size() - 1 - blockIndex)
             .writeBoolean(event.isReversal())
             .writeBoolean(event.isFinalFeed())
-.writeBoolean(event.isFromOwnReceipt());
+            .writeBoolean(event.isFromOwnReceipt());
       }
       case TrafficRecord.FeedCursor cursor ->
           writeTag(Tag.FEED_CURSOR, record)

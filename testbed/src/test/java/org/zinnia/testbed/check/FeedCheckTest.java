@@ -34,6 +34,7 @@ class FeedCheckTest {
   }
 
   private static TrafficRecord.CertifiedBlock createBlock(int epoch) {
-    return new TrafficRecord.CertifiedBlock(new BlockId(1 + epoch, Digest.ZERO), epoch, false, false);
+    return new TrafficRecord.CertifiedBlock(
+        new BlockId(1 + epoch, Digest.ZERO), epoch, false, false);
   }
 }
