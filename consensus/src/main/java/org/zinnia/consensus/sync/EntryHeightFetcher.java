@@ -5,7 +5,7 @@ import java.util.Collections;
 import java.util.Comparator;
 import java.util.HashMap;
 import java.util.Map;
-import java.util.Set;
+import java.util.NavigableSet;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ConcurrentSkipListSet;
 import org.jspecify.annotations.Nullable;
@@ -40,7 +40,7 @@ public final class EntryHeightFetcher implements BlockSource {
   private final Map<EntryId, Long> agreedHeights = new ConcurrentHashMap<>();
 
   /** The numbers that a replay has failed to look up since the last {@link #runTimers}. */
-  private final Set<EntryId> neededIds =
+  private final NavigableSet<EntryId> neededIds =
       new ConcurrentSkipListSet<>(
           Comparator.comparingInt(EntryId::gatewayId).thenComparingLong(EntryId::sequence));
 
@@ -110,8 +110,8 @@ public final class EntryHeightFetcher implements BlockSource {
 
   /** Call this periodically. */
   void runTimers() {
-    for (EntryId id : neededIds) {
-      neededIds.remove(id);
+    EntryId id;
+    while ((id = neededIds.pollFirst()) != null) {
       if (!agreedHeights.containsKey(id)) {
         requestHeight(id);
       }
