@@ -27,13 +27,11 @@ import org.zinnia.simulator.world.Host;
 public final class ClientAudit {
   private record Execution(EntryContent content, Outcome outcome, BlockId block) {}
 
-  private final Cluster cluster;
   private final ClusterOptions options;
   private final List<Execution> executions = new ArrayList<>();
 
   /** Reads the longest honest history. */
   public ClientAudit(Cluster cluster) {
-    this.cluster = cluster;
     options = cluster.getOptions();
     Host reference =
         Collections.max(cluster.getHonestHosts(), Comparator.comparingLong(FinalAudit::getHeight));
