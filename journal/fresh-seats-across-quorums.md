@@ -15,15 +15,22 @@ Nesting alone would let one bank block all fresh seats of an epoch, by withholdi
 
 `SigningRecordTest.limitsFreshSeatsOverChangesThatDifferentQuorumsSign` shows it.
 
-## Another bank's next admin key: not fixed
+## Another bank's next admin key
 
-These options were only argued.
+No two banks may have one admin key, and a rotation proved no possession. So a bank that saw another's rotation in a batch could install that key first, and the owner's rotation was rejected.
 
-| Option | Why not |
+Now the new key signs the chain id and its bank. An entry has a fixed length, so two entries carry that signature before the rotation, and the bank's registry holds it meanwhile.
+A rotation whose preceding numbers are unused is skipped and not rejected, or a copy without its proof would revert it in a fork.
+
+| Other option | Why not |
 |---|---|
-| A signature of the new key in the rotation | An entry has a fixed length, which released gateways decode. |
-| The key takes effect with its first entry | A released program's rotation would leave a stolen key valid. |
+| A longer entry | Every batch and receipt would change. |
+| The key takes effect with its first entry | A released program's rotation would report success and leave a stolen key valid. |
 | Two banks may share a key until one has signed with it | A bank could then copy a key just after its rotation. Member files identify a bank by its key, so one would name the wrong bank. |
 
-Today the rotation fails visibly and succeeds with another key, and the attacker loses its own admin key.
-`AdministrationTest.rotatesToAKeyThatAnotherBankInstalledWithoutItsPrivateKey` is the expected failure.
+**Cost.** A rotation takes three entries. That of a released program is rejected, or gets no receipt if its number follows a gap. It never takes effect.
+
+**Other keys.** A gateway key need not be unique, and each signature covers its gateway id. A replica key signs its readiness, and a new bank's admin key its member file.
+A transport key and the key of a reset prove no possession, but only an admin quorum installs them, and a duplicate in a genesis is refused before the chain starts.
+
+`AdministrationTest.rotatesToAKeyThatAnotherBankInstalledWithoutItsPrivateKey` shows it.

@@ -1,5 +1,6 @@
 package org.zinnia.cli;
 
+import org.zinnia.protocol.entry.KeyPossession;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.zinnia.cli.TestConsortium.GENESIS;
@@ -191,7 +192,7 @@ class CommandsAcrossForkTest {
     var fork = new ForkedConsortium(banks, directory);
     fork.runBranch(1, () -> banks.runJson(0, OTHER_BANKS_ENTRIES));
 
-    runThroughRecovery(fork, "member rotate-admin-key 0 --new-key @bank0/new-admin.key" + ADMIN);
+    runThroughRecovery(fork, "member rotate-admin-key 0 --new-key @bank0/new-admin.key" + ADMIN, KeyPossession.PART_COUNT + 1);
 
     banks.runJson(0, "account create 0:10 --currency EUR" + newAdmin);
     banks.assertError(1, "account create 0:11 --currency EUR" + ADMIN, "not signed by the key");
@@ -208,12 +209,16 @@ class CommandsAcrossForkTest {
 
   /** Starts {@code command} on bank 0's branch, where it must not end, and expects exit code 0. */
   private JsonNode runThroughRecovery(ForkedConsortium fork, String command) throws IOException {
+    return runThroughRecovery(fork, command, 1);
+  }
+
+  private JsonNode runThroughRecovery(ForkedConsortium fork, String command, int entryCount) throws IOException {
     var result = new FutureTask<>(() -> banks.runJson(0, command + " --timeout 200"));
     fork.runBranch(
         0,
         () -> {
           Thread.ofPlatform().daemon().start(result);
-          fork.waitUntilCommitted(1);
+          fork.waitUntilCommitted(entryCount);
           assertThatThrownBy(() -> result.get(2, TimeUnit.SECONDS))
               .isInstanceOf(TimeoutException.class);
         });

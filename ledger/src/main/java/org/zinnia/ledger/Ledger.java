@@ -67,7 +67,7 @@ public final class Ledger {
     this.height = height;
     chainId = verifier.chainId();
     lowestHeight = height;
-    adminExecutor = new AdminExecutor(state, keys, verifier.signatureVerifier());
+    adminExecutor = new AdminExecutor(state, keys, verifier);
     executor = new BlockExecutor(state, adminExecutor);
     replayQueue = new ReplayQueue(state, executor);
     keys.replaceKeys(state.collectValidKeys(), state.getBanks().size());

@@ -1,5 +1,7 @@
 package org.zinnia.ledger;
 
+import org.junit.jupiter.params.provider.ValueSource;
+import org.junit.jupiter.params.ParameterizedTest;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.zinnia.ledger.Fixtures.ADMIN;
 import static org.zinnia.ledger.Fixtures.CANCEL;
@@ -43,7 +45,6 @@ import org.zinnia.protocol.entry.Entry;
 import org.zinnia.protocol.entry.Ids;
 import org.zinnia.protocol.entry.Operation;
 import org.zinnia.protocol.entry.Outcome;
-import org.zinnia.testing.ExpectedFailure;
 
 class AdministrationTest {
   private static final PublicKey NEW_KEY = FakeVerifier.createKey("new");
@@ -233,14 +234,57 @@ class AdministrationTest {
     assertThat(chain.ledger.getAdminKeys(1)).doesNotHaveDuplicates();
   }
 
-  @Test
-  @ExpectedFailure("REJECTED_ALREADY_EXISTS")
-  void rotatesToAKeyThatAnotherBankInstalledWithoutItsPrivateKey() {
-    var rotation = new Operation.RotateAdminKey(NEW_KEY);
-    chain.executeEntries(createEntry(Ids.createAdminId(2), 0, rotation));
+  /** The other bank sends the rotation alone, or with a copy of this bank's proof. */
+  @ParameterizedTest
+  @ValueSource(ints = {1, 3})
+  void rotatesToAKeyThatAnotherBankInstalledWithoutItsPrivateKey(int copiedCount) {
+    List<Operation> rotation = Fixtures.createProvenRotation(0, NEW_KEY);
+    assertThat(executeOperations(Ids.createAdminId(2), 0, rotation.subList(3 - copiedCount, 3)))
+        .endsWith(REJECTED_NOT_AUTHORIZED);
 
-    assertThat(chain.executeEntries(createEntry(ADMIN, 0, rotation)))
-        .containsExactly(Outcome.APPLIED);
+    assertThat(executeOperations(ADMIN, 0, rotation)).containsOnly(APPLIED);
+    assertThat(chain.ledger.getGateway(ADMIN).key()).isEqualTo(NEW_KEY);
+  }
+
+  @Test
+  void replaysARotationWhoseCopyLackedAPartOfItsProof() {
+    List<Operation> rotation = Fixtures.createProvenRotation(0, NEW_KEY);
+    executeOperations(ADMIN, 0, rotation);
+    var displaced = chain.rollBackTo(0);
+    assertThat(executeOperations(ADMIN, 1, rotation.subList(1, 3)))
+        .containsExactly(APPLIED, Outcome.SKIPPED_UNKNOWN_KEY);
+    executeOperations(ADMIN, 0, List.of(CANCEL));
+
+    assertThat(chain.replaySegments(displaced)).containsExactly(APPLIED);
+    assertThat(chain.ledger.getGateway(ADMIN).key()).isEqualTo(NEW_KEY);
+  }
+
+  @Test
+  void keepsAPendingProofInASnapshot() {
+    List<Operation> rotation = Fixtures.createProvenRotation(0, NEW_KEY);
+    executeOperations(ADMIN, 0, rotation.subList(0, 2));
+
+    var restored = chain.restoreLedger(chain.ledger.takeSnapshot());
+    restored.execute(Fixtures.createBatches(List.of(createEntry(ADMIN, 2, rotation.getLast())), 1));
+
+    assertThat(restored.getGateway(ADMIN).key()).isEqualTo(NEW_KEY);
+  }
+
+  @Test
+  void needsNoProofOfPossessionUnderTheRulesOfVersion2() {
+    chain.rules = RuleVersion.VERSION_2;
+
+    assertThat(executeOperations(ADMIN, 0, Fixtures.createProvenRotation(0, NEW_KEY)))
+        .containsExactly(REJECTED_MALFORMED, REJECTED_MALFORMED, APPLIED);
+  }
+
+  /** Executes exactly these operations, under consecutive numbers. */
+  private List<Outcome> executeOperations(int adminId, long firstSequence, List<Operation> operations) {
+    List<Entry> entries =
+        IntStream.range(0, operations.size())
+            .mapToObj(index -> createEntry(adminId, firstSequence + index, operations.get(index)))
+            .toList();
+    return Fixtures.decodeOutcomes(chain.executeBatches(Fixtures.createBatches(entries, 3)));
   }
 
   @Test

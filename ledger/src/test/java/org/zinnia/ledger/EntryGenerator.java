@@ -1,5 +1,7 @@
 package org.zinnia.ledger;
 
+import org.zinnia.protocol.entry.KeyPossession;
+import java.util.stream.IntStream;
 import java.time.Instant;
 import java.util.List;
 import java.util.Random;
@@ -32,7 +34,33 @@ final class EntryGenerator {
   }
 
   List<Entry> generateEntries() {
-    return Stream.generate(this::generateEntry).limit(random.nextInt(120)).toList();
+    return Stream.generate(this::generateEntry)
+        .limit(random.nextInt(120))
+        .flatMap(this::addProof)
+        .toList();
+  }
+
+  /** Most rotations get a proof of possession, which can be incomplete or of another key. */
+  private Stream<Entry> addProof(Entry entry) {
+    EntryContent content = entry.content();
+    GatewayState sender = ledger.getGateway(content.gatewayId());
+    if (sender == null || !(content.operation() instanceof Operation.RotateAdminKey(PublicKey key))) {
+      return Stream.of(entry);
+    }
+    List<Operation> parts =
+        Fixtures.createProvenRotation(
+            Ids.getGatewayBank(content.gatewayId()), random.nextInt(8) == 0 ? generateKey() : key);
+    return Stream.concat(
+        IntStream.range(0, KeyPossession.PART_COUNT)
+            .filter(_ -> random.nextInt(12) > 0)
+            .mapToObj(
+                index ->
+                    new EntryContent(
+                        content.gatewayId(),
+                        content.sequence() - KeyPossession.PART_COUNT + index,
+                        parts.get(index)))
+            .map(part -> Fixtures.signEntry(entry.epoch(), sender.key(), part)),
+        Stream.of(entry));
   }
 
   private Entry generateEntry() {

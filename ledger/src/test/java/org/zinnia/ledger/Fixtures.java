@@ -1,5 +1,6 @@
 package org.zinnia.ledger;
 
+import org.zinnia.protocol.entry.KeyPossession;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.UUID;
@@ -110,6 +111,12 @@ public final class Fixtures {
 
   static Entry createRegistration(long sequence, int gatewayId, PublicKey key) {
     return createEntry(ADMIN, sequence, new Operation.RegisterGateway(gatewayId, key));
+  }
+
+  /** Returns the two parts of the proof of possession, and the rotation. */
+  static List<Operation> createProvenRotation(int bank, PublicKey key) {
+    return KeyPossession.createRotation(
+        key, FakeVerifier.signMessage(key, KeyPossession.createSignedBytes(CHAIN_ID, bank)));
   }
 
   /** Returns the approvals of the first three banks, which are an admin quorum. */

@@ -209,6 +209,7 @@ class LedgerPropertyTest {
   private static void executeInBoth(Random random, TestChain chain, ModelLedger model) {
     for (int count = random.nextInt(4); count > 0; count--) {
       var expected = executeRandomBlock(random, chain).stream().map(model::executeEntry).toList();
+      model.failedAdminIds.clear();
       assertThat(decodeOutcomes(chain.chain.getLast().getOutcomes())).isEqualTo(expected);
     }
   }

@@ -1,5 +1,7 @@
 package org.zinnia.ledger;
 
+import java.util.stream.Stream;
+import java.util.Objects;
 import static org.zinnia.ledger.Fixtures.BANK_COUNT;
 import static org.zinnia.ledger.Fixtures.CANCEL;
 import static org.zinnia.ledger.Fixtures.signEntry;
@@ -51,13 +53,21 @@ final class ModelLedger {
   final Map<Integer, PublicKey> keys = new HashMap<>();
   final Set<Integer> revokedGateways = new HashSet<>();
   final Map<Integer, Map<Long, Result>> results = new HashMap<>();
+
+  /** The admins with a wrong proof of possession in this block. The caller clears it. */
+  final Set<Integer> failedAdminIds = new HashSet<>();
+
   private final Set<List<Object>> adminKeyHistory = new HashSet<>();
   private final Map<Operation, Set<Integer>> approvals = new HashMap<>();
+  private final Map<List<Object>, Operation> proofParts = new HashMap<>();
   private final boolean isCurrent;
+  private final boolean needsProofs;
+  private boolean isReplaying;
   private int epoch;
 
   ModelLedger(Genesis genesis, RuleVersion rules) {
     isCurrent = rules != RuleVersion.ORIGINAL;
+    needsProofs = rules == RuleVersion.CURRENT;
     for (int bank = 0; bank < BANK_COUNT; bank++) {
       installAdminKey(Ids.createAdminId(bank), genesis.members().get(bank).adminKey());
     }
@@ -102,6 +112,7 @@ final class ModelLedger {
    */
   void replayBranch(List<Result> displaced, Authority branch, Authority attested) {
     epoch++;
+    isReplaying = true;
     var paidPayments = new HashSet<List<Object>>();
     List<Result> queue = displaced;
     boolean isFinalPass = false;
@@ -134,6 +145,8 @@ final class ModelLedger {
     if (isCurrent) {
       approvals.clear();
     }
+    proofParts.clear();
+    isReplaying = false;
   }
 
   private Outcome replayResult(
@@ -196,6 +209,7 @@ final class ModelLedger {
           applyTransfer(transfer);
       case Operation.RegisterGateway(int id, PublicKey key)
           when isAdmin && id != sender && Ids.getGatewayBank(id) == bank ->
+          !keys.containsKey(id) && failedAdminIds.contains(sender) ? Outcome.SKIPPED_DEFERRED :
           keys.putIfAbsent(id, key) == null ? APPLIED : REJECTED_ALREADY_EXISTS;
       case Operation.RevokeGateway(int id)
           when isAdmin && id != sender && Ids.getGatewayBank(id) == bank ->
@@ -205,7 +219,12 @@ final class ModelLedger {
           accounts.putIfAbsent(id, new Account(id, currency, 0, 0)) == null
               ? APPLIED
               : REJECTED_ALREADY_EXISTS;
-      case Operation.RotateAdminKey(PublicKey key) when isAdmin -> installAdminKey(sender, key);
+      case Operation.RotateAdminKey(PublicKey key) when isAdmin -> applyRotation(content, key);
+      case Operation.ProveAdminKey _ when !needsProofs -> Outcome.REJECTED_MALFORMED;
+      case Operation.ProveAdminKey part when isAdmin -> {
+        proofParts.put(List.of(sender, part.isSecondPart()), part);
+        yield APPLIED;
+      }
       case Operation.ApproveFundingAccount approval when isAdmin -> applyApproval(bank, approval);
       default -> REJECTED_NOT_AUTHORIZED;
     };
@@ -255,6 +274,35 @@ final class ModelLedger {
       accounts.put(id, new Account(id, approval.currency(), 0, approval.creditLimit()));
     }
     return APPLIED;
+  }
+
+  private Outcome applyRotation(EntryContent content, PublicKey key) {
+    int adminId = content.gatewayId();
+    if (needsProofs && !isReplaying && adminKeyHistory.stream().noneMatch(used -> used.contains(key))) {
+      var parts =
+          Stream.of(false, true)
+              .map(isSecondPart -> proofParts.get(List.<Object>of(adminId, isSecondPart)))
+              .filter(Objects::nonNull)
+              .toList();
+      long sequence = content.sequence();
+      if (parts.size() < 2
+          && sequence >= 2
+          && !getResults(adminId).keySet().containsAll(List.of(sequence - 1, sequence - 2))) {
+        return SKIPPED_UNKNOWN_KEY;
+      } else if (parts.size() == 2 && failedAdminIds.contains(adminId)) {
+        return Outcome.SKIPPED_DEFERRED;
+      } else if (!parts.equals(Fixtures.createProvenRotation(Ids.getGatewayBank(adminId), key).subList(0, 2))) {
+        if (parts.size() == 2) {
+          failedAdminIds.add(adminId);
+        }
+        return REJECTED_NOT_AUTHORIZED;
+      }
+    }
+    Outcome outcome = installAdminKey(adminId, key);
+    if (outcome == APPLIED) {
+      proofParts.keySet().removeIf(id -> id.getFirst().equals(adminId));
+    }
+    return outcome;
   }
 
   private Outcome installAdminKey(int adminId, PublicKey key) {

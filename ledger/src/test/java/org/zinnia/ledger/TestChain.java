@@ -1,5 +1,10 @@
 package org.zinnia.ledger;
 
+import org.zinnia.protocol.entry.Operation;
+import org.zinnia.protocol.entry.KeyPossession;
+import org.zinnia.protocol.entry.Ids;
+import org.zinnia.protocol.entry.EntryContent;
+import org.zinnia.protocol.crypto.PublicKey;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
@@ -54,6 +59,7 @@ final class TestChain implements BlockSource {
   BankChanges bankChanges;
   int culpritCount;
   LimitFinality limitFinality = LimitFinality.ALL_FINAL;
+  private long nextProofSequence = 1L << 50;
   private List<Report> reports = List.of();
 
   TestChain(Genesis genesis) {
@@ -68,8 +74,45 @@ final class TestChain implements BlockSource {
     return executeEntries(List.of(entries));
   }
 
+  /** Adds the proof of possession before each rotation, and omits the outcomes of those entries. */
   List<Outcome> executeEntries(List<Entry> entries) {
-    return Fixtures.decodeOutcomes(executeBatches(Fixtures.createBatches(entries, 5000)));
+    var proven = new ArrayList<Entry>();
+    var signers = new ArrayList<>(ledger.getAdminKeys(ledger.getHeight()));
+    for (Entry entry : entries) {
+      if (rules == RuleVersion.CURRENT
+          && entry.content().operation() instanceof Operation.RotateAdminKey(PublicKey key)) {
+        signers.stream()
+            .filter(signer -> entry.equals(Fixtures.signEntry(entry.epoch(), signer, entry.content())))
+            .findFirst()
+            .ifPresent(signer -> proven.addAll(createProof(entry, signer, key)));
+        signers.add(key);
+      }
+      proven.add(entry);
+    }
+    return executeWithoutProofOutcomes(Fixtures.createBatches(proven, 5000));
+  }
+
+  private List<Entry> createProof(Entry rotation, PublicKey signer, PublicKey key) {
+    int adminId = rotation.content().gatewayId();
+    return Fixtures.createProvenRotation(Ids.getGatewayBank(adminId), key).stream()
+        .limit(KeyPossession.PART_COUNT)
+        .map(part -> new EntryContent(adminId, nextProofSequence++, part))
+        .map(content -> Fixtures.signEntry(rotation.epoch(), signer, content))
+        .toList();
+  }
+
+  private List<Outcome> executeWithoutProofOutcomes(List<Batch> batches) {
+    var remaining = Fixtures.decodeOutcomes(executeBatches(batches)).iterator();
+    var outcomes = new ArrayList<Outcome>();
+    for (Batch batch : batches) {
+      for (int index = 0; index < batch.getEntryCount(); index++) {
+        Outcome outcome = remaining.next();
+        if (batch.getOperationKind(index) != Operation.PROVE_ADMIN_KEY) {
+          outcomes.add(outcome);
+        }
+      }
+    }
+    return outcomes;
   }
 
   byte[] executeBatches(List<Batch> batches) {
@@ -188,7 +231,7 @@ final class TestChain implements BlockSource {
   }
 
   List<Outcome> replayBlock() {
-    return Fixtures.decodeOutcomes(executeBatches(ledger.getReplayBatches()));
+    return executeWithoutProofOutcomes(ledger.getReplayBatches());
   }
 
   List<Outcome> finishReplay() {

@@ -1,5 +1,6 @@
 package org.zinnia.simulator;
 
+import org.zinnia.protocol.entry.KeyPossession;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
@@ -8,7 +9,6 @@ import java.util.random.RandomGenerator;
 import java.util.stream.IntStream;
 import org.zinnia.consensus.Replica;
 import org.zinnia.ledger.api.Account;
-import org.zinnia.protocol.crypto.PublicKey;
 import org.zinnia.protocol.crypto.SigningKey;
 import org.zinnia.protocol.entry.Batch;
 import org.zinnia.protocol.entry.Currency;
@@ -110,8 +110,9 @@ final class AdminTraffic {
       entries.add(signEntry(ADMIN_ID, new Operation.RevokeGateway(gatewayId)));
     }
     if (random.nextInt(5) == 0) {
-      PublicKey key = FakeSignatures.createKey("admin " + nextSequence).getPublicKey();
-      entries.add(signEntry(ADMIN_ID, new Operation.RotateAdminKey(key)));
+      SigningKey key = FakeSignatures.createKey("admin " + nextSequence);
+      KeyPossession.createRotation(cluster.getGenesisHistory().getChainId(), BANK, key)
+          .forEach(operation -> entries.add(signEntry(ADMIN_ID, operation)));
     }
     submitEntries(home, entries);
     Host other = RandomChoices.selectElement(random, cluster.getHonestHosts());

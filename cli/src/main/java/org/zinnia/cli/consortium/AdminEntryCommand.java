@@ -1,5 +1,7 @@
 package org.zinnia.cli.consortium;
 
+import org.zinnia.protocol.entry.Outcome;
+import org.zinnia.protocol.entry.KeyPossession;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
@@ -54,12 +56,18 @@ public abstract class AdminEntryCommand extends BaseCommand {
    * repeats the rotation, whose rejection as a duplicate proves that.
    */
   final int submitRotation(int bank, SigningKey newKey) throws IOException, InterruptedException {
-    List<Operation> rotation = List.of(new Operation.RotateAdminKey(newKey.getPublicKey()));
     SigningKey oldKey = adminKey.readKey();
+    List<Operation> rotation = createRotation(bank, newKey);
     try {
-      return reportOutcomes(executeOperations(bank, oldKey, _ -> rotation));
+      List<AdminSession.Result> results = executeOperations(bank, oldKey, _ -> rotation);
+      Receipt receipt = results.getFirst().result().receipt();
+      // A concurrent command can take the number of a part of the proof, and an epoch change
+      // expires the parts.
+      boolean lacksProof = receipt != null && receipt.outcome() == Outcome.REJECTED_NOT_AUTHORIZED;
+      return reportOutcomes(lacksProof ? executeOperations(bank, oldKey, _ -> rotation) : results);
     } catch (InvalidDataException refusal) {
-      SubmissionResult result = executeOperations(bank, newKey, _ -> rotation).getFirst().result();
+      SubmissionResult result =
+          executeOperations(bank, newKey, _ -> List.of(rotation.getLast())).getFirst().result();
       boolean isSettled = wait.isSettled(result);
       printResult(
           createObject()
@@ -70,6 +78,10 @@ public abstract class AdminEntryCommand extends BaseCommand {
               : "The replicas accept the new key, but that is not final. Keep both keys, and repeat the command.");
       return isSettled ? ExitCodes.SUCCESS : ExitCodes.UNAVAILABLE;
     }
+  }
+
+  private List<Operation> createRotation(int bank, SigningKey newKey) throws IOException {
+    return KeyPossession.createRotation(genesis.readHistory().getChainId(), bank, newKey);
   }
 
   private List<AdminSession.Result> executeOperations(

@@ -68,6 +68,9 @@ final class AdminSession {
     try {
       List<Submission> submissions =
           new ArrayList<>(operations.stream().map(clients.getFirst()::submit).toList());
+      // A rotation's outcome covers its proof, whose receipts the replaced key cannot fetch.
+      submissions.removeIf(
+          submission -> submission.getContent().operation() instanceof Operation.ProveAdminKey);
       wait.awaitSubmissions(submissions, progress, () -> relayRotation(submissions.getLast()));
       while (submissions.stream().anyMatch(AdminSession::hasLostNumber)) {
         progress.accept("Another entry has used a sequence number; signing again.");

@@ -199,12 +199,11 @@ public final class MemberCommand extends BaseCommand {
     @Parameters(paramLabel = "BANK", description = "The bank's id.")
     private Integer bank;
 
-    // A key file, unlike a typed public key, shows that the bank cannot lock itself out.
     @Option(
         names = "--new-key",
         required = true,
         paramLabel = "FILE",
-        description = "The new admin key.")
+        description = "The new admin key, which signs a proof of possession.")
     private Path newKeyFile;
 
     @Override

@@ -1,5 +1,8 @@
 package org.zinnia.ledger.execution;
 
+import java.util.function.BooleanSupplier;
+import org.zinnia.protocol.entry.KeyPossession;
+import org.zinnia.protocol.chain.CertificateVerifier;
 import java.util.Arrays;
 import org.zinnia.ledger.api.Account;
 import org.zinnia.ledger.api.LedgerLimits;
@@ -13,7 +16,6 @@ import org.zinnia.ledger.state.Gateway;
 import org.zinnia.ledger.state.GatewayRecord;
 import org.zinnia.ledger.state.LedgerState;
 import org.zinnia.protocol.crypto.PublicKey;
-import org.zinnia.protocol.crypto.SignatureVerifier;
 import org.zinnia.protocol.entry.GatewayLimits;
 import org.zinnia.protocol.entry.Ids;
 import org.zinnia.protocol.entry.Operation;
@@ -34,14 +36,14 @@ public final class AdminExecutor {
   private final LedgerState state;
   private final AccountTable accounts;
   private GatewayKeys keys;
-  private final SignatureVerifier verifier;
+  private final CertificateVerifier verifier;
   private final int[] remainingKeyCounts = new int[Ids.MAXIMUM_BANK_COUNT];
   private final int[] newKeyEntryCounts = new int[Ids.MAXIMUM_BANK_COUNT];
   private final int[] remainingControlCounts = new int[Ids.MAXIMUM_BANK_COUNT];
   private final DecisionExecutor decisions;
   private BlockContext block = BlockContext.GENESIS;
 
-  public AdminExecutor(LedgerState state, GatewayKeys keys, SignatureVerifier verifier) {
+  public AdminExecutor(LedgerState state, GatewayKeys keys, CertificateVerifier verifier) {
     this.state = state;
     this.keys = keys;
     this.verifier = verifier;
@@ -74,13 +76,13 @@ public final class AdminExecutor {
             <= LedgerLimits.MAXIMUM_NEW_KEY_ENTRIES_PER_BANK_AND_BLOCK;
   }
 
-  Outcome applyOperation(Gateway admin, Operation operation) {
+  Outcome applyOperation(Gateway admin, long sequence, Operation operation) {
     return switch (operation) {
       case RegisterGateway(int gatewayId, PublicKey key) -> registerGateway(admin, gatewayId, key);
       case RevokeGateway(int gatewayId) -> applyRevocation(admin, gatewayId);
       case OpenAccount(long accountId, int currency) ->
           openAccount(admin, accountId, new AccountTerms(currency, 0));
-      case RotateAdminKey(PublicKey key) -> rotateAdminKey(admin, key);
+      case RotateAdminKey(PublicKey key) -> rotateAdminKey(admin, sequence, key);
       case ApproveFundingAccount approval -> approveFundingAccount(admin.getBank(), approval);
       default ->
           remainingControlCounts[Ids.getGatewayBank(admin.getId())]-- > 0
@@ -99,6 +101,10 @@ public final class AdminExecutor {
       case Operation.ApproveCreditLimit approval ->
           decisions.approveCreditLimit(bank, approval, block);
       case Operation.ApproveDeadlines approval -> decisions.approveDeadlines(bank, approval);
+      case Operation.ProveAdminKey part -> {
+        bank.setKeyProofPart(part, state.getUndoLog());
+        yield Outcome.APPLIED;
+      }
       default -> throw new IllegalArgumentException(operation + " is not administrative");
     };
   }
@@ -138,7 +144,7 @@ public final class AdminExecutor {
       return Outcome.REJECTED_ALREADY_EXISTS;
     }
     Outcome outcome =
-        bank.hasGatewayCapacity() ? admitKey(gatewayId, key) : Outcome.REJECTED_LIMIT_EXCEEDED;
+        bank.hasGatewayCapacity() ? admitKey(gatewayId, key, () -> true) : Outcome.REJECTED_LIMIT_EXCEEDED;
     if (outcome == Outcome.APPLIED) {
       bank.addGateway(GatewayRecord.createUnused(gatewayId, key, block.height()));
       keys.putKey(gatewayId, key);
@@ -209,7 +215,7 @@ public final class AdminExecutor {
     return outcome;
   }
 
-  private Outcome rotateAdminKey(Gateway admin, PublicKey key) {
+  private Outcome rotateAdminKey(Gateway admin, long sequence, PublicKey key) {
     Bank bank = admin.getBank();
     // A returning key would make its old signatures valid again, and documents identify a bank by
     // its key.
@@ -220,13 +226,42 @@ public final class AdminExecutor {
     if (isUsed) {
       return Outcome.REJECTED_ALREADY_EXISTS;
     }
+    if (!bank.hasAdminKeyCapacity()) {
+      return Outcome.REJECTED_LIMIT_EXCEEDED;
+    }
+    // A replayed rotation has passed the check of possession on its own branch.
     Outcome outcome =
-        bank.hasAdminKeyCapacity() ? admitKey(admin.getId(), key) : Outcome.REJECTED_LIMIT_EXCEEDED;
+        block.rules() == RuleVersion.CURRENT && !block.isReplay()
+            ? admitProvenKey(admin, sequence, key)
+            : admitKey(admin.getId(), key, () -> true);
     if (outcome == Outcome.APPLIED) {
+      bank.removeKeyProofPart(false, state.getUndoLog());
+      bank.removeKeyProofPart(true, state.getUndoLog());
       bank.addAdminKey(new AdminKey(block.height(), key));
       installCurrentKey(admin);
     }
     return outcome;
+  }
+
+  /**
+   * The parts have the two preceding numbers. While one of those is unused, the rotation can be a
+   * copy that has arrived without its proof.
+   */
+  private Outcome admitProvenKey(Gateway admin, long sequence, PublicKey key) {
+    Operation.ProveAdminKey first = admin.getBank().findKeyProofPart(false);
+    Operation.ProveAdminKey second = admin.getBank().findKeyProofPart(true);
+    if (first == null || second == null) {
+      boolean isProofPending =
+          sequence >= KeyPossession.PART_COUNT
+              && !(admin.isUsed(sequence - 1) && admin.isUsed(sequence - 2));
+      return isProofPending ? Outcome.SKIPPED_UNKNOWN_KEY : Outcome.REJECTED_NOT_AUTHORIZED;
+    }
+    byte[] message =
+        KeyPossession.createSignedBytes(verifier.chainId(), Ids.getGatewayBank(admin.getId()));
+    return admitKey(
+        admin.getId(),
+        key,
+        () -> verifier.signatureVerifier().verify(key, message, KeyPossession.joinParts(first, second)));
   }
 
   /**
@@ -264,19 +299,20 @@ public final class AdminExecutor {
     return accounts.hasCapacity(accountId) ? Outcome.APPLIED : Outcome.REJECTED_LIMIT_EXCEEDED;
   }
 
-  private Outcome admitKey(int gatewayId, PublicKey key) {
+  private Outcome admitKey(int gatewayId, PublicKey key, BooleanSupplier isPossessed) {
     int bank = Ids.getGatewayBank(gatewayId);
     if (remainingKeyCounts[bank]-- <= 0) {
       return block.rules() != RuleVersion.ORIGINAL
           ? Outcome.SKIPPED_DEFERRED
           : Outcome.REJECTED_LIMIT_EXCEEDED;
     }
-    if (!verifier.isValidKey(key)) {
+    boolean isValid = verifier.signatureVerifier().isValidKey(key);
+    if (!isValid || !isPossessed.getAsBoolean()) {
       // A bank has a bounded number of valid keys over all time, but any number of invalid ones.
       if (block.rules() != RuleVersion.ORIGINAL) {
         remainingKeyCounts[bank] = 0;
       }
-      return Outcome.REJECTED_MALFORMED;
+      return isValid ? Outcome.REJECTED_NOT_AUTHORIZED : Outcome.REJECTED_MALFORMED;
     }
     keys.registerKey(gatewayId, key);
     return Outcome.APPLIED;

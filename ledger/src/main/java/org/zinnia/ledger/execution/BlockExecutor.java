@@ -238,11 +238,13 @@ public final class BlockExecutor {
           batch.hasDeadline(index)
               || (batch.getOperationKind(index) == Operation.CLAIM
                   && !isClaimSequence(gateway, batch.getSequence(index)))
+              || (batch.getOperationKind(index) == Operation.PROVE_ADMIN_KEY
+                  && block.rules() != RuleVersion.CURRENT)
               || (block.rules() == RuleVersion.ORIGINAL
                   && batch.getOperationKind(index) > Operation.LAST_ORIGINAL_CODE);
       return isUnknown
           ? Outcome.REJECTED_MALFORMED
-          : applyDecodedOperation(gateway, batch.getEntry(index).content().operation());
+          : applyDecodedOperation(gateway, batch.getSequence(index), batch.getEntry(index).content().operation());
     }
     long debitAccount = batch.getDebitAccount(index);
     long amount = batch.getAmount(index);
@@ -305,7 +307,7 @@ public final class BlockExecutor {
         || (batch.hasDeadline(index) && state.hasDeadlines());
   }
 
-  private Outcome applyDecodedOperation(Gateway gateway, Operation operation) {
+  private Outcome applyDecodedOperation(Gateway gateway, long sequence, Operation operation) {
     return switch (operation) {
       case Operation.Cancel cancel ->
           cancel.keyHash() == null || block.rules() == RuleVersion.CURRENT
@@ -316,7 +318,7 @@ public final class BlockExecutor {
       case Operation.Malformed _ -> Outcome.REJECTED_MALFORMED;
       default ->
           gateway.isAdmin()
-              ? adminExecutor.applyOperation(gateway, operation)
+              ? adminExecutor.applyOperation(gateway, sequence, operation)
               : Outcome.REJECTED_NOT_AUTHORIZED;
     };
   }

@@ -155,6 +155,34 @@ public final class Bank {
     return decisionApprovals;
   }
 
+  /** Returns one part of the pending proof of possession, which is stored like an approval. */
+  public Operation.@Nullable ProveAdminKey findKeyProofPart(boolean isSecondPart) {
+    Map.Entry<ByteBuffer, Operation> next =
+        decisionApprovals.ceilingEntry(
+            ByteBuffer.wrap(new byte[] {Operation.PROVE_ADMIN_KEY, (byte) (isSecondPart ? 1 : 0)}));
+    return next != null
+            && next.getValue() instanceof Operation.ProveAdminKey part
+            && part.isSecondPart() == isSecondPart
+        ? part
+        : null;
+  }
+
+  public void setKeyProofPart(Operation.ProveAdminKey part, UndoLog undoLog) {
+    removeKeyProofPart(part.isSecondPart(), undoLog);
+    ByteBuffer key = ByteBuffer.wrap(part.encode());
+    decisionApprovals.put(key, part);
+    undoLog.addAction(() -> decisionApprovals.remove(key));
+  }
+
+  public void removeKeyProofPart(boolean isSecondPart, UndoLog undoLog) {
+    Operation part = findKeyProofPart(isSecondPart);
+    if (part != null) {
+      ByteBuffer key = ByteBuffer.wrap(part.encode());
+      decisionApprovals.remove(key);
+      undoLog.addAction(() -> decisionApprovals.put(key, part));
+    }
+  }
+
   /** Returns the live map of the version of each account's last decided credit limit. */
   public Map<Long, Long> getCreditVersions() {
     return creditVersions;

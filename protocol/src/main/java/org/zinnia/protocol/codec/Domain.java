@@ -22,7 +22,8 @@ public enum Domain {
   SEAT,
   CHAIN_MEMBER,
   ADMIN_KEY_RESET,
-  FREEZE_NOTICE;
+  FREEZE_NOTICE,
+  ADMIN_KEY_POSSESSION;
 
   public static final int FORMAT_VERSION = 1;
 

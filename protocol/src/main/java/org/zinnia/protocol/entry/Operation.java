@@ -1,5 +1,6 @@
 package org.zinnia.protocol.entry;
 
+import org.zinnia.protocol.hash.Digest;
 import java.nio.ByteBuffer;
 import java.time.Instant;
 import java.util.Arrays;
@@ -35,6 +36,7 @@ public sealed interface Operation extends Encodable {
   int APPROVE_DEADLINES = 12;
   int CLAIM = 13;
   int RESERVATION = 14;
+  int PROVE_ADMIN_KEY = 15;
 
   /**
    * Moves {@code amount} minor units. A repayment reuses the {@code reference}.
@@ -155,7 +157,11 @@ public sealed interface Operation extends Encodable {
 
   record OpenAccount(long accountId, int currency) implements Operation {}
 
+  /** Needs a proof of possession; see {@link KeyPossession#createRotation}. */
   record RotateAdminKey(PublicKey key) implements Operation {}
+
+  /** 32 bytes of the signature that {@link KeyPossession} describes. It replaces an earlier part. */
+  record ProveAdminKey(boolean isSecondPart, Digest part) implements Operation {}
 
   /** One bank's approval. The account opens when an admin quorum has approved the same values. */
   record ApproveFundingAccount(long accountId, int currency, long creditLimit)
@@ -259,6 +265,7 @@ public sealed interface Operation extends Encodable {
                   new UUID(body.readLong(), body.readLong()),
                   body.readLong());
           case CLAIM -> new Claim(body.readInt(), body.readInt(), body.readLong());
+          case PROVE_ADMIN_KEY -> new ProveAdminKey(body.readByte() != 0, Digest.read(body));
           default -> null;
         };
     boolean isCanonical =
@@ -312,6 +319,8 @@ public sealed interface Operation extends Encodable {
               .writeLong(attempt);
       case Claim(int previousToken, int token, long firstSequence) ->
           writer.writeByte(CLAIM).writeInt(previousToken).writeInt(token).writeLong(firstSequence);
+      case ProveAdminKey(boolean isSecondPart, Digest part) ->
+          writer.writeByte(PROVE_ADMIN_KEY).writeBoolean(isSecondPart).write(part);
       case Malformed(String hex) -> writer.writeBytes(HexFormat.of().parseHex(hex));
     }
     while (writer.getLength() < end) {

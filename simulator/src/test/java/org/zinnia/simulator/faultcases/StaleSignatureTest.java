@@ -1,5 +1,6 @@
 package org.zinnia.simulator.faultcases;
 
+import org.zinnia.protocol.entry.KeyPossession;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.ArrayList;
@@ -40,16 +41,17 @@ class StaleSignatureTest {
     int sender = rotatesAdminKey ? ADMIN : Ids.createGatewayId(0, 9);
     SigningKey key = FakeSignatures.createKey("new key");
     List<Entry> entries = new ArrayList<>();
-    entries.add(
-        signEntry(
-            new EntryContent(
-                ADMIN,
-                0,
-                rotatesAdminKey
-                    ? new Operation.RotateAdminKey(key.getPublicKey())
-                    : new Operation.RegisterGateway(sender, key.getPublicKey())),
-            SimulatedConsortium.getGatewayKey(ADMIN)));
-    for (int sequence = 1; sequence < BATCH_COUNT * BATCH_SIZE; sequence++) {
+    List<Operation> operations =
+        rotatesAdminKey
+            ? KeyPossession.createRotation(script.cluster.getGenesisHistory().getChainId(), 0, key)
+            : List.of(new Operation.RegisterGateway(sender, key.getPublicKey()));
+    for (Operation operation : operations) {
+      entries.add(
+          signEntry(
+              new EntryContent(ADMIN, entries.size(), operation),
+              SimulatedConsortium.getGatewayKey(ADMIN)));
+    }
+    for (int sequence = entries.size(); sequence < BATCH_COUNT * BATCH_SIZE; sequence++) {
       entries.add(signEntry(new EntryContent(sender, sequence, new Operation.Cancel()), key));
     }
     script.delayMessages(200, (_, _, message) -> message instanceof OrderingMessage.Proposal);

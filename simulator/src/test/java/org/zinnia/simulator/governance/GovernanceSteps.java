@@ -1,5 +1,6 @@
 package org.zinnia.simulator.governance;
 
+import org.zinnia.protocol.entry.KeyPossession;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.ArrayList;
@@ -20,7 +21,6 @@ import org.zinnia.protocol.entry.Batch;
 import org.zinnia.protocol.entry.Entry;
 import org.zinnia.protocol.entry.EntryContent;
 import org.zinnia.protocol.entry.Ids;
-import org.zinnia.protocol.entry.Operation;
 import org.zinnia.protocol.epoch.AdminSignature;
 import org.zinnia.protocol.epoch.CommitteeChange;
 import org.zinnia.protocol.epoch.SeatChange;
@@ -126,10 +126,10 @@ final class GovernanceSteps {
         epoch, seats, signMessage(message, getAllBanks(), GovernanceSteps::getGenesisAdminKey));
   }
 
-  /** Commits the first admin entry of {@code bank}, which replaces its genesis admin key. */
+  /** Commits the first admin entries of {@code bank}, which replace its genesis admin key. */
   void rotateAdminKey(int bank, PublicKey newKey) {
     int adminId = Ids.createAdminId(bank);
-    var content = new EntryContent(adminId, 0, new Operation.RotateAdminKey(newKey));
+    var rotation = KeyPossession.createRotation(chainId, bank, FakeSignatures.toSigningKey(newKey));
     Host host = simulation.getHost(bank);
     int epoch = simulation.getStatus(bank).epoch();
     host.callReplica(
@@ -138,11 +138,13 @@ final class GovernanceSteps {
               Batch.of(
                   epoch,
                   bank,
-                  List.of(Entry.sign(chainId, epoch, content, getGenesisAdminKey(bank))));
+                  IntStream.range(0, rotation.size())
+ .mapToObj(sequence -> new EntryContent(adminId, sequence, rotation.get(sequence)))
+ .map(content -> Entry.sign(chainId, epoch, content, getGenesisAdminKey(bank))).toList());
           replica.getGatewayKeys().checkSignatures(batch);
           assertThat(replica.submitBatch(batch)).isTrue();
         });
-    simulation.runUntil(() -> host.createReader().findReceipt(adminId, 0) != null, TIMEOUT_MILLIS);
+    simulation.runUntil(() -> host.createReader().findReceipt(adminId, KeyPossession.PART_COUNT) != null, TIMEOUT_MILLIS);
   }
 
   /**
