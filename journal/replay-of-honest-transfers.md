@@ -71,6 +71,8 @@ It also refuses a deferral under a limit that has been final for 10 s, or a faul
 **Cost.** While finality is down, a transfer beyond a new limit has no receipt, and later transfers of its gateway overtake it. It is paid if its period renews or the limit rises first, unless it is cancelled.
 A replica refuses an identical batch for 256 blocks, so a single resent transfer needs a failover, and on an idle chain can wait up to 100 s after it has tried every replica. Transfers within their limits cost nothing more.
 
+The first version let a deferred transfer move its gateway's period after a fall of block time. A content-only block lacks that entry, so the state roots differed. A differential fuzzer found it, and the check now changes no state.
+
 A copy that lacks funds, or exceeds a limit that was final, is still rejected. Those rejections are the ordinary answer while finality is down, and the reversal has its proof.
 
 `GatewayLimitTest.keepsASavedPaymentWhoseCopyALimitThatIsNotFinalRejected` and `LimitFinalityTest` show it.

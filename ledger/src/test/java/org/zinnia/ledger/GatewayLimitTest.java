@@ -407,6 +407,20 @@ class GatewayLimitTest {
   }
 
   @Test
+  void changesNoStateForADeferredTransferAfterTheTimeHasFallen() {
+    chain.setFinalHeight(0);
+    chain.timeMillis = 600_000;
+    chain.executeEntries(limitPeriod(1, 10), createPayment(0, 10));
+    Ledger follower = chain.restoreLedger(chain.ledger.takeSnapshot());
+    chain.timeMillis = 0;
+    assertThat(chain.executeEntries(createPayment(1, 1))).containsExactly(SKIPPED_DEFERRED);
+
+    follower.executeCertified(chain.chain.getLast().retainResults());
+
+    assertThat(follower.takeSnapshot().getStateRoot()).isEqualTo(chain.getStateRoot());
+  }
+
+  @Test
   void defersNothingUnderTheRulesOfVersion2() {
     chain.rules = RuleVersion.VERSION_2;
     chain.setFinalHeight(0);

@@ -97,6 +97,10 @@ public final class BlockExecutor {
               && !finality.isFinal(position, gateway.getLimitHeight())) {
             return Outcome.SKIPPED_DEFERRED;
           }
+          // Not earlier: a content-only block lacks skipped entries, so they must change no state.
+          if (refusal == Outcome.REJECTED_LIMIT_EXCEEDED) {
+            prepareAllowance(gateway);
+          }
           Outcome outcome = refusal != null ? refusal : applyOperation(gateway, batch, index);
           if (!outcome.isSkipped()) {
             consumeSequence(gateway, batch.getSequence(index));
@@ -223,7 +227,13 @@ public final class BlockExecutor {
 
   /** Returns the outcome of a transfer that exceeds its gateway's period limit, or null. */
   public @Nullable Outcome checkPeriodLimit(Gateway gateway, Batch batch, int index) {
-    return prepareAllowance(gateway).exceedsPeriodLimit(batch.getAmount(index), block.timeMillis())
+    Allowance allowance = gateway.getAllowance();
+    // The sum of a later period counts now, as it will after prepareAllowance.
+    long timeMillis =
+        block.rules() == RuleVersion.CURRENT
+            ? Math.max(block.timeMillis(), allowance.getPeriodStartMillis())
+            : block.timeMillis();
+    return allowance.exceedsPeriodLimit(batch.getAmount(index), timeMillis)
         ? Outcome.REJECTED_LIMIT_EXCEEDED
         : null;
   }

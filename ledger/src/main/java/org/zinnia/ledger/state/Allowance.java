@@ -25,6 +25,10 @@ public final class Allowance {
     return height;
   }
 
+  public long getPeriodStartMillis() {
+    return periodStartMillis;
+  }
+
   /** The period's amount stays, so a change of the limits does not renew the period limit. */
   public void setLimits(GatewayLimits newLimits, long blockHeight, UndoLog undoLog) {
     GatewayLimits oldLimits = limits;
