@@ -4,6 +4,7 @@ import {
   BOOL,
   type Codec,
   CURRENCY,
+  DIGEST,
   defineEnumeration,
   defineFixedBytes,
   defineId,
@@ -98,6 +99,10 @@ const LAYOUTS = {
     fields: defineStructure({ reference: UUID, key_hash: UUID, attempt: I64 }),
     byteCount: 40,
   },
+  prove_admin_key: {
+    fields: defineStructure({ is_second_part: BOOL, part: DIGEST }),
+    byteCount: 33,
+  },
 };
 
 type Kind = keyof typeof LAYOUTS;
@@ -124,6 +129,7 @@ function isWellFormed(hex: Hex): boolean {
     kind !== undefined &&
     /^0*$/.test(hex.slice(2 + 2 * LAYOUTS[kind].byteCount)) &&
     (kind !== "limit_gateway" || getByte(hex, 9) < ROLES.length) &&
+    (kind !== "prove_admin_key" || getByte(hex, 1) <= 1) &&
     (kind !== "approve_suspension" || getByte(hex, 2) <= 1)
   );
 }

@@ -26,6 +26,7 @@ const VECTOR_NAMES: [Codec<unknown>, string[]][] = [
       "revoke_gateway",
       "open_account",
       "rotate_admin_key",
+      "prove_admin_key",
       "approve_funding_account",
       "transfer_with_deadline",
       "limit_gateway",

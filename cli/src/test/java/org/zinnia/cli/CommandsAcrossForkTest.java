@@ -1,6 +1,5 @@
 package org.zinnia.cli;
 
-import org.zinnia.protocol.entry.KeyPossession;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.zinnia.cli.TestConsortium.GENESIS;
@@ -19,6 +18,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
 import org.zinnia.client.grpc.Wire;
+import org.zinnia.protocol.entry.KeyPossession;
 import tools.jackson.databind.JsonNode;
 
 /** Bank 0 runs commands on the branch that loses, because it has fewer entries. */
@@ -192,7 +192,10 @@ class CommandsAcrossForkTest {
     var fork = new ForkedConsortium(banks, directory);
     fork.runBranch(1, () -> banks.runJson(0, OTHER_BANKS_ENTRIES));
 
-    runThroughRecovery(fork, "member rotate-admin-key 0 --new-key @bank0/new-admin.key" + ADMIN, KeyPossession.PART_COUNT + 1);
+    runThroughRecovery(
+        fork,
+        "member rotate-admin-key 0 --new-key @bank0/new-admin.key" + ADMIN,
+        KeyPossession.PART_COUNT + 1);
 
     banks.runJson(0, "account create 0:10 --currency EUR" + newAdmin);
     banks.assertError(1, "account create 0:11 --currency EUR" + ADMIN, "not signed by the key");
@@ -212,7 +215,8 @@ class CommandsAcrossForkTest {
     return runThroughRecovery(fork, command, 1);
   }
 
-  private JsonNode runThroughRecovery(ForkedConsortium fork, String command, int entryCount) throws IOException {
+  private JsonNode runThroughRecovery(ForkedConsortium fork, String command, int entryCount)
+      throws IOException {
     var result = new FutureTask<>(() -> banks.runJson(0, command + " --timeout 200"));
     fork.runBranch(
         0,

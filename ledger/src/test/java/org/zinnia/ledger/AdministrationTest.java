@@ -1,7 +1,5 @@
 package org.zinnia.ledger;
 
-import org.junit.jupiter.params.provider.ValueSource;
-import org.junit.jupiter.params.ParameterizedTest;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.zinnia.ledger.Fixtures.ADMIN;
 import static org.zinnia.ledger.Fixtures.CANCEL;
@@ -34,6 +32,8 @@ import static org.zinnia.protocol.entry.Outcome.SKIPPED_UNKNOWN_KEY;
 import java.util.List;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 import org.zinnia.ledger.api.Account;
 import org.zinnia.ledger.api.LedgerLimits;
 import org.zinnia.ledger.api.RuleVersion;
@@ -279,7 +279,8 @@ class AdministrationTest {
   }
 
   /** Executes exactly these operations, under consecutive numbers. */
-  private List<Outcome> executeOperations(int adminId, long firstSequence, List<Operation> operations) {
+  private List<Outcome> executeOperations(
+      int adminId, long firstSequence, List<Operation> operations) {
     List<Entry> entries =
         IntStream.range(0, operations.size())
             .mapToObj(index -> createEntry(adminId, firstSequence + index, operations.get(index)))

@@ -1,11 +1,10 @@
 package org.zinnia.ledger;
 
-import org.zinnia.protocol.entry.KeyPossession;
-import java.util.stream.IntStream;
 import java.time.Instant;
 import java.util.List;
 import java.util.Random;
 import java.util.UUID;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.zinnia.ledger.api.GatewayState;
 import org.zinnia.protocol.crypto.PublicKey;
@@ -13,6 +12,7 @@ import org.zinnia.protocol.entry.Entry;
 import org.zinnia.protocol.entry.EntryContent;
 import org.zinnia.protocol.entry.GatewayLimits;
 import org.zinnia.protocol.entry.Ids;
+import org.zinnia.protocol.entry.KeyPossession;
 import org.zinnia.protocol.entry.Operation;
 
 /** Draws entries from small domains, so that numbers, ids, keys and references collide often. */
@@ -44,7 +44,8 @@ final class EntryGenerator {
   private Stream<Entry> addProof(Entry entry) {
     EntryContent content = entry.content();
     GatewayState sender = ledger.getGateway(content.gatewayId());
-    if (sender == null || !(content.operation() instanceof Operation.RotateAdminKey(PublicKey key))) {
+    if (sender == null
+        || !(content.operation() instanceof Operation.RotateAdminKey(PublicKey key))) {
       return Stream.of(entry);
     }
     List<Operation> parts =

@@ -1,7 +1,5 @@
 package org.zinnia.ledger;
 
-import java.util.stream.Stream;
-import java.util.Objects;
 import static org.zinnia.ledger.Fixtures.BANK_COUNT;
 import static org.zinnia.ledger.Fixtures.CANCEL;
 import static org.zinnia.ledger.Fixtures.signEntry;
@@ -27,7 +25,9 @@ import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Set;
+import java.util.stream.Stream;
 import org.zinnia.ledger.api.Account;
 import org.zinnia.ledger.api.LedgerLimits;
 import org.zinnia.ledger.api.RuleVersion;
@@ -209,8 +209,9 @@ final class ModelLedger {
           applyTransfer(transfer);
       case Operation.RegisterGateway(int id, PublicKey key)
           when isAdmin && id != sender && Ids.getGatewayBank(id) == bank ->
-          !keys.containsKey(id) && failedAdminIds.contains(sender) ? Outcome.SKIPPED_DEFERRED :
-          keys.putIfAbsent(id, key) == null ? APPLIED : REJECTED_ALREADY_EXISTS;
+          !keys.containsKey(id) && failedAdminIds.contains(sender)
+              ? Outcome.SKIPPED_DEFERRED
+              : keys.putIfAbsent(id, key) == null ? APPLIED : REJECTED_ALREADY_EXISTS;
       case Operation.RevokeGateway(int id)
           when isAdmin && id != sender && Ids.getGatewayBank(id) == bank ->
           applyRevocation(id);
@@ -278,7 +279,9 @@ final class ModelLedger {
 
   private Outcome applyRotation(EntryContent content, PublicKey key) {
     int adminId = content.gatewayId();
-    if (needsProofs && !isReplaying && adminKeyHistory.stream().noneMatch(used -> used.contains(key))) {
+    if (needsProofs
+        && !isReplaying
+        && adminKeyHistory.stream().noneMatch(used -> used.contains(key))) {
       var parts =
           Stream.of(false, true)
               .map(isSecondPart -> proofParts.get(List.<Object>of(adminId, isSecondPart)))
@@ -291,7 +294,8 @@ final class ModelLedger {
         return SKIPPED_UNKNOWN_KEY;
       } else if (parts.size() == 2 && failedAdminIds.contains(adminId)) {
         return Outcome.SKIPPED_DEFERRED;
-      } else if (!parts.equals(Fixtures.createProvenRotation(Ids.getGatewayBank(adminId), key).subList(0, 2))) {
+      } else if (!parts.equals(
+          Fixtures.createProvenRotation(Ids.getGatewayBank(adminId), key).subList(0, 2))) {
         if (parts.size() == 2) {
           failedAdminIds.add(adminId);
         }

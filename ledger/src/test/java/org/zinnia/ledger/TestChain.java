@@ -1,10 +1,5 @@
 package org.zinnia.ledger;
 
-import org.zinnia.protocol.entry.Operation;
-import org.zinnia.protocol.entry.KeyPossession;
-import org.zinnia.protocol.entry.Ids;
-import org.zinnia.protocol.entry.EntryContent;
-import org.zinnia.protocol.crypto.PublicKey;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
@@ -29,9 +24,14 @@ import org.zinnia.protocol.committee.BankSet;
 import org.zinnia.protocol.committee.Committee;
 import org.zinnia.protocol.committee.Genesis;
 import org.zinnia.protocol.committee.ReplicaIdentity;
+import org.zinnia.protocol.crypto.PublicKey;
 import org.zinnia.protocol.crypto.Signature;
 import org.zinnia.protocol.entry.Batch;
 import org.zinnia.protocol.entry.Entry;
+import org.zinnia.protocol.entry.EntryContent;
+import org.zinnia.protocol.entry.Ids;
+import org.zinnia.protocol.entry.KeyPossession;
+import org.zinnia.protocol.entry.Operation;
 import org.zinnia.protocol.entry.Outcome;
 import org.zinnia.protocol.epoch.BankChanges;
 import org.zinnia.protocol.epoch.CommitteeChange;
@@ -82,7 +82,8 @@ final class TestChain implements BlockSource {
       if (rules == RuleVersion.CURRENT
           && entry.content().operation() instanceof Operation.RotateAdminKey(PublicKey key)) {
         signers.stream()
-            .filter(signer -> entry.equals(Fixtures.signEntry(entry.epoch(), signer, entry.content())))
+            .filter(
+                signer -> entry.equals(Fixtures.signEntry(entry.epoch(), signer, entry.content())))
             .findFirst()
             .ifPresent(signer -> proven.addAll(createProof(entry, signer, key)));
         signers.add(key);

@@ -1,6 +1,5 @@
 package org.zinnia.simulator;
 
-import org.zinnia.protocol.entry.KeyPossession;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
@@ -16,6 +15,7 @@ import org.zinnia.protocol.entry.Entry;
 import org.zinnia.protocol.entry.EntryContent;
 import org.zinnia.protocol.entry.GatewayLimits;
 import org.zinnia.protocol.entry.Ids;
+import org.zinnia.protocol.entry.KeyPossession;
 import org.zinnia.protocol.entry.Operation;
 import org.zinnia.protocol.epoch.EpochHistory;
 import org.zinnia.simulator.world.Cluster;

@@ -1,7 +1,5 @@
 package org.zinnia.cli.consortium;
 
-import org.zinnia.protocol.entry.Outcome;
-import org.zinnia.protocol.entry.KeyPossession;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
@@ -21,7 +19,9 @@ import org.zinnia.protocol.codec.InvalidDataException;
 import org.zinnia.protocol.crypto.SigningKey;
 import org.zinnia.protocol.document.RecordMapper;
 import org.zinnia.protocol.entry.Ids;
+import org.zinnia.protocol.entry.KeyPossession;
 import org.zinnia.protocol.entry.Operation;
+import org.zinnia.protocol.entry.Outcome;
 import org.zinnia.protocol.receipt.Receipt;
 import picocli.CommandLine.Mixin;
 import tools.jackson.databind.JsonNode;

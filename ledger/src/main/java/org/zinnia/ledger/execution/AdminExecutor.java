@@ -1,9 +1,7 @@
 package org.zinnia.ledger.execution;
 
-import java.util.function.BooleanSupplier;
-import org.zinnia.protocol.entry.KeyPossession;
-import org.zinnia.protocol.chain.CertificateVerifier;
 import java.util.Arrays;
+import java.util.function.BooleanSupplier;
 import org.zinnia.ledger.api.Account;
 import org.zinnia.ledger.api.LedgerLimits;
 import org.zinnia.ledger.api.RuleVersion;
@@ -15,9 +13,11 @@ import org.zinnia.ledger.state.BankRecord.AdminKey;
 import org.zinnia.ledger.state.Gateway;
 import org.zinnia.ledger.state.GatewayRecord;
 import org.zinnia.ledger.state.LedgerState;
+import org.zinnia.protocol.chain.CertificateVerifier;
 import org.zinnia.protocol.crypto.PublicKey;
 import org.zinnia.protocol.entry.GatewayLimits;
 import org.zinnia.protocol.entry.Ids;
+import org.zinnia.protocol.entry.KeyPossession;
 import org.zinnia.protocol.entry.Operation;
 import org.zinnia.protocol.entry.Operation.ApproveFundingAccount;
 import org.zinnia.protocol.entry.Operation.OpenAccount;
@@ -144,7 +144,9 @@ public final class AdminExecutor {
       return Outcome.REJECTED_ALREADY_EXISTS;
     }
     Outcome outcome =
-        bank.hasGatewayCapacity() ? admitKey(gatewayId, key, () -> true) : Outcome.REJECTED_LIMIT_EXCEEDED;
+        bank.hasGatewayCapacity()
+            ? admitKey(gatewayId, key, () -> true)
+            : Outcome.REJECTED_LIMIT_EXCEEDED;
     if (outcome == Outcome.APPLIED) {
       bank.addGateway(GatewayRecord.createUnused(gatewayId, key, block.height()));
       keys.putKey(gatewayId, key);
@@ -261,7 +263,10 @@ public final class AdminExecutor {
     return admitKey(
         admin.getId(),
         key,
-        () -> verifier.signatureVerifier().verify(key, message, KeyPossession.joinParts(first, second)));
+        () ->
+            verifier
+                .signatureVerifier()
+                .verify(key, message, KeyPossession.joinParts(first, second)));
   }
 
   /**

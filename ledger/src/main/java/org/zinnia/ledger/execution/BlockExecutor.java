@@ -254,7 +254,8 @@ public final class BlockExecutor {
                   && batch.getOperationKind(index) > Operation.LAST_ORIGINAL_CODE);
       return isUnknown
           ? Outcome.REJECTED_MALFORMED
-          : applyDecodedOperation(gateway, batch.getSequence(index), batch.getEntry(index).content().operation());
+          : applyDecodedOperation(
+              gateway, batch.getSequence(index), batch.getEntry(index).content().operation());
     }
     long debitAccount = batch.getDebitAccount(index);
     long amount = batch.getAmount(index);

@@ -1,6 +1,5 @@
 package org.zinnia.protocol.entry;
 
-import org.zinnia.protocol.hash.Digest;
 import java.nio.ByteBuffer;
 import java.time.Instant;
 import java.util.Arrays;
@@ -13,6 +12,7 @@ import org.zinnia.protocol.codec.ByteWriter;
 import org.zinnia.protocol.codec.Encodable;
 import org.zinnia.protocol.codec.OmittedIfNull;
 import org.zinnia.protocol.crypto.PublicKey;
+import org.zinnia.protocol.hash.Digest;
 
 /** What an entry asks for: a kind byte and a 40-byte body, padded with zeros. */
 public sealed interface Operation extends Encodable {
@@ -160,7 +160,9 @@ public sealed interface Operation extends Encodable {
   /** Needs a proof of possession; see {@link KeyPossession#createRotation}. */
   record RotateAdminKey(PublicKey key) implements Operation {}
 
-  /** 32 bytes of the signature that {@link KeyPossession} describes. It replaces an earlier part. */
+  /**
+   * 32 bytes of the signature that {@link KeyPossession} describes. It replaces an earlier part.
+   */
   record ProveAdminKey(boolean isSecondPart, Digest part) implements Operation {}
 
   /** One bank's approval. The account opens when an admin quorum has approved the same values. */

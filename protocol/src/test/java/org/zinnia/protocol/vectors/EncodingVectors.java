@@ -91,6 +91,7 @@ final class EncodingVectors {
     addValue("claim", new Operation.Claim(7, Integer.MAX_VALUE, 1L << 40));
     addValue("reservation", new Operation.Reservation(new UUID(1, -2), new UUID(-3, 4), 1L << 40));
     addValue("cancel_with_key_hash", new Operation.Cancel(new UUID(1, -2)));
+    addValue("prove_admin_key", new Operation.ProveAdminKey(true, ROOT.getId().hash()));
     addValue("malformed", new Operation.Malformed("ff".repeat(Operation.LENGTH)));
   }
 

@@ -1,6 +1,5 @@
 package org.zinnia.simulator.faultcases;
 
-import org.zinnia.protocol.entry.KeyPossession;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.ArrayList;
@@ -17,6 +16,7 @@ import org.zinnia.protocol.entry.Batch;
 import org.zinnia.protocol.entry.Entry;
 import org.zinnia.protocol.entry.EntryContent;
 import org.zinnia.protocol.entry.Ids;
+import org.zinnia.protocol.entry.KeyPossession;
 import org.zinnia.protocol.entry.Operation;
 import org.zinnia.simulator.world.ClusterOptions;
 import org.zinnia.simulator.world.FakeSignatures;

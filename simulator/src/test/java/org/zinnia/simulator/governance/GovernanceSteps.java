@@ -1,6 +1,5 @@
 package org.zinnia.simulator.governance;
 
-import org.zinnia.protocol.entry.KeyPossession;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.ArrayList;
@@ -21,6 +20,7 @@ import org.zinnia.protocol.entry.Batch;
 import org.zinnia.protocol.entry.Entry;
 import org.zinnia.protocol.entry.EntryContent;
 import org.zinnia.protocol.entry.Ids;
+import org.zinnia.protocol.entry.KeyPossession;
 import org.zinnia.protocol.epoch.AdminSignature;
 import org.zinnia.protocol.epoch.CommitteeChange;
 import org.zinnia.protocol.epoch.SeatChange;
@@ -139,12 +139,16 @@ final class GovernanceSteps {
                   epoch,
                   bank,
                   IntStream.range(0, rotation.size())
- .mapToObj(sequence -> new EntryContent(adminId, sequence, rotation.get(sequence)))
- .map(content -> Entry.sign(chainId, epoch, content, getGenesisAdminKey(bank))).toList());
+                      .mapToObj(
+                          sequence -> new EntryContent(adminId, sequence, rotation.get(sequence)))
+                      .map(content -> Entry.sign(chainId, epoch, content, getGenesisAdminKey(bank)))
+                      .toList());
           replica.getGatewayKeys().checkSignatures(batch);
           assertThat(replica.submitBatch(batch)).isTrue();
         });
-    simulation.runUntil(() -> host.createReader().findReceipt(adminId, KeyPossession.PART_COUNT) != null, TIMEOUT_MILLIS);
+    simulation.runUntil(
+        () -> host.createReader().findReceipt(adminId, KeyPossession.PART_COUNT) != null,
+        TIMEOUT_MILLIS);
   }
 
   /**
