@@ -6,15 +6,24 @@ import static org.zinnia.cli.TestConsortium.GENESIS;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.zinnia.cli.base.FileTrees;
 import org.zinnia.consensus.api.Branch;
+import org.zinnia.ledger.Ledger;
 import org.zinnia.node.host.ReplicaHost;
 import org.zinnia.protocol.chain.BlockId;
+import org.zinnia.protocol.chain.Certificate;
+import org.zinnia.protocol.chain.Statement;
+import org.zinnia.protocol.chain.StatementKind;
+import org.zinnia.protocol.crypto.Signature;
 import org.zinnia.protocol.document.Documents;
+import org.zinnia.protocol.document.KeyFiles;
 import org.zinnia.protocol.document.ReceiptDocument;
 import org.zinnia.protocol.entry.Ids;
 import org.zinnia.protocol.epoch.EpochHistory;
@@ -185,6 +194,45 @@ class ExportAccountsTest {
         CommandRun.execute(directory, "backup create @unfinished --config @bank0/node.toml");
     assertThat(run.output()).contains("during a recovery");
     assertThat(run.exitCode()).isEqualTo(3);
+  }
+
+  @Test
+  void refusesAStateThatRetiredKeysCertifiedForARealBlock() throws IOException {
+    long height = payAmount("0:0", "1:0", 700, "first.json");
+    TestConsortium.waitUntil(() -> banks.getHost("bank0").getStatus().checkpointHeight() >= height);
+    Certificate real = banks.getHost("bank0").getHead().checkpoint().checkpoint();
+    rotateReplicaKeys(0, 0, 1, 2, 3);
+    TestConsortium.waitUntil(
+        () -> banks.getHost("bank0").getHead().checkpoint().checkpoint().statement().epoch() == 1);
+    banks.runJson(0, "trust export @anchor.json" + GENESIS);
+    banks.stopNode("bank0");
+
+    EpochHistory history = Documents.readAnchor(directory.resolve("genesis.json"));
+    Ledger unpaid = Ledger.fromGenesis(history.getGenesis(), history.getVerifier());
+    unpaid.skipBalancedBlocks(real.getRank().height(), Map.of());
+    Statement statement =
+        Statement.forAttestation(0, real.getBlockId(), unpaid.takeSnapshot().getStateRoot())
+            .withKind(StatementKind.CONFIRM);
+    List<Signature> signatures = new ArrayList<>();
+    for (int bank : real.signers().toArray()) {
+      signatures.add(
+          KeyFiles.read(directory.resolve("bank" + bank + "/replica.key"))
+              .sign(statement.createSignedBytes(history.getChainId())));
+    }
+    FileTrees.deleteTree(directory.resolve("bank0/data/snapshots"));
+    try (var store = FileChainStore.open(directory.resolve("bank0/data"), history.getChainId())) {
+      store.saveSnapshot(
+          new Certificate(statement, real.signers(), signatures), unpaid.takeSnapshot());
+    }
+    banks.runJson(0, "backup create @forged --config @bank0/node.toml");
+    FileTrees.deleteTree(directory.resolve("bank0/data"));
+
+    for (String command :
+        List.of(
+            "backup export-accounts @forged --output @balances.csv --genesis @anchor.json",
+            "backup restore @forged --config @bank0/node.toml")) {
+      banks.assertError(1, command, "differs from the certified checkpoint");
+    }
   }
 
   private long payAmount(

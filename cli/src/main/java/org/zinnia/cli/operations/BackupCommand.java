@@ -164,7 +164,7 @@ public final class BackupCommand extends BaseCommand {
       Backup.Summary summary = verifyBackup();
       try (StoredChain chain =
           StoredChain.open(directory, null, Documents.readAnchor(config.genesisFile()))) {
-        chain.loadCommittedSnapshot();
+        chain.loadAuthenticSnapshot();
       }
       Backup.restore(
           directory, config.dataDirectory(), config.archive(), config.retainedSegmentCount());

@@ -2,10 +2,6 @@ package org.zinnia.cli.operations;
 
 import org.zinnia.protocol.chain.BlockId;
 import org.zinnia.protocol.chain.BlockProof;
-import org.zinnia.protocol.chain.Certificate;
-import org.zinnia.protocol.committee.BankSet;
-import org.zinnia.protocol.committee.Committee;
-import org.zinnia.protocol.committee.Thresholds;
 import org.zinnia.protocol.epoch.Decision;
 import org.zinnia.protocol.epoch.EpochHistory;
 import org.zinnia.protocol.epoch.EpochRecord;
@@ -44,19 +40,7 @@ final class ClosedEpochBlocks {
     EpochRecord record = history.getRecords().get(proof.certificate().statement().epoch());
     BlockId id = proof.header().computeId();
     boolean isAttested = proof.isFinal() && id.height() <= record.decision().findAttestedHeight();
-    return hasHonestSigner(history, proof.certificate())
+    return history.hasHonestSigner(proof.certificate())
         && (isAttested ? !isDisplaced(record, id) : isKept(record, id));
-  }
-
-  /**
-   * Returns whether more keys of the newest committee than may be faulty signed the verified {@code
-   * certificate}. Retired keys can sign anything.
-   */
-  static boolean hasHonestSigner(EpochHistory history, Certificate certificate) {
-    Committee closed = history.getCommittee(certificate.statement().epoch());
-    Committee newest = history.getCommittee();
-    BankSet seatedSigners =
-        certificate.signers().filter(bank -> closed.getKeys(bank).equals(newest.getKeys(bank)));
-    return seatedSigners.size() > Thresholds.getFaultBound(newest.getSize());
   }
 }

@@ -129,9 +129,7 @@ final class LaterReceipts {
           epoch,
           backupTip.height());
       InvalidDataException.require(
-          isConfirmed
-              || certificates.stream()
-                  .anyMatch(certificate -> ClosedEpochBlocks.hasHonestSigner(history, certificate)),
+          isConfirmed || certificates.stream().anyMatch(history::hasHonestSigner),
           "retired keys of epoch %d could have forged the backup's block at height %d; use a backup of a later epoch, or add --confirmed-backup if every bank accepts this one as authentic",
           epoch,
           backupTip.height());

@@ -184,9 +184,7 @@ public record StoredChain(FileChainStore store, EpochHistory history, EpochHisto
    * Returns the state at {@link #findCertifiedHeight}. Throws if a recovery is unfinished there.
    */
   public LedgerSnapshot computeNewestState() {
-    CertifiedSnapshot saved = loadCommittedSnapshot();
-
-    Ledger ledger = executeBlocks(saved, findCertifiedHeight());
+    Ledger ledger = executeBlocks(loadAuthenticSnapshot(), findCertifiedHeight());
     beginEpochs(ledger);
     InvalidDataException.require(
         ledger.getEpoch() == history.getEpoch() && !ledger.isReplaying(),
@@ -196,8 +194,29 @@ public record StoredChain(FileChainStore store, EpochHistory history, EpochHisto
     return ledger.takeSnapshot();
   }
 
-  /** Returns the snapshot from which a node or an export starts. Throws unless it is certified. */
-  public @Nullable CertifiedSnapshot loadCommittedSnapshot() {
+  /**
+   * Returns the snapshot from which a node or an export starts. Retired keys can certify any state,
+   * so theirs must lead to a checkpoint with an honest signer, or else follow from the genesis.
+   * Throws if it does not.
+   */
+  public @Nullable CertifiedSnapshot loadAuthenticSnapshot() {
+    CertifiedSnapshot saved = loadCommittedSnapshot();
+    if (saved == null || newestHistory.hasHonestSigner(saved.checkpoint())) {
+      return saved;
+    }
+    Certificate newest = findCheckpointCertificate();
+    boolean isConfirmable =
+        newest != null
+            && newest.getRank().height() >= saved.snapshot().getHeight()
+            && newestHistory.hasHonestSigner(newest);
+    Certificate checkpoint = newest != null && isConfirmable ? newest : saved.checkpoint();
+    Ledger ledger = executeBlocks(isConfirmable ? saved : null, checkpoint.getRank().height());
+    ChainChecker.verifyState(new CertifiedSnapshot(checkpoint, ledger.takeSnapshot()), history);
+    return saved;
+  }
+
+  /** Returns the saved snapshot. Throws unless its own epoch has certified it. */
+  @Nullable CertifiedSnapshot loadCommittedSnapshot() {
     CertifiedSnapshot saved = store.loadSnapshot();
     if (saved == null || !Branch.isCommitted(store, saved.checkpoint().getBlockId())) {
       return null;

@@ -6,6 +6,7 @@ import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.zinnia.protocol.chain.BlockHeader;
 import org.zinnia.protocol.chain.BlockProof;
+import org.zinnia.protocol.chain.Certificate;
 import org.zinnia.protocol.chain.CertificateVerifier;
 import org.zinnia.protocol.chain.Instance;
 import org.zinnia.protocol.chain.Statement;
@@ -14,6 +15,7 @@ import org.zinnia.protocol.committee.BankSet;
 import org.zinnia.protocol.committee.Committee;
 import org.zinnia.protocol.committee.Genesis;
 import org.zinnia.protocol.committee.Member;
+import org.zinnia.protocol.committee.Thresholds;
 import org.zinnia.protocol.crypto.PublicKey;
 import org.zinnia.protocol.crypto.SignatureVerifier;
 import org.zinnia.protocol.evidence.Proof;
@@ -143,6 +145,18 @@ public final class EpochHistory {
     return winner.equals(proof.header()) || winner.equals(proof.getCertifiedHeader())
         ? BlockVerdict.FINAL
         : BlockVerdict.CERTIFIED_IN_CLOSED_EPOCH;
+  }
+
+  /**
+   * Returns whether more keys of the newest committee than may be faulty signed the verified {@code
+   * certificate}. Retired keys can sign anything.
+   */
+  public boolean hasHonestSigner(Certificate certificate) {
+    Committee closed = getCommittee(certificate.statement().epoch());
+    Committee newest = getCommittee();
+    BankSet seatedSigners =
+        certificate.signers().filter(bank -> closed.getKeys(bank).equals(newest.getKeys(bank)));
+    return seatedSigners.size() > Thresholds.getFaultBound(newest.getSize());
   }
 
   public Genesis getGenesis() {
