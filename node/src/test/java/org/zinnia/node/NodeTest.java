@@ -133,6 +133,8 @@ class NodeTest {
       Files.move(lostPath, directory.resolve(lostPath.getFileName()));
       assertThatThrownBy(() -> Node.start(config, NodeHooks.NONE))
           .hasMessageContaining("zinnia node rejoin");
+      assertThatThrownBy(() -> NodeLayout.prepareRejoin(config, true))
+          .hasMessageContaining("Mount its volume");
       assertThat(lostPath).doesNotExist();
     }
     NodeLayout.prepareRejoin(config, false);

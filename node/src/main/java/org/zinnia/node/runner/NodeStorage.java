@@ -37,12 +37,16 @@ record NodeStorage(FileChainStore chainStore, FileSignerStore signerStore, Path 
 
   static @Nullable Path prepareRejoin(NodeConfig config, Digest chainId, boolean keepsSignerState)
       throws IOException {
+    if (keepsSignerState) {
+      requireSignerDirectory(config);
+    }
     // Opening takes both locks, so nothing changes under a running node.
     try (NodeStorage storage = openDirectories(config, chainId)) {
-      boolean hasState = storage.signerStore.load() != null;
-      if (hasState && keepsSignerState) {
+      if (keepsSignerState) {
+        storage.checkSignerState(config.signerDirectory());
         return null;
       }
+      boolean hasState = storage.signerStore.load() != null;
       Path discardDirectory = hasState ? discardSignerState(config.signerDirectory()) : null;
       DurableFiles.replaceFile(config.signerDirectory().resolve(REJOIN_MARKER), new byte[0]);
       return discardDirectory;
@@ -56,10 +60,7 @@ record NodeStorage(FileChainStore chainStore, FileSignerStore signerStore, Path 
               + config.dataDirectory()
               + " is missing or empty, or lacks its FORMAT file as after an unfinished restore");
     }
-    if (!NodeLayout.hasEntries(config.signerDirectory())) {
-      throw createMissingStateError(
-          "signer_directory " + config.signerDirectory() + " is missing or empty");
-    }
+    requireSignerDirectory(config);
     NodeStorage storage = openDirectories(config, chainId);
     try {
       storage.checkSignerState(config.signerDirectory());
@@ -119,6 +120,13 @@ record NodeStorage(FileChainStore chainStore, FileSignerStore signerStore, Path 
   public void close() throws IOException {
     try (signerStore) {
       chainStore.close();
+    }
+  }
+
+  private static void requireSignerDirectory(NodeConfig config) throws IOException {
+    if (!NodeLayout.hasEntries(config.signerDirectory())) {
+      throw createMissingStateError(
+          "signer_directory " + config.signerDirectory() + " is missing or empty");
     }
   }
 
