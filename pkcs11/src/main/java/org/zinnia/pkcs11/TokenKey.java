@@ -40,6 +40,16 @@ final class TokenKey implements SigningKey {
   private final PublicKey publicKey;
   private byte @Nullable [] refusedPin;
 
+  private static final class MissingKeyException extends IllegalArgumentException {
+    private static final long serialVersionUID = 1;
+
+    MissingKeyException(String className) {
+      super(
+          "no %s Ed25519 key in the token matches; check object, id and pin-source"
+              .formatted(className));
+    }
+  }
+
   TokenKey(Cryptoki module, KeyUri uri) throws IOException {
     this.module = module;
     this.uri = uri;
@@ -76,7 +86,12 @@ final class TokenKey implements SigningKey {
         // The new session reports the cause if it persists.
       }
     }
-    return signInSession(openSession(generation), message);
+    try {
+      return signInSession(openSession(generation), message);
+    } catch (MissingKeyException exception) {
+      // The key existed, so the module may have listed the objects while the token was starting.
+      throw new IOException(exception.getMessage(), exception);
+    }
   }
 
   /** Verifies the result, because a label or a stale handle can denote another private key. */
@@ -168,12 +183,12 @@ final class TokenKey implements SigningKey {
       attributes.add(new Attribute(ID_ATTRIBUTE, id));
     }
     long[] objects = module.findObjects(session, attributes);
-    if (objects.length != 1) {
+    if (objects.length == 0) {
+      throw new MissingKeyException(className);
+    }
+    if (objects.length > 1) {
       throw new IllegalArgumentException(
-          objects.length == 0
-              ? "no %s Ed25519 key in the token matches; check object, id and pin-source"
-                  .formatted(className)
-              : "several %s keys in the token match; add id".formatted(className));
+          "several %s keys in the token match; add id".formatted(className));
     }
     return objects[0];
   }

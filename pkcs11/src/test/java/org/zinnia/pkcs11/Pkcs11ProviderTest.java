@@ -2,12 +2,14 @@ package org.zinnia.pkcs11;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.assertj.core.api.Assertions.catchThrowable;
 import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
 import java.io.IOException;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.List;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
@@ -117,6 +119,42 @@ class Pkcs11ProviderTest {
       Thread.sleep(20);
     }
     assertThat(idleKey.sign(MESSAGE)).isEqualTo(KEY.sign(MESSAGE));
+  }
+
+  @Test
+  @Timeout(120)
+  void signsAgainIfTheTokenReturnsBeforeItsKeys() throws Exception {
+    SigningKey key = openKey("token=alpha;object=replica", "pin-value=" + PIN);
+    List<Path> keyFiles;
+    try (var files = Files.walk(directory.resolve("tokens"))) {
+      keyFiles =
+          files
+              .filter(file -> file.toString().endsWith(".object") && !file.endsWith("token.object"))
+              .toList();
+    }
+    Path moved = Files.move(directory.resolve("tokens"), directory.resolve("unavailable"));
+    assertThat(canSign(key)).isFalse();
+    for (Path file : keyFiles) {
+      Path movedFile = moved.resolve(directory.resolve("tokens").relativize(file));
+      Files.move(movedFile, Path.of(movedFile + ".hidden"));
+    }
+    Files.move(moved, directory.resolve("tokens"));
+    try {
+      while (!catchThrowable(() -> key.sign(MESSAGE))
+          .getMessage()
+          .contains("no private Ed25519 key")) {
+        Thread.sleep(20);
+      }
+    } finally {
+      for (Path file : keyFiles) {
+        Files.move(Path.of(file + ".hidden"), file);
+      }
+    }
+
+    while (!canSign(key)) {
+      Thread.sleep(20);
+    }
+    assertThat(key.sign(MESSAGE)).isEqualTo(KEY.sign(MESSAGE));
   }
 
   private static boolean canSign(SigningKey key) {
