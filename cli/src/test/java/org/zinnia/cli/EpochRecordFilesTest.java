@@ -15,7 +15,10 @@ import java.net.http.HttpResponse;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.concurrent.Callable;
 import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.concurrent.Executors;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -25,6 +28,7 @@ import org.zinnia.cli.option.GenesisOption;
 import org.zinnia.node.config.NodeConfig;
 import org.zinnia.protocol.document.Documents;
 import org.zinnia.protocol.document.EvidenceDocument;
+import org.zinnia.protocol.document.ProposalDocument;
 import org.zinnia.protocol.document.ReceiptDocument;
 
 /** The epoch records in a command's cache and in its receipt files, after an epoch change. */
@@ -66,6 +70,43 @@ class EpochRecordFilesTest {
         assertThat(runtime.getHistory().getEpoch()).isOne();
       }
     }
+  }
+
+  @Test
+  void keepsTheEpochsOfAnotherChainWhoseGenesisHadTheSameName() throws IOException {
+    banks.runJson(0, "status --all" + GENESIS);
+    System.setProperty("user.home", directory.resolve("home").toString());
+    Path genesisFile = directory.resolve("genesis.json");
+    byte[] oldGenesis = Files.readAllBytes(genesisFile);
+    try (var newBanks = new TestConsortium(Files.createDirectory(directory.resolve("new")))) {
+      newBanks.startChain();
+    }
+
+    Files.write(genesisFile, Files.readAllBytes(directory.resolve("new/genesis.json")));
+    try (var runtime = GenesisOption.createRuntime(genesisFile)) {
+      assertThat(runtime.getHistory().getEpoch()).isZero();
+    }
+    Files.write(genesisFile, oldGenesis);
+    try (var runtime = GenesisOption.createRuntime(genesisFile)) {
+      assertThat(runtime.getHistory().getEpoch()).isOne();
+    }
+  }
+
+  @Test
+  void keepsEverySignatureOfConcurrentCommands() throws Exception {
+    banks.runJson(0, "proposal create committee-change --keep-seats --output @both.json" + GENESIS);
+    List<Callable<Object>> commands =
+        IntStream.range(0, TestConsortium.BANK_COUNT)
+            .mapToObj(bank -> Executors.callable(() -> banks.signProposal("both.json", bank)))
+            .toList();
+    try (var executor = Executors.newCachedThreadPool()) {
+      for (var result : executor.invokeAll(commands)) {
+        result.get();
+      }
+    }
+
+    assertThat(Documents.read(directory.resolve("both.json"), ProposalDocument.class).approvals())
+        .hasSize(TestConsortium.BANK_COUNT);
   }
 
   @Test

@@ -174,6 +174,10 @@ public final class GenesisCommand extends BaseCommand {
 
     @Override
     public Integer call() throws IOException {
+      return copy.runExclusively(file, this::signFile);
+    }
+
+    private int signFile() throws IOException {
       GenesisDocument document = readValidGenesis(file);
       SigningKey key = adminKey.readKey();
       int bank = document.findBank(key.getPublicKey());

@@ -80,6 +80,10 @@ public final class ProposalCommand extends BaseCommand {
 
     @Override
     public Integer call() throws IOException {
+      return copy.runExclusively(file, this::signFile);
+    }
+
+    private int signFile() throws IOException {
       VerifiedProposal proposal = VerifiedProposal.readCopies(List.of(file), genesis.readHistory());
       if (seatFile != null) {
         proposal.requireSeat(seatFile);

@@ -12,6 +12,7 @@ import org.zinnia.client.ClientRuntime;
 import org.zinnia.client.QueryClient;
 import org.zinnia.node.LibraryPreloader;
 import org.zinnia.protocol.document.Documents;
+import org.zinnia.protocol.document.TrustFile;
 import org.zinnia.protocol.epoch.EpochHistory;
 import picocli.CommandLine.Option;
 
@@ -79,14 +80,17 @@ public final class GenesisOption {
             failures);
   }
 
-  /** Returns the file beside the anchor, if that directory is writable, and the user's own. */
-  private static List<Path> listEpochsFiles(Path anchorFile, EpochHistory anchor) {
+  /** Returns the file beside the anchor, if this chain can use it, and the user's own. */
+  private static List<Path> listEpochsFiles(Path anchorFile, EpochHistory anchor)
+      throws IOException {
+    Path sharedFile = Path.of(anchorFile + ".epochs");
     String stateDirectory =
         Objects.requireNonNullElse(
             System.getenv("XDG_STATE_HOME"), System.getProperty("user.home") + "/.local/state");
     Path userFile = Path.of(stateDirectory, "zinnia", anchor.getChainId().toHex() + ".epochs");
     return Files.isWritable(Objects.requireNonNull(anchorFile.toAbsolutePath().getParent()))
-        ? List.of(Path.of(anchorFile + ".epochs"), userFile)
+            && !TrustFile.isOfAnotherChain(anchor, sharedFile)
+        ? List.of(sharedFile, userFile)
         : List.of(userFile);
   }
 

@@ -5,6 +5,7 @@ import java.nio.file.Path;
 import org.jspecify.annotations.Nullable;
 import org.zinnia.protocol.document.Document;
 import org.zinnia.protocol.document.Documents;
+import org.zinnia.protocol.file.UpdateLock;
 import picocli.CommandLine.Option;
 
 /** The option that says where a document goes once it has one more signature. */
@@ -14,6 +15,13 @@ public final class SignedCopyOption {
       paramLabel = "FILE",
       description = "Create this signed copy instead of changing FILE.")
   private @Nullable Path outputFile;
+
+  /** Runs {@code command}, which reads {@code inputFile} and calls {@link #writeCopy}. */
+  public int runExclusively(Path inputFile, UpdateLock.Update<Integer> command) throws IOException {
+    return outputFile == null
+        ? UpdateLock.runUpdate(inputFile.toRealPath(), command)
+        : command.updateFile();
+  }
 
   /** Creates the copy, or replaces {@code inputFile} if there is none. Returns the written file. */
   public Path writeCopy(Path inputFile, Document signed) throws IOException {

@@ -1,23 +1,22 @@
 package org.zinnia.protocol.document;
 
 import java.io.IOException;
-import java.nio.channels.FileChannel;
+import java.nio.ByteBuffer;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.nio.file.StandardOpenOption;
 import java.util.Arrays;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
+import org.zinnia.protocol.codec.ByteReader;
 import org.zinnia.protocol.codec.InvalidDataException;
 import org.zinnia.protocol.epoch.EpochHistory;
 import org.zinnia.protocol.epoch.EpochRecord;
 import org.zinnia.protocol.epoch.TrustState;
 import org.zinnia.protocol.file.DurableFiles;
+import org.zinnia.protocol.file.UpdateLock;
 
 /** A {@link TrustState} that survives restarts. Threads and processes can share one file. */
 public final class TrustFile {
-  /** A file lock belongs to the whole process, so its threads must not request it concurrently. */
-  private static final Object PROCESS_LOCK = new Object();
 
   private final @Nullable Path file;
   private volatile TrustState state;
@@ -40,10 +39,19 @@ public final class TrustFile {
    * Returns {@code state} merged with {@code file}. It needs no lock, because writes are atomic.
    */
   public static TrustState readState(TrustState state, Path file) throws IOException {
+    return mergeContent(state, Files.readAllBytes(file), file);
+  }
+
+  /** Returns whether {@code file} is readable and holds the records of another chain. */
+  public static boolean isOfAnotherChain(EpochHistory anchor, Path file) throws IOException {
     try {
-      return state.mergeStored(Files.readAllBytes(file));
+      return Files.isReadable(file)
+          && Files.isRegularFile(file)
+          && !TrustState.readChainId(new ByteReader(ByteBuffer.wrap(Files.readAllBytes(file))))
+              .equals(anchor.getChainId());
     } catch (InvalidDataException exception) {
-      throw createFormatError(file, exception);
+      // Opening the file reports the damage.
+      return false;
     }
   }
 
@@ -74,26 +82,26 @@ public final class TrustFile {
       return next;
     }
     Files.createDirectories(file.toAbsolutePath().getParent());
-    Path lockFile = file.resolveSibling(file.getFileName() + ".lock");
-    synchronized (PROCESS_LOCK) {
-      try (FileChannel channel =
-          FileChannel.open(lockFile, StandardOpenOption.CREATE, StandardOpenOption.WRITE)) {
-        channel.lock();
-        byte[] stored = Files.exists(file) ? Files.readAllBytes(file) : null;
-        TrustState merged = stored == null ? next : next.mergeStored(stored);
-        byte[] encoded = merged.encode();
-        if (!Arrays.equals(encoded, stored)) {
-          DurableFiles.replaceFile(file, encoded);
-        }
-        return merged;
-      } catch (InvalidDataException exception) {
-        throw createFormatError(file, exception);
-      }
-    }
+    return UpdateLock.runUpdate(
+        file,
+        () -> {
+          byte[] stored = Files.exists(file) ? Files.readAllBytes(file) : null;
+          TrustState merged = stored == null ? next : mergeContent(next, stored, file);
+          byte[] encoded = merged.encode();
+          if (!Arrays.equals(encoded, stored)) {
+            DurableFiles.replaceFile(file, encoded);
+          }
+          return merged;
+        });
   }
 
-  private static IOException createFormatError(Path file, InvalidDataException cause) {
-    return new IOException(
-        file + " is not a valid file of epoch records: " + cause.getMessage(), cause);
+  private static TrustState mergeContent(TrustState state, byte[] stored, Path file)
+      throws IOException {
+    try {
+      return state.mergeStored(stored);
+    } catch (InvalidDataException exception) {
+      throw new IOException(
+          file + " is not a valid file of epoch records: " + exception.getMessage(), exception);
+    }
   }
 }

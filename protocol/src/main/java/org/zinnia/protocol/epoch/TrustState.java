@@ -97,9 +97,14 @@ public final class TrustState implements Encodable {
             + " The trust anchor selects the first. Treat the replica keys of this epoch as stolen.";
   }
 
-  private TrustState mergeEncoded(ByteReader reader) {
+  /** Reads the start of an encoded state. */
+  public static Digest readChainId(ByteReader reader) {
     reader.readVersion("trust state", FORMAT_VERSION);
-    Digest chainId = Digest.read(reader);
+    return Digest.read(reader);
+  }
+
+  private TrustState mergeEncoded(ByteReader reader) {
+    Digest chainId = readChainId(reader);
     InvalidDataException.require(
         chainId.equals(history.getChainId()),
         "the stored epoch records are of chain %s, expected %s",
