@@ -37,9 +37,7 @@ class LeadHandoverTest {
                 return message;
               }
 
-              /**
-               * The peers' timeouts could otherwise end the view before the leader sends its own.
-               */
+              // The peers' timeouts could otherwise end the view before the leader sends its own.
               @Override
               public Message interceptInbound(PublicKey peer, Message message) {
                 boolean isWithheld = bank == stoppingBank.get() && !timeoutSenders.contains(bank);
