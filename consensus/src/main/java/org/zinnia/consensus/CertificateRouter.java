@@ -124,6 +124,14 @@ final class CertificateRouter {
         epochs.observeCertificate(certificate);
       }
     }
+    // The detector knows only verified statements, and none that is ahead of the chain.
+    if (senderBank >= 0
+        && consensus != null
+        && statement.instance() == Instance.MAIN
+        && statement.kind() == StatementKind.PREPARE
+        && parts.detector.isKnown(certificate)) {
+      parts.abandonedBlocks.addBlock(senderBank, certificate.getBlockId());
+    }
   }
 
   private boolean isNewEvidence(Certificate certificate) {

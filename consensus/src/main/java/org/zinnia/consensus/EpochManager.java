@@ -170,6 +170,7 @@ final class EpochManager {
     record.getAllProofs().forEach(parts.proofs::addProof);
     parts.batchPool.clear();
     parts.fetcher.beginEpoch();
+    parts.abandonedBlocks.beginEpoch();
     parts.committer.beginEpoch();
     parts.checkpointer.beginEpoch();
     parts.finalizer.beginEpoch();

@@ -28,6 +28,7 @@ import org.zinnia.consensus.rejoin.Rejoin;
 import org.zinnia.consensus.signer.Ancestry;
 import org.zinnia.consensus.signer.Signer;
 import org.zinnia.consensus.signer.SignerState;
+import org.zinnia.consensus.sync.AbandonedBlockFetcher;
 import org.zinnia.consensus.sync.Backfill;
 import org.zinnia.consensus.sync.BlockFetcher;
 import org.zinnia.consensus.sync.SnapshotFetcher;
@@ -64,6 +65,7 @@ final class ReplicaParts {
   final Backfill backfill;
   final SyncServer syncServer;
   final AbandonedBlockPruner pruner;
+  final AbandonedBlockFetcher abandonedBlocks;
   final ReadIndex readIndex;
   final PendingChanges changes = new PendingChanges();
   long lastCommitMillis;
@@ -120,6 +122,7 @@ final class ReplicaParts {
     readIndex = new ReadIndex(context, signer, committer);
     syncServer = new SyncServer(context);
     pruner = new AbandonedBlockPruner(context, signer);
+    abandonedBlocks = new AbandonedBlockFetcher(context, signer, fetcher);
     Certificate storedCommit = StoredDocument.COMMIT_CERTIFICATE.loadValue(setup.store());
     restoreChain();
     finalizer.restoreCertificate();

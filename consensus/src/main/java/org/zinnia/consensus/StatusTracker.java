@@ -374,7 +374,7 @@ final class StatusTracker {
           parts.committer.getRemainingCount() + " committed blocks remain to be fetched.",
           NO_ACTION);
     }
-    if (parts.signer.getState().abandoned().size() >= SignerState.MAXIMUM_ABANDONED_COUNT) {
+    if (parts.abandonedBlocks.listOwnCertificates().size() > SignerState.MAXIMUM_ABANDONED_COUNT) {
       return new Diagnosis(
           isStalled() ? ReplicaState.NO_QUORUM : ReplicaState.ACTIVE,
           "Not signing commit votes for another branch: "

@@ -43,7 +43,7 @@ public final class MainChain implements InstanceChain {
   /** Outside a replay, a checkpoint block follows the previous one within this many blocks. */
   static final int CHECKPOINT_DISTANCE = 256;
 
-  /** Beyond this many uncommitted blocks a leader adds only an empty one to start its view. */
+  /** Beyond this many uncommitted blocks a leader adds only two empty ones to each view. */
   private static final int UNCOMMITTED_BLOCK_LIMIT = 4 * BlockSlot.PIPELINE_WINDOW;
 
   private final ReplicaContext context;
@@ -225,7 +225,7 @@ public final class MainChain implements InstanceChain {
     BlockSlot slot =
         BlockTimeRule.raiseTime(proposedSlot, executor.getHeadHeader(), context.getClock());
     boolean isOverLimit = isOverUncommittedLimit();
-    if (isOverLimit && !startsView(slot)) {
+    if (isOverLimit && !isNeededForCommit(slot)) {
       return null;
     }
     if (executor.isReplayingAtHead()) {
@@ -333,7 +333,7 @@ public final class MainChain implements InstanceChain {
       pool.verifyPayload(block.getEntryPayload(), id.height());
     }
     boolean isExempt =
-        startsView(slot) && (isReplay || block.getEntryPayload().batchDigests().isEmpty());
+        isNeededForCommit(slot) && (isReplay || block.getEntryPayload().batchDigests().isEmpty());
     if ((isOverUncommittedLimit() && !isExempt)
         || limitRule.isWaiting(id)
         || !executor.prepareNextBlock()) {
@@ -372,8 +372,17 @@ public final class MainChain implements InstanceChain {
     return Validity.VALID;
   }
 
-  private boolean startsView(BlockSlot slot) {
-    return executor.getHeadHeader().getRank(slot.epoch()).view() < slot.view();
+  /**
+   * Returns whether {@code slot} is the first of its view, or the first that is justified within
+   * its view. A seat with a full list of abandoned blocks needs both for a commit vote.
+   */
+  private boolean isNeededForCommit(BlockSlot slot) {
+    BlockHeader parent = executor.getHeadHeader();
+    Certificate justify = slot.justify();
+    return parent.getRank(slot.epoch()).view() < slot.view()
+        || (parent.justifyRank().view() < slot.view()
+            && justify != null
+            && justify.getRank().view() == slot.view());
   }
 
   private boolean isOverUncommittedLimit() {

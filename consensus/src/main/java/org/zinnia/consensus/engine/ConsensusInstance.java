@@ -83,7 +83,7 @@ public final class ConsensusInstance {
     proposer = new Proposer(context, chain, pacemaker);
     if (signer.isInEpoch(epoch)) {
       VotingState voting = signer.getState().getVoting(instance);
-      highestPrepare = voting.lock();
+      highestPrepare = voting.getHighestCertificate();
       if (voting.viewEntry() != null) {
         signer.reenterView(instance, pacemaker.getSeatCount());
         pacemaker.enterView(voting.viewEntry(), BankSet.EMPTY);
@@ -355,6 +355,7 @@ public final class ConsensusInstance {
     if (signer
         .signPrepare(
             block.header(),
+ block.justify(),
             chain,
             vote -> publishVote(vote, new OrderingMessage.Proposal(block, vote)))
         .isSigned()) {

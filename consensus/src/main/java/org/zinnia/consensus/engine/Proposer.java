@@ -6,6 +6,7 @@ import org.zinnia.consensus.context.ReplicaContext;
 import org.zinnia.protocol.block.Block;
 import org.zinnia.protocol.chain.BlockId;
 import org.zinnia.protocol.chain.Certificate;
+import org.zinnia.protocol.chain.Instance;
 import org.zinnia.protocol.committee.BankSet;
 
 /** The leader's part in one view: when to propose, and on which parent. */
@@ -54,7 +55,7 @@ final class Proposer {
     long nowMillis = context.getTimeMillis();
     ReplicaConfig config = context.getConfig();
     boolean isLast =
-        nowMillis - pacemaker.getViewStartMillis() >= pacemaker.getTimeouts().viewMillis();
+        nowMillis - pacemaker.getViewStartMillis() >= pacemaker.getTimeouts().viewMillis() && !isQuorumLockNeeded(parentId);
     boolean isDue =
         tip == null || isLast || nowMillis - lastProposalMillis >= config.idleBlockIntervalMillis();
     BlockSlot slot =
@@ -82,6 +83,15 @@ final class Proposer {
   /** Stops proposing in this view. */
   void finishView() {
     isFinished = true;
+  }
+
+  /**
+   * A seat with a full list of abandoned blocks commit-votes only after a block that is justified
+   * within its view. So a view does not end without one while commits lag.
+   */
+  private boolean isQuorumLockNeeded(BlockId parentId) {
+    return parentId.height() - chain.getCommittedHeight() >= BlockSlot.PIPELINE_WINDOW
+        && justify != null && justify.statement().instance() == Instance.MAIN && justify.getRank().view() < pacemaker.getView();
   }
 
   private @Nullable BlockId chooseFirstParent(@Nullable Certificate highestPrepare) {

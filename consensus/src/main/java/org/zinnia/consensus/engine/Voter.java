@@ -9,7 +9,9 @@ import org.zinnia.consensus.context.CommitteeClock;
 import org.zinnia.consensus.context.Peer;
 import org.zinnia.consensus.context.ReplicaContext;
 import org.zinnia.consensus.engine.ProposalQueue.QueuedProposal;
+import org.zinnia.consensus.signer.SignResult;
 import org.zinnia.consensus.signer.Signer;
+import org.zinnia.consensus.signer.SigningRule;
 import org.zinnia.protocol.block.Block;
 import org.zinnia.protocol.chain.BlockHeader;
 import org.zinnia.protocol.chain.BlockId;
@@ -88,8 +90,10 @@ final class Voter {
   }
 
   void addPrepareCertificate(VerifiedCertificate prepared) {
+    signer.observePrepareCertificate(prepared);
     awaitingCommitVote.put(prepared.getRank(), prepared);
-    if (awaitingCommitVote.size() > BlockSlot.PIPELINE_WINDOW) {
+    // A deferred vote is for the justify block, which can be a whole window below this one.
+    if (awaitingCommitVote.size() > BlockSlot.PIPELINE_WINDOW + 1) {
       awaitingCommitVote.pollFirstEntry();
     }
   }
@@ -115,8 +119,11 @@ final class Voter {
         if (!chain.holdBlock(prepared.certificate())) {
           return;
         }
-        if (chain.hasValidHistoryRoot(prepared.getBlockId())) {
-          signer.signCommit(prepared, chain, publishVote);
+        if (chain.hasValidHistoryRoot(prepared.getBlockId())
+            && signer.signCommit(prepared, chain, publishVote) instanceof SignResult.Refused(SigningRule rule)
+            && rule == SigningRule.LAST_BRANCH_IS_QUORUM_LOCKED) {
+          // The prepare certificate of a later block permits this vote.
+          return;
         }
       }
       awaitingCommitVote.pollFirstEntry();
@@ -170,7 +177,7 @@ final class Voter {
       remainingEntryCount -=
           Math.max(header.resultCount(), block.getEntryPayload().outcomes().length);
       if (!header.hasFlag(BlockHeader.LAST_IN_VIEW) || pacemaker.permitsLastBlock()) {
-        signer.signPrepare(header, chain, publishVote);
+        signer.signPrepare(header, block.justify(), chain, publishVote);
       }
     }
     return true;

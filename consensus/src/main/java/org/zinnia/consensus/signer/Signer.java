@@ -14,6 +14,7 @@ import org.zinnia.protocol.chain.BlockHeader;
 import org.zinnia.protocol.chain.BlockId;
 import org.zinnia.protocol.chain.Certificate;
 import org.zinnia.protocol.chain.Instance;
+import org.zinnia.protocol.chain.Rank;
 import org.zinnia.protocol.chain.Statement;
 import org.zinnia.protocol.chain.StatementKind;
 import org.zinnia.protocol.chain.VerifiedCertificate;
@@ -49,6 +50,9 @@ public final class Signer {
   private int bank = -1;
   private boolean isOfOtherSuccessor;
 
+  /** The highest justify rank of a prepared main-chain block of the same view, in this epoch. */
+  private Rank quorumLockRank = Rank.ZERO;
+
   /** {@code state} is null if it is lost. The signer has no key until {@link #setKey}. */
   public Signer(Digest chainId, @Nullable SignerState state, Environment environment) {
     this.chainId = chainId;
@@ -80,6 +84,7 @@ public final class Signer {
   public void beginEpoch(int epoch, Digest decisionHash) {
     if (epoch > state.epoch()) {
       state = SignerState.createEmpty(epoch, decisionHash, state.isRejoining());
+      quorumLockRank = Rank.ZERO;
     } else if (epoch == state.epoch() && state.decisionHash().equals(Digest.ZERO)) {
       state = state.withDecisionHash(decisionHash);
     }
@@ -119,17 +124,35 @@ public final class Signer {
     }
   }
 
-  /** Signs a PREPARE vote, which for a leader is also its proposal. */
-  public SignResult signPrepare(BlockHeader header, Ancestry ancestry, Consumer<Vote> release) {
+  /**
+   * Signs a PREPARE vote, which for a leader is also its proposal.
+   *
+   * @param justify the verified justify certificate of {@code header}; one of the same view binds
+   *     later views, on which {@link #observePrepareCertificate} relies
+   */
+  public SignResult signPrepare(BlockHeader header, @Nullable Certificate justify, Ancestry ancestry, Consumer<Vote> release) {
     Statement statement = Statement.forBlock(StatementKind.PREPARE, header);
     SigningRule violated = findViolation(statement, ancestry);
     if (violated != null) {
       return new SignResult.Refused(violated);
     }
-    state =
-        state.withVoting(
-            header.instance(), state.getVoting(header.instance()).recordPrepare(statement));
+    VotingState voting = state.getVoting(header.instance()).recordPrepare(statement);
+    if (justify != null && isLockingPrepare(statement)) {
+      voting = voting.recordJustify(justify);
+    }
+    state = state.withVoting(header.instance(), voting);
     return signStatement(statement, release);
+  }
+
+  /**
+   * The signers of {@code prepared} are locked on a justify block of the same view. Within the
+   * fault bound, every block that a later view prepares therefore extends that justify block.
+   */
+  public void observePrepareCertificate(VerifiedCertificate prepared) {
+    Statement statement = requireKind(prepared, StatementKind.PREPARE);
+    if (isInEpoch(statement.epoch()) && isLockingPrepare(statement)) {
+      quorumLockRank = Rank.max(quorumLockRank, statement.justifyRank());
+    }
   }
 
   /** Signs a COMMIT vote for the block of {@code prepared} and locks on it. */
@@ -146,13 +169,18 @@ public final class Signer {
       return new SignResult.Refused(SigningRule.LOCK_RISES);
     }
     Certificate previousLock = voting.lock();
-    if (statement.instance() == Instance.MAIN
-        && previousLock != null
-        && !ancestry.isAncestor(previousLock.getBlockId(), statement.getBlockId())) {
-      if (state.abandoned().size() >= SignerState.MAXIMUM_ABANDONED_COUNT) {
+    if (statement.instance() == Instance.MAIN && previousLock != null) {
+      boolean abandonsLock = !ancestry.isAncestor(previousLock.getBlockId(), statement.getBlockId());
+      int abandonedCount = state.abandoned().size() + (abandonsLock ? 1 : 0);
+      if (abandonedCount > SignerState.MAXIMUM_ABANDONED_COUNT) {
         return new SignResult.Refused(SigningRule.REPORT_CITES_EVERY_BRANCH);
       }
-      abandonBlock(previousLock);
+      if (abandonedCount == SignerState.MAXIMUM_ABANDONED_COUNT && !isQuorumLocked(statement)) {
+        return new SignResult.Refused(SigningRule.LAST_BRANCH_IS_QUORUM_LOCKED);
+      }
+      if (abandonsLock) {
+        abandonBlock(previousLock);
+      }
     }
     state = state.withVoting(statement.instance(), voting.recordCommit(prepared.certificate()));
     return signStatement(statement, release);
@@ -371,6 +399,14 @@ public final class Signer {
             && (stored == null || ancestry.isAncestor(stored.getBlockId(), tip.getBlockId()))
         ? tip.certificate()
         : stored;
+  }
+
+  private static boolean isLockingPrepare(Statement prepare) {
+    return prepare.instance() == Instance.MAIN && prepare.justifyRank().view() == prepare.getView();
+  }
+
+  private boolean isQuorumLocked(Statement vote) {
+    return vote.getView() == quorumLockRank.view() && !quorumLockRank.isBelow(vote.rank());
   }
 
   private void abandonBlock(Certificate prepared) {

@@ -40,7 +40,8 @@ public record SignerState(
   /** A report cites these and the lock. */
   public static final int MAXIMUM_ABANDONED_COUNT = Report.Body.MAXIMUM_BRANCH_COUNT - 1;
 
-  private static final int FORMAT_VERSION = 2;
+  /** Formats 1 and 2 lack {@link VotingState#justify}. */
+  private static final int FORMAT_VERSION = 3;
 
   /** This format lacks {@code decisionHash} and {@code committed}. */
   private static final int FIRST_FORMAT_VERSION = 1;
@@ -72,8 +73,8 @@ public record SignerState(
   public static SignerState read(ByteReader reader) {
     int version = reader.readByte();
     InvalidDataException.require(
-        version == FORMAT_VERSION || version == FIRST_FORMAT_VERSION,
-        "signer state has format version %d, expected %d or %d",
+        version >= FIRST_FORMAT_VERSION && version <= FORMAT_VERSION,
+        "signer state has format version %d, expected %d to %d",
         version,
         FIRST_FORMAT_VERSION,
         FORMAT_VERSION);
@@ -83,8 +84,8 @@ public record SignerState(
         isFirstFormat ? Digest.ZERO : Digest.read(reader),
         reader.readBoolean(),
         reader.readCounter("adoptedView"),
-        VotingState.read(reader),
-        VotingState.read(reader),
+        VotingState.read(reader, version == FORMAT_VERSION),
+        VotingState.read(reader, version == FORMAT_VERSION),
         reader.readList("abandoned", Report.Body.MAXIMUM_BRANCH_COUNT, Certificate::read),
         isFirstFormat ? null : reader.readOptional(Certificate::read),
         reader.readOptional(Certificate::read),

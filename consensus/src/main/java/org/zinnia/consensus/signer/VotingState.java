@@ -17,6 +17,8 @@ import org.zinnia.protocol.codec.Encodable;
  * @param entryLock the least justify rank that may be signed in that view
  * @param lock the prepare certificate of the highest rank commit-voted
  * @param highestPrepare the highest rank prepare-voted
+ * @param justify the highest justify certificate of a prepare vote in that certificate's view, if it
+ *     is above {@code lock}; it binds later views as {@code lock} does
  */
 public record VotingState(
     long view,
@@ -24,18 +26,20 @@ public record VotingState(
     @Nullable BlockId viewTip,
     Rank entryLock,
     @Nullable Certificate lock,
-    Rank highestPrepare)
+    Rank highestPrepare,
+    @Nullable Certificate justify)
     implements Encodable {
-  static final VotingState INITIAL = new VotingState(1, null, null, Rank.ZERO, null, Rank.ZERO);
+  static final VotingState INITIAL = new VotingState(1, null, null, Rank.ZERO, null, Rank.ZERO, null);
 
-  static VotingState read(ByteReader reader) {
+  static VotingState read(ByteReader reader, boolean hasJustifyField) {
     return new VotingState(
         reader.readCounter("view"),
         reader.readOptional(Certificate::read),
         reader.readOptional(BlockId::read),
         Rank.read(reader),
         reader.readOptional(Certificate::read),
-        Rank.read(reader));
+        Rank.read(reader),
+ hasJustifyField ? reader.readOptional(Certificate::read) : null);
   }
 
   @Override
@@ -46,31 +50,46 @@ public record VotingState(
         .writeOptional(viewTip)
         .write(entryLock)
         .writeOptional(lock)
-        .write(highestPrepare);
+        .write(highestPrepare).writeOptional(justify);
   }
 
   public Rank getLockRank() {
     return lock == null ? Rank.ZERO : lock.getRank();
   }
 
+  /** Returns the certificate whose rank becomes {@code entryLock} in the next view. */
+  public @Nullable Certificate getHighestCertificate() {
+    return justify != null ? justify : lock;
+  }
+
   VotingState enterView(Certificate entry, long provenView) {
-    return new VotingState(provenView, entry, null, getLockRank(), lock, highestPrepare);
+    return new VotingState(provenView, entry, null, getHighestRank(), lock, highestPrepare, justify);
   }
 
   VotingState recordPrepare(Statement vote) {
     return new VotingState(
-        view, viewEntry, extendTip(vote), entryLock, lock, Rank.max(highestPrepare, vote.rank()));
+        view, viewEntry, extendTip(vote), entryLock, lock, Rank.max(highestPrepare, vote.rank()), justify);
+  }
+
+  VotingState recordJustify(Certificate prepared) {
+    return getHighestRank().isBelow(prepared.getRank())
+        ? new VotingState(view, viewEntry, viewTip, entryLock, lock, highestPrepare, prepared)
+        : this;
   }
 
   VotingState recordCommit(Certificate prepared) {
     return new VotingState(
-        view, viewEntry, extendTip(prepared.statement()), entryLock, prepared, highestPrepare);
+        view, viewEntry, extendTip(prepared.statement()), entryLock, prepared, highestPrepare, prepared.getRank().isBelow(getHighestRank()) ? justify : null);
   }
 
   /** Takes {@code prepared} as the lock, binding also in its own view. */
   VotingState adoptLock(Certificate prepared) {
     BlockId tip = prepared.getRank().view() == view ? prepared.getBlockId() : null;
-    return new VotingState(view, viewEntry, tip, prepared.getRank(), prepared, prepared.getRank());
+    return new VotingState(view, viewEntry, tip, prepared.getRank(), prepared, prepared.getRank(), null);
+  }
+
+  private Rank getHighestRank() {
+    return justify != null ? justify.getRank() : getLockRank();
   }
 
   private BlockId extendTip(Statement vote) {

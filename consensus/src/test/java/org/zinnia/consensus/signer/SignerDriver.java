@@ -63,7 +63,7 @@ final class SignerDriver {
   }
 
   SignResult signPrepare(BlockHeader header) {
-    return signer.signPrepare(header, tree, votes::add);
+    return signer.signPrepare(header, null, tree, votes::add);
   }
 
   SignResult signCommit(BlockHeader header) {

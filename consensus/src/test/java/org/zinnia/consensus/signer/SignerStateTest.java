@@ -21,10 +21,19 @@ class SignerStateTest {
   private static final String VOTING_STATE = "0000000000000001" + "00".repeat(35);
 
   @Test
-  void encodesTheInitialStateInFormat2() {
+  void encodesTheInitialStateInFormat3() {
     assertThat(SignerState.createInitial().encode())
         .asHexString()
-        .isEqualTo("02" + "00".repeat(45) + VOTING_STATE + VOTING_STATE + "00".repeat(7));
+        .isEqualTo("03" + "00".repeat(45) + (VOTING_STATE + "00").repeat(2) + "00".repeat(7));
+  }
+
+  @Test
+  void decodesFormat2() {
+    byte[] encoded =
+        HexFormat.of().parseHex("02" + "00".repeat(45) + VOTING_STATE.repeat(2) + "00".repeat(7));
+
+    assertThat(ByteReader.decode(encoded, SignerState::read))
+        .isEqualTo(SignerState.createInitial());
   }
 
   @Test
@@ -81,7 +90,7 @@ class SignerStateTest {
     byte[] bytes = input == null ? new byte[0] : input;
     try {
       SignerState state = ByteReader.decode(bytes, SignerState::read);
-      if (SignerState.isFirstFormat(bytes)) {
+      if (bytes[0] < state.encode()[0]) {
         assertThat(ByteReader.decode(state.encode(), SignerState::read)).isEqualTo(state);
       } else {
         assertThat(state.encode()).isEqualTo(bytes);

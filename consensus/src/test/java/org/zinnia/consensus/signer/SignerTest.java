@@ -402,6 +402,7 @@ class SignerTest {
     List<BlockHeader> blocks = fillAbandonedBlocks();
     driver.enterView(199);
     BlockHeader extension = tree.addBlock(blocks.getLast(), 199);
+    observeQuorumLock(extension);
     assertSigned(driver.signCommit(extension));
 
     driver.signer.forgetAbandonedBlock(createPrepared(blocks.get(1)));
@@ -411,6 +412,41 @@ class SignerTest {
         .hasSize(Report.Body.MAXIMUM_BRANCH_COUNT)
         .startsWith(createPrepared(blocks.getFirst()))
         .endsWith(createPrepared(extension), createPrepared(lock));
+  }
+
+  @Test
+  void commitVotesOnItsLastBranchOnlyUpToTheQuorumLock() {
+    IntStream.rangeClosed(1, SignerState.MAXIMUM_ABANDONED_COUNT)
+        .forEach(index -> commitConflictingBlock(2L * index + 1));
+    BlockHeader block = tree.addBlock(tree.addBlock(ROOT, 200), 201);
+    driver.enterView(201);
+    // Neither certificate shows that a quorum was locked in view 201.
+    driver.signer.observePrepareCertificate(verifyPrepared(tree.addBlock(block, 203)));
+    assertRefused(driver.signCommit(block), SigningRule.LAST_BRANCH_IS_QUORUM_LOCKED);
+    driver.signer.observePrepareCertificate(verifyPrepared(block));
+    assertRefused(driver.signCommit(block), SigningRule.LAST_BRANCH_IS_QUORUM_LOCKED);
+
+    observeQuorumLock(block);
+
+    assertSigned(driver.signCommit(block));
+    assertRefused(
+        driver.signCommit(tree.addBlock(block, 201)), SigningRule.LAST_BRANCH_IS_QUORUM_LOCKED);
+  }
+
+  @Test
+  void locksOnAJustifyOfTheSameViewAcrossARestartWithoutReportingIt() {
+    assertSigned(
+        driver.signer.signPrepare(
+            tree.addBlock(first, 1, first, 0), createPrepared(first), tree, driver.votes::add));
+    driver.sync();
+    driver.restart();
+    driver.enterView(3);
+
+    assertRefused(driver.signPrepare(tree.addBlock(ROOT, 3)), SigningRule.JUSTIFY_AT_LEAST_LOCK);
+    assertSigned(driver.signPrepare(tree.addBlock(first, 3)));
+    assertThat(driver.signer.getState().main().getHighestCertificate())
+        .isEqualTo(createPrepared(first));
+    assertThat(driver.releaseReport().commitVoted()).isEmpty();
   }
 
   @Test
@@ -483,8 +519,14 @@ class SignerTest {
   private BlockHeader commitConflictingBlock(long view) {
     BlockHeader block = tree.addBlock(tree.addBlock(ROOT, view - 1), view);
     driver.enterView(view);
+    observeQuorumLock(block);
     assertSigned(driver.signCommit(block));
     return block;
+  }
+
+  private void observeQuorumLock(BlockHeader block) {
+    driver.signer.observePrepareCertificate(
+        verifyPrepared(tree.addBlock(block, block.view(), block, 0)));
   }
 
   private static void assertSigned(SignResult result) {

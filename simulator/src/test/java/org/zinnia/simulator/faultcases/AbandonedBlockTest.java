@@ -13,8 +13,10 @@ import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 import org.zinnia.consensus.api.Branch;
 import org.zinnia.consensus.api.LateCertificates;
+import org.zinnia.consensus.api.ReplicaConfig;
 import org.zinnia.consensus.message.OrderingMessage;
 import org.zinnia.consensus.signer.SignerState;
 import org.zinnia.history.branch.DisplacedBranch;
@@ -182,14 +184,101 @@ class AbandonedBlockTest {
     assertThat(script.loadSignerState(VOTER).abandoned()).containsExactly(prepared);
   }
 
+  /** Only {@link #VOTER} cites the block, and its disk is replaced first or last. */
+  @ParameterizedTest
+  @ValueSource(ints = {6, 0})
+  void changesTheCommitteeAfterEachDataDiskIsReplacedInTurn(int firstLeaderIndex) {
+    var script = new ScriptedCluster(7, BankSet.EMPTY);
+    abandonTransfer(script);
+    for (int index = 0; index < LEADERS.length; index++) {
+      int bank = LEADERS[(firstLeaderIndex + index) % LEADERS.length];
+      long height = script.getHeight(bank);
+      script.getHost(bank).crashReplica();
+      var disk = new MemoryDisk(script.getHost(bank).getDisk().getSignerState());
+      script.restartWithDisk(bank, disk);
+      script.runUntil(() -> script.getHeight(bank) > height + 2 && disk.getLowestHeight() == 0);
+    }
+
+    // The decision then needs the report of VOTER.
+    script.getHost(LEADERS[3]).crashReplica();
+    script.freezeEpoch();
+    script.runUntilWritable(script.getBanks().subtract(BankSet.of(LEADERS[3])), 1);
+
+    assertThat(Entries.findReceipt(script.getHost(VOTER), HiddenLock.TRANSFER).outcome())
+        .isEqualTo(Outcome.APPLIED);
+  }
+
   /**
-   * Returns the abandoned lock of {@link #VOTER}, whose full list cites {@link
-   * HiddenLock#TRANSFER}.
+   * Only {@link #VOTER} receives a prepare certificate, and the others abandon that block. Then two
+   * replicas stop, so that each commit needs the vote of {@link #VOTER}.
    */
-  private static HiddenLock blockCommitVotes(ScriptedCluster script) {
+  @Test
+  void commitsWithAFullListAfterAnotherBlockIsAbandoned() {
+    var script = new ScriptedCluster(7, BankSet.EMPTY);
+    fillAbandonedBlocks(script, abandonTransfer(script));
+    script.simulation.moveLeadTo(LEADERS[0]);
+    HiddenLock.createPreparedBlock(script, BankSet.of(VOTER)).commitOtherBranch();
+    script.healNetwork();
+
+    script.getHost(LEADERS[3]).crashReplica();
+    script.getHost(LEADERS[4]).crashReplica();
+
+    assertCommitsWithFullList(script);
+  }
+
+  /** Leaders stop proposing at 256 uncommitted blocks, except for those that a commit needs. */
+  @ParameterizedTest
+  @ValueSource(longs = {10_000, 0})
+  void commitsWithAFullListAtTheLimitOnUncommittedBlocks(long viewDurationMillis) {
+    var script = new ScriptedCluster(7, BankSet.EMPTY);
+    fillAbandonedBlocks(script, abandonTransfer(script));
+    ReplicaConfig config =
+        Records.replaceComponent(
+            ClusterOptions.DEFAULT_CONFIG, "viewDurationMillis", viewDurationMillis);
+    script.cluster.getHosts().forEach(host -> host.setConfig(config));
+    script.restartBanks(script.getBanks());
+    script.getHost(LEADERS[3]).crashReplica();
+    script.getHost(LEADERS[4]).crashReplica();
+    script.dropMessages(
+        (_, _, message) ->
+            ScriptedCluster.hasVote(message, vote -> vote.kind() == StatementKind.COMMIT));
+    script.simulation.runUntil(
+        () ->
+            script.loadSignerState(VOTER).main().highestPrepare().height()
+                > script.getHeight(VOTER) + 258,
+        10 * ScriptedCluster.TIMEOUT_MILLIS);
+    script.simulation.runFor(5_000);
+
+    script.removeFilters();
+
+    assertCommitsWithFullList(script);
+  }
+
+  private static void assertCommitsWithFullList(ScriptedCluster script) {
+    long height = script.loadSignerState(VOTER).main().highestPrepare().height();
+    script.runUntil(() -> script.getHeight(VOTER) > height + 100);
+    var transfer = Entries.createTransfer(HiddenLock.TRANSFER.gatewayId(), 1, 1, 10);
+    assertThat(Entries.saveEntry(script, VOTER, transfer).outcome()).isEqualTo(Outcome.APPLIED);
+    assertThat(script.loadSignerState(VOTER).abandoned())
+        .hasSize(SignerState.MAXIMUM_ABANDONED_COUNT);
+    assertThat(script.getStatus(VOTER).epoch()).isZero();
+    assertThat(script.getStatus(VOTER).reason()).doesNotContain("abandoned");
+  }
+
+  /** Returns the certificate with which {@link #VOTER} cites {@link HiddenLock#TRANSFER}. */
+  private static Certificate abandonTransfer(ScriptedCluster script) {
     HiddenLock.createLock(script, BankSet.of(VOTER), true).commitOtherBranch();
     script.healNetwork();
     script.simulation.runFor(PRUNING_MILLIS);
+    return script.loadSignerState(VOTER).abandoned().getFirst();
+  }
+
+  /**
+   * Returns the abandoned lock of {@link #VOTER}, whose full list cites {@link
+   * HiddenLock#TRANSFER}. A signer reaches this state only beyond the fault bound.
+   */
+  private static HiddenLock blockCommitVotes(ScriptedCluster script) {
+    abandonTransfer(script);
     script.simulation.moveLeadTo(LEADERS[0]);
     HiddenLock lock = HiddenLock.createLock(script, BankSet.of(VOTER), false);
     lock.commitOtherBranch();

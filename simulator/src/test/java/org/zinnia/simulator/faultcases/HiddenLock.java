@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import org.zinnia.consensus.api.Branch;
 import org.zinnia.consensus.message.OrderingMessage;
@@ -36,6 +37,20 @@ record HiddenLock(
 
   /** {@code script} has not run yet, and the leader of view 1 is not among {@code voters}. */
   static HiddenLock createLock(ScriptedCluster script, BankSet voters, boolean hasTransfer) {
+    return createBlock(
+        script,
+        voters,
+        hasTransfer,
+        lock -> script.runUntil(() -> lock.listCommitVotes().size() == voters.size()));
+  }
+
+  /** Like {@link #createLock} without a transfer, for voters that may withhold the commit vote. */
+  static HiddenLock createPreparedBlock(ScriptedCluster script, BankSet voters) {
+    return createBlock(script, voters, false, _ -> script.simulation.runFor(1_000));
+  }
+
+  private static HiddenLock createBlock(
+      ScriptedCluster script, BankSet voters, boolean hasTransfer, Consumer<HiddenLock> awaitVotes) {
     script.simulation.runUntilCommitted(1);
     Host leader = script.getHost(script.getStatus(0).leader());
     List<BlockHeader> headers = new ArrayList<>();
@@ -64,7 +79,7 @@ record HiddenLock(
     var lock =
         new HiddenLock(
             script, voters, hasTransfer ? headers.getFirst() : null, headers.get(blockCount - 1));
-    script.runUntil(() -> lock.listCommitVotes().size() == voters.size());
+    awaitVotes.accept(lock);
     script.isolateBanks(voters);
     script.removeFilters();
     if (hasTransfer) {
