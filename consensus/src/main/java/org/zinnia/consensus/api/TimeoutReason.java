@@ -11,6 +11,8 @@ public enum TimeoutReason {
   /** The leader has not ended its view. */
   VIEW_LIMIT,
   LATE_BLOCK_TIME,
+  /** The leader has marked no checkpoint for twice the checkpoint interval. */
+  OVERDUE_CHECKPOINT,
   /** The backoff has stayed raised under this leader. */
   RAISED_BACKOFF,
   /** More seats than the fault bound have timed out this leader. */

@@ -65,6 +65,12 @@ public final class MainChain implements InstanceChain {
 
   private long lastCheckpointMillis;
 
+  /** The leader's first block, outside a replay, that has the latest {@code checkpointHeight}. */
+  private @Nullable BlockHeader intervalStartHeader;
+
+  private long intervalStartMillis;
+  private boolean isCheckpointOverdue;
+
   /**
    * {@code onConflict} receives prepare certificates above the committed tip that do not extend it.
    */
@@ -135,6 +141,13 @@ public final class MainChain implements InstanceChain {
   @Override
   public void beginTerm() {
     selector.beginTakeover();
+    intervalStartHeader = null;
+    isCheckpointOverdue = false;
+  }
+
+  @Override
+  public boolean isCheckpointOverdue() {
+    return isCheckpointOverdue;
   }
 
   @Override
@@ -462,5 +475,21 @@ public final class MainChain implements InstanceChain {
     if (header.isCheckpoint()) {
       lastCheckpointMillis = context.getTimeMillis();
     }
+    if (!header.hasFlag(BlockHeader.REPLAY)) {
+      measureCheckpointInterval(header);
+    }
+  }
+
+  /** Neither a delay of this replica nor a jump in block time counts against the leader. */
+  private void measureCheckpointInterval(BlockHeader header) {
+    if (intervalStartHeader == null
+        || intervalStartHeader.checkpointHeight() != header.checkpointHeight()) {
+      intervalStartHeader = header;
+      intervalStartMillis = context.getTimeMillis();
+    }
+    isCheckpointOverdue =
+        Math.min(header.timestampMillis() - intervalStartHeader.timestampMillis(), context.getTimeMillis() - intervalStartMillis)
+            > 2 * context.getConfig().checkpointIntervalMillis()
+                + context.getTimeouts().getDeadlineMillis(0);
   }
 }

@@ -26,6 +26,11 @@ public interface InstanceChain extends Ancestry {
   /** Returns false while this replica's own work, not the leader, is what delays progress. */
   boolean isReady();
 
+  /** Returns whether the leader's blocks have lacked a checkpoint for too long. */
+  default boolean isCheckpointOverdue() {
+    return false;
+  }
+
   /** Announces a proposal that will be validated later, so that its data can be fetched early. */
   default void prefetchProposal(Block block, int leader) {}
 

@@ -277,6 +277,9 @@ final class Pacemaker {
     if (nowMillis - timeouts.viewMillis() > lateTimeSinceMillis) {
       return TimeoutReason.LATE_BLOCK_TIME;
     }
+    if (chain.isCheckpointOverdue()) {
+      return TimeoutReason.OVERDUE_CHECKPOINT;
+    }
     if (backoff.isDecayOverdue(timeouts, nowMillis)) {
       return TimeoutReason.RAISED_BACKOFF;
     }

@@ -40,4 +40,26 @@ class CheckpointFloodTest {
         .allMatch(next -> disk.getCommittedBlock(next).getHeader().isCheckpoint());
     assertThat(script.getStatus(WITNESS).checkpointHeight()).isGreaterThan(height);
   }
+
+  @Test
+  void replacesALeaderThatMarksNoBlock() {
+    ReplicaConfig config = ReplicaConfig.DEFAULT;
+    var script =
+        new ScriptedCluster(
+            ScriptedCluster.createOptions(7, BankSet.of(LEADER)).withConfig(config));
+    script
+        .getHost(LEADER)
+        .setConfig(Records.replaceComponent(config, "checkpointIntervalMillis", 3_600_000L));
+    script.restartBanks(BankSet.of(LEADER));
+    script.hideDistances();
+    script.simulation.runUntilCommitted(5);
+    assertThat(script.getStatus(WITNESS).leader()).isEqualTo(LEADER);
+
+    script.simulation.runFor(3 * config.checkpointIntervalMillis());
+
+    assertThat(script.getStatus(WITNESS).checkpointHeight()).isPositive();
+    assertThat(script.getStatus(WITNESS).leader()).isEqualTo(WITNESS);
+    script.simulation.runFor(10 * config.checkpointIntervalMillis());
+    assertThat(script.getStatus(WITNESS).leader()).isEqualTo(WITNESS);
+  }
 }
