@@ -9,6 +9,7 @@ Above 31 blocks the list also drops each block whose numbers are all used in the
 
 **Cost.** Availability, under the same attack. Faulty seats that control the delays for 64 views can fill an honest seat's list with blocks whose transfers then expire. That seat casts no commit vote until those numbers are used or the epoch ends, and its status says so.
 With 10 silent seats, one such seat stops writes, and the banks must sign a committee change and a waiver. Before, writes resumed when the delays ended.
+[A later fix](full-abandoned-list-stopped-commits.md) removed this cost, and refutes the next paragraph.
 
 A first review concluded that no fix exists. It assumed that this cost is not acceptable, and with that assumption it holds for any report of bounded size:
 a replica cannot forget a block while 10 seats are silent and the block's transfers are late, so it stops voting or collects without bound.

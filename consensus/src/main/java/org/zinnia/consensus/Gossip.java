@@ -54,7 +54,9 @@ final class Gossip {
     if (statusTimer.tryRestart(context.getTimeMillis())) {
       context.getPeers().broadcast(createStatus(0, List.of()));
     }
-    if (!epochs.isFrozen() && !parts.snapshotFetcher.isActive() && epochs.getMain().isChainReady()) {
+    if (!epochs.isFrozen()
+        && !parts.snapshotFetcher.isActive()
+        && epochs.getMain().isChainReady()) {
       parts.abandonedBlocks.runTimers();
     }
   }
@@ -163,7 +165,10 @@ final class Gossip {
     certificates.add(epochs.getConflict());
     certificates.add(parts.displacedCommits.selectCertificate());
     certificates.add(parts.retainedCommits.selectCertificate());
-    certificates.add(epochs.isFrozen() ? parts.detector.selectOpenCommit() : parts.abandonedBlocks.selectCertificate());
+    certificates.add(
+        epochs.isFrozen()
+            ? parts.detector.selectOpenCommit()
+            : parts.abandonedBlocks.selectCertificate());
     EpochChange change = epochs.getChange();
     if (nonce != 0) {
       ConsensusInstance consensus = change == null ? epochs.getMain() : change.getConsensus();

@@ -488,7 +488,9 @@ public final class MainChain implements InstanceChain {
       intervalStartMillis = context.getTimeMillis();
     }
     isCheckpointOverdue =
-        Math.min(header.timestampMillis() - intervalStartHeader.timestampMillis(), context.getTimeMillis() - intervalStartMillis)
+        Math.min(
+                header.timestampMillis() - intervalStartHeader.timestampMillis(),
+                context.getTimeMillis() - intervalStartMillis)
             > 2 * context.getConfig().checkpointIntervalMillis()
                 + context.getTimeouts().getDeadlineMillis(0);
   }

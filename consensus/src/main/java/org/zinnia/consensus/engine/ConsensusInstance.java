@@ -355,7 +355,7 @@ public final class ConsensusInstance {
     if (signer
         .signPrepare(
             block.header(),
- block.justify(),
+            block.justify(),
             chain,
             vote -> publishVote(vote, new OrderingMessage.Proposal(block, vote)))
         .isSigned()) {

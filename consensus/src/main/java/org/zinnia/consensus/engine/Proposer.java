@@ -55,7 +55,8 @@ final class Proposer {
     long nowMillis = context.getTimeMillis();
     ReplicaConfig config = context.getConfig();
     boolean isLast =
-        nowMillis - pacemaker.getViewStartMillis() >= pacemaker.getTimeouts().viewMillis() && !isQuorumLockNeeded(parentId);
+        nowMillis - pacemaker.getViewStartMillis() >= pacemaker.getTimeouts().viewMillis()
+            && !isQuorumLockNeeded(parentId);
     boolean isDue =
         tip == null || isLast || nowMillis - lastProposalMillis >= config.idleBlockIntervalMillis();
     BlockSlot slot =
@@ -91,7 +92,9 @@ final class Proposer {
    */
   private boolean isQuorumLockNeeded(BlockId parentId) {
     return parentId.height() - chain.getCommittedHeight() >= BlockSlot.PIPELINE_WINDOW
-        && justify != null && justify.statement().instance() == Instance.MAIN && justify.getRank().view() < pacemaker.getView();
+        && justify != null
+        && justify.statement().instance() == Instance.MAIN
+        && justify.getRank().view() < pacemaker.getView();
   }
 
   private @Nullable BlockId chooseFirstParent(@Nullable Certificate highestPrepare) {

@@ -120,7 +120,8 @@ final class Voter {
           return;
         }
         if (chain.hasValidHistoryRoot(prepared.getBlockId())
-            && signer.signCommit(prepared, chain, publishVote) instanceof SignResult.Refused(SigningRule rule)
+            && signer.signCommit(prepared, chain, publishVote)
+                instanceof SignResult.Refused(SigningRule rule)
             && rule == SigningRule.LAST_BRANCH_IS_QUORUM_LOCKED) {
           // The prepare certificate of a later block permits this vote.
           return;

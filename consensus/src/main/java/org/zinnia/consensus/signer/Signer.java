@@ -130,7 +130,11 @@ public final class Signer {
    * @param justify the verified justify certificate of {@code header}; one of the same view binds
    *     later views, on which {@link #observePrepareCertificate} relies
    */
-  public SignResult signPrepare(BlockHeader header, @Nullable Certificate justify, Ancestry ancestry, Consumer<Vote> release) {
+  public SignResult signPrepare(
+      BlockHeader header,
+      @Nullable Certificate justify,
+      Ancestry ancestry,
+      Consumer<Vote> release) {
     Statement statement = Statement.forBlock(StatementKind.PREPARE, header);
     SigningRule violated = findViolation(statement, ancestry);
     if (violated != null) {
@@ -170,7 +174,8 @@ public final class Signer {
     }
     Certificate previousLock = voting.lock();
     if (statement.instance() == Instance.MAIN && previousLock != null) {
-      boolean abandonsLock = !ancestry.isAncestor(previousLock.getBlockId(), statement.getBlockId());
+      boolean abandonsLock =
+          !ancestry.isAncestor(previousLock.getBlockId(), statement.getBlockId());
       int abandonedCount = state.abandoned().size() + (abandonsLock ? 1 : 0);
       if (abandonedCount > SignerState.MAXIMUM_ABANDONED_COUNT) {
         return new SignResult.Refused(SigningRule.REPORT_CITES_EVERY_BRANCH);

@@ -22,7 +22,9 @@ public enum SigningRule {
   LOCK_RISES,
   /** A commit vote abandons the lock only if the report can still cite it. */
   REPORT_CITES_EVERY_BRANCH,
-  /** The last branch that a report can cite gets commit votes only for blocks that a quorum locked. */
+  /**
+   * The last branch that a report can cite gets commit votes only for blocks that a quorum locked.
+   */
   LAST_BRANCH_IS_QUORUM_LOCKED,
   /** A commit certificate of the attestation's epoch covers the attested block. */
   ATTESTED_BLOCK_IS_COMMITTED,

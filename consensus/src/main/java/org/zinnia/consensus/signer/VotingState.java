@@ -17,8 +17,8 @@ import org.zinnia.protocol.codec.Encodable;
  * @param entryLock the least justify rank that may be signed in that view
  * @param lock the prepare certificate of the highest rank commit-voted
  * @param highestPrepare the highest rank prepare-voted
- * @param justify the highest justify certificate of a prepare vote in that certificate's view, if it
- *     is above {@code lock}; it binds later views as {@code lock} does
+ * @param justify the highest justify certificate of a prepare vote in that certificate's view, if
+ *     it is above {@code lock}; it binds later views as {@code lock} does
  */
 public record VotingState(
     long view,
@@ -29,7 +29,8 @@ public record VotingState(
     Rank highestPrepare,
     @Nullable Certificate justify)
     implements Encodable {
-  static final VotingState INITIAL = new VotingState(1, null, null, Rank.ZERO, null, Rank.ZERO, null);
+  static final VotingState INITIAL =
+      new VotingState(1, null, null, Rank.ZERO, null, Rank.ZERO, null);
 
   static VotingState read(ByteReader reader, boolean hasJustifyField) {
     return new VotingState(
@@ -39,7 +40,7 @@ public record VotingState(
         Rank.read(reader),
         reader.readOptional(Certificate::read),
         Rank.read(reader),
- hasJustifyField ? reader.readOptional(Certificate::read) : null);
+        hasJustifyField ? reader.readOptional(Certificate::read) : null);
   }
 
   @Override
@@ -50,7 +51,8 @@ public record VotingState(
         .writeOptional(viewTip)
         .write(entryLock)
         .writeOptional(lock)
-        .write(highestPrepare).writeOptional(justify);
+        .write(highestPrepare)
+        .writeOptional(justify);
   }
 
   public Rank getLockRank() {
@@ -63,12 +65,19 @@ public record VotingState(
   }
 
   VotingState enterView(Certificate entry, long provenView) {
-    return new VotingState(provenView, entry, null, getHighestRank(), lock, highestPrepare, justify);
+    return new VotingState(
+        provenView, entry, null, getHighestRank(), lock, highestPrepare, justify);
   }
 
   VotingState recordPrepare(Statement vote) {
     return new VotingState(
-        view, viewEntry, extendTip(vote), entryLock, lock, Rank.max(highestPrepare, vote.rank()), justify);
+        view,
+        viewEntry,
+        extendTip(vote),
+        entryLock,
+        lock,
+        Rank.max(highestPrepare, vote.rank()),
+        justify);
   }
 
   VotingState recordJustify(Certificate prepared) {
@@ -79,13 +88,20 @@ public record VotingState(
 
   VotingState recordCommit(Certificate prepared) {
     return new VotingState(
-        view, viewEntry, extendTip(prepared.statement()), entryLock, prepared, highestPrepare, prepared.getRank().isBelow(getHighestRank()) ? justify : null);
+        view,
+        viewEntry,
+        extendTip(prepared.statement()),
+        entryLock,
+        prepared,
+        highestPrepare,
+        prepared.getRank().isBelow(getHighestRank()) ? justify : null);
   }
 
   /** Takes {@code prepared} as the lock, binding also in its own view. */
   VotingState adoptLock(Certificate prepared) {
     BlockId tip = prepared.getRank().view() == view ? prepared.getBlockId() : null;
-    return new VotingState(view, viewEntry, tip, prepared.getRank(), prepared, prepared.getRank(), null);
+    return new VotingState(
+        view, viewEntry, tip, prepared.getRank(), prepared, prepared.getRank(), null);
   }
 
   private Rank getHighestRank() {

@@ -50,7 +50,10 @@ record HiddenLock(
   }
 
   private static HiddenLock createBlock(
-      ScriptedCluster script, BankSet voters, boolean hasTransfer, Consumer<HiddenLock> awaitVotes) {
+      ScriptedCluster script,
+      BankSet voters,
+      boolean hasTransfer,
+      Consumer<HiddenLock> awaitVotes) {
     script.simulation.runUntilCommitted(1);
     Host leader = script.getHost(script.getStatus(0).leader());
     List<BlockHeader> headers = new ArrayList<>();

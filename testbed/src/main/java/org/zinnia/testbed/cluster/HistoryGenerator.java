@@ -109,7 +109,8 @@ public final class HistoryGenerator {
     }
     Certificate lock = signTip(StatementKind.PREPARE);
     VotingState voting =
-        new VotingState(tip.header().view() + 1, lock, null, lock.getRank(), lock, lock.getRank(), null);
+        new VotingState(
+            tip.header().view() + 1, lock, null, lock.getRank(), lock, lock.getRank(), null);
     return new SignerState(
             0,
             Digest.ZERO,
