@@ -13,6 +13,7 @@ import java.util.Arrays;
 import java.util.Collections;
 import java.util.Comparator;
 import java.util.List;
+import com.google.common.util.concurrent.Uninterruptibles;
 import java.util.NavigableSet;
 import java.util.Objects;
 import java.util.Optional;
@@ -59,6 +60,7 @@ import org.zinnia.protocol.receipt.ReversalProof;
  * reason.
  */
 public final class QueryClient {
+  private static final long COMMIT_POLL_MILLIS = 100;
   private static final Duration CHECKPOINT_POLL_INTERVAL = Duration.ofMillis(200);
   private static final long CHECKPOINT_TIMEOUT_MILLIS = 10_000;
 
@@ -305,20 +307,27 @@ public final class QueryClient {
   /**
    * Returns the number after the gateway's highest used one, for a client without a journal; for an
    * admin identity, its lowest unused one. It asks every replica, also after {@link #atBank}, and
-   * the faulty ones cannot raise the result. It is unavailable while reads are stale.
+   * the faulty ones cannot raise the result. It waits for the commit of the highest number, and is unavailable while reads are stale.
    */
   public long findNextSequence(int gatewayId) {
     NettyLoop.requireBlockingAllowed("a QueryClient call");
-    try {
-      return CompletableFuture.completedFuture(gatewayId)
+    long deadlineNanos = System.nanoTime() + TimeUnit.MILLISECONDS.toNanos(FanOut.CALL_TIMEOUT_MILLIS);
+    while (true) {
+      try {
+        return CompletableFuture.completedFuture(gatewayId)
           .thenComposeAsync(id -> SequenceSurvey.surveyReplicas(caller, id, 0), caller.getLoop())
           .orTimeout(6 * FanOut.CALL_TIMEOUT_MILLIS, TimeUnit.MILLISECONDS)
           .join()
           .nextSequence();
-    } catch (CompletionException exception) {
-      throw exception.getCause() instanceof InvalidDataException refusal
-          ? refusal
-          : new UnavailableException(Caller.describeFailure(exception));
+      } catch (CompletionException exception) {
+        if (!(exception.getCause() instanceof SequenceSurvey.MissingReceiptException)
+            || System.nanoTime() - deadlineNanos >= 0) {
+          throw exception.getCause() instanceof InvalidDataException refusal
+            ? refusal
+            : new UnavailableException(Caller.describeFailure(exception));
+        }
+      }
+      Uninterruptibles.sleepUninterruptibly(COMMIT_POLL_MILLIS, TimeUnit.MILLISECONDS);
     }
   }
 

@@ -57,6 +57,15 @@ final class SequenceSurvey {
     }
   }
 
+  /** The highest used number has no receipt, as is normal until its block commits. */
+  static final class MissingReceiptException extends UnavailableException {
+    private static final long serialVersionUID = 1;
+
+    MissingReceiptException(String message) {
+      super(message);
+    }
+  }
+
   private record Answer(int bank, int epoch, RangeSet<Long> used, long appliedClaimSequence) {}
 
   private final Caller caller;
@@ -234,7 +243,7 @@ final class SequenceSurvey {
         hasProof -> {
           if (!hasProof) {
             result.completeExceptionally(
-                new UnavailableException(
+                new MissingReceiptException(
                     "replicas say that gateway %s has used sequence number %d, and none has its receipt"
                         .formatted(Ids.formatGatewayId(gatewayId), agreed - 1)));
           } else {

@@ -33,6 +33,17 @@ class NextSequenceTest {
         .isEqualTo(1);
   }
 
+  /** A replica reports a number as used once it has executed the block, before the commit. */
+  @Test
+  void waitsForTheReceiptOfANumberInAnUncommittedBlock() throws Exception {
+    submitTransfer("first", 0);
+    cluster.replicas.forEach(replica -> replica.uncommittedReadCount.set(2));
+
+    var queries = new QueryClient(cluster.runtime, MockChain.createCredentials());
+
+    assertThat(queries.findNextSequence(MockChain.GATEWAY_ID)).isEqualTo(1);
+  }
+
   private long submitTransfer(String idempotencyKey, long firstSequence) throws Exception {
     try (var client =
         cluster.openClient(
