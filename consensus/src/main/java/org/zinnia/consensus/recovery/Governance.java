@@ -1,6 +1,7 @@
 package org.zinnia.consensus.recovery;
 
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Objects;
@@ -145,9 +146,9 @@ public final class Governance {
     }
     requireCurrentEpoch("committee change", change.epoch());
     change.verify(context.getHistory());
-    if (changes.stream()
-        .anyMatch(
-            held -> held.number() == change.number() && held.seats().equals(change.seats()))) {
+    Digest chainId = context.getHistory().getChainId();
+    byte[] signedBytes = change.createSignedBytes(chainId);
+    if (changes.stream().anyMatch(held -> Arrays.equals(held.createSignedBytes(chainId), signedBytes))) {
       return;
     }
     InvalidDataException.require(

@@ -239,6 +239,22 @@ class CommitteeChangeTest {
     assertSeated(simulation, change);
   }
 
+  @Test
+  void keepsTwoChangesThatDifferOnlyInTheirBanks() {
+    var simulation = Clusters.startCluster(1, 7, BankSet.EMPTY);
+    var ceremonies = new GovernanceSteps(simulation);
+    simulation.runUntilCommitted(5);
+    var changes = List.of(ceremonies.signNewMember("Bank A"), ceremonies.signNewMember("Bank B"));
+
+    simulation.getHost(0).callReplica(replica -> replica.submitCommitteeChange(changes.get(0)));
+    simulation.getHost(1).callReplica(replica -> replica.submitCommitteeChange(changes.get(1)));
+
+    ceremonies.runUntilSigning(simulation.getCluster().getHosts(), 1);
+    assertThat(simulation.getHost(0).getReplica().getHead().history().getRecords().getFirst().countedChanges())
+        .containsExactlyInAnyOrderElementsOf(changes);
+    assertThat(simulation.finishRun()).isEmpty();
+  }
+
   /** With two of seven down, blocks commit, but no later checkpoint is certified. */
   @ParameterizedTest
   @MethodSource("generateSeeds")

@@ -5,6 +5,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import org.zinnia.protocol.committee.Member;
+import org.zinnia.protocol.epoch.BankChanges;
 import java.util.function.IntFunction;
 import java.util.stream.IntStream;
 import org.zinnia.consensus.api.ChainHead;
@@ -110,6 +112,16 @@ final class GovernanceSteps {
     byte[] message =
         new CommitteeChange(epoch, number, seats, List.of()).createSignedBytes(chainId);
     return new CommitteeChange(epoch, number, seats, signMessage(message, signers, keys));
+  }
+
+  /** Returns change 0 of epoch 0, which only adds a member. */
+  CommitteeChange signNewMember(String name) {
+    var replica = simulation.getCluster().getGenesisHistory().getMembers().getFirst().replica();
+    var banks =
+        new BankChanges(List.of(new Member(name, "", createKey().getPublicKey(), replica)), List.of());
+    byte[] message = new CommitteeChange(0, 0, List.of(), banks, List.of()).createSignedBytes(chainId);
+    return new CommitteeChange(
+        0, 0, List.of(), banks, signMessage(message, getAllBanks(), GovernanceSteps::getGenesisAdminKey));
   }
 
   /** Signs with every bank's key, submits to {@code host}, and returns the change. */
