@@ -13,7 +13,6 @@ import java.util.Arrays;
 import java.util.Collections;
 import java.util.Comparator;
 import java.util.List;
-import com.google.common.util.concurrent.Uninterruptibles;
 import java.util.NavigableSet;
 import java.util.Objects;
 import java.util.Optional;
@@ -307,24 +306,26 @@ public final class QueryClient {
   /**
    * Returns the number after the gateway's highest used one, for a client without a journal; for an
    * admin identity, its lowest unused one. It asks every replica, also after {@link #atBank}, and
-   * the faulty ones cannot raise the result. It waits for the commit of the highest number, and is unavailable while reads are stale.
+   * the faulty ones cannot raise the result. It waits for the commit of the highest number, and is
+   * unavailable while reads are stale.
    */
   public long findNextSequence(int gatewayId) {
     NettyLoop.requireBlockingAllowed("a QueryClient call");
-    long deadlineNanos = System.nanoTime() + TimeUnit.MILLISECONDS.toNanos(FanOut.CALL_TIMEOUT_MILLIS);
+    long deadlineNanos =
+        System.nanoTime() + TimeUnit.MILLISECONDS.toNanos(FanOut.CALL_TIMEOUT_MILLIS);
     while (true) {
       try {
         return CompletableFuture.completedFuture(gatewayId)
-          .thenComposeAsync(id -> SequenceSurvey.surveyReplicas(caller, id, 0), caller.getLoop())
-          .orTimeout(6 * FanOut.CALL_TIMEOUT_MILLIS, TimeUnit.MILLISECONDS)
-          .join()
-          .nextSequence();
+            .thenComposeAsync(id -> SequenceSurvey.surveyReplicas(caller, id, 0), caller.getLoop())
+            .orTimeout(6 * FanOut.CALL_TIMEOUT_MILLIS, TimeUnit.MILLISECONDS)
+            .join()
+            .nextSequence();
       } catch (CompletionException exception) {
         if (!(exception.getCause() instanceof SequenceSurvey.MissingReceiptException)
             || System.nanoTime() - deadlineNanos >= 0) {
           throw exception.getCause() instanceof InvalidDataException refusal
-            ? refusal
-            : new UnavailableException(Caller.describeFailure(exception));
+              ? refusal
+              : new UnavailableException(Caller.describeFailure(exception));
         }
       }
       Uninterruptibles.sleepUninterruptibly(COMMIT_POLL_MILLIS, TimeUnit.MILLISECONDS);

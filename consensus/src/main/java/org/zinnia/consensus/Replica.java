@@ -197,6 +197,11 @@ public final class Replica {
         && parts.dissemination.submitBatch(batch);
   }
 
+  /** Returns whether the batch is in the pool, which it leaves when it commits or expires. */
+  public boolean isBatchPending(Digest digest) {
+    return parts.batchPool.getBatch(digest) != null;
+  }
+
   /** Returns how many more entries the host should submit now, to avoid an overload. Any thread. */
   public int getSubmissionCapacity() {
     return parts.dissemination.getSubmissionCapacity();

@@ -148,7 +148,8 @@ public final class Governance {
     change.verify(context.getHistory());
     Digest chainId = context.getHistory().getChainId();
     byte[] signedBytes = change.createSignedBytes(chainId);
-    if (changes.stream().anyMatch(held -> Arrays.equals(held.createSignedBytes(chainId), signedBytes))) {
+    if (changes.stream()
+        .anyMatch(held -> Arrays.equals(held.createSignedBytes(chainId), signedBytes))) {
       return;
     }
     InvalidDataException.require(

@@ -56,6 +56,7 @@ final class ReplicaApi {
       case Wire.GetGatewayRequest request -> queries.getGateway(request, caller.requirePrincipal());
       case Wire.ResolveBlocksRequest request -> accounting.resolveBlocks(request);
       case Wire.SubmitReceiptRequest request -> accounting.submitReceipt(request, caller);
+      case Wire.SubmitGovernanceRequest request -> accounting.submitGovernance(request);
       default ->
           throw new UnsupportedOperationException(
               "query=" + query.getClass().getSimpleName() + " is not simulated");

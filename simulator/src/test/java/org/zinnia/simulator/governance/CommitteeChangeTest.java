@@ -250,7 +250,15 @@ class CommitteeChangeTest {
     simulation.getHost(1).callReplica(replica -> replica.submitCommitteeChange(changes.get(1)));
 
     ceremonies.runUntilSigning(simulation.getCluster().getHosts(), 1);
-    assertThat(simulation.getHost(0).getReplica().getHead().history().getRecords().getFirst().countedChanges())
+    assertThat(
+            simulation
+                .getHost(0)
+                .getReplica()
+                .getHead()
+                .history()
+                .getRecords()
+                .getFirst()
+                .countedChanges())
         .containsExactlyInAnyOrderElementsOf(changes);
     assertThat(simulation.finishRun()).isEmpty();
   }

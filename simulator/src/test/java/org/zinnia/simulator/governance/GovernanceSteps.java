@@ -5,8 +5,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
-import org.zinnia.protocol.committee.Member;
-import org.zinnia.protocol.epoch.BankChanges;
 import java.util.function.IntFunction;
 import java.util.stream.IntStream;
 import org.zinnia.consensus.api.ChainHead;
@@ -14,6 +12,7 @@ import org.zinnia.consensus.api.ReplicaStatus;
 import org.zinnia.consensus.signer.SignerState;
 import org.zinnia.protocol.chain.BlockId;
 import org.zinnia.protocol.committee.BankSet;
+import org.zinnia.protocol.committee.Member;
 import org.zinnia.protocol.committee.ReplicaIdentity;
 import org.zinnia.protocol.crypto.PublicKey;
 import org.zinnia.protocol.crypto.Signature;
@@ -24,6 +23,7 @@ import org.zinnia.protocol.entry.EntryContent;
 import org.zinnia.protocol.entry.Ids;
 import org.zinnia.protocol.entry.KeyPossession;
 import org.zinnia.protocol.epoch.AdminSignature;
+import org.zinnia.protocol.epoch.BankChanges;
 import org.zinnia.protocol.epoch.CommitteeChange;
 import org.zinnia.protocol.epoch.SeatChange;
 import org.zinnia.protocol.epoch.Waiver;
@@ -118,10 +118,16 @@ final class GovernanceSteps {
   CommitteeChange signNewMember(String name) {
     var replica = simulation.getCluster().getGenesisHistory().getMembers().getFirst().replica();
     var banks =
-        new BankChanges(List.of(new Member(name, "", createKey().getPublicKey(), replica)), List.of());
-    byte[] message = new CommitteeChange(0, 0, List.of(), banks, List.of()).createSignedBytes(chainId);
+        new BankChanges(
+            List.of(new Member(name, "", createKey().getPublicKey(), replica)), List.of());
+    byte[] message =
+        new CommitteeChange(0, 0, List.of(), banks, List.of()).createSignedBytes(chainId);
     return new CommitteeChange(
-        0, 0, List.of(), banks, signMessage(message, getAllBanks(), GovernanceSteps::getGenesisAdminKey));
+        0,
+        0,
+        List.of(),
+        banks,
+        signMessage(message, getAllBanks(), GovernanceSteps::getGenesisAdminKey));
   }
 
   /** Signs with every bank's key, submits to {@code host}, and returns the change. */

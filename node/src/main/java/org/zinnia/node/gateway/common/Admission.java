@@ -59,7 +59,7 @@ public record Admission(
   }
 
   /** Carries the signature verdicts over, so that execution does not verify again. */
-  private static Batch selectEntries(Batch candidates, int[] indexes, int origin) {
+  public static Batch selectEntries(Batch candidates, int[] indexes, int origin) {
     Batch.SignatureChecks checks = Objects.requireNonNull(candidates.getSignatureChecks());
     byte[] entries = new byte[indexes.length * Entry.LENGTH];
     @Nullable PublicKey[] keys = new PublicKey[indexes.length];

@@ -12,7 +12,6 @@ import org.zinnia.consensus.api.ChainHead;
 import org.zinnia.history.receipt.BlockResults;
 import org.zinnia.history.receipt.ResultReader;
 import org.zinnia.ledger.api.Account;
-import org.zinnia.node.gateway.common.Admission;
 import org.zinnia.node.gateway.common.ChainAccess;
 import org.zinnia.node.gateway.common.ProofFormat;
 import org.zinnia.node.gateway.common.ReplicaViews;
@@ -32,7 +31,7 @@ import org.zinnia.protocol.receipt.Receipt;
  * Takes entries that an admin key signed offline. An entry's signature stands in for an access
  * token: it lets its holder submit that entry and read its receipt. Runs on query threads.
  */
-record AdminRelay(ReplicaHost host, ReplicaViews views, ChainAccess chain) {
+record AdminRelay(ReplicaHost host, ReplicaViews views, ChainAccess chain, AdminRelayQuota quota) {
   /** Returns the receipts of the committed entries, and submits the others. */
   Wire.SubmitGovernanceResponse relayEntries(Wire.AdminEntries request, ProofFormat format) {
     InvalidDataException.require(
@@ -163,6 +162,6 @@ record AdminRelay(ReplicaHost host, ReplicaViews views, ChainAccess chain) {
     }
     host.getGatewayKeys().checkSignatures(batch);
     // The caller polls until it has a receipt, so a refusal needs no answer of its own.
-    host.callReplica(replica -> Admission.admitEntries(replica, batch)).join();
+    chain.runOnCore(replica -> quota.submitEntries(replica, batch)).join();
   }
 }

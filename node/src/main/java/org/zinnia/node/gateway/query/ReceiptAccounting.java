@@ -41,6 +41,7 @@ public final class ReceiptAccounting {
   /** A proven resolution holds for as long as the checkpoint that it refers to is the newest. */
   private record ResolutionKey(BlockId id, int certificateEpoch, long checkpointHeight) {}
 
+  private final AdminRelayQuota relayQuota = new AdminRelayQuota();
   private final ReplicaHost host;
   private final ReplicaViews views;
   private final ChainAccess chain;
@@ -173,7 +174,7 @@ public final class ReceiptAccounting {
         chain.runOnCore(replica -> replica.submitProof(proof)).join();
       }
       case ADMIN_ENTRIES -> {
-        return new AdminRelay(host, views, chain)
+        return new AdminRelay(host, views, chain, relayQuota)
             .relayEntries(request.getAdminEntries(), ProofFormat.of(request.getWithWinnerPaths()));
       }
       case DOCUMENT_NOT_SET -> throw new InvalidDataException("the request has no document");
