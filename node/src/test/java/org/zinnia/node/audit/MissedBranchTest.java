@@ -1,5 +1,7 @@
 package org.zinnia.node.audit;
 
+import org.zinnia.node.gateway.common.ReplicaViews;
+import org.zinnia.consensus.api.ReplicaState;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
@@ -81,6 +83,24 @@ class MissedBranchTest {
   }
 
   @Test
+  void marksTheListOfAReplicaThatHasTheCertificateOnlyFromGossip() {
+    TestNetwork.waitUntil(
+        "incomplete_reason at node 1",
+        () ->
+            cluster.getJson(1, "/v1/incidents/0/reversals").path("incomplete_reason").asString("")
+                .contains("[" + missedHeight + "]"));
+  }
+
+  @Test
+  void marksAViewAsStaleIfItsStateIsNewerThanItsHead() {
+    var views = new ReplicaViews(cluster.getHost(1));
+    var head = cluster.getHost(1).getHead();
+    assertThat(views.createView(head, ReplicaState.ACTIVE).getStale()).isFalse();
+    assertThat(List.of(ReplicaState.CONFLICT, ReplicaState.RECOVERING, ReplicaState.RECONFIGURING))
+        .allMatch(state -> views.createView(head, state).getStale());
+  }
+
+  @Test
   void tellsAFeedThatReversalsRemain() {
     var chain = new ChainAccess(cluster.getHost(0));
     var feed =
@@ -128,18 +148,22 @@ class MissedBranchTest {
             .getHost(0)
             .getStore()
             .getHeader(history.getRecords().getFirst().decision().displaced().getFirst().tip());
-    EntryContent transfer = RecoveredCluster.createTransfer(20, "1:0", "0:0", 900);
     missedHeight = tip.height() - 1;
     // With another rank or other signers, the receipt would prove bank 0 or 1 faulty.
+    return signReceipt(cluster, history, new Rank(tip.view(), missedHeight), BankSet.of(0, 2, 3));
+  }
+
+  /** Returns a saved receipt of epoch 0 whose block no replica holds. */
+  static Receipt signReceipt(TestCluster cluster, EpochHistory history, Rank rank, BankSet signers) {
+    EntryContent transfer = RecoveredCluster.createTransfer(20, "1:0", "0:0", 900);
     var header =
         new BlockHeader(
             history.getChainId(),
             0,
             Instance.MAIN,
-            tip.view(),
-            missedHeight,
+rank.view(), rank.height(),
             Digest.ZERO,
-            new Rank(tip.view(), missedHeight - 1),
+            new Rank(rank.view(), rank.height() - 1),
             Digest.ZERO,
             Digest.ZERO,
             transfer.hashResult(Outcome.APPLIED),
@@ -154,7 +178,7 @@ class MissedBranchTest {
     var certificate =
         Certificate.of(
             commit,
-            BankSet.EMPTY.add(0).add(2).add(3),
+            signers,
             bank -> cluster.network.banks().get(bank).replicaKey().sign(message));
     return new Receipt(
         transfer, Outcome.APPLIED, 0, List.of(), new BlockProof(header, null, certificate));
