@@ -30,6 +30,8 @@ export interface Chain {
   readonly committees: readonly Committee[];
   /** The winner of each closed epoch, indexed by epoch. */
   readonly winners: readonly BlockHeader[];
+  /** The encoded proofs in the decision of each closed epoch, indexed by epoch. */
+  readonly decidedProofs: readonly (readonly Hex[])[];
   /** The hash of the decision block of each closed epoch, indexed by epoch. */
   readonly decisionHashes: readonly Hex[];
   /** The newest epoch of the trusted file. */
@@ -84,6 +86,7 @@ export function truncateChain(chain: Chain, epoch: number): Chain {
     ...chain,
     committees: chain.committees.slice(0, epoch + 1),
     winners: chain.winners.slice(0, epoch),
+    decidedProofs: chain.decidedProofs.slice(0, epoch),
     decisionHashes: chain.decisionHashes.slice(0, epoch),
   };
 }
@@ -140,6 +143,7 @@ export async function createChain({
     approvalCount: approvals.length,
     committees: [committee],
     winners: [],
+    decidedProofs: [],
     decisionHashes: [],
     anchorEpoch: 0,
     signatureVerifier: new SignatureVerifier(),

@@ -23,6 +23,7 @@ import {
   DECISION,
   type EpochRecord,
   encodeUnsignedChange,
+  PROOF,
   type ReplicaIdentity,
   type Waiver,
 } from "./structures.js";
@@ -219,6 +220,7 @@ async function appendEpochRecord(chain: Chain, record: EpochRecord): Promise<Cha
     ...chain,
     committees: [...chain.committees, nextCommittee],
     winners: [...chain.winners, decision.winner],
+    decidedProofs: [...chain.decidedProofs, decision.proofs.map((proof) => PROOF.encode(proof))],
     decisionHashes: [
       ...chain.decisionHashes,
       (await computeBlockId(record.block_proof.header)).hash,

@@ -3,7 +3,7 @@ import { checkRule, verifyInContext } from "./errors.js";
 import { computeBlockId, hasAncestor } from "./hashes.js";
 import { listCulprits, type VerifiedProof, verifyProofs } from "./proofs.js";
 import { encodeResult, type VerifiedReceipt, verifyReceipt } from "./receipts.js";
-import type { BlockHeader, Culprit, ReversalProof } from "./structures.js";
+import { type BlockHeader, type Culprit, PROOF, type ReversalProof } from "./structures.js";
 
 export interface VerifiedReversal {
   readonly displaced: VerifiedReceipt;
@@ -77,7 +77,9 @@ export async function verifyReversal(
   const seatedKeys = new Set([...seats.values()].map((seat) => seat.replica_key));
   const causes = proofs.filter(
     ({ proof }) =>
-      proof.first.epoch <= displaced.epoch && proof.culprits.some(({ key }) => seatedKeys.has(key)),
+      (proof.first.epoch <= displaced.epoch ||
+        chain.decidedProofs[displaced.epoch]?.includes(PROOF.encode(proof))) &&
+      proof.culprits.some(({ key }) => seatedKeys.has(key)),
   );
   const seatedCulprits = listCulprits(chain, causes).filter(({ key }) => seatedKeys.has(key));
   const bankCount = seatedCulprits.length;

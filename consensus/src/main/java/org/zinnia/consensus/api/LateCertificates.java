@@ -1,5 +1,10 @@
 package org.zinnia.consensus.api;
 
+import java.util.stream.Stream;
+import java.util.function.BinaryOperator;
+import java.util.Comparator;
+import java.util.TreeMap;
+import java.util.Map;
 import java.util.List;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
@@ -32,6 +37,14 @@ public final class LateCertificates {
   /** {@code documents} returns a stored document by its name. */
   public static List<Certificate> load(Function<String, byte @Nullable []> documents) {
     return decodeDocument(documents.apply(DOCUMENT_NAME));
+  }
+
+  /** Returns the certificate of the greatest height of each epoch, oldest epoch first. */
+  public static List<Certificate> selectHighestPerEpoch(Stream<Certificate> certificates) {
+    Map<Integer, Certificate> highest = new TreeMap<>();
+    certificates.forEach(certificate -> highest.merge(certificate.statement().epoch(), certificate,
+        BinaryOperator.maxBy(Comparator.comparingLong(held -> held.getRank().height()))));
+    return List.copyOf(highest.values());
   }
 
   /** An absent document has no certificates. */

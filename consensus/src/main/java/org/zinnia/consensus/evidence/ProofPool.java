@@ -59,9 +59,9 @@ public final class ProofPool {
     return provenEpochs.keySet();
   }
 
-  /** Returns how many keys of members are proven. Replicas compare this to find missing proofs. */
+  /** Counts each proven key of a member once, and once more for each known epoch whose reversals its proof explains. Replicas of one epoch compare this to find missing proofs. */
   public int countMemberKeys() {
-    return (int) getProvenKeys().stream().filter(isMemberKey).count();
+    return provenEpochs.entrySet().stream().filter(proven -> isMemberKey.test(proven.getKey())).mapToInt(proven -> 1 + Math.max(0, context.getEpoch() + 1 - proven.getValue())).sum();
   }
 
   /** Returns the current seats whose key is proven. */

@@ -1,5 +1,6 @@
 package org.zinnia.consensus.recovery;
 
+import org.zinnia.consensus.context.IntervalTimer;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -29,12 +30,14 @@ public final class DisplacedCommits {
   private final BlockFetcher fetcher;
   private final Map<Statement, Certificate> pending = new BoundedMap<>(PENDING_COUNT);
   private final Set<Statement> finished = BoundedMap.createSet(FINISHED_COUNT);
+  private final IntervalTimer reportTimer;
   private int rotation;
 
   public DisplacedCommits(ReplicaContext context, Committer committer, BlockFetcher fetcher) {
     this.context = context;
     this.committer = committer;
     this.fetcher = fetcher;
+ reportTimer = new IntervalTimer(context.getConfig().gossipIntervalMillis());
   }
 
   /** Returns whether {@link #addCertificate} needs this certificate, which may be unverified. */
@@ -87,7 +90,20 @@ public final class DisplacedCommits {
   public void runTimers() {
     if (committer.isReconciled()) {
       pending.values().removeIf(this::pollBlocks);
+      if (!pending.isEmpty() && reportTimer.tryRestart(context.getTimeMillis())) {
+        reportMissingBranches();
+      }
     }
+  }
+
+  /**
+   * The blocks may be lost, and the host must not call its reversals complete without them. One certificate for each epoch shows that, however many a closed epoch's keys invent.
+   */
+  private void reportMissingBranches() {
+    long lowestHeight = context.getStore().getLowestHeight();
+    LateCertificates.selectHighestPerEpoch(
+            pending.values().stream().filter(missing -> missing.getRank().height() > lowestHeight))
+        .forEach(context.getListener()::onDisplacedCommit);
   }
 
   private boolean pollBlocks(Certificate certificate) {

@@ -225,11 +225,7 @@ public final class BundleVerifier {
     InvalidDataException.require(
         manifest.proofs().containsAll(proofs),
         "the bundle's proofs differ from those that its epoch record and its epoch require");
-    return Stream.concat(
-            proofs.stream(),
-            history.getRecords().get(manifest.incident()).decision().proofs().stream())
-        .distinct()
-        .toList();
+    return IncidentProofs.addDecidedProofs(history, manifest.incident(), proofs);
   }
 
   private void importSurvivingBlocks() throws IOException {

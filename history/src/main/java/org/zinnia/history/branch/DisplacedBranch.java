@@ -45,7 +45,7 @@ public record DisplacedBranch(Certificate certificate, List<BlockId> chain, int 
       Set<BlockId> covered = new HashSet<>();
       for (Certificate certificate : Stream.concat(reported, late).toList()) {
         List<BlockId> chain =
-            covered.contains(certificate.getBlockId())
+            covered.contains(certificate.getBlockId()) || isForLaterEpoch(certificate, blocks)
                 ? List.of()
                 : readChain(certificate.getBlockId(), blocks);
         if (!chain.isEmpty()) {
@@ -86,6 +86,12 @@ public record DisplacedBranch(Certificate certificate, List<BlockId> chain, int 
   /** Returns whether a block between {@code tip} and the committed chain is not readable. */
   public static boolean hasGap(BlockId tip, BlockSource blocks) {
     return findGap(tip, blocks, _ -> {}) != null;
+  }
+
+  /** A gossiped certificate has no header, and a closed epoch's keys can sign any block id. */
+  private static boolean isForLaterEpoch(Certificate certificate, BlockSource blocks) {
+    BlockHeader header = blocks.getHeader(certificate.getBlockId());
+    return header != null && header.epoch() > certificate.statement().epoch();
   }
 
   private static List<BlockId> readChain(BlockId tip, BlockSource blocks) {

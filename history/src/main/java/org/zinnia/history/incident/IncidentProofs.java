@@ -1,5 +1,6 @@
 package org.zinnia.history.incident;
 
+import java.util.stream.Stream;
 import java.util.ArrayList;
 import java.util.List;
 import org.zinnia.protocol.committee.BankSet;
@@ -19,14 +20,24 @@ public final class IncidentProofs {
     // No signature covers the counted proofs of a record, so anyone can add those of another fork.
     List<Proof> counted =
         epoch < history.getEpoch() ? history.getRecords().get(epoch).getAllProofs() : List.of();
-    List<Proof> selected = new ArrayList<>(ReversalProof.selectCauses(counted, history, epoch));
+    List<Proof> selected = new ArrayList<>(selectUpToEpoch(counted, history, epoch));
     Committee committee = history.getCommittee(epoch);
-    for (Proof proof : ReversalProof.selectCauses(heldProofs, history, epoch)) {
+    for (Proof proof : selectUpToEpoch(heldProofs, history, epoch)) {
       BankSet provenSeats = committee.findBanks(Proof.collectKeys(selected));
       if (!provenSeats.containsAll(committee.findBanks(Proof.collectKeys(List.of(proof))))) {
         selected.add(proof);
       }
     }
     return selected;
+  }
+
+  /** Returns {@code selected} and the proofs of the signed decision, whatever their epoch. */
+  public static List<Proof> addDecidedProofs(EpochHistory history, int epoch, List<Proof> selected) {
+    return Stream.concat(selected.stream(), ReversalProof.listDecidedProofs(history, epoch).stream()).distinct().toList();
+  }
+
+  /** A proof of a later epoch must not replace one that shows the fork itself. */
+  private static List<Proof> selectUpToEpoch(List<Proof> proofs, EpochHistory history, int epoch) {
+    return ReversalProof.selectCauses(proofs, history, epoch).stream().filter(proof -> proof.first().epoch() <= epoch).toList();
   }
 }

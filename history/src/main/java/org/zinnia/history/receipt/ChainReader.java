@@ -1,5 +1,6 @@
 package org.zinnia.history.receipt;
 
+import java.util.ArrayList;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 import org.zinnia.consensus.api.Branch;
@@ -164,11 +165,18 @@ public final class ChainReader {
 
   /** Returns the proofs against those who forked {@code epoch}, or null if they name too few. */
   public @Nullable List<Proof> findCauses(int epoch) {
-    List<Proof> causes = ReversalProof.selectCauses(head.proofs(), head.history(), epoch);
-    Committee committee = head.history().getCommittee(epoch);
+    EpochHistory history = head.history();
+    Committee committee = history.getCommittee(epoch);
+    List<Proof> causes = new ArrayList<>(ReversalProof.selectCauses(head.proofs(), history, epoch));
+    // The pool drops a proof of the decision if it holds another one of a later epoch.
+    for (Proof decided : ReversalProof.listDecidedProofs(history, epoch)) {
+      if (!committee.findBanks(Proof.collectKeys(causes)).containsAll(committee.findBanks(Proof.collectKeys(List.of(decided))))) {
+        causes.add(decided);
+      }
+    }
     return committee.findBanks(Proof.collectKeys(causes)).size()
             > Thresholds.getFaultBound(committee.getSize())
-        ? causes
+        ? List.copyOf(causes)
         : null;
   }
 

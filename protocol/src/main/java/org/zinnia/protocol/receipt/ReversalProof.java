@@ -80,15 +80,20 @@ public record ReversalProof(
   }
 
   /**
-   * Returns the proofs that can explain a fork of {@code epoch}: those of that epoch or an earlier
-   * one, against a key that has a seat in it.
+   * Returns the proofs that can explain a fork of {@code epoch}: those against a key that has a seat in it, which are of that epoch, of an earlier one, or in the decision that closed it. The signers of a proof choose its epoch, but one in the decision is not younger than the decision.
    */
   public static List<Proof> selectCauses(List<Proof> proofs, EpochHistory history, int epoch) {
     Committee committee = history.getCommittee(epoch);
+    List<Proof> decided = listDecidedProofs(history, epoch);
     return proofs.stream()
-        .filter(proof -> proof.first().epoch() <= epoch)
+        .filter(proof -> proof.first().epoch() <= epoch || decided.contains(proof))
         .filter(proof -> !committee.findBanks(Proof.collectKeys(List.of(proof))).isEmpty())
         .toList();
+  }
+
+  /** Returns the proofs in the decision that closed {@code epoch}, or none if it is open. */
+  public static List<Proof> listDecidedProofs(EpochHistory history, int epoch) {
+    return epoch < history.getEpoch() ? history.getRecords().get(epoch).decision().proofs() : List.of();
   }
 
   /**
@@ -102,7 +107,7 @@ public record ReversalProof(
     int requiredCount = Thresholds.getFaultBound(history.getCommittee(epoch).getSize()) + 1;
     InvalidDataException.require(
         culprits.size() >= requiredCount,
-        "proofs name %d replicas, %d required; only the seats and the offenses up to epoch %d count",
+        "proofs name %d replicas, %d required; only the seats and the offenses up to epoch %d or in its decision count",
         culprits.size(),
         requiredCount,
         epoch);

@@ -38,6 +38,11 @@ public final class ReplicaViews {
     return state == ReplicaState.NO_QUORUM || state == ReplicaState.EXCLUDED;
   }
 
+  /** The head and the status are published separately, so either can show an epoch change first. */
+  private static boolean isChangingEpoch(ReplicaState state) {
+    return state == ReplicaState.CONFLICT || state == ReplicaState.RECOVERING || state == ReplicaState.RECONFIGURING;
+  }
+
   /** Marks the view of a read for which {@link ReplicaHost#confirmRead} has failed. */
   public static Wire.ReplicaView markUnconfirmed(Wire.ReplicaView view) {
     return view.getStale()
@@ -111,7 +116,7 @@ public final class ReplicaViews {
         .setState(encodeState(state))
         .setEpoch(head.history().getEpoch())
         .setHeight(new ChainReader(host.getStore(), head).getReadableHeight())
-        .setStale(head.isStale() || isCutOff(state))
+        .setStale(head.isStale() || isCutOff(state) || isChangingEpoch(state))
         .setFinalityDelayed(host.getStatus().finality().isDelayed())
         .build();
   }
