@@ -1,5 +1,6 @@
 package org.zinnia.consensus;
 
+import org.zinnia.protocol.chain.StatementKind;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 import org.zinnia.consensus.api.StoredDocument;
@@ -164,6 +165,10 @@ final class EpochManager {
       change.getConsensus().stop();
     }
     change = null;
+    // No report need cite it, and it can be all that remains of a saved branch.
+    if (conflict != null && conflict.statement().kind() == StatementKind.COMMIT) {
+      parts.retainedCommits.retainCertificate(conflict);
+    }
     conflict = null;
     parts.changes.beginEpoch();
     parts.governance.dropClosedDocuments();

@@ -120,7 +120,7 @@ final class Gossip {
       addMissingDocuments(status, messages);
       lacksProofs =
           !status.provenSeats().containsAll(epochs.getProvenSeats())
-              || status.proofCount() < parts.proofs.countMemberKeys();
+              || status.proofCount() < parts.proofs.computeProofCoverage();
     }
     if ((lacksProofs || !messages.isEmpty()) && tryRestart(catchUpTimers, peer, 2)) {
       if (lacksProofs) {
@@ -180,7 +180,7 @@ final class Gossip {
         nonce,
         context.getEpoch(),
         epochs.getProvenSeats(),
-        parts.proofs.countMemberKeys(),
+        parts.proofs.computeProofCoverage(),
         change == null ? BankSet.EMPTY : parts.frozenSeats.markOwnSeat(change.getReporters()),
         parts.governance.getFingerprint(),
         certificates.stream().filter(Objects::nonNull).toList(),

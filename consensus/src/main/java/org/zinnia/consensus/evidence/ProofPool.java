@@ -60,7 +60,7 @@ public final class ProofPool {
   }
 
   /** Counts each proven key of a member once, and once more for each known epoch whose reversals its proof explains. Replicas of one epoch compare this to find missing proofs. */
-  public int countMemberKeys() {
+  public int computeProofCoverage() {
     return provenEpochs.entrySet().stream().filter(proven -> isMemberKey.test(proven.getKey())).mapToInt(proven -> 1 + Math.max(0, context.getEpoch() + 1 - proven.getValue())).sum();
   }
 

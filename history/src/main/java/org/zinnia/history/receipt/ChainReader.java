@@ -1,5 +1,6 @@
 package org.zinnia.history.receipt;
 
+import org.zinnia.protocol.epoch.EpochHistory;
 import java.util.ArrayList;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -165,6 +166,16 @@ public final class ChainReader {
 
   /** Returns the proofs against those who forked {@code epoch}, or null if they name too few. */
   public @Nullable List<Proof> findCauses(int epoch) {
+ List<Proof> causes = listCauses(epoch);
+ Committee committee = head.history().getCommittee(epoch);
+    return committee.findBanks(Proof.collectKeys(causes)).size()
+            > Thresholds.getFaultBound(committee.getSize())
+        ? causes
+        : null;
+}
+
+/** Like {@link #findCauses}, but for any number of culprits. */
+ public List<Proof> listCauses(int epoch) {
     EpochHistory history = head.history();
     Committee committee = history.getCommittee(epoch);
     List<Proof> causes = new ArrayList<>(ReversalProof.selectCauses(head.proofs(), history, epoch));
@@ -174,10 +185,7 @@ public final class ChainReader {
         causes.add(decided);
       }
     }
-    return committee.findBanks(Proof.collectKeys(causes)).size()
-            > Thresholds.getFaultBound(committee.getSize())
-        ? List.copyOf(causes)
-        : null;
+    return List.copyOf(causes);
   }
 
   /**

@@ -1,5 +1,9 @@
 package org.zinnia.node.audit;
 
+import org.junit.jupiter.params.provider.ValueSource;
+import org.junit.jupiter.params.ParameterizedTest;
+import java.util.Arrays;
+import java.util.Map;
 import org.zinnia.protocol.chain.Rank;
 import org.zinnia.protocol.committee.BankSet;
 import org.zinnia.protocol.receipt.ReversalProof;
@@ -26,6 +30,9 @@ import org.zinnia.protocol.evidence.Proof;
 /** Before the sides of a fork meet, its culprits publish a proof against themselves of epoch 7. */
 @Timeout(240)
 class LaterEpochProofTest {
+  private static final BankSet CULPRITS = BankSet.of(2, 3, 4, 5, 6);
+  private static final Rank HIGH_RANK = new Rank(1_000, 1_000_000);
+
   @TempDir Path directory;
 
   @Test
@@ -51,28 +58,27 @@ class LaterEpochProofTest {
   }
 
   @Test
-  void provesAndMarksALostBranchThatWasPresentedAboveTheTipOfTheOpenEpoch() throws IOException {
-    try (var cluster = new TestCluster(directory, 4)) {
-      cluster.startAllNodes();
-      EpochHistory genesis = cluster.getHost(0).getHead().history();
-      Receipt receipt = createLostReceipt(cluster, genesis);
-      List.of(2, 3).forEach(cluster::stopNode);
-      assertThat(
-              cluster.sendRequest(0, "/v1/evidence", Documents.format(ReceiptDocument.of(receipt, genesis))).body())
-          .contains("accepted");
-      submitProof(cluster, 0);
+  void provesTheReversalOfALostBranchByTheDecision() throws IOException {
+    try (var cluster = startSevenNodes()) {
+      Receipt receipt = signReceipt(cluster, HIGH_RANK);
+      closeEpoch(cluster);
+      var host = cluster.getHost(1);
+      ReversalProof reversal = new ChainReader(host.getStore(), host.getHead()).findReversalProof(receipt);
+      assertThat(reversal).isNotNull();
+      assertThat(reversal.verify(host.getHead().history())).isEqualTo(CULPRITS);
+      assertThat(cluster.getJson(1, "/v1/incidents/0").path("culprits").size()).isEqualTo(CULPRITS.size());
+    }
+  }
 
+  /** The core takes the certificate in the open epoch: above its tip, or as the conflict. */
+  @ParameterizedTest
+  @ValueSource(booleans = {true, false})
+  void marksTheIncidentOfALostBranchAtEveryReplica(boolean isAboveTip) throws IOException {
+    try (var cluster = startSevenNodes()) {
+      Receipt receipt = signReceipt(cluster, isAboveTip ? HIGH_RANK : new Rank(HIGH_RANK.view(), 1));
+      cluster.getHost(0).runOnCore(replica -> replica.submitCertificate(receipt.blockProof().certificate())).join();
+      closeEpoch(cluster);
       for (int index : List.of(0, 1)) {
-        var host = cluster.getHost(index);
-        TestNetwork.waitUntil(
-            "the end of the recovery",
-            () -> host.getHead().history().getEpoch() == 1
-                    && new ChainReader(host.getStore(), host.getHead()).isReconciled());
-        ReversalProof reversal =
-            new ChainReader(host.getStore(), host.getHead()).findReversalProof(receipt);
-        assertThat(reversal).isNotNull();
-        assertThat(reversal.verify(host.getHead().history())).isEqualTo(BankSet.of(2, 3));
-        assertThat(cluster.getJson(index, "/v1/incidents/0").path("culprits").size()).isEqualTo(2);
         TestNetwork.waitUntil(
             "incomplete_reason at node " + index,
             () -> cluster.getJson(index, "/v1/incidents/0").hasNonNull("incomplete_reason"));
@@ -80,12 +86,44 @@ class LaterEpochProofTest {
     }
   }
 
-  /** View 0 is below every reported lock, so the certificate proves nothing against bank 1. */
-  private static Receipt createLostReceipt(TestCluster cluster, EpochHistory history) {
-    TestNetwork.waitUntil(
-        "a checkpoint",
-        () -> cluster.getHost(0).getHead().checkpoint() != null && cluster.getHost(1).getHead().checkpoint() != null);
-    return MissedBranchTest.signReceipt(cluster, history, new Rank(0, 1_000_000), BankSet.of(1, 2, 3));
+  @Test
+  void sendsAProofToAPeerThatHoldsOnlyALaterOneAgainstItsKeys() throws IOException {
+    try (var cluster = startSevenNodes()) {
+      closeEpoch(cluster);
+      cluster.stopNode(1);
+      Proof proof = cluster.network.createEquivocation(0, CULPRITS.toArray());
+      cluster.getHost(0).runOnCore(replica -> replica.submitProof(proof)).join();
+      cluster.startNode(1, Map.of(), NodeHooks.NONE);
+      TestNetwork.waitUntil("the proof at node 1", () -> cluster.getHost(1).getHead().proofs().contains(proof));
+    }
+  }
+
+  /** The nodes of {@link #CULPRITS} stop after the first checkpoint. */
+  private TestCluster startSevenNodes() throws IOException {
+    var cluster = new TestCluster(directory, 7);
+    cluster.startAllNodes();
+    for (int index : List.of(0, 1)) {
+      cluster.waitUntilActive(index);
+      TestNetwork.waitUntil("a checkpoint", () -> cluster.getHost(index).getStatus().isSigning() && cluster.getHost(index).getHead().checkpoint() != null);
+    }
+    Arrays.stream(CULPRITS.toArray()).forEach(cluster::stopNode);
+    return cluster;
+  }
+
+  private static Receipt signReceipt(TestCluster cluster, Rank rank) {
+    return MissedBranchTest.signReceipt(cluster, cluster.getHost(0).getHead().history(), rank, CULPRITS);
+  }
+
+  private static void closeEpoch(TestCluster cluster) {
+    Proof proof = cluster.network.createEquivocation(7, CULPRITS.toArray());
+    cluster.getHost(0).runOnCore(replica -> replica.submitProof(proof)).join();
+    for (int index : List.of(0, 1)) {
+      var host = cluster.getHost(index);
+      TestNetwork.waitUntil(
+          "the end of the recovery",
+          () -> host.getHead().history().getEpoch() == 1
+                  && new ChainReader(host.getStore(), host.getHead()).isReconciled());
+    }
   }
 
   private static void submitProof(TestCluster cluster, int index) {

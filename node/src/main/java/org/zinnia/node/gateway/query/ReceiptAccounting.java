@@ -1,5 +1,7 @@
 package org.zinnia.node.gateway.query;
 
+import java.util.TreeSet;
+import java.util.Set;
 import com.google.common.cache.Cache;
 import com.google.common.cache.CacheBuilder;
 import com.google.protobuf.ByteString;
@@ -78,7 +80,7 @@ public final class ReceiptAccounting {
         Wire.ResolveBlocksResponse.newBuilder()
             .setView(views.createView(head, request.getKnownEpoch()));
     boolean hasFinalBlock = false;
-    int displacedEpoch = -1;
+    Set<Integer> displacedEpochs = new TreeSet<>();
     for (Wire.ResolveBlocksRequest.Block block : request.getBlocksList()) {
       ResolutionKey key =
           new ResolutionKey(
@@ -90,7 +92,7 @@ public final class ReceiptAccounting {
       hasFinalBlock |= resolution.getStatus() == Wire.BlockResolution.Status.STATUS_FINAL;
       if (resolution.getStatus() == Wire.BlockResolution.Status.STATUS_DISPLACED
           || resolution.getLacksCulprits()) {
-        displacedEpoch = Math.max(displacedEpoch, key.certificateEpoch);
+        displacedEpochs.add(key.certificateEpoch);
       }
       response.addResolutions(resolution);
     }
@@ -101,11 +103,10 @@ public final class ReceiptAccounting {
               ? ByteString.EMPTY
               : WireCodec.encodeValue(checkpoint.withWinnerPath(null)));
     }
-    for (Proof proof : head.proofs()) {
-      if (proof.first().epoch() <= displacedEpoch) {
-        response.addProofs(WireCodec.encodeValue(proof));
-      }
-    }
+    displacedEpochs.stream()
+        .flatMap(epoch -> chain.createReader(head).listCauses(epoch).stream())
+        .distinct()
+        .forEach(proof -> response.addProofs(WireCodec.encodeValue(proof)));
     return response.build();
   }
 
