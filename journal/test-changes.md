@@ -263,3 +263,9 @@ does not cover a node that is stopped and started again. Now a process owns whol
 `LeadHandoverTest` failed once on a loaded machine, although the lead had passed before the node stopped. The three peers had formed the timeout certificate without the leader,
 and the test took the leader's own timeout for its refusal. It now accepts any new view that the leader itself sends before it stops.
 Requiring a later view in the stopped node's status failed, because a timer refreshes that status. Accepting the three peers' timeouts let a mutant pass that did not wait for the handover, as a second reader showed.
+
+## Late certificates before their blocks
+
+`AbandonedBlockTest.spreadsALateCommitCertificateAndItsBlocksToAReplicaThatMissedIt` took the stored certificate as the sign that its blocks had arrived. That order [hid lost branches](lost-branch-above-the-tip.md), so it now also waits for the block. Its assertion is unchanged.
+
+The set-up of `FeedReversalTest` failed once with a refused connection to a replica that had just restarted, before any epoch change. Its wait for the receipt now repeats that call.

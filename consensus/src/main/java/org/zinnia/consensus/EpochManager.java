@@ -1,6 +1,5 @@
 package org.zinnia.consensus;
 
-import org.zinnia.protocol.chain.StatementKind;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 import org.zinnia.consensus.api.StoredDocument;
@@ -14,6 +13,7 @@ import org.zinnia.consensus.recovery.EpochChange;
 import org.zinnia.consensus.signer.SignerState;
 import org.zinnia.protocol.chain.Certificate;
 import org.zinnia.protocol.chain.Instance;
+import org.zinnia.protocol.chain.StatementKind;
 import org.zinnia.protocol.chain.Vote;
 import org.zinnia.protocol.codec.ByteReader;
 import org.zinnia.protocol.codec.ByteWriter;

@@ -30,7 +30,7 @@ import org.zinnia.protocol.hash.Digest;
 public record TestNetwork(List<Bank> banks, Genesis genesis) {
   public static final long OPENING_BALANCE = 1_000_000;
 
-  private static final Duration TIMEOUT = Duration.ofSeconds(90);
+  public static final Duration TIMEOUT = Duration.ofSeconds(90);
 
   public record Bank(
       SoftwareSigningKey adminKey,

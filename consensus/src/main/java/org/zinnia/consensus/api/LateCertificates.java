@@ -1,12 +1,12 @@
 package org.zinnia.consensus.api;
 
-import java.util.stream.Stream;
-import java.util.function.BinaryOperator;
 import java.util.Comparator;
-import java.util.TreeMap;
-import java.util.Map;
 import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.function.BinaryOperator;
 import java.util.function.Function;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.zinnia.protocol.chain.Certificate;
 import org.zinnia.protocol.codec.ByteReader;
@@ -42,8 +42,12 @@ public final class LateCertificates {
   /** Returns the certificate of the greatest height of each epoch, oldest epoch first. */
   public static List<Certificate> selectHighestPerEpoch(Stream<Certificate> certificates) {
     Map<Integer, Certificate> highest = new TreeMap<>();
-    certificates.forEach(certificate -> highest.merge(certificate.statement().epoch(), certificate,
-        BinaryOperator.maxBy(Comparator.comparingLong(held -> held.getRank().height()))));
+    certificates.forEach(
+        certificate ->
+            highest.merge(
+                certificate.statement().epoch(),
+                certificate,
+                BinaryOperator.maxBy(Comparator.comparingLong(held -> held.getRank().height()))));
     return List.copyOf(highest.values());
   }
 

@@ -19,8 +19,9 @@ public interface ReplicaListener {
   default void onRolledBack(long height) {}
 
   /**
-   * {@code certificate} commits blocks of a closed epoch that are displaced. The call repeats while they are missing, and comes once more when they are stored.
-   * Those that the host adds to the late certificates' document are gossiped.
+   * {@code certificate} commits blocks of a closed epoch that are displaced. The call repeats while
+   * they are missing, and comes once more when they are stored. Those that the host adds to the
+   * late certificates' document are gossiped.
    */
   default void onDisplacedCommit(Certificate certificate) {}
 

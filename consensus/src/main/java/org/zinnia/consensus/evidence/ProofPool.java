@@ -59,9 +59,15 @@ public final class ProofPool {
     return provenEpochs.keySet();
   }
 
-  /** Counts each proven key of a member once, and once more for each known epoch whose reversals its proof explains. Replicas of one epoch compare this to find missing proofs. */
+  /**
+   * Counts each proven key of a member once, and once more for each known epoch whose reversals its
+   * proof explains. Replicas of one epoch compare this to find missing proofs.
+   */
   public int computeProofCoverage() {
-    return provenEpochs.entrySet().stream().filter(proven -> isMemberKey.test(proven.getKey())).mapToInt(proven -> 1 + Math.max(0, context.getEpoch() + 1 - proven.getValue())).sum();
+    return provenEpochs.entrySet().stream()
+        .filter(proven -> isMemberKey.test(proven.getKey()))
+        .mapToInt(proven -> 1 + Math.max(0, context.getEpoch() + 1 - proven.getValue()))
+        .sum();
   }
 
   /** Returns the current seats whose key is proven. */

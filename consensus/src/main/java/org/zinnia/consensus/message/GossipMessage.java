@@ -56,7 +56,8 @@ public sealed interface GossipMessage extends Message {
    *
    * @param nonce the nonce of the answered hello, or 0
    * @param provenSeats the seats of {@code epoch} that the sender has proven
-   * @param proofCount how many keys the sender has proven, weighted by the epochs that each proof covers
+   * @param proofCount how many keys the sender has proven, weighted by the epochs that each proof
+   *     covers
    * @param reporters the other seats whose report the sender holds, and its own seat once its
    *     freeze is durable
    * @param governanceFingerprint identifies the committee changes and waivers that the sender holds

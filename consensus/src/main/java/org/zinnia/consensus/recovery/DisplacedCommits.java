@@ -1,6 +1,5 @@
 package org.zinnia.consensus.recovery;
 
-import org.zinnia.consensus.context.IntervalTimer;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -9,6 +8,7 @@ import org.zinnia.consensus.api.Branch;
 import org.zinnia.consensus.api.LateCertificates;
 import org.zinnia.consensus.chain.Committer;
 import org.zinnia.consensus.context.BoundedMap;
+import org.zinnia.consensus.context.IntervalTimer;
 import org.zinnia.consensus.context.ReplicaContext;
 import org.zinnia.consensus.sync.BlockFetcher;
 import org.zinnia.consensus.sync.BranchDownload;
@@ -37,7 +37,7 @@ public final class DisplacedCommits {
     this.context = context;
     this.committer = committer;
     this.fetcher = fetcher;
- reportTimer = new IntervalTimer(context.getConfig().gossipIntervalMillis());
+    reportTimer = new IntervalTimer(context.getConfig().gossipIntervalMillis());
   }
 
   /** Returns whether {@link #addCertificate} needs this certificate, which may be unverified. */
@@ -97,7 +97,8 @@ public final class DisplacedCommits {
   }
 
   /**
-   * The blocks may be lost, and the host must not call its reversals complete without them. One certificate for each epoch shows that, however many a closed epoch's keys invent.
+   * The blocks may be lost, and the host must not call its reversals complete without them. One
+   * certificate for each epoch shows that, however many a closed epoch's keys invent.
    */
   private void reportMissingBranches() {
     long lowestHeight = context.getStore().getLowestHeight();

@@ -174,7 +174,8 @@ public final class BranchRegistry {
 
   /**
    * A certificate of a closed epoch is obsolete if its block is committed or another one covers it.
-   * One whose blocks are missing is dropped only when the shared half is full, and never the highest of its epoch, which marks the reversals as incomplete.
+   * One whose blocks are missing is dropped only when the shared half is full, and never the
+   * highest of its epoch, which marks the reversals as incomplete.
    */
   private synchronized List<Certificate> listObsoleteCertificates(ChainHead head) {
     ChainStore store = chain.getStore();
@@ -185,7 +186,9 @@ public final class BranchRegistry {
         listBranches(head).views().stream().map(BranchReader::getBranch).toList();
     List<Certificate> stored = loadLateCertificates(store);
     boolean isFull = stored.size() >= SHARED_COUNT;
-    List<Certificate> highestMissing = LateCertificates.selectHighestPerEpoch(listBranches(head).missingLateCertificates().stream());
+    List<Certificate> highestMissing =
+        LateCertificates.selectHighestPerEpoch(
+            listBranches(head).missingLateCertificates().stream());
     List<Certificate> obsolete = new ArrayList<>();
     for (Certificate certificate : stored) {
       BlockId id = certificate.getBlockId();
@@ -198,7 +201,9 @@ public final class BranchRegistry {
       // The cursors refer to a branch by its tip, so a covered tip stays as long as there is space.
       boolean isObsolete =
           isTip ? isFull && isCovered : isFull || isCovered || Branch.isCommitted(store, id);
-      if (isObsolete && !highestMissing.contains(certificate) && certificate.statement().epoch() < head.history().getEpoch()) {
+      if (isObsolete
+          && !highestMissing.contains(certificate)
+          && certificate.statement().epoch() < head.history().getEpoch()) {
         obsolete.add(certificate);
       }
     }

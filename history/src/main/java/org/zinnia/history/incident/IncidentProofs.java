@@ -1,8 +1,8 @@
 package org.zinnia.history.incident;
 
-import java.util.stream.Stream;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.stream.Stream;
 import org.zinnia.protocol.committee.BankSet;
 import org.zinnia.protocol.committee.Committee;
 import org.zinnia.protocol.epoch.EpochHistory;
@@ -32,12 +32,18 @@ public final class IncidentProofs {
   }
 
   /** Returns {@code selected} and the proofs of the signed decision, whatever their epoch. */
-  public static List<Proof> addDecidedProofs(EpochHistory history, int epoch, List<Proof> selected) {
-    return Stream.concat(selected.stream(), ReversalProof.listDecidedProofs(history, epoch).stream()).distinct().toList();
+  public static List<Proof> addDecidedProofs(
+      EpochHistory history, int epoch, List<Proof> selected) {
+    return Stream.concat(
+            selected.stream(), ReversalProof.listDecidedProofs(history, epoch).stream())
+        .distinct()
+        .toList();
   }
 
   /** A proof of a later epoch must not replace one that shows the fork itself. */
   private static List<Proof> selectUpToEpoch(List<Proof> proofs, EpochHistory history, int epoch) {
-    return ReversalProof.selectCauses(proofs, history, epoch).stream().filter(proof -> proof.first().epoch() <= epoch).toList();
+    return ReversalProof.selectCauses(proofs, history, epoch).stream()
+        .filter(proof -> proof.first().epoch() <= epoch)
+        .toList();
   }
 }

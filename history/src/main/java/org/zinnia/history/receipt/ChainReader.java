@@ -1,6 +1,5 @@
 package org.zinnia.history.receipt;
 
-import org.zinnia.protocol.epoch.EpochHistory;
 import java.util.ArrayList;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -19,6 +18,7 @@ import org.zinnia.protocol.committee.Committee;
 import org.zinnia.protocol.committee.Thresholds;
 import org.zinnia.protocol.entry.EntryContent;
 import org.zinnia.protocol.epoch.BlockVerdict;
+import org.zinnia.protocol.epoch.EpochHistory;
 import org.zinnia.protocol.evidence.Proof;
 import org.zinnia.protocol.hash.Digest;
 import org.zinnia.protocol.hash.Merkle;
@@ -166,22 +166,24 @@ public final class ChainReader {
 
   /** Returns the proofs against those who forked {@code epoch}, or null if they name too few. */
   public @Nullable List<Proof> findCauses(int epoch) {
- List<Proof> causes = listCauses(epoch);
- Committee committee = head.history().getCommittee(epoch);
+    List<Proof> causes = listCauses(epoch);
+    Committee committee = head.history().getCommittee(epoch);
     return committee.findBanks(Proof.collectKeys(causes)).size()
             > Thresholds.getFaultBound(committee.getSize())
         ? causes
         : null;
-}
+  }
 
-/** Like {@link #findCauses}, but for any number of culprits. */
- public List<Proof> listCauses(int epoch) {
+  /** Like {@link #findCauses}, but for any number of culprits. */
+  public List<Proof> listCauses(int epoch) {
     EpochHistory history = head.history();
     Committee committee = history.getCommittee(epoch);
     List<Proof> causes = new ArrayList<>(ReversalProof.selectCauses(head.proofs(), history, epoch));
     // The pool drops a proof of the decision if it holds another one of a later epoch.
     for (Proof decided : ReversalProof.listDecidedProofs(history, epoch)) {
-      if (!committee.findBanks(Proof.collectKeys(causes)).containsAll(committee.findBanks(Proof.collectKeys(List.of(decided))))) {
+      if (!committee
+          .findBanks(Proof.collectKeys(causes))
+          .containsAll(committee.findBanks(Proof.collectKeys(List.of(decided))))) {
         causes.add(decided);
       }
     }

@@ -202,7 +202,8 @@ record IncidentJson(
   }
 
   private List<Proof> listProofs() {
-    return IncidentProofs.addDecidedProofs(head.history(), epoch, IncidentProofs.selectProofs(head.history(), epoch, head.proofs()));
+    return IncidentProofs.addDecidedProofs(
+        head.history(), epoch, IncidentProofs.selectProofs(head.history(), epoch, head.proofs()));
   }
 
   private static String formatTime(Timeline.Event event) {

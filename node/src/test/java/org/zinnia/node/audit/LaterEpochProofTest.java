@@ -1,31 +1,28 @@
 package org.zinnia.node.audit;
 
-import org.junit.jupiter.params.provider.ValueSource;
-import org.junit.jupiter.params.ParameterizedTest;
-import java.util.Arrays;
-import java.util.Map;
-import org.zinnia.protocol.chain.Rank;
-import org.zinnia.protocol.committee.BankSet;
-import org.zinnia.protocol.receipt.ReversalProof;
-import org.zinnia.history.receipt.ChainReader;
-import org.zinnia.node.TestNetwork;
-import org.zinnia.protocol.document.ReceiptDocument;
-import org.zinnia.protocol.document.Documents;
-import org.zinnia.protocol.receipt.Receipt;
-import org.zinnia.protocol.epoch.EpochHistory;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.zinnia.node.audit.RecoveredCluster.createTransfer;
 
 import java.io.IOException;
 import java.nio.file.Path;
+import java.util.Arrays;
 import java.util.List;
+import java.util.Map;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+import org.zinnia.history.receipt.ChainReader;
 import org.zinnia.node.TestCluster;
+import org.zinnia.node.TestNetwork;
 import org.zinnia.node.hook.NodeHooks;
+import org.zinnia.protocol.chain.Rank;
+import org.zinnia.protocol.committee.BankSet;
 import org.zinnia.protocol.document.Culprit;
 import org.zinnia.protocol.evidence.Proof;
+import org.zinnia.protocol.receipt.Receipt;
+import org.zinnia.protocol.receipt.ReversalProof;
 
 /** Before the sides of a fork meet, its culprits publish a proof against themselves of epoch 7. */
 @Timeout(240)
@@ -63,10 +60,12 @@ class LaterEpochProofTest {
       Receipt receipt = signReceipt(cluster, HIGH_RANK);
       closeEpoch(cluster);
       var host = cluster.getHost(1);
-      ReversalProof reversal = new ChainReader(host.getStore(), host.getHead()).findReversalProof(receipt);
+      ReversalProof reversal =
+          new ChainReader(host.getStore(), host.getHead()).findReversalProof(receipt);
       assertThat(reversal).isNotNull();
       assertThat(reversal.verify(host.getHead().history())).isEqualTo(CULPRITS);
-      assertThat(cluster.getJson(1, "/v1/incidents/0").path("culprits").size()).isEqualTo(CULPRITS.size());
+      assertThat(cluster.getJson(1, "/v1/incidents/0").path("culprits").size())
+          .isEqualTo(CULPRITS.size());
     }
   }
 
@@ -75,8 +74,12 @@ class LaterEpochProofTest {
   @ValueSource(booleans = {true, false})
   void marksTheIncidentOfALostBranchAtEveryReplica(boolean isAboveTip) throws IOException {
     try (var cluster = startSevenNodes()) {
-      Receipt receipt = signReceipt(cluster, isAboveTip ? HIGH_RANK : new Rank(HIGH_RANK.view(), 1));
-      cluster.getHost(0).runOnCore(replica -> replica.submitCertificate(receipt.blockProof().certificate())).join();
+      Receipt receipt =
+          signReceipt(cluster, isAboveTip ? HIGH_RANK : new Rank(HIGH_RANK.view(), 1));
+      cluster
+          .getHost(0)
+          .runOnCore(replica -> replica.submitCertificate(receipt.blockProof().certificate()))
+          .join();
       closeEpoch(cluster);
       for (int index : List.of(0, 1)) {
         TestNetwork.waitUntil(
@@ -94,7 +97,8 @@ class LaterEpochProofTest {
       Proof proof = cluster.network.createEquivocation(0, CULPRITS.toArray());
       cluster.getHost(0).runOnCore(replica -> replica.submitProof(proof)).join();
       cluster.startNode(1, Map.of(), NodeHooks.NONE);
-      TestNetwork.waitUntil("the proof at node 1", () -> cluster.getHost(1).getHead().proofs().contains(proof));
+      TestNetwork.waitUntil(
+          "the proof at node 1", () -> cluster.getHost(1).getHead().proofs().contains(proof));
     }
   }
 
@@ -104,14 +108,19 @@ class LaterEpochProofTest {
     cluster.startAllNodes();
     for (int index : List.of(0, 1)) {
       cluster.waitUntilActive(index);
-      TestNetwork.waitUntil("a checkpoint", () -> cluster.getHost(index).getStatus().isSigning() && cluster.getHost(index).getHead().checkpoint() != null);
+      TestNetwork.waitUntil(
+          "a checkpoint",
+          () ->
+              cluster.getHost(index).getStatus().isSigning()
+                  && cluster.getHost(index).getHead().checkpoint() != null);
     }
     Arrays.stream(CULPRITS.toArray()).forEach(cluster::stopNode);
     return cluster;
   }
 
   private static Receipt signReceipt(TestCluster cluster, Rank rank) {
-    return MissedBranchTest.signReceipt(cluster, cluster.getHost(0).getHead().history(), rank, CULPRITS);
+    return MissedBranchTest.signReceipt(
+        cluster, cluster.getHost(0).getHead().history(), rank, CULPRITS);
   }
 
   private static void closeEpoch(TestCluster cluster) {
@@ -121,7 +130,8 @@ class LaterEpochProofTest {
       var host = cluster.getHost(index);
       TestNetwork.waitUntil(
           "the end of the recovery",
-          () -> host.getHead().history().getEpoch() == 1
+          () ->
+              host.getHead().history().getEpoch() == 1
                   && new ChainReader(host.getStore(), host.getHead()).isReconciled());
     }
   }

@@ -1,7 +1,5 @@
 package org.zinnia.node.audit;
 
-import org.zinnia.node.gateway.common.ReplicaViews;
-import org.zinnia.consensus.api.ReplicaState;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
@@ -14,6 +12,7 @@ import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
+import org.zinnia.consensus.api.ReplicaState;
 import org.zinnia.history.branch.BranchRegistry;
 import org.zinnia.history.feed.FeedBatch;
 import org.zinnia.history.feed.FeedCursor;
@@ -22,6 +21,7 @@ import org.zinnia.history.feed.FeedReader;
 import org.zinnia.node.TestCluster;
 import org.zinnia.node.TestNetwork;
 import org.zinnia.node.gateway.common.ChainAccess;
+import org.zinnia.node.gateway.common.ReplicaViews;
 import org.zinnia.node.hook.NodeHooks;
 import org.zinnia.protocol.chain.BlockHeader;
 import org.zinnia.protocol.chain.BlockProof;
@@ -87,7 +87,10 @@ class MissedBranchTest {
     TestNetwork.waitUntil(
         "incomplete_reason at node 1",
         () ->
-            cluster.getJson(1, "/v1/incidents/0/reversals").path("incomplete_reason").asString("")
+            cluster
+                .getJson(1, "/v1/incidents/0/reversals")
+                .path("incomplete_reason")
+                .asString("")
                 .contains("[" + missedHeight + "]"));
   }
 
@@ -154,14 +157,16 @@ class MissedBranchTest {
   }
 
   /** Returns a saved receipt of epoch 0 whose block no replica holds. */
-  static Receipt signReceipt(TestCluster cluster, EpochHistory history, Rank rank, BankSet signers) {
+  static Receipt signReceipt(
+      TestCluster cluster, EpochHistory history, Rank rank, BankSet signers) {
     EntryContent transfer = RecoveredCluster.createTransfer(20, "1:0", "0:0", 900);
     var header =
         new BlockHeader(
             history.getChainId(),
             0,
             Instance.MAIN,
-rank.view(), rank.height(),
+            rank.view(),
+            rank.height(),
             Digest.ZERO,
             new Rank(rank.view(), rank.height() - 1),
             Digest.ZERO,
@@ -177,9 +182,7 @@ rank.view(), rank.height(),
     byte[] message = commit.createSignedBytes(history.getChainId());
     var certificate =
         Certificate.of(
-            commit,
-            signers,
-            bank -> cluster.network.banks().get(bank).replicaKey().sign(message));
+            commit, signers, bank -> cluster.network.banks().get(bank).replicaKey().sign(message));
     return new Receipt(
         transfer, Outcome.APPLIED, 0, List.of(), new BlockProof(header, null, certificate));
   }

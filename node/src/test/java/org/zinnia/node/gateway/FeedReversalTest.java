@@ -9,6 +9,7 @@ import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.UUID;
+import org.awaitility.Awaitility;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
@@ -18,12 +19,14 @@ import org.zinnia.client.ClientRuntime;
 import org.zinnia.client.EventFeed;
 import org.zinnia.client.EventId;
 import org.zinnia.client.QueryClient;
+import org.zinnia.client.UnavailableException;
 import org.zinnia.client.grpc.GatewayServiceGrpc;
 import org.zinnia.client.grpc.Wire;
 import org.zinnia.client.grpc.WireCodec;
 import org.zinnia.io.TlsIdentity;
 import org.zinnia.node.DiskCopyFork;
 import org.zinnia.node.TestCluster;
+import org.zinnia.node.TestNetwork;
 import org.zinnia.protocol.chain.BlockProof;
 import org.zinnia.protocol.codec.InvalidDataException;
 import org.zinnia.protocol.entry.Disposition;
@@ -80,7 +83,13 @@ class FeedReversalTest {
     commitEntry(1, new EntryContent(Ids.createGatewayId(3, 1), 0, funding));
     commitEntry(1, new EntryContent(Ids.createGatewayId(3, 1), 1, new Operation.Cancel()));
     commitEntry(1, large);
-    waitUntil("the receipt", () -> createClient(2).atBank(1).getTransfer(PAYER_ID, 2) != null);
+    // The channel to replica 1 can still be in its reconnect backoff from the first branch.
+    Awaitility.await("the receipt")
+        .pollInSameThread()
+        .dontCatchUncaughtExceptions()
+        .ignoreException(UnavailableException.class)
+        .atMost(TestNetwork.TIMEOUT)
+        .until(() -> createClient(2).atBank(1).getTransfer(PAYER_ID, 2) != null);
     survivingReceipt = createClient(2).atBank(1).getTransfer(PAYER_ID, 2).receipt();
     fork.revealFirstBranch();
     for (int index : List.of(0, 1)) {

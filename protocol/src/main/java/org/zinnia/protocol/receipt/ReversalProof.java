@@ -80,7 +80,9 @@ public record ReversalProof(
   }
 
   /**
-   * Returns the proofs that can explain a fork of {@code epoch}: those against a key that has a seat in it, which are of that epoch, of an earlier one, or in the decision that closed it. The signers of a proof choose its epoch, but one in the decision is not younger than the decision.
+   * Returns the proofs that can explain a fork of {@code epoch}: those against a key that has a
+   * seat in it, which are of that epoch, of an earlier one, or in the decision that closed it. The
+   * signers of a proof choose its epoch, but one in the decision is not younger than the decision.
    */
   public static List<Proof> selectCauses(List<Proof> proofs, EpochHistory history, int epoch) {
     Committee committee = history.getCommittee(epoch);
@@ -93,7 +95,9 @@ public record ReversalProof(
 
   /** Returns the proofs in the decision that closed {@code epoch}, or none if it is open. */
   public static List<Proof> listDecidedProofs(EpochHistory history, int epoch) {
-    return epoch < history.getEpoch() ? history.getRecords().get(epoch).decision().proofs() : List.of();
+    return epoch < history.getEpoch()
+        ? history.getRecords().get(epoch).decision().proofs()
+        : List.of();
   }
 
   /**

@@ -1,7 +1,5 @@
 package org.zinnia.protocol.vectors;
 
-import org.zinnia.protocol.fixture.Keys;
-import org.zinnia.protocol.document.Documents;
 import static org.zinnia.protocol.fixture.FourEpochs.CONSORTIUM;
 import static org.zinnia.protocol.fixture.FourEpochs.DISPLACED;
 import static org.zinnia.protocol.fixture.FourEpochs.DISPLACED_TIP;
@@ -24,9 +22,11 @@ import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.zinnia.protocol.committee.BankSet;
 import org.zinnia.protocol.document.Document;
+import org.zinnia.protocol.document.Documents;
 import org.zinnia.protocol.document.ReversalDocument;
 import org.zinnia.protocol.epoch.EpochHistory;
 import org.zinnia.protocol.evidence.Proof;
+import org.zinnia.protocol.fixture.Keys;
 import org.zinnia.protocol.receipt.Receipt;
 import org.zinnia.protocol.receipt.ReversalProof;
 
@@ -44,7 +44,10 @@ final class ReversalVectors {
     return Stream.of(
         pending,
         createValid("reversal-with-decided-later-proof", createLaterProofDocument(7)),
-        createInvalid("reversal-with-undecided-later-proof", createLaterProofDocument(8), "0 replicas, 3 required"),
+        createInvalid(
+            "reversal-with-undecided-later-proof",
+            createLaterProofDocument(8),
+            "0 replicas, 3 required"),
         createValid("reversal-kept", createDocument(0, createSurvivingReceipt(0))),
         createValid("reversal-reverted", createDocument(1, createSurvivingReceipt(1))),
         createValid(
@@ -88,17 +91,24 @@ final class ReversalVectors {
   /** The decision that closes epoch 0 has only a proof of epoch 7. */
   private static Document createLaterProofDocument(int proofEpoch) {
     var decision = CONSORTIUM.createDecision(List.of(createLaterProof(7)), null, WINNER);
-    var record = CONSORTIUM.createRecord(0, decision, BankSet.of(3, 4, 5), Keys::getReplicaKey, null);
+    var record =
+        CONSORTIUM.createRecord(0, decision, BankSet.of(3, 4, 5), Keys::getReplicaKey, null);
     ReversalProof reversal = createReversal(2, null);
     return ReversalDocument.of(
-        new ReversalProof(reversal.displacedReceipt(), reversal.displacement(), List.of(createLaterProof(proofEpoch)), null),
+        new ReversalProof(
+            reversal.displacedReceipt(),
+            reversal.displacement(),
+            List.of(createLaterProof(proofEpoch)),
+            null),
         Documents.appendRecords(CONSORTIUM.getHistory(), List.of(record)));
   }
 
   private static Proof createLaterProof(int epoch) {
     return CONSORTIUM.createProof(
         WINNER.appendEntries(epoch, 1).getCommit(),
-        DISPLACED_TIP.appendEntries(epoch, 1).getCommit(), null, BankSet.of(0, 1, 2));
+        DISPLACED_TIP.appendEntries(epoch, 1).getCommit(),
+        null,
+        BankSet.of(0, 1, 2));
   }
 
   private static Document createDocument(int index, @Nullable Receipt current) {

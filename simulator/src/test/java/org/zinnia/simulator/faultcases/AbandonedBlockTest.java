@@ -378,6 +378,7 @@ class AbandonedBlockTest {
     var disk = new MemoryDisk(script.getHost(LEADERS[5]).getDisk().getSignerState());
     script.restartWithDisk(LEADERS[5], disk);
     script.runUntil(() -> disk.getDocument(LateCertificates.DOCUMENT_NAME) != null);
+    script.runUntil(() -> disk.hasBlock(receipt.blockProof().certificate().getBlockId()));
 
     assertThat(
             DisplacedBranch.listBranches(

@@ -40,7 +40,9 @@ public final class ReplicaViews {
 
   /** The head and the status are published separately, so either can show an epoch change first. */
   private static boolean isChangingEpoch(ReplicaState state) {
-    return state == ReplicaState.CONFLICT || state == ReplicaState.RECOVERING || state == ReplicaState.RECONFIGURING;
+    return state == ReplicaState.CONFLICT
+        || state == ReplicaState.RECOVERING
+        || state == ReplicaState.RECONFIGURING;
   }
 
   /** Marks the view of a read for which {@link ReplicaHost#confirmRead} has failed. */

@@ -1,11 +1,11 @@
 package org.zinnia.node.gateway.query;
 
-import java.util.TreeSet;
-import java.util.Set;
 import com.google.common.cache.Cache;
 import com.google.common.cache.CacheBuilder;
 import com.google.protobuf.ByteString;
 import java.util.List;
+import java.util.Set;
+import java.util.TreeSet;
 import org.zinnia.client.grpc.Limits;
 import org.zinnia.client.grpc.Wire;
 import org.zinnia.client.grpc.WireCodec;
