@@ -65,6 +65,7 @@ final class Cryptoki {
   }
 
   final ModuleLifecycle lifecycle;
+  final TokenAuthenticator authenticator = new TokenAuthenticator(this);
 
   private final MemorySegment functionList;
   private final Map<Function, MethodHandle> handles = new ConcurrentHashMap<>();

@@ -38,7 +38,6 @@ final class TokenKey implements SigningKey {
   private final Cryptoki module;
   private final KeyUri uri;
   private final PublicKey publicKey;
-  private byte @Nullable [] refusedPin;
 
   private static final class MissingKeyException extends IllegalArgumentException {
     private static final long serialVersionUID = 1;
@@ -111,9 +110,13 @@ final class TokenKey implements SigningKey {
   }
 
   private synchronized Session openSession(long generation) throws IOException {
-    long handle = module.openSession(findSlot());
+    long slot = findSlot();
+    long handle = module.openSession(slot);
     try {
-      logIn(handle);
+      byte[] pin = uri.readPin();
+      if (pin != null) {
+        module.authenticator.authenticateSession(slot, handle, pin);
+      }
       long privateKey = findKey(handle, PRIVATE_KEY_CLASS, "private");
       long publicObject = findKey(handle, PUBLIC_KEY_CLASS, "public");
       return new Session(
@@ -147,27 +150,6 @@ final class TokenKey implements SigningKey {
 
   private static boolean isMatch(@Nullable String expected, String actual) {
     return expected == null || expected.equals(actual);
-  }
-
-  /** Never presents a refused PIN again, because a few attempts lock the token. */
-  private void logIn(long session) throws IOException {
-    byte[] pin = uri.readPin();
-    if (pin == null) {
-      return;
-    }
-    if (Arrays.equals(pin, refusedPin)) {
-      throw new IllegalArgumentException("the token has refused this PIN before");
-    }
-    try {
-      module.logIn(session, pin);
-    } catch (CryptokiException exception) {
-      if (!exception.isPinRefusal()) {
-        throw exception;
-      }
-      refusedPin = pin;
-      throw new IllegalArgumentException(
-          "the token refuses the PIN: " + exception.getMessage(), exception);
-    }
   }
 
   private long findKey(long session, long objectClass, String className) throws IOException {

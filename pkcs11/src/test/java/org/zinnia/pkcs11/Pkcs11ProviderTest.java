@@ -97,6 +97,19 @@ class Pkcs11ProviderTest {
   }
 
   @Test
+  void presentsARefusedPinOnceForAllKeysOfAToken() {
+    List<String> queries = List.of("pin-value=incorrect-1", "pin-value=incorrect-2");
+    for (String query : queries) {
+      assertThatThrownBy(() -> openKey("token=locked;object=replica", query))
+          .hasMessageContaining("refuses the PIN");
+    }
+    for (String query : queries) {
+      assertThatThrownBy(() -> openKey("token=locked;object=second", query))
+          .hasMessageContaining("refused this PIN before");
+    }
+  }
+
+  @Test
   void reportsAnAbsentTokenAsUnavailable() {
     assertThatThrownBy(() -> openKey("token=absent;object=replica", "pin-value=" + PIN))
         .isInstanceOf(IOException.class)
