@@ -207,6 +207,52 @@ class ExportAccountsTest {
     banks.runJson(0, "trust export @anchor.json" + GENESIS);
     banks.stopNode("bank0");
 
+    createForgedBackup(real);
+
+    for (String command :
+        List.of(
+            "backup export-accounts @forged --output @balances.csv --genesis @anchor.json",
+            "backup restore @forged --config @bank0/node.toml",
+            "incident export 0 @bundle --data-dir @forged --genesis @anchor.json")) {
+      banks.assertError(1, command, "differs from the certified checkpoint");
+    }
+  }
+
+  @Test
+  void checksARestoredSnapshotAgainstTheEpochsOfTheSignerDirectory() throws IOException {
+    long height = payAmount("0:0", "1:0", 700, "first.json");
+    ReplicaHost host = banks.getHost("bank0");
+    TestConsortium.waitUntil(() -> host.getHead().checkpoint().snapshot().getHeight() >= height);
+    Certificate real = host.getHead().checkpoint().checkpoint();
+    ((FileChainStore) host.getStore()).sync();
+    banks.runJson(0, "backup create @authentic --config @bank0/node.toml");
+    rotateReplicaKeys(0, 0, 1, 2, 3);
+    banks.stopNode("bank0");
+    FileTrees.deleteTree(directory.resolve("bank0/data"));
+    banks.runJson(0, "backup restore @authentic --config @bank0/node.toml");
+    createForgedBackup(real);
+
+    banks.assertError(
+        1,
+        "backup restore @forged --config @bank0/node.toml",
+        "differs from the certified checkpoint");
+  }
+
+  @Test
+  void refusesToRestoreWhileTheNodeRuns() throws IOException {
+    // Equivalent to a moved data_directory, but the running node's writes cannot fail.
+    String config = Files.readString(directory.resolve("bank0/node.toml"));
+    Files.writeString(
+        directory.resolve("bank0/restore.toml"),
+        "data_directory = 'restored'\n" + config.replaceAll("(?m)^data_directory.*", ""));
+
+    banks.assertError(
+        3, "backup restore @backup --config @bank0/restore.toml", "locked by another replica process");
+    assertThat(directory.resolve("bank0/restored")).doesNotExist();
+  }
+
+  /** Turns bank 0's data into a backup whose snapshot at {@code real} has the genesis balances. */
+  private void createForgedBackup(Certificate real) throws IOException {
     EpochHistory history = Documents.readAnchor(directory.resolve("genesis.json"));
     Ledger unpaid = Ledger.fromGenesis(history.getGenesis(), history.getVerifier());
     unpaid.skipBalancedBlocks(real.getRank().height(), Map.of());
@@ -226,13 +272,6 @@ class ExportAccountsTest {
     }
     banks.runJson(0, "backup create @forged --config @bank0/node.toml");
     FileTrees.deleteTree(directory.resolve("bank0/data"));
-
-    for (String command :
-        List.of(
-            "backup export-accounts @forged --output @balances.csv --genesis @anchor.json",
-            "backup restore @forged --config @bank0/node.toml")) {
-      banks.assertError(1, command, "differs from the certified checkpoint");
-    }
   }
 
   private long payAmount(

@@ -16,6 +16,8 @@ import org.zinnia.node.config.NodeConfig;
 import org.zinnia.node.runner.NodeLayout;
 import org.zinnia.protocol.codec.InvalidDataException;
 import org.zinnia.protocol.document.Documents;
+import org.zinnia.protocol.epoch.EpochHistory;
+import org.zinnia.protocol.file.DirectoryLock;
 import org.zinnia.storage.Backup;
 import org.zinnia.storage.archive.ArchiveLocation;
 import picocli.CommandLine.Command;
@@ -161,9 +163,20 @@ public final class BackupCommand extends BaseCommand {
       if (config.archive() instanceof ArchiveLocation.Directory(Path archive)) {
         requireEmptyDirectory("archive_directory", archive);
       }
+      // The data directory's lock moves with it, so only this one excludes a running node.
+      try (var _ =
+          NodeLayout.hasEntries(config.signerDirectory())
+              ? DirectoryLock.acquireLock(config.signerDirectory())
+              : null) {
+        return restoreBackup(config);
+      }
+    }
+
+    private int restoreBackup(NodeConfig config) throws IOException {
       Backup.Summary summary = verifyBackup();
-      try (StoredChain chain =
-          StoredChain.open(directory, null, Documents.readAnchor(config.genesisFile()))) {
+      EpochHistory trustedHistory =
+          NodeLayout.readTrustedHistory(config, Documents.readAnchor(config.genesisFile()));
+      try (StoredChain chain = StoredChain.open(directory, null, trustedHistory)) {
         chain.loadAuthenticSnapshot();
       }
       Backup.restore(

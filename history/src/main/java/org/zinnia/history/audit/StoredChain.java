@@ -171,7 +171,7 @@ public record StoredChain(FileChainStore store, EpochHistory history, EpochHisto
   /** Returns the newest checkpoint's state. */
   @Nullable CertifiedSnapshot computeCheckpoint() {
     Certificate checkpoint = findCheckpointCertificate();
-    CertifiedSnapshot saved = loadCommittedSnapshot();
+    CertifiedSnapshot saved = loadAuthenticSnapshot();
     if (checkpoint == null
         || (saved != null && saved.snapshot().getHeight() >= checkpoint.getRank().height())) {
       return saved;
