@@ -14,6 +14,7 @@ import java.net.http.HttpRequest;
 import java.net.http.HttpResponse;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.attribute.PosixFilePermission;
 import java.util.List;
 import java.util.concurrent.Callable;
 import java.util.concurrent.CopyOnWriteArrayList;
@@ -30,6 +31,7 @@ import org.zinnia.protocol.document.Documents;
 import org.zinnia.protocol.document.EvidenceDocument;
 import org.zinnia.protocol.document.ProposalDocument;
 import org.zinnia.protocol.document.ReceiptDocument;
+import org.zinnia.protocol.epoch.TrustState;
 
 /** The epoch records in a command's cache and in its receipt files, after an epoch change. */
 @Timeout(300)
@@ -90,6 +92,28 @@ class EpochRecordFilesTest {
     try (var runtime = GenesisOption.createRuntime(genesisFile)) {
       assertThat(runtime.getHistory().getEpoch()).isOne();
     }
+  }
+
+  @Test
+  void readsTheUsersEpochsAfterTheSharedFileBecomesWritable() throws IOException {
+    System.setProperty("user.home", directory.resolve("home").toString());
+    Path genesisFile = directory.resolve("genesis.json");
+    byte[] otherChainState = TrustState.of(Documents.readAnchor(genesisFile)).encode();
+    // The chain id follows the version byte.
+    otherChainState[1] ^= 1;
+    Path sharedFile = Files.write(directory.resolve("genesis.json.epochs"), otherChainState);
+    banks.runJson(0, "status --all" + GENESIS);
+    Files.delete(sharedFile);
+
+    try (var runtime = GenesisOption.createRuntime(genesisFile)) {
+      assertThat(runtime.getHistory().getEpoch()).isOne();
+    }
+  }
+
+  @Test
+  void createsASignatureLockThatEveryUserCanAcquire() throws IOException {
+    assertThat(Files.getPosixFilePermissions(directory.resolve("next.json.lock")))
+        .contains(PosixFilePermission.GROUP_WRITE, PosixFilePermission.OTHERS_WRITE);
   }
 
   @Test

@@ -247,7 +247,9 @@ class ExportAccountsTest {
         "data_directory = 'restored'\n" + config.replaceAll("(?m)^data_directory.*", ""));
 
     banks.assertError(
-        3, "backup restore @backup --config @bank0/restore.toml", "locked by another replica process");
+        3,
+        "backup restore @backup --config @bank0/restore.toml",
+        "locked by another replica process");
     assertThat(directory.resolve("bank0/restored")).doesNotExist();
   }
 

@@ -38,7 +38,16 @@ public final class GenesisOption {
     EpochHistory anchor = Documents.readAnchor(anchorFile);
     ClientRuntime runtime = openRuntime(anchor);
     try {
-      attachEpochsFile(runtime, listEpochsFiles(anchorFile, anchor));
+      List<Path> files = listEpochsFiles(anchorFile, anchor);
+      // An earlier command may have been able to write only another one of these files.
+      for (Path file : files) {
+        if (Files.isRegularFile(file) && Files.isReadable(file)) {
+          runtime.readEpochs(file);
+        }
+      }
+      boolean isDirectoryWritable =
+          Files.isWritable(Objects.requireNonNull(anchorFile.toAbsolutePath().getParent()));
+      attachEpochsFile(runtime, isDirectoryWritable ? files : List.of(files.getLast()));
       return runtime;
     } catch (IOException | RuntimeException exception) {
       runtime.close();
@@ -60,7 +69,7 @@ public final class GenesisOption {
     return new ClientRuntime(history);
   }
 
-  /** Stores the records in the first writable one of {@code files}, and reads those before it. */
+  /** Stores the records in the first writable one of {@code files}. */
   private static void attachEpochsFile(ClientRuntime runtime, List<Path> files) throws IOException {
     List<String> failures = new ArrayList<>();
     for (Path file : files) {
@@ -69,9 +78,6 @@ public final class GenesisOption {
         return;
       } catch (FileSystemException exception) {
         failures.add(exception.toString());
-        if (Files.isReadable(file)) {
-          runtime.readEpochs(file);
-        }
       }
     }
     LoggerFactory.getLogger(GenesisOption.class)
@@ -88,10 +94,9 @@ public final class GenesisOption {
         Objects.requireNonNullElse(
             System.getenv("XDG_STATE_HOME"), System.getProperty("user.home") + "/.local/state");
     Path userFile = Path.of(stateDirectory, "zinnia", anchor.getChainId().toHex() + ".epochs");
-    return Files.isWritable(Objects.requireNonNull(anchorFile.toAbsolutePath().getParent()))
-            && !TrustFile.isOfAnotherChain(anchor, sharedFile)
-        ? List.of(sharedFile, userFile)
-        : List.of(userFile);
+    return TrustFile.isOfAnotherChain(anchor, sharedFile)
+        ? List.of(userFile)
+        : List.of(sharedFile, userFile);
   }
 
   private static ClientRuntime fetchEpochs(ClientRuntime runtime) {

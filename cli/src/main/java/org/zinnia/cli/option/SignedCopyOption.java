@@ -19,7 +19,7 @@ public final class SignedCopyOption {
   /** Runs {@code command}, which reads {@code inputFile} and calls {@link #writeCopy}. */
   public int runExclusively(Path inputFile, UpdateLock.Update<Integer> command) throws IOException {
     return outputFile == null
-        ? UpdateLock.runUpdate(inputFile.toRealPath(), command)
+        ? UpdateLock.runMultiUserUpdate(inputFile.toRealPath(), command)
         : command.updateFile();
   }
 
