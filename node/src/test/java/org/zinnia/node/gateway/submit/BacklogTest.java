@@ -17,7 +17,10 @@ import java.util.concurrent.TimeUnit;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
+import java.util.concurrent.LinkedBlockingQueue;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -300,6 +303,49 @@ class BacklogTest {
 
     waitUntil("both tasks", () -> order.size() == 2);
     assertThat(order).containsExactly("timer", "answers");
+  }
+
+  @ParameterizedTest(name = "isQueued={0}")
+  @ValueSource(booleans = {false, true})
+  void letsNoEntryOvertakeABatchThatTheCoreRefuses(boolean isQueued) throws InterruptedException {
+    var tasks = new LinkedBlockingQueue<Runnable>();
+    var pending = new PendingTable();
+    var sessions = new SessionTable(new ReplicaViews(host));
+    var responder = new Responder(host, pending, sessions, new FinalProofSender(sessions));
+    var lookup =
+        new ReceiptLookup(
+            host, new ChainAccess(host), responder, backlog, tasks::add, tasks::add, null);
+    var batcher =
+        new Batcher(
+            host, pending, sessions, responder, lookup, new GatewayRedirector(0), tasks::add);
+    var sender = new SubmitSession(session.getPrincipal(), new RecordingStream(), intake);
+    sessions.addSession(sender);
+    pending.startInterval(isQueued ? 1 : 512, false);
+    var resumeCore = new CompletableFuture<Boolean>();
+    var corePause = host.runOnCore(_ -> resumeCore.join());
+
+    try {
+      batcher.addRequest(sender, createRequest(1, 2).build(), Batcher.Mode.WRITING, 0, 0);
+      // The core refuses only this batch, because of its epoch.
+      batcher.flushRequests(1);
+      batcher.addRequest(sender, createRequest(2, 3).build(), Batcher.Mode.WRITING, 0, 0);
+      batcher.flushRequests(0);
+    } finally {
+      resumeCore.complete(true);
+    }
+    corePause.join();
+    assertThat(pending.listEntries(_ -> true)).hasSize(2);
+    assertThat(pending.hasQueuedEntries()).isEqualTo(isQueued);
+    for (int batchCount = isQueued ? 1 : 2; batchCount > 0; batchCount--) {
+      tasks.take().run();
+    }
+    assertThat(pending.listEntries(_ -> true)).isEmpty();
+
+    var retry = createRequest(1, 3).setRound(2).build();
+    sender.recordRequest(retry);
+    pending.startInterval(512, false);
+    batcher.addRequest(sender, retry, Batcher.Mode.WRITING, 0, 0);
+    assertThat(pending.listEntries(_ -> true)).hasSize(2);
   }
 
   private static void runTasks(Queue<Runnable> tasks) {
