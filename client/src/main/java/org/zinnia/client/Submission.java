@@ -11,6 +11,7 @@ import org.jspecify.annotations.Nullable;
 import org.zinnia.client.journal.ClientJournal;
 import org.zinnia.client.journal.JournalEntry;
 import org.zinnia.protocol.entry.Abort;
+import org.zinnia.protocol.entry.Disposition;
 import org.zinnia.protocol.entry.Entry;
 import org.zinnia.protocol.entry.EntryContent;
 import org.zinnia.protocol.entry.Operation;
@@ -266,12 +267,18 @@ public final class Submission {
     entryVersion++;
   }
 
-  /** Forgets all that concerns its previous number, which must be absent or finally used. */
+  /**
+   * Forgets its previous number, which must be absent or finally used. Only the disposition
+   * REVERTED remains: the others say that the result has the displaced receipt's content.
+   */
   void setSequence(long sequence) {
     content = new EntryContent(content.gatewayId(), sequence, content.operation());
     invalidateEntry();
     withdrawSavedResult();
-    result = SubmissionResult.UNKNOWN;
+    result =
+        result.disposition() == Disposition.REVERTED
+            ? result.withReceipt(null)
+            : SubmissionResult.UNKNOWN;
     isReleased = false;
     wasSent = false;
     isKnownUsed = false;

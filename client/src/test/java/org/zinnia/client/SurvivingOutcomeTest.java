@@ -61,6 +61,26 @@ class SurvivingOutcomeTest {
   }
 
   @Test
+  void keepsTheDispositionOfADisplacedOrderThatGetsANewNumber() {
+    try (var process = new SimulatedProcess(cluster)) {
+      var submission = process.openClient(directory).submit("order", createTransfer(1));
+      process.awaitSaved(submission);
+      long sequence = submission.getSequence();
+
+      cluster.chain.recoverFromFork(0);
+      cluster.chain.appendBlock(
+          cluster.chain.signEntry(sequence, createTransfer(2)), Outcome.APPLIED);
+      var result = process.awaitFinal(submission);
+
+      assertThat(process.reversals).hasSize(1);
+      assertThat(submission.getSequence()).isGreaterThan(sequence);
+      assertThat(result.getOutcome()).isEqualTo(SubmissionResult.Kind.APPLIED);
+      assertThat(result.disposition()).isEqualTo(Disposition.REVERTED);
+      assertThat(result.previousOutcome()).isEqualTo(Outcome.APPLIED);
+    }
+  }
+
+  @Test
   void reportsNoSequenceConflictThatARecoveryUndoes() {
     try (var process = new SimulatedProcess(cluster)) {
       process.awaitSaved(process.openClient(builder -> builder).submit(createTransfer(1)));
