@@ -260,6 +260,16 @@ class AdministrationTest {
   }
 
   @Test
+  void skipsARotationThatMeetsTheProofOfAnotherKeyBeforeItsOwn() {
+    executeOperations(ADMIN, 0, Fixtures.createProvenRotation(0, getDefaultKey(ADMIN)));
+    List<Operation> rotation = Fixtures.createProvenRotation(0, NEW_KEY);
+
+    assertThat(executeOperations(ADMIN, 5, rotation.subList(2, 3)))
+        .containsExactly(Outcome.SKIPPED_UNKNOWN_KEY);
+    assertThat(executeOperations(ADMIN, 3, rotation)).containsOnly(APPLIED);
+  }
+
+  @Test
   void keepsAPendingProofInASnapshot() {
     List<Operation> rotation = Fixtures.createProvenRotation(0, NEW_KEY);
     executeOperations(ADMIN, 0, rotation.subList(0, 2));

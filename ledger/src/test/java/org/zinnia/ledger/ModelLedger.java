@@ -288,18 +288,17 @@ final class ModelLedger {
               .filter(Objects::nonNull)
               .toList();
       long sequence = content.sequence();
-      if (parts.size() < 2
-          && sequence >= 2
-          && !getResults(adminId).keySet().containsAll(List.of(sequence - 1, sequence - 2))) {
-        return SKIPPED_UNKNOWN_KEY;
-      } else if (parts.size() == 2 && failedAdminIds.contains(adminId)) {
+      boolean isProofPending =
+          sequence >= 2
+              && !getResults(adminId).keySet().containsAll(List.of(sequence - 1, sequence - 2));
+      if (parts.size() == 2 && failedAdminIds.contains(adminId)) {
         return Outcome.SKIPPED_DEFERRED;
       } else if (!parts.equals(
           Fixtures.createProvenRotation(Ids.getGatewayBank(adminId), key).subList(0, 2))) {
         if (parts.size() == 2) {
           failedAdminIds.add(adminId);
         }
-        return REJECTED_NOT_AUTHORIZED;
+        return isProofPending ? SKIPPED_UNKNOWN_KEY : REJECTED_NOT_AUTHORIZED;
       }
     }
     Outcome outcome = installAdminKey(adminId, key);

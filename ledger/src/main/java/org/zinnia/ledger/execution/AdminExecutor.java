@@ -252,21 +252,24 @@ public final class AdminExecutor {
   private Outcome admitProvenKey(Gateway admin, long sequence, PublicKey key) {
     Operation.ProveAdminKey first = admin.getBank().findKeyProofPart(false);
     Operation.ProveAdminKey second = admin.getBank().findKeyProofPart(true);
-    if (first == null || second == null) {
-      boolean isProofPending =
-          sequence >= KeyPossession.PART_COUNT
-              && !(admin.isUsed(sequence - 1) && admin.isUsed(sequence - 2));
-      return isProofPending ? Outcome.SKIPPED_UNKNOWN_KEY : Outcome.REJECTED_NOT_AUTHORIZED;
-    }
     byte[] message =
         KeyPossession.createSignedBytes(verifier.chainId(), Ids.getGatewayBank(admin.getId()));
-    return admitKey(
-        admin.getId(),
-        key,
-        () ->
-            verifier
-                .signatureVerifier()
-                .verify(key, message, KeyPossession.joinParts(first, second)));
+    Outcome outcome =
+        first == null || second == null
+            ? Outcome.REJECTED_NOT_AUTHORIZED
+            : admitKey(
+                admin.getId(),
+                key,
+                () ->
+                    verifier
+                        .signatureVerifier()
+                        .verify(key, message, KeyPossession.joinParts(first, second)));
+    boolean isProofPending =
+        sequence >= KeyPossession.PART_COUNT
+            && !(admin.isUsed(sequence - 1) && admin.isUsed(sequence - 2));
+    return outcome == Outcome.REJECTED_NOT_AUTHORIZED && isProofPending
+        ? Outcome.SKIPPED_UNKNOWN_KEY
+        : outcome;
   }
 
   /**
