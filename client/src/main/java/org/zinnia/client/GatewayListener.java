@@ -10,7 +10,8 @@ public interface GatewayListener {
   GatewayListener NONE = new GatewayListener() {};
 
   /**
-   * The replica of {@code bank} delivered a verified receipt: the first, or one after a recovery.
+   * The replica of {@code bank} delivered a verified receipt of this submission: the first, or one
+   * after a recovery. With a journal, the call waits until the receipt is known to be its own.
    */
   default void onReceipt(Submission submission, Receipt receipt, int bank) {}
 

@@ -31,7 +31,11 @@ record GuardedListener(GatewayListener delegate) implements GatewayListener {
 
   @Override
   public void onReversal(Submission submission, ReversalProof proof) {
-    if (!submission.isAbort()) {
+    // Its number can have held a gap abort, or another journal's order.
+    if (!submission.isAbort()
+        && (submission.isHistorical
+            || submission.getIdempotencyKey() == null
+            || submission.matchesReceipt(proof.displacedReceipt()))) {
       runCallback(() -> delegate.onReversal(submission, proof));
     }
   }

@@ -95,6 +95,9 @@ public final class Submission {
   /** The newest receipt. It is displaced while {@link #displacement} is set. */
   SubmissionResult result = SubmissionResult.UNKNOWN;
 
+  /** The bank that delivered that receipt, until the listener has got it. */
+  @Nullable Integer unreportedReceiptBank;
+
   TrackedBlock.@Nullable Displacement displacement;
 
   /** The signed entry, kept for retries. */

@@ -276,8 +276,10 @@ final class SubmissionTracker
         scheduleDecisions();
       }
     }
-    if (isVisible(submission)) {
-      listener.onReceipt(submission, receipt, bank);
+    submission.unreportedReceiptBank = bank;
+    // With a journal, an equal operation can be another key's attempt.
+    if (journal == null && submission.matchesReceipt(receipt)) {
+      reportReceipt(submission);
     }
     if (displacement != null) {
       Receipt displaced = Objects.requireNonNull(previous.receipt());
@@ -748,7 +750,16 @@ final class SubmissionTracker
         && submission.matchesReceipt(receipt)
         && (predecessorCheck == null
             || predecessorCheck.clearResult(submission, /* isFinal= */ false))) {
+      reportReceipt(submission);
       submission.completeSaved();
+    }
+  }
+
+  private void reportReceipt(Submission submission) {
+    Integer bank = submission.unreportedReceiptBank;
+    submission.unreportedReceiptBank = null;
+    if (bank != null && isVisible(submission)) {
+      listener.onReceipt(submission, Objects.requireNonNull(submission.result.receipt()), bank);
     }
   }
 
@@ -770,6 +781,7 @@ final class SubmissionTracker
   }
 
   private void finishSubmission(Submission submission) {
+    reportReceipt(submission);
     if (isVisible(submission)) {
       listener.onFinal(submission, Objects.requireNonNull(submission.result.receipt()));
     }

@@ -9,6 +9,7 @@ import java.time.Duration;
 import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.extension.RegisterExtension;
@@ -20,6 +21,7 @@ import org.zinnia.client.journal.JournalEntry;
 import org.zinnia.protocol.entry.Entry;
 import org.zinnia.protocol.entry.Operation;
 import org.zinnia.protocol.entry.Outcome;
+import org.zinnia.protocol.receipt.Receipt;
 
 /** An idempotency key has one outcome in all journals of its gateway. */
 class JournalFailoverTest {
@@ -76,6 +78,33 @@ class JournalFailoverTest {
     assertThat(submitOrder(active, "order", ORDER)).isEqualTo(Kind.CANCELLED);
     assertThat(submitOrder(active, "other", createTransfer(2))).isEqualTo(Kind.APPLIED);
     assertThat(cluster.chain.listPayments()).containsExactly(createTransfer(2));
+  }
+
+  @Test
+  void reportsOnlyAnOrdersOwnReceiptToTheListenerAfterAFailback() throws Exception {
+    leavePending(active, "first", createTransfer(2));
+    leavePending(active, "second", createTransfer(3));
+    submitOrder(standby, "order", ORDER);
+    List<Map.Entry<String, Operation>> reported = new ArrayList<>();
+    var listener =
+        new GatewayListener() {
+          @Override
+          public void onReceipt(Submission submission, Receipt receipt, int bank) {
+            reported.add(Map.entry(submission.getIdempotencyKey(), receipt.content().operation()));
+          }
+        };
+
+    try (var process = new SimulatedProcess(cluster)) {
+      var client =
+          process.openClient(builder -> builder.setJournalDirectory(active).setListener(listener));
+      process.awaitFinal(client.submit("first", createTransfer(2)));
+      process.awaitFinal(client.submit("second", createTransfer(3)));
+    }
+
+    // Submitting a key that has finished looks its receipt up again.
+    assertThat(reported)
+        .containsOnly(
+            Map.entry("first", createTransfer(2)), Map.entry("second", createTransfer(3)));
   }
 
   /** Without an abort, the first attempt's rejection answers the second key on the standby. */

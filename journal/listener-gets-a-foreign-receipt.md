@@ -1,0 +1,11 @@
+# The listener got another entry's receipt
+
+**Found by** an independent test of recorded requests. After a failback, `onReceipt` gave an unpaid order the final `APPLIED` receipt of the standby's order, and gave an order that was then paid the rejection of a gap abort. The futures were right.
+
+**Cause.** The listener was called for every receipt of the submission's sequence number, before the checks that decide whose it is.
+
+**Fix.** With a journal, `onReceipt` is called where the futures complete. Without one, the content must match. `onReversal` had the same fault, by reading, and now requires that a key's displaced receipt was for its content.
+
+**Cost.** With a journal, the call follows the journal's sync, and after a recovery it follows `onReversal`.
+
+**Test.** `JournalFailoverTest.reportsOnlyAnOrdersOwnReceiptToTheListenerAfterAFailback`.
