@@ -1,4 +1,4 @@
-# A culprit whose proof arrives after its key change: no fix is possible
+# A culprit whose proof arrives after its key change: no fix is possible with static keys
 
 **Found by** simulator sweeps. Seats 2 and 3 of 4 equivocate, a decision changes the key of seat 2, and then the proof arrives. Only seat 3 counts as proven, and the recovery waits for the silent seat 2.
 
@@ -18,6 +18,7 @@ So seats 0 and 1 must wait in run 2, and therefore in run 1.
 | Count only a proof that was known before the change | That is the present rule: a decision with a proof carries no continued seat. |
 | Delay key changes until proofs have arrived | The culprits choose when one arrives. |
 | Sign a waiver with every key change | A waiver names its seats, and the honest ones are not known in advance. It also lowers every bound. |
+| Forward-secure signatures | A thief of a retired key could then sign no old vote. That needs another signature scheme in every proof, verifier and hardware module, and was not tried. |
 | Do not freeze | With at most `f` faulty seats the recovery ends anyway. More than `f` stop writes by silence. |
 
 Only the banks can tell the runs apart. A fresh seat or a waiver ends the wait, and the status names the seat.
