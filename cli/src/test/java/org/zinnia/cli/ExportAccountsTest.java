@@ -239,6 +239,27 @@ class ExportAccountsTest {
   }
 
   @Test
+  void checksALogAgainstTheEpochsOfTheSignerDirectory() throws IOException {
+    long height = payAmount("0:0", "1:0", 700, "first.json");
+    ReplicaHost host = banks.getHost("bank0");
+    TestConsortium.waitUntil(() -> host.getHead().checkpoint().snapshot().getHeight() >= height);
+    ((FileChainStore) host.getStore()).sync();
+    banks.runJson(0, "backup create @earlier --config @bank0/node.toml");
+    payAmount("0:0", "1:0", 1, "second.json");
+    rotateReplicaKeys(0, 0, 1, 2, 3);
+    banks.stopNode("bank0");
+    FileTrees.deleteTree(directory.resolve("bank0/data"));
+    banks.runJson(0, "backup restore @earlier --config @bank0/node.toml");
+
+    assertThat(banks.runJson(0, "log verify --config @bank0/node.toml").get("finality").asString())
+        .isEqualTo("CERTIFIED_IN_CLOSED_EPOCH");
+    banks.runJson(0, "log export @entries.csv --config @bank0/node.toml");
+    assertThat(Files.readString(directory.resolve("entries.csv")))
+        .contains("CERTIFIED_IN_CLOSED_EPOCH")
+        .doesNotContain("FINAL");
+  }
+
+  @Test
   void refusesToRestoreWhileTheNodeRuns() throws IOException {
     // Equivalent to a moved data_directory, but the running node's writes cannot fail.
     String config = Files.readString(directory.resolve("bank0/node.toml"));

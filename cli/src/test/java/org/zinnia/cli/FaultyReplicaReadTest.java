@@ -17,6 +17,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 import org.zinnia.client.grpc.Wire;
 import org.zinnia.client.grpc.WireCodec;
@@ -30,6 +31,9 @@ class FaultyReplicaReadTest {
       TestConsortium.GENESIS + " --gateway 0:1 --key @bank0/gateway.key";
   private static final String REFERENCE = "eb6305c9-1f7f-49de-aed0-16487c27b42d";
   private static final List<GatewayProxy> proxies = new ArrayList<>();
+
+  /** Also has that of bank 3, which most tests leave correct. */
+  private static final List<GatewayProxy> allProxies = new ArrayList<>();
 
   @TempDir static Path directory;
   private static TestConsortium banks;
@@ -45,21 +49,22 @@ class FaultyReplicaReadTest {
       submitCredit("--to 0:0 --amount " + amount);
     }
     credits = banks.runJson(0, "account statement 0:0" + CALLER).get("transfers");
-    for (String machine : List.of("bank0", "bank1", "bank2")) {
-      proxies.add(banks.restartBehindProxy(machine));
+    for (String machine : List.of("bank0", "bank1", "bank2", "bank3")) {
+      allProxies.add(banks.restartBehindProxy(machine));
       banks.waitUntilSigning(0, TestConsortium.BANK_COUNT);
     }
+    proxies.addAll(allProxies.subList(0, 3));
     submitCredit("--to 0:1 --amount 1");
   }
 
   @AfterEach
   void removeFaults() {
-    proxies.forEach(proxy -> proxy.editor = UnaryOperator.identity());
+    allProxies.forEach(proxy -> proxy.editor = UnaryOperator.identity());
   }
 
   @AfterAll
   static void stopChain() throws IOException {
-    proxies.forEach(GatewayProxy::close);
+    allProxies.forEach(GatewayProxy::close);
     banks.close();
   }
 
@@ -191,6 +196,38 @@ class FaultyReplicaReadTest {
                 + TestConsortium.GENESIS);
 
     assertThat(result.path("stale").asBoolean(false)).isTrue();
+  }
+
+  @ParameterizedTest
+  @CsvSource({
+    "account get 0:77, 1, does not exist",
+    "account get 0:77 --proof, 3, no replica has a certified checkpoint that contains",
+    "gateway revoke 0:77, 1, no replica knows gateway",
+    "gateway limit 0:77 --transfer-limit 5, 1, is not in the last checkpoint"
+  })
+  void reportsAnAbsenceOnlyFromAReadThatIsNotStale(String command, int exitCode, String message) {
+    String arguments =
+        command
+            + (command.startsWith("account")
+                ? CALLER
+                : " --admin-key @bank0/admin.key" + TestConsortium.GENESIS);
+    banks.assertError(exitCode, arguments, message);
+    var view = Wire.ReplicaView.newBuilder().setStale(true).build();
+    for (GatewayProxy proxy : allProxies) {
+      proxy.editor =
+          reply ->
+              switch (reply) {
+                case Wire.GetAccountResponse response when !response.hasAccount() ->
+                    response.toBuilder().mergeView(view).build();
+                case Wire.GetGatewayResponse response
+                    when response.getGatewaysCount() == 0
+                        || !response.getRegistryProof().isEmpty() ->
+                    response.toBuilder().mergeView(view).build();
+                default -> reply;
+              };
+    }
+
+    banks.assertError(3, arguments, "stale");
   }
 
   /**

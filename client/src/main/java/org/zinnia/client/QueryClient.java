@@ -262,7 +262,8 @@ public final class QueryClient {
   /**
    * Returns the newest limits that any replica proves at its last checkpoint for a gateway of the
    * caller's bank, or null if none has the gateway. Before an epoch's first checkpoint it uses the
-   * one that a quorum names, and is unavailable for a gateway that this lacks.
+   * one that a quorum names, and is unavailable for a gateway that this lacks. It is also
+   * unavailable if only stale checkpoints lack the gateway.
    */
   public @Nullable GatewayLimits getProvenLimits(int gatewayId) {
     ClosedCheckpointCheck check = new ClosedCheckpointCheck(runtime, credentials);
@@ -280,7 +281,8 @@ public final class QueryClient {
                       WireCodec.decodeValue(response.getRegistryProof(), RegistryProof::read)
                           .verifyGateway(checkpoint.dataDigest(), gatewayId, history);
                   boolean isCurrent = checkpoint.epoch() == history.getEpoch();
-                  hasCurrentCheckpoint.compareAndSet(false, isCurrent);
+                  hasCurrentCheckpoint.compareAndSet(
+                      false, isCurrent && !isStale(response.getView(), checkpoint.getHeight()));
                   return gateway == null || !(isCurrent || check.test(checkpoint))
                       ? null
                       : gateway.limits();
@@ -290,17 +292,22 @@ public final class QueryClient {
             .orElse(null);
     if (limits == null && !hasCurrentCheckpoint.get()) {
       throw new UnavailableException(
-          "epoch %d has no checkpoint yet, and no confirmed earlier one has gateway %s"
+          "epoch %d has no checkpoint yet or only a stale one, and no confirmed one has gateway %s"
               .formatted(router.getEpoch(), Ids.formatGatewayId(gatewayId)));
     }
     return limits;
   }
 
-  /** Returns one replica's claim about a gateway, or null if no replica knows it. */
+  /**
+   * Returns one replica's claim about a gateway, or null if no replica knows it. It is unavailable
+   * if only stale replicas lack the gateway.
+   */
   public Wire.@Nullable Gateway findGateway(int gatewayId) {
-    return router
-        .createGatewayFanOut(gatewayId)
-        .findAnswer(response -> response.getGatewaysCount() == 0 ? null : response.getGateways(0));
+    return findAnswerOrAbsence(
+        router.createGatewayFanOut(gatewayId),
+        Wire.GetGatewayResponse::getView,
+        response -> response.getGatewaysCount() == 0 ? null : response.getGateways(0),
+        "gateway " + Ids.formatGatewayId(gatewayId));
   }
 
   /**
@@ -332,20 +339,28 @@ public final class QueryClient {
     }
   }
 
-  /** The response has no account if the replica knows none with {@code accountId}. */
+  /**
+   * The response has no account if the replica knows none with {@code accountId}. If its view is
+   * stale, the account may exist.
+   */
   public Wire.GetAccountResponse getAccount(long accountId) {
     return Objects.requireNonNull(
         router.createAccountFanOut(accountId, false).findAnswer(response -> response));
   }
 
   /**
-   * Returns null if no replica has the account in its last checkpoint. If the first replica is
-   * behind, the result is the highest checkpoint of any.
+   * Returns null if no replica has the account in its last checkpoint, and is unavailable if all of
+   * those are stale. If the first replica is behind, the result is the highest checkpoint of any.
    */
   public @Nullable ProvenAccount getProvenAccount(long accountId) {
     Function<Wire.GetAccountResponse, @Nullable AccountReading> verifier =
         response -> AccountReading.verifyResponse(response, accountId, runtime.getHistory());
-    AccountReading first = router.createAccountFanOut(accountId, true).findAnswer(verifier);
+    AccountReading first =
+        findAnswerOrAbsence(
+            router.createAccountFanOut(accountId, true),
+            Wire.GetAccountResponse::getView,
+            verifier,
+            "account " + Ids.formatAccountId(accountId));
     if (first == null) {
       return null;
     }
@@ -614,6 +629,35 @@ public final class QueryClient {
         : account;
   }
 
+  /** A replica that has missed an epoch change does not know that it is stale. */
+  private boolean isStale(Wire.ReplicaView view, long height) {
+    return view.getStale() || view.getEpoch() < router.getEpoch() || height < requiredHeight.get();
+  }
+
+  /**
+   * Returns the first answer, or null if no replica has one. Null cannot carry a stale mark, so it
+   * needs a response that is not stale.
+   */
+  private <ResponseT, T> @Nullable T findAnswerOrAbsence(
+      FanOut<ResponseT> fanOut,
+      Function<ResponseT, Wire.ReplicaView> viewGetter,
+      Function<ResponseT, @Nullable T> verifier,
+      String subject) {
+    List<Wire.ReplicaView> views = new ArrayList<>();
+    T answer =
+        fanOut.findAnswer(
+            response -> {
+              T verified = verifier.apply(response);
+              views.add(viewGetter.apply(response));
+              return verified;
+            });
+    if (answer == null && views.stream().allMatch(view -> isStale(view, view.getHeight()))) {
+      throw new UnavailableException(
+          "every response is stale, and none has %s, which may exist".formatted(subject));
+    }
+    return answer;
+  }
+
   /** Returns the first current answer, or else the highest one. */
   private <ResponseT, T> T findCurrentAnswer(
       FanOut<ResponseT> fanOut,
@@ -712,14 +756,10 @@ public final class QueryClient {
             Wire.GetGatewayResponse::getView,
             answer -> answer,
             answer -> answer.getView().getHeight());
-    Wire.ReplicaView.Builder view = markOlderEpoch(response.getView());
-    view.setStale(view.getStale() || view.getHeight() < requiredHeight.get());
-    return response.toBuilder().setView(view).build();
-  }
-
-  /** A replica that has missed an epoch change does not know that it is stale. */
-  private Wire.ReplicaView.Builder markOlderEpoch(Wire.ReplicaView view) {
-    return view.toBuilder().setStale(view.getStale() || view.getEpoch() < router.getEpoch());
+    Wire.ReplicaView view = response.getView();
+    return response.toBuilder()
+        .setView(view.toBuilder().setStale(isStale(view, view.getHeight())))
+        .build();
   }
 
   private BlockVerdict classifyReceipt(Receipt receipt) {

@@ -13,10 +13,12 @@ import org.zinnia.cli.base.CommandException;
 import org.zinnia.cli.base.ExitCodes;
 import org.zinnia.history.audit.StoredChain;
 import org.zinnia.node.config.NodeConfig;
+import org.zinnia.node.runner.NodeLayout;
 import org.zinnia.protocol.codec.InvalidDataException;
 import org.zinnia.protocol.crypto.PublicKey;
 import org.zinnia.protocol.document.Documents;
 import org.zinnia.protocol.document.KeyFiles;
+import org.zinnia.protocol.epoch.EpochHistory;
 import org.zinnia.storage.Backup;
 import picocli.CommandLine.Option;
 
@@ -71,10 +73,10 @@ public final class LogOptions {
   public StoredChain openChain() throws IOException {
     if (configFile != null && dataDirectory == null) {
       NodeConfig config = NodeConfig.read(configFile);
+      EpochHistory anchor =
+          Documents.readAnchor(Objects.requireNonNullElse(genesisFile, config.genesisFile()));
       return StoredChain.open(
-          config.dataDirectory(),
-          config.archive(),
-          Documents.readAnchor(Objects.requireNonNullElse(genesisFile, config.genesisFile())));
+          config.dataDirectory(), config.archive(), NodeLayout.readTrustedHistory(config, anchor));
     }
     if (configFile == null && dataDirectory != null && genesisFile != null) {
       return StoredChain.open(dataDirectory, null, Documents.readAnchor(genesisFile));

@@ -76,6 +76,12 @@ public final class AccountCommand extends BaseCommand {
     private ObjectNode readAccount(QueryClient client, long accountId) {
       Wire.GetAccountResponse response = client.getAccount(accountId);
       Wire.ReplicaView view = response.getView();
+      if (!response.hasAccount() && view.getStale()) {
+        throw new CommandException(
+            ExitCodes.UNAVAILABLE,
+            "the replica's state at height %d is stale, and lacks account %s, which may exist"
+                .formatted(view.getHeight(), account));
+      }
       InvalidDataException.require(
           response.hasAccount(),
           "account %s does not exist at height %d",

@@ -12,6 +12,7 @@ import org.jspecify.annotations.Nullable;
 import org.zinnia.consensus.signer.SignerState;
 import org.zinnia.node.config.NodeConfig;
 import org.zinnia.protocol.codec.InvalidDataException;
+import org.zinnia.protocol.document.TrustFile;
 import org.zinnia.protocol.epoch.EpochHistory;
 import org.zinnia.protocol.epoch.TrustState;
 import org.zinnia.protocol.file.DurableFiles;
@@ -78,7 +79,13 @@ record NodeStorage(FileChainStore chainStore, FileSignerStore signerStore, Path 
 
   /** Takes no lock, because the file is replaced atomically. */
   static TrustState loadTrustState(NodeConfig config, EpochHistory anchor) throws IOException {
-    return loadTrustState(config.signerDirectory().resolve(TRUST_FILE_NAME), anchor);
+    Path trustFile = config.signerDirectory().resolve(TRUST_FILE_NAME);
+    InvalidDataException.require(
+        !TrustFile.isOfAnotherChain(anchor, trustFile),
+        "%s is of another chain, but the genesis is chain %s",
+        trustFile,
+        anchor.getChainId().toHex());
+    return loadTrustState(trustFile, anchor);
   }
 
   private static TrustState loadTrustState(Path trustFile, EpochHistory anchor) throws IOException {
