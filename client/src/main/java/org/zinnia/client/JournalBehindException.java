@@ -9,14 +9,23 @@ package org.zinnia.client;
 public final class JournalBehindException extends RuntimeException {
   private static final long serialVersionUID = 1;
 
+  private final String reason;
   private final long nextSequence;
 
   JournalBehindException(String cause, long nextSequence) {
     super("the journal is behind the log and cannot be completed: " + cause);
+    reason = cause;
     this.nextSequence = nextSequence;
   }
 
-  /** Returns the number after the highest that the log has for the gateway, or a relay has sent. */
+  JournalBehindException withNextSequence(long sequence, String messageSuffix) {
+    return new JournalBehindException(reason + messageSuffix, sequence);
+  }
+
+  /**
+   * Returns the number after the highest that the log has for the gateway, or a relay has sent. An
+   * {@link OrderRelay} that could not fence the lost orders gives 0, which skips nothing.
+   */
   public long getNextSequence() {
     return nextSequence;
   }

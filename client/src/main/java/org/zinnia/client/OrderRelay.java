@@ -60,7 +60,8 @@ public final class OrderRelay implements AutoCloseable {
    * Runs until {@link #close}. It retries after an {@link SQLException} and through an outage of
    * the log. An unchecked exception of the handler ends it.
    *
-   * @throws JournalBehindException if the database lacks an order that a relay has seen
+   * @throws JournalBehindException if the database lacks an order that a relay has seen. It first
+   *     fences all hosts, for up to 10 s.
    * @throws InvalidDataException if the database is of another chain, or the key is refused
    * @throws UnavailableException if an epoch has two successors
    */

@@ -25,7 +25,8 @@ import org.zinnia.protocol.receipt.Receipt;
  * paid order again. So a session first looks up the orders whose numbers the log has used, and
  * requires their own receipts. A lost order that is still in flight is not in the log. If this host
  * has sent it, {@link LastOrderFile} shows the loss. Otherwise the session's claim fences it: the
- * session compares the database with the log once more after that, and only then sends.
+ * session compares the database with the log once more after that, and only then sends. A session
+ * that finds a loss stops sending, and reports it through a {@link SenderFence}.
  */
 final class OrderSession implements AutoCloseable {
   private static final int WINDOW_SIZE = 32_768;
@@ -96,6 +97,11 @@ final class OrderSession implements AutoCloseable {
   private long nextProgressPollMillis;
   private boolean isSending;
 
+  /** That of the first poll, or -1. */
+  private long startSkippedSequence = -1;
+
+  private @Nullable SenderFence fence;
+
   OrderSession(
       ClientRuntime runtime,
       Credentials credentials,
@@ -107,10 +113,7 @@ final class OrderSession implements AutoCloseable {
     this.policy = policy;
     this.credentials = credentials;
     int gatewayId = credentials.gatewayId();
-    token =
-        Ids.getGatewayIndex(gatewayId) == 0
-            ? Claims.NO_TOKEN
-            : RANDOM.nextInt(1, Integer.MAX_VALUE);
+    token = Ids.getGatewayIndex(gatewayId) == 0 ? Claims.NO_TOKEN : createToken();
     this.runtime = runtime;
     this.database = database;
     this.handler = handler;
@@ -125,11 +128,36 @@ final class OrderSession implements AutoCloseable {
   boolean pollDatabase() throws SQLException {
     // The counter is read afterwards, so that it covers every number that the survey counts.
     Future<Survey> done = pendingSurvey != null && pendingSurvey.isDone() ? pendingSurvey : null;
-    OrderTable.Counter counter =
-        verifyCounter(
-            done != null && done.state() == Future.State.SUCCESS
-                ? done.resultNow().result.nextSequence()
-                : 0);
+    OrderTable.Counter counter = Sql.runTransaction(database, this::recordLastOrder);
+    startSkippedSequence =
+        startSkippedSequence < 0 ? counter.skippedSequence() : startSkippedSequence;
+    // The session can hold a lost order below the new skipped_sequence.
+    if (counter.skippedSequence() != startSkippedSequence) {
+      return false;
+    }
+    if (fence == null) {
+      try {
+        return pollOrders(counter, done);
+      } catch (JournalBehindException loss) {
+        // An admin identity pays nothing.
+        if (token == Claims.NO_TOKEN) {
+          throw loss;
+        }
+        close();
+        fence = new SenderFence(caller, credentials, createToken(), loss);
+      }
+    }
+    fence.pollClaim();
+    return true;
+  }
+
+  private boolean pollOrders(OrderTable.Counter counter, @Nullable Future<Survey> done)
+      throws SQLException {
+    verifyCounter(
+        counter,
+        done != null && done.state() == Future.State.SUCCESS
+            ? done.resultNow().result.nextSequence()
+            : 0);
     if (done != null) {
       acceptSurvey(done);
     }
@@ -161,12 +189,18 @@ final class OrderSession implements AutoCloseable {
     if (pendingClaim != null) {
       pendingClaim.cancel(false);
     }
+    if (fence != null) {
+      fence.close();
+    }
     client.close();
   }
 
+  private static int createToken() {
+    return RANDOM.nextInt(1, Integer.MAX_VALUE);
+  }
+
   /** Needs no replica, so that an outage of the log cannot hide a loss from the other hosts. */
-  private OrderTable.Counter verifyCounter(long logSequence) throws SQLException {
-    OrderTable.Counter counter = Sql.runTransaction(database, this::recordLastOrder);
+  private static void verifyCounter(OrderTable.Counter counter, long logSequence) {
     if (counter.nextSequence() < logSequence || counter.hasLostOrders()) {
       long nextSequence = Math.max(logSequence, counter.lostSequence());
       throw new JournalBehindException(
@@ -174,7 +208,6 @@ final class OrderSession implements AutoCloseable {
               .formatted(counter.nextSequence(), nextSequence - 1),
           nextSequence);
     }
-    return counter;
   }
 
   private OrderTable.Counter recordLastOrder(Connection connection) throws SQLException {

@@ -261,9 +261,16 @@ final class SequenceSurvey {
 
   /** Returns whether the replica of {@code answer} has a receipt for {@code sequence}. */
   private CompletableFuture<Boolean> proveUse(Answer answer, long sequence) {
+    return fetchReceipt(caller, answer.bank, gatewayId, sequence)
+        .handle((unused, exception) -> exception == null);
+  }
+
+  /** Fails unless the replica of {@code bank} has a receipt that is in the history. */
+  static CompletableFuture<Receipt> fetchReceipt(
+      Caller caller, int bank, int gatewayId, long sequence) {
     Wire.GetTransferRequest request =
         Wire.GetTransferRequest.newBuilder()
-            .setKnownEpoch(answer.epoch)
+            .setKnownEpoch(caller.getRuntime().getHistory().getEpoch())
             .setGatewayId(gatewayId)
             .setSequence(sequence)
             .setWithWinnerPaths(true)
@@ -271,20 +278,19 @@ final class SequenceSurvey {
             .build();
     return caller
         .callReplica(
-            answer.bank,
-            GatewayServiceGrpc.getGetTransferMethod(),
-            request,
-            true,
-            CALL_TIMEOUT_MILLIS)
+            bank, GatewayServiceGrpc.getGetTransferMethod(), request, true, CALL_TIMEOUT_MILLIS)
         .thenApply(
             response -> {
               Receipt receipt = WireCodec.decodeValue(response.getReceipt(), Receipt::read);
               receipt.verify(caller.getRuntime().getHistory());
-              return receipt.content().gatewayId() == gatewayId
-                  && receipt.content().sequence() == sequence
-                  && caller.getRuntime().isInHistory(receipt.blockProof());
-            })
-        .exceptionally(unused -> false);
+              InvalidDataException.require(
+                  receipt.content().gatewayId() == gatewayId
+                      && receipt.content().sequence() == sequence
+                      && caller.getRuntime().isInHistory(receipt.blockProof()),
+                  "the receipt is not that of sequence number %d in the history",
+                  sequence);
+              return receipt;
+            });
   }
 
   private RangeSet<Long> listClaims(Answer answer) {

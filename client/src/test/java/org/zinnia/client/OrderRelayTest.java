@@ -2,6 +2,7 @@ package org.zinnia.client;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.junit.jupiter.api.Assertions.assertThrows;
 import static org.zinnia.client.MockChain.createTransfer;
 
 import java.io.IOException;
@@ -254,10 +255,7 @@ class OrderRelayTest {
     database.executeUpdate("UPDATE zinnia_gateways SET next_sequence = 1");
     var host = keepsRunning ? first : new Host();
 
-    assertThatThrownBy(() -> runHosts(1_000, host))
-        .isInstanceOf(JournalBehindException.class)
-        .hasMessageContaining("next_sequence=1");
-    host.relay.closeSession();
+    assertThat(awaitLoss(host)).hasMessageContaining("next_sequence=1");
     addOrders(4, 5, 2, 6);
     assertThatThrownBy(() -> finishOrders(host))
         .hasMessageContaining(
@@ -295,10 +293,7 @@ class OrderRelayTest {
     cluster.replicas.forEach(replica -> replica.isBankSuspended = false);
 
     for (Host host : List.of(survivor, new Host())) {
-      assertThatThrownBy(() -> runHosts(5_000, host))
-          .isInstanceOfSatisfying(
-              JournalBehindException.class,
-              exception -> assertThat(exception.getNextSequence()).isEqualTo(3));
+      assertThat(awaitLoss(host).getNextSequence()).isEqualTo(3);
     }
     cluster.chain.executeEntry(signTransfer(1, 2));
     assertPaidOnce(2);
@@ -334,8 +329,9 @@ class OrderRelayTest {
     isDeviceDown = true;
     cluster.replicas.forEach(replica -> replica.refusesCredentials = true);
 
-    assertThatThrownBy(() -> runHosts(1_000, host)).isInstanceOf(JournalBehindException.class);
+    runHosts(1_000, host);
     assertThat(database.runTransaction(table::readCounter).hasLostOrders()).isTrue();
+    assertThatThrownBy(() -> runHosts(10_000, host)).isInstanceOf(JournalBehindException.class);
   }
 
   @Test
@@ -372,6 +368,52 @@ class OrderRelayTest {
     assertPaidOnce(7, 2);
   }
 
+  /** Order 1 is in flight as number 1, and the operator adds it again as number 2. */
+  @Test
+  void paysALostOrderOnceIfItsPausedSenderResumesAfterTheSkip() throws Exception {
+    var paused = new Host();
+    var reporter = new Host();
+    loseOrderOfPausedSender(paused, reporter);
+
+    skipSequences(awaitLoss(reporter).getNextSequence());
+    addOrders(1);
+    deliverEntriesInFlight();
+    finishOrders(paused);
+
+    assertPaidOnce(7, 1);
+    assertThat(database.listBookings()).containsExactly("7 APPLIED", "1 APPLIED");
+  }
+
+  @Test
+  void reportsNoSequenceToSkipUntilItsClaimIsFinal() throws Exception {
+    var reporter = new Host();
+    loseOrderOfPausedSender(new Host(), reporter);
+
+    assertThatThrownBy(() -> runHosts(11_000, reporter))
+        .hasMessageContaining("lost orders can still execute")
+        .isInstanceOfSatisfying(
+            JournalBehindException.class,
+            exception -> assertThat(exception.getNextSequence()).isZero());
+    assertThat(cluster.chain.listAppliedClaims()).hasSize(2);
+    reporter.relay.closeSession();
+    skipSequences(0);
+
+    assertThat(awaitLoss(reporter).getNextSequence()).isEqualTo(2);
+  }
+
+  @Test
+  void stopsSendingALostOrderAfterASkipThatNoRelayHasReported() throws Exception {
+    var paused = new Host();
+    loseOrderOfPausedSender(paused, new Host());
+
+    skipSequences(2);
+    addOrders(1);
+    finishOrders(paused);
+    runHosts(20_000, paused);
+
+    assertPaidOnce(7, 1);
+  }
+
   /** The entry has a number below the used one, so the claim applies. */
   @Test
   void stopsIfALostOrderExecutesBetweenTheSurveyAndTheClaim() throws Exception {
@@ -391,7 +433,8 @@ class OrderRelayTest {
     cluster.chain.executeEntry(entriesInFlight.getFirst());
 
     assertThatThrownBy(() -> finishOrders(host)).isInstanceOf(JournalBehindException.class);
-    assertThat(cluster.chain.listAppliedClaims()).hasSize(2);
+    // Those of the two sessions, and that of the fence.
+    assertThat(cluster.chain.listAppliedClaims()).hasSize(3);
     assertPaidOnce(1, 2);
   }
 
@@ -736,6 +779,44 @@ class OrderRelayTest {
     addOrders(2);
     cluster.replicas.forEach(replica -> replica.isBankSuspended = false);
     return host;
+  }
+
+  /** Order 7 is paid as number 0. Order 1 is lost as number 1, after both hosts have seen it. */
+  private void loseOrderOfPausedSender(Host sender, Host observer) throws Exception {
+    addOrders(7);
+    finishOrders(sender);
+    cluster.replicas.forEach(replica -> replica.isBankSuspended = true);
+    cluster.replicas.forEach(replica -> replica.onEntry = entriesInFlight::add);
+    addOrders(1);
+    runHosts(1_000, sender);
+    observer.relay.pollDatabase();
+    assertThat(entriesInFlight).isNotEmpty();
+    cluster.replicas.forEach(replica -> replica.onEntry = _ -> {});
+    cluster.replicas.forEach(replica -> replica.isBankSuspended = false);
+    loseOrdersFrom(1);
+  }
+
+  /** Certifies checkpoints until {@code host} throws, and ends its session as the relay does. */
+  private JournalBehindException awaitLoss(Host host) {
+    var loss =
+        assertThrows(
+            JournalBehindException.class,
+            () -> {
+              for (int step = 0; step < 20; step++) {
+                cluster.chain.certifyCheckpoint();
+                runHosts(250, host);
+              }
+            });
+    host.relay.closeSession();
+    return loss;
+  }
+
+  private void skipSequences(long nextSequence) {
+    database.runTransaction(
+        connection -> {
+          table.skipSequences(connection, nextSequence);
+          return null;
+        });
   }
 
   private void deliverEntriesInFlight() {
