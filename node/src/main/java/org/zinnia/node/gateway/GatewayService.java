@@ -35,8 +35,6 @@ final class GatewayService extends GatewayServiceGrpc.GatewayServiceImplBase
     implements AutoCloseable {
   private static final int QUERY_THREAD_COUNT = 2;
 
-  /** Above the replica's own timeout, which does not fire if that replica is discarded. */
-  private static final long CONFIRMATION_TIMEOUT_MILLIS = 4_000;
 
   private final ReplicaHost host;
   private final Intake intake;
@@ -202,7 +200,7 @@ final class GatewayService extends GatewayServiceGrpc.GatewayServiceImplBase
     CompletableFuture<Boolean> confirmation =
         needsConfirmation && CallerIdentity.getCurrent().principal() != null
             ? host.confirmRead()
-                .completeOnTimeout(false, CONFIRMATION_TIMEOUT_MILLIS, TimeUnit.MILLISECONDS)
+                .completeOnTimeout(false, ReplicaHost.CONFIRMATION_TIMEOUT_MILLIS, TimeUnit.MILLISECONDS)
             : CompletableFuture.completedFuture(true);
     queueQuery(
         responses,

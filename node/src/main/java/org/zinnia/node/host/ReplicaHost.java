@@ -26,6 +26,9 @@ import org.zinnia.transport.api.TransportStatus;
  * SYNCING} with the failure as its reason.
  */
 public interface ReplicaHost {
+  /** For {@link #confirmRead}. It is above the replica's own, which a discard cancels. */
+  long CONFIRMATION_TIMEOUT_MILLIS = 4_000;
+
   /**
    * Runs {@code task} on the core thread, never inside this call, and then the replica's own tasks.
    * The future completes on the core thread. It fails with {@link ReplicaUnavailableException} if

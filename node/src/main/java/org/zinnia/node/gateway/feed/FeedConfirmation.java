@@ -18,6 +18,7 @@ final class FeedConfirmation {
 
   private final ReplicaHost host;
   private @Nullable CompletableFuture<Boolean> attempt;
+  private long deadlineMillis;
   private State state = State.PENDING;
 
   FeedConfirmation(ReplicaHost host) {
@@ -25,18 +26,19 @@ final class FeedConfirmation {
   }
 
   /** Call this before reading the head that the result applies to. */
-  State pollState() {
-    if (attempt != null && attempt.isDone()) {
-      state = attempt.join() ? State.CONFIRMED : State.FAILED;
+  State pollState(long nowMillis) {
+    if (attempt != null && (attempt.isDone() || nowMillis >= deadlineMillis)) {
+      state = attempt.getNow(false) ? State.CONFIRMED : State.FAILED;
       attempt = null;
     }
     return state;
   }
 
   /** Does nothing while an attempt runs, and after one has succeeded. */
-  void startAttempt() {
+  void startAttempt(long nowMillis) {
     if (attempt == null && state != State.CONFIRMED) {
       attempt = host.confirmRead();
+      deadlineMillis = nowMillis + ReplicaHost.CONFIRMATION_TIMEOUT_MILLIS;
     }
   }
 }

@@ -88,10 +88,10 @@ public final class FeedSession {
   public boolean sendBatch(
       long nowMillis, Runnable capacityCheck, Consumer<Wire.EventBatch> sender) {
     principal.requireValid(source.host);
-    FeedConfirmation.State confirmationState = confirmation.pollState();
+    FeedConfirmation.State confirmationState = confirmation.pollState(nowMillis);
     ChainHead head = source.views.getReadableHead();
     if (!head.isStale() && source.host.getStatus().isWritable()) {
-      confirmation.startAttempt();
+      confirmation.startAttempt(nowMillis);
       if (confirmationState == FeedConfirmation.State.PENDING) {
         restartRefusalDelay(nowMillis);
         return false;
