@@ -164,7 +164,7 @@ public final class EventFeed implements AutoCloseable {
   /** Throws {@code cause} unless this feed has the receipts of all events that are not final. */
   private void startWithdrawal(UnavailableException cause) {
     List<Receipt> events =
-        nonFinalEvents.listEventsAbove(tracker.createRestartCursor(epoch).getStartHeight());
+        nonFinalEvents.listEventsAbove(tracker.createRestartCursor(epoch).getHeight());
     if (events == null) {
       throw cause;
     }
@@ -190,7 +190,7 @@ public final class EventFeed implements AutoCloseable {
             tracker.createCursor(),
             /* isStale= */ true,
             current.getReplicaBank(),
-            cursor.getStartHeight(),
+            cursor.getHeight(),
             /* hasMoreReversals= */ true,
             /* mayRepeat= */ false,
             null,

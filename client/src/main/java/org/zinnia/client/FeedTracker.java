@@ -91,14 +91,21 @@ final class FeedTracker {
     return getDelivered().getPosition();
   }
 
-  /** Returns a cursor for a new feed that has no event above the confirmed final height. */
+  /**
+   * Returns a cursor for a new feed that has no event above the confirmed final height. A higher
+   * start_height would also omit the reversals of every branch that ends at or below it.
+   */
   Wire.EventCursor createRestartCursor(int epoch) {
     Wire.EventCursor position = confirmed.getPosition();
+    long height = Math.max(position.getFinalHeight(), position.getStartHeight());
     return Wire.EventCursor.newBuilder()
         .setChainId(position.getChainId())
         .setBank(position.getBank())
         .setEpoch(epoch)
-        .setStartHeight(Math.max(position.getFinalHeight(), position.getStartHeight()))
+        .setStartHeight(position.getStartHeight())
+        .setHeight(height)
+        .setFinalHeight(height)
+        .addAllSegments(position.getSegmentsList())
         .build();
   }
 
@@ -108,7 +115,7 @@ final class FeedTracker {
    * any height.
    */
   void restartFeed(Wire.EventCursor cursor, long repeatedHeight) {
-    confirmed = createMark(cursor.toBuilder().setHeight(cursor.getStartHeight()).build(), 0);
+    confirmed = createMark(cursor, 0);
     audit = null;
     state.clearDelivered().clearClosedEpochMarks().clearConfirmingBanks();
     state.clearAnchors().addAnchors(confirmed).setRepeatedHeight(Math.max(1, repeatedHeight));

@@ -16,13 +16,13 @@ public final class LostBranchException extends UnavailableException {
 
   LostBranchException(int replicaBank, Wire.EventCursor cursor) {
     super(
-        "replica %d: displaced events have no reversals; withdraw the events above height %d and resume with that start_height"
-            .formatted(replicaBank, cursor.getStartHeight()));
+        "replica %d: displaced events have no reversals; withdraw the events above height %d and resume with this exception's cursor"
+            .formatted(replicaBank, cursor.getHeight()));
     this.cursor = cursor;
   }
 
   public long getHeight() {
-    return cursor.getStartHeight();
+    return cursor.getHeight();
   }
 
   public Wire.EventCursor getCursor() {

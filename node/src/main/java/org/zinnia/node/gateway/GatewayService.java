@@ -35,7 +35,6 @@ final class GatewayService extends GatewayServiceGrpc.GatewayServiceImplBase
     implements AutoCloseable {
   private static final int QUERY_THREAD_COUNT = 2;
 
-
   private final ReplicaHost host;
   private final Intake intake;
   private final StateQueries queries;
@@ -200,7 +199,8 @@ final class GatewayService extends GatewayServiceGrpc.GatewayServiceImplBase
     CompletableFuture<Boolean> confirmation =
         needsConfirmation && CallerIdentity.getCurrent().principal() != null
             ? host.confirmRead()
-                .completeOnTimeout(false, ReplicaHost.CONFIRMATION_TIMEOUT_MILLIS, TimeUnit.MILLISECONDS)
+                .completeOnTimeout(
+                    false, ReplicaHost.CONFIRMATION_TIMEOUT_MILLIS, TimeUnit.MILLISECONDS)
             : CompletableFuture.completedFuture(true);
     queueQuery(
         responses,

@@ -2,6 +2,7 @@ package org.zinnia.node.gateway;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.junit.jupiter.api.Assertions.assertThrows;
 import static org.zinnia.node.TestNetwork.waitUntil;
 import static org.zinnia.node.gateway.Gateways.createTransfer;
 
@@ -18,6 +19,7 @@ import org.junit.jupiter.api.io.TempDir;
 import org.zinnia.client.ClientRuntime;
 import org.zinnia.client.EventFeed;
 import org.zinnia.client.EventId;
+import org.zinnia.client.LostBranchException;
 import org.zinnia.client.QueryClient;
 import org.zinnia.client.UnavailableException;
 import org.zinnia.client.grpc.GatewayServiceGrpc;
@@ -153,6 +155,52 @@ class FeedReversalTest {
     assertThat(listReversals(batches))
         .extracting(FeedReversalTest::getSequence)
         .containsExactly(0L, 2L);
+  }
+
+  /** The cursor is on a second branch, which no replica holds, and which forks above the first. */
+  @Test
+  void deliversTheReversalsOfALowerBranchAfterALostBranch() throws Exception {
+    long finalHeight =
+        runtime
+            .getHistory()
+            .getRecords()
+            .getFirst()
+            .decision()
+            .displaced()
+            .getFirst()
+            .tip()
+            .height();
+    waitUntil(
+        "a block above the displaced branch",
+        () -> cluster.getHost(0).getStore().getCommittedId(finalHeight + 1) != null);
+    var cursor =
+        Wire.EventCursor.newBuilder()
+            .setHeight(finalHeight + 1)
+            .setBlockHash(WireCodec.encodeValue(Digest.ZERO))
+            .setFinalHeight(finalHeight)
+            .build();
+    LostBranchException lost = null;
+    try (EventFeed feed = createClient(2).atBank(0).watchEvents(cursor, true)) {
+      while (lost == null) {
+        if (assertThrows(UnavailableException.class, feed::readBatch)
+            instanceof LostBranchException exception) {
+          lost = exception;
+        }
+      }
+    }
+
+    var batches =
+        Gateways.readBatches(
+            createClient(2).watchEvents(lost.getCursor(), true),
+            read -> !read.isEmpty() && !read.getLast().hasMoreReversals());
+
+    assertThat(lost.getHeight()).isEqualTo(finalHeight);
+    assertThat(listReversals(batches))
+        .extracting(FeedReversalTest::getSequence)
+        .contains(0L, 1L, 2L);
+    assertThat(batches)
+        .flatMap(EventFeed.Batch::transfers)
+        .allMatch(receipt -> receipt.blockProof().header().height() > finalHeight);
   }
 
   /** Bank 1's replica was down, so another one supplied the displaced credit. */
