@@ -16,6 +16,7 @@ Without a final claim after 10 s the relay still throws, so that an outage of th
 
 **Cost.** Each exception costs a claim and comes up to 10 s later. The operator can continue only while blocks become final. The tables are unchanged.
 
-**Limit** (from reading). A claim does not own the unused numbers below the highest used one. A recovery can therefore replay a lost order from the other side of a fork into such a gap.
+**The claim alone was not enough.** It does not own the unused numbers below the highest used one, so a recovery could replay a lost order from the other side of a fork into such a gap. A review found that, and a test with mock replicas showed it.
+The fence now cancels those numbers too. An open order that has one ends as `SUPERSEDED`, and must be added again.
 
-**Tests.** In `OrderRelayTest`: `paysALostOrderOnceIfItsPausedSenderResumesAfterTheSkip`, `reportsNoSequenceToSkipUntilItsClaimIsFinal` and `stopsSendingALostOrderAfterASkipThatNoRelayHasReported`.
+**Tests.** In `OrderRelayTest`: `paysALostOrderOnceIfItsPausedSenderResumesAfterTheSkip`, `paysALostOrderOnceThatARecoveryWouldReplayIntoAGap`, `reportsNoSequenceToSkipUntilItsClaimIsFinal` and `stopsSendingALostOrderAfterASkipThatNoRelayHasReported`.

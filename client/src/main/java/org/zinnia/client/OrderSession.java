@@ -144,7 +144,7 @@ final class OrderSession implements AutoCloseable {
           throw loss;
         }
         close();
-        fence = new SenderFence(caller, credentials, createToken(), loss);
+        fence = new SenderFence(caller, credentials, createToken(), startSkippedSequence, loss);
       }
     }
     fence.pollClaim();

@@ -1,8 +1,12 @@
 package org.zinnia.client;
 
+import com.google.common.collect.Range;
+import java.util.HashMap;
+import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Future;
 import org.jspecify.annotations.Nullable;
+import org.zinnia.client.journal.ClientJournal;
 import org.zinnia.protocol.entry.Operation;
 import org.zinnia.protocol.entry.Outcome;
 import org.zinnia.protocol.epoch.BlockVerdict;
@@ -10,7 +14,10 @@ import org.zinnia.protocol.receipt.Receipt;
 
 /**
  * Fences every sender of a gateway before a loss of orders is reported. A paused host can hold a
- * lost order, which must not execute after the operator has read the statement. Not thread-safe.
+ * lost order, which must not execute after the operator has read the statement.
+ *
+ * <p>A claim owns only the numbers above the highest used one, and a recovery can replay a lost
+ * order under a lower one. So the unused lower numbers are cancelled. Not thread-safe.
  */
 final class SenderFence implements AutoCloseable {
   private static final long TIMEOUT_MILLIS = 10_000;
@@ -21,6 +28,12 @@ final class SenderFence implements AutoCloseable {
   private final int token;
   private final JournalBehindException loss;
   private final long deadlineMillis;
+  private final long skippedSequence;
+
+  /** It has no token, so the claims of other hosts do not fence its cancels. */
+  private final GatewayClient client;
+
+  private final Map<Long, Submission> cancels = new HashMap<>();
 
   private @Nullable CompletableFuture<SequenceSurvey.Result> pendingSurvey;
   private @Nullable CompletableFuture<Long> pendingClaim;
@@ -34,8 +47,16 @@ final class SenderFence implements AutoCloseable {
 
   /**
    * @param token no entry may be signed with it
+   * @param skippedSequence no lost order has a lower number
    */
-  SenderFence(Caller caller, Credentials credentials, int token, JournalBehindException loss) {
+  SenderFence(
+      Caller caller,
+      Credentials credentials,
+      int token,
+      long skippedSequence,
+      JournalBehindException loss) {
+    this.skippedSequence = skippedSequence;
+    client = GatewayClient.builder(caller.getRuntime(), credentials).open();
     this.caller = caller;
     this.credentials = credentials;
     this.token = token;
@@ -44,22 +65,23 @@ final class SenderFence implements AutoCloseable {
     deadlineMillis = caller.getRuntime().getNowMillis() + TIMEOUT_MILLIS;
   }
 
-  /** Throws {@link JournalBehindException} once the claim is final, or after the timeout. */
+  /** Throws {@link JournalBehindException} once all its entries are final, or after the timeout. */
   void pollClaim() {
     long nowMillis = caller.getRuntime().getNowMillis();
-    if (isClaimFinal) {
+    if (isClaimFinal && cancels.values().stream().allMatch(SenderFence::hasFinalReceipt)) {
       throw loss.withNextSequence(nextSequence, "");
     }
     if (nowMillis >= deadlineMillis) {
       throw loss.withNextSequence(
           0,
-          "; no claim was final within %d ms, so lost orders can still execute; run the relay again before you call skipSequences"
+          "; the fence was not final within %d ms, so lost orders can still execute; run the relay again before you call skipSequences"
               .formatted(TIMEOUT_MILLIS));
     }
     if (pendingSurvey != null && pendingSurvey.isDone()) {
       if (pendingSurvey.state() == Future.State.SUCCESS) {
         SequenceSurvey.Result used = pendingSurvey.resultNow();
         nextSequence = Math.max(nextSequence, used.nextSequence());
+        cancelUnusedSequences(used);
         pendingClaim = new ClaimSender(caller, credentials, token, used).startAttempt();
       }
       pendingSurvey = null;
@@ -87,6 +109,30 @@ final class SenderFence implements AutoCloseable {
     if (pendingClaim != null) {
       pendingClaim.cancel(false);
     }
+    client.close();
+  }
+
+  private static boolean hasFinalReceipt(Submission cancel) {
+    return cancel.isFinalResultDone()
+        && (cancel.getFinal().state() == Future.State.SUCCESS
+            || cancel.getFinal().exceptionNow() instanceof SequenceConflictException);
+  }
+
+  private void cancelUnusedSequences(SequenceSurvey.Result used) {
+    Range<Long> range =
+        Range.closedOpen(skippedSequence, Math.max(skippedSequence, used.nextSequence()));
+    for (Range<Long> gap : used.used().complement().subRangeSet(range).asRanges()) {
+      for (long sequence = gap.lowerEndpoint(); sequence < gap.upperEndpoint(); sequence++) {
+        cancels.computeIfAbsent(sequence, this::submitCancel);
+      }
+    }
+  }
+
+  /** No order has the empty key, so an open order with this number ends as SUPERSEDED. */
+  private Submission submitCancel(long sequence) {
+    Operation cancel = ClientJournal.createCancel("");
+    return client.submitOrder(
+        new Order("", credentials.gatewayId(), sequence, cancel, false, Order.State.OPEN), false);
   }
 
   private void requestReceipts(long sequence) {

@@ -319,7 +319,7 @@ class OrderRelayTest {
     loseAllOrders();
     addOrders(2, 1);
 
-    assertThatThrownBy(() -> runHosts(5_000, paused)).isInstanceOf(JournalBehindException.class);
+    assertThat(awaitLoss(paused).getNextSequence()).isEqualTo(1);
     assertPaidOnce(1);
   }
 
@@ -338,8 +338,7 @@ class OrderRelayTest {
   void remembersItsOrdersInFlightAcrossARestart() throws Exception {
     loseOrdersInFlight();
 
-    assertThatThrownBy(() -> runHosts(5_000, new Host(0)))
-        .isInstanceOf(JournalBehindException.class);
+    assertThat(awaitLoss(new Host(0)).getNextSequence()).isEqualTo(2);
     cluster.chain.executeEntry(signTransfer(1, 2));
     assertPaidOnce(2);
   }
@@ -457,6 +456,32 @@ class OrderRelayTest {
     cluster.chain.replayBranch(loser);
 
     assertPaidOnce(7, 2);
+  }
+
+  /** The winner has only the second of the lost orders, so no later claim owns number 1. */
+  @Test
+  void paysALostOrderOnceThatARecoveryWouldReplayIntoAGap() throws Exception {
+    var first = new Host();
+    addOrders(7);
+    finishOrders(first);
+    MockChain loser = cluster.chain.copyBranch();
+    cluster.replicas.forEach(replica -> replica.chain = loser);
+    cluster.replicas.forEach(replica -> replica.onEntry = entriesInFlight::add);
+    addOrders(1, 2);
+    runHosts(1_000, first);
+    first.relay.closeSession();
+    assertThat(cluster.chain.listPayments()).hasSize(1);
+    cluster.chain.executeEntry(entriesInFlight.get(1));
+    cluster.replicas.forEach(replica -> replica.chain = cluster.chain);
+    loseOrdersFrom(1);
+
+    skipSequences(awaitLoss(first).getNextSequence());
+    assertPaidOnce(7, 2);
+    addOrders(1);
+    finishOrders(first);
+    cluster.chain.replayBranch(loser);
+
+    assertPaidOnce(7, 2, 1);
   }
 
   @Test
