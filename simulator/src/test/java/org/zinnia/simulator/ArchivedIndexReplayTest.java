@@ -1,10 +1,10 @@
 package org.zinnia.simulator;
 
+import org.zinnia.protocol.entry.Outcome;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.ArrayList;
 import java.util.List;
-import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.zinnia.consensus.message.SyncMessage.EntryHeightRequest;
 import org.zinnia.consensus.message.SyncMessage.EntryHeightResponse;
@@ -27,8 +27,92 @@ class ArchivedIndexReplayTest {
   private final List<EntryHeightRequest> requests = new ArrayList<>();
   private boolean dropsRequests;
 
-  @BeforeEach
-  void recoverWithoutTheFirstReplica() {
+  @Test
+  void replaysWhileTheObjectStoreWithholdsTheEntryIndex() {
+    recoverWithoutTheFirstReplica();
+    simulation.getHost(0).startReplica();
+
+    simulation.runUntil(() -> hasRecovered(0), 30_000);
+
+    assertThat(requests).isNotEmpty();
+    assertSameHistory();
+  }
+
+  @Test
+  void ignoresTheHeightOfOneSeatAndRepeatsItsRequest() {
+    recoverWithoutTheFirstReplica();
+    dropsRequests = true;
+    simulation.getHost(0).startReplica();
+    simulation.runUntil(() -> !requests.isEmpty(), 30_000);
+
+    for (int count = 0; count < 3; count++) {
+      simulation.injectMessage(1, BankSet.of(0), new EntryHeightResponse(requests.getFirst(), 1));
+    }
+    simulation.runFor(5_000);
+
+    assertThat(hasRecovered(0)).isFalse();
+    dropsRequests = false;
+    simulation.runUntil(() -> hasRecovered(0), 30_000);
+    assertSameHistory();
+  }
+
+  /** Each side rejects one payment that the other applies, and pays it again under a new number. */
+  @Test
+  void rejectsARepaymentWhoseOriginalIsInTheArchivedIndex() {
+    recoverWithoutTheFirstReplica(
+        () -> {
+          commitRepayment(0, 2_000, 3_000);
+          commitRepayment(3, 3_000, 2_000);
+        });
+    simulation.getHost(0).startReplica();
+
+    simulation.runUntil(() -> hasRecovered(0), 30_000);
+
+    long winnerHeight = simulation.getCluster().getNewestHistory().getStartHeader(1).height();
+    long sequence = listOutcomes(2_001, 1, winnerHeight).isEmpty() ? 2_000 : 3_000;
+    long tipHeight = simulation.getStatus(0).committedTip().height();
+    assertThat(requests).map(EntryHeightRequest::sequence).contains(sequence);
+    assertThat(listOutcomes(sequence, 1, winnerHeight)).containsExactly(Outcome.APPLIED);
+    // A skipped entry has no result.
+    assertThat(listOutcomes(sequence, winnerHeight + 1, tipHeight)).isEmpty();
+    assertThat(listOutcomes(sequence + 1, 1, tipHeight))
+        .containsExactly(Outcome.REJECTED_DUPLICATE_REPAYMENT);
+    assertSameHistory();
+  }
+
+  private void commitRepayment(int bank, long rejectedSequence, long appliedSequence) {
+    ReplayCaseTest.commitTransfer(simulation, bank, rejectedSequence, 1L << 40, rejectedSequence);
+    ReplayCaseTest.commitTransfer(simulation, bank, rejectedSequence + 1, 1, rejectedSequence);
+    ReplayCaseTest.commitTransfer(simulation, bank, appliedSequence, 1, appliedSequence);
+  }
+
+  /** Returns the outcomes of {@code sequence} in the committed blocks of replica 0. */
+  private List<Outcome> listOutcomes(long sequence, long firstHeight, long lastHeight) {
+    List<Outcome> outcomes = new ArrayList<>();
+    for (long height = firstHeight; height <= lastHeight; height++) {
+      simulation
+          .getHost(0)
+          .getDisk()
+          .getCommittedBlock(height)
+          .visitResults(
+              (batch, index, outcome, _) -> {
+                if (batch.getSequence(index) == sequence) {
+                  outcomes.add(outcome);
+                }
+              });
+    }
+    return outcomes;
+  }
+
+  private void recoverWithoutTheFirstReplica() {
+    recoverWithoutTheFirstReplica(
+        () -> {
+          ReplayCaseTest.commitRejectedTransfer(simulation, 0);
+          ReplayCaseTest.commitRejectedTransfer(simulation, 3);
+        });
+  }
+
+  private void recoverWithoutTheFirstReplica(Runnable forkWorkload) {
     simulation.startFork(
         new AdversaryCommand.Fork(
             ForkMode.CROSS_VIEW,
@@ -37,8 +121,7 @@ class ArchivedIndexReplayTest {
             BankSet.of(3, 4, 5),
             BankSet.EMPTY));
     simulation.runUntil(simulation.getMonitor()::hasForked, 30_000);
-    ReplayCaseTest.commitRejectedTransfer(simulation, 0);
-    ReplayCaseTest.commitRejectedTransfer(simulation, 3);
+    forkWorkload.run();
     simulation.runFor(6_000);
     simulation.getHost(0).crashReplica();
     simulation.healNetwork();
@@ -53,33 +136,6 @@ class ArchivedIndexReplayTest {
                     ? Verdict.DROP
                     : Verdict.DELIVER);
     simulation.getHost(0).getDisk().setEntryIndexArchived(true);
-  }
-
-  @Test
-  void replaysWhileTheObjectStoreWithholdsTheEntryIndex() {
-    simulation.getHost(0).startReplica();
-
-    simulation.runUntil(() -> hasRecovered(0), 30_000);
-
-    assertThat(requests).isNotEmpty();
-    assertSameHistory();
-  }
-
-  @Test
-  void ignoresTheHeightOfOneSeatAndRepeatsItsRequest() {
-    dropsRequests = true;
-    simulation.getHost(0).startReplica();
-    simulation.runUntil(() -> !requests.isEmpty(), 30_000);
-
-    for (int count = 0; count < 3; count++) {
-      simulation.injectMessage(1, BankSet.of(0), new EntryHeightResponse(requests.getFirst(), 1));
-    }
-    simulation.runFor(5_000);
-
-    assertThat(hasRecovered(0)).isFalse();
-    dropsRequests = false;
-    simulation.runUntil(() -> hasRecovered(0), 30_000);
-    assertSameHistory();
   }
 
   private boolean hasRecovered(int bank) {

@@ -18,6 +18,7 @@ class CatchUpReadTest {
     simulation.runUntil(() -> simulation.getStatus(0).finality().height() > 3, 60_000);
     int leader = simulation.getStatus(0).leader();
     int bank = (leader + 6) % 7;
+    assertThat(confirmRead(simulation, bank)).as("before the interruption").isTrue();
     simulation
         .getNetwork()
         .addFilter(
@@ -29,14 +30,17 @@ class CatchUpReadTest {
     simulation.runUntil(
         () -> simulation.getStatus(leader).finality().height() >= missedHeight, 60_000);
 
-    var isConfirmed = new CompletableFuture<Boolean>();
-    simulation.getHost(bank).callReplica(replica -> replica.confirmRead(isConfirmed::complete));
-    simulation.runUntil(isConfirmed::isDone, 60_000);
-    var account = simulation.getHost(bank).getReplica().readAccount(Ids.createAccountId(bank, 0));
+    long accountId = Ids.createAccountId(bank, 0);
+    var replica = simulation.getHost(bank).getReplica();
+    assertThat(replica.readAccount(accountId).height()).isLessThan(missedHeight);
 
-    assertThat(account.height() < missedHeight && !account.isStale() && isConfirmed.join())
-        .as("an unmarked balance lacks a final block")
-        .isFalse();
+    assertThat(confirmRead(simulation, bank)).as("during the interruption").isFalse();
+
+    simulation.getNetwork().removeFilters();
+    simulation.runUntil(() -> simulation.getStatus(bank).isWritable(), 60_000);
+    assertThat(confirmRead(simulation, bank)).as("after the interruption").isTrue();
+    assertThat(replica.readAccount(accountId).height()).isGreaterThanOrEqualTo(missedHeight);
+    assertThat(replica.readAccount(accountId).isStale()).isFalse();
   }
 
   @ParameterizedTest
@@ -69,5 +73,12 @@ class CatchUpReadTest {
       assertThat(simulation.getStatus(0).committedTip().height())
           .isGreaterThanOrEqualTo(missedHeight);
     }
+  }
+
+  private static boolean confirmRead(Simulation simulation, int bank) {
+    var isConfirmed = new CompletableFuture<Boolean>();
+    simulation.getHost(bank).callReplica(replica -> replica.confirmRead(isConfirmed::complete));
+    simulation.runUntil(isConfirmed::isDone, 60_000);
+    return isConfirmed.join();
   }
 }

@@ -145,25 +145,31 @@ class ReplayCaseTest {
 
   /** Returns the block in which the side of {@code bank} rejects a transfer without funds. */
   static BlockId commitRejectedTransfer(Simulation simulation, int bank) {
+    return commitTransfer(simulation, bank, REJECTED_SEQUENCE, 1L << 40, REJECTED_SEQUENCE);
+  }
+
+  /** Returns the block in which the side of {@code bank} executes a transfer of the first gateway. */
+  static BlockId commitTransfer(
+      Simulation simulation, int bank, long sequence, long amount, long reference) {
     int gatewayId = simulation.getCluster().getGateways().getFirst().getGatewayId();
     var transfer =
         new Operation.Transfer(
             Ids.createAccountId(Ids.getGatewayBank(gatewayId), 0),
             Ids.createAccountId(Ids.getGatewayBank(gatewayId), 1),
-            1L << 40,
-            new UUID(0, REJECTED_SEQUENCE));
+            amount,
+            new UUID(0, reference));
     var entry =
         Entry.sign(
             simulation.getCluster().getGenesisHistory().getChainId(),
             0,
-            new EntryContent(gatewayId, REJECTED_SEQUENCE, transfer),
+            new EntryContent(gatewayId, sequence, transfer),
             SimulatedConsortium.getGatewayKey(gatewayId));
     var host = simulation.getHost(bank);
     host.callReplica(
         replica -> assertThat(replica.submitBatch(Batch.of(0, bank, List.of(entry)))).isTrue());
     var disk = host.getDisk();
-    simulation.runUntil(() -> disk.findEntryHeight(gatewayId, REJECTED_SEQUENCE) >= 0, 30_000);
-    return disk.getCommittedId(disk.findEntryHeight(gatewayId, REJECTED_SEQUENCE));
+    simulation.runUntil(() -> disk.findEntryHeight(gatewayId, sequence) >= 0, 30_000);
+    return disk.getCommittedId(disk.findEntryHeight(gatewayId, sequence));
   }
 
   /** Two reports are sufficient here. This makes that of replica 2 one of them. */

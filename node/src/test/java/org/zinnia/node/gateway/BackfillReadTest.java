@@ -1,5 +1,8 @@
 package org.zinnia.node.gateway;
 
+import static org.assertj.core.api.Assertions.assertThat;
+import java.util.ArrayList;
+import java.util.List;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import java.io.IOException;
@@ -93,12 +96,16 @@ class BackfillReadTest {
 
     // The first calls send nothing while the feed awaits its confirmation.
     var nowMillis = new AtomicLong();
+    List<Wire.EventBatch> batches = new ArrayList<>();
     assertThatThrownBy(
             () ->
                 TestNetwork.waitUntil(
                     "a batch",
-                    () -> session.sendBatch(nowMillis.addAndGet(60_000), () -> {}, _ -> {})))
+                    () ->
+                        session.sendBatch(nowMillis.addAndGet(60_000), () -> {}, batches::add)
+                            || !batches.isEmpty()))
         .isInstanceOf(DataUnavailableException.class);
+    assertThat(batches).isEmpty();
   }
 
   private static void getFirstTransfer(ReplicaHost host) {

@@ -1,5 +1,7 @@
 package org.zinnia.simulator.faultcases;
 
+import java.util.ArrayList;
+import java.util.List;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import org.junit.jupiter.api.Test;
@@ -64,16 +66,7 @@ class StaleCheckpointTest {
    */
   @Test
   void refusesReadsWhileOneSeatNamesAHigherCheckpoint() {
-    script.runUntilAll(script.getBanks(), status -> status.checkpointHeight() > 10);
-    script.dropMessages(
-        (_, receiver, message) ->
-            receiver.getBank() == 0
-                && script.getStatus(0).epoch() == 0
-                && ScriptedCluster.hasCertificate(message, vote -> vote.kind().isCheckpoint()));
-    script.dropMessages(
-        (_, receiver, message) ->
-            receiver.getBank() == 0
-                && ScriptedCluster.hasVote(message, vote -> vote.kind().isCheckpoint()));
+    withholdCheckpointVotes();
     script.simulation.runFor(3_000);
     MemoryDisk disk = script.getHost(0).getDisk();
     disk.corruptBlock(disk.getCommittedId(script.getStatus(0).checkpointHeight() + 1));
@@ -95,6 +88,49 @@ class StaleCheckpointTest {
           return script.getStatus(0).isReadable();
         });
     assertThat(script.getStatus(0).checkpointHeight()).isEqualTo(checkpointHeight);
+  }
+
+  /** The same with every block intact, so the refusal lasts only until the state is recomputed. */
+  @Test
+  void servesNoLowerCheckpointThanOneSeatNames() {
+    withholdCheckpointVotes();
+    List<ReplicaStatus> staleStatuses = new ArrayList<>();
+    script.dropMessages(
+        (_, _, _) -> {
+          ReplicaStatus status = script.getStatus(0);
+          if (status.epoch() == 1 && status.isStale()) {
+            staleStatuses.add(status);
+          }
+          return false;
+        });
+
+    freezeSecondEpoch();
+
+    // The replica learns of the higher checkpoint from the first status of seat 1 in epoch 1.
+    assertThat(
+            staleStatuses.stream()
+                .dropWhile(
+                    status -> !status.reason().contains("lacks the checkpoints of the closed epochs"))
+                .filter(status -> status.checkpointHeight() < checkpointHeight)
+                .map(ReplicaStatus::isReadable)
+                .distinct())
+        .containsExactly(false);
+    assertThat(script.getStatus(0).isStale()).isTrue();
+    assertThat(script.getStatus(0).isReadable()).isTrue();
+    assertThat(script.getStatus(0).checkpointHeight()).isEqualTo(checkpointHeight);
+  }
+
+  private void withholdCheckpointVotes() {
+    script.runUntilAll(script.getBanks(), status -> status.checkpointHeight() > 10);
+    script.dropMessages(
+        (_, receiver, message) ->
+            receiver.getBank() == 0
+                && script.getStatus(0).epoch() == 0
+                && ScriptedCluster.hasCertificate(message, vote -> vote.kind().isCheckpoint()));
+    script.dropMessages(
+        (_, receiver, message) ->
+            receiver.getBank() == 0
+                && ScriptedCluster.hasVote(message, vote -> vote.kind().isCheckpoint()));
   }
 
   private void freezeSecondEpoch() {
