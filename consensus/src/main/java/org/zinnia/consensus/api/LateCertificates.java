@@ -13,7 +13,7 @@ import org.zinnia.protocol.codec.ByteReader;
 import org.zinnia.protocol.codec.ByteWriter;
 
 /**
- * The stored document of commit certificates that were presented to a replica and that it
+ * The stored document of COMMIT and CONFIRM certificates that were presented to a replica and that it
  * displaced.
  */
 public final class LateCertificates {

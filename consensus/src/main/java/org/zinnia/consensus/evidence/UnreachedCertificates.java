@@ -114,8 +114,12 @@ public final class UnreachedCertificates {
         && !(isCommit && committer.isOutranked(certificate))) {
       return false;
     }
-    if (isCommit && !Branch.isCommitted(context.getStore(), certificate.getBlockId())) {
-      retainedCommits.retainCertificate(certificate);
+    if (!Branch.isCommitted(context.getStore(), certificate.getBlockId())) {
+      if (isCommit) {
+        retainedCommits.retainCertificate(certificate);
+      } else if (certificate.getRank().height() >= context.getStore().getLowestHeight()) {
+        context.getListener().onDisplacedCommit(certificate);
+      }
     }
     detector.examineCertificate(certificate);
     return true;

@@ -69,13 +69,17 @@ public final class DisplacedCommits {
     return finished.contains(certificate.statement());
   }
 
-  /** Returns the stored certificates of closed epochs in turn, or null if there is none. */
+  /**
+   * Returns the stored commit certificates of closed epochs in turn, or null if there is none. A
+   * CONFIRM certificate in a status would vouch for its state root, which retired keys can invent.
+   */
   public @Nullable Certificate selectCertificate() {
     List<Certificate> stored =
         context.getEpoch() == 0
             ? List.of()
             : LateCertificates.load(context.getStore()::getDocument).stream()
                 .filter(certificate -> certificate.statement().epoch() < context.getEpoch())
+                .filter(certificate -> certificate.statement().kind() == StatementKind.COMMIT)
                 .toList();
     if (stored.isEmpty()) {
       return null;

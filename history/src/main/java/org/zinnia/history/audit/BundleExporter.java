@@ -141,7 +141,8 @@ public final class BundleExporter {
             .filter(
                 late ->
                     late.statement().epoch() == scope.epoch()
-                        && DisplacedBranch.hasGap(late.getBlockId(), store))
+                        && (DisplacedBranch.hasGap(late.getBlockId(), store)
+                            || DisplacedBranch.isUnlistedConfirmation(late, scope.branches(), store)))
             .toList();
     return new BundleManifest(
         history.getChainId(),

@@ -147,11 +147,10 @@ public final class BundleVerifier {
     List<Proof> proofs = verifyProofs();
     List<Certificate> missingCertificates =
         Objects.requireNonNullElse(manifest.missingCertificates(), List.of());
-    for (Certificate certificate :
-        Stream.concat(manifest.commitCertificates().stream(), missingCertificates.stream())
-            .toList()) {
+    for (Certificate certificate : manifest.commitCertificates()) {
       ChainChecker.verifyCertificate(certificate, StatementKind.COMMIT, history);
     }
+    missingCertificates.forEach(missing -> ChainChecker.verifyCommitOrConfirm(missing, history));
     BlockVerdict finality = EndAudit.verifyEnd(manifest, history);
     importSurvivingBlocks();
     importDisplacedBlocks();

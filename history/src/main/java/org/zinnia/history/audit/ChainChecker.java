@@ -68,6 +68,13 @@ public final class ChainChecker {
     }
   }
 
+  /** Throws unless {@code certificate} is a valid main-chain COMMIT or CONFIRM certificate. */
+  static void verifyCommitOrConfirm(Certificate certificate, EpochHistory history) {
+    boolean isCommit = certificate.statement().kind() == StatementKind.COMMIT;
+    verifyCertificate(
+        certificate, isCommit ? StatementKind.COMMIT : StatementKind.CONFIRM, history);
+  }
+
   static void verifyState(CertifiedSnapshot checkpoint, EpochHistory history) {
     verifyCertificate(checkpoint.checkpoint(), StatementKind.CONFIRM, history);
     InvalidDataException.require(

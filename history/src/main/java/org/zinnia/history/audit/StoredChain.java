@@ -130,11 +130,7 @@ public record StoredChain(FileChainStore store, EpochHistory history, EpochHisto
                     certificate.getBlockId().equals(header.computeId())
                         && certificate.statement().epoch() == header.epoch())
             .toList();
-    for (Certificate certificate : certificates) {
-      boolean isCommit = certificate.statement().kind() == StatementKind.COMMIT;
-      ChainChecker.verifyCertificate(
-          certificate, isCommit ? StatementKind.COMMIT : StatementKind.CONFIRM, history);
-    }
+    certificates.forEach(certificate -> ChainChecker.verifyCommitOrConfirm(certificate, history));
     return certificates;
   }
 

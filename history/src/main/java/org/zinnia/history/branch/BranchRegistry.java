@@ -97,13 +97,18 @@ public final class BranchRegistry {
         committedId == null
             ? certificate.statement().epoch() < head.history().getEpoch()
             : !committedId.equals(id);
-    if (isDisplaced && certificate.statement().kind() == StatementKind.COMMIT) {
+    // Final receipts of heights that await the backfill are common, and would fill the document.
+    boolean isRecordable =
+        certificate.statement().kind() == StatementKind.COMMIT
+            || (certificate.statement().kind() == StatementKind.CONFIRM
+                && id.height() >= chain.getStore().getLowestHeight());
+    if (isDisplaced && isRecordable) {
       addCertificate(head, certificate, presenter);
     }
     return chain.runOnCore(replica -> replica.submitCertificate(certificate, presenter));
   }
 
-  /** Stores a verified commit certificate, unless a listed branch covers it. */
+  /** Stores a verified COMMIT or CONFIRM certificate, unless a listed branch covers it. */
   void addCertificate(ChainHead head, Certificate certificate, int presenter) {
     if (listBranches(head).findBranch(certificate.getBlockId()) != null || isStored(certificate)) {
       return;
@@ -127,7 +132,13 @@ public final class BranchRegistry {
 
   private synchronized boolean isStored(Certificate certificate) {
     return loadLateCertificates(chain.getStore()).stream()
-        .anyMatch(stored -> stored.getBlockId().equals(certificate.getBlockId()));
+        .anyMatch(stored -> isDuplicate(stored, certificate));
+  }
+
+  /** A CONFIRM certificate does not replace a COMMIT certificate, which also yields a branch. */
+  private static boolean isDuplicate(Certificate stored, Certificate certificate) {
+    return stored.getBlockId().equals(certificate.getBlockId())
+        && stored.statement().kind() == certificate.statement().kind();
   }
 
   private void readListing(EpochHistory history, Inputs current) {
@@ -142,18 +153,27 @@ public final class BranchRegistry {
         }
       }
     }
-    List<Certificate> missingLateCertificates = new ArrayList<>();
+    List<Certificate> gapCertificates = new ArrayList<>();
     for (Certificate late : current.lateCertificates) {
-      if (collectGap(late.getBlockId(), store, foundGaps)
-          && late.statement().epoch() < history.getEpoch()) {
-        missingLateCertificates.add(late);
+      if (collectGap(late.getBlockId(), store, foundGaps)) {
+        gapCertificates.add(late);
       }
     }
+    List<DisplacedBranch> branches =
+        DisplacedBranch.listBranches(history, current.lateCertificates, store);
+    List<Certificate> missingLateCertificates =
+        current.lateCertificates.stream()
+            .filter(late -> late.statement().epoch() < history.getEpoch())
+            .filter(
+                late ->
+                    gapCertificates.contains(late)
+                        || DisplacedBranch.isUnlistedConfirmation(late, branches, store))
+            .toList();
     Map<DisplacedBranch, BranchReader> known = new HashMap<>();
     listing.views().forEach(view -> known.put(view.getBranch(), view));
     listing =
         new BranchListing(
-            DisplacedBranch.listBranches(history, current.lateCertificates, store).stream()
+            branches.stream()
                 .map(branch -> known.getOrDefault(branch, new BranchReader(branch, chain)))
                 .toList(),
             missingTips,
@@ -217,7 +237,10 @@ public final class BranchRegistry {
     List<Certificate> certificates = new ArrayList<>(LateCertificates.load(store::getDocument));
     certificates.removeAll(obsolete);
     long openEpochCount =
-        certificates.stream().filter(stored -> stored.statement().epoch() == epoch).count();
+        certificates.stream()
+            .filter(stored -> stored.statement().epoch() == epoch)
+            .filter(stored -> stored.statement().kind() == certificate.statement().kind())
+            .count();
     presenters.keySet().removeAll(obsolete);
     boolean isShared = certificates.size() < SHARED_COUNT;
     boolean hasOwnSpace =
@@ -227,7 +250,7 @@ public final class BranchRegistry {
     if ((isShared || hasOwnSpace)
         && (certificate.statement().epoch() != epoch || openEpochCount < MAXIMUM_OPEN_EPOCH_COUNT)
         && certificates.stream()
-            .noneMatch(stored -> stored.getBlockId().equals(certificate.getBlockId()))) {
+            .noneMatch(stored -> isDuplicate(stored, certificate))) {
       certificates.add(certificate);
       if (!isShared) {
         presenters.put(certificate, presenter);

@@ -1,5 +1,7 @@
 package org.zinnia.history.branch;
 
+import org.zinnia.consensus.api.Branch;
+import org.zinnia.protocol.chain.StatementKind;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.HashSet;
@@ -28,7 +30,8 @@ public record DisplacedBranch(Certificate certificate, List<BlockId> chain, int 
    * must contain the last winner. A certificate whose blocks are not all stored gives no branch, so
    * a caller that needs all of them must check the decisions' displaced segments.
    *
-   * @param lateCertificates verified commit certificates that the epoch records may lack
+   * @param lateCertificates verified certificates that the epoch records may lack. Only those of the
+   *     kind COMMIT give a branch.
    */
   public static List<DisplacedBranch> listBranches(
       EpochHistory history, List<Certificate> lateCertificates, BlockSource blocks) {
@@ -41,6 +44,7 @@ public record DisplacedBranch(Certificate certificate, List<BlockId> chain, int 
               .sorted(Comparator.comparing(Certificate::getRank).reversed());
       Stream<Certificate> late =
           lateCertificates.stream()
+              .filter(certificate -> certificate.statement().kind() == StatementKind.COMMIT)
               .filter(certificate -> certificate.statement().epoch() == record.getClosedEpoch());
       Set<BlockId> covered = new HashSet<>();
       for (Certificate certificate : Stream.concat(reported, late).toList()) {
@@ -86,6 +90,19 @@ public record DisplacedBranch(Certificate certificate, List<BlockId> chain, int 
   /** Returns whether a block between {@code tip} and the committed chain is not readable. */
   public static boolean hasGap(BlockId tip, BlockSource blocks) {
     return findGap(tip, blocks, _ -> {}) != null;
+  }
+
+  /**
+   * Returns whether {@code late} is a CONFIRM certificate of a block that is neither committed nor
+   * in {@code branches}. It gives no branch, because a listed block's commit certificate is not
+   * examined, and only that yields proofs.
+   */
+  public static boolean isUnlistedConfirmation(
+      Certificate late, List<DisplacedBranch> branches, BlockSource blocks) {
+    BlockId id = late.getBlockId();
+    return late.statement().kind() == StatementKind.CONFIRM
+        && !Branch.isCommitted(blocks, id)
+        && branches.stream().noneMatch(branch -> branch.containsBlock(id));
   }
 
   /** A gossiped certificate has no header, and a closed epoch's keys can sign any block id. */

@@ -1,5 +1,10 @@
 package org.zinnia.node.audit;
 
+import org.zinnia.protocol.document.ReceiptDocument;
+import org.zinnia.protocol.document.Documents;
+import org.zinnia.protocol.chain.StatementKind;
+import org.zinnia.protocol.epoch.EpochHistory;
+import org.junit.jupiter.params.provider.CsvSource;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.zinnia.node.audit.RecoveredCluster.createTransfer;
 
@@ -86,6 +91,41 @@ class LaterEpochProofTest {
             "incomplete_reason at node " + index,
             () -> cluster.getJson(index, "/v1/incidents/0").hasNonNull("incomplete_reason"));
       }
+    }
+  }
+
+  @ParameterizedTest
+  @CsvSource({"true, true", "true, false", "false, true", "false, false"})
+  void marksTheIncidentOfALostBranchThatOnlyAFinalReceiptShows(
+      boolean isAboveTip, boolean isEpochOpen) throws IOException {
+    try (var cluster = startSevenNodes()) {
+      EpochHistory history = cluster.getHost(0).getHead().history();
+      Receipt receipt =
+          MissedBranchTest.signReceipt(
+              cluster,
+              history,
+              isAboveTip ? HIGH_RANK : new Rank(HIGH_RANK.view(), 1),
+              history.getCommittee().getBanks(),
+              StatementKind.CONFIRM);
+      byte[] document = Documents.format(ReceiptDocument.of(receipt, history));
+
+      if (!isEpochOpen) {
+        closeEpoch(cluster);
+      }
+      assertThat(cluster.sendRequest(0, "/v1/evidence", document).body()).contains("accepted");
+      if (isEpochOpen) {
+        closeEpoch(cluster);
+      }
+
+      String heights = "[" + receipt.blockProof().header().height() + "]";
+      TestNetwork.waitUntil(
+          "incomplete_reason",
+          () ->
+              cluster
+                  .getJson(0, "/v1/incidents/0/reversals")
+                  .path("incomplete_reason")
+                  .asString("")
+                  .contains(heights));
     }
   }
 

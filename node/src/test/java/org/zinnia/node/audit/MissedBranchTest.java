@@ -1,5 +1,6 @@
 package org.zinnia.node.audit;
 
+import org.zinnia.storage.FileChainStore;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
@@ -131,6 +132,26 @@ class MissedBranchTest {
   }
 
   @Test
+  void namesTheBranchOfAFinalReceiptInTheBundle(@TempDir Path otherDirectory) throws IOException {
+    try (var other = RecoveredCluster.start(otherDirectory)) {
+      EpochHistory history = other.getHost(0).getHead().history();
+      Receipt receipt =
+          signReceipt(other, history, new Rank(1, 1), BankSet.of(0, 1, 2, 3), StatementKind.CONFIRM);
+      byte[] document = Documents.format(ReceiptDocument.of(receipt, history));
+      assertThat(other.sendRequest(0, "/v1/evidence", document).body()).contains("accepted");
+      var store = (FileChainStore) other.getHost(0).getStore();
+      other.getHost(0).runOnCore(_ -> store.sync()).join();
+
+      var result =
+          RecoveredCluster.verifyBundle(
+              other, RecoveredCluster.exportBundle(other, 0), otherDirectory, _ -> {});
+
+      assertThat(result.findings())
+          .anyMatch(line -> line.startsWith("Incomplete") && line.contains("[1]"));
+    }
+  }
+
+  @Test
   void warnsInTheConsole() throws IOException, InterruptedException {
     Path browser = HeadlessBrowser.findExecutable();
     assumeTrue(browser != null, "Chromium is not in PATH or CHROMIUM");
@@ -159,6 +180,12 @@ class MissedBranchTest {
   /** Returns a saved receipt of epoch 0 whose block no replica holds. */
   static Receipt signReceipt(
       TestCluster cluster, EpochHistory history, Rank rank, BankSet signers) {
+    return signReceipt(cluster, history, rank, signers, StatementKind.COMMIT);
+  }
+
+  /** {@code kind} is COMMIT for a saved receipt, and CONFIRM for a final one. */
+  static Receipt signReceipt(
+      TestCluster cluster, EpochHistory history, Rank rank, BankSet signers, StatementKind kind) {
     EntryContent transfer = RecoveredCluster.createTransfer(20, "1:0", "0:0", 900);
     var header =
         new BlockHeader(
@@ -178,11 +205,14 @@ class MissedBranchTest {
             0,
             0,
             0);
-    Statement commit = Statement.forBlock(StatementKind.COMMIT, header);
-    byte[] message = commit.createSignedBytes(history.getChainId());
+    Statement statement =
+        kind == StatementKind.COMMIT
+            ? Statement.forBlock(kind, header)
+            : Statement.forAttestation(0, header.computeId(), Digest.ZERO).withKind(kind);
+    byte[] message = statement.createSignedBytes(history.getChainId());
     var certificate =
         Certificate.of(
-            commit, signers, bank -> cluster.network.banks().get(bank).replicaKey().sign(message));
+            statement, signers, bank -> cluster.network.banks().get(bank).replicaKey().sign(message));
     return new Receipt(
         transfer, Outcome.APPLIED, 0, List.of(), new BlockProof(header, null, certificate));
   }

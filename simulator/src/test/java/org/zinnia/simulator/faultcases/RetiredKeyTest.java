@@ -1,5 +1,8 @@
 package org.zinnia.simulator.faultcases;
 
+import org.zinnia.consensus.message.Message;
+import org.zinnia.protocol.hash.Digest;
+import org.zinnia.protocol.chain.Statement;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -90,6 +93,38 @@ class RetiredKeyTest {
     host.getBranches().presentCertificate(script.getHead(0), certificate, 2);
 
     script.runUntil(() -> host.getDisk().hasWholeBlock(id));
+  }
+
+  @Test
+  void storesAPresentedCheckpointCertificateWithoutNamingItInAStatus() {
+    FullBlock block = attacker.inventDisplacedBlock();
+    BlockId id = block.getHeader().computeId();
+    Certificate confirmed =
+        simulation.signCertificate(
+            HONEST, Statement.forAttestation(0, id, Digest.ZERO).withKind(StatementKind.CONFIRM));
+    List<Message> namingMessages = new ArrayList<>();
+    script.dropMessages(
+        (_, _, message) ->
+            ScriptedCluster.hasCertificate(message, confirmed.statement()::equals)
+                && namingMessages.add(message));
+    Host host = script.getHost(0);
+    host.getDisk().putBlock(id, block);
+
+    host.getBranches().presentCertificate(script.getHead(0), confirmed, 2);
+    simulation.runFor(5_000);
+
+    assertThat(namingMessages).isEmpty();
+    assertThat(host.getBranches().listBranches(script.getHead(0)).missingLateCertificates())
+        .containsExactly(confirmed);
+
+    Certificate committed = attacker.signCommit(block.getHeader());
+    assertThat(host.getBranches().isEvidence(script.getHead(0), committed)).isTrue();
+    host.getBranches().presentCertificate(script.getHead(0), committed, 2);
+    simulation.runFor(1_000);
+
+    var listing = host.getBranches().listBranches(script.getHead(0));
+    assertThat(listing.missingLateCertificates()).isEmpty();
+    assertThat(listing.findBranch(id).certificate()).isEqualTo(committed);
   }
 
   @Test
