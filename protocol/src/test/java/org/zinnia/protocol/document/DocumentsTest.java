@@ -87,14 +87,15 @@ class DocumentsTest {
         .isNotEmpty();
   }
 
-  @Test
-  void verifiesTheDocumentsOfTheSecondRelease() throws IOException {
+  @ParameterizedTest
+  @CsvSource({"format-2.zip, 12", "format-3.zip, 11"})
+  void verifiesTheDocumentsOfALaterFormatVersion(String archiveName, int fileCount) throws IOException {
     try (var archive =
-            FileSystems.newFileSystem(Path.of("src/test/resources/fixtures/format-2.zip"));
+            FileSystems.newFileSystem(Path.of("src/test/resources/fixtures", archiveName));
         var files = Files.list(archive.getPath("/"))) {
       List<Path> paths = files.toList();
 
-      assertThat(paths).hasSize(12);
+      assertThat(paths).hasSize(fileCount);
       for (Path path : paths) {
         // These two are of an added bank, and have no epoch record.
         String anchorName =
