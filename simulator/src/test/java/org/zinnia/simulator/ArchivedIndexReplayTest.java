@@ -1,6 +1,5 @@
 package org.zinnia.simulator;
 
-import org.zinnia.protocol.entry.Outcome;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.ArrayList;
@@ -9,6 +8,7 @@ import org.junit.jupiter.api.Test;
 import org.zinnia.consensus.message.SyncMessage.EntryHeightRequest;
 import org.zinnia.consensus.message.SyncMessage.EntryHeightResponse;
 import org.zinnia.protocol.committee.BankSet;
+import org.zinnia.protocol.entry.Outcome;
 import org.zinnia.simulator.adversary.AdversaryCommand;
 import org.zinnia.simulator.adversary.ForkMode;
 import org.zinnia.simulator.world.ClusterOptions;

@@ -148,7 +148,9 @@ class ReplayCaseTest {
     return commitTransfer(simulation, bank, REJECTED_SEQUENCE, 1L << 40, REJECTED_SEQUENCE);
   }
 
-  /** Returns the block in which the side of {@code bank} executes a transfer of the first gateway. */
+  /**
+   * Returns the block in which the side of {@code bank} executes a transfer of the first gateway.
+   */
   static BlockId commitTransfer(
       Simulation simulation, int bank, long sequence, long amount, long reference) {
     int gatewayId = simulation.getCluster().getGateways().getFirst().getGatewayId();

@@ -13,8 +13,8 @@ import org.zinnia.protocol.codec.ByteReader;
 import org.zinnia.protocol.codec.ByteWriter;
 
 /**
- * The stored document of COMMIT and CONFIRM certificates that were presented to a replica and that it
- * displaced.
+ * The stored document of COMMIT and CONFIRM certificates that were presented to a replica and that
+ * it displaced.
  */
 public final class LateCertificates {
   public static final String DOCUMENT_NAME = "late-certificates";

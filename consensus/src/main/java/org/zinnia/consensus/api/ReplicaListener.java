@@ -21,7 +21,8 @@ public interface ReplicaListener {
   /**
    * {@code certificate} commits blocks of a closed epoch that are displaced. The call repeats while
    * they are missing, and comes once more when they are stored. Those that the host adds to the
-   * late certificates' document are gossiped. A CONFIRM certificate is reported once, also in its own epoch, and is not gossiped.
+   * late certificates' document are gossiped. A CONFIRM certificate is reported once, also in its
+   * own epoch, and is not gossiped.
    */
   default void onDisplacedCommit(Certificate certificate) {}
 

@@ -142,7 +142,8 @@ public final class BundleExporter {
                 late ->
                     late.statement().epoch() == scope.epoch()
                         && (DisplacedBranch.hasGap(late.getBlockId(), store)
-                            || DisplacedBranch.isUnlistedConfirmation(late, scope.branches(), store)))
+                            || DisplacedBranch.isUnlistedConfirmation(
+                                late, scope.branches(), store)))
             .toList();
     return new BundleManifest(
         history.getChainId(),

@@ -26,7 +26,8 @@ import org.zinnia.protocol.hash.MerkleFrontier;
  *
  * @param incident the epoch that the change closed
  * @param commitCertificates one for each displaced branch, also if the epoch record lacks it
- * @param missingCertificates presented COMMIT or CONFIRM certificates whose branches the exporter lacked
+ * @param missingCertificates presented COMMIT or CONFIRM certificates whose branches the exporter
+ *     lacked
  * @param ancestors the history tree below the first surviving block
  * @param endProof commits the last surviving block, and with it the ones before
  * @param endPath the path of that block in the history of the winner of its own epoch, if that

@@ -9,7 +9,6 @@ import java.util.Objects;
 import java.util.Set;
 import java.util.function.Consumer;
 import java.util.stream.Collectors;
-import java.util.stream.Stream;
 import org.zinnia.consensus.api.CertifiedSnapshot;
 import org.zinnia.history.branch.DisplacedBranch;
 import org.zinnia.history.incident.IncidentAnalysis;

@@ -249,8 +249,7 @@ public final class BranchRegistry {
             && Collections.frequency(presenters.values(), presenter) < PRESENTER_COUNT;
     if ((isShared || hasOwnSpace)
         && (certificate.statement().epoch() != epoch || openEpochCount < MAXIMUM_OPEN_EPOCH_COUNT)
-        && certificates.stream()
-            .noneMatch(stored -> isDuplicate(stored, certificate))) {
+        && certificates.stream().noneMatch(stored -> isDuplicate(stored, certificate))) {
       certificates.add(certificate);
       if (!isShared) {
         presenters.put(certificate, presenter);

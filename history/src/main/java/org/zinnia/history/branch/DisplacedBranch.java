@@ -1,7 +1,5 @@
 package org.zinnia.history.branch;
 
-import org.zinnia.consensus.api.Branch;
-import org.zinnia.protocol.chain.StatementKind;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.HashSet;
@@ -11,10 +9,12 @@ import java.util.Set;
 import java.util.function.Consumer;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
+import org.zinnia.consensus.api.Branch;
 import org.zinnia.ledger.api.BlockSource;
 import org.zinnia.protocol.chain.BlockHeader;
 import org.zinnia.protocol.chain.BlockId;
 import org.zinnia.protocol.chain.Certificate;
+import org.zinnia.protocol.chain.StatementKind;
 import org.zinnia.protocol.epoch.EpochHistory;
 import org.zinnia.protocol.epoch.EpochRecord;
 
@@ -30,8 +30,8 @@ public record DisplacedBranch(Certificate certificate, List<BlockId> chain, int 
    * must contain the last winner. A certificate whose blocks are not all stored gives no branch, so
    * a caller that needs all of them must check the decisions' displaced segments.
    *
-   * @param lateCertificates verified certificates that the epoch records may lack. Only those of the
-   *     kind COMMIT give a branch.
+   * @param lateCertificates verified certificates that the epoch records may lack. Only those of
+   *     the kind COMMIT give a branch.
    */
   public static List<DisplacedBranch> listBranches(
       EpochHistory history, List<Certificate> lateCertificates, BlockSource blocks) {

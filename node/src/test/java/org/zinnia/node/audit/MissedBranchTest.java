@@ -1,6 +1,5 @@
 package org.zinnia.node.audit;
 
-import org.zinnia.storage.FileChainStore;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
@@ -39,6 +38,7 @@ import org.zinnia.protocol.entry.Outcome;
 import org.zinnia.protocol.epoch.EpochHistory;
 import org.zinnia.protocol.hash.Digest;
 import org.zinnia.protocol.receipt.Receipt;
+import org.zinnia.storage.FileChainStore;
 import tools.jackson.databind.JsonNode;
 
 /** A receipt shows a saved branch of the closed epoch whose blocks no replica holds. */
@@ -136,7 +136,8 @@ class MissedBranchTest {
     try (var other = RecoveredCluster.start(otherDirectory)) {
       EpochHistory history = other.getHost(0).getHead().history();
       Receipt receipt =
-          signReceipt(other, history, new Rank(1, 1), BankSet.of(0, 1, 2, 3), StatementKind.CONFIRM);
+          signReceipt(
+              other, history, new Rank(1, 1), BankSet.of(0, 1, 2, 3), StatementKind.CONFIRM);
       byte[] document = Documents.format(ReceiptDocument.of(receipt, history));
       assertThat(other.sendRequest(0, "/v1/evidence", document).body()).contains("accepted");
       var store = (FileChainStore) other.getHost(0).getStore();
@@ -212,7 +213,9 @@ class MissedBranchTest {
     byte[] message = statement.createSignedBytes(history.getChainId());
     var certificate =
         Certificate.of(
-            statement, signers, bank -> cluster.network.banks().get(bank).replicaKey().sign(message));
+            statement,
+            signers,
+            bank -> cluster.network.banks().get(bank).replicaKey().sign(message));
     return new Receipt(
         transfer, Outcome.APPLIED, 0, List.of(), new BlockProof(header, null, certificate));
   }

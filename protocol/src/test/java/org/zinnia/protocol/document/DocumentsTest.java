@@ -89,7 +89,8 @@ class DocumentsTest {
 
   @ParameterizedTest
   @CsvSource({"format-2.zip, 12", "format-3.zip, 11"})
-  void verifiesTheDocumentsOfALaterFormatVersion(String archiveName, int fileCount) throws IOException {
+  void verifiesTheDocumentsOfALaterFormatVersion(String archiveName, int fileCount)
+      throws IOException {
     try (var archive =
             FileSystems.newFileSystem(Path.of("src/test/resources/fixtures", archiveName));
         var files = Files.list(archive.getPath("/"))) {

@@ -1,8 +1,5 @@
 package org.zinnia.simulator.faultcases;
 
-import org.zinnia.consensus.message.Message;
-import org.zinnia.protocol.hash.Digest;
-import org.zinnia.protocol.chain.Statement;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -17,6 +14,7 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 import org.zinnia.consensus.api.LateCertificates;
 import org.zinnia.consensus.api.ReplicaState;
+import org.zinnia.consensus.message.Message;
 import org.zinnia.consensus.message.SyncMessage;
 import org.zinnia.consensus.sync.SignatureGap;
 import org.zinnia.protocol.block.CompactBlock;
@@ -24,8 +22,10 @@ import org.zinnia.protocol.block.FullBlock;
 import org.zinnia.protocol.chain.BlockHeader;
 import org.zinnia.protocol.chain.BlockId;
 import org.zinnia.protocol.chain.Certificate;
+import org.zinnia.protocol.chain.Statement;
 import org.zinnia.protocol.chain.StatementKind;
 import org.zinnia.protocol.committee.BankSet;
+import org.zinnia.protocol.hash.Digest;
 import org.zinnia.simulator.GovernanceDriver;
 import org.zinnia.simulator.RetiredKeyAttacker;
 import org.zinnia.simulator.Simulation;

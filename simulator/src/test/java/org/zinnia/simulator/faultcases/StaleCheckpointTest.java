@@ -1,9 +1,9 @@
 package org.zinnia.simulator.faultcases;
 
-import java.util.ArrayList;
-import java.util.List;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.util.ArrayList;
+import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -110,7 +110,8 @@ class StaleCheckpointTest {
     assertThat(
             staleStatuses.stream()
                 .dropWhile(
-                    status -> !status.reason().contains("lacks the checkpoints of the closed epochs"))
+                    status ->
+                        !status.reason().contains("lacks the checkpoints of the closed epochs"))
                 .filter(status -> status.checkpointHeight() < checkpointHeight)
                 .map(ReplicaStatus::isReadable)
                 .distinct())
