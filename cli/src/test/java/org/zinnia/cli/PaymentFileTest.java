@@ -11,7 +11,10 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.ArrayList;
+import java.util.Currency;
 import java.util.List;
+import java.util.Map;
+import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
@@ -22,8 +25,28 @@ import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.zinnia.cli.option.WaitOptions;
+import org.zinnia.cli.payment.Payment;
+import org.zinnia.cli.payment.PaymentResult;
+import org.zinnia.cli.payment.PaymentRun;
+import org.zinnia.cli.payment.Reservations;
+import org.zinnia.client.ClientRuntime;
+import org.zinnia.client.Credentials;
+import org.zinnia.client.GatewayClient;
+import org.zinnia.client.SubmissionResult;
 import org.zinnia.client.grpc.Wire;
+import org.zinnia.client.journal.ClientJournal;
+import org.zinnia.client.journal.JournalEntry;
+import org.zinnia.client.journal.Retention;
+import org.zinnia.protocol.document.Documents;
+import org.zinnia.protocol.document.IdParser;
+import org.zinnia.protocol.document.KeyFiles;
+import org.zinnia.protocol.entry.EntryContent;
+import org.zinnia.protocol.entry.Ids;
+import org.zinnia.protocol.entry.Operation;
 import org.zinnia.protocol.hash.Digest;
+import org.zinnia.testing.ExpectedFailure;
+import picocli.CommandLine;
 import tools.jackson.databind.JsonNode;
 
 /** Submits payment files to four banks, each with the accounts 0 and 1 of 10.00 EUR. */
@@ -35,6 +58,32 @@ class PaymentFileTest {
   private static final String SUBMIT_XML =
       "transfer submit @file.xml --settlement-accounts @accounts.csv --timeout 120";
   private static final String HEADER = "id,debit_index,credit_bic,credit_index,amount,currency\n";
+
+  private static final String REFERENCE = "eb6305c9-1f7f-49de-aed0-16487c27b42d";
+  private static final String SUBMIT_REFERENCE =
+      "transfer submit --from 0:0 --to 1:0 --amount 250 --timeout 120 --reference "
+          + REFERENCE
+          + CALLER
+          + " --idempotency-key ";
+  private static final String CANCEL = "transfer cancel --timeout 120" + CALLER;
+  private static final int GATEWAY_ID = Ids.createGatewayId(0, 1);
+  private static final String RETURNED_UETR = "3f2b8c1e-5d47-4a96-b0c3-7e19d6a4f825";
+
+  /** The transfer of {@link #writeReturn}. */
+  private static final Operation.Transfer RETURN_TRANSFER =
+      new Operation.Transfer(
+          IdParser.parseAccountId("0:0"),
+          IdParser.parseAccountId("1:0"),
+          250,
+          Payment.deriveReturnReference(UUID.fromString(RETURNED_UETR)));
+
+  /** The key that version 0.2.0 gave {@link #RETURN_TRANSFER}. */
+  private static final String RETURN_KEY =
+      "pacs.004:"
+          + Digest.compute(
+                  ("\0\0ORDER-9\0TRANSACTION-9\0TRANSACTION-9\0" + RETURNED_UETR)
+                      .getBytes(StandardCharsets.UTF_8))
+              .toHex();
 
   @TempDir Path directory;
   private TestConsortium consortium;
@@ -438,6 +487,194 @@ class PaymentFileTest {
   }
 
   @Test
+  void rejectsAPendingUetrThatAnotherGatewayHasPaid() throws IOException {
+    String secondCaller = addSecondGateway();
+    writeReturn("FIRST");
+    writePendingReturn();
+    consortium.runJson(0, SUBMIT_XML + secondCaller);
+
+    for (int runIndex = 0; runIndex < 2; runIndex++) {
+      consortium.runJson(1, SUBMIT_XML + CALLER);
+
+      assertRejectedAsDuplicate();
+    }
+    assertThat(consortium.runJson(0, "transfer pending" + CALLER).get("transfers")).isEmpty();
+  }
+
+  @Test
+  void rejectsAPendingUetrThatAnotherGatewayHasReserved() throws IOException {
+    addSecondGateway();
+    writeReturn("FIRST");
+    writePendingReturn();
+    submitReservation(2, "bank0/second.key", "other", RETURN_TRANSFER.reference());
+
+    consortium.runJson(1, SUBMIT_XML + CALLER);
+
+    assertThat(directory.resolve("file.xml.results.csv")).content().contains("RESERVED_UETR");
+    assertBalance(1000);
+  }
+
+  @Test
+  void sendsAPendingUetrOnlyAfterItsReservationIsFinal() throws IOException {
+    writeReturn("FIRST");
+    writePendingReturn();
+    consortium.stopNode("bank3");
+
+    consortium.runJson(3, SUBMIT_XML.replace("120", "3") + CALLER);
+
+    assertThat(readStatuses()).extracting(PaymentTransaction110::getTxSts).containsExactly("PDNG");
+    consortium.startNode("bank3");
+    assertBalance(1000);
+    assertThat(consortium.runJson(0, SUBMIT_XML + CALLER).get("repeated_count").asInt()).isOne();
+    assertBalance(750);
+  }
+
+  @Test
+  void reportsAUetrAsPaidIfAnotherHostPaysItBeforeTheSearch() throws Exception {
+    Payment payment =
+        new Payment(
+            "return",
+            RETURN_KEY,
+            null,
+            RETURN_TRANSFER,
+            Currency.getInstance("EUR"),
+            new Payment.Identification(null, "ORDER-9", null, RETURNED_UETR));
+    try (ClientRuntime runtime = createRuntime();
+        GatewayClient first = openClient(runtime, 1, "bank0/gateway.key", "first");
+        GatewayClient second = openClient(runtime, 1, "bank0/gateway.key", "second")) {
+      PaymentResult result =
+          runPayment(
+              second,
+              payment,
+              _ -> {
+                assertThat(runPayment(first, payment, _ -> Map.of()).getStatus())
+                    .isEqualTo(PaymentResult.Status.ACSC);
+                return Map.of(RETURN_TRANSFER.reference(), PaymentResult.Cause.DUPLICATE_UETR);
+              });
+
+      assertThat(result.getStatus()).isEqualTo(PaymentResult.Status.ACSC);
+      assertThat(result.isRepeated()).isTrue();
+    }
+    assertBalance(750);
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"", " --journal @standby"})
+  void cancelsAKeyThatHasOnlyAReservation(String journal) throws IOException {
+    interruptAfterReservation("first");
+
+    JsonNode cancel = consortium.runJson(0, CANCEL + " --idempotency-key first" + journal);
+
+    assertThat(cancel.get("outcome").asString()).isEqualTo("CANCELLED");
+    consortium.runJson(0, CANCEL + " --idempotency-key first" + journal);
+    for (String option : List.of("", " --journal @standby")) {
+      assertThat(
+              consortium.runJson(1, SUBMIT_REFERENCE + "first" + option).get("outcome").asString())
+          .isEqualTo("CANCELLED");
+    }
+    consortium.runJson(0, SUBMIT_REFERENCE + "second");
+    consortium.runJson(0, CANCEL + " --idempotency-key first --journal @third");
+    assertBalance(750);
+  }
+
+  @Test
+  void reportsThePaymentOfAnotherJournalWhenItsReservedKeyIsCancelled() throws IOException {
+    interruptAfterReservation("first");
+    consortium.runJson(0, SUBMIT_REFERENCE + "first --journal @standby");
+
+    JsonNode cancel = consortium.runJson(1, CANCEL + " --idempotency-key first");
+
+    assertThat(cancel.path("outcome").asString("")).isEqualTo("APPLIED");
+    consortium.runJson(0, SUBMIT_REFERENCE + "first --journal @third");
+    assertBalance(750);
+  }
+
+  @Test
+  void reportsNoOutcomeForTheSequenceNumberOfAReservation() throws IOException {
+    interruptAfterReservation("first");
+
+    for (String journal : List.of("", "", " --journal @standby")) {
+      assertThat(consortium.runJson(3, CANCEL + " 0" + journal).toString())
+          .contains("has a reservation")
+          .doesNotContain("APPLIED");
+    }
+    consortium.runJson(0, SUBMIT_REFERENCE + "first");
+    long sequence = consortium.runJson(0, SUBMIT_REFERENCE + "first").get("sequence").asLong();
+    assertThat(
+            consortium
+                .runJson(3, CANCEL + " 0 " + sequence)
+                .get("transfers")
+                .findValuesAsString("outcome"))
+        .containsExactly("UNKNOWN", "APPLIED");
+  }
+
+  @Test
+  void reservesNothingForARefusedFile() throws IOException {
+    String header = "reference," + HEADER;
+    String otherReference = REFERENCE.replace("eb63", "0000");
+    String row = "%s,%s,0,BANKDEF1,0,1,EUR\n";
+    Path file = directory.resolve("file.csv");
+    Files.writeString(file, header + row.formatted("", "paid"));
+    consortium.runJson(0, SUBMIT_CSV);
+    interruptAfterReservation("first");
+
+    Files.writeString(
+        file, header + row.formatted(otherReference, "a") + ",paid,0,BANKDEF1,0,2,EUR\n");
+    consortium.assertError(1, SUBMIT_CSV, "was used for a different transfer");
+    Files.writeString(
+        file, header + row.formatted(otherReference, "b") + row.formatted(REFERENCE, "c"));
+    consortium.assertError(1, SUBMIT_CSV, "of \"c\" is reserved for another id");
+
+    Files.writeString(file, header + row.formatted(otherReference, "d"));
+    consortium.runJson(0, SUBMIT_CSV);
+    assertBalance(800);
+  }
+
+  @Test
+  void keepsAReservationAfterTheFailureOfAKeyThatNeverHeldIt() throws IOException {
+    interruptAfterReservation("holder");
+    assertThat(submitReservation(1, "bank0/gateway.key", "other", UUID.fromString(REFERENCE)))
+        .isEqualTo(SubmissionResult.Kind.REJECTED);
+    consortium.runJson(
+        1,
+        "transfer submit --from 0:0 --to 1:0 --amount 9900 --timeout 120 --idempotency-key other"
+            + CALLER);
+
+    consortium.assertError(1, SUBMIT_REFERENCE + "third", "is reserved for another id");
+
+    consortium.runJson(0, SUBMIT_REFERENCE + "holder");
+  }
+
+  @Test
+  @ExpectedFailure("is reserved for another id")
+  void paysTheReferenceOfAFailedKeyThatHasLeftTheRetention() throws IOException {
+    String lateOption = " --not-after 2020-01-01T00:00Z";
+    consortium.runJson(1, SUBMIT_REFERENCE + "first" + lateOption);
+    writeCsv(
+        IntStream.range(0, 10)
+            .mapToObj(index -> "row" + index + ",1,BANKDEF1,0,0.01,EUR\n")
+            .collect(Collectors.joining()));
+    consortium.runJson(0, SUBMIT_CSV);
+    try (ClientRuntime runtime = createRuntime()) {
+      ClientJournal.open(
+              directory.resolve("standby"),
+              runtime.getHistory().getChainId(),
+              GATEWAY_ID,
+              new Retention(Duration.ofDays(1), 5))
+          .close();
+    }
+    String journal = " --journal @standby --first-sequence 13";
+
+    CommandRun run = CommandRun.execute(directory, SUBMIT_REFERENCE + "second" + journal);
+
+    // Another failure of the holder frees the reference.
+    CommandRun.execute(directory, SUBMIT_REFERENCE + "first" + lateOption + journal);
+    assertThat(CommandRun.execute(directory, SUBMIT_REFERENCE + "second" + journal).exitCode())
+        .isZero();
+    assertThat(run.exitCode()).as(run.errorOutput()).isZero();
+  }
+
+  @Test
   void sendsNothingFromAFileThatExceedsTheHeap() throws Exception {
     writeCsv(
         IntStream.range(0, 60_000)
@@ -450,6 +687,85 @@ class PaymentFileTest {
         .isEqualTo("1000");
     assertThat(run.errorOutput()).contains("60000 transfers need a heap of");
     assertThat(run.exitCode()).isEqualTo(3);
+  }
+
+  private ClientRuntime createRuntime() throws IOException {
+    return new ClientRuntime(Documents.readAnchor(directory.resolve("genesis.json")));
+  }
+
+  private GatewayClient openClient(
+      ClientRuntime runtime, int gatewayIndex, String keyFile, String journal) throws IOException {
+    return GatewayClient.builder(
+            runtime,
+            new Credentials(
+                Ids.createGatewayId(0, gatewayIndex), KeyFiles.read(directory.resolve(keyFile))))
+        .setJournalDirectory(directory.resolve(journal))
+        .setResumePending(false)
+        .open();
+  }
+
+  private static PaymentResult runPayment(
+      GatewayClient client, Payment payment, PaymentRun.LogSearch logSearch)
+      throws InterruptedException {
+    WaitOptions wait = CommandLine.populateCommand(new WaitOptions(), "--timeout", "120");
+    PaymentRun run =
+        new PaymentRun(
+            client,
+            List.of(payment),
+            logSearch,
+            new Reservations(client, wait, _ -> {}),
+            wait.getTimeout(),
+            _ -> {});
+    wait.awaitSubmissions(run.listSubmissions(), _ -> {});
+    return run.listResults().getFirst();
+  }
+
+  /** Reserves {@code reference} as a UETR, through the default journal of {@code keyFile}. */
+  private SubmissionResult.Kind submitReservation(
+      int gatewayIndex, String keyFile, String idempotencyKey, UUID reference) throws IOException {
+    try (ClientRuntime runtime = createRuntime();
+        GatewayClient client = openClient(runtime, gatewayIndex, keyFile, keyFile + ".journal")) {
+      return client
+          .submit(client.createReservation(idempotencyKey, reference, /* isOnlyAttempt= */ true))
+          .getFinal()
+          .join()
+          .getOutcome();
+    }
+  }
+
+  /** Leaves an applied reservation of {@link #REFERENCE}, and no transfer. */
+  private void interruptAfterReservation(String idempotencyKey) throws IOException {
+    consortium.stopNode("bank3");
+    TestConsortium.waitUntil(
+        () ->
+            consortium
+                .runJson(3, SUBMIT_REFERENCE.replace("120", "3") + idempotencyKey)
+                .path("error")
+                .asString("")
+                .contains("no settled reservation"));
+    consortium.startNode("bank3");
+    consortium.waitUntilSigning(0, TestConsortium.BANK_COUNT);
+  }
+
+  /** Stores {@link #RETURN_TRANSFER} as version 0.2.0 left it in an outage: without reservation. */
+  private void writePendingReturn() throws IOException {
+    try (ClientRuntime runtime = createRuntime();
+        ClientJournal journal =
+            ClientJournal.open(
+                directory.resolve("bank0/gateway.key.journal"),
+                runtime.getHistory().getChainId(),
+                GATEWAY_ID,
+                Retention.DEFAULT)) {
+      EntryContent content = new EntryContent(GATEWAY_ID, 0, RETURN_TRANSFER);
+      journal.appendEntry(
+          new JournalEntry(RETURN_KEY, content, false, null, null, null, JournalEntry.NOT_FINAL),
+          () -> {});
+    }
+  }
+
+  private void assertBalance(long expectedBalance) {
+    assertThat(consortium.runJson(0, "account get 0:0 --proof" + CALLER).get("balance").asLong())
+        .isEqualTo(expectedBalance);
   }
 
   private String addSecondGateway() throws IOException {

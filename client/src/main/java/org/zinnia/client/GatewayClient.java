@@ -10,6 +10,7 @@ import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import org.zinnia.client.journal.ClientJournal;
 import org.zinnia.client.journal.JournalEntry;
@@ -249,12 +250,57 @@ public final class GatewayClient implements AutoCloseable {
    */
   public Operation.Reservation createReservation(
       String idempotencyKey, UUID reference, boolean isOnlyAttempt) {
-    JournalEntry.checkKey(idempotencyKey);
-    if (journal == null) {
-      throw new IllegalStateException(
-          "createReservation needs a journal; call setJournalDirectory");
+    return getJournal(idempotencyKey).createReservation(idempotencyKey, reference, isOnlyAttempt);
+  }
+
+  /**
+   * Returns whether the journal has a final reservation that gives {@code reference} to a key other
+   * than {@code idempotencyKey}, and that key has not failed.
+   *
+   * @throws IllegalStateException if the client has no journal
+   */
+  public boolean isHeldByOtherKey(String idempotencyKey, UUID reference) {
+    return getJournal(idempotencyKey).isHeldByOtherKey(idempotencyKey, reference);
+  }
+
+  /**
+   * Returns the reference of the newest open or applied reservation for {@code idempotencyKey}.
+   *
+   * @throws IllegalStateException if the client has no journal
+   */
+  public @Nullable UUID findReservedReference(String idempotencyKey) {
+    return getJournal(idempotencyKey).findReservedReference(idempotencyKey);
+  }
+
+  /**
+   * Like {@link #cancel(Submission)}, for a key that may have only a reservation. If no transfer is
+   * known, the submission has one of amount 0 with the reserved reference.
+   *
+   * @throws IllegalArgumentException if {@link #findReservedReference} returns null, or another
+   *     journal has paid the reference under another key
+   */
+  public Submission cancelReservedKey(String idempotencyKey) {
+    UUID reference = findReservedReference(idempotencyKey);
+    if (reference == null) {
+      throw new IllegalArgumentException(
+          "idempotencyKey \"" + idempotencyKey + "\" has no reservation in the journal");
     }
-    return journal.createReservation(idempotencyKey, reference, isOnlyAttempt);
+    return cancel(registry.registerReservedKey(idempotencyKey, reference));
+  }
+
+  /** Makes the later lookups that wait for the journal cover all entries that are final now. */
+  public void restartJournalCheck() {
+    loop.execute(tracker::restartJournalCheck);
+  }
+
+  /**
+   * Like {@link #findSubmission(String, Operation)}, once the journal has been completed from the
+   * log. Completes with null only if the key is new or {@link #isPaidUnderOtherKey}.
+   */
+  public CompletableFuture<@Nullable Submission> findSubmissionByKey(
+      String idempotencyKey, Operation operation) {
+    checkKey(idempotencyKey);
+    return queryCompleteJournal(() -> registry.findOwn(idempotencyKey, operation));
   }
 
   /**
@@ -263,11 +309,7 @@ public final class GatewayClient implements AutoCloseable {
    * no idempotency key. Fails with {@link UnavailableException} if the client stops first.
    */
   public CompletableFuture<@Nullable Submission> findSubmissionByReference(UUID reference) {
-    CompletableFuture<Boolean> completion = new CompletableFuture<>();
-    CompletableFuture<@Nullable Submission> submission =
-        completion.<@Nullable Submission>thenApply(unused -> registry.findByReference(reference));
-    loop.execute(() -> tracker.completeJournal(completion));
-    return submission;
+    return queryCompleteJournal(() -> registry.findByReference(reference));
   }
 
   /**
@@ -385,6 +427,23 @@ public final class GatewayClient implements AutoCloseable {
         Thread.currentThread().interrupt();
       }
     }
+  }
+
+  private CompletableFuture<@Nullable Submission> queryCompleteJournal(
+      Supplier<@Nullable Submission> query) {
+    CompletableFuture<Boolean> completion = new CompletableFuture<>();
+    CompletableFuture<@Nullable Submission> submission =
+        completion.<@Nullable Submission>thenApply(unused -> query.get());
+    loop.execute(() -> tracker.completeJournal(completion));
+    return submission;
+  }
+
+  private ClientJournal getJournal(String idempotencyKey) {
+    JournalEntry.checkKey(idempotencyKey);
+    if (journal == null) {
+      throw new IllegalStateException("a reservation needs a journal; call setJournalDirectory");
+    }
+    return journal;
   }
 
   private void checkKey(String idempotencyKey) {

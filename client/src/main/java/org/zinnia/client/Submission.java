@@ -44,6 +44,9 @@ public final class Submission {
   /** False until the application has submitted or cancelled it in this process. */
   volatile boolean isRequested = true;
 
+  /** Whether a cancel is sent in place of the content. */
+  volatile boolean isCancelRequested;
+
   /** Set before it starts if it is an {@link Order}: the cancel that names that. */
   volatile Operation.@Nullable Cancel orderCancel;
 
@@ -73,9 +76,6 @@ public final class Submission {
 
   /** Counts the calls of {@link #invalidateEntry}. */
   int entryVersion;
-
-  /** Whether a cancel is sent in place of the content. */
-  boolean isCancelRequested;
 
   /** Whether its receipt is only looked up, because nobody has asked this client to send it. */
   boolean isHeld;
@@ -175,6 +175,11 @@ public final class Submission {
   /** Returns whether {@link #getFinal} is done. For polling, since it creates no future. */
   public boolean isFinalResultDone() {
     return finalResult.isDone();
+  }
+
+  /** Returns whether repeating it sends a cancel, or nothing, in place of its operation. */
+  public boolean isCancelRequested() {
+    return isCancelRequested;
   }
 
   void completeSaved() {

@@ -157,6 +157,11 @@ final class SubmissionRegistry {
                                 match.entry().content().sequence())));
   }
 
+  /** Like {@link #findPrevious}, and null if the key {@link #isPaidUnderOtherKey}. */
+  synchronized @Nullable Submission findOwn(String key, Operation operation) {
+    return isPaidUnderOtherKey(key, operation) ? null : findPrevious(key, operation);
+  }
+
   /** A key that is final but retained becomes a submission again, which fetches its receipt. */
   synchronized @Nullable Submission findByKey(String key) {
     requireOpen();
@@ -210,6 +215,29 @@ final class SubmissionRegistry {
       nextSequence = Math.max(nextSequence, sequence + 1);
     }
     return submission;
+  }
+
+  /**
+   * Returns the submission under {@code key}, which has reserved {@code reference}, or another
+   * journal's payment for it, or else a new cancel.
+   */
+  synchronized Submission registerReservedKey(String key, UUID reference) {
+    Submission existing = findByKey(key);
+    if (existing != null) {
+      return existing;
+    }
+    Operation placeholder = createPlaceholder(reference);
+    ClientJournal keyJournal = Objects.requireNonNull(journal);
+    if (keyJournal.findAbortedEntry(key, placeholder) == null) {
+      for (ClientJournal.ImportedEntry match : keyJournal.findImportedEntries(placeholder)) {
+        Operation operation = match.entry().content().operation();
+        if (match.entry().importedOutcome() == Outcome.APPLIED
+            && !isPaidUnderOtherKey(key, operation)) {
+          return addOperation(key, operation, true);
+        }
+      }
+    }
+    return addOperation(key, placeholder, /* isHeld= */ false, /* isCancelRequested= */ true);
   }
 
   /** Consumes an unused number of no submission. Another journal would stop at a cancel. */
@@ -439,13 +467,29 @@ final class SubmissionRegistry {
     return submission.hasSequence() ? submission.getContent().sequence() : Long.MAX_VALUE;
   }
 
+  /**
+   * Stands for the unknown transfer of a reserved key. {@link KeyResolver} refuses its cancel if
+   * another journal pays {@code reference} first.
+   */
+  private static Operation createPlaceholder(UUID reference) {
+    return new Operation.Transfer(0, 0, 0, reference);
+  }
+
+  private static boolean hasPlaceholder(Submission submission) {
+    return submission.isCancelRequested
+        && submission.getContent().operation() instanceof Operation.Transfer transfer
+        && transfer.equals(createPlaceholder(transfer.reference()));
+  }
+
   private @Nullable Submission findHolder(long sequence) {
     return superseded.getOrDefault(sequence, bySequence.get(sequence));
   }
 
   private @Nullable Submission findEqual(String key, Operation operation) {
     Submission submission = findByKey(key);
-    if (submission != null && !submission.getContent().operation().equals(operation)) {
+    if (submission != null
+        && !submission.getContent().operation().equals(operation)
+        && !hasPlaceholder(submission)) {
       long sequence = submission.getSequence();
       throw new IllegalArgumentException(
           "idempotencyKey \"%s\" was used for a different operation%s"
@@ -499,6 +543,11 @@ final class SubmissionRegistry {
   }
 
   private Submission addOperation(@Nullable String key, Operation operation, boolean isHeld) {
+    return addOperation(key, operation, isHeld, /* isCancelRequested= */ false);
+  }
+
+  private Submission addOperation(
+      @Nullable String key, Operation operation, boolean isHeld, boolean isCancelRequested) {
     requireCapacity();
     if (journal == null) {
       return addSubmission(
@@ -509,6 +558,7 @@ final class SubmissionRegistry {
         new Submission(key, new EntryContent(gatewayId, Submission.NO_SEQUENCE, operation), false);
     submission.isHeld = isHeld;
     submission.isRequested = !isHeld;
+    submission.isCancelRequested = isCancelRequested;
     indexSubmission(submission);
     if (!isJournalComplete
         || (resolution == null && !undecided.isEmpty())

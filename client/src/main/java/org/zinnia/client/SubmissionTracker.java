@@ -219,6 +219,12 @@ final class SubmissionTracker
     }
   }
 
+  void restartJournalCheck() {
+    if (!isClosed && check != null) {
+      check.restartCheck();
+    }
+  }
+
   /** Sends a submission that was only looked up so far. */
   void releaseSubmission(Submission submission) {
     submission.isRequested = true;

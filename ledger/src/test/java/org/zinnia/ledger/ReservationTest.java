@@ -70,6 +70,35 @@ class ReservationTest {
   }
 
   @Test
+  void keepsAHolderForEachGateway() {
+    assertThat(
+            chain.executeEntries(
+                createReservation(GATEWAY, 0, 7, 1, 0),
+                createReservation(NEW_GATEWAY, 0, 7, 2, 1),
+                createReservation(GATEWAY, 1, 7, 1, 0),
+                createReservation(GATEWAY, 2, 7, 3, 1),
+                createReservation(NEW_GATEWAY, 1, 7, 4, 1),
+                createReservation(NEW_GATEWAY, 2, 7, 2, 0)))
+        .containsExactly(
+            APPLIED,
+            APPLIED,
+            APPLIED,
+            REJECTED_ALREADY_EXISTS,
+            REJECTED_ALREADY_EXISTS,
+            REJECTED_ALREADY_EXISTS);
+  }
+
+  @Test
+  void keepsTheAttemptOfAHolderThatRepeatsItsReservation() {
+    assertThat(
+            chain.executeEntries(
+                createReservation(GATEWAY, 0, 7, 1, 5),
+                createReservation(GATEWAY, 1, 7, 1, 1),
+                createReservation(GATEWAY, 2, 7, 2, 5)))
+        .containsExactly(APPLIED, APPLIED, REJECTED_ALREADY_EXISTS);
+  }
+
+  @Test
   void rejectsASenderThatCannotPayANegativeAttemptAndEarlierRules() {
     var limits =
         new GatewayLimits(

@@ -1,20 +1,23 @@
 package org.zinnia.cli.payment;
 
-import com.google.common.collect.Sets;
 import java.time.Duration;
 import java.util.ArrayList;
-import java.util.HashMap;
 import java.util.HashSet;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Set;
 import java.util.UUID;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.Future;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.TimeoutException;
+import java.util.function.BiConsumer;
 import java.util.function.Consumer;
+import java.util.function.Function;
 import java.util.function.Supplier;
+import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 import org.zinnia.cli.base.CommandException;
 import org.zinnia.cli.base.ExitCodes;
@@ -25,7 +28,6 @@ import org.zinnia.client.SubmissionResult;
 import org.zinnia.client.UnavailableException;
 import org.zinnia.protocol.codec.InvalidDataException;
 import org.zinnia.protocol.entry.EntryContent;
-import org.zinnia.protocol.entry.Operation;
 import org.zinnia.protocol.receipt.Receipt;
 
 /** Submits the payments of one file and collects their results. */
@@ -33,6 +35,35 @@ public final class PaymentRun {
   /** Covers the payments that the journal cannot know, such as those of another gateway. */
   public interface LogSearch {
     Map<UUID, PaymentResult.Cause> findRefusedUetrs(Set<UUID> uetrs) throws InterruptedException;
+  }
+
+  /** A payment, and what is known about it before anything is sent. */
+  private static final class Row {
+    final Payment payment;
+
+    /** Set if the journal has the key. */
+    @Nullable Submission previous;
+
+    /** Set if the transfer must not be sent. */
+    PaymentResult.@Nullable Cause refusal;
+
+    /**
+     * Whether {@link #previous} has a receipt, and is not sent again if a recovery displaces it.
+     */
+    boolean isOnlyFollowed;
+
+    Row(Payment payment, @Nullable Submission previous) {
+      this.payment = payment;
+      this.previous = previous;
+    }
+
+    UUID getReference() {
+      return payment.transfer().reference();
+    }
+
+    boolean isCancelRequested() {
+      return previous != null && previous.isCancelRequested();
+    }
   }
 
   private static final long BASE_HEAP_BYTES = 48 << 20;
@@ -59,36 +90,15 @@ public final class PaymentRun {
       throws InterruptedException {
     this.progress = progress;
     boolean isJournalComplete = awaitJournalCheck(client, timeout);
-    List<@Nullable Submission> previousSubmissions = findPreviousSubmissions(client, payments);
-    Map<UUID, PaymentResult.Cause> refusedUetrs =
-        findRefusedUetrs(
-            client,
-            payments,
-            previousSubmissions,
-            logSearch,
-            isJournalComplete ? timeout : Duration.ZERO);
-    reservations
-        .reserveReferences(createReservations(client, payments, previousSubmissions, refusedUetrs))
-        .forEach(
-            (uetr, refusal) ->
-                refusedUetrs.put(
-                    uetr,
-                    refusal == Reservations.Refusal.RESERVED
-                        ? PaymentResult.Cause.RESERVED_UETR
-                        : PaymentResult.Cause.UNCHECKED_UETR));
-    if (refusedUetrs.containsValue(PaymentResult.Cause.DUPLICATE_UETR)) {
-      // The lookups may have completed the journal.
-      previousSubmissions = findPreviousSubmissions(client, payments);
-    }
+    List<Row> rows = createRows(client, payments);
+    List<Row> unpaidRows = selectUnpaidUetrRows(client, rows);
+    checkUetrs(client, unpaidRows, logSearch, isJournalComplete ? timeout : Duration.ZERO);
+    reserveUetrs(client, rows, unpaidRows, reservations);
     Set<EntryContent> previousContents = new HashSet<>();
-    for (int index = 0; index < payments.size(); index++) {
-      Payment payment = payments.get(index);
-      Submission previous = previousSubmissions.get(index);
-      // Also after a rejection: otherwise a second run of a file could pay what the first refused.
-      PaymentResult.Cause refusal =
-          payment.hasUetr()
-              ? refusedUetrs.put(payment.transfer().reference(), PaymentResult.Cause.DUPLICATE_UETR)
-              : null;
+    for (Row row : rows) {
+      Payment payment = row.payment;
+      Submission previous = row.previous;
+      PaymentResult.Cause refusal = row.refusal;
       if (previous == null && refusal != null) {
         results.add(() -> new PaymentResult.Unsent(payment, refusal));
       } else if (previous == null
@@ -97,16 +107,21 @@ public final class PaymentRun {
               && !previousContents.add(previous.getContent())) {
         // A journal that was completed from the log gives one payment to every id with its values.
         results.add(() -> new PaymentResult.Unsent(payment, PaymentResult.Cause.DUPLICATE_UETR));
+      } else if (previous != null
+          && refusal == PaymentResult.Cause.UNCHECKED_UETR
+          && !previous.isCancelRequested()) {
+        results.add(() -> createResult(row, previous));
       } else {
-        // Submitting an unfinished key again makes the client send it.
-        Submission submission =
-            previous != null && previous.getFinal().isDone()
-                ? previous
-                : client.submit(payment.idempotencyKey(), payment.transfer());
+        Submission submission = submitRow(client, row);
         submissions.add(submission);
-        results.add(() -> createResult(payment, submission, previous != null));
+        results.add(() -> createResult(row, submission));
       }
     }
+  }
+
+  /** Throws if the journal has one of the idempotency keys for another transfer. Sends nothing. */
+  public static void checkKeys(GatewayClient client, List<Payment> payments) {
+    payments.forEach(payment -> findPreviousSubmission(client, payment));
   }
 
   /** Detects a heap that would run out before the results are written, while nothing is paid. */
@@ -141,81 +156,166 @@ public final class PaymentRun {
     }
   }
 
-  private static List<@Nullable Submission> findPreviousSubmissions(
-      GatewayClient client, List<Payment> payments) {
-    List<@Nullable Submission> submissions = new ArrayList<>();
-    for (Payment payment : payments) {
-      try {
-        submissions.add(
-            client.isPaidUnderOtherKey(payment.idempotencyKey(), payment.transfer())
-                ? null
-                : client.findSubmission(payment.idempotencyKey(), payment.transfer()));
-      } catch (IllegalArgumentException exception) {
-        throw new InvalidDataException(
-            "the id \"%s\" was used for a different transfer, so no transfer was sent: %s"
-                .formatted(payment.id(), exception.getMessage()));
-      }
-    }
-    return submissions;
+  private static List<Row> createRows(GatewayClient client, List<Payment> payments) {
+    return payments.stream()
+        .map(payment -> new Row(payment, findPreviousSubmission(client, payment)))
+        .toList();
   }
 
-  /** Returns those UETRs of the new payments that the bank has, or may have, sent before. */
-  private static Map<UUID, PaymentResult.Cause> findRefusedUetrs(
-      GatewayClient client,
-      List<Payment> payments,
-      List<@Nullable Submission> previousSubmissions,
-      LogSearch logSearch,
-      Duration timeout)
-      throws InterruptedException {
-    Map<UUID, Future<@Nullable Submission>> lookups = new HashMap<>();
-    for (int index = 0; index < payments.size(); index++) {
-      Payment payment = payments.get(index);
-      if (previousSubmissions.get(index) == null && payment.hasUetr()) {
-        lookups.computeIfAbsent(payment.transfer().reference(), client::findSubmissionByReference);
+  private static @Nullable Submission findPreviousSubmission(
+      GatewayClient client, Payment payment) {
+    try {
+      return client.isPaidUnderOtherKey(payment.idempotencyKey(), payment.transfer())
+          ? null
+          : client.findSubmission(payment.idempotencyKey(), payment.transfer());
+    } catch (IllegalArgumentException exception) {
+      throw describeUsedId(payment, exception);
+    }
+  }
+
+  private static InvalidDataException describeUsedId(
+      Payment payment, IllegalArgumentException exception) {
+    return new InvalidDataException(
+        "the id \"%s\" was used for a different transfer, so no transfer was sent: %s"
+            .formatted(payment.id(), exception.getMessage()));
+  }
+
+  /**
+   * Returns the rows with a UETR that this run could send, or that are cancelled. A key in the
+   * journal proves no reservation: version 0.2.0 made none, and a recovery can displace one.
+   */
+  private static List<Row> selectUnpaidUetrRows(GatewayClient client, List<Row> rows) {
+    Set<Submission> unfinished = new HashSet<>(client.listSubmissionsHeldAtOpen());
+    unfinished.removeIf(Submission::isFinalResultDone);
+    List<Row> unpaidRows = new ArrayList<>();
+    for (Row row : rows) {
+      Submission previous = row.previous;
+      if (!row.payment.hasUetr()) {
+        continue;
+      }
+      if (previous == null
+          || previous.isCancelRequested()
+          || (unfinished.contains(previous) && previous.getCurrentResult().receipt() == null)) {
+        unpaidRows.add(row);
+      } else {
+        row.isOnlyFollowed = unfinished.contains(previous);
       }
     }
-    Map<UUID, PaymentResult.Cause> causes = new HashMap<>();
+    return unpaidRows;
+  }
+
+  /** Refuses the {@code rows} whose UETR the bank has, or may have, sent before. */
+  private static void checkUetrs(
+      GatewayClient client, List<Row> rows, LogSearch logSearch, Duration timeout)
+      throws InterruptedException {
+    awaitLookups(
+        rows.stream().filter(row -> row.previous == null).toList(),
+        row -> client.findSubmissionByReference(row.getReference()),
+        timeout,
+        (row, _) -> row.refusal = PaymentResult.Cause.DUPLICATE_UETR);
+    List<Row> unknownRows = rows.stream().filter(row -> row.refusal == null).toList();
+    if (!unknownRows.isEmpty()) {
+      Map<UUID, PaymentResult.Cause> causes =
+          logSearch.findRefusedUetrs(
+              unknownRows.stream().map(Row::getReference).collect(Collectors.toSet()));
+      unknownRows.forEach(row -> row.refusal = causes.get(row.getReference()));
+    }
+    List<Row> duplicateRows =
+        rows.stream()
+            .filter(
+                row -> row.previous == null && row.refusal == PaymentResult.Cause.DUPLICATE_UETR)
+            .toList();
+    if (!duplicateRows.isEmpty()) {
+      // The payment can be the row's own, from another host since the journal was completed.
+      client.restartJournalCheck();
+      awaitLookups(
+          duplicateRows,
+          row -> client.findSubmissionByKey(row.payment.idempotencyKey(), row.payment.transfer()),
+          timeout,
+          (row, submission) -> row.previous = submission);
+    }
+  }
+
+  /** Calls {@code onFound} for each result other than null, and refuses each row without one. */
+  private static void awaitLookups(
+      List<Row> rows,
+      Function<Row, Future<@Nullable Submission>> startLookup,
+      Duration timeout,
+      BiConsumer<Row, Submission> onFound)
+      throws InterruptedException {
+    List<Future<@Nullable Submission>> lookups = rows.stream().map(startLookup).toList();
     long timeoutNanos = timeout.toNanos();
-    for (Map.Entry<UUID, Future<@Nullable Submission>> lookup : lookups.entrySet()) {
+    for (int index = 0; index < rows.size(); index++) {
+      Row row = rows.get(index);
       try {
-        if (lookup.getValue().get(timeoutNanos, TimeUnit.NANOSECONDS) != null) {
-          causes.put(lookup.getKey(), PaymentResult.Cause.DUPLICATE_UETR);
+        Submission submission = lookups.get(index).get(timeoutNanos, TimeUnit.NANOSECONDS);
+        if (submission != null) {
+          onFound.accept(row, submission);
         }
       } catch (ExecutionException | TimeoutException exception) {
-        causes.put(lookup.getKey(), PaymentResult.Cause.UNCHECKED_UETR);
+        if (exception.getCause() instanceof IllegalArgumentException refusal) {
+          throw describeUsedId(row.payment, refusal);
+        }
+        row.refusal = PaymentResult.Cause.UNCHECKED_UETR;
         timeoutNanos = 0;
       }
     }
-    Set<UUID> unknownUetrs = Set.copyOf(Sets.difference(lookups.keySet(), causes.keySet()));
-    if (!unknownUetrs.isEmpty()) {
-      causes.putAll(logSearch.findRefusedUetrs(unknownUetrs));
-    }
-    return causes;
   }
 
-  /** Returns a reservation for the first transaction of each new UETR that is not refused. */
-  private static List<Operation.Reservation> createReservations(
-      GatewayClient client,
-      List<Payment> payments,
-      List<@Nullable Submission> previousSubmissions,
-      Map<UUID, PaymentResult.Cause> refusedUetrs) {
-    List<Operation.Reservation> reservations = new ArrayList<>();
+  /** Reserves each UETR of {@code unpaidRows} for its first row, or refuses that. */
+  private static void reserveUetrs(
+      GatewayClient client, List<Row> rows, List<Row> unpaidRows, Reservations reservations)
+      throws InterruptedException {
+    // Also after a rejection: otherwise a second run of a file could pay what the first refused.
     Set<UUID> uetrs = new HashSet<>();
-    for (int index = 0; index < payments.size(); index++) {
-      Payment payment = payments.get(index);
-      UUID uetr = payment.transfer().reference();
-      if (payment.hasUetr()
-          && uetrs.add(uetr)
-          && previousSubmissions.get(index) == null
-          && !refusedUetrs.containsKey(uetr)) {
-        reservations.add(
-            client.createReservation(payment.idempotencyKey(), uetr, /* isOnlyAttempt= */ true));
+    for (Row row : rows) {
+      if (row.payment.hasUetr()
+          && !uetrs.add(row.getReference())
+          && row.previous == null
+          && row.refusal == null) {
+        row.refusal = PaymentResult.Cause.DUPLICATE_UETR;
       }
     }
-    return reservations;
+    Map<UUID, Row> rowsByUetr = new LinkedHashMap<>();
+    for (Row row : unpaidRows) {
+      if (row.refusal == null
+          && !row.isCancelRequested()
+          && rowsByUetr.putIfAbsent(row.getReference(), row) != null) {
+        row.refusal = PaymentResult.Cause.DUPLICATE_UETR;
+      }
+    }
+    Map<UUID, Reservations.Refusal> refusals =
+        reservations.reserveReferences(
+            rowsByUetr.values().stream()
+                .map(
+                    row ->
+                        client.createReservation(
+                            row.payment.idempotencyKey(),
+                            row.getReference(),
+                            /* isOnlyAttempt= */ true))
+                .toList());
+    refusals.forEach(
+        (uetr, refusal) ->
+            Objects.requireNonNull(rowsByUetr.get(uetr)).refusal =
+                refusal == Reservations.Refusal.RESERVED
+                    ? PaymentResult.Cause.RESERVED_UETR
+                    : PaymentResult.Cause.UNCHECKED_UETR);
   }
 
-  private PaymentResult createResult(Payment payment, Submission submission, boolean isRepeated) {
+  private static Submission submitRow(GatewayClient client, Row row) {
+    Submission previous = row.previous;
+    if (previous != null && (previous.isFinalResultDone() || row.isOnlyFollowed)) {
+      return previous;
+    }
+    // An earlier process may have sent a refused key, so only a cancel decides its outcome.
+    // Submitting an unfinished key again makes the client send it.
+    return previous != null && row.refusal != null
+        ? client.cancel(previous)
+        : client.submit(row.payment.idempotencyKey(), row.payment.transfer());
+  }
+
+  private PaymentResult createResult(Row row, Submission submission) {
+    Payment payment = row.payment;
     if (submission.getFinal().state() == Future.State.FAILED
         && !(submission.getFinal().exceptionNow() instanceof UnavailableException)) {
       progress.accept(
@@ -225,11 +325,18 @@ public final class PaymentRun {
               + submission.getFinal().exceptionNow().getMessage());
     }
     SubmissionResult result = submission.getCurrentResult();
+    // DS02 would invite another attempt under a new UETR.
+    if (row.refusal != null
+        && row.refusal != PaymentResult.Cause.UNCHECKED_UETR
+        && result.getOutcome() == SubmissionResult.Kind.CANCELLED
+        && result.getFinality() == SubmissionResult.Finality.FINAL) {
+      return new PaymentResult.Unsent(payment, row.refusal);
+    }
     Receipt receipt = result.receipt();
     return new PaymentResult.Submitted(
         payment,
         receipt == null ? submission.getSequence() : receipt.content().sequence(),
-        isRepeated,
+        row.previous != null,
         result);
   }
 }

@@ -1,7 +1,12 @@
 package org.zinnia.cli.payment;
 
+import com.google.common.collect.ListMultimap;
+import com.google.common.collect.Multimaps;
 import java.time.Duration;
+import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.LinkedHashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.UUID;
 import java.util.concurrent.ExecutionException;
@@ -22,44 +27,64 @@ import org.zinnia.protocol.entry.Operation;
  * no idempotency key, so a reservation before it tells other journals which key it has.
  */
 public record ReferenceCheck(GatewayClient client, Reservations reservations, Duration timeout) {
-  private record Lookup(Operation.Transfer transfer, Future<@Nullable Submission> holder) {}
+  private record Lookup(
+      String key,
+      UUID reference,
+      Future<@Nullable Submission> previous,
+      Future<@Nullable Submission> holder) {}
 
   /**
-   * Throws if a new idempotency key has the reference of another transfer, unless that has failed
-   * finally. Otherwise reserves the references of the new keys. Sends no transfer.
+   * Throws if a new idempotency key has the reference of another transfer or reservation, unless
+   * that key has failed finally. Sends nothing, so a refused file blocks no reference.
+   *
+   * @return the new keys, for {@link #reserveReferences}
    */
-  public void checkTransfers(Map<String, Operation.Transfer> transfersByKey)
+  public Map<UUID, String> checkTransfers(Map<String, Operation.Transfer> transfersByKey)
       throws InterruptedException {
-    Map<UUID, String> keysByReference = new LinkedHashMap<>();
-    Map<String, Lookup> lookups = new LinkedHashMap<>();
+    Map<UUID, String> keysByReference = new HashMap<>();
+    Map<String, Operation.Transfer> newTransfers = new LinkedHashMap<>();
     transfersByKey.forEach(
         (key, transfer) -> {
           UUID reference = transfer.reference();
           if (client.findSubmission(key) == null) {
-            lookups.put(key, new Lookup(transfer, client.findSubmissionByReference(reference)));
+            newTransfers.put(key, transfer);
           }
           String otherKey = keysByReference.put(reference, key);
           InvalidDataException.require(
-              otherKey == null || !(lookups.containsKey(key) || lookups.containsKey(otherKey)),
+              otherKey == null
+                  || !(newTransfers.containsKey(key) || newTransfers.containsKey(otherKey)),
               "the ids \"%s\" and \"%s\" have the same reference %s, so this run sent no transfer; give each payment that was never submitted its own",
               String.valueOf(otherKey),
               key,
               reference);
         });
-    if (!lookups.isEmpty() && !client.awaitJournalCheck(timeout)) {
+    if (!newTransfers.isEmpty() && !client.awaitJournalCheck(timeout)) {
       throw createUnavailableException("the journal cannot be compared with the log");
     }
-    for (Map.Entry<String, Lookup> lookup : lookups.entrySet()) {
-      checkNewKey(lookup.getKey(), lookup.getValue());
+    List<Lookup> lookups = new ArrayList<>();
+    newTransfers.forEach(
+        (key, transfer) ->
+            lookups.add(
+                new Lookup(
+                    key,
+                    transfer.reference(),
+                    client.findSubmissionByKey(key, transfer),
+                    client.findSubmissionByReference(transfer.reference()))));
+    ListMultimap<UUID, Submission> openReservations =
+        Multimaps.index(
+            Reservations.listOpenReservations(client),
+            submission -> Reservations.getReservation(submission).reference());
+    Map<UUID, String> newKeys = new LinkedHashMap<>();
+    for (Lookup lookup : lookups) {
+      if (checkNewKey(lookup, openReservations.get(lookup.reference))) {
+        newKeys.put(lookup.reference, lookup.key);
+      }
     }
-    // checkNewKey has bound the keys that another journal has paid.
-    keysByReference
-        .values()
-        .removeIf(key -> !lookups.containsKey(key) || client.findSubmission(key) != null);
-    reserveReferences(keysByReference);
+    return newKeys;
   }
 
-  private void reserveReferences(Map<UUID, String> keysByReference) throws InterruptedException {
+  /** Throws unless each reference is reserved for its key afterwards. Sends no transfer. */
+  public void reserveReferences(Map<UUID, String> keysByReference) throws InterruptedException {
     Map<UUID, Reservations.Refusal> refusals =
         reservations.reserveReferences(
             keysByReference.entrySet().stream()
@@ -70,25 +95,25 @@ public record ReferenceCheck(GatewayClient client, Reservations reservations, Du
                 .toList());
     keysByReference.forEach(
         (reference, key) ->
-            InvalidDataException.require(
-                refusals.get(reference) != Reservations.Refusal.RESERVED,
-                "the reference %s of \"%s\" is reserved for another id, so no transfer was sent; repeat that id, or give each payment its own reference",
-                reference,
-                key));
+            requireUnreserved(
+                refusals.get(reference) != Reservations.Refusal.RESERVED, reference, key));
     if (!refusals.isEmpty()) {
       throw createUnavailableException(
           "%d references have no settled reservation".formatted(refusals.size()));
     }
   }
 
-  private void checkNewKey(String key, Lookup lookup) throws InterruptedException {
-    UUID reference = lookup.transfer.reference();
+  /** Returns false if another journal's entry answers the key. */
+  private boolean checkNewKey(Lookup lookup, List<Submission> openReservations)
+      throws InterruptedException {
+    String key = lookup.key;
+    UUID reference = lookup.reference;
     try {
+      if (lookup.previous.get(timeout.toNanos(), TimeUnit.NANOSECONDS) != null) {
+        return false;
+      }
       Submission holder = lookup.holder.get(timeout.toNanos(), TimeUnit.NANOSECONDS);
-      // The last call binds the key to an equal transfer of another journal.
-      if (holder != null
-          && (client.isPaidUnderOtherKey(key, lookup.transfer)
-              || client.findSubmission(key, lookup.transfer) == null)) {
+      if (holder != null) {
         SubmissionResult result = holder.getFinal().get(timeout.toNanos(), TimeUnit.NANOSECONDS);
         InvalidDataException.require(
             result.getOutcome() != SubmissionResult.Kind.APPLIED,
@@ -97,11 +122,31 @@ public record ReferenceCheck(GatewayClient client, Reservations reservations, Du
             key,
             holder.getSequence());
       }
+      for (Submission open : openReservations) {
+        UUID keyHash = Reservations.getReservation(open).keyHash();
+        if (!keyHash.equals(
+            client.createReservation(key, reference, /* isOnlyAttempt= */ false).keyHash())) {
+          open.getFinal().get(timeout.toNanos(), TimeUnit.NANOSECONDS);
+        }
+      }
     } catch (ExecutionException | TimeoutException exception) {
+      if (exception.getCause() instanceof IllegalArgumentException refusal) {
+        throw refusal;
+      }
       throw createUnavailableException(
           "it is unknown whether another transfer pays the reference %s of \"%s\""
               .formatted(reference, key));
     }
+    requireUnreserved(!client.isHeldByOtherKey(key, reference), reference, key);
+    return true;
+  }
+
+  private static void requireUnreserved(boolean isUnreserved, UUID reference, String key) {
+    InvalidDataException.require(
+        isUnreserved,
+        "the reference %s of \"%s\" is reserved for another id, so no transfer was sent; repeat or cancel that id, or give each payment its own reference",
+        reference,
+        key);
   }
 
   private CommandException createUnavailableException(String cause) {

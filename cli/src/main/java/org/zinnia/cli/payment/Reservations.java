@@ -31,6 +31,20 @@ public record Reservations(
     return submissions.stream().filter(Reservations::isOrder).toList();
   }
 
+  /** Returns whether the number of {@code submission} has a reservation in place of an order. */
+  public static boolean hasReservation(Submission submission, SubmissionResult result) {
+    Receipt receipt = result.receipt();
+    return !isOrder(submission)
+        || (receipt != null && receipt.content().operation() instanceof Operation.Reservation);
+  }
+
+  /** Returns the unfinished reservations, which can be of an earlier run. */
+  public static List<Submission> listOpenReservations(GatewayClient client) {
+    return client.listOpenSubmissions().stream()
+        .filter(submission -> !isOrder(submission))
+        .toList();
+  }
+
   private static boolean isOrder(Submission submission) {
     return !(submission.getContent().operation() instanceof Operation.Reservation);
   }
@@ -81,8 +95,7 @@ public record Reservations(
   /** Reuses the unfinished reservations of an earlier run. */
   private List<Submission> submitReservations(List<Operation.Reservation> reservations) {
     Map<Operation, Submission> openSubmissions = new HashMap<>();
-    client.listOpenSubmissions().stream()
-        .filter(submission -> !isOrder(submission))
+    listOpenReservations(client)
         .forEach(submission -> openSubmissions.put(getReservation(submission), submission));
     return reservations.stream()
         .map(reservation -> openSubmissions.computeIfAbsent(reservation, client::submit))
@@ -95,7 +108,7 @@ public record Reservations(
         && submission.getFinal().exceptionNow() instanceof SequenceConflictException;
   }
 
-  private static Operation.Reservation getReservation(Submission submission) {
+  static Operation.Reservation getReservation(Submission submission) {
     return (Operation.Reservation) submission.getContent().operation();
   }
 }

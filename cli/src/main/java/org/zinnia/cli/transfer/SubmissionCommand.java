@@ -4,7 +4,9 @@ import java.io.IOException;
 import java.time.Duration;
 import java.util.List;
 import java.util.Objects;
+import org.zinnia.cli.base.CommandException;
 import org.zinnia.cli.base.ExitCodes;
+import org.zinnia.cli.payment.Reservations;
 import org.zinnia.client.ClientRuntime;
 import org.zinnia.client.GatewayClient;
 import org.zinnia.client.QueryClient;
@@ -52,6 +54,9 @@ abstract class SubmissionCommand extends ResultCommand {
     // Throws if another entry has used the number, or has paid the reference with other values.
     submission.awaitFinal(Duration.ZERO);
     SubmissionResult result = submission.getCurrentResult();
+    if (Reservations.hasReservation(submission, result)) {
+      throw new CommandException(ExitCodes.UNAVAILABLE, describeReservation(submission));
+    }
     int exitCode = reportResult(runtime, createFields(submission, result), result, successKind);
     if (exitCode == ExitCodes.UNAVAILABLE) {
       String lastError = client.getStatus().lastError();
@@ -66,6 +71,12 @@ abstract class SubmissionCommand extends ResultCommand {
               : NOT_FINAL_ADVICE);
     }
     return exitCode;
+  }
+
+  /** The outcome of a reservation says nothing about its key's transfer. */
+  static String describeReservation(Submission submission) {
+    return "sequence number %d has a reservation and no transfer, so it was not cancelled; do not pay again, and cancel with --idempotency-key"
+        .formatted(submission.getContent().sequence());
   }
 
   final EntryFields createFields(Submission submission, SubmissionResult result) {

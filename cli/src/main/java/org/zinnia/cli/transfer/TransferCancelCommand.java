@@ -4,7 +4,10 @@ import java.io.IOException;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Comparator;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
+import java.util.Objects;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.zinnia.cli.base.CommandException;
@@ -40,7 +43,7 @@ final class TransferCancelCommand extends SubmissionCommand {
       names = "--idempotency-key",
       paramLabel = "TEXT",
       description =
-          "Cancel the transfer with this key, also if it has no sequence number. Repeatable.")
+          "Cancel the transfer with this key, also if it has no sequence number or only a reservation. Repeatable.")
   private List<String> idempotencyKeys = new ArrayList<>();
 
   @Option(names = "--all", description = "Cancel every unfinished transfer of the journal.")
@@ -61,18 +64,26 @@ final class TransferCancelCommand extends SubmissionCommand {
                 sequence >= 0, "sequence number %d is negative", sequence));
     try (ClientRuntime runtime = caller.createRuntime();
         GatewayClient client = openClient(runtime, ExitCodes.UNAVAILABLE)) {
-      List<Submission> named =
-          cancelsAll
-              ? Reservations.selectOrders(client.listSubmissionsHeldAtOpen())
-              : idempotencyKeys.stream().map(key -> getSubmission(client, key)).toList();
+      idempotencyKeys.forEach(key -> checkKey(client, key));
+      Map<Long, Submission> reservations = new HashMap<>();
+      Reservations.listOpenReservations(client)
+          .forEach(open -> reservations.put(open.getContent().sequence(), open));
       // The highest comes first, so a number that was never assigned cancels nothing.
       List<Submission> numbered =
           sequences.stream()
               .distinct()
               .sorted(Comparator.reverseOrder())
-              .map(client::cancel)
+              .map(
+                  sequence ->
+                      Objects.requireNonNullElseGet(
+                          reservations.get(sequence), () -> client.cancel(sequence)))
               .toList();
-      named.forEach(client::cancel);
+      List<Submission> named =
+          cancelsAll
+              ? Reservations.selectOrders(client.listSubmissionsHeldAtOpen()).stream()
+                  .map(client::cancel)
+                  .toList()
+              : idempotencyKeys.stream().map(key -> cancelKey(client, key)).toList();
       List<Submission> submissions =
           Stream.concat(numbered.reversed().stream(), named.stream()).distinct().toList();
       return count == 1
@@ -81,15 +92,21 @@ final class TransferCancelCommand extends SubmissionCommand {
     }
   }
 
-  private static Submission getSubmission(GatewayClient client, String idempotencyKey) {
+  private static Submission cancelKey(GatewayClient client, String idempotencyKey) {
     Submission submission = client.findSubmission(idempotencyKey);
-    if (submission == null) {
+    return submission == null
+        ? client.cancelReservedKey(idempotencyKey)
+        : client.cancel(submission);
+  }
+
+  private static void checkKey(GatewayClient client, String idempotencyKey) {
+    if (client.findSubmission(idempotencyKey) == null
+        && client.findReservedReference(idempotencyKey) == null) {
       throw new CommandException(
           ExitCodes.UNAVAILABLE,
           "nothing was cancelled: the journal has no --idempotency-key \"%s\". Another journal may have paid it"
               .formatted(idempotencyKey));
     }
-    return submission;
   }
 
   /** Returns a message if another journal has paid the reference with other values. */
@@ -117,10 +134,16 @@ final class TransferCancelCommand extends SubmissionCommand {
     int exitCode = ExitCodes.SUCCESS;
     for (Submission submission : submissions) {
       SubmissionResult result = submission.getCurrentResult();
+      boolean hasReservation = Reservations.hasReservation(submission, result);
+      result = hasReservation ? SubmissionResult.UNKNOWN : result;
       ObjectNode transfer = formatResult(createFields(submission, result), result);
       transfers.add(transfer);
       String refusal = findRefusal(submission);
-      if (refusal == null) {
+      if (hasReservation) {
+        lines.add(TransferPendingCommand.formatLine(submission, result));
+        printProgress(describeReservation(submission));
+        exitCode = ExitCodes.UNAVAILABLE;
+      } else if (refusal == null) {
         lines.add(TransferPendingCommand.formatLine(submission, result));
         exitCode = Math.max(exitCode, wait.selectExitCode(result, SubmissionResult.Kind.CANCELLED));
       } else {

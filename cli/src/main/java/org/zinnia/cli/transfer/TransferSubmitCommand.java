@@ -139,7 +139,8 @@ final class TransferSubmitCommand extends SubmissionCommand {
                 runtime,
                 options.idempotencyKey == null ? ExitCodes.INVALID : ExitCodes.UNAVAILABLE)) {
       if (options.reference != null) {
-        createReferenceCheck(client).checkTransfers(Map.of(key, transfer));
+        ReferenceCheck check = createReferenceCheck(client);
+        check.reserveReferences(check.checkTransfers(Map.of(key, transfer)));
       }
       return awaitResult(
           runtime, client, client.submit(key, transfer), SubmissionResult.Kind.APPLIED);
@@ -208,7 +209,12 @@ final class TransferSubmitCommand extends SubmissionCommand {
         transfersByKey.put(key, payment.transfer());
       }
     }
-    createReferenceCheck(client).checkTransfers(transfersByKey);
+    ReferenceCheck check = createReferenceCheck(client);
+    Map<UUID, String> newKeys = check.checkTransfers(transfersByKey);
+    if (!newKeys.isEmpty()) {
+      PaymentRun.checkKeys(client, payments);
+      check.reserveReferences(newKeys);
+    }
   }
 
   private int submitPayments(

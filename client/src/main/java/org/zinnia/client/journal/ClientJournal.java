@@ -232,61 +232,76 @@ public final class ClientJournal implements AutoCloseable {
 
   /**
    * Returns the reservation of {@code reference} for {@code idempotencyKey}. Unless it is the only
-   * attempt, it replaces those of keys that have failed finally.
+   * attempt, it replaces a holder whose key has failed finally.
    */
   public Operation.Reservation createReservation(
       String idempotencyKey, UUID reference, boolean isOnlyAttempt) {
     long attempt = Operation.Reservation.ONLY_ATTEMPT;
     if (!isOnlyAttempt) {
-      // Hosts that know the same failures use the same attempt, so only one of them succeeds.
-      attempt =
-          2
-              + listReservations(reference).stream()
-                  .map(ClientJournal::getKeyHash)
-                  .map(
-                      hash ->
-                          new Abort(
-                              hash.getMostSignificantBits(), hash.getLeastSignificantBits(), 0))
-                  .flatMap(
-                      abort ->
-                          finalEntries
-                              .findRecords(FinalRecord.Key.forAbortedKey(abort, 0))
-                              .stream())
-                  .mapToLong(
-                      record ->
-                          Objects.requireNonNull(Abort.fromContent(record.entry().content()))
-                              .failedSequence())
-                  .max()
-                  .orElse(JournalEntry.NO_SEQUENCE);
+      // Hosts that know the same holder use the same attempt, so only one of them succeeds.
+      UUID holder = findHolderKeyHash(reference, Long.MAX_VALUE);
+      long failedSequence = holder == null ? JournalEntry.NO_SEQUENCE : findFailedSequence(holder);
+      attempt = Operation.Reservation.FIRST_ATTEMPT + failedSequence + 1;
     }
     return new Operation.Reservation(reference, computeKeyHash(idempotencyKey), attempt);
   }
 
   /**
-   * Returns whether the last applied, imported reservation of {@code reference} below {@code
-   * sequence} is for a key other than {@code idempotencyKey}. Returns false if there is none.
+   * Returns whether the last applied reservation of {@code reference} below {@code sequence} is for
+   * a key other than {@code idempotencyKey}. Returns false if there is none.
    */
   public boolean isReservedForOtherKey(String idempotencyKey, UUID reference, long sequence) {
-    List<JournalEntry> reservations =
-        listReservations(reference).stream()
-            .filter(
-                entry ->
-                    entry.importedOutcome() == Outcome.APPLIED
-                        && entry.content().sequence() < sequence)
-            .toList();
-    return !reservations.isEmpty()
-        && !getKeyHash(reservations.getLast()).equals(computeKeyHash(idempotencyKey));
+    UUID holder = findHolderKeyHash(reference, sequence);
+    return holder != null && !holder.equals(computeKeyHash(idempotencyKey));
   }
 
-  /** Returns the final ones, own or imported, by ascending sequence number. */
-  private List<JournalEntry> listReservations(UUID reference) {
-    return findImportedEntries(new Operation.Reservation(reference, new UUID(0, 0), 0)).stream()
-        .map(ImportedEntry::entry)
-        .toList();
+  /** Returns whether a key other than {@code idempotencyKey} holds it, and has not failed. */
+  public boolean isHeldByOtherKey(String idempotencyKey, UUID reference) {
+    UUID holder = findHolderKeyHash(reference, Long.MAX_VALUE);
+    return holder != null
+        && !holder.equals(computeKeyHash(idempotencyKey))
+        && findFailedSequence(holder) == JournalEntry.NO_SEQUENCE;
   }
 
-  private static UUID getKeyHash(JournalEntry reservation) {
-    return ((Operation.Reservation) reservation.content().operation()).keyHash();
+  /** Returns the reference of the newest open or applied reservation for {@code idempotencyKey}. */
+  public @Nullable UUID findReservedReference(String idempotencyKey) {
+    UUID keyHash = computeKeyHash(idempotencyKey);
+    // The open entries are read first, so one that becomes final meanwhile is not missed.
+    List<JournalEntry> entries = new ArrayList<>(listOpenEntries());
+    entries.addAll(
+        0,
+        finalEntries.findRecords(FinalRecord.Key.forReservedKey(keyHash, 0)).stream()
+            .map(FinalRecord::entry)
+            .toList());
+    for (JournalEntry entry : entries.reversed()) {
+      if (entry.content().operation() instanceof Operation.Reservation reservation
+          && reservation.keyHash().equals(keyHash)) {
+        return reservation.reference();
+      }
+    }
+    return null;
+  }
+
+  /** Reads the last final, applied reservation of {@code reference} below {@code endSequence}. */
+  private @Nullable UUID findHolderKeyHash(UUID reference, long endSequence) {
+    for (ImportedEntry match :
+        findImportedEntries(new Operation.Reservation(reference, new UUID(0, 0), 0)).reversed()) {
+      EntryContent content = match.entry.content();
+      if (match.entry.importedOutcome() == Outcome.APPLIED && content.sequence() < endSequence) {
+        return ((Operation.Reservation) content.operation()).keyHash();
+      }
+    }
+    return null;
+  }
+
+  /** Returns {@link JournalEntry#NO_SEQUENCE} unless an abort or a cancel has {@code keyHash}. */
+  private long findFailedSequence(UUID keyHash) {
+    Abort abort = new Abort(keyHash.getMostSignificantBits(), keyHash.getLeastSignificantBits(), 0);
+    return finalEntries.findRecords(FinalRecord.Key.forAbortedKey(abort, 0)).stream()
+        .map(record -> Objects.requireNonNull(Abort.fromContent(record.entry().content())))
+        .mapToLong(Abort::failedSequence)
+        .max()
+        .orElse(JournalEntry.NO_SEQUENCE);
   }
 
   private static UUID computeKeyHash(String idempotencyKey) {
@@ -367,15 +382,20 @@ public final class ClientJournal implements AutoCloseable {
       }
     } else {
       JournalEntry open = openEntries.remove(entry.id());
+      JournalEntry retained = entry;
       if (open != null
           && open.receipt() != null
           && open.content().equals(entry.content())
           && entry.importedOutcome() == null
           && !entry.isSuperseded()) {
         receiptStore.addEntry(open);
+        // Its outcome decides the holder, so it is retained like another journal's reservation.
+        if (open.receipt().content().operation() instanceof Operation.Reservation) {
+          retained = JournalEntry.importReceipt(open.receipt(), entry.finalMillis());
+        }
       }
       if (sequence != JournalEntry.NO_SEQUENCE) {
-        finalEntries.addEntry(entry);
+        finalEntries.addEntry(retained);
       }
     }
     nextSequence = Math.max(nextSequence, sequence + 1);

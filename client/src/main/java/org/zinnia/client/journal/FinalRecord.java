@@ -9,6 +9,7 @@ import org.zinnia.protocol.codec.ByteReader;
 import org.zinnia.protocol.codec.ByteWriter;
 import org.zinnia.protocol.entry.Abort;
 import org.zinnia.protocol.entry.Operation;
+import org.zinnia.protocol.entry.Outcome;
 import org.zinnia.protocol.hash.Digest;
 
 /**
@@ -72,6 +73,10 @@ record FinalRecord(Key key, JournalEntry entry, boolean isClaimed) {
       return computeKey(new ByteWriter().writeByte(6).writeLong(sequence), sequence);
     }
 
+    static Key forReservedKey(UUID keyHash, long sequence) {
+      return computeKey(new ByteWriter().writeByte(7).writeString(keyHash.toString()), sequence);
+    }
+
     /** Returns the highest key with this hash. */
     Key createUpperBound() {
       return new Key(hashHigh, hashLow, Long.MAX_VALUE);
@@ -118,6 +123,10 @@ record FinalRecord(Key key, JournalEntry entry, boolean isClaimed) {
     }
     if (entry.content().operation() instanceof Operation.Reservation reservation) {
       records.add(new FinalRecord(Key.forOperation(reservation, sequence), stored, false));
+      if (entry.importedOutcome() == Outcome.APPLIED) {
+        records.add(
+            new FinalRecord(Key.forReservedKey(reservation.keyHash(), sequence), stored, true));
+      }
       return records;
     }
     if (entry.content().operation() instanceof Operation.Transfer transfer) {

@@ -14,9 +14,9 @@ import org.zinnia.protocol.entry.Outcome;
 /**
  * The newest applied reservations of one bank, in log order.
  *
- * <p>The index is a hash table whose chains run from the newest row to the oldest. An undo restores
- * one bucket, and an eviction changes no link, because a search ends below {@link #firstRow}. Row
- * numbers and the index are not replicated state.
+ * <p>Each {@link Index} is a hash table whose chains run from the newest row to the oldest. An undo
+ * restores one bucket of each, and an eviction changes no link, because a search ends below {@link
+ * #firstRow}. Row numbers and the indexes are not replicated state.
  */
 public final class ReservationTable {
   private static final int BUCKET_COUNT = LedgerLimits.RETAINED_RESERVATIONS_PER_BANK / 4;
@@ -28,9 +28,17 @@ public final class ReservationTable {
   private static final int KEY_HASH_OFFSET = 20;
   private static final int ATTEMPT_OFFSET = 36;
 
+  /** With one index, a search for a gateway would pass all other gateways' rows of a reference. */
+  private enum Index {
+    BY_REFERENCE,
+    BY_REFERENCE_AND_GATEWAY
+  }
+
+  private static final Index[] INDEXES = Index.values();
+
   private static final class Segment {
-    /** For each row, the next older row of its bucket, or 0. */
-    final long[] links = new long[ReservationPage.SIZE];
+    /** For each index and row, the next older row of its bucket, or 0. */
+    final long[][] links = new long[INDEXES.length][ReservationPage.SIZE];
 
     ByteBuffer rows;
     int rowCount;
@@ -54,8 +62,8 @@ public final class ReservationTable {
   /** All but the last are full, and none is empty. */
   private final List<Segment> segments = new ArrayList<>();
 
-  /** The newest row of each bucket, or 0. The first reservation after a restore builds it. */
-  private long[] buckets = new long[0];
+  /** For each index and bucket, the newest row or 0. The first reservation builds it. */
+  private long[][] buckets = new long[0][];
 
   private long firstRow = 1;
   private long endRow = 1;
@@ -78,11 +86,25 @@ public final class ReservationTable {
     if (buckets.length == 0) {
       buildIndex();
     }
-    long row = findNewestRow(reservation.reference());
-    if (row >= firstRow && !canReplace(row, gatewayId, reservation)) {
+    long attempt = reservation.attempt();
+    boolean isOnlyAttempt = attempt == Reservation.ONLY_ATTEMPT;
+    long holder = findNewestRow(Index.BY_REFERENCE_AND_GATEWAY, reservation.reference(), gatewayId);
+    boolean isPermitted;
+    if (holder < firstRow) {
+      isPermitted =
+          !isOnlyAttempt
+              || findNewestRow(Index.BY_REFERENCE, reservation.reference(), gatewayId) < firstRow;
+    } else if (readUuid(holder, KEY_HASH_OFFSET).equals(reservation.keyHash())) {
+      // A repeat changes neither the holder's rights nor the attempt that replaces it.
+      attempt = readAttempt(holder);
+      isPermitted = !isOnlyAttempt || attempt == Reservation.ONLY_ATTEMPT;
+    } else {
+      isPermitted = attempt > Math.max(Reservation.FIRST_ATTEMPT, readAttempt(holder));
+    }
+    if (!isPermitted) {
       return Outcome.REJECTED_ALREADY_EXISTS;
     }
-    appendRow(gatewayId, reservation);
+    appendRow(gatewayId, new Reservation(reservation.reference(), reservation.keyHash(), attempt));
     undoLog.addAction(this::removeLastRow);
     if (endRow - firstRow == LedgerLimits.RETAINED_RESERVATIONS_PER_BANK + ReservationPage.SIZE) {
       Segment evicted = segments.removeFirst();
@@ -108,21 +130,13 @@ public final class ReservationTable {
     return pages;
   }
 
-  private boolean canReplace(long row, int gatewayId, Reservation reservation) {
-    ByteBuffer rows = getSegment(row).rows;
-    int offset = getSlot(row) * ReservationPage.ROW_LENGTH;
-    if (rows.getInt(offset + GATEWAY_OFFSET) != gatewayId) {
-      return reservation.attempt() != Reservation.ONLY_ATTEMPT;
-    }
-    return readUuid(row, KEY_HASH_OFFSET).equals(reservation.keyHash())
-        || reservation.attempt() > rows.getLong(offset + ATTEMPT_OFFSET);
-  }
-
-  /** Returns a row below {@link #firstRow} if none has {@code reference}. */
-  private long findNewestRow(UUID reference) {
-    long row = buckets[computeBucket(reference)];
-    while (row >= firstRow && !readUuid(row, 0).equals(reference)) {
-      row = getSegment(row).links[getSlot(row)];
+  /** Returns a row below {@link #firstRow} if none has the fields that {@code index} covers. */
+  private long findNewestRow(Index index, UUID reference, int gatewayId) {
+    long row = buckets[index.ordinal()][computeBucket(index, reference, gatewayId)];
+    while (row >= firstRow
+        && !(readUuid(row, 0).equals(reference)
+            && (index == Index.BY_REFERENCE || readGatewayId(row) == gatewayId))) {
+      row = getLinks(index, row)[getSlot(row)];
     }
     return row;
   }
@@ -151,23 +165,40 @@ public final class ReservationTable {
   private void removeLastRow() {
     long row = --endRow;
     Segment segment = segments.getLast();
-    buckets[computeBucket(readUuid(row, 0))] = segment.links[getSlot(row)];
+    for (Index index : INDEXES) {
+      buckets[index.ordinal()][computeBucket(index, readUuid(row, 0), readGatewayId(row))] =
+          getLinks(index, row)[getSlot(row)];
+    }
     if (--segment.rowCount == 0) {
       segments.removeLast();
     }
   }
 
   private void buildIndex() {
-    buckets = new long[BUCKET_COUNT];
+    buckets = new long[INDEXES.length][BUCKET_COUNT];
     for (long row = firstRow; row < endRow; row++) {
       linkRow(row);
     }
   }
 
   private void linkRow(long row) {
-    int bucket = computeBucket(readUuid(row, 0));
-    getSegment(row).links[getSlot(row)] = buckets[bucket];
-    buckets[bucket] = row;
+    for (Index index : INDEXES) {
+      int bucket = computeBucket(index, readUuid(row, 0), readGatewayId(row));
+      getLinks(index, row)[getSlot(row)] = buckets[index.ordinal()][bucket];
+      buckets[index.ordinal()][bucket] = row;
+    }
+  }
+
+  private long[] getLinks(Index index, long row) {
+    return getSegment(row).links[index.ordinal()];
+  }
+
+  private int readGatewayId(long row) {
+    return getSegment(row).rows.getInt(getSlot(row) * ReservationPage.ROW_LENGTH + GATEWAY_OFFSET);
+  }
+
+  private long readAttempt(long row) {
+    return getSegment(row).rows.getLong(getSlot(row) * ReservationPage.ROW_LENGTH + ATTEMPT_OFFSET);
   }
 
   private UUID readUuid(long row, int fieldOffset) {
@@ -184,8 +215,9 @@ public final class ReservationTable {
     return (int) ((row - firstRow) % ReservationPage.SIZE);
   }
 
-  private static int computeBucket(UUID reference) {
-    long hash = HashCommon.murmurHash3(SEED + reference.getMostSignificantBits());
+  private static int computeBucket(Index index, UUID reference, int gatewayId) {
+    long hash = HashCommon.murmurHash3(SEED + (index == Index.BY_REFERENCE ? 0 : gatewayId));
+    hash = HashCommon.murmurHash3(hash + reference.getMostSignificantBits());
     return (int) HashCommon.murmurHash3(hash + reference.getLeastSignificantBits())
         & (BUCKET_COUNT - 1);
   }

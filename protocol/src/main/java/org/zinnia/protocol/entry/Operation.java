@@ -209,11 +209,15 @@ public sealed interface Operation extends Encodable {
    * It binds only senders that reserve: no transfer is checked against it.
    *
    * @param keyHash as in an {@link Abort}
-   * @param attempt a higher one replaces the sender's reservation for another key
+   * @param attempt one above {@link #FIRST_ATTEMPT} replaces the sender's reservation for another
+   *     key, if that has a lower one
    */
   record Reservation(UUID reference, UUID keyHash, long attempt) implements Operation {
-    /** The lowest attempt. Unlike any other, it also replaces no other gateway's reservation. */
+    /** The lowest attempt. Unlike any other, another gateway's reservation rejects it. */
     public static final long ONLY_ATTEMPT = 0;
+
+    /** The attempt of a sender that knows no failed holder of the reference. */
+    public static final long FIRST_ATTEMPT = 1;
   }
 
   /** Bytes that are no operation. Such an entry is rejected, so it can still have a receipt. */
