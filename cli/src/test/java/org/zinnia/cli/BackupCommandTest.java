@@ -78,22 +78,27 @@ class BackupCommandTest {
 
   @Test
   void printsTheCertifiedHeightOfANodeThatIsCatchingUp() throws IOException {
-    var source = (FileChainStore) banks.getHost("bank0").getStore();
-    // A catch-up stores the certificate only when it reaches its target.
-    try (var store = FileChainStore.open(directory.resolve("behind"), source.getChainId())) {
-      for (long height = 0; height <= transferHeight; height++) {
-        BlockId id = source.getCommittedId(height);
-        store.commitBlock(id, source.getBlock(id));
-      }
-    }
-    banks.stopNode("bank0");
-    FileTrees.copyTree(directory.resolve("behind"), directory.resolve("bank0/data"));
+    stopDuringCatchUp();
 
     long printedHeight = banks.runJson(0, CREATE).get("height").asLong();
 
     String export =
         "backup export-accounts @backup --output @balances.csv" + TestConsortium.GENESIS;
     assertThat(printedHeight).isEqualTo(banks.runJson(0, export).get("height").asLong());
+  }
+
+  @Test
+  void appliesAReceiptOfAStoredBlockAboveTheCertifiedHeight() throws IOException {
+    stopDuringCatchUp();
+    assertThat(banks.runJson(0, CREATE).get("height").asLong()).isLessThan(transferHeight);
+
+    banks.runJson(
+        0,
+        "backup export-accounts @backup --receipts @receipt.json --output @balances.csv"
+            + TestConsortium.GENESIS);
+
+    assertThat(Files.readAllLines(directory.resolve("balances.csv")))
+        .contains("BANKDEF1,0,EUR,0,\"bank 1\",1007");
   }
 
   @Test
@@ -178,9 +183,23 @@ class BackupCommandTest {
   }
 
   /** Returns the transfer's height once {@code machine} has a checkpoint at or above it. */
+  /** A catch-up stores the certificate only when it reaches its target. */
+  private void stopDuringCatchUp() throws IOException {
+    var source = (FileChainStore) banks.getHost("bank0").getStore();
+    try (var store = FileChainStore.open(directory.resolve("behind"), source.getChainId())) {
+      for (long height = 0; height <= transferHeight; height++) {
+        BlockId id = source.getCommittedId(height);
+        store.commitBlock(id, source.getBlock(id));
+      }
+    }
+    banks.stopNode("bank0");
+    FileTrees.copyTree(directory.resolve("behind"), directory.resolve("bank0/data"));
+  }
+
   private long payFinally(String machine) {
     String submit =
-        "transfer submit --from 0:0 --to 1:0 --amount 7 --gateway 0:1 --key @bank0/gateway.key";
+        "transfer submit --from 0:0 --to 1:0 --amount 7 --gateway 0:1 --key @bank0/gateway.key"
+            + " --receipt @receipt.json";
     long height = banks.runJson(0, submit + TestConsortium.GENESIS).get("height").asLong();
     TestConsortium.waitUntil(() -> banks.getHost(machine).getStatus().checkpointHeight() >= height);
     return height;

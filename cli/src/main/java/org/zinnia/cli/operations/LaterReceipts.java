@@ -153,7 +153,8 @@ final class LaterReceipts {
     // The backup has the result of that epoch's recovery, whatever became of the entry.
     if (header.epoch() < chain.history().getEpoch()
         || header.height() < chain.store().getLowestHeight()
-        || Branch.isCommitted(chain.store(), header.computeId())) {
+        || (header.height() <= backupTip.height()
+            && Branch.isCommitted(chain.store(), header.computeId()))) {
       return true;
     }
     if (isClosed
