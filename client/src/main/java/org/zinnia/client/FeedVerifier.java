@@ -109,7 +109,10 @@ final class FeedVerifier {
 
   /** Returns whether a recovery in {@code history} can have displaced saved events of this feed. */
   boolean isDisplaceable(EpochHistory history) {
-    return includeSaved && computeSettledHeight(history) < position.getHeight();
+    // After a restart, the cursor can be of an epoch that no replica has supplied yet.
+    return includeSaved
+        && position.getEpoch() <= history.getEpoch()
+        && computeSettledHeight(history) < position.getHeight();
   }
 
   /** Throws if the verified {@code current} receipt of a reversal can be displaced itself. */

@@ -347,6 +347,21 @@ class EventFeedTest {
     assertThatThrownBy(feed::readBatch).isInstanceOf(LostBranchException.class);
   }
 
+  @Test
+  void reportsAnOutageAfterARestartWithACursorOfAnUnknownEpoch() throws Exception {
+    replicas.chain.recoverFromFork(0);
+    feed = openFeedOfBankTwo(Wire.EventCursor.getDefaultInstance());
+    creditBankTwo(7);
+    var cursor = readUntil(batch -> batch.completeHeight() == 1).cursor();
+    var restarted = new MockFeedTransport();
+    restarted.stoppedBanks.addAll(List.of(2, 3));
+    var tracker = new FeedTracker(cursor, restarted.getHistory(), 2, new Random(1));
+
+    feed = new EventFeed(restarted, () -> List.of(2, 3), tracker, /* includeSaved= */ true);
+
+    assertThatThrownBy(feed::readBatch).isExactlyInstanceOf(UnavailableException.class);
+  }
+
   /** Delivers the saved credits 7 and 8. A recovery keeps the first, and 9 follows it. */
   private Receipt loseSecondCredit() throws Exception {
     replicas.answersReceipts = true;
