@@ -287,9 +287,12 @@ public final class Replica {
     return parts.executor.getLedger().isSuspended(bank, parts.executor.getCommittedId().height());
   }
 
-  /** The used sequence numbers include those of uncommitted blocks. */
+  /** Reads the committed state, but the used numbers include those of uncommitted blocks. */
   public @Nullable GatewayState readGateway(int gatewayId) {
-    return parts.executor.getLedger().getGateway(gatewayId);
+    return parts
+        .executor
+        .getLedger()
+        .getGateway(gatewayId, parts.executor.getCommittedId().height());
   }
 
   private void runTimers() {

@@ -302,6 +302,17 @@ public final class Ledger {
     return gateway == null ? null : gateway.toRecord().state();
   }
 
+  /**
+   * Returns the gateway as registered after the executed block at {@code blockHeight}. Its sequence
+   * numbers and claims include those of the later blocks.
+   */
+  public @Nullable GatewayState getGateway(int gatewayId, long blockHeight) {
+    Gateway gateway = state.findGateway(gatewayId);
+    return gateway == null || gateway.getRegistrationHeight() > blockHeight
+        ? null
+        : gateway.getState(blockHeight);
+  }
+
   public GatewayKeys getGatewayKeys() {
     return keys;
   }

@@ -197,12 +197,12 @@ public final class AdminExecutor {
   }
 
   void restoreGateway(Gateway gateway) {
-    gateway.setRevoked(false);
+    gateway.clearRevocation();
     keys.putKey(gateway.getId(), gateway.getKey());
   }
 
   void revokeGateway(Gateway gateway) {
-    gateway.setRevoked(true);
+    gateway.setRevoked(block.height());
     keys.removeKey(gateway.getId());
   }
 

@@ -21,6 +21,9 @@ public final class Gateway {
   private boolean isRevoked;
   private ClaimState claims;
 
+  /** It is not replicated state, and is 0 for a revocation that precedes the loaded snapshot. */
+  private long revocationHeight;
+
   Gateway(Bank bank, GatewayRecord record) {
     GatewayState state = record.state();
     this.bank = bank;
@@ -74,8 +77,14 @@ public final class Gateway {
     return isRevoked;
   }
 
-  public void setRevoked(boolean value) {
-    isRevoked = value;
+  /** Revokes the gateway in the block at {@code height}. */
+  public void setRevoked(long height) {
+    isRevoked = true;
+    revocationHeight = height;
+  }
+
+  public void clearRevocation() {
+    isRevoked = false;
   }
 
   public boolean isUsed(long sequence) {
@@ -152,6 +161,16 @@ public final class Gateway {
     return new GatewayRecord(
         new GatewayState(gatewayId, key, isRevoked, usedSequences.listIntervals(), claims),
         registrationHeight);
+  }
+
+  /** Returns the key and revocation after the block at {@code height}, with the present numbers. */
+  public GatewayState getState(long height) {
+    return new GatewayState(
+        gatewayId,
+        isAdmin() ? bank.getAdminKey(height) : key,
+        isRevoked && revocationHeight <= height,
+        usedSequences.listIntervals(),
+        claims);
   }
 
   /** The admin has its own limit, so that a bank's gateways cannot obstruct their revocation. */
