@@ -523,8 +523,10 @@ class PaymentFileTest {
     consortium.runJson(3, SUBMIT_XML.replace("120", "3") + CALLER);
 
     assertThat(readStatuses()).extracting(PaymentTransaction110::getTxSts).containsExactly("PDNG");
+    // The chain may have no checkpoint yet, so this read has no proof.
+    assertThat(consortium.runJson(0, "account get 0:0" + CALLER).get("balance").asLong())
+        .isEqualTo(1000);
     consortium.startNode("bank3");
-    assertBalance(1000);
     assertThat(consortium.runJson(0, SUBMIT_XML + CALLER).get("repeated_count").asInt()).isOne();
     assertBalance(750);
   }
@@ -655,14 +657,7 @@ class PaymentFileTest {
             .mapToObj(index -> "row" + index + ",1,BANKDEF1,0,0.01,EUR\n")
             .collect(Collectors.joining()));
     consortium.runJson(0, SUBMIT_CSV);
-    try (ClientRuntime runtime = createRuntime()) {
-      ClientJournal.open(
-              directory.resolve("standby"),
-              runtime.getHistory().getChainId(),
-              GATEWAY_ID,
-              new Retention(Duration.ofDays(1), 5))
-          .close();
-    }
+    openJournal("standby", new Retention(Duration.ofDays(1), 5)).close();
     String journal = " --journal @standby --first-sequence 13";
 
     CommandRun run = CommandRun.execute(directory, SUBMIT_REFERENCE + "second" + journal);
@@ -691,6 +686,13 @@ class PaymentFileTest {
 
   private ClientRuntime createRuntime() throws IOException {
     return new ClientRuntime(Documents.readAnchor(directory.resolve("genesis.json")));
+  }
+
+  private ClientJournal openJournal(String name, Retention retention) throws IOException {
+    try (ClientRuntime runtime = createRuntime()) {
+      return ClientJournal.open(
+          directory.resolve(name), runtime.getHistory().getChainId(), GATEWAY_ID, retention);
+    }
   }
 
   private GatewayClient openClient(
@@ -736,26 +738,21 @@ class PaymentFileTest {
   /** Leaves an applied reservation of {@link #REFERENCE}, and no transfer. */
   private void interruptAfterReservation(String idempotencyKey) throws IOException {
     consortium.stopNode("bank3");
-    TestConsortium.waitUntil(
-        () ->
-            consortium
-                .runJson(3, SUBMIT_REFERENCE.replace("120", "3") + idempotencyKey)
-                .path("error")
-                .asString("")
-                .contains("no settled reservation"));
+    boolean isReservationSaved = false;
+    while (!isReservationSaved) {
+      consortium.runJson(3, SUBMIT_REFERENCE.replace("120", "3") + idempotencyKey);
+      try (ClientJournal journal = openJournal("bank0/gateway.key.journal", Retention.DEFAULT)) {
+        isReservationSaved =
+            journal.listOpenEntries().stream().anyMatch(entry -> entry.receipt() != null);
+      }
+    }
     consortium.startNode("bank3");
     consortium.waitUntilSigning(0, TestConsortium.BANK_COUNT);
   }
 
   /** Stores {@link #RETURN_TRANSFER} as version 0.2.0 left it in an outage: without reservation. */
   private void writePendingReturn() throws IOException {
-    try (ClientRuntime runtime = createRuntime();
-        ClientJournal journal =
-            ClientJournal.open(
-                directory.resolve("bank0/gateway.key.journal"),
-                runtime.getHistory().getChainId(),
-                GATEWAY_ID,
-                Retention.DEFAULT)) {
+    try (ClientJournal journal = openJournal("bank0/gateway.key.journal", Retention.DEFAULT)) {
       EntryContent content = new EntryContent(GATEWAY_ID, 0, RETURN_TRANSFER);
       journal.appendEntry(
           new JournalEntry(RETURN_KEY, content, false, null, null, null, JournalEntry.NOT_FINAL),
