@@ -535,8 +535,11 @@ public final class FileChainStore implements ChainStore, Closeable {
 
   /** Returns the newest segment that a sync has reached, even if its file is lost. */
   int getSyncedSegment() {
-    return LogRecord.getSegment(
-        writer == null ? recoveredPosition : writer.getLog().getSyncedPosition());
+    return LogRecord.getSegment(getSyncedPosition());
+  }
+
+  long getSyncedPosition() {
+    return writer == null ? recoveredPosition : writer.getLog().getSyncedPosition();
   }
 
   void requestSeal(int segment) throws IOException {

@@ -24,6 +24,7 @@ import org.zinnia.storage.index.IndexTable;
 import org.zinnia.storage.index.MergeTree;
 import org.zinnia.storage.index.SequenceFiles;
 import org.zinnia.storage.index.SummaryTables;
+import org.zinnia.storage.log.LogRecord;
 import org.zinnia.storage.log.SegmentFiles;
 import org.zinnia.storage.log.SegmentScanner;
 
@@ -125,9 +126,14 @@ public final class FileScrubber {
 
   private void checkSegment(int segment) throws IOException {
     requireMountedArchive();
-    boolean isSealed = segment < store.getSyncedSegment();
+    long syncedPosition = store.getSyncedPosition();
+    boolean isSealed = segment < LogRecord.getSegment(syncedPosition);
     SegmentScanner scanner = scanSegment(segment, isSealed);
-    if (scanner != null && !scanner.isAtCorruption() && scanner.getSkippedBlockCount() == 0) {
+    // Every prefix of the open segment is valid, such as an older copy that has replaced its file.
+    if (scanner != null
+        && !scanner.isAtCorruption()
+        && scanner.getSkippedBlockCount() == 0
+        && (scanner.isAtEndMarker() || scanner.getEndPosition() >= syncedPosition)) {
       return;
     }
     if (!isSealed) {

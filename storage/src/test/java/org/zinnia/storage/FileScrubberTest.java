@@ -18,6 +18,7 @@ import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.StandardCopyOption;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
@@ -155,6 +156,25 @@ class FileScrubberTest {
 
       assertThat(store.getMetrics().getCorruptionCount()).isPositive();
       assertBackupSurvivesRebuild(null, 3 * openSegment + 3);
+    }
+    FileChainStore.open(data, CHAIN_ID).close();
+  }
+
+  @Test
+  void repairsAnOpenSegmentThatAnOlderCopyHasReplaced() throws Exception {
+    writeSegments(1, 3);
+    try (var store = FileChainStore.open(data, CHAIN_ID)) {
+      store.putDocument("document1", new byte[] {1});
+      store.sync();
+      Path copy = Files.copy(getSegmentPath(data, 1), directory.resolve("copy"));
+      Files.move(copy, getSegmentPath(data, 1), StandardCopyOption.REPLACE_EXISTING);
+      commitBlocks(store, 3);
+      store.sync();
+
+      scrubUntilIntact(store);
+
+      assertThat(store.getMetrics().getCorruptionCount()).isPositive();
+      assertBackupSurvivesRebuild(null, 6);
     }
     FileChainStore.open(data, CHAIN_ID).close();
   }
