@@ -31,11 +31,7 @@ record GuardedListener(GatewayListener delegate) implements GatewayListener {
 
   @Override
   public void onReversal(Submission submission, ReversalProof proof) {
-    // Its number can have held a gap abort, or another journal's order.
-    if (!submission.isAbort()
-        && (submission.isHistorical
-            || submission.getIdempotencyKey() == null
-            || submission.matchesReceipt(proof.displacedReceipt()))) {
+    if (!submission.isAbort() && submission.ownsReversal(proof.displacedReceipt())) {
       runCallback(() -> delegate.onReversal(submission, proof));
     }
   }

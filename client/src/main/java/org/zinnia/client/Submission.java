@@ -263,6 +263,17 @@ public final class Submission {
             && (cancel.keyHash() == null || cancel.equals(createCancel())));
   }
 
+  /**
+   * Returns whether the reversal of {@code displaced} is this submission's. Its number can have
+   * held a gap abort or another sender's order. A lookup, or a cancel without a key, stands for its
+   * number.
+   */
+  boolean ownsReversal(Receipt displaced) {
+    return isHistorical
+        || (getIdempotencyKey() == null && content.operation() instanceof Operation.Cancel)
+        || matchesReceipt(displaced);
+  }
+
   /** Returns whether {@code receipt} is for an entry that this submission did not send. */
   boolean isForeign(Receipt receipt) {
     return !matchesReceipt(receipt) && !(isReleased && Abort.isGap(receipt.content()));

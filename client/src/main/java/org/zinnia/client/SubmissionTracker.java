@@ -293,8 +293,9 @@ final class SubmissionTracker
           new ReversalProof(
               displaced, displacement.survivingBlock(), displacement.proofs(), receipt);
       // A later recovery that keeps the changed outcome must not hide the change.
-      if (previous.disposition() != Disposition.REVERTED
-          || proof.getDisposition() == Disposition.REVERTED) {
+      if (submission.ownsReversal(displaced)
+          && (previous.disposition() != Disposition.REVERTED
+              || proof.getDisposition() == Disposition.REVERTED)) {
         submission.result =
             new SubmissionResult(receipt, proof.getDisposition(), displaced.outcome());
       }

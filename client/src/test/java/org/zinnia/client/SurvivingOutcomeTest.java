@@ -81,6 +81,24 @@ class SurvivingOutcomeTest {
   }
 
   @Test
+  void takesNoDispositionFromTheDisplacedReceiptOfAnotherEntry() {
+    try (var process = new SimulatedProcess(cluster)) {
+      process.awaitSaved(process.openClient(builder -> builder).submit(createTransfer(1)));
+      var submission = process.openClient(builder -> builder).submit(createTransfer(2));
+      process.runFor(10_000);
+
+      var entry = cluster.chain.listExecutions().getFirst().entry();
+      cluster.chain.recoverFromFork(0);
+      cluster.chain.appendBlock(
+          new Entry(1, submission.getContent(), entry.signature()), Outcome.APPLIED);
+      var result = process.awaitFinal(submission);
+
+      assertThat(result.disposition()).isNull();
+      assertThat(result.previousOutcome()).isNull();
+    }
+  }
+
+  @Test
   void reportsNoSequenceConflictThatARecoveryUndoes() {
     try (var process = new SimulatedProcess(cluster)) {
       process.awaitSaved(process.openClient(builder -> builder).submit(createTransfer(1)));
