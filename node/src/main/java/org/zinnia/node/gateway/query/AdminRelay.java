@@ -19,6 +19,7 @@ import org.zinnia.node.host.ReplicaHost;
 import org.zinnia.protocol.chain.BlockProof;
 import org.zinnia.protocol.codec.InvalidDataException;
 import org.zinnia.protocol.crypto.PublicKey;
+import org.zinnia.protocol.crypto.Signature;
 import org.zinnia.protocol.entry.Batch;
 import org.zinnia.protocol.entry.Entry;
 import org.zinnia.protocol.entry.EntryContent;
@@ -99,7 +100,7 @@ record AdminRelay(ReplicaHost host, ReplicaViews views, ChainAccess chain, Admin
     return account != null && account.creditLimit() == creditLimit;
   }
 
-  /** An executed rotation has replaced the key that signed it, and must still get its receipt. */
+  /** An executed entry must get its receipt also after a rotation of the key that signed it. */
   private void authenticateEntry(Entry entry, EpochHistory history) {
     EntryContent content = entry.content();
     PublicKey key =
@@ -109,15 +110,13 @@ record AdminRelay(ReplicaHost host, ReplicaViews views, ChainAccess chain, Admin
     InvalidDataException.require(
         key != null
             && content.sequence() >= 0
-            && (isSignedBy(key, entry, history)
-                || (content.operation().equals(new Operation.RotateAdminKey(key))
-                    && isExecutedRotation(entry, history))),
+            && (isSignedBy(key, entry, history) || isExecutedEntry(entry, history)),
         "the entry of %s is not signed by a current admin key",
         Ids.formatGatewayId(content.gatewayId()));
   }
 
   /** Every failure gives false, so a caller without the signature learns nothing. */
-  private boolean isExecutedRotation(Entry entry, EpochHistory history) {
+  private boolean isExecutedEntry(Entry entry, EpochHistory history) {
     EntryContent content = entry.content();
     ResultReader.Result result =
         chain.getResults().findCommittedResult(content.gatewayId(), content.sequence());
@@ -127,14 +126,18 @@ record AdminRelay(ReplicaHost host, ReplicaViews views, ChainAccess chain, Admin
     BlockResults block = result.block();
     Entry executed =
         block.getBatch(result.leafIndex()).getEntry(block.getBatchIndex(result.leafIndex()));
-    // After a recovery the log can hold another signature, for another epoch, than the caller.
-    return executed.equals(entry)
+    // After a recovery the log can hold a signature for another epoch, or a replay's zero bytes.
+    boolean isSigned = !executed.signature().equals(Signature.of(new byte[Signature.LENGTH]));
+    return (isSigned && executed.equals(entry))
         || IntStream.rangeClosed(0, history.getEpoch())
             .mapToObj(epoch -> history.getCommittee(epoch).getAdminKeys())
             .filter(keys -> Ids.getGatewayBank(content.gatewayId()) < keys.size())
             .map(keys -> keys.get(Ids.getGatewayBank(content.gatewayId())))
             .distinct()
-            .anyMatch(key -> isSignedBy(key, entry, history));
+            .anyMatch(
+                key ->
+                    isSignedBy(key, entry, history)
+                        && (!isSigned || isSignedBy(key, executed, history)));
   }
 
   private static boolean isSignedBy(PublicKey key, Entry entry, EpochHistory history) {
