@@ -18,11 +18,13 @@ const COLUMNS = ["Kind", "Net change", "Entry", "Accounts", "Before", "Now", "Re
 const ACTIONS = {
   NOW_APPLIED:
     "It was rejected or cancelled, and the money has now moved. Check first whether it was paid again.",
-  REVERSED: "It was applied, and no longer is. Reverse the booking.",
+  REVERSED:
+    "It was applied, and is now finally rejected. Reverse the booking. Refund the order or pay it again only if its idempotency key has that final result.",
   NOT_EXECUTED:
-    "It was applied, and has no receipt now. It may still execute, so do not pay it again by other means.",
+    "It was applied, and is not applied under this number now. Reverse the booking. The order may still be paid, or be paid already under another number, so neither refund it nor pay it again: get its final result by its idempotency key.",
   ADMINISTRATIVE: "An admin entry has another result. Check it, and repeat the command.",
-  NO_EFFECT: "No money moved. Cancel it if it has no receipt.",
+  NO_EFFECT:
+    "No money moved under this number. If it has no receipt or other content, the order may be paid yet: cancel it by its idempotency key.",
 };
 
 let requestKey = null;

@@ -53,7 +53,14 @@ class ReversalCurrencyTest {
                       + GENESIS));
       fork.recoverFromFork();
 
-      banks.runJson(0, "transfer reversals @reversals" + CALLER);
+      // The kind is NOT_EXECUTED until the rejection is final.
+      TestConsortium.waitUntil(
+          () ->
+              banks
+                      .runJson(0, "transfer reversals @reversals" + CALLER)
+                      .at("/counts/REVERSED")
+                      .asInt()
+                  == 1);
 
       assertThat(Files.readAllLines(directory.resolve("reversals/changed-payments.csv")))
           .hasSize(2)

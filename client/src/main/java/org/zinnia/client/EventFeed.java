@@ -26,7 +26,9 @@ public final class EventFeed implements AutoCloseable {
    * events.
    *
    * @param transfers applied transfers that debit or credit an account of the bank, in log order
-   * @param reversals what a recovery did with such transfers, and with the bank's other entries
+   * @param reversals what a recovery did with such transfers, and with the bank's other entries.
+   *     Each undoes one event. Its order can be paid under another number, earlier or later, so a
+   *     reversal is no reason to refund it or to pay it again.
    * @param cursor its height is that up to which a trusted replica has confirmed the feed
    * @param isStale whether newer events may exist that the replica cannot supply now
    * @param replicaBank the bank whose replica supplied the batch

@@ -40,7 +40,10 @@ public final class FeedRelay implements AutoCloseable {
     void bookTransfer(Connection connection, Operation.Transfer transfer, Receipt receipt)
         throws SQLException;
 
-    /** Undoes a booking. Only a fork beyond the bound for finality causes this. */
+    /**
+     * Undoes a booking. Only a fork beyond the bound for finality causes this. The same payment can
+     * be booked again, also under another number, so do not refund it or pay it again here.
+     */
     void reverseTransfer(Connection connection, Operation.Transfer transfer, ReversalProof proof)
         throws SQLException;
 

@@ -26,6 +26,9 @@ public interface GatewayListener {
    * the bank suspended, the current receipt can be null; a second call then follows if the number
    * gets one. A crash can repeat the call. Beyond the bounds for fresh seats, {@code proof} can
    * name too few culprits for {@link ReversalProof#verify}.
+   *
+   * <p>{@code proof} describes one sequence number. The order can still be paid under another one,
+   * so neither refund it nor pay it again before {@link Submission#getFinal} says that it failed.
    */
   default void onReversal(Submission submission, ReversalProof proof) {}
 

@@ -77,6 +77,9 @@ final class TransferReversalsCommand extends BaseCommand {
             "Rejected or cancelled before, and now applied: %d. Check first whether these were paid again."
                 .formatted(appliedCount));
       }
+      if (listing.payments.hasBookings()) {
+        lines.add(ChangedPayments.REVERSAL_NOTE);
+      }
       if (!listing.isComplete) {
         lines.add(
             "The list is incomplete: too few replicas confirm it, or they lack the blocks or the proofs of a saved branch. Repeat the command when the other replicas are back.");

@@ -38,13 +38,16 @@ public record ChangedPayment(
   public enum Kind {
     /** Was rejected or cancelled, and is applied. The payer may have paid it again. */
     NOW_APPLIED(1),
-    /** Was applied, and its sequence number now has another result. */
+    /** Was applied, and the same entry is now finally rejected, other than as a duplicate. */
     REVERSED(-1),
-    /** Was applied, and has no receipt that the bank may see. It may still execute. */
+    /**
+     * Was applied, and is not applied under this sequence number now. Its order may still be paid,
+     * or be paid already under another number.
+     */
     NOT_EXECUTED(-1),
     /** Is not a transfer, a cancel or an abort. */
     ADMINISTRATIVE(0),
-    /** Moved no money before, and moves none now. */
+    /** Moved no money before, and moves none under this sequence number now. */
     NO_EFFECT(0);
 
     private final int direction;
@@ -120,13 +123,24 @@ public record ChangedPayment(
           : Kind.ADMINISTRATIVE;
     }
     if (previousOutcome == Outcome.APPLIED) {
-      return current == null ? Kind.NOT_EXECUTED : Kind.REVERSED;
+      return isFinalFailure(content, current) ? Kind.REVERSED : Kind.NOT_EXECUTED;
     }
     return current != null
             && current.content().equals(content)
             && current.outcome() == Outcome.APPLIED
         ? Kind.NOW_APPLIED
         : Kind.NO_EFFECT;
+  }
+
+  /**
+   * Other content proves nothing about the order, which the client can send under a new number.
+   * That includes a cancel, since it can be of another journal's order.
+   */
+  private static boolean isFinalFailure(EntryContent content, @Nullable Receipt current) {
+    return current != null
+        && current.content().equals(content)
+        && current.outcome() != Outcome.REJECTED_DUPLICATE_REPAYMENT
+        && current.blockProof().isFinal();
   }
 
   private static boolean isCancelOrAbort(EntryContent content) {

@@ -30,6 +30,10 @@ public final class ChangedPayments {
   public static final String CSV_FILE_NAME = "changed-payments.csv";
   public static final String NOTIFICATION_FILE_NAME = "changed-payments.camt.054.xml";
 
+  /** Accompanies a list with bookings. At most 500 characters, without markup. */
+  public static final String REVERSAL_NOTE =
+      "A reversal undoes the booking of one sequence number. A NOT_EXECUTED order can be paid, now or later, under the same or another number. Neither refund an order nor pay it again before its own idempotency key has a final rejection or cancel, and never after DUPLICATE_REPAYMENT.";
+
   /** The ISO 4217 code for no currency. */
   private static final int UNKNOWN_CURRENCY = Currency.parseCode("XXX");
 
@@ -157,7 +161,7 @@ public final class ChangedPayments {
 
   /** Writes one notification for each account and change. Requires {@link #hasBookings}. */
   public void writeNotification(Writer output) throws IOException {
-    CamtWriter writer = new CamtWriter(output, CamtWriter.MessageType.NOTIFICATION);
+    CamtWriter writer = new CamtWriter(output, CamtWriter.MessageType.NOTIFICATION, REVERSAL_NOTE);
     for (ChangedPayment payment : listPayments()) {
       if (payment.kind().hasBooking()) {
         Operation.Transfer transfer = (Operation.Transfer) payment.content().operation();

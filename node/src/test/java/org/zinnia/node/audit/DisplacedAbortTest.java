@@ -39,7 +39,13 @@ class DisplacedAbortTest {
           .map(
               payment ->
                   payment.get("kind").asString() + " " + payment.get("net_change").asString())
-          .containsExactly("NOW_APPLIED -700", "REVERSED -40", "NO_EFFECT 0");
+          .containsExactly("NOW_APPLIED -700", "NOT_EXECUTED -40", "NO_EFFECT 0");
+      assertThat(
+              cluster
+                  .getJson(1, "/v1/incidents/0/reversals")
+                  .at("/payments/1/current_outcome")
+                  .asString())
+          .isEqualTo("SEQUENCE_USED_BY_OTHER_CONTENT");
     }
   }
 

@@ -36,6 +36,7 @@ import org.zinnia.history.incident.IncidentSummary;
 import org.zinnia.history.incident.Reversal;
 import org.zinnia.node.TestCluster;
 import org.zinnia.node.TestNetwork;
+import org.zinnia.node.gateway.common.ChainAccess;
 import org.zinnia.node.hook.NodeHooks;
 import org.zinnia.node.report.CamtMessages;
 import org.zinnia.node.report.ChangedPayments;
@@ -115,6 +116,14 @@ class IncidentTest {
   @Test
   void servesTheChangedPaymentsWithTheNewlyAppliedOneFirst() throws IOException, SAXException {
     waitForSummary();
+    long committedHeight = cluster.getHost(0).getHead().commitCertificate().getBlockId().height();
+    TestNetwork.waitUntil(
+        "the finality of the replay",
+        () ->
+            new ChainAccess(cluster.getHost(0))
+                    .createReader(cluster.getHost(0).getHead())
+                    .getFinalHeight()
+                >= committedHeight);
 
     List<String> rows =
         cluster.sendRequest(0, "/v1/incidents/0/reversals.csv", null).body().lines().toList();
@@ -124,16 +133,14 @@ class IncidentTest {
     assertThat(rows.get(1))
         .startsWith("NOW_APPLIED,0,0,1,4,transfer,")
         .contains("APPLIED,EUR,-1500000,");
-    assertThat(rows.get(2)).startsWith("REVERSED,").contains("OTHER_CONTENT", ",EUR,2,");
+    assertThat(rows.subList(2, 4)).allMatch(row -> row.startsWith("REVERSED,"));
+    assertThat(rows.get(4)).startsWith("NOT_EXECUTED,").contains("OTHER_CONTENT", ",EUR,2,");
     CamtMessages.checkMessage(xml, "camt.054.001.08");
-    // The last transfer is between two accounts of the bank.
+    // The transfer of 3000.00 is between two accounts of the bank.
     assertThat(CamtMessages.listValues(xml, "Amt|CdtDbtInd|RvslInd"))
         .containsExactly(
             "15000.00",
             "DBIT",
-            "0.02",
-            "CRDT",
-            "true",
             "6000.00",
             "CRDT",
             "true",
@@ -142,7 +149,12 @@ class IncidentTest {
             "true",
             "3000.00",
             "DBIT",
+            "true",
+            "0.02",
+            "CRDT",
             "true");
+    assertThat(CamtMessages.listValues(xml, "AddtlInf"))
+        .containsExactly(ChangedPayments.REVERSAL_NOTE);
     assertThat(cluster.getJson(1, "/v1/incidents/0/reversals").findValuesAsString("net_change"))
         .containsExactly("1500000", "-2");
   }

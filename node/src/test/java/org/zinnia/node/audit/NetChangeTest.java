@@ -111,7 +111,13 @@ class NetChangeTest {
   void tellsThePayeeThatItsCreditIsCancelled() {
     assertThat(cluster.getJson(1, "/v1/incidents/0/reversals").get("payments"))
         .map(payment -> payment.get("kind").asString() + " " + payment.get("net_change").asString())
-        .containsExactly("NOW_APPLIED -700", "REVERSED -40", "ADMINISTRATIVE 0");
+        .containsExactly("NOW_APPLIED -700", "NOT_EXECUTED -40", "ADMINISTRATIVE 0");
+    assertThat(
+            cluster
+                .getJson(1, "/v1/incidents/0/reversals")
+                .at("/payments/1/current_outcome")
+                .asString())
+        .isEqualTo("SEQUENCE_USED_BY_OTHER_CONTENT");
   }
 
   private static EntryContent createCancel(int bank, long sequence) {

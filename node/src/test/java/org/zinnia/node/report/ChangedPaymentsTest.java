@@ -70,6 +70,62 @@ class ChangedPaymentsTest {
         .containsExactly(Currency.parseCode("EUR"));
   }
 
+  @Test
+  void listsOnlyAFinalRejectionOfTheSameTransferAsReversed() {
+    assertThat(
+            classifyChange(
+                createTransfer(100), Outcome.REJECTED_INSUFFICIENT_FUNDS, StatementKind.CONFIRM))
+        .isEqualTo(ChangedPayment.Kind.REVERSED);
+    assertThat(
+            classifyChange(
+                createTransfer(100), Outcome.REJECTED_INSUFFICIENT_FUNDS, StatementKind.COMMIT))
+        .isEqualTo(ChangedPayment.Kind.NOT_EXECUTED);
+  }
+
+  @Test
+  void doesNotListATransferAsReversedIfItsOrderCanGetAnotherNumber() {
+    assertThat(
+            List.of(
+                classifyChange(createTransfer(50), Outcome.APPLIED, StatementKind.CONFIRM),
+                classifyChange(
+                    createTransfer(50), Outcome.REJECTED_INSUFFICIENT_FUNDS, StatementKind.CONFIRM),
+                classifyChange(
+                    new EntryContent(Ids.createGatewayId(0, 1), 7, new Operation.Cancel()),
+                    Outcome.CANCELLED,
+                    StatementKind.CONFIRM)))
+        .containsOnly(ChangedPayment.Kind.NOT_EXECUTED);
+  }
+
+  @Test
+  void doesNotListADuplicateOfAnAppliedPaymentAsReversed() {
+    assertThat(
+            classifyChange(
+                createTransfer(100), Outcome.REJECTED_DUPLICATE_REPAYMENT, StatementKind.CONFIRM))
+        .isEqualTo(ChangedPayment.Kind.NOT_EXECUTED);
+  }
+
+  /** Returns the kind of an applied transfer of 100 whose number has the given result now. */
+  private static ChangedPayment.Kind classifyChange(
+      EntryContent content, Outcome outcome, StatementKind certificateKind) {
+    BlockHeader header = createHeader(1, 9, 0);
+    Statement statement =
+        certificateKind == StatementKind.COMMIT
+            ? Statement.forBlock(certificateKind, header)
+            : Statement.forAttestation(1, header.computeId(), Digest.ZERO)
+                .withKind(certificateKind);
+    var blockProof =
+        new BlockProof(header, null, new Certificate(statement, BankSet.EMPTY, List.of()));
+    ChangedPayments list = createPayments();
+    list.addProof(
+        new ReversalProof(
+            createProof(0, 5, 0, createTransfer(100)).displacedReceipt(),
+            null,
+            List.of(),
+            new Receipt(content, outcome, 0, List.of(), blockProof)));
+    assertThat(list.listPayments().getFirst().computeNetChange(0)).isEqualTo(100);
+    return list.listPayments().getFirst().kind();
+  }
+
   private static ChangedPayments createPayments() {
     Genesis genesis = new Genesis("test", List.of(), List.of(), List.of());
     return new ChangedPayments(0, genesis, _ -> Currency.parseCode("USD"));
@@ -98,30 +154,36 @@ class ChangedPaymentsTest {
   /** The list does not verify its proofs. */
   private static ReversalProof createProof(
       int epoch, long height, int flags, EntryContent content) {
-    Digest zero = Digest.ZERO;
-    var header =
-        new BlockHeader(
-            zero,
-            epoch,
-            Instance.MAIN,
-            1,
-            height,
-            zero,
-            Rank.ZERO,
-            zero,
-            zero,
-            zero,
-            1,
-            zero,
-            1,
-            0,
-            flags,
-            0);
+    return createProof(createHeader(epoch, height, flags), createHeader(epoch, 20, flags), content);
+  }
+
+  private static ReversalProof createProof(
+      BlockHeader header, BlockHeader tip, EntryContent content) {
     var certificate =
-        new Certificate(Statement.forBlock(StatementKind.COMMIT, header), BankSet.EMPTY, List.of());
-    var receipt =
-        new Receipt(
-            content, Outcome.APPLIED, 0, List.of(), new BlockProof(header, null, certificate));
-    return new ReversalProof(receipt, null, List.of(), null);
+        new Certificate(Statement.forBlock(StatementKind.COMMIT, tip), BankSet.EMPTY, List.of());
+    var blockProof = new BlockProof(header, new BlockProof.Descendant(tip, List.of()), certificate);
+    return new ReversalProof(
+        new Receipt(content, Outcome.APPLIED, 0, List.of(), blockProof), null, List.of(), null);
+  }
+
+  private static BlockHeader createHeader(int epoch, long height, int flags) {
+    Digest zero = Digest.ZERO;
+    return new BlockHeader(
+        zero,
+        epoch,
+        Instance.MAIN,
+        1,
+        height,
+        zero,
+        Rank.ZERO,
+        zero,
+        zero,
+        zero,
+        1,
+        zero,
+        1,
+        0,
+        flags,
+        0);
   }
 }

@@ -6,6 +6,9 @@ public enum Disposition {
   KEPT,
   /** Executed in the new epoch with its original outcome. */
   REPLAYED,
-  /** The outcome changed, or different content consumed the sequence number. */
+  /**
+   * The outcome changed, or different content consumed the sequence number. The entry's order can
+   * still be paid under another number.
+   */
   REVERTED
 }
