@@ -29,7 +29,7 @@ public final class BranchReader {
   /** For each entry, the high bits of its identity's hash and the index of its block; sorted. */
   private long @Nullable [] entryIndex;
 
-  BranchReader(DisplacedBranch branch, ChainSource chain) {
+  public BranchReader(DisplacedBranch branch, ChainSource chain) {
     this.branch = branch;
     this.chain = chain;
   }

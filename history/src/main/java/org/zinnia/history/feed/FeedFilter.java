@@ -16,7 +16,8 @@ import org.zinnia.protocol.entry.Outcome;
  * @param includesSaved whether blocks are delivered when they are saved, instead of final
  * @param includesAllKinds whether the caller can decode a reversal of a cancel or an admin entry
  * @param includesOpenings whether every displaced {@link AccountOpening} of the bank is reported,
- *     whatever its sender and disposition. It requires {@code includesAllKinds}.
+ *     whatever its sender and disposition, under the certificate of each branch that has it. It
+ *     requires {@code includesAllKinds}.
  */
 public record FeedFilter(
     int bank, boolean includesSaved, boolean includesAllKinds, boolean includesOpenings) {
@@ -34,18 +35,28 @@ public record FeedFilter(
   boolean isCandidate(Batch batch, int index) {
     return isTransferOfBank(batch, index)
         || (includesAllKinds && Ids.getGatewayBank(batch.getGatewayId(index)) == bank)
-        || (includesOpenings
-            && !batch.isTransfer(index)
-            && AccountOpening.isOfBank(
-                batch.getEntry(index).content().operation(), Outcome.APPLIED, bank));
+        || isOpeningCandidate(batch, index);
+  }
+
+  /** Returns whether {@link #isReportedOpening} can hold for the entry. */
+  boolean isOpeningCandidate(Batch batch, int index) {
+    return includesOpenings
+        && !batch.isTransfer(index)
+        && AccountOpening.isOfBank(
+            batch.getEntry(index).content().operation(), Outcome.APPLIED, bank);
+  }
+
+  boolean isReportedOpening(DisplacedEntry entry) {
+    return includesOpenings
+        && AccountOpening.isOfBank(
+            entry.previous().getContent().operation(), entry.previous().getOutcome(), bank);
   }
 
   /** A payee learns nothing of a transfer that applied on neither branch. */
   boolean isReported(DisplacedEntry entry, boolean wasDelivered) {
     EntryContent content = entry.previous().getContent();
     boolean wasApplied = entry.previous().getOutcome() == Outcome.APPLIED;
-    if (includesOpenings
-        && AccountOpening.isOfBank(content.operation(), entry.previous().getOutcome(), bank)) {
+    if (isReportedOpening(entry)) {
       return true;
     }
     if (!(content.operation() instanceof Operation.Transfer)

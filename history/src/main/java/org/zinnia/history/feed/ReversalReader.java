@@ -109,8 +109,9 @@ final class ReversalReader {
 
   private @Nullable BlockId findNextBlock(DisplacedBranch branch, BranchListing listing) {
     BlockId tip = branch.getTip();
-    long height =
-        Math.max(getPosition(tip).height(), branch.listOwnBlocks().getFirst().height() - 1);
+    // Only a common certificate shows that an opening is on a transfer's branch.
+    List<BlockId> blocks = filter.includesOpenings() ? branch.chain() : branch.listOwnBlocks();
+    long height = Math.max(getPosition(tip).height(), blocks.getFirst().height() - 1);
     if (tip.height() <= Math.max(startHeight, height)) {
       return null;
     }
@@ -129,6 +130,7 @@ final class ReversalReader {
       ChainHead head, BranchReader view, BlockId id, List<Proof> causes, boolean wasDelivered) {
     DisplacedBranch branch = view.getBranch();
     FeedCursor.BranchPosition position = getPosition(branch.getTip());
+    boolean isShared = id.height() < branch.listOwnBlocks().getFirst().height();
     List<DisplacedEntry> entries = new ArrayList<>();
     int nextLeafIndex =
         DisplacedEntry.visitEntries(
@@ -136,9 +138,11 @@ final class ReversalReader {
             id,
             position.height() == id.height() - 1 ? position.leafIndex() : 0,
             chain.getResults(),
-            filter::isCandidate,
+            isShared ? filter::isOpeningCandidate : filter::isCandidate,
             entry -> {
-              if (filter.isReported(entry, wasDelivered)) {
+              if (isShared
+                  ? filter.isReportedOpening(entry)
+                  : filter.isReported(entry, wasDelivered)) {
                 entries.add(entry);
               }
               return entries.size() < FeedReader.MAXIMUM_BATCH_EVENT_COUNT;

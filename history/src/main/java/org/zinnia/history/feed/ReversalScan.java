@@ -23,12 +23,17 @@ public final class ReversalScan {
 
   /** Throws {@link DataUnavailableException} during a recovery. */
   public ReversalScan(ChainSource chain, ChainHead head, int bank) {
+    this(chain, head, new BranchRegistry(chain).listBranches(head), bank);
+  }
+
+  /** The same for the branches of {@code listing}. */
+  public ReversalScan(ChainSource chain, ChainHead head, BranchListing listing, int bank) {
     if (!chain.createReader(head).isReconciled()) {
       throw new DataUnavailableException("the epoch change is not finished");
     }
     this.chain = chain;
     this.head = head;
-    listing = new BranchRegistry(chain).listBranches(head);
+    this.listing = listing;
     reader = new ReversalReader(chain, new FeedFilter(bank, false, true, true), 0, Map.of());
   }
 

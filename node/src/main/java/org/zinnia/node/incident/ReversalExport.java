@@ -6,8 +6,10 @@ import java.io.OutputStreamWriter;
 import java.io.Writer;
 import java.nio.charset.StandardCharsets;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.function.Consumer;
 import java.util.zip.ZipEntry;
 import java.util.zip.ZipOutputStream;
@@ -85,12 +87,16 @@ public final class ReversalExport {
   public void writeArchive(OutputStream output) throws IOException {
     // Not closed, because that would complete the archive after a failure too.
     ZipOutputStream archive = new ZipOutputStream(output);
+    // An opening recurs for each branch that shares its block.
+    Set<String> fileNames = new HashSet<>();
     ChangedPayments payments =
         collectPayments(
             proof -> {
-              archive.putNextEntry(
-                  new ZipEntry(ChangedPayment.formatProofFileName(proof.displacedReceipt())));
-              archive.write(Documents.format(ReversalDocument.of(proof, head.history())));
+              String fileName = ChangedPayment.formatProofFileName(proof.displacedReceipt());
+              if (fileNames.add(fileName)) {
+                archive.putNextEntry(new ZipEntry(fileName));
+                archive.write(Documents.format(ReversalDocument.of(proof, head.history())));
+              }
             });
     archive.putNextEntry(new ZipEntry(ChangedPayments.CSV_FILE_NAME));
     payments.writeCsv(createWriter(archive));

@@ -13,6 +13,7 @@ import java.util.function.BinaryOperator;
 import java.util.function.Consumer;
 import java.util.function.LongToIntFunction;
 import java.util.stream.Stream;
+import org.zinnia.protocol.chain.BlockId;
 import org.zinnia.protocol.committee.Genesis;
 import org.zinnia.protocol.entry.AccountOpening;
 import org.zinnia.protocol.entry.Currency;
@@ -49,7 +50,8 @@ public final class ChangedPayments {
   /** An entry that several branches displaced needs one correction. */
   private record Change(EntryContent content, ChangedPayment.Kind kind) {}
 
-  private record DisplacedAccount(int incident, long accountId) {}
+  /** {@code tip} is the certified block, so all blocks under it are of one branch. */
+  private record DisplacedAccount(BlockId tip, long accountId) {}
 
   private record DisplacedOpening(long height, int leafIndex, int currency) {}
 
@@ -88,15 +90,16 @@ public final class ChangedPayments {
       Receipt displaced = proof.displacedReceipt();
       Operation operation = displaced.content().operation();
       long height = displaced.blockProof().header().height();
+      BlockId tip = displaced.blockProof().certificate().getBlockId();
       AccountOpening opening = AccountOpening.fromResult(operation, displaced.outcome());
       if (opening != null) {
         lastOpenings.put(
-            new DisplacedAccount(displaced.getEpoch(), opening.accountId()),
+            new DisplacedAccount(tip, opening.accountId()),
             new DisplacedOpening(height, displaced.leafIndex(), opening.currency()));
       } else if (displaced.outcome() == Outcome.APPLIED
           && operation instanceof Operation.Transfer transfer) {
         DisplacedOpening last =
-            lastOpenings.get(new DisplacedAccount(displaced.getEpoch(), selectAccount(transfer)));
+            lastOpenings.get(new DisplacedAccount(tip, selectAccount(transfer)));
         if (last != null && last.height <= height) {
           openingsByProofFile.merge(
               ChangedPayment.formatProofFileName(displaced), last, BinaryOperator.maxBy(LOG_ORDER));

@@ -8,10 +8,27 @@ import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
+import org.zinnia.consensus.api.ChainHead;
+import org.zinnia.history.branch.BranchListing;
+import org.zinnia.history.branch.BranchReader;
+import org.zinnia.history.branch.BranchRegistry;
+import org.zinnia.history.branch.DisplacedBranch;
+import org.zinnia.history.feed.ReversalScan;
+import org.zinnia.node.TestCluster;
+import org.zinnia.node.gateway.common.ChainAccess;
 import org.zinnia.node.hook.NodeHooks;
+import org.zinnia.node.report.ChangedPayment;
+import org.zinnia.node.report.ChangedPayments;
+import org.zinnia.protocol.chain.BlockHeader;
+import org.zinnia.protocol.chain.BlockId;
+import org.zinnia.protocol.chain.Certificate;
+import org.zinnia.protocol.chain.Statement;
+import org.zinnia.protocol.chain.StatementKind;
+import org.zinnia.protocol.committee.BankSet;
 import org.zinnia.protocol.entry.Currency;
 import org.zinnia.protocol.entry.EntryContent;
 import org.zinnia.protocol.entry.Ids;
@@ -51,6 +68,36 @@ class DisplacedCurrencyTest {
 
       assertThat(payments).hasSize(1);
       assertThat(payments.at("/0/currency").asString()).isEqualTo("EUR");
+      assertThat(listCurrenciesOfSplitBranch(cluster)).containsExactly(EUR);
     }
+  }
+
+  /** Bank 0's list if the transfer's branch shares all earlier blocks with another branch. */
+  private static List<Integer> listCurrenciesOfSplitBranch(TestCluster cluster) {
+    var chain = new ChainAccess(cluster.getHost(0));
+    ChainHead head = cluster.getHost(0).getHead();
+    BranchReader view = new BranchRegistry(chain).listBranches(head).views().getFirst();
+    List<BlockId> blocks = view.getBranch().chain();
+    long transferHeight = view.findResult(Ids.createGatewayId(0, 1), 0).getHeader().height();
+    int sharedCount = (int) (transferHeight - blocks.getFirst().height());
+    BlockHeader sharedTip = chain.getStore().requireHeader(blocks.get(sharedCount - 1));
+    // The scan verifies no certificate.
+    var certificate =
+        new Certificate(
+            Statement.forBlock(StatementKind.COMMIT, sharedTip), BankSet.EMPTY, List.of());
+    List<BranchReader> views =
+        Stream.of(
+                new DisplacedBranch(certificate, blocks.subList(0, sharedCount), 0),
+                new DisplacedBranch(view.getBranch().certificate(), blocks, sharedCount))
+            .map(branch -> new BranchReader(branch, chain))
+            .toList();
+    var scan = new ReversalScan(chain, head, new BranchListing(views, List.of(), List.of()), 0);
+    var list = new ChangedPayments(0, cluster.network.genesis(), _ -> Currency.parseCode("USD"));
+    var openingTracker = list.createOpeningTracker();
+    for (var proofs = scan.readProofs(); proofs != null; proofs = scan.readProofs()) {
+      proofs.forEach(openingTracker);
+      proofs.stream().filter(list::isEntryOfBank).forEach(list::addProof);
+    }
+    return list.listPayments().stream().map(ChangedPayment::currency).toList();
   }
 }

@@ -71,6 +71,20 @@ class ChangedPaymentsTest {
   }
 
   @Test
+  void ignoresAnOpeningOfAnotherBranch() {
+    ReversalProof opening =
+        createProof(createHeader(0, 3, 0), createHeader(0, 4, 0), createApproval(1, "EUR"));
+    ReversalProof transfer = createProof(0, 5, 0, createTransfer(100));
+    payments.addProof(transfer);
+
+    List.of(opening, transfer).forEach(payments.createOpeningTracker());
+
+    assertThat(payments.listPayments())
+        .extracting(ChangedPayment::currency)
+        .containsExactly(Currency.parseCode("USD"));
+  }
+
+  @Test
   void listsOnlyAFinalRejectionOfTheSameTransferAsReversed() {
     assertThat(
             classifyChange(
