@@ -35,7 +35,8 @@ public final class EventFeed implements AutoCloseable {
    * @param completeHeight the height up to which, by that replica, every event is delivered
    * @param hasMoreReversals whether that replica has reversals that it has not delivered
    * @param mayRepeat whether the feed went back for omitted events, or below a final height after a
-   *     recovery, and so may repeat events
+   *     recovery, and so may repeat events, or the reversals can be of a lost branch that the
+   *     caller has withdrawn already
    * @param failoverReason why the feed left its first replica, or null while it is there
    * @param isFromOwnReceipts whether the feed has built {@code reversals} from the events that it
    *     delivered, because no replica could list them. They can then name too few culprits.
@@ -181,7 +182,8 @@ public final class EventFeed implements AutoCloseable {
       withdrawal = current;
       return null;
     }
-    Wire.EventCursor cursor = tracker.createRestartCursor(epoch);
+    // The answers can have brought the record that displaced the events.
+    Wire.EventCursor cursor = tracker.createRestartCursor(transport.getHistory().getEpoch());
     tracker.restartFeed(cursor, current.getSurvivingHeight());
     failures.clear();
     moveStream(banks.getFirst(), 0);
@@ -220,14 +222,16 @@ public final class EventFeed implements AutoCloseable {
       if (!source.lacksReversals() || !isTrusted(source)) {
         throw exception;
       }
-      throw new LostBranchException(source.getReplicaBank(), tracker.createRestartCursor(epoch));
+      throw new LostBranchException(
+          source.getReplicaBank(),
+          tracker.createLostBranchCursor(transport.getHistory().getEpoch()));
     }
   }
 
   private Batch deliverBatch(FeedVerifier.VerifiedBatch verified) {
     int replicaBank = stream.getReplicaBank();
     tracker.detectRewind(verified, transport.getHistory());
-    boolean mayRepeat = tracker.isRepeating();
+    boolean mayRepeat = tracker.isRepeating(verified);
     boolean isStalled = stream.isStalled();
     hasStalled = isStalled || (hasStalled && !verified.isProgress());
     tracker.recordBatch(verified, replicaBank, isTrusted());

@@ -109,15 +109,23 @@ final class FeedTracker {
         .build();
   }
 
+  /** The same for a caller that withdraws the events itself, and opens a new feed. */
+  Wire.EventCursor createLostBranchCursor(int epoch) {
+    return createRestartCursor(epoch).toBuilder()
+        .setFeedState(Wire.FeedState.newBuilder().setWithdrawalEpoch(epoch))
+        .build();
+  }
+
   /**
    * Continues from {@code cursor}, a result of {@link #createRestartCursor}. The caller keeps the
    * events up to {@code repeatedHeight}, and has withdrawn the later ones. Reversals can repeat at
-   * any height.
+   * any height, and at any later time.
    */
   void restartFeed(Wire.EventCursor cursor, long repeatedHeight) {
     confirmed = createMark(cursor, 0);
     audit = null;
     state.clearDelivered().clearClosedEpochMarks().clearConfirmingBanks();
+    state.setWithdrawalEpoch(cursor.getEpoch());
     state.clearAnchors().addAnchors(confirmed).setRepeatedHeight(Math.max(1, repeatedHeight));
   }
 
@@ -130,9 +138,15 @@ final class FeedTracker {
     return height;
   }
 
-  /** Returns whether the feed is passing again over blocks that it has delivered. */
-  boolean isRepeating() {
-    return state.getRepeatedHeight() > 0;
+  /**
+   * Returns whether the feed is passing again over blocks that it has delivered, or {@code batch}
+   * can reverse events that the caller has withdrawn already.
+   */
+  boolean isRepeating(FeedVerifier.VerifiedBatch batch) {
+    return state.getRepeatedHeight() > 0
+        || batch.reversals().stream()
+            .anyMatch(
+                reversal -> reversal.displacedReceipt().getEpoch() < state.getWithdrawalEpoch());
   }
 
   /**

@@ -56,9 +56,12 @@ final class FeedVerifier {
     }
   }
 
+  /** {@code tip} is null unless the feed has openings, which recur for each branch. */
+  private record ReversedBlock(BlockHeader header, @Nullable BlockId tip) {}
+
   private final boolean includeSaved;
   private final boolean includeOpenings;
-  private final Map<BlockHeader, Integer> reversedLeafIndexes = new HashMap<>();
+  private final Map<ReversedBlock, Integer> reversedLeafIndexes = new HashMap<>();
   private final PathCache pathCache = new PathCache();
   private Wire.EventCursor position;
   private long reversedBlockCount;
@@ -164,6 +167,9 @@ final class FeedVerifier {
     BlockProof blockProof =
         WireCodec.decodeValue(block.getReceipts().getBlockProof(), BlockProof::read);
     Set<BlockProof> verifiedProofs = Collections.newSetFromMap(new IdentityHashMap<>());
+    ReversedBlock key =
+        new ReversedBlock(
+            blockProof.header(), includeOpenings ? blockProof.certificate().getBlockId() : null);
     List<ReversalProof> reversals = new ArrayList<>();
     for (Receipt displaced : verifyReceipts(block.getReceipts(), blockProof)) {
       InvalidDataException.require(
@@ -184,8 +190,8 @@ final class FeedVerifier {
         reversal.verifyCurrentReceipt(history);
         requireSurvivingReceipt(current, history);
       }
-      if (displaced.leafIndex() > reversedLeafIndexes.getOrDefault(blockProof.header(), -1)) {
-        reversedLeafIndexes.put(blockProof.header(), displaced.leafIndex());
+      if (displaced.leafIndex() > reversedLeafIndexes.getOrDefault(key, -1)) {
+        reversedLeafIndexes.put(key, displaced.leafIndex());
         reversals.add(reversal);
       }
     }

@@ -2,6 +2,7 @@ package org.zinnia.client;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.assertj.core.api.Assertions.catchThrowableOfType;
 
 import com.google.common.primitives.Ints;
 import java.util.ArrayList;
@@ -18,6 +19,7 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 import org.zinnia.client.grpc.Wire;
 import org.zinnia.client.grpc.WireCodec;
+import org.zinnia.protocol.chain.BlockProof;
 import org.zinnia.protocol.crypto.Signature;
 import org.zinnia.protocol.entry.Entry;
 import org.zinnia.protocol.entry.EntryContent;
@@ -326,6 +328,62 @@ class EventFeedTest {
     readUntil(batch -> batch.completeHeight() == 2);
     assertThat(listAmounts()).containsExactly(7L, 9L);
     assertThat(batches.getFirst().mayRepeat()).isTrue();
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void marksALateReversalOfAWithdrawnEventAsARepetition(boolean hasReceipts) throws Exception {
+    Receipt displaced = loseSecondCredit();
+    replicas.edits.put(2, batch -> batch.setWithdrawAboveHeight(0));
+    Wire.EventCursor cursor;
+    if (hasReceipts) {
+      cursor = feed.readBatch().cursor();
+    } else {
+      feed = openFeedOfBankTwo(batches.getLast().cursor());
+      cursor = catchThrowableOfType(LostBranchException.class, feed::readBatch).getCursor();
+    }
+    replicas.edits.clear();
+    feed = openFeedOfBankTwo(cursor);
+    readUntil(batch -> batch.completeHeight() == 2);
+    EventFeed.Batch settled = feed.readBatch();
+    assertThat(settled.mayRepeat()).isFalse();
+
+    feed = openFeedOfBankTwo(Wire.EventCursor.parseFrom(settled.cursor().toByteArray()));
+    replicas.edits.put(2, batch -> batch.setDisplaced(createWithdrawal(displaced)));
+
+    assertThat(readUntil(batch -> !batch.reversals().isEmpty()).mayRepeat()).isTrue();
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void repeatsABlockUnderAnotherCertificateOnlyInAFeedWithOpenings(boolean includeOpenings) {
+    creditBankTwo(7);
+    creditBankTwo(8);
+    Receipt displaced = replicas.chain.findReceipt(1);
+    creditBankTwo(9);
+    BlockProof tip = replicas.chain.findReceipt(2).blockProof();
+    var descendant =
+        new BlockProof.Descendant(tip.header(), replicas.chain.buildHistory(3).getPath(2));
+    Receipt underTip =
+        new Receipt(
+            displaced.content(),
+            Outcome.APPLIED,
+            0,
+            List.of(),
+            new BlockProof(displaced.blockProof().header(), descendant, tip.certificate()));
+    replicas.chain.recoverFromFork(1);
+    var verifier =
+        new FeedVerifier(Wire.EventCursor.newBuilder().setBank(2).build(), true, includeOpenings);
+
+    List<Integer> reversalCounts = new ArrayList<>();
+    for (Receipt receipt : List.of(displaced, underTip, underTip)) {
+      var batch = Wire.EventBatch.newBuilder().setDisplaced(createWithdrawal(receipt));
+      batch.getViewBuilder().setEpoch(1);
+      reversalCounts.add(
+          verifier.verifyBatch(batch.build(), replicas.getHistory()).reversals().size());
+    }
+
+    assertThat(reversalCounts).containsExactly(1, includeOpenings ? 1 : 0, 0);
   }
 
   @Test
