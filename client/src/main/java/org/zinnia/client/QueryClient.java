@@ -59,7 +59,6 @@ import org.zinnia.protocol.receipt.ReversalProof;
  * reason.
  */
 public final class QueryClient {
-  private static final long COMMIT_POLL_MILLIS = 100;
   private static final Duration CHECKPOINT_POLL_INTERVAL = Duration.ofMillis(200);
   private static final long CHECKPOINT_TIMEOUT_MILLIS = 10_000;
 
@@ -313,29 +312,21 @@ public final class QueryClient {
   /**
    * Returns the number after the gateway's highest used one, for a client without a journal; for an
    * admin identity, its lowest unused one. It asks every replica, also after {@link #atBank}, and
-   * the faulty ones cannot raise the result. It waits for the commit of the highest number, and is
+   * the faulty ones cannot raise the result. It waits up to 5 s for the highest number to commit, and is
    * unavailable while reads are stale.
    */
   public long findNextSequence(int gatewayId) {
     NettyLoop.requireBlockingAllowed("a QueryClient call");
-    long deadlineNanos =
-        System.nanoTime() + TimeUnit.MILLISECONDS.toNanos(FanOut.CALL_TIMEOUT_MILLIS);
-    while (true) {
-      try {
-        return CompletableFuture.completedFuture(gatewayId)
-            .thenComposeAsync(id -> SequenceSurvey.surveyReplicas(caller, id, 0), caller.getLoop())
-            .orTimeout(6 * FanOut.CALL_TIMEOUT_MILLIS, TimeUnit.MILLISECONDS)
-            .join()
-            .nextSequence();
-      } catch (CompletionException exception) {
-        if (!(exception.getCause() instanceof SequenceSurvey.MissingReceiptException)
-            || System.nanoTime() - deadlineNanos >= 0) {
-          throw exception.getCause() instanceof InvalidDataException refusal
-              ? refusal
-              : new UnavailableException(Caller.describeFailure(exception));
-        }
-      }
-      Uninterruptibles.sleepUninterruptibly(COMMIT_POLL_MILLIS, TimeUnit.MILLISECONDS);
+    try {
+      return CompletableFuture.completedFuture(gatewayId)
+          .thenComposeAsync(id -> SequenceSurvey.surveyReplicas(caller, id, 0), caller.getLoop())
+          .orTimeout(6 * FanOut.CALL_TIMEOUT_MILLIS, TimeUnit.MILLISECONDS)
+          .join()
+          .nextSequence();
+    } catch (CompletionException exception) {
+      throw exception.getCause() instanceof InvalidDataException refusal
+          ? refusal
+          : new UnavailableException(Caller.describeFailure(exception));
     }
   }
 

@@ -27,11 +27,16 @@ import org.zinnia.protocol.receipt.Receipt;
  * Asks every replica which numbers a gateway has used. The highest number counts only with a
  * receipt, because more replicas than the fault bound could otherwise make a gateway skip to any
  * number. A lower one counts if more replicas claim it than may be faulty. An answer with any other
- * claim needs a receipt for the highest such number, and is discarded without one. Runs on the
- * caller's loop.
+ * claim needs a receipt for the highest such number, and is excluded without one.
+ *
+ * <p>An honest answer includes uncommitted blocks, whose numbers have no receipts yet. While the
+ * survey lacks a quorum or the highest number's receipt, it therefore verifies the same answers
+ * again, until the timeout of the calls that fetch them. New answers would have new uncommitted
+ * numbers. Runs on the caller's loop.
  */
 final class SequenceSurvey {
   private static final long CALL_TIMEOUT_MILLIS = 5_000;
+  private static final long RETRY_INTERVAL_MILLIS = 100;
 
   /**
    * @param nextSequence the number after the highest used one; for an admin identity, which has no
@@ -57,35 +62,30 @@ final class SequenceSurvey {
     }
   }
 
-  /** The highest used number has no receipt, as is normal until its block commits. */
-  static final class MissingReceiptException extends UnavailableException {
-    private static final long serialVersionUID = 1;
-
-    MissingReceiptException(String message) {
-      super(message);
-    }
-  }
-
   private record Answer(int bank, int epoch, RangeSet<Long> used, long appliedClaimSequence) {}
 
   private final Caller caller;
   private final int gatewayId;
   private final long assignedSequence;
   private final int surveyEpoch;
+  private final long deadlineMillis;
   private final List<Integer> banks;
   private final List<Answer> answers = new ArrayList<>();
+  private final List<Answer> unprovenAnswers = new ArrayList<>();
   private final CompletableFuture<Result> result = new CompletableFuture<>();
   private int replyCount;
   private String failure = "";
   private int refusalCount;
   private String refusal = "";
   private boolean isEvaluated;
+  private boolean isRetryScheduled;
 
   private SequenceSurvey(Caller caller, int gatewayId, long assignedSequence) {
     this.caller = caller;
     this.gatewayId = gatewayId;
     this.assignedSequence = assignedSequence;
     surveyEpoch = getCommittee().getEpoch();
+    deadlineMillis = caller.getLoop().getNowMillis() + CALL_TIMEOUT_MILLIS;
     banks = List.copyOf(getCommittee().getSeats().keySet());
   }
 
@@ -162,7 +162,11 @@ final class SequenceSurvey {
     answers.removeIf(
         answer ->
             answer.epoch != committee.getEpoch() || !committee.getBanks().contains(answer.bank));
-    if (isEvaluated || (answers.size() < committee.getQuorum() && replyCount < banks.size())) {
+    if (isEvaluated) {
+      return;
+    }
+    if (answers.size() < committee.getQuorum()
+        && ((!unprovenAnswers.isEmpty() && scheduleRetry()) || replyCount < banks.size())) {
       return;
     }
     isEvaluated = true;
@@ -185,6 +189,28 @@ final class SequenceSurvey {
                       answers.size(), Ids.formatGatewayId(gatewayId), faultBound + 1, failure)));
     } else {
       verifyClaims(List.copyOf(answers), faultBound);
+    }
+  }
+
+  /** Schedules another evaluation of all answers. Returns false from {@code deadlineMillis} on. */
+  private boolean scheduleRetry() {
+    long nowMillis = caller.getLoop().getNowMillis();
+    if (nowMillis >= deadlineMillis) {
+      return false;
+    }
+    if (!isRetryScheduled) {
+      isRetryScheduled = true;
+      caller.getLoop().scheduleAt(nowMillis + RETRY_INTERVAL_MILLIS, this::retryEvaluation);
+    }
+    return true;
+  }
+
+  private void retryEvaluation() {
+    isRetryScheduled = false;
+    if (!isEvaluated) {
+      answers.addAll(unprovenAnswers);
+      unprovenAnswers.clear();
+      evaluateAnswers();
     }
   }
 
@@ -216,6 +242,7 @@ final class SequenceSurvey {
                 completeSurvey(current, agreed, used, faultBound);
               } else {
                 answers.removeAll(unproven);
+                unprovenAnswers.addAll(unproven);
                 failure = "; replica " + unproven.getFirst().bank + " has no receipt for its claim";
                 isEvaluated = false;
                 evaluateAnswers();
@@ -241,9 +268,11 @@ final class SequenceSurvey {
     }
     isProven.thenAccept(
         hasProof -> {
-          if (!hasProof) {
+          if (!hasProof && scheduleRetry()) {
+            isEvaluated = false;
+          } else if (!hasProof) {
             result.completeExceptionally(
-                new MissingReceiptException(
+                new UnavailableException(
                     "replicas say that gateway %s has used sequence number %d, and none has its receipt"
                         .formatted(Ids.formatGatewayId(gatewayId), agreed - 1)));
           } else {
