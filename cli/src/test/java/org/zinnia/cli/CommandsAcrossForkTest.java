@@ -210,6 +210,63 @@ class CommandsAcrossForkTest {
     banks.runJson(0, "proposal sign @second.json" + newAdmin);
   }
 
+  /** The displaced branch limits the gateway with the admin key that the winner has replaced. */
+  @Test
+  void reportsARevocationByTheReplayThatTheOwnReplicaHasNotExecuted() throws IOException {
+    banks.generateKey("bank0/new-admin.key");
+    String limit = "gateway limit 0:1 --transfer-limit ";
+    String newAdmin = " --admin-key @bank0/new-admin.key --timeout 200 --json" + GENESIS;
+    var command = new FutureTask<>(() -> CommandRun.execute(directory, limit + 5 + newAdmin));
+    waitForCheckpoints();
+    var fork = new ForkedConsortium(banks, directory);
+    fork.runBranch(
+        1,
+        () -> {
+          // The replay skips the limit unless its sequence number is unused on the winner.
+          banks.runJson(0, "account create 0:10 --currency EUR --count 5" + ADMIN + SAVED);
+          banks.runJson(0, limit + 900 + ADMIN + SAVED);
+        });
+    fork.runBranch(
+        0,
+        () -> {
+          banks.runJson(0, OTHER_BANKS_ENTRIES);
+          banks.runJson(
+              0, "member rotate-admin-key 0 --new-key @bank0/new-admin.key" + ADMIN + SAVED);
+          Thread.ofPlatform().daemon().start(command);
+          fork.waitUntilCommitted(KeyPossession.PART_COUNT + 7);
+        });
+
+    banks.startNode("bank0");
+    try (GatewayProxy proxy = banks.restartBehindProxy("bank0")) {
+      proxy.editor = CommandsAcrossForkTest::replaceWithReadBeforeReplay;
+      banks.startNode("bank1");
+      CommandRun run = Futures.getUnchecked(command);
+
+      assertThat(run.output()).as(run.errorOutput()).contains("is revoked after the recovery");
+      assertThat(run.exitCode()).isOne();
+    }
+  }
+
+  /** Until its replay ends, a replica answers from the last checkpoint. */
+  private static Object replaceWithReadBeforeReplay(Object message) {
+    if (message instanceof Wire.GetGatewayResponse response
+        && response.getGatewaysCount() == 1
+        && response.getGateways(0).getRevoked()) {
+      var edited = response.toBuilder();
+      edited.getViewBuilder().setStale(true).setState(Wire.ReplicaState.REPLICA_STATE_RECOVERING);
+      edited.getGatewaysBuilder(0).setRevoked(false);
+      return edited.build();
+    }
+    return message;
+  }
+
+  private void waitForCheckpoints() {
+    TestConsortium.waitUntil(
+        () ->
+            banks.streamSigningNodes(0).filter(status -> status.checkpointHeight() > 0).count()
+                == TestConsortium.BANK_COUNT);
+  }
+
   /** Starts {@code command} on bank 0's branch, where it must not end, and expects exit code 0. */
   private JsonNode runThroughRecovery(ForkedConsortium fork, String command) throws IOException {
     return runThroughRecovery(fork, command, 1);

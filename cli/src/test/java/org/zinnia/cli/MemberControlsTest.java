@@ -9,6 +9,7 @@ import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
 import java.time.Instant;
 import java.util.List;
+import java.util.concurrent.atomic.AtomicReference;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -35,6 +36,30 @@ class MemberControlsTest {
   @AfterEach
   void stopChain() throws IOException {
     banks.close();
+  }
+
+  /** Three of four replicas certify no checkpoint, so the first change stays unproven. */
+  @Test
+  void reportsThatASecondLimitBeforeACheckpointChangesNothing() {
+    String limit = "gateway limit 0:1" + ADMIN + " --transfer-limit ";
+    banks.runJson(0, limit + 987_654_321);
+    TestConsortium.waitUntil(
+        () ->
+            CommandRun.execute(directory, "gateway list" + GATEWAY).output().contains("987654321"));
+    banks.stopNode("bank3");
+    banks.runJson(0, limit + "800 --wait saved --timeout 120");
+
+    var lastRun = new AtomicReference<CommandRun>();
+    TestConsortium.waitUntil(
+        () -> {
+          lastRun.set(CommandRun.execute(directory, limit + "5 --timeout 2"));
+          return lastRun.get().output().contains("REJECTED_ALREADY_EXISTS");
+        });
+
+    assertThat(lastRun.get().exitCode()).isEqualTo(3);
+    assertThat(lastRun.get().errorOutput())
+        .contains("did not set the limits of gateway 0:1")
+        .doesNotContain("already done");
   }
 
   @Test

@@ -310,10 +310,29 @@ public final class QueryClient {
   }
 
   /**
+   * Returns whether the gateway is revoked, by the claim of the first replica whose response is not
+   * stale. It is unavailable if all are stale, because those can precede a revocation.
+   */
+  public boolean isGatewayRevoked(int gatewayId) {
+    Wire.GetGatewayResponse current =
+        router
+            .createGatewayFanOut(gatewayId)
+            .findAnswer(
+                response ->
+                    isStale(response.getView(), response.getView().getHeight()) ? null : response);
+    if (current == null) {
+      throw new UnavailableException(
+          "every response is stale, and gateway %s may be revoked"
+              .formatted(Ids.formatGatewayId(gatewayId)));
+    }
+    return current.getGatewaysList().stream().anyMatch(Wire.Gateway::getRevoked);
+  }
+
+  /**
    * Returns the number after the gateway's highest used one, for a client without a journal; for an
    * admin identity, its lowest unused one. It asks every replica, also after {@link #atBank}, and
-   * the faulty ones cannot raise the result. It waits up to 5 s for the highest number to commit, and is
-   * unavailable while reads are stale.
+   * the faulty ones cannot raise the result. It waits up to 5 s for the highest number to commit,
+   * and is unavailable while reads are stale.
    */
   public long findNextSequence(int gatewayId) {
     NettyLoop.requireBlockingAllowed("a QueryClient call");

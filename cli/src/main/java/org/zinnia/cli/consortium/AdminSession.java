@@ -21,7 +21,6 @@ import org.zinnia.client.SequenceConflictException;
 import org.zinnia.client.Submission;
 import org.zinnia.client.SubmissionResult;
 import org.zinnia.client.UnavailableException;
-import org.zinnia.client.grpc.Wire;
 import org.zinnia.protocol.chain.BlockHeader;
 import org.zinnia.protocol.codec.InvalidDataException;
 import org.zinnia.protocol.committee.Committee;
@@ -30,6 +29,7 @@ import org.zinnia.protocol.entry.Entry;
 import org.zinnia.protocol.entry.EntryContent;
 import org.zinnia.protocol.entry.Ids;
 import org.zinnia.protocol.entry.Operation;
+import org.zinnia.protocol.entry.Outcome;
 import org.zinnia.protocol.epoch.EpochHistory;
 import org.zinnia.protocol.receipt.Receipt;
 
@@ -90,24 +90,40 @@ final class AdminSession {
       for (Submission submission : submissions) {
         results.add(new Result(submission.getContent(), findResult(submission)));
       }
+      results.forEach(this::reportOutdatedLimits);
       if (!results.stream().allMatch(entry -> wait.isSettled(entry.result))) {
         progress.accept(
-            "Not final within %d s, so a recovery could still undo it. Repeat the command; if this attempt survived, the next is rejected as already done. %s"
+            "Not final within %d s, so a recovery could still undo it. Repeat the command%s. %s"
                 .formatted(
-                    wait.getTimeout().toSeconds(), clients.getLast().getStatus().lastError()));
+                    wait.getTimeout().toSeconds(),
+                    operations.getFirst() instanceof Operation.LimitGateway
+                        ? " until it is applied and final"
+                        : "; if this attempt survived, the next is rejected as already done",
+                    clients.getLast().getStatus().lastError()));
         return results;
       }
     } finally {
       clients.forEach(GatewayClient::close);
     }
     if (results.stream().anyMatch(this::precedesEndOfReplay)) {
-      awaitEndOfReplay();
-      results.forEach(this::requireUnrevokedGateway);
+      verifyResultsAfterReplay(results);
     }
     return results;
   }
 
-  /** A survey also fails while the newest numbers of a concurrent command are not committed yet. */
+  /** The ledger compares only the versions of limits, so its rejection does not mean equal ones. */
+  private void reportOutdatedLimits(Result entry) {
+    Receipt receipt = entry.result.receipt();
+    if (entry.content.operation() instanceof Operation.LimitGateway limit
+        && receipt != null
+        && receipt.outcome() == Outcome.REJECTED_ALREADY_EXISTS) {
+      progress.accept(
+          "This command did not set the limits of gateway %s: those of an earlier change are in force, and the last checkpoint lacks them. Repeat it after the next checkpoint. 'gateway revoke' needs no checkpoint."
+              .formatted(Ids.formatGatewayId(limit.gatewayId())));
+    }
+  }
+
+  /** A survey also fails if the newest numbers of a concurrent command do not commit in time. */
   private long findUnusedSequence() {
     try {
       return queries.findNextSequence(credentials.gatewayId());
@@ -194,17 +210,21 @@ final class AdminSession {
     return header.hasFlag(BlockHeader.REPLAY) || header.epoch() < runtime.getHistory().getEpoch();
   }
 
-  private void awaitEndOfReplay() throws InterruptedException {
+  private void verifyResultsAfterReplay(List<Result> results) throws InterruptedException {
     long deadlineNanos = System.nanoTime() + wait.getTimeout().toNanos();
+    String failure = "a recovery's replay has not ended, and can still change the effect";
     while (System.nanoTime() - deadlineNanos < 0) {
-      if (isLogWritable()) {
-        return;
+      try {
+        if (isLogWritable()) {
+          results.forEach(this::requireUnrevokedGateway);
+          return;
+        }
+      } catch (UnavailableException exception) {
+        failure = "the effect of a recovery's replay is unknown: " + exception.getMessage();
       }
       Thread.sleep(POLL_MILLIS);
     }
-    throw new CommandException(
-        ExitCodes.UNAVAILABLE,
-        "a recovery's replay has not ended, and can still change the effect; repeat the command");
+    throw new CommandException(ExitCodes.UNAVAILABLE, failure + "; repeat the command");
   }
 
   /** A replay revokes a gateway that a replaced admin key has registered or limited. */
@@ -216,9 +236,8 @@ final class AdminSession {
           default -> null;
         };
     if (entry.result.getOutcome() == SubmissionResult.Kind.APPLIED && gatewayId != null) {
-      Wire.Gateway gateway = queries.findGateway(gatewayId);
       InvalidDataException.require(
-          gateway == null || !gateway.getRevoked(),
+          !queries.isGatewayRevoked(gatewayId),
           "gateway %s is revoked after the recovery; register another id",
           Ids.formatGatewayId(gatewayId));
     }
