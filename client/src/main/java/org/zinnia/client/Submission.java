@@ -320,24 +320,32 @@ public final class Submission {
 
   /** Completes both futures. {@code outcome} has a final receipt. */
   void completeFinal(SubmissionResult outcome) {
-    Receipt receipt = Objects.requireNonNull(outcome.receipt());
-    if (isSequenceConflict(receipt)) {
-      fail(new SequenceConflictException(receipt));
-      return;
-    }
-    if (content.operation() instanceof Operation.Cancel
-        && Abort.fromOperation(receipt.content().operation()) != null) {
-      fail(
-          new IllegalArgumentException(
-              ("nothing was cancelled: sequence=%d has an abort. An order that had this number can be"
-                      + " paid under another one; cancel it by its idempotency key")
-                  .formatted(content.sequence())));
+    Exception failure = findFailure(Objects.requireNonNull(outcome.receipt()));
+    if (failure != null) {
+      fail(failure);
       return;
     }
     if (!saved.complete(outcome)) {
       saved = CompletableFuture.completedFuture(outcome);
     }
     finalResult.complete(outcome);
+  }
+
+  /**
+   * Returns why the final {@code receipt} of its number is no result of this submission, or null.
+   */
+  @Nullable Exception findFailure(Receipt receipt) {
+    if (isSequenceConflict(receipt)) {
+      return new SequenceConflictException(receipt);
+    }
+    if (content.operation() instanceof Operation.Cancel
+        && Abort.fromOperation(receipt.content().operation()) != null) {
+      return new IllegalArgumentException(
+          ("nothing was cancelled: sequence=%d has an abort. An order that had this number can be"
+                  + " paid under another one; cancel it by its idempotency key")
+              .formatted(content.sequence()));
+    }
+    return null;
   }
 
   void fail(Throwable failure) {

@@ -788,9 +788,10 @@ final class SubmissionTracker
   }
 
   private void finishSubmission(Submission submission) {
-    reportReceipt(submission);
-    if (isVisible(submission)) {
-      listener.onFinal(submission, Objects.requireNonNull(submission.result.receipt()));
+    Receipt receipt = Objects.requireNonNull(submission.result.receipt());
+    if (isVisible(submission) && submission.findFailure(receipt) == null) {
+      reportReceipt(submission);
+      listener.onFinal(submission, receipt);
     }
     if (journal != null && !submission.isHistorical) {
       journal.appendEntry(submission.createFinalEntry(getWallClockMillis()), () -> {});

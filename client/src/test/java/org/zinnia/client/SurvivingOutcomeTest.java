@@ -6,6 +6,8 @@ import static org.zinnia.client.MockChain.createTransfer;
 
 import java.io.IOException;
 import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.extension.RegisterExtension;
 import org.junit.jupiter.api.io.TempDir;
@@ -16,6 +18,7 @@ import org.zinnia.protocol.committee.BankSet;
 import org.zinnia.protocol.entry.Disposition;
 import org.zinnia.protocol.entry.Entry;
 import org.zinnia.protocol.entry.Outcome;
+import org.zinnia.protocol.receipt.Receipt;
 
 /** No result outlives a recovery that displaces it, and no closed epoch produces one. */
 class SurvivingOutcomeTest {
@@ -96,6 +99,32 @@ class SurvivingOutcomeTest {
       assertThat(result.disposition()).isNull();
       assertThat(result.previousOutcome()).isNull();
     }
+  }
+
+  @Test
+  void givesTheListenerNoReceiptAfterASequenceConflict() {
+    List<Receipt> reported = new ArrayList<>();
+    var listener =
+        new GatewayListener() {
+          @Override
+          public void onReceipt(Submission submission, Receipt receipt, int bank) {
+            reported.add(receipt);
+          }
+
+          @Override
+          public void onFinal(Submission submission, Receipt receipt) {
+            reported.add(receipt);
+          }
+        };
+    try (var process = new SimulatedProcess(cluster)) {
+      process.awaitFinal(process.openClient(builder -> builder).submit(createTransfer(1)));
+      var submission =
+          process.openClient(builder -> builder.setListener(listener)).submit(createTransfer(2));
+
+      assertThatThrownBy(() -> process.awaitFinal(submission))
+          .hasCauseInstanceOf(SequenceConflictException.class);
+    }
+    assertThat(reported).isEmpty();
   }
 
   @Test
