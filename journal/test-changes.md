@@ -269,3 +269,7 @@ Requiring a later view in the stopped node's status failed, because a timer refr
 `AbandonedBlockTest.spreadsALateCommitCertificateAndItsBlocksToAReplicaThatMissedIt` took the stored certificate as the sign that its blocks had arrived. That order [hid lost branches](lost-branch-above-the-tip.md), so it now also waits for the block. Its assertion is unchanged.
 
 The set-up of `FeedReversalTest` failed once with a refused connection to a replica that had just restarted, before any epoch change. Its wait for the receipt now repeats that call.
+
+## Mutations of an unconfirmed proof
+
+`DocumentMutationTest` failed once on a random draw. A run of all 135,869 mutations showed that two more verify: number 0 in the two vectors whose verdict is `UNCONFIRMED`, which they keep. It now skips exactly those.

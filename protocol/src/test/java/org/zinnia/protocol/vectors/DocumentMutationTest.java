@@ -53,6 +53,11 @@ class DocumentMutationTest {
     Assume.that(!vector.json().at(pointer).toString().equals(value));
     // The same registry shows that another number is unused.
     Assume.that(!(pointer.equals("/sequence") && value.equals("\"9223372036854775807\"")));
+    // These imitated registries are equally unconfirmed for number 0.
+    Assume.that(
+        !(vector.name().startsWith("unused-unconfirmed-start")
+            && pointer.equals("/sequence")
+            && value.equals("\"0\"")));
     byte[] content =
         Documents.formatJson(vector.replaceValue(vector.name(), pointer, value, "").json())
             .getBytes(StandardCharsets.UTF_8);
