@@ -17,16 +17,27 @@ import org.zinnia.cli.base.FileTrees;
 import org.zinnia.consensus.api.Branch;
 import org.zinnia.ledger.Ledger;
 import org.zinnia.node.host.ReplicaHost;
+import org.zinnia.protocol.chain.BlockHeader;
 import org.zinnia.protocol.chain.BlockId;
+import org.zinnia.protocol.chain.BlockProof;
 import org.zinnia.protocol.chain.Certificate;
+import org.zinnia.protocol.chain.Instance;
+import org.zinnia.protocol.chain.Rank;
 import org.zinnia.protocol.chain.Statement;
 import org.zinnia.protocol.chain.StatementKind;
+import org.zinnia.protocol.committee.BankSet;
 import org.zinnia.protocol.crypto.Signature;
 import org.zinnia.protocol.document.Documents;
 import org.zinnia.protocol.document.KeyFiles;
 import org.zinnia.protocol.document.ReceiptDocument;
+import org.zinnia.protocol.entry.Currency;
+import org.zinnia.protocol.entry.EntryContent;
 import org.zinnia.protocol.entry.Ids;
+import org.zinnia.protocol.entry.Operation;
+import org.zinnia.protocol.entry.Outcome;
 import org.zinnia.protocol.epoch.EpochHistory;
+import org.zinnia.protocol.hash.Digest;
+import org.zinnia.protocol.hash.MerkleFrontier;
 import org.zinnia.protocol.receipt.Receipt;
 import org.zinnia.storage.FileChainStore;
 
@@ -146,6 +157,44 @@ class ExportAccountsTest {
     banks.assertError(1, EXPORT + GENESIS, "the receipt of a credit to it is missing");
     banks.runJson(0, EXPORT + GENESIS + " --confirmed-receipts @receipts/debit.json");
     assertThat(takeRows()).contains("BANKDEF0,0,EUR,3000,bank 0,-3000");
+  }
+
+  @Test
+  void countsAReplayedApprovalInTheClosedEpoch() throws IOException {
+    rotateReplicaKeys(0, 3);
+    writeApprovalReceipt(0, BlockHeader.REPLAY);
+    writeApprovalReceipt(1, BlockHeader.REPLAY);
+
+    writeApprovalReceipt(2, 0);
+    banks.runJson(0, EXPORT + GENESIS);
+    assertThat(takeRows()).noneMatch(row -> row.startsWith("BANKDEF0,9000,"));
+
+    writeApprovalReceipt(2, BlockHeader.REPLAY);
+    banks.runJson(0, EXPORT + GENESIS);
+    assertThat(takeRows()).contains("BANKDEF0,9000,EUR,9000,bank 0,0");
+  }
+
+  @Test
+  void namesTheRetiredKeysOfABackupThatLacksTheBlocksToCheckThem() throws IOException {
+    long height = payAmount("0:0", "1:0", 700, "first.json");
+    ReplicaHost host = banks.getHost("bank0");
+    TestConsortium.waitUntil(() -> host.getStatus().checkpointHeight() >= height);
+    var certified = host.getHead().checkpoint();
+    BlockId id = certified.checkpoint().getBlockId();
+    var store = (FileChainStore) host.getStore();
+    try (var gapped = FileChainStore.open(directory.resolve("gapped"), store.getChainId())) {
+      gapped.resetToCheckpoint(
+          id, store.getBlock(id), MerkleFrontier.load(store::getHistoryNodeOrZero, id.height()));
+      gapped.saveSnapshot(certified.checkpoint(), certified.snapshot());
+    }
+    rotateReplicaKeys(0, 1, 2, 3);
+    banks.stopNode("bank0");
+    FileTrees.deleteTree(directory.resolve("bank0/data"));
+    Files.move(directory.resolve("gapped"), directory.resolve("bank0/data"));
+    banks.runJson(3, "backup create @partial --config @bank0/node.toml");
+    FileTrees.deleteTree(directory.resolve("bank0/data"));
+
+    banks.assertError(1, "backup restore @partial --config @bank0/node.toml", "retired keys");
   }
 
   @Test
@@ -282,19 +331,62 @@ class ExportAccountsTest {
     Statement statement =
         Statement.forAttestation(0, real.getBlockId(), unpaid.takeSnapshot().getStateRoot())
             .withKind(StatementKind.CONFIRM);
+    FileTrees.deleteTree(directory.resolve("bank0/data/snapshots"));
+    try (var store = FileChainStore.open(directory.resolve("bank0/data"), history.getChainId())) {
+      store.saveSnapshot(
+          signCertificate(statement, real.signers(), history), unpaid.takeSnapshot());
+    }
+    banks.runJson(0, "backup create @forged --config @bank0/node.toml");
+    FileTrees.deleteTree(directory.resolve("bank0/data"));
+  }
+
+  /** Signs a later block of epoch 1, in which {@code bank} approves the funding account 0:9000. */
+  private void writeApprovalReceipt(int bank, int flags) throws IOException {
+    EpochHistory history = banks.getHost("bank0").getHead().history();
+    var approval =
+        new EntryContent(
+            Ids.createAdminId(bank),
+            1_000,
+            new Operation.ApproveFundingAccount(
+                Ids.createAccountId(0, 9000), Currency.parseCode("EUR"), 9000));
+    long height = 100_000 + 10 * bank;
+    var header =
+        new BlockHeader(
+            history.getChainId(),
+            1,
+            Instance.MAIN,
+            1,
+            height,
+            Digest.ZERO,
+            new Rank(1, height - 1),
+            Digest.ZERO,
+            Digest.ZERO,
+            approval.hashResult(Outcome.APPLIED),
+            1,
+            Digest.ZERO,
+            /* entryCount= */ height,
+            0,
+            flags,
+            0);
+    Certificate certificate =
+        signCertificate(
+            Statement.forBlock(StatementKind.COMMIT, header), BankSet.of(0, 1, 2), history);
+    var receipt =
+        new Receipt(
+            approval, Outcome.APPLIED, 0, List.of(), new BlockProof(header, null, certificate));
+    Documents.write(
+        directory.resolve("receipts/" + bank + ".json"), ReceiptDocument.of(receipt, history));
+  }
+
+  private Certificate signCertificate(Statement statement, BankSet signers, EpochHistory history)
+      throws IOException {
     List<Signature> signatures = new ArrayList<>();
-    for (int bank : real.signers().toArray()) {
+    for (int bank : signers.toArray()) {
       signatures.add(
           KeyFiles.read(directory.resolve("bank" + bank + "/replica.key"))
               .sign(statement.createSignedBytes(history.getChainId())));
     }
-    FileTrees.deleteTree(directory.resolve("bank0/data/snapshots"));
-    try (var store = FileChainStore.open(directory.resolve("bank0/data"), history.getChainId())) {
-      store.saveSnapshot(
-          new Certificate(statement, real.signers(), signatures), unpaid.takeSnapshot());
-    }
-    banks.runJson(0, "backup create @forged --config @bank0/node.toml");
-    FileTrees.deleteTree(directory.resolve("bank0/data"));
+    return new Certificate(statement, signers, signatures);
   }
 
   private long payAmount(

@@ -13,6 +13,7 @@ import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.zinnia.ledger.api.Account;
 import org.zinnia.ledger.snapshot.LedgerSnapshot;
+import org.zinnia.protocol.chain.BlockHeader;
 import org.zinnia.protocol.codec.InvalidDataException;
 import org.zinnia.protocol.committee.BankSet;
 import org.zinnia.protocol.committee.Thresholds;
@@ -26,7 +27,7 @@ final class LaterAccounts {
   /** The currency of an account that no known entry ties to one. */
   static final int UNKNOWN_CURRENCY = 0;
 
-  /** Approvals expire with their epoch. */
+  /** Approvals expire when the replay after their epoch ends. */
   private record Approval(int epoch, Operation operation) {}
 
   private final LedgerSnapshot state;
@@ -72,7 +73,9 @@ final class LaterAccounts {
       case Operation.OpenAccount(long accountId, int currency) ->
           openAccount(accountId, currency, 0);
       case Operation.ApproveFundingAccount _, Operation.ApproveCreditLimit _ -> {
-        Approval approval = new Approval(receipt.blockProof().header().epoch(), operation);
+        BlockHeader header = receipt.blockProof().header();
+        Approval approval =
+            new Approval(header.epoch() - (header.hasFlag(BlockHeader.REPLAY) ? 1 : 0), operation);
         laterApprovals.add(approval);
         approvers.merge(
             approval,

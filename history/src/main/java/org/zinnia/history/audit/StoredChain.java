@@ -204,6 +204,11 @@ public record StoredChain(FileChainStore store, EpochHistory history, EpochHisto
         newest != null
             && newest.getRank().height() >= saved.snapshot().getHeight()
             && newestHistory.hasHonestSigner(newest);
+    InvalidDataException.require(
+        isConfirmable || store.getLowestHeight() <= 1,
+        "only retired keys certify the snapshot at height %d, and the log lacks the blocks below height %d that would confirm it; use a later backup, or rejoin without one",
+        saved.snapshot().getHeight(),
+        store.getLowestHeight());
     Certificate checkpoint = newest != null && isConfirmable ? newest : saved.checkpoint();
     Ledger ledger = executeBlocks(isConfirmable ? saved : null, checkpoint.getRank().height());
     ChainChecker.verifyState(new CertifiedSnapshot(checkpoint, ledger.takeSnapshot()), history);
