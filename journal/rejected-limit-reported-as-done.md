@@ -7,7 +7,7 @@
 **Fix.** The command says that it did not set the limits, and why. Its hint asks for a repetition until the change is applied and final.
 
 **Rejected options.** Signing a higher version would undo the earlier change's values for every omitted option. Only a checkpoint proves those values; finding their receipt needs a scan of all later admin entries.
-Without checkpoints, a gateway's limits therefore still change only once. `gateway revoke` needs none.
+Without checkpoints, a gateway's limits therefore still change at most once. `gateway revoke` needs none.
 
 **Cost.** None.
 
