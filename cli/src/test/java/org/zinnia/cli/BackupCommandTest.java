@@ -182,7 +182,6 @@ class BackupCommandTest {
         .isOne();
   }
 
-  /** Returns the transfer's height once {@code machine} has a checkpoint at or above it. */
   /** A catch-up stores the certificate only when it reaches its target. */
   private void stopDuringCatchUp() throws IOException {
     var source = (FileChainStore) banks.getHost("bank0").getStore();
@@ -196,6 +195,7 @@ class BackupCommandTest {
     FileTrees.copyTree(directory.resolve("behind"), directory.resolve("bank0/data"));
   }
 
+  /** Returns the transfer's height once {@code machine} has a checkpoint at or above it. */
   private long payFinally(String machine) {
     String submit =
         "transfer submit --from 0:0 --to 1:0 --amount 7 --gateway 0:1 --key @bank0/gateway.key"
