@@ -349,7 +349,7 @@ class ExportAccountsTest {
             1_000,
             new Operation.ApproveFundingAccount(
                 Ids.createAccountId(0, 9000), Currency.parseCode("EUR"), 9000));
-    long height = 100_000 + 10 * bank;
+    long height = 100_000 + 10L * bank;
     var header =
         new BlockHeader(
             history.getChainId(),
