@@ -2,6 +2,7 @@ package org.zinnia.client;
 
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import org.zinnia.protocol.entry.Claims;
 import org.zinnia.protocol.entry.EntryContent;
@@ -20,6 +21,7 @@ final class ClaimSender implements Outbox.Handler {
   /** Long enough for several failovers. A claim after one of another branch gets no receipt. */
   private static final long ATTEMPT_TIMEOUT_MILLIS = 30_000;
 
+  private final Caller caller;
   private final ClientLoop loop;
   private final int gatewayId;
   private final int token;
@@ -30,6 +32,7 @@ final class ClaimSender implements Outbox.Handler {
   private Operation.@Nullable Claim claim;
 
   ClaimSender(Caller caller, Credentials credentials, int token, SequenceSurvey.Result survey) {
+    this.caller = caller;
     this.token = token;
     this.survey = survey;
     loop = caller.getLoop();
@@ -40,12 +43,26 @@ final class ClaimSender implements Outbox.Handler {
             caller,
             outbox,
             GatewayListener.NONE,
-            ReplicaSelector.completeOrder(
-                List.of(),
-                ReplicaSelector.countBanks(caller.getRuntime().getHistory(), gatewayId),
-                gatewayId),
+            shuffleBanks(caller, gatewayId, token),
             1,
             RECEIPT_TIMEOUT_MILLIS);
+  }
+
+  /**
+   * Returns a failover order that differs for each {@code token}, so that the same faulty replicas
+   * do not use up the timeout of every {@link SenderFence}.
+   */
+  static List<Integer> shuffleBanks(Caller caller, int gatewayId, int token) {
+    return ReplicaSelector.completeOrder(
+        List.of(), ReplicaSelector.countBanks(caller.getRuntime().getHistory(), gatewayId), token);
+  }
+
+  /** Asks all replicas at once, so a silent one causes no delay. Only on the caller's loop. */
+  static void requestReceipts(
+      Caller caller, int gatewayId, long sequence, Consumer<Receipt> onReceipt) {
+    for (int bank : caller.getRuntime().getHistory().getCommittee().getSeats().keySet()) {
+      SequenceSurvey.fetchReceipt(caller, bank, gatewayId, sequence).thenAccept(onReceipt);
+    }
   }
 
   /**
@@ -58,11 +75,6 @@ final class ClaimSender implements Outbox.Handler {
           sender.start();
           if (survey.appliedClaimSequence() < Claims.FIRST_SEQUENCE) {
             sendClaim(Claims.FIRST_SEQUENCE, Claims.NO_TOKEN);
-          } else {
-            Submission lookup =
-                createRequest(survey.appliedClaimSequence(), new Operation.Cancel());
-            lookup.isKnownUsed = true;
-            outbox.lookups.addSubmission(lookup);
           }
           runTasks(loop.getNowMillis() + ATTEMPT_TIMEOUT_MILLIS);
         });
@@ -74,9 +86,7 @@ final class ClaimSender implements Outbox.Handler {
     long sequence = receipt.content().sequence();
     Operation executed = receipt.content().operation();
     boolean isApplied = receipt.outcome() == Outcome.APPLIED;
-    if (claim == null && isApplied && executed instanceof Operation.Claim previous) {
-      sendClaim(sequence + 1, previous.token());
-    } else if (claim != null && !isApplied && !executed.equals(claim)) {
+    if (claim != null && !isApplied && !executed.equals(claim)) {
       // A survey does not count the rejected claims after the applied one.
       sendClaim(sequence + 1, claim.previousToken());
     } else {
@@ -100,14 +110,23 @@ final class ClaimSender implements Outbox.Handler {
   @Override
   public void onEpochChanged() {}
 
-  private void sendClaim(long sequence, int previousToken) {
-    claim = new Operation.Claim(previousToken, token, survey.nextSequence());
-    outbox.entries.addSubmission(createRequest(sequence, claim));
-    sender.scheduleFlush();
+  private void acceptPreviousReceipt(Receipt receipt) {
+    if (claim != null || result.isDone()) {
+      return;
+    }
+    if (receipt.outcome() == Outcome.APPLIED
+        && receipt.content().operation() instanceof Operation.Claim previous) {
+      sendClaim(receipt.content().sequence() + 1, previous.token());
+    } else {
+      result.complete(0L);
+    }
   }
 
-  private Submission createRequest(long sequence, Operation operation) {
-    return new Submission(null, new EntryContent(gatewayId, sequence, operation), false);
+  private void sendClaim(long sequence, int previousToken) {
+    claim = new Operation.Claim(previousToken, token, survey.nextSequence());
+    outbox.entries.addSubmission(
+        new Submission(null, new EntryContent(gatewayId, sequence, claim), false));
+    sender.scheduleFlush();
   }
 
   private void runTasks(long deadlineMillis) {
@@ -116,6 +135,10 @@ final class ClaimSender implements Outbox.Handler {
       sender.close();
       result.complete(0L);
     } else {
+      if (claim == null) {
+        requestReceipts(
+            caller, gatewayId, survey.appliedClaimSequence(), this::acceptPreviousReceipt);
+      }
       sender.runTasks(nowMillis);
       loop.scheduleAt(nowMillis + TICK_MILLIS, () -> runTasks(deadlineMillis));
     }

@@ -19,9 +19,11 @@ final class GapFiller {
     this.gatewayId = gatewayId;
   }
 
-  /** A replica has refused {@code sequence}, which this client sent, for its distance. */
+  /** A replica has refused {@code sequence} for its distance. A faulty one can name any number. */
   void fillGapsBelow(long sequence) {
-    if (isSurveying || caller.getLoop().getNowMillis() < nextSurveyMillis) {
+    if (isSurveying
+        || caller.getLoop().getNowMillis() < nextSurveyMillis
+        || !registry.hasSequence(sequence)) {
       return;
     }
     isSurveying = true;
@@ -34,10 +36,14 @@ final class GapFiller {
             });
   }
 
-  /** Only a number below a used one is a gap, so a wrong first number cancels nothing. */
+  /**
+   * Only a number below a used one, or one that an order table has skipped, is a gap. So a wrong
+   * first number cancels nothing.
+   */
   private void cancelUnused(SequenceSurvey.Result survey, long refusedSequence) {
     long start = survey.getFirstUnused();
-    long end = Math.min(survey.nextSequence(), start + Outbox.GAP_BOUND);
+    long gapEnd = Math.max(survey.nextSequence(), registry.getSkippedSequence());
+    long end = Math.min(gapEnd, start + Outbox.GAP_BOUND);
     for (long sequence = start;
         refusedSequence - start >= Outbox.GAP_BOUND && sequence < end;
         sequence++) {

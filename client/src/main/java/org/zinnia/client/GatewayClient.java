@@ -398,6 +398,14 @@ public final class GatewayClient implements AutoCloseable {
     loop.execute(() -> tracker.setClaimToken(token));
   }
 
+  /**
+   * For such a client, which must get the open orders in ascending order: it cancels the other
+   * unused numbers below {@code skippedSequence} once they keep an order beyond the gap bound.
+   */
+  void setSkippedSequence(long skippedSequence) {
+    registry.setSkippedSequence(skippedSequence);
+  }
+
   private void start() {
     if (journal != null && epochsFile != null) {
       try {

@@ -338,6 +338,7 @@ final class OrderSession implements AutoCloseable {
     if (token == Claims.NO_TOKEN
         || (claimSequence != 0 && claimSequence == used.appliedClaimSequence())) {
       isSending = true;
+      client.setSkippedSequence(startSkippedSequence);
       cursor = 0;
       return;
     }

@@ -56,7 +56,10 @@ final class SenderFence implements AutoCloseable {
       long skippedSequence,
       JournalBehindException loss) {
     this.skippedSequence = skippedSequence;
-    client = GatewayClient.builder(caller.getRuntime(), credentials).open();
+    client =
+        GatewayClient.builder(caller.getRuntime(), credentials)
+            .setFailoverOrder(ClaimSender.shuffleBanks(caller, credentials.gatewayId(), token))
+            .open();
     this.caller = caller;
     this.credentials = credentials;
     this.token = token;
@@ -136,10 +139,7 @@ final class SenderFence implements AutoCloseable {
   }
 
   private void requestReceipts(long sequence) {
-    for (int bank : caller.getRuntime().getHistory().getCommittee().getSeats().keySet()) {
-      SequenceSurvey.fetchReceipt(caller, bank, credentials.gatewayId(), sequence)
-          .thenAccept(this::acceptReceipt);
-    }
+    ClaimSender.requestReceipts(caller, credentials.gatewayId(), sequence, this::acceptReceipt);
   }
 
   /** After a recovery, the claim's number can belong to another claim. */

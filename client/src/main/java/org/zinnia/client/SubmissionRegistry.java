@@ -81,6 +81,7 @@ final class SubmissionRegistry {
   private final Set<Operation> openAborts = new HashSet<>();
   private boolean isJournalComplete;
   private long nextSequence;
+  private long skippedSequence;
   private @Nullable String closeCause;
 
   /**
@@ -402,6 +403,15 @@ final class SubmissionRegistry {
   /** Assigns no number below {@code sequence} from now on. */
   synchronized void skipSequences(long sequence) {
     nextSequence = Math.max(nextSequence, sequence);
+  }
+
+  /** No later order of the {@link OrderTable} gets a number below {@code sequence}. */
+  synchronized void setSkippedSequence(long sequence) {
+    skippedSequence = sequence;
+  }
+
+  synchronized long getSkippedSequence() {
+    return skippedSequence;
   }
 
   synchronized boolean hasSequence(long sequence) {

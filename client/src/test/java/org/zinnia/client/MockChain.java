@@ -48,6 +48,8 @@ final class MockChain {
 
   record Execution(BlockHeader header, Entry entry, Outcome outcome) {}
 
+  volatile boolean enforcesGapBound;
+
   private final List<Execution> executions = new ArrayList<>();
   private EpochHistory history;
   private int checkpointHeight;
@@ -194,7 +196,11 @@ final class MockChain {
     long sequence = entry.content().sequence();
     boolean isSkipped =
         (entry.epoch() < 0 && !passesFence(entry))
-            || (sequence > Claims.FIRST_SEQUENCE && findReceipt(sequence - 1) == null);
+            || (sequence > Claims.FIRST_SEQUENCE && findReceipt(sequence - 1) == null)
+            || (enforcesGapBound
+                && sequence < Claims.FIRST_SEQUENCE
+                && sequence >= Outbox.GAP_BOUND
+                && findReceipt(sequence - Outbox.GAP_BOUND) == null);
     if (!isSkipped && findReceipt(sequence) == null) {
       byte[] message =
           Entry.createSignedBytes(history.getChainId(), entry.epoch(), entry.content());

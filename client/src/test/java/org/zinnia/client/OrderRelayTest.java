@@ -400,6 +400,67 @@ class OrderRelayTest {
     assertThat(awaitLoss(reporter).getNextSequence()).isEqualTo(2);
   }
 
+  @ParameterizedTest
+  @ValueSource(ints = {0, 1, 2, 3})
+  void completesTheFenceInOneRunWhileAReplicaIsSilent(int silentBank) throws Exception {
+    Host host = loseOrdersAroundAGap();
+    cluster.setBehavior(MockReplica.Behavior.SILENT, silentBank);
+    cluster.replicas.get(silentBank).withholdsReceipts = true;
+
+    assertThat(awaitLoss(host, 11_000).getNextSequence()).isEqualTo(3);
+  }
+
+  /** At least one run in four succeeds, so all fail with a probability below 10^-12. */
+  @ParameterizedTest
+  @ValueSource(ints = {0, 1, 2, 3})
+  void completesTheFenceInSomeRunIfOnlyOneReplicaAcceptsEntries(int honestBank) throws Exception {
+    Host host = loseOrdersAroundAGap();
+    cluster.setBehavior(MockReplica.Behavior.SILENT, 0, 1, 2, 3);
+    cluster.setBehavior(MockReplica.Behavior.HONEST, honestBank);
+
+    assertThat(
+            LongStream.generate(() -> awaitLoss(host, 11_000).getNextSequence())
+                .limit(100)
+                .filter(nextSequence -> nextSequence != 0)
+                .findFirst())
+        .hasValue(3);
+  }
+
+  /** The mock chain is too slow for all cancels, so a new session follows the first ones. */
+  @Test
+  void paysAnOrderAfterASkipBeyondTheGapBound() throws Exception {
+    cluster.chain.enforcesGapBound = true;
+    addOrders(7);
+    skipSequences(Outbox.GAP_BOUND + 2);
+    addOrders(1);
+    var host = new Host();
+    for (int step = 0; step < 500 && cluster.chain.findReceipt(2) == null; step++) {
+      host.relay.pollDatabase();
+      host.process.runFor(20);
+    }
+    host.relay.closeSession();
+
+    finishOrders(host);
+
+    assertPaidOnce(7, 1);
+    assertThat(database.listBookings()).containsExactlyInAnyOrder("7 APPLIED", "1 APPLIED");
+  }
+
+  /** An open order below the skipped sequence number can be beyond the session's window. */
+  @Test
+  void cancelsNoSkippedSequenceAfterARefusalOfAnUnsentOne() {
+    try (var process = new SimulatedProcess(cluster)) {
+      var registry = new SubmissionRegistry(MockChain.GATEWAY_ID, null, 10, _ -> {});
+      registry.setSkippedSequence(10);
+      var caller = new Caller(process.runtime, MockChain.createCredentials());
+
+      new GapFiller(caller, registry, MockChain.GATEWAY_ID).fillGapsBelow(Outbox.GAP_BOUND);
+      process.runFor(1_000);
+
+      assertThat(registry.listSubmissions()).isEmpty();
+    }
+  }
+
   @Test
   void stopsSendingALostOrderAfterASkipThatNoRelayHasReported() throws Exception {
     var paused = new Host();
@@ -821,13 +882,27 @@ class OrderRelayTest {
     loseOrdersFrom(1);
   }
 
-  /** Certifies checkpoints until {@code host} throws, and ends its session as the relay does. */
+  /** The log has numbers 0 and 2, and the database only number 0. Returns their sender. */
+  private Host loseOrdersAroundAGap() throws Exception {
+    var host = new Host();
+    addOrders(7);
+    finishOrders(host);
+    host.relay.closeSession();
+    cluster.chain.executeEntry(signTransfer(2, 2));
+    return host;
+  }
+
   private JournalBehindException awaitLoss(Host host) {
+    return awaitLoss(host, 5_000);
+  }
+
+  /** Certifies checkpoints until {@code host} throws, and ends its session as the relay does. */
+  private JournalBehindException awaitLoss(Host host, long timeoutMillis) {
     var loss =
         assertThrows(
             JournalBehindException.class,
             () -> {
-              for (int step = 0; step < 20; step++) {
+              for (long millis = 0; millis < timeoutMillis; millis += 250) {
                 cluster.chain.certifyCheckpoint();
                 runHosts(250, host);
               }
