@@ -25,6 +25,7 @@ final class BlockTree implements Ancestry {
   static final BlockHeader ROOT = BlockHeader.createRoot(CHAIN_ID, 0, Instance.MAIN);
 
   private final Map<BlockId, BlockId> parents = new HashMap<>();
+  private final Map<BlockId, BlockHeader> justifyBlocks = new HashMap<>();
 
   static Certificate createCertificate(Statement statement) {
     return new Certificate(statement, BankSet.EMPTY, List.of());
@@ -84,7 +85,13 @@ final class BlockTree implements Ancestry {
             flags,
             parents.size());
     parents.put(header.computeId(), parent.computeId());
+    justifyBlocks.put(header.computeId(), justify);
     return header;
+  }
+
+  /** A root is its own justify block. */
+  BlockHeader getJustifyBlock(BlockHeader header) {
+    return justifyBlocks.getOrDefault(header.computeId(), header);
   }
 
   @Override

@@ -63,7 +63,9 @@ final class SignerDriver {
   }
 
   SignResult signPrepare(BlockHeader header) {
-    return signer.signPrepare(header, null, tree, votes::add);
+    BlockHeader justify = tree.getJustifyBlock(header);
+    return signer.signPrepare(
+        header, justify.height() == 0 ? null : BlockTree.createPrepared(justify), tree, votes::add);
   }
 
   SignResult signCommit(BlockHeader header) {
