@@ -39,16 +39,6 @@ final class TokenKey implements SigningKey {
   private final KeyUri uri;
   private final PublicKey publicKey;
 
-  private static final class MissingKeyException extends IllegalArgumentException {
-    private static final long serialVersionUID = 1;
-
-    MissingKeyException(String className) {
-      super(
-          "no %s Ed25519 key in the token matches; check object, id and pin-source"
-              .formatted(className));
-    }
-  }
-
   TokenKey(Cryptoki module, KeyUri uri) throws IOException {
     this.module = module;
     this.uri = uri;
@@ -85,12 +75,7 @@ final class TokenKey implements SigningKey {
         // The new session reports the cause if it persists.
       }
     }
-    try {
-      return signInSession(openSession(generation), message);
-    } catch (MissingKeyException exception) {
-      // The key existed, so the module may have listed the objects while the token was starting.
-      throw new IOException(exception.getMessage(), exception);
-    }
+    return signInSession(openSession(generation), message);
   }
 
   /** Verifies the result, because a label or a stale handle can denote another private key. */
@@ -166,7 +151,10 @@ final class TokenKey implements SigningKey {
     }
     long[] objects = module.findObjects(session, attributes);
     if (objects.length == 0) {
-      throw new MissingKeyException(className);
+      // A token that is starting can list no objects, so a retry may succeed.
+      throw new IOException(
+          "no %s Ed25519 key in the token matches%s; check object, id and pin-source"
+              .formatted(className, label == null ? "" : " object=" + uri.findText("object")));
     }
     if (objects.length > 1) {
       throw new IllegalArgumentException(

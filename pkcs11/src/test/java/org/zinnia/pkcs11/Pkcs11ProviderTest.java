@@ -81,7 +81,6 @@ class Pkcs11ProviderTest {
   @ParameterizedTest
   @CsvSource({
     "token=locked;object=replica, pin-value=secret-2, refuses the PIN",
-    "token=alpha;object=absent, pin-value=secret+1, no private Ed25519 key",
     "token=alpha;object=twin, pin-value=secret+1, several private keys",
     "object=replica, pin-value=secret+1, tokens match",
     "token=alpha, pin-value=secret+1, needs object or id",
@@ -114,6 +113,14 @@ class Pkcs11ProviderTest {
     assertThatThrownBy(() -> openKey("token=absent;object=replica", "pin-value=" + PIN))
         .isInstanceOf(IOException.class)
         .hasMessageContaining("no token");
+  }
+
+  @Test
+  void reportsAnAbsentKeyAsUnavailableWithoutRepeatingThePin() {
+    assertThatThrownBy(() -> openKey("token=alpha;object=absent", "pin-value=" + PIN))
+        .isInstanceOf(IOException.class)
+        .hasMessageContaining("no private Ed25519 key")
+        .hasMessageNotContaining("secret");
   }
 
   @Test
