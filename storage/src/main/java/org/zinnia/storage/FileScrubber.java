@@ -77,6 +77,7 @@ public final class FileScrubber {
     IntStream.rangeClosed(0, store.getSyncedSegment())
         .forEach(
             segment -> checks.put(segments.getLocalPath(segment), () -> checkSegment(segment)));
+    checks.put(directory.getFormatFile(), () -> store.changeFiles(this::checkFormatFile));
     checks.put(directory.getSnapshotDirectory(), store::replaceCorruptSnapshots);
     NavigableMap<String, FailureLatch.FileTask> checksByName = new TreeMap<>();
     checks.forEach(
@@ -94,6 +95,25 @@ public final class FileScrubber {
           missing.size(),
           segments.findPath(missing.getFirst()));
     }
+  }
+
+  private void checkFormatFile() throws IOException {
+    String cause;
+    try {
+      if (directory.readChainId().equals(store.getChainId())) {
+        return;
+      }
+      cause = "it names another chain id";
+    } catch (IOException exception) {
+      // The file would turn an empty mount point into a data directory.
+      if (!Files.isDirectory(directory.getLogDirectory())) {
+        throw exception;
+      }
+      cause = exception.toString();
+    }
+    store.getMetrics().corruptionCount.increment();
+    LOGGER.error("{} is damaged; replacing it: {}", directory.getFormatFile(), cause);
+    directory.writeFormatFile(segments.disk(), store.getChainId());
   }
 
   /** Checks the table of {@code segment}, and {@code sequenceFile} of that table if it is given. */

@@ -45,7 +45,10 @@ class FileScrubberTest {
     OPEN_SEGMENT,
     TABLE,
     DELETED_TABLE,
-    SNAPSHOT
+    SNAPSHOT,
+    FORMAT_NAME,
+    FORMAT_CHAIN_ID,
+    DELETED_FORMAT
   }
 
   @TempDir Path directory;
@@ -86,6 +89,10 @@ class FileScrubberTest {
         case TABLE -> flipBit(listFiles(data.resolve("index")).getFirst(), 100);
         case DELETED_TABLE -> Files.delete(listFiles(data.resolve("index")).getFirst());
         case SNAPSHOT -> flipBit(listFiles(data.resolve("snapshots")).getFirst(), 100);
+        case FORMAT_NAME -> flipBit(data.resolve("FORMAT"), 3);
+        case FORMAT_CHAIN_ID ->
+            Files.writeString(data.resolve("FORMAT"), "zinnia-data 3 " + "ab".repeat(32) + "\n");
+        case DELETED_FORMAT -> Files.delete(data.resolve("FORMAT"));
       }
 
       scrubUntilIntact(store);
