@@ -202,6 +202,11 @@ public final class Replica {
     return parts.batchPool.getBatch(digest) != null;
   }
 
+  /** Returns whether one of the latest blocks has the batch, so that no block may repeat it yet. */
+  public boolean isBatchRecentlyCommitted(Digest digest) {
+    return parts.batchPool.isKnown(digest) && !isBatchPending(digest);
+  }
+
   /** Returns how many more entries the host should submit now, to avoid an overload. Any thread. */
   public int getSubmissionCapacity() {
     return parts.dissemination.getSubmissionCapacity();

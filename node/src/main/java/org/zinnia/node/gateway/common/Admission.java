@@ -1,7 +1,7 @@
 package org.zinnia.node.gateway.common;
 
-import java.util.Arrays;
 import java.util.Objects;
+import java.util.function.IntFunction;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 import org.zinnia.client.grpc.Wire;
@@ -21,17 +21,34 @@ public record Admission(
     @Nullable Outcome[] skipReasons, Wire.Refusal.@Nullable Reason batchRefusal) {
   /** Submits the entries that the ledger would not skip. Runs on the core thread. */
   public static Admission admitEntries(Replica replica, Batch candidates) {
+    return admitEntries(replica, candidates, _ -> null);
+  }
+
+  /** Also withholds each entry for whose index {@code earlierSkipReasons} is not null. */
+  public static Admission admitEntries(
+      Replica replica, Batch candidates, IntFunction<@Nullable Outcome> earlierSkipReasons) {
     @Nullable Outcome[] skipReasons = new Outcome[candidates.getEntryCount()];
     if (replica.getBank() < 0) {
       return new Admission(skipReasons, Wire.Refusal.Reason.REASON_NOT_WRITABLE);
     }
-    Arrays.setAll(skipReasons, index -> replica.checkAdmission(candidates, index));
+    for (int index = 0; index < skipReasons.length; index++) {
+      Outcome skipReason = replica.checkAdmission(candidates, index);
+      skipReasons[index] = skipReason != null ? skipReason : earlierSkipReasons.apply(index);
+    }
     int[] admitted =
         IntStream.range(0, skipReasons.length)
             .filter(index -> skipReasons[index] == null)
             .toArray();
-    if (admitted.length == 0
-        || replica.submitBatch(selectEntries(candidates, admitted, replica.getBank()))) {
+    if (admitted.length == 0) {
+      return new Admission(skipReasons, null);
+    }
+    Batch batch = selectEntries(candidates, admitted, replica.getBank());
+    if (replica.submitBatch(batch)) {
+      return new Admission(skipReasons, null);
+    }
+    if (replica.isBatchRecentlyCommitted(batch.getDigest())) {
+      // Its block has skipped every entry, because the numbers are still unused.
+      IntStream.of(admitted).forEach(index -> skipReasons[index] = Outcome.SKIPPED_DEFERRED);
       return new Admission(skipReasons, null);
     }
     return new Admission(
@@ -54,6 +71,7 @@ public record Admission(
       case SKIPPED_SEQUENCE_GAP -> Wire.Refusal.Reason.REASON_SEQUENCE_GAP;
       case SKIPPED_UNKNOWN_KEY -> Wire.Refusal.Reason.REASON_UNKNOWN_KEY;
       case SKIPPED_BANK_SUSPENDED -> Wire.Refusal.Reason.REASON_BANK_SUSPENDED;
+      case SKIPPED_DEFERRED -> Wire.Refusal.Reason.REASON_EXPIRED;
       default -> Wire.Refusal.Reason.REASON_INVALID_SIGNATURE;
     };
   }

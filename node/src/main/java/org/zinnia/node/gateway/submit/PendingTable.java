@@ -240,6 +240,13 @@ final class PendingTable {
     return batched.isEmpty() ? 0 : nowMillis - batched.element().stageStartMillis;
   }
 
+  List<PendingEntry> listQueuedEntries(int gatewayId) {
+    GatewayEntries entries = byGateway.get(gatewayId);
+    return entries == null || entries.getCount(Stage.QUEUED) == 0
+        ? List.of()
+        : entries.queue.stream().filter(this::isPending).toList();
+  }
+
   List<PendingEntry> listEntries(Predicate<PendingEntry> filter) {
     return byGateway.values().stream()
         .flatMap(entries -> entries.bySequence.values().stream())

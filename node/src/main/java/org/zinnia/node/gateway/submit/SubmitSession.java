@@ -8,6 +8,7 @@ import org.jspecify.annotations.Nullable;
 import org.zinnia.client.grpc.Wire;
 import org.zinnia.node.gateway.common.Principal;
 import org.zinnia.node.gateway.common.ReplicaViews;
+import org.zinnia.protocol.entry.Outcome;
 import org.zinnia.protocol.epoch.EpochHistory;
 
 /**
@@ -51,6 +52,15 @@ public final class SubmitSession implements StreamObserver<Wire.SubmitRequest> {
 
   /** The cause of the first refusal in {@link #round}. */
   private Wire.Refusal.@Nullable Reason roundRefusal;
+
+  /** How many entries that keep their order are on their way to the core or back. */
+  private int unadmittedCount;
+
+  /**
+   * Why the ledger has refused one of them. It stands in for {@link #roundRefusal} until that
+   * refusal is back. The core thread sets it, and the intake thread clears it.
+   */
+  private volatile @Nullable Outcome skipReason;
 
   private boolean isRedirected;
   private boolean isOverCapacity;
@@ -136,6 +146,29 @@ public final class SubmitSession implements StreamObserver<Wire.SubmitRequest> {
     return roundRefusal;
   }
 
+  boolean isOrderKept() {
+    return round > 0;
+  }
+
+  void addUnadmittedCount(int difference) {
+    unadmittedCount += difference;
+    if (unadmittedCount == 0) {
+      skipReason = null;
+    }
+  }
+
+  /** Runs on the core thread. */
+  @Nullable Outcome getSkipReason() {
+    return skipReason;
+  }
+
+  /** Runs on the core thread. */
+  void recordSkipReason(Outcome reason) {
+    if (skipReason == null) {
+      skipReason = reason;
+    }
+  }
+
   /**
    * Makes the overload refusals of this request, or of its round, name a long pause, which
    * redirects the caller.
@@ -184,7 +217,7 @@ public final class SubmitSession implements StreamObserver<Wire.SubmitRequest> {
 
   /** Refuses the rest of the round, which would overtake a refused entry. */
   void recordEntryRefusal(Wire.Refusal.Reason reason) {
-    if (round > 0 && roundRefusal == null) {
+    if (isOrderKept() && roundRefusal == null) {
       roundRefusal = reason;
     }
   }

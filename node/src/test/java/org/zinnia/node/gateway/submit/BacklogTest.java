@@ -11,10 +11,13 @@ import java.nio.file.Path;
 import java.util.ArrayDeque;
 import java.util.List;
 import java.util.Queue;
+import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.LinkedBlockingQueue;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicReference;
+import java.util.function.BiConsumer;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
@@ -32,6 +35,7 @@ import org.zinnia.consensus.api.ReplicaState;
 import org.zinnia.consensus.api.ReplicaStatus;
 import org.zinnia.ledger.api.BlockSource;
 import org.zinnia.node.TestCluster;
+import org.zinnia.node.gateway.common.Admission;
 import org.zinnia.node.gateway.common.BacklogPhase;
 import org.zinnia.node.gateway.common.ChainAccess;
 import org.zinnia.node.gateway.common.Principal;
@@ -306,6 +310,59 @@ class BacklogTest {
   @ParameterizedTest(name = "isQueued={0}")
   @ValueSource(booleans = {false, true})
   void letsNoEntryOvertakeABatchThatTheCoreRefuses(boolean isQueued) throws InterruptedException {
+    assertNoOvertaking(
+        isQueued,
+        (batcher, sender) -> {
+          batcher.addRequest(sender, createRequest(1, 2).build(), Batcher.Mode.WRITING, 0, 0);
+          // The core refuses only this batch, because of its epoch.
+          batcher.flushRequests(1);
+        });
+  }
+
+  /** The ledger's state can change between two batches, as it does when a suspension ends. */
+  @ParameterizedTest(name = "isQueued={0}")
+  @ValueSource(booleans = {false, true})
+  void letsNoEntryOvertakeAnEntryThatTheLedgerRefuses(boolean isQueued)
+      throws InterruptedException {
+    assertNoOvertaking(
+        isQueued,
+        (batcher, sender) -> {
+          var beyondWindow = createRequest(100_000, 100_001).build();
+          sender.recordRequest(beyondWindow);
+          batcher.addRequest(sender, beyondWindow, Batcher.Mode.WRITING, 0, 0);
+          batcher.flushRequests(0);
+        });
+  }
+
+  @Test
+  void reportsARepeatedBatchWhoseEntryWasSkippedAsExpired() {
+    var lateTransfer =
+        new Operation.Transfer(
+            Ids.createAccountId(0, 0), Ids.createAccountId(0, 1), 1, new UUID(0, 1), 1L);
+    var entry =
+        Entry.sign(
+            cluster.network.genesis().computeChainId(),
+            0,
+            new EntryContent(GATEWAY_ID, 1, lateTransfer),
+            cluster.network.banks().getFirst().gatewayKey());
+    Batch batch = Batch.of(0, 0, List.of(entry));
+    host.getGatewayKeys().checkSignatures(batch);
+    var admission = new AtomicReference<Admission>();
+
+    waitUntil(
+        "the refusal of the committed batch",
+        () -> {
+          admission.set(host.callReplica(replica -> Admission.admitEntries(replica, batch)).join());
+          return admission.get().findRefusal(0) != null;
+        });
+
+    assertThat(admission.get().findRefusal(0)).isEqualTo(Wire.Refusal.Reason.REASON_EXPIRED);
+    assertThat(admission.get().batchRefusal()).isNull();
+  }
+
+  private void assertNoOvertaking(
+      boolean isQueued, BiConsumer<Batcher, SubmitSession> submitRefusedEntry)
+      throws InterruptedException {
     var tasks = new LinkedBlockingQueue<Runnable>();
     var pending = new PendingTable();
     var sessions = new SessionTable(new ReplicaViews(host));
@@ -323,9 +380,7 @@ class BacklogTest {
     var corePause = host.runOnCore(_ -> resumeCore.join());
 
     try {
-      batcher.addRequest(sender, createRequest(1, 2).build(), Batcher.Mode.WRITING, 0, 0);
-      // The core refuses only this batch, because of its epoch.
-      batcher.flushRequests(1);
+      submitRefusedEntry.accept(batcher, sender);
       batcher.addRequest(sender, createRequest(2, 3).build(), Batcher.Mode.WRITING, 0, 0);
       batcher.flushRequests(0);
     } finally {
@@ -343,6 +398,8 @@ class BacklogTest {
     sender.recordRequest(retry);
     pending.startInterval(512, false);
     batcher.addRequest(sender, retry, Batcher.Mode.WRITING, 0, 0);
+    batcher.flushRequests(0);
+    tasks.take().run();
     assertThat(pending.listEntries(_ -> true)).hasSize(2);
   }
 
