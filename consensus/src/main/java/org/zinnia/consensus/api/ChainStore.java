@@ -1,5 +1,6 @@
 package org.zinnia.consensus.api;
 
+import java.io.UncheckedIOException;
 import java.util.List;
 import java.util.function.Function;
 import java.util.function.LongSupplier;
@@ -18,9 +19,9 @@ import org.zinnia.protocol.hash.MerkleFrontier;
 /**
  * The replica's blocks and small documents. One thread writes; any thread may read, and sees every
  * completed write. A write is durable only after {@link Environment#syncStorage}. After a crash the
- * store holds a prefix of its writes. An I/O failure throws {@link java.io.UncheckedIOException}. A
- * block whose read fails is unavailable and is listed as damaged until it is stored again. No block
- * is ever deleted.
+ * store holds a prefix of its writes. An I/O failure throws {@link UncheckedIOException}. A block
+ * whose read fails is unavailable and is listed as damaged until it is stored again. No block is
+ * ever deleted.
  */
 public interface ChainStore extends BlockSource {
   /**
@@ -96,6 +97,22 @@ public interface ChainStore extends BlockSource {
    */
   @Override
   long findEntryHeight(int gatewayId, long sequence);
+
+  /**
+   * Like {@link #findEntryHeight}, but returns {@link #PENDING_HEIGHT} instead of throwing if the
+   * archive is not mounted or has not answered.
+   */
+  default long findEntryHeightOrPending(int gatewayId, long sequence) {
+    try {
+      return findEntryHeight(gatewayId, sequence);
+    } catch (UncheckedIOException exception) {
+      if (readEntryHeight(gatewayId, sequence) instanceof StoreRead.Unavailable<Long> unavailable
+          && unavailable.cause() == StoreRead.Cause.ARCHIVE_MISSING) {
+        return PENDING_HEIGHT;
+      }
+      throw exception;
+    }
+  }
 
   /** Like {@link #findEntryHeight}, but absent only if the index covers every committed block. */
   default StoreRead<Long> readEntryHeight(int gatewayId, long sequence) {

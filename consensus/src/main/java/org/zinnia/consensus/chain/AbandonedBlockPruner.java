@@ -89,7 +89,9 @@ public final class AbandonedBlockPruner {
             store,
             tip,
             (batch, index, outcome, _) -> {
-              if (store.findEntryHeight(batch.getGatewayId(index), batch.getSequence(index)) < 0) {
+              if (store.findEntryHeightOrPending(
+                      batch.getGatewayId(index), batch.getSequence(index))
+                  < 0) {
                 missingResults.add(batch.getEntry(index).content().hashResult(outcome));
               }
             });
@@ -109,7 +111,8 @@ public final class AbandonedBlockPruner {
             (batch, index, outcome, _) -> {
               missingResults.add(batch.getEntry(index).content().hashResult(outcome));
               heights.add(
-                  store.findEntryHeight(batch.getGatewayId(index), batch.getSequence(index)));
+                  store.findEntryHeightOrPending(
+                      batch.getGatewayId(index), batch.getSequence(index)));
             });
     if (!isReadable) {
       return Verdict.INCOMPLETE;

@@ -1,6 +1,5 @@
 package org.zinnia.consensus.sync;
 
-import java.io.UncheckedIOException;
 import java.util.Collections;
 import java.util.Comparator;
 import java.util.HashMap;
@@ -16,7 +15,6 @@ import org.zinnia.consensus.context.ReplicaContext;
 import org.zinnia.consensus.message.SyncMessage.EntryHeightRequest;
 import org.zinnia.consensus.message.SyncMessage.EntryHeightResponse;
 import org.zinnia.ledger.api.BlockSource;
-import org.zinnia.ledger.api.StoreRead;
 import org.zinnia.protocol.block.FullBlock;
 import org.zinnia.protocol.chain.BlockHeader;
 import org.zinnia.protocol.chain.BlockId;
@@ -55,7 +53,8 @@ public final class EntryHeightFetcher implements BlockSource {
   public long findEntryHeight(int gatewayId, long sequence) {
     EntryId id = new EntryId(gatewayId, sequence);
     Long agreedHeight = agreedHeights.get(id);
-    long height = agreedHeight == null ? findStoredHeight(id) : agreedHeight;
+    long height =
+        agreedHeight == null ? store.findEntryHeightOrPending(gatewayId, sequence) : agreedHeight;
     if (height == PENDING_HEIGHT) {
       neededIds.add(id);
     }
@@ -129,20 +128,6 @@ public final class EntryHeightFetcher implements BlockSource {
       context
           .getPeers()
           .broadcast(new EntryHeightRequest(context.getEpoch(), id.gatewayId, id.sequence));
-    }
-  }
-
-  /** The store throws if it has waited for the archive in vain, as it does during a start. */
-  private long findStoredHeight(EntryId id) {
-    try {
-      return store.findEntryHeight(id.gatewayId, id.sequence);
-    } catch (UncheckedIOException exception) {
-      if (store.readEntryHeight(id.gatewayId, id.sequence)
-              instanceof StoreRead.Unavailable<Long> unavailable
-          && unavailable.cause() == StoreRead.Cause.ARCHIVE_MISSING) {
-        return PENDING_HEIGHT;
-      }
-      throw exception;
     }
   }
 }

@@ -37,6 +37,7 @@ public final class MemoryDisk implements ChainStore {
   private int durableWriteCount;
   private int stallMillis;
   private boolean isEntryIndexArchived;
+  private boolean isEntryIndexUnmounted;
   private @Nullable BlockId unreadableIndexEntry;
   private long committedReadCount;
   private byte @Nullable [] signerState;
@@ -282,12 +283,15 @@ public final class MemoryDisk implements ChainStore {
 
   @Override
   public long findEntryHeight(int gatewayId, long sequence) {
+    if (isEntryIndexUnmounted) {
+      throw new UncheckedIOException(new IOException("the entry index is not mounted"));
+    }
     return isEntryIndexArchived ? PENDING_HEIGHT : content.findEntryHeight(gatewayId, sequence);
   }
 
   @Override
   public StoreRead<Long> readEntryHeight(int gatewayId, long sequence, long firstHeight) {
-    return isEntryIndexArchived
+    return isEntryIndexArchived || isEntryIndexUnmounted
         ? new StoreRead.Unavailable<>(
             StoreRead.Cause.ARCHIVE_MISSING, "the entry index is archived")
         : ChainStore.super.readEntryHeight(gatewayId, sequence, firstHeight);
@@ -296,6 +300,11 @@ public final class MemoryDisk implements ChainStore {
   /** An archived entry index is in an object store that does not answer. */
   public void setEntryIndexArchived(boolean isArchived) {
     isEntryIndexArchived = isArchived;
+  }
+
+  /** An unmounted entry index is in an archive directory, so a lookup throws. */
+  public void setEntryIndexUnmounted(boolean isUnmounted) {
+    isEntryIndexUnmounted = isUnmounted;
   }
 
   @Override
