@@ -14,7 +14,7 @@ the link moves to TCP. After this, or heavy loss, it returns only after a `Throu
 An independent test with round trips of 280 ms, 3% loss and 4,000 transfers a second then had a median latency of at least 7.8 s instead of 0.66 s.
 Trials of 3 s with pauses of 10 s came back too late for `LinkProtocolTest.fallsBackToTcpAndReturns`. A trial that stops at a growing delay was not built, since TCP itself causes one on a shared uplink.
 
-**Cost.** A link offers about 56 kB/s of probes while a limit lasts. A path under 64 kB/s for both protocols now uses TCP when it is full. A limit above that rate is treated as an overload.
+**Cost.** A link offered about 56 kB/s of probes while a limit lasted, until [a later fix](udp-trials-starved-tcp.md). A path under 64 kB/s for both protocols now uses TCP when it is full. A limit above that rate is treated as an overload.
 A limit that allows bursts of over 96 kB can pass the trial, and then the backoff applies as before.
 
 **Test.** `ThrottledPathTest`.

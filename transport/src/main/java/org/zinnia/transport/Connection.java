@@ -25,6 +25,7 @@ import org.zinnia.transport.api.LinkStatistics;
 import org.zinnia.transport.api.TransportSetup;
 import org.zinnia.transport.datagram.LinkOutput;
 import org.zinnia.transport.datagram.LinkProtocol;
+import org.zinnia.transport.datagram.TrialScheduler;
 import org.zinnia.transport.tcp.HandshakeListener;
 import org.zinnia.transport.tcp.Preface;
 
@@ -72,6 +73,7 @@ final class Connection extends SimpleChannelInboundHandler<ByteBuf>
       int bank,
       int remotePort,
       FrameReceiver<?> receiver,
+      TrialScheduler trialScheduler,
       BiConsumer<Connection, Boolean> onPathChanged,
       Predicate<Connection> ownsDatagramAddress) {
     this.ownsDatagramAddress = ownsDatagramAddress;
@@ -88,6 +90,7 @@ final class Connection extends SimpleChannelInboundHandler<ByteBuf>
             localPreface.getSecret(),
             handshake.remotePreface().getSecret(),
             this,
+            trialScheduler,
             MonotonicClock.getMicros());
     stream = new PacketStream(channel, this::onWritable);
     remoteDatagramAddress = replacePort((InetSocketAddress) channel.remoteAddress(), remotePort);

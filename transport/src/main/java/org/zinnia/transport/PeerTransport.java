@@ -25,6 +25,7 @@ import org.zinnia.transport.api.TransportCounters;
 import org.zinnia.transport.api.TransportListener;
 import org.zinnia.transport.api.TransportSetup;
 import org.zinnia.transport.api.TransportStatus;
+import org.zinnia.transport.datagram.TrialScheduler;
 import org.zinnia.transport.datagram.UplinkLimit;
 import org.zinnia.transport.tcp.HandshakeListener;
 import org.zinnia.transport.tcp.PeerSockets;
@@ -50,6 +51,7 @@ public final class PeerTransport implements TransportStatus {
   private final PublicKey localKey;
   private final PeerSockets sockets;
   private final SharedLimits limits;
+  private final TrialScheduler trialScheduler = new TrialScheduler();
   private final Map<EventExecutor, FrameSender> senders = new HashMap<>();
   private final Map<EventExecutor, FrameReceiver<?>> receivers = new HashMap<>();
   private final Map<PublicKey, Connection> connections = new ConcurrentHashMap<>();
@@ -304,6 +306,7 @@ public final class PeerTransport implements TransportStatus {
               directory.verifyIdentity(result.identity()),
               selectRemotePort(result),
               Objects.requireNonNull(receivers.get(channel.eventLoop())),
+              trialScheduler,
               (changed, isUp) -> runOnCore(() -> reportPath(changed, isUp)),
               PeerTransport.this::ownsDatagramAddress);
       setup.socketHook().initializeChannel(key, channel);

@@ -37,6 +37,7 @@ final class DatagramPath {
   final RoundTripEstimator roundTrip = new RoundTripEstimator();
 
   private final ArrayDeque<SentPacket> sentPackets = new ArrayDeque<>();
+  private final TrialScheduler trialScheduler;
   private CongestionController controller;
   private boolean isUsable;
   private long nextPacketNumber;
@@ -60,7 +61,8 @@ final class DatagramPath {
   private long lostPacketCount;
   private long reductionCount;
 
-  DatagramPath(long firstPacketNumber, long nowMicros) {
+  DatagramPath(TrialScheduler trialScheduler, long firstPacketNumber, long nowMicros) {
+    this.trialScheduler = trialScheduler;
     nextPacketNumber = firstPacketNumber;
     largestAcknowledged = firstPacketNumber - 1;
     controller = new CongestionController(roundTrip, nowMicros);
@@ -94,8 +96,8 @@ final class DatagramPath {
         sentPackets.remove();
       }
     }
-    if (trial != null) {
-      trial.updateTime(nowMicros);
+    if (trial != null && isEliciting) {
+      trial.recordProbe();
     }
     if (isEliciting) {
       lastElicitingMicros = nowMicros;
@@ -108,6 +110,17 @@ final class DatagramPath {
                   MAXIMUM_PING_INTERVAL_MICROS);
     }
     return number;
+  }
+
+  boolean isAwaitingTrial(long nowMicros) {
+    return trial != null && nowMicros < trial.getStartMicros();
+  }
+
+  /** Call this before {@link #getPingMicros}. */
+  void updateTrial(long nowMicros) {
+    if (trial != null) {
+      trial.updateTime(roundTrip.getMinimumMicros(), nowMicros);
+    }
   }
 
   /**
@@ -174,7 +187,7 @@ final class DatagramPath {
       backoffMicros = MINIMUM_BACKOFF_MICROS;
     }
     if (isDegraded) {
-      trial = new ThroughputTrial(nowMicros + backoffMicros);
+      trial = new ThroughputTrial(trialScheduler, nowMicros + backoffMicros);
       backoffMicros = Math.min(2 * backoffMicros, MAXIMUM_BACKOFF_MICROS);
     }
     sentPackets.clear();
@@ -183,11 +196,15 @@ final class DatagramPath {
   private void recordProgress(long largest, int receivedCount, long delayMicros, long nowMicros) {
     long byteCount = 0;
     long bulkByteCount = 0;
+    int trialPacketCount = 0;
     while (!sentPackets.isEmpty() && sentPackets.element().number <= largest) {
       SentPacket packet = sentPackets.remove();
       byteCount += packet.byteCount;
       bulkByteCount += packet.bulkByteCount;
       largestAcknowledgedSentMicros = packet.sentMicros;
+      if (trial != null && packet.sentMicros >= trial.getStartMicros()) {
+        trialPacketCount++;
+      }
     }
     roundTrip.addSample(
         Math.max(1, nowMicros - largestAcknowledgedSentMicros - delayMicros), nowMicros);
@@ -212,7 +229,8 @@ final class DatagramPath {
     } else if (!isUsable
         && (trial == null
             ? largestAcknowledgedSentMicros >= probeResumeMicros
-            : trial.recordDelivery(packetCount - lostCount, largestAcknowledgedSentMicros))) {
+            : trialPacketCount > 0
+                && trial.recordDelivery(Math.max(0, trialPacketCount - lostCount)))) {
       trial = null;
       isUsable = true;
       usableSinceMicros = nowMicros;

@@ -57,20 +57,28 @@ public final class LinkProtocol {
   private long fallbackCount;
 
   /** Each secret must be random, and used for one direction of one connection only. */
-  public LinkProtocol(byte[] sendSecret, byte[] receiveSecret, LinkOutput output, long nowMicros) {
-    this(sendSecret, receiveSecret, output, 0, nowMicros);
+  public LinkProtocol(
+      byte[] sendSecret,
+      byte[] receiveSecret,
+      LinkOutput output,
+      TrialScheduler trialScheduler,
+      long nowMicros) {
+    this(sendSecret, receiveSecret, output, trialScheduler, 0, nowMicros);
   }
 
   LinkProtocol(
       byte[] sendSecret,
       byte[] receiveSecret,
       LinkOutput output,
+      TrialScheduler trialScheduler,
       long skippedPacketCount,
       long nowMicros) {
     this.output = output;
     receiveCipher = new PacketCipher(receiveSecret);
     PacketCipher sendCipher = new PacketCipher(sendSecret);
-    path = new DatagramPath(sendCipher.getFirstPacketNumber() + skippedPacketCount, nowMicros);
+    path =
+        new DatagramPath(
+            trialScheduler, sendCipher.getFirstPacketNumber() + skippedPacketCount, nowMicros);
     writer = new PacketWriter(path, sendCipher, output);
   }
 
@@ -156,6 +164,7 @@ public final class LinkProtocol {
   public long sendPackets(long nowMicros) {
     writer.setTime(nowMicros);
     detectPathFailure(nowMicros);
+    path.updateTrial(nowMicros);
     for (ReceiveStream stream : receiveStreams) {
       if (stream.hasWindowUpdate()) {
         acknowledger.recordWindowUpdate(nowMicros);

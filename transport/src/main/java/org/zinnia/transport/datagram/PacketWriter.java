@@ -83,11 +83,16 @@ final class PacketWriter implements FrameSink {
     }
   }
 
-  /** Sends the open packet over UDP at full size, so that an acknowledgement proves the MTU. */
+  /**
+   * Sends the open packet over UDP at full size, so that an acknowledgement proves the MTU. Between
+   * trials nothing is measured, so the packet is not padded.
+   */
   void finishProbe() {
     if (packet.position() > 0) {
-      Arrays.fill(packet.array(), packet.position(), packet.capacity(), Frames.PADDING);
-      packet.position(packet.capacity());
+      if (!path.isAwaitingTrial(nowMicros)) {
+        Arrays.fill(packet.array(), packet.position(), packet.capacity(), Frames.PADDING);
+        packet.position(packet.capacity());
+      }
       sendDatagram();
     }
   }

@@ -16,7 +16,8 @@ class FaultyPeerTest implements LinkOutput {
   private static final int END = 0x4000;
 
   private final PacketCipher cipher = new PacketCipher(PEER_SECRET);
-  private final LinkProtocol protocol = new LinkProtocol(createSecret(), PEER_SECRET, this, 0);
+  private final LinkProtocol protocol =
+      new LinkProtocol(createSecret(), PEER_SECRET, this, new TrialScheduler(), 0);
   private long nextNumber = cipher.getFirstPacketNumber();
   private long nowMicros;
   private long lastSentNumber;

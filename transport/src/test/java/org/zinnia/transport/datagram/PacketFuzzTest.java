@@ -56,7 +56,12 @@ class PacketFuzzTest {
       random = network.random;
       mutationRate = random.nextBoolean() ? 0.03 : 0.3;
       protocol =
-          new LinkProtocol(createSecret(sendSecretByte), createSecret(receiveSecretByte), this, 0);
+          new LinkProtocol(
+              createSecret(sendSecretByte),
+              createSecret(receiveSecretByte),
+              this,
+              new TrialScheduler(),
+              0);
       decryptor = new PacketCipher(createSecret(sendSecretByte));
       encryptor = new PacketCipher(createSecret(sendSecretByte));
     }

@@ -49,13 +49,22 @@ final class SimulatedLink {
   }
 
   SimulatedLink(SimulatedNetwork network, long roundTripMillis, long skippedPacketCount) {
+    this(network, roundTripMillis, skippedPacketCount, new TrialScheduler());
+  }
+
+  /** Links with the same {@code firstScheduler} have their first ends on one node. */
+  SimulatedLink(
+      SimulatedNetwork network,
+      long roundTripMillis,
+      long skippedPacketCount,
+      TrialScheduler firstScheduler) {
     this.network = network;
     byte[] firstSecret = new byte[PacketCipher.SECRET_LENGTH];
     byte[] secondSecret = new byte[PacketCipher.SECRET_LENGTH];
     network.random.nextBytes(firstSecret);
     network.random.nextBytes(secondSecret);
-    first = new End(firstSecret, secondSecret, skippedPacketCount);
-    second = new End(secondSecret, firstSecret, skippedPacketCount);
+    first = new End(firstSecret, secondSecret, firstScheduler, skippedPacketCount);
+    second = new End(secondSecret, firstSecret, new TrialScheduler(), skippedPacketCount);
     first.peer = second;
     second.peer = first;
     configurePaths(path -> path.delayMicros = roundTripMillis * 500);
@@ -81,9 +90,14 @@ final class SimulatedLink {
     private int unsentStreamBytes;
     private long streamArrivalMicros;
 
-    private End(byte[] sendSecret, byte[] receiveSecret, long skippedPacketCount) {
+    private End(
+        byte[] sendSecret,
+        byte[] receiveSecret,
+        TrialScheduler scheduler,
+        long skippedPacketCount) {
       protocol =
-          new LinkProtocol(sendSecret, receiveSecret, this, skippedPacketCount, network.nowMicros);
+          new LinkProtocol(
+              sendSecret, receiveSecret, this, scheduler, skippedPacketCount, network.nowMicros);
       Arrays.stream(Lane.values()).forEach(lane -> deliveries.put(lane, new ArrayList<>()));
     }
 

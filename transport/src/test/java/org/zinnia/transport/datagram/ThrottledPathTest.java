@@ -2,6 +2,10 @@ package org.zinnia.transport.datagram;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -73,6 +77,35 @@ class ThrottledPathTest {
     network.runFor(10_000);
 
     assertThat(link.first.protocol.usesDatagrams()).isTrue();
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {6, 30})
+  void boundsTheProbesOfAllLinksOfANode(int linkCount) {
+    var scheduler = new TrialScheduler();
+    List<SimulatedLink> links = new ArrayList<>();
+    for (int index = 0; index < linkCount; index++) {
+      links.add(new SimulatedLink(network, 40, 0, scheduler));
+    }
+    network.runFor(1_000);
+    for (SimulatedLink throttled : links) {
+      throttled.first.path.bottleneck = network.new Bottleneck(0.064, 500);
+      network.repeat(40, 80_000, () -> throttled.first.sendMessage(Lane.CONTROL, 500));
+    }
+    network.runFor(20_000);
+    Map<Long, Integer> bytesBySecond = new HashMap<>();
+    for (SimulatedLink throttled : links) {
+      assertThat(throttled.first.protocol.usesDatagrams()).isFalse();
+      throttled.first.path.observer =
+          datagram ->
+              bytesBySecond.merge(network.nowMicros / 1_000_000, datagram.length, Integer::sum);
+    }
+    network.runFor(40_000);
+
+    assertThat(bytesBySecond.values()).isNotEmpty().allMatch(byteCount -> byteCount < 80_000);
+    links.forEach(throttled -> throttled.first.path.bottleneck = null);
+    network.runFor(2_000L * linkCount);
+    assertThat(links).allMatch(restored -> restored.first.protocol.usesDatagrams());
   }
 
   @Test
