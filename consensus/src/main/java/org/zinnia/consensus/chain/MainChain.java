@@ -8,6 +8,7 @@ import java.util.function.Supplier;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.zinnia.consensus.api.Branch;
+import org.zinnia.consensus.api.ReplicaConfig;
 import org.zinnia.consensus.batch.BatchPool;
 import org.zinnia.consensus.batch.BatchSelector;
 import org.zinnia.consensus.batch.BatchWeight;
@@ -480,7 +481,10 @@ public final class MainChain implements InstanceChain {
     }
   }
 
-  /** Neither a delay of this replica nor a jump in block time counts against the leader. */
+  /**
+   * Neither a delay of this replica, nor a jump in block time, nor a local {@code
+   * checkpointIntervalMillis} below the default counts against the leader.
+   */
   private void measureCheckpointInterval(BlockHeader header) {
     if (intervalStartHeader == null
         || intervalStartHeader.checkpointHeight() != header.checkpointHeight()) {
@@ -491,7 +495,10 @@ public final class MainChain implements InstanceChain {
         Math.min(
                 header.timestampMillis() - intervalStartHeader.timestampMillis(),
                 context.getTimeMillis() - intervalStartMillis)
-            > 2 * context.getConfig().checkpointIntervalMillis()
+            > 2
+                    * Math.max(
+                        context.getConfig().checkpointIntervalMillis(),
+                        ReplicaConfig.DEFAULT.checkpointIntervalMillis())
                 + context.getTimeouts().getDeadlineMillis(0);
   }
 }

@@ -41,6 +41,27 @@ class CheckpointFloodTest {
     assertThat(script.getStatus(WITNESS).checkpointHeight()).isGreaterThan(height);
   }
 
+  /** With one of four replicas stopped, each certificate needs the reconfigured replica. */
+  @Test
+  void keepsALeaderWithTheDefaultIntervalBesideAReplicaWithAShorterOne() {
+    int[] leaders = ScriptedCluster.listLeaders(4, 0);
+    ReplicaConfig config = ReplicaConfig.DEFAULT;
+    var script =
+        new ScriptedCluster(ScriptedCluster.createOptions(4, BankSet.EMPTY).withConfig(config));
+    script
+        .getHost(leaders[2])
+        .setConfig(Records.replaceComponent(config, "checkpointIntervalMillis", 1_000L));
+    script.restartBanks(BankSet.of(leaders[2]));
+    script.hideDistances();
+    script.simulation.runUntilCommitted(5);
+    script.getHost(leaders[3]).crashReplica();
+
+    for (int second = 0; second < 30; second++) {
+      script.simulation.runFor(1_000);
+      assertThat(script.getStatus(leaders[1]).leader()).isEqualTo(leaders[0]);
+    }
+  }
+
   @Test
   void replacesALeaderThatMarksNoBlock() {
     ReplicaConfig config = ReplicaConfig.DEFAULT;
