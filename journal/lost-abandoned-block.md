@@ -13,3 +13,4 @@ A seat that fetched only its own would fail if its disk is the last one replaced
 **Cost.** One more certificate in the status of such a seat. A block that is already lost everywhere is requested again every 30 s, and its seat still needs a fresh one in the next epoch change.
 
 **Test.** `AbandonedBlockTest.changesTheCommitteeAfterEachDataDiskIsReplacedInTurn`. The case on four real processes fails on 0.2.0 and passes now.
+[A later fix](abandoned-blocks-of-a-stopped-seat.md) covers a citing seat that is down, and long lists.

@@ -87,10 +87,16 @@ final class CertificateRouter {
             .filter(
                 certificate ->
                     isNewEvidence(certificate)
+                        || (parts.abandonedBlocks.needsVerification(certificate)
+                            && parts.detector.isKnown(certificate))
                         || (certificate.signers().contains(ownBank)
                             && parts.rejoin.needsCheck(certificate.statement())))
             .count()
         + receiverVotes.stream().map(Vote::statement).filter(parts.rejoin::needsCheck).count();
+  }
+
+  long countCitationChecks(List<Certificate> certificates) {
+    return certificates.stream().filter(parts.abandonedBlocks::needsVerification).count();
   }
 
   /** {@code senderBank} is the seat whose status holds the certificate, or -1. */
@@ -124,13 +130,9 @@ final class CertificateRouter {
         epochs.observeCertificate(certificate);
       }
     }
-    // The detector knows only verified statements, and none that is ahead of the chain.
-    if (senderBank >= 0
-        && consensus != null
-        && statement.instance() == Instance.MAIN
-        && statement.kind() == StatementKind.PREPARE
-        && parts.detector.isKnown(certificate)) {
-      parts.abandonedBlocks.addBlock(senderBank, certificate.getBlockId());
+    // The detector knows no certificate that is ahead of the chain.
+    if (senderBank >= 0 && consensus != null && parts.detector.isKnown(certificate)) {
+      parts.abandonedBlocks.addCitation(senderBank, senderBank, certificate);
     }
   }
 

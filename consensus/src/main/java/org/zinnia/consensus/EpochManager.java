@@ -176,6 +176,7 @@ final class EpochManager {
     parts.batchPool.clear();
     parts.fetcher.beginEpoch();
     parts.abandonedBlocks.beginEpoch();
+    parts.citations.beginEpoch();
     parts.committer.beginEpoch();
     parts.checkpointer.beginEpoch();
     parts.finalizer.beginEpoch();

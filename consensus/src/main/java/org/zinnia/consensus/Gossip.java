@@ -51,13 +51,17 @@ final class Gossip {
     if (context.getEpoch() > 0 && decisionTimer.tryRestart(context.getTimeMillis())) {
       context.getPeers().broadcast(createDecisionList());
     }
-    if (statusTimer.tryRestart(context.getTimeMillis())) {
+    boolean isStatusDue = statusTimer.tryRestart(context.getTimeMillis());
+    if (isStatusDue) {
       context.getPeers().broadcast(createStatus(0, List.of()));
     }
     if (!epochs.isFrozen()
         && !parts.snapshotFetcher.isActive()
         && epochs.getMain().isChainReady()) {
       parts.abandonedBlocks.runTimers();
+      if (isStatusDue) {
+        parts.citations.sendRequests();
+      }
     }
   }
 
@@ -73,6 +77,7 @@ final class Gossip {
   void onPeerConnected(Peer peer) {
     catchUpTimers.remove(peer);
     answerTimers.remove(peer);
+    parts.citations.onPeerConnected(peer);
     if (context.getPeers().isQuarantined(peer.getKey())) {
       // It is told why it is ignored.
       sendProofs(peer);

@@ -59,6 +59,8 @@ final class GossipRouter {
           runInEpochChange(response.epoch(), change -> change.onRelayResponse(peer, response));
       case GossipMessage.ReadIndexRequest request -> parts.readIndex.onRequest(peer, request);
       case GossipMessage.ReadIndexResponse response -> parts.readIndex.onResponse(peer, response);
+      case GossipMessage.CitationRequest request -> parts.citations.onRequest(peer, request);
+      case GossipMessage.CitationResponse response -> parts.citations.onResponse(peer, response);
       case GossipMessage.DecisionList decisions -> gossip.compareDecisions(peer, decisions);
       case GossipMessage.CommitteeChangeMessage(CommitteeChange change) ->
           runInEpoch(change.epoch(), () -> parts.governance.addChange(change));

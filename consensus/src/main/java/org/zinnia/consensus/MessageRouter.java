@@ -66,6 +66,10 @@ final class MessageRouter {
           context.admitWork(peer, message, Budget.CERTIFICATES, response.countChecks());
       case GossipMessage.CommitteeChangeMessage _ ->
           context.admitWork(peer, message, Budget.CERTIFICATES, 1);
+      case GossipMessage.CitationResponse response -> {
+        long checkCount = certificates.countCitationChecks(response.certificates());
+        yield checkCount == 0 || context.admitWork(peer, message, Budget.CERTIFICATES, checkCount);
+      }
       case GossipMessage.Status status ->
           admitChecks(peer, message, status.certificates(), status.receiverVotes());
       case OrderingMessage.Timeout(_, Certificate entry) when entry != null ->

@@ -31,6 +31,7 @@ import org.zinnia.consensus.signer.SignerState;
 import org.zinnia.consensus.sync.AbandonedBlockFetcher;
 import org.zinnia.consensus.sync.Backfill;
 import org.zinnia.consensus.sync.BlockFetcher;
+import org.zinnia.consensus.sync.CitationExchange;
 import org.zinnia.consensus.sync.SnapshotFetcher;
 import org.zinnia.consensus.sync.SyncServer;
 import org.zinnia.protocol.chain.BlockId;
@@ -66,6 +67,7 @@ final class ReplicaParts {
   final SyncServer syncServer;
   final AbandonedBlockPruner pruner;
   final AbandonedBlockFetcher abandonedBlocks;
+  final CitationExchange citations;
   final ReadIndex readIndex;
   final PendingChanges changes = new PendingChanges();
   long lastCommitMillis;
@@ -123,6 +125,7 @@ final class ReplicaParts {
     syncServer = new SyncServer(context);
     pruner = new AbandonedBlockPruner(context, signer);
     abandonedBlocks = new AbandonedBlockFetcher(context, signer, fetcher);
+    citations = new CitationExchange(context, abandonedBlocks);
     Certificate storedCommit = StoredDocument.COMMIT_CERTIFICATE.loadValue(setup.store());
     restoreChain();
     finalizer.restoreCertificate();

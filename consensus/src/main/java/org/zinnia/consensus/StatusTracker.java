@@ -460,6 +460,15 @@ final class StatusTracker {
               + ". Nobody is accused.",
           "If this lasts, ask that bank to check its replica. Restarting it passes the lead on.");
     }
+    long pendingCount = parts.abandonedBlocks.countPendingBlocks();
+    if (pendingCount > 0) {
+      return new Diagnosis(
+          ReplicaState.ACTIVE,
+          "Committing blocks; "
+              + pendingCount
+              + " blocks that a report can cite remain to be fetched.",
+          NO_ACTION);
+    }
     return new Diagnosis(ReplicaState.ACTIVE, "Committing blocks.", NO_ACTION);
   }
 }

@@ -36,7 +36,9 @@ public sealed interface GossipMessage extends Message {
         new MessageType(42, RelayResponse.class, RelayResponse::read),
         new MessageType(
             43, ReadIndexRequest.class, reader -> new ReadIndexRequest(reader.readLong())),
-        new MessageType(44, ReadIndexResponse.class, ReadIndexResponse::read));
+        new MessageType(44, ReadIndexResponse.class, ReadIndexResponse::read),
+        new MessageType(45, CitationRequest.class, CitationRequest::read),
+        new MessageType(46, CitationResponse.class, CitationResponse::read));
   }
 
   /**
@@ -186,6 +188,37 @@ public sealed interface GossipMessage extends Message {
     @Override
     public void write(ByteWriter writer) {
       writer.writeLong(nonce).writeInt(epoch).writeLong(lockHeight);
+    }
+  }
+
+  /** Asks for the abandoned blocks of the lowest bank from {@code firstBank} on that cites any. */
+  record CitationRequest(int epoch, int firstBank) implements GossipMessage {
+    static CitationRequest read(ByteReader reader) {
+      return new CitationRequest(
+          reader.readEpoch(), reader.readInt("firstBank", Ids.MAXIMUM_BANK_COUNT));
+    }
+
+    @Override
+    public void write(ByteWriter writer) {
+      writer.writeInt(epoch).writeInt(firstBank);
+    }
+  }
+
+  /**
+   * The prepare certificates that {@code bank} cites. None means that no bank from it on cites any.
+   */
+  record CitationResponse(int epoch, int bank, List<Certificate> certificates)
+      implements GossipMessage {
+    static CitationResponse read(ByteReader reader) {
+      return new CitationResponse(
+          reader.readEpoch(),
+          reader.readInt("bank", Ids.MAXIMUM_BANK_COUNT),
+          reader.readList("certificates", Report.Body.MAXIMUM_BRANCH_COUNT, Certificate::read));
+    }
+
+    @Override
+    public void write(ByteWriter writer) {
+      writer.writeInt(epoch).writeInt(bank).writeList(certificates);
     }
   }
 

@@ -1,7 +1,7 @@
 package org.zinnia.consensus.sync;
 
 import java.util.ArrayList;
-import java.util.Iterator;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -15,6 +15,9 @@ import org.zinnia.consensus.context.ReplicaContext;
 import org.zinnia.consensus.signer.Signer;
 import org.zinnia.protocol.chain.BlockId;
 import org.zinnia.protocol.chain.Certificate;
+import org.zinnia.protocol.chain.Instance;
+import org.zinnia.protocol.chain.Statement;
+import org.zinnia.protocol.chain.StatementKind;
 import org.zinnia.protocol.committee.BankSet;
 import org.zinnia.protocol.entry.Ids;
 import org.zinnia.protocol.epoch.Report;
@@ -25,6 +28,9 @@ import org.zinnia.protocol.epoch.Report;
  */
 public final class AbandonedBlockFetcher {
   private static final int POLLS_PER_SEAT = 4;
+  private static final int MAXIMUM_DOWNLOADS_PER_SENDER = 16;
+  private static final int MAXIMUM_BLOCK_COUNT =
+      Ids.MAXIMUM_BANK_COUNT * Report.Body.MAXIMUM_BRANCH_COUNT;
 
   /** Each miss keeps other requests from that peer, and a block can be lost everywhere. */
   private static final long RETRY_DELAY_MILLIS = 30_000;
@@ -32,18 +38,22 @@ public final class AbandonedBlockFetcher {
   private static final class PendingBlock {
     int pollCount;
     long retryMillis = Long.MIN_VALUE;
+
+    boolean hasFailed() {
+      return retryMillis != Long.MIN_VALUE;
+    }
   }
 
   private final ReplicaContext context;
   private final Signer signer;
   private final BlockFetcher fetcher;
   private final IntervalTimer timer;
+  private final CitationStore citations;
 
-  /** Each seat has its own queue, so a faulty one cannot delay or evict the others' blocks. */
+  /** Each sender has its own queue, so a faulty one cannot delay or evict the others' blocks. */
   private final Map<Integer, Map<BlockId, PendingBlock>> pendingByBank = new TreeMap<>();
 
-  private final Set<BlockId> storedIds =
-      BoundedMap.createSet(Ids.MAXIMUM_BANK_COUNT * Report.Body.MAXIMUM_BRANCH_COUNT);
+  private final Set<BlockId> storedIds = BoundedMap.createSet(MAXIMUM_BLOCK_COUNT);
   private int rotation;
 
   public AbandonedBlockFetcher(ReplicaContext context, Signer signer, BlockFetcher fetcher) {
@@ -51,6 +61,7 @@ public final class AbandonedBlockFetcher {
     this.signer = signer;
     this.fetcher = fetcher;
     timer = new IntervalTimer(context.getConfig().gossipIntervalMillis());
+    citations = new CitationStore(context);
   }
 
   /** Returns this seat's abandoned blocks, and its lock if the committed chain has left that. */
@@ -77,19 +88,49 @@ public final class AbandonedBlockFetcher {
         : certificates.get(Math.floorMod(rotation++, certificates.size()));
   }
 
-  /** {@code id} has a verified prepare certificate of this epoch, which {@code bank} has cited. */
-  public void addBlock(int bank, BlockId id) {
-    if (!storedIds.contains(id) && !Branch.isCommitted(fetcher, id)) {
-      pendingByBank
-          .computeIfAbsent(bank, _ -> new BoundedMap<>(Report.Body.MAXIMUM_BRANCH_COUNT))
-          .computeIfAbsent(id, _ -> new PendingBlock());
+  /** Returns the certificates of the uncommitted blocks that {@code bank} is known to cite. */
+  List<Certificate> listCitations(int bank) {
+    return (bank == context.getPeers().getOwnBank()
+            ? listOwnCertificates()
+            : citations.listCertificates(bank))
+        .stream().filter(this::isCitable).limit(Report.Body.MAXIMUM_BRANCH_COUNT).toList();
+  }
+
+  /** Returns whether {@link #addCitation} would verify the signatures of {@code certificate}. */
+  public boolean needsVerification(Certificate certificate) {
+    return isCitable(certificate) && citations.findCertificate(certificate.statement()) == null;
+  }
+
+  /**
+   * Takes an unverified certificate of which {@code senderBank} says that {@code citingBank} cites
+   * it.
+   */
+  public void addCitation(int senderBank, int citingBank, Certificate certificate) {
+    if (!isCitable(certificate)) {
+      return;
     }
+    Certificate verified = citations.findCertificate(certificate.statement());
+    if (verified == null) {
+      context.verifyCertificate(certificate);
+      verified = certificate;
+    }
+    citations.addCertificate(citingBank, verified, senderBank != citingBank);
+    addBlock(senderBank, verified.getBlockId());
+  }
+
+  /** Returns the number of cited blocks whose first download has neither ended nor failed. */
+  public long countPendingBlocks() {
+    return pendingByBank.values().stream()
+        .flatMap(queue -> queue.values().stream())
+        .filter(pending -> !pending.hasFailed())
+        .count();
   }
 
   /** The epoch record names the blocks of the closed epoch that the backfill must store. */
   public void beginEpoch() {
     pendingByBank.clear();
     storedIds.clear();
+    citations.loadCitations();
   }
 
   /** Call this periodically while the epoch is not frozen and the chain is reconciled. */
@@ -101,24 +142,53 @@ public final class AbandonedBlockFetcher {
     }
   }
 
-  /** Runs one download of {@code pendingBlocks} at a time. */
+  private boolean isCitable(Certificate certificate) {
+    Statement statement = certificate.statement();
+    return statement.kind() == StatementKind.PREPARE
+        && statement.instance() == Instance.MAIN
+        && statement.epoch() == context.getEpoch()
+        && !Branch.isCommitted(fetcher, certificate.getBlockId());
+  }
+
+  /** A full queue refuses the block, which another sender's queue then takes. */
+  private void addBlock(int senderBank, BlockId id) {
+    if (storedIds.contains(id)
+        || Branch.isCommitted(fetcher, id)
+        || pendingByBank.values().stream().anyMatch(queue -> queue.containsKey(id))) {
+      return;
+    }
+    Map<BlockId, PendingBlock> queue =
+        pendingByBank.computeIfAbsent(senderBank, _ -> new LinkedHashMap<>());
+    if (queue.size() < MAXIMUM_BLOCK_COUNT) {
+      queue.put(id, new PendingBlock());
+    }
+  }
+
+  /** Runs several first downloads of {@code pendingBlocks} at a time, and one retry. */
   private void pollBlocks(int bank, Map<BlockId, PendingBlock> pendingBlocks) {
     BankSet holders = context.getCommittee().getBanks().filter(seat -> seat == bank);
-    Iterator<Map.Entry<BlockId, PendingBlock>> iterator = pendingBlocks.entrySet().iterator();
-    while (iterator.hasNext()) {
-      Map.Entry<BlockId, PendingBlock> entry = iterator.next();
-      PendingBlock pending = entry.getValue();
-      if (context.getTimeMillis() < pending.retryMillis) {
+    int downloadCount = 0;
+    boolean isRetrying = false;
+    for (BlockId id : List.copyOf(pendingBlocks.keySet())) {
+      PendingBlock pending = Objects.requireNonNull(pendingBlocks.get(id));
+      if (context.getTimeMillis() < pending.retryMillis || (isRetrying && pending.hasFailed())) {
         continue;
       }
-      if (fetcher.getDownload(entry.getKey(), holders).pollBlocks() == null) {
-        if (++pending.pollCount % (POLLS_PER_SEAT * context.getCommittee().getSize()) == 0) {
-          pending.retryMillis = context.getTimeMillis() + RETRY_DELAY_MILLIS;
-        }
+      if (fetcher.getDownload(id, holders).pollBlocks() != null) {
+        storedIds.add(id);
+        pendingBlocks.remove(id);
+        continue;
+      }
+      isRetrying |= pending.hasFailed();
+      if (++pending.pollCount % (POLLS_PER_SEAT * context.getCommittee().getSize()) == 0) {
+        pending.retryMillis = context.getTimeMillis() + RETRY_DELAY_MILLIS;
+        // At the end of the queue, it cannot starve the other retries.
+        pendingBlocks.remove(id);
+        pendingBlocks.put(id, pending);
+      }
+      if (++downloadCount == MAXIMUM_DOWNLOADS_PER_SENDER) {
         return;
       }
-      storedIds.add(entry.getKey());
-      iterator.remove();
     }
   }
 }

@@ -94,6 +94,8 @@ final class MessageSamples {
             2,
             List.of(new FreezeNotice(1, vote.signature())),
             List.of(decision.reports().getFirst()),
-            List.of(certificate)));
+            List.of(certificate)),
+        new GossipMessage.CitationRequest(2, 1),
+        new GossipMessage.CitationResponse(2, 3, List.of(certificate)));
   }
 }

@@ -191,14 +191,41 @@ class AbandonedBlockTest {
     var script = new ScriptedCluster(7, BankSet.EMPTY);
     abandonTransfer(script);
     for (int index = 0; index < LEADERS.length; index++) {
-      int bank = LEADERS[(firstLeaderIndex + index) % LEADERS.length];
-      long height = script.getHeight(bank);
-      script.getHost(bank).crashReplica();
-      var disk = new MemoryDisk(script.getHost(bank).getDisk().getSignerState());
-      script.restartWithDisk(bank, disk);
-      script.runUntil(() -> script.getHeight(bank) > height + 2 && disk.getLowestHeight() == 0);
+      replaceDataDisk(script, LEADERS[(firstLeaderIndex + index) % LEADERS.length]);
     }
 
+    assertReplaysTransfer(script);
+  }
+
+  /** Only the stored citations of the other seats name the block, also across their restart. */
+  @Test
+  void changesTheCommitteeAfterTheOtherDisksAreReplacedWhileTheCitingSeatIsDown() {
+    var script = new ScriptedCluster(7, BankSet.EMPTY);
+    abandonTransfer(script);
+    script.getHost(VOTER).crashReplica();
+    BankSet others = script.getBanks().subtract(BankSet.of(VOTER));
+    for (int round = 0; round < 2; round++) {
+      script.restartBanks(others);
+      for (int bank : others.toArray()) {
+        replaceDataDisk(script, bank);
+        script.simulation.runFor(2_000);
+      }
+    }
+    script.restartWithDisk(VOTER, new MemoryDisk(script.getHost(VOTER).getDisk().getSignerState()));
+    script.runUntilWritable(script.getBanks(), 0);
+
+    assertReplaysTransfer(script);
+  }
+
+  private static void replaceDataDisk(ScriptedCluster script, int bank) {
+    long height = script.getHeight(bank);
+    script.getHost(bank).crashReplica();
+    var disk = new MemoryDisk(script.getHost(bank).getDisk().getSignerState());
+    script.restartWithDisk(bank, disk);
+    script.runUntil(() -> script.getHeight(bank) > height + 2 && disk.getLowestHeight() == 0);
+  }
+
+  private static void assertReplaysTransfer(ScriptedCluster script) {
     // The decision then needs the report of VOTER.
     script.getHost(LEADERS[3]).crashReplica();
     script.freezeEpoch();
