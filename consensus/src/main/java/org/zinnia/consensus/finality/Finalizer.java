@@ -103,7 +103,12 @@ public final class Finalizer {
         return;
       }
       if (!header.hasFlag(BlockHeader.REPLAY)) {
-        long ageMillis = context.getEnvironment().getWallClockMillis() - header.timestampMillis();
+        // The committed tip's time is a lower bound even if this node's clock is behind.
+        long nowMillis =
+            Math.max(
+                context.getEnvironment().getWallClockMillis(),
+                executor.getCommittedHeader().timestampMillis());
+        long ageMillis = nowMillis - header.timestampMillis();
         commitMillis.put(height, context.getTimeMillis() - Math.max(0, ageMillis));
         return;
       }

@@ -116,6 +116,18 @@ class BlockFinalityTest {
     assertThat(script.getStatus(1).nextAction()).contains("Release no funds");
   }
 
+  @Test
+  void keepsTheDelayThroughARestartWithAClockThatIsBehind() {
+    var script = startCluster(4, BankSet.EMPTY);
+    script.getHost(3).crashReplica();
+    script.simulation.runFor(30_000);
+    script.getHost(0).setWallClockOffsetMillis(-86_400_000);
+
+    script.restartBanks(BankSet.of(0));
+
+    assertThat(script.getStatus(0).finality().lagMillis()).isGreaterThan(20_000);
+  }
+
   private static ScriptedCluster startCluster(int replicaCount, BankSet malicious) {
     var options = ScriptedCluster.createOptions(replicaCount, malicious);
     var script =
