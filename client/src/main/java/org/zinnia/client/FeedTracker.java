@@ -144,6 +144,9 @@ final class FeedTracker {
    */
   boolean isRepeating(FeedVerifier.VerifiedBatch batch) {
     return state.getRepeatedHeight() > 0
+        || (!batch.transfers().isEmpty()
+            && batch.transfers().getFirst().blockProof().header().height()
+                <= state.getOmissionHeight())
         || batch.reversals().stream()
             .anyMatch(
                 reversal -> reversal.displacedReceipt().getEpoch() < state.getWithdrawalEpoch());
@@ -263,6 +266,7 @@ final class FeedTracker {
     }
     state.setRepeatedHeight(
         Math.max(Math.max(1, state.getRepeatedHeight()), delivered.getPosition().getHeight()));
+    state.setOmissionHeight(Math.max(state.getOmissionHeight(), state.getRepeatedHeight()));
     return AuditResult.OMISSION_FOUND;
   }
 

@@ -175,7 +175,7 @@ public final class FeedReader {
       throw new MissingReversalsException(
           ("the feed delivered the displaced block at height %d, and the replica lacks its branch."
                   + " If this lasts at every replica, withdraw the events above height %d and"
-                  + " resume with that start_height")
+                  + " resume from that height")
               .formatted(lastDelivered.height(), position.finalHeight()),
           position.finalHeight());
     }

@@ -1,0 +1,57 @@
+package org.zinnia.client;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.util.List;
+import java.util.Random;
+import org.junit.jupiter.api.Test;
+import org.zinnia.client.grpc.Wire;
+import org.zinnia.protocol.entry.Outcome;
+import org.zinnia.protocol.receipt.Receipt;
+
+class FeedTrackerTest {
+  private final MockChain winner = new MockChain(MockChain.createGenesis(List.of(1, 2, 3, 4)));
+
+  @Test
+  void marksTheEventsThatRepeatAfterItsSecondPassWasOnAnotherBranch() {
+    MockChain loser = winner.copyBranch();
+    Receipt omitted = appendTransfer(winner, 0, 1);
+    Receipt delivered = appendTransfer(winner, 1, 2);
+    var tracker = openTracker(Wire.EventCursor.getDefaultInstance());
+    tracker.recordBatch(createBatch(delivered), 3, /* isTrusted= */ false);
+    tracker.startAudit();
+    assertThat(tracker.recordAuditBatch(createBatch(omitted, delivered)))
+        .isEqualTo(FeedTracker.AuditResult.OMISSION_FOUND);
+
+    tracker.recordBatch(
+        createBatch(appendTransfer(loser, 0, 3), appendTransfer(loser, 1, 4)),
+        3,
+        /* isTrusted= */ false);
+    var restarted = openTracker(tracker.createCursor());
+
+    assertThat(restarted.isRepeating(createBatch(omitted, delivered))).isTrue();
+    assertThat(restarted.isRepeating(createBatch(appendTransfer(winner, 2, 5)))).isFalse();
+  }
+
+  private FeedTracker openTracker(Wire.EventCursor cursor) {
+    return new FeedTracker(cursor, winner.getHistory(), 0, new Random(1));
+  }
+
+  private static Receipt appendTransfer(MockChain chain, long sequence, long amount) {
+    chain.appendBlock(chain.signEntry(sequence, MockChain.createTransfer(amount)), Outcome.APPLIED);
+    return chain.findReceipt(sequence);
+  }
+
+  private static FeedVerifier.VerifiedBatch createBatch(Receipt... transfers) {
+    long height = transfers[transfers.length - 1].blockProof().header().height();
+    return new FeedVerifier.VerifiedBatch(
+        List.of(transfers),
+        List.of(),
+        /* withdrawsEvents= */ false,
+        Wire.EventCursor.newBuilder().setHeight(height).build(),
+        Wire.EventBatch.Reversals.REVERSALS_DELIVERED,
+        /* isStale= */ false,
+        /* isBehind= */ false,
+        /* isProgress= */ true);
+  }
+}
