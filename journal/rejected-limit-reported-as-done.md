@@ -11,4 +11,4 @@ Without checkpoints, a gateway's limits therefore still change at most once. `ga
 
 **Cost.** None.
 
-**Test.** `MemberControlsTest.reportsThatASecondLimitBeforeACheckpointChangesNothing`.
+**Test.** `MemberControlsTest.reportsThatASecondLimitBeforeACheckpointChangesNothing`. `changesALimitTwiceWithoutACheckpoint` is the expected failure for what remains.

@@ -14,6 +14,7 @@ import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.zinnia.testing.ExpectedFailure;
 
 /**
  * Gateway limits, deadlines and the consortium's decisions on a bank, on real sockets and files.
@@ -41,6 +42,23 @@ class MemberControlsTest {
   /** Three of four replicas certify no checkpoint, so the first change stays unproven. */
   @Test
   void reportsThatASecondLimitBeforeACheckpointChangesNothing() {
+    CommandRun run = limitTwiceWithoutACheckpoint();
+
+    assertThat(run.output()).contains("REJECTED_ALREADY_EXISTS");
+    assertThat(run.exitCode()).isEqualTo(3);
+    assertThat(run.errorOutput())
+        .contains("did not set the limits of gateway 0:1")
+        .doesNotContain("already done");
+  }
+
+  @Test
+  @ExpectedFailure("REJECTED_ALREADY_EXISTS")
+  void changesALimitTwiceWithoutACheckpoint() {
+    assertThat(limitTwiceWithoutACheckpoint().output()).contains("APPLIED");
+  }
+
+  /** Returns the first run of the second change that prints an outcome. */
+  private CommandRun limitTwiceWithoutACheckpoint() {
     String limit = "gateway limit 0:1" + ADMIN + " --transfer-limit ";
     banks.runJson(0, limit + 987_654_321);
     TestConsortium.waitUntil(
@@ -53,13 +71,9 @@ class MemberControlsTest {
     TestConsortium.waitUntil(
         () -> {
           lastRun.set(CommandRun.execute(directory, limit + "5 --timeout 2"));
-          return lastRun.get().output().contains("REJECTED_ALREADY_EXISTS");
+          return lastRun.get().output().matches("(?s).*(APPLIED|REJECTED_ALREADY_EXISTS).*");
         });
-
-    assertThat(lastRun.get().exitCode()).isEqualTo(3);
-    assertThat(lastRun.get().errorOutput())
-        .contains("did not set the limits of gateway 0:1")
-        .doesNotContain("already done");
+    return lastRun.get();
   }
 
   @Test

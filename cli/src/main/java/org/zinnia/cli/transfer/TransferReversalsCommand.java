@@ -67,7 +67,8 @@ final class TransferReversalsCommand extends BaseCommand {
       json.set("counts", counts);
       List<String> lines = new ArrayList<>(listing.proofFiles);
       lines.add(
-          "Reverted transfers up to epoch %d: %d.".formatted(epoch, listing.payments.getCount()));
+          "Reverted transfers up to epoch %d: %d."
+              .formatted(epoch, listing.payments.countTransfers()));
       lines.addAll(FieldTable.formatFields(counts));
       ObjectNode files = writeLists(listing.payments);
       lines.addAll(FieldTable.formatFields(files));

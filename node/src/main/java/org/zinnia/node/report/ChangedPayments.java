@@ -121,6 +121,13 @@ public final class ChangedPayments {
     return payments.size();
   }
 
+  /** Unlike {@link #getCount}, it omits reservations, cancels and administrative entries. */
+  public long countTransfers() {
+    return payments.keySet().stream()
+        .filter(change -> change.content.operation() instanceof Operation.Transfer)
+        .count();
+  }
+
   /** Returns the most urgent kind first, and each kind in log order. */
   public List<ChangedPayment> listPayments() {
     return payments.values().stream()

@@ -47,6 +47,17 @@ class ChangedPaymentsTest {
   }
 
   @Test
+  void countsNoReservationAsATransfer() {
+    var reservation = new Operation.Reservation(new UUID(1, 1), new UUID(2, 2), 0);
+    payments.addProof(
+        createProof(0, 4, 0, new EntryContent(Ids.createGatewayId(0, 1), 6, reservation)));
+    payments.addProof(createProof(0, 5, 0, createTransfer(100)));
+
+    assertThat(payments.getCount()).isEqualTo(2);
+    assertThat(payments.countTransfers()).isEqualTo(1);
+  }
+
+  @Test
   void keepsTheReferenceThatThePreviousReleaseExported() throws IOException {
     payments.addProof(createProof(0, 5, BlockHeader.RULES_V2, createTransfer(100)));
 
