@@ -58,6 +58,7 @@ class CommandsAcrossForkTest {
                   + SAVED);
           banks.runJson(0, OTHER_BANKS_ENTRIES);
         });
+    JournalCommandsTest.writePendingTransfer(directory, "bank0/gateway.key", "invoice-17", 400);
     String cancel = "transfer cancel 0 --wait saved" + CALLER;
     fork.runBranch(
         0,

@@ -66,7 +66,8 @@ class JournalCommandsTest {
     assertThat(banks.runJson(0, SUBMIT_ONE + "order").get("sequence").asString()).isEqualTo("3");
     assertBalance(1000 - 7 - 8);
 
-    banks.runJson(0, "transfer cancel 4" + CALLER);
+    banks.assertError(1, "transfer cancel 4" + CALLER, "never assigned");
+    banks.runJson(0, "transfer cancel 4 --first-sequence 5" + CALLER);
     banks.assertError(3, SUBMIT_ONE + "next --journal @standby", "--first-sequence 5");
     banks.runJson(0, SUBMIT_ONE + "next --journal @standby --first-sequence 5");
     assertBalance(1000 - 7 - 16);
@@ -169,28 +170,32 @@ class JournalCommandsTest {
 
   /** Leaves the journal of a command that was killed before it sent the file's rows. */
   private void writeNumberedRows() throws IOException {
+    writePendingTransfer(directory, "bank0/gateway.key", "a", 1);
+    writePendingTransfer(directory, "bank0/gateway.key", "b", 2);
+    writePendingTransfer(directory, "bank0/gateway.key", "c", 4);
+  }
+
+  /** Stores a transfer from 0:0 to 1:0 under the next number of the default journal of 0:1. */
+  static void writePendingTransfer(Path directory, String keyFile, String key, long amount)
+      throws IOException {
     int gatewayId = Ids.createGatewayId(0, 1);
     try (var runtime = new ClientRuntime(Documents.readAnchor(directory.resolve("genesis.json")));
         var journal =
             ClientJournal.open(
-                directory.resolve("bank0/gateway.key.journal"),
+                directory.resolve(keyFile + ".journal"),
                 runtime.getHistory().getChainId(),
                 gatewayId,
                 Retention.DEFAULT)) {
-      long amount = 1;
-      for (String key : List.of("a", "b", "c")) {
-        var transfer =
-            new Operation.Transfer(
-                Ids.createAccountId(0, 0),
-                Ids.createAccountId(1, 0),
-                amount,
-                Payment.deriveReference(gatewayId, key));
-        var content = new EntryContent(gatewayId, journal.getNextSequence(), transfer);
-        journal.appendEntry(
-            new JournalEntry(key, content, false, null, null, null, JournalEntry.NOT_FINAL),
-            () -> {});
-        amount *= 2;
-      }
+      var transfer =
+          new Operation.Transfer(
+              Ids.createAccountId(0, 0),
+              Ids.createAccountId(1, 0),
+              amount,
+              Payment.deriveReference(gatewayId, key));
+      var content = new EntryContent(gatewayId, journal.getNextSequence(), transfer);
+      journal.appendEntry(
+          new JournalEntry(key, content, false, null, null, null, JournalEntry.NOT_FINAL),
+          () -> {});
     }
   }
 

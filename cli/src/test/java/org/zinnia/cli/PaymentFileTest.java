@@ -592,6 +592,101 @@ class PaymentFileTest {
   }
 
   @Test
+  void refusesAnotherReferenceForAReservedKey() throws IOException {
+    interruptAfterReservation("first");
+    writeCsv("first,0,BANKDEF1,0,2.50,EUR\n");
+
+    for (String command :
+        List.of(
+            SUBMIT_CSV,
+            SUBMIT_CSV + " --journal @standby",
+            SUBMIT_REFERENCE.replace("--reference " + REFERENCE + " ", "") + "first",
+            SUBMIT_REFERENCE.replace("eb63", "0000") + "first")) {
+      consortium.assertError(1, command, "has reserved the reference " + REFERENCE);
+    }
+
+    consortium.runJson(0, SUBMIT_REFERENCE + "first");
+    consortium.assertError(1, SUBMIT_CSV + " --journal @third", "has reserved the reference");
+    assertBalance(750);
+  }
+
+  @Test
+  void reportsThePaymentWithTheDerivedReferenceWhenAReservedKeyIsCancelled() throws IOException {
+    writeCsv("first,0,BANKDEF1,0,2.50,EUR\n");
+    consortium.runJson(0, SUBMIT_CSV + " --journal @standby");
+    submitReservation(1, "bank0/gateway.key", "first", UUID.fromString(REFERENCE));
+
+    JsonNode cancel = consortium.runJson(1, CANCEL + " --idempotency-key first");
+
+    assertThat(cancel.path("outcome").asString("")).isEqualTo("APPLIED");
+    consortium.runJson(0, SUBMIT_CSV + " --journal @standby");
+    assertBalance(750);
+  }
+
+  @Test
+  void rejectsAPendingUetrThatAnotherJournalHasPaidForAnotherTransaction() throws IOException {
+    writeReturn("FIRST");
+    writePendingReturn();
+    Path file = directory.resolve("file.xml");
+    Files.writeString(file, Files.readString(file).replace("ORDER-9", "ORDER-10"));
+    consortium.runJson(0, SUBMIT_XML + " --journal @standby" + CALLER);
+    writeReturn("FIRST");
+
+    for (int runIndex = 0; runIndex < 2; runIndex++) {
+      consortium.runJson(1, SUBMIT_XML + CALLER);
+
+      assertRejectedAsDuplicate();
+    }
+    assertThat(consortium.runJson(0, "transfer pending" + CALLER).get("transfers")).isEmpty();
+  }
+
+  @Test
+  void rejectsAnotherTransactionIfTheReservationFollowsThePaymentOfItsUetr() throws IOException {
+    writeReturn("FIRST");
+    writePendingReturn();
+    consortium.runJson(0, SUBMIT_XML + CALLER);
+    Path file = directory.resolve("file.xml");
+    Files.writeString(file, Files.readString(file).replace("ORDER-9", "ORDER-10"));
+
+    consortium.runJson(1, SUBMIT_XML + " --journal @standby" + CALLER);
+
+    assertRejectedAsDuplicate();
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {true, false})
+  void reportsAPendingReturnAsPaidInBothJournals(boolean isStandbyFirst) throws IOException {
+    writeReturn("FIRST");
+    writePendingReturn();
+    List<String> journals = List.of("", " --journal @standby");
+
+    for (String journal : isStandbyFirst ? journals.reversed() : journals) {
+      consortium.runJson(0, SUBMIT_XML + journal + CALLER);
+    }
+
+    assertBalance(750);
+  }
+
+  @Test
+  void sendsNoPendingKeyWhoseStatedReferenceAnotherKeyHolds() throws IOException {
+    writePendingReturn();
+    try (ClientRuntime runtime = createRuntime();
+        GatewayClient standby = openClient(runtime, 1, "bank0/gateway.key", "standby")) {
+      standby
+          .submit(standby.createReservation("second", RETURN_TRANSFER.reference(), false))
+          .getFinal()
+          .join();
+    }
+    String submit = SUBMIT_REFERENCE.replace(REFERENCE, RETURN_TRANSFER.reference().toString());
+
+    consortium.assertError(3, submit + RETURN_KEY, "is reserved for another id");
+
+    consortium.runJson(0, submit + "second --journal @standby");
+    consortium.assertError(1, submit + RETURN_KEY, "was paid under another id");
+    assertBalance(750);
+  }
+
+  @Test
   void reportsNoOutcomeForTheSequenceNumberOfAReservation() throws IOException {
     interruptAfterReservation("first");
 

@@ -118,7 +118,7 @@ class SingleBankTest {
   }
 
   @Test
-  void distinguishesRejectedUnknownAndCancelledOutcomes() {
+  void distinguishesRejectedUnknownAndCancelledOutcomes() throws IOException {
     JsonNode rejected = runJson(1, "transfer submit --from 0:0 --to 0:1 --amount 101" + CALLER);
     assertThat(rejected.get("outcome").asString()).isEqualTo("REJECTED");
     assertThat(rejected.get("reason").asString()).isEqualTo("INSUFFICIENT_FUNDS");
@@ -129,6 +129,7 @@ class SingleBankTest {
         .contains("nothing was cancelled");
     assertThat(runJson(3, "transfer get 2" + CALLER).get("outcome").asString())
         .isEqualTo("UNKNOWN");
+    JournalCommandsTest.writePendingTransfer(directory, "gateway.key", "pending", 1);
     assertThat(runJson(0, "transfer cancel 2" + CALLER).get("outcome").asString())
         .isEqualTo("CANCELLED");
     assertThat(runJson(1, "transfer cancel 0" + CALLER).get("outcome").asString())

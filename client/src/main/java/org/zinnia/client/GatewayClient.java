@@ -4,7 +4,9 @@ import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.Collection;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
@@ -193,7 +195,9 @@ public final class GatewayClient implements AutoCloseable {
    * after a crash, leads to the first call's surviving outcome. If the journal lacks the key, and
    * it has failed in another journal, or that has paid the same operation, that is the outcome.
    *
-   * @throws IllegalArgumentException if the key is not 1 to 256 bytes or names another operation
+   * @throws IllegalArgumentException if the key is not 1 to 256 bytes or names another operation,
+   *     or if another journal has paid the reference with other values or under another key's
+   *     reservation
    * @throws IllegalStateException if the client has no journal
    * @throws RejectedExecutionException if the client is closed or has 1,048,576 non-final
    *     submissions
@@ -260,32 +264,34 @@ public final class GatewayClient implements AutoCloseable {
    * @throws IllegalStateException if the client has no journal
    */
   public boolean isHeldByOtherKey(String idempotencyKey, UUID reference) {
-    return getJournal(idempotencyKey).isHeldByOtherKey(idempotencyKey, reference);
+    return getJournal(idempotencyKey)
+        .isReservedForOtherKey(idempotencyKey, reference, Long.MAX_VALUE);
   }
 
   /**
-   * Returns the reference of the newest open or applied reservation for {@code idempotencyKey}.
+   * Returns the reference of the newest open or applied reservation of each key that has one.
    *
    * @throws IllegalStateException if the client has no journal
    */
-  public @Nullable UUID findReservedReference(String idempotencyKey) {
-    return getJournal(idempotencyKey).findReservedReference(idempotencyKey);
+  public Map<String, UUID> findReservedReferences(Collection<String> idempotencyKeys) {
+    return getJournal().findReservedReferences(idempotencyKeys);
   }
 
   /**
    * Like {@link #cancel(Submission)}, for a key that may have only a reservation. If no transfer is
    * known, the submission has one of amount 0 with the reserved reference.
    *
-   * @throws IllegalArgumentException if {@link #findReservedReference} returns null, or another
+   * @param defaultReference the reference with which the key is paid without a reservation
+   * @throws IllegalArgumentException if {@link #findReservedReferences} lacks the key, or another
    *     journal has paid the reference under another key
    */
-  public Submission cancelReservedKey(String idempotencyKey) {
-    UUID reference = findReservedReference(idempotencyKey);
+  public Submission cancelReservedKey(String idempotencyKey, UUID defaultReference) {
+    UUID reference = findReservedReferences(List.of(idempotencyKey)).get(idempotencyKey);
     if (reference == null) {
       throw new IllegalArgumentException(
           "idempotencyKey \"" + idempotencyKey + "\" has no reservation in the journal");
     }
-    return cancel(registry.registerReservedKey(idempotencyKey, reference));
+    return cancel(registry.registerReservedKey(idempotencyKey, reference, defaultReference));
   }
 
   /** Makes the later lookups that wait for the journal cover all entries that are final now. */
@@ -448,6 +454,10 @@ public final class GatewayClient implements AutoCloseable {
 
   private ClientJournal getJournal(String idempotencyKey) {
     JournalEntry.checkKey(idempotencyKey);
+    return getJournal();
+  }
+
+  private ClientJournal getJournal() {
     if (journal == null) {
       throw new IllegalStateException("a reservation needs a journal; call setJournalDirectory");
     }

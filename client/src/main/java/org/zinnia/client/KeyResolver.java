@@ -18,7 +18,7 @@ record KeyResolver(ClientJournal journal) {
   /** The receipt for the sequence number of {@code entry} is the key's final result. */
   record Answered(JournalEntry entry) implements Resolution {}
 
-  /** The reference is paid with other values. */
+  /** The reference is paid with other values, or under another key's reservation. */
   record Refused(IllegalArgumentException exception) implements Resolution {}
 
   /** An equal operation was rejected, and no abort says for which key. It needs one. */
@@ -27,6 +27,16 @@ record KeyResolver(ClientJournal journal) {
   static boolean hasReference(Operation operation) {
     return operation instanceof Operation.Transfer transfer
         && !transfer.reference().equals(NO_REFERENCE);
+  }
+
+  /**
+   * Returns whether {@code entry} is an applied transfer that a reservation gives to another key.
+   */
+  boolean isPaymentOfOtherKey(String key, JournalEntry entry) {
+    return entry.importedOutcome() == Outcome.APPLIED
+        && entry.content().operation() instanceof Operation.Transfer transfer
+        && hasReference(transfer)
+        && journal.isReservedForOtherKey(key, transfer.reference(), entry.content().sequence());
   }
 
   /**
@@ -58,15 +68,18 @@ record KeyResolver(ClientJournal journal) {
           resolution = new Rejected(sequence);
         }
       } else if (isFree || hasReference(operation)) {
-        if (isEqual) {
+        if (isEqual && !isPaymentOfOtherKey(key, entry)) {
           return new Answered(entry.withIdempotencyKey(key));
         }
         if (!(resolution instanceof Refused)) {
           resolution =
               new Refused(
                   new IllegalArgumentException(
-                      "the reference of idempotencyKey \"%s\" was used for a different operation, with sequence number %d, by another journal"
-                          .formatted(key, sequence)));
+                      "the reference of idempotencyKey \"%s\" was %s, with sequence number %d, by another journal"
+                          .formatted(
+                              key,
+                              isEqual ? "paid under another key" : "used for a different operation",
+                              sequence)));
         }
       }
     }

@@ -146,8 +146,13 @@ final class SubmissionDecider {
     }
     // An equal entry after the key's abort is a later attempt.
     JournalEntry aborted = journal.findAbortedEntry(key, operation);
+    KeyResolver resolver = new KeyResolver(journal);
     return submission.matchesReceipt(receipt)
-        && (aborted == null || aborted.content().equals(submission.getContent()));
+        && (aborted == null || aborted.content().equals(submission.getContent()))
+        && journal.findImportedEntries(operation).stream()
+            .map(ClientJournal.ImportedEntry::entry)
+            .filter(entry -> entry.content().equals(receipt.content()))
+            .noneMatch(entry -> resolver.isPaymentOfOtherKey(key, entry));
   }
 
   private void claimImportedEntry(String key, Receipt receipt) {

@@ -152,10 +152,7 @@ final class SubmissionRegistry {
                 match ->
                     match.entry().importedOutcome() == Outcome.APPLIED
                         && (match.isClaimed()
-                            || journal.isReservedForOtherKey(
-                                key,
-                                ((Operation.Transfer) operation).reference(),
-                                match.entry().content().sequence())));
+                            || new KeyResolver(journal).isPaymentOfOtherKey(key, match.entry())));
   }
 
   /** Like {@link #findPrevious}, and null if the key {@link #isPaidUnderOtherKey}. */
@@ -193,9 +190,13 @@ final class SubmissionRegistry {
    * Returns the submission that got {@code sequence}, or a new cancel if its content is not known.
    */
   synchronized Submission registerCancel(long sequence) {
-    if (sequence < 0 || sequence > nextSequence) {
+    // Without a journal, an earlier process can have sent the next number.
+    if (sequence < 0 || sequence > (journal == null ? nextSequence : nextSequence - 1)) {
       throw new IllegalArgumentException(
-          "sequence=" + sequence + " is not in 0.." + nextSequence + ", the next sequence number");
+          ("nothing was cancelled: this client never assigned sequence=%d, and its next sequence"
+                  + " number is %d. Another journal's order can be paid under another number; repeat it"
+                  + " with its idempotency key to get its outcome")
+              .formatted(sequence, nextSequence));
     }
     if (ambiguousSequences.contains(sequence)) {
       throw new IllegalArgumentException(
@@ -220,9 +221,9 @@ final class SubmissionRegistry {
 
   /**
    * Returns the submission under {@code key}, which has reserved {@code reference}, or another
-   * journal's payment for it, or else a new cancel.
+   * journal's payment for it or for {@code defaultReference}, or else a new cancel.
    */
-  synchronized Submission registerReservedKey(String key, UUID reference) {
+  synchronized Submission registerReservedKey(String key, UUID reference, UUID defaultReference) {
     Submission existing = findByKey(key);
     if (existing != null) {
       return existing;
@@ -230,7 +231,10 @@ final class SubmissionRegistry {
     Operation placeholder = createPlaceholder(reference);
     ClientJournal keyJournal = Objects.requireNonNull(journal);
     if (keyJournal.findAbortedEntry(key, placeholder) == null) {
-      for (ClientJournal.ImportedEntry match : keyJournal.findImportedEntries(placeholder)) {
+      List<ClientJournal.ImportedEntry> matches =
+          new ArrayList<>(keyJournal.findImportedEntries(placeholder));
+      matches.addAll(keyJournal.findImportedEntries(createPlaceholder(defaultReference)));
+      for (ClientJournal.ImportedEntry match : matches) {
         Operation operation = match.entry().content().operation();
         if (match.entry().importedOutcome() == Outcome.APPLIED
             && !isPaidUnderOtherKey(key, operation)) {

@@ -1,6 +1,7 @@
 package org.zinnia.client;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.zinnia.client.MockChain.createTransfer;
 
 import java.nio.file.Path;
@@ -51,6 +52,18 @@ class CancelRequestTest {
           .isEqualTo(SubmissionResult.Kind.CANCELLED);
     }
     assertThat(cluster.chain.listOperations()).doesNotContain(createTransfer(1));
+  }
+
+  @Test
+  void refusesTheNextSequenceNumberOfAJournal() {
+    try (var process = new SimulatedProcess(cluster)) {
+      var client = process.openClient(directory);
+      process.awaitFinal(client.submit("order", createTransfer(1)));
+
+      assertThatThrownBy(() -> client.cancel(1)).hasMessageContaining("never assigned");
+      process.runFor(5_000);
+    }
+    assertThat(cluster.chain.listOperations()).containsExactly(createTransfer(1));
   }
 
   @Test

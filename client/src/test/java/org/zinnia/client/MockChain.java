@@ -113,7 +113,9 @@ final class MockChain {
   synchronized List<Operation.Transfer> listPayments() {
     return listExecutions().stream()
         .filter(execution -> execution.outcome == Outcome.APPLIED)
-        .map(execution -> (Operation.Transfer) execution.entry.content().operation())
+        .map(execution -> execution.entry.content().operation())
+        .filter(operation -> !(operation instanceof Operation.Reservation))
+        .map(Operation.Transfer.class::cast)
         .toList();
   }
 
@@ -217,7 +219,9 @@ final class MockChain {
                   : Outcome.APPLIED)
               : entry.content().operation() instanceof Operation.Malformed
                   ? Outcome.REJECTED_MALFORMED
-                  : Outcome.CANCELLED;
+                  : entry.content().operation() instanceof Operation.Reservation
+                      ? Outcome.APPLIED
+                      : Outcome.CANCELLED;
       appendBlock(
           entry,
           entry.content().operation() instanceof Operation.Claim claim

@@ -4,9 +4,9 @@ import java.nio.charset.StandardCharsets;
 import java.time.Instant;
 import java.util.Currency;
 import java.util.UUID;
-import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 import org.zinnia.cli.base.Inputs;
+import org.zinnia.client.GatewayClient;
 import org.zinnia.protocol.codec.InvalidDataException;
 import org.zinnia.protocol.entry.Operation;
 
@@ -35,9 +35,15 @@ public record Payment(
       @Nullable String transactionId,
       @Nullable String uetr) {}
 
-  /** Keeps the former key if the journal has it, so that the payment is recognized as repeated. */
-  public Payment selectKey(Predicate<String> isInJournal) {
-    return formerKey != null && isInJournal.test(formerKey)
+  /**
+   * Keeps the former key if the journal has it or its reservation, so that the payment is
+   * recognized as repeated.
+   */
+  Payment selectKey(GatewayClient client) {
+    return formerKey != null
+            && (client.findSubmission(formerKey) != null
+                || (client.isHeldByOtherKey(idempotencyKey, transfer.reference())
+                    && !client.isHeldByOtherKey(formerKey, transfer.reference())))
         ? new Payment(id, formerKey, null, transfer, currency, identification)
         : this;
   }

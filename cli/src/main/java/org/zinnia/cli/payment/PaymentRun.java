@@ -158,6 +158,7 @@ public final class PaymentRun {
 
   private static List<Row> createRows(GatewayClient client, List<Payment> payments) {
     return payments.stream()
+        .map(payment -> payment.selectKey(client))
         .map(payment -> new Row(payment, findPreviousSubmission(client, payment)))
         .toList();
   }

@@ -34,6 +34,23 @@ public record ReferenceCheck(GatewayClient client, Reservations reservations, Du
       Future<@Nullable Submission> holder) {}
 
   /**
+   * Throws if a key that has only a reservation has another reference now. Other journals look for
+   * its payment under the reserved one.
+   */
+  public void checkReservedKeys(Map<String, Operation.Transfer> transfersByKey) {
+    Map<String, UUID> reservedReferences = client.findReservedReferences(transfersByKey.keySet());
+    transfersByKey.forEach(
+        (key, transfer) -> {
+          UUID reserved = reservedReferences.getOrDefault(key, transfer.reference());
+          InvalidDataException.require(
+              reserved.equals(transfer.reference()) || client.findSubmission(key) != null,
+              "the id \"%s\" has reserved the reference %s, so no transfer was sent; repeat it with that reference, or use a new id once 'zinnia transfer cancel --idempotency-key' has cancelled it",
+              key,
+              reserved);
+        });
+  }
+
+  /**
    * Throws if a new idempotency key has the reference of another transfer or reservation, unless
    * that key has failed finally. Sends nothing, so a refused file blocks no reference.
    *
@@ -61,6 +78,7 @@ public record ReferenceCheck(GatewayClient client, Reservations reservations, Du
     if (!newTransfers.isEmpty() && !client.awaitJournalCheck(timeout)) {
       throw createUnavailableException("the journal cannot be compared with the log");
     }
+    checkPendingKeys(transfersByKey);
     List<Lookup> lookups = new ArrayList<>();
     newTransfers.forEach(
         (key, transfer) ->
@@ -100,6 +118,27 @@ public record ReferenceCheck(GatewayClient client, Reservations reservations, Du
     if (!refusals.isEmpty()) {
       throw createUnavailableException(
           "%d references have no settled reservation".formatted(refusals.size()));
+    }
+  }
+
+  /**
+   * A pending key has no reservation if it is of version 0.2.0, or a recovery has displaced that.
+   */
+  private void checkPendingKeys(Map<String, Operation.Transfer> transfersByKey) {
+    for (Submission submission : client.listSubmissionsHeldAtOpen()) {
+      String key = submission.getIdempotencyKey();
+      Operation.Transfer transfer = key == null ? null : transfersByKey.get(key);
+      if (key != null
+          && transfer != null
+          && !submission.isFinalResultDone()
+          && !submission.isCancelRequested()
+          && submission.getCurrentResult().receipt() == null
+          && client.isHeldByOtherKey(key, transfer.reference())) {
+        throw new CommandException(
+            ExitCodes.UNAVAILABLE,
+            "the reference %s of the pending id \"%s\" is reserved for another id, so this run sent no transfer; cancel one of the two ids"
+                .formatted(transfer.reference(), key));
+      }
     }
   }
 

@@ -13,6 +13,7 @@ import org.jspecify.annotations.Nullable;
 import org.zinnia.cli.base.CommandException;
 import org.zinnia.cli.base.ExitCodes;
 import org.zinnia.cli.base.Inputs;
+import org.zinnia.cli.payment.Payment;
 import org.zinnia.cli.payment.Reservations;
 import org.zinnia.client.ClientRuntime;
 import org.zinnia.client.GatewayClient;
@@ -92,16 +93,17 @@ final class TransferCancelCommand extends SubmissionCommand {
     }
   }
 
-  private static Submission cancelKey(GatewayClient client, String idempotencyKey) {
+  private Submission cancelKey(GatewayClient client, String idempotencyKey) {
     Submission submission = client.findSubmission(idempotencyKey);
     return submission == null
-        ? client.cancelReservedKey(idempotencyKey)
+        ? client.cancelReservedKey(
+            idempotencyKey, Payment.deriveReference(caller.getGatewayId(), idempotencyKey))
         : client.cancel(submission);
   }
 
   private static void checkKey(GatewayClient client, String idempotencyKey) {
     if (client.findSubmission(idempotencyKey) == null
-        && client.findReservedReference(idempotencyKey) == null) {
+        && client.findReservedReferences(List.of(idempotencyKey)).isEmpty()) {
       throw new CommandException(
           ExitCodes.UNAVAILABLE,
           "nothing was cancelled: the journal has no --idempotency-key \"%s\". Another journal may have paid it"
@@ -109,7 +111,9 @@ final class TransferCancelCommand extends SubmissionCommand {
     }
   }
 
-  /** Returns a message if another journal has paid the reference with other values. */
+  /**
+   * Returns a message if another journal has paid the reference with other values or another key.
+   */
   private static @Nullable String findRefusal(Submission submission) throws InterruptedException {
     try {
       submission.awaitFinal(Duration.ZERO);
@@ -121,7 +125,8 @@ final class TransferCancelCommand extends SubmissionCommand {
       // Without a key, the exception says that the number has an abort and no known order.
       return submission.getIdempotencyKey() == null
           ? null
-          : "Paid with other values, and not cancelled: " + exception.getMessage();
+          : "Paid with other values or under another key, and not cancelled: "
+              + exception.getMessage();
     }
   }
 

@@ -138,8 +138,9 @@ final class TransferSubmitCommand extends SubmissionCommand {
             openClient(
                 runtime,
                 options.idempotencyKey == null ? ExitCodes.INVALID : ExitCodes.UNAVAILABLE)) {
+      ReferenceCheck check = createReferenceCheck(client);
+      check.checkReservedKeys(Map.of(key, transfer));
       if (options.reference != null) {
-        ReferenceCheck check = createReferenceCheck(client);
         check.reserveReferences(check.checkTransfers(Map.of(key, transfer)));
       }
       return awaitResult(
@@ -203,13 +204,17 @@ final class TransferSubmitCommand extends SubmissionCommand {
       throws InterruptedException {
     int gatewayId = caller.getGatewayId();
     Map<String, Operation.Transfer> transfersByKey = new LinkedHashMap<>();
-    for (Payment payment : payments) {
-      String key = payment.idempotencyKey();
-      if (!payment.transfer().reference().equals(Payment.deriveReference(gatewayId, key))) {
-        transfersByKey.put(key, payment.transfer());
-      }
-    }
+    payments.forEach(payment -> transfersByKey.put(payment.idempotencyKey(), payment.transfer()));
     ReferenceCheck check = createReferenceCheck(client);
+    check.checkReservedKeys(transfersByKey);
+    transfersByKey
+        .entrySet()
+        .removeIf(
+            entry ->
+                entry
+                    .getValue()
+                    .reference()
+                    .equals(Payment.deriveReference(gatewayId, entry.getKey())));
     Map<UUID, String> newKeys = check.checkTransfers(transfersByKey);
     if (!newKeys.isEmpty()) {
       PaymentRun.checkKeys(client, payments);
@@ -232,9 +237,7 @@ final class TransferSubmitCommand extends SubmissionCommand {
       PaymentRun run =
           new PaymentRun(
               client,
-              content.payments().stream()
-                  .map(payment -> payment.selectKey(key -> client.findSubmission(key) != null))
-                  .toList(),
+              content.payments(),
               message == null
                   ? _ -> Map.of()
                   : new UetrSearch(

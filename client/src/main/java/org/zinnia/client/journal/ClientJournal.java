@@ -6,8 +6,11 @@ import java.nio.file.Path;
 import java.time.InstantSource;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
+import java.util.Collection;
 import java.util.Comparator;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.NavigableMap;
 import java.util.NavigableSet;
 import java.util.Objects;
@@ -247,51 +250,55 @@ public final class ClientJournal implements AutoCloseable {
   }
 
   /**
-   * Returns whether the last applied reservation of {@code reference} below {@code sequence} is for
-   * a key other than {@code idempotencyKey}. Returns false if there is none.
+   * Returns whether, for a transfer under {@code sequence}, {@code reference} is reserved for a key
+   * other than {@code idempotencyKey}, and that key has not failed.
    */
   public boolean isReservedForOtherKey(String idempotencyKey, UUID reference, long sequence) {
     UUID holder = findHolderKeyHash(reference, sequence);
-    return holder != null && !holder.equals(computeKeyHash(idempotencyKey));
-  }
-
-  /** Returns whether a key other than {@code idempotencyKey} holds it, and has not failed. */
-  public boolean isHeldByOtherKey(String idempotencyKey, UUID reference) {
-    UUID holder = findHolderKeyHash(reference, Long.MAX_VALUE);
     return holder != null
         && !holder.equals(computeKeyHash(idempotencyKey))
         && findFailedSequence(holder) == JournalEntry.NO_SEQUENCE;
   }
 
-  /** Returns the reference of the newest open or applied reservation for {@code idempotencyKey}. */
-  public @Nullable UUID findReservedReference(String idempotencyKey) {
-    UUID keyHash = computeKeyHash(idempotencyKey);
+  /** Returns the reference of the newest open or applied reservation of each key that has one. */
+  public Map<String, UUID> findReservedReferences(Collection<String> idempotencyKeys) {
     // The open entries are read first, so one that becomes final meanwhile is not missed.
-    List<JournalEntry> entries = new ArrayList<>(listOpenEntries());
-    entries.addAll(
-        0,
-        finalEntries.findRecords(FinalRecord.Key.forReservedKey(keyHash, 0)).stream()
-            .map(FinalRecord::entry)
-            .toList());
-    for (JournalEntry entry : entries.reversed()) {
-      if (entry.content().operation() instanceof Operation.Reservation reservation
-          && reservation.keyHash().equals(keyHash)) {
-        return reservation.reference();
+    Map<UUID, UUID> openReferences = new HashMap<>();
+    for (JournalEntry entry : listOpenEntries()) {
+      if (entry.content().operation() instanceof Operation.Reservation reservation) {
+        openReferences.put(reservation.keyHash(), reservation.reference());
       }
     }
-    return null;
+    Map<String, UUID> references = new HashMap<>();
+    for (String key : idempotencyKeys) {
+      UUID keyHash = computeKeyHash(key);
+      for (FinalRecord record :
+          finalEntries.findRecords(FinalRecord.Key.forReservedKey(keyHash, 0))) {
+        references.put(
+            key, ((Operation.Reservation) record.entry().content().operation()).reference());
+      }
+      if (openReferences.containsKey(keyHash)) {
+        references.put(key, openReferences.get(keyHash));
+      }
+    }
+    return references;
   }
 
-  /** Reads the last final, applied reservation of {@code reference} below {@code endSequence}. */
-  private @Nullable UUID findHolderKeyHash(UUID reference, long endSequence) {
+  /**
+   * Reads the last final, applied reservation of {@code reference} below {@code sequence}, or else
+   * the first one above it: a pending transfer keeps its number when it is reserved later.
+   */
+  private @Nullable UUID findHolderKeyHash(UUID reference, long sequence) {
+    UUID holder = null;
     for (ImportedEntry match :
-        findImportedEntries(new Operation.Reservation(reference, new UUID(0, 0), 0)).reversed()) {
+        findImportedEntries(new Operation.Reservation(reference, new UUID(0, 0), 0))) {
       EntryContent content = match.entry.content();
-      if (match.entry.importedOutcome() == Outcome.APPLIED && content.sequence() < endSequence) {
-        return ((Operation.Reservation) content.operation()).keyHash();
+      if (match.entry.importedOutcome() == Outcome.APPLIED
+          && (holder == null || content.sequence() < sequence)) {
+        holder = ((Operation.Reservation) content.operation()).keyHash();
       }
     }
-    return null;
+    return holder;
   }
 
   /** Returns {@link JournalEntry#NO_SEQUENCE} unless an abort or a cancel has {@code keyHash}. */

@@ -1,0 +1,142 @@
+package org.zinnia.client;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import java.nio.file.Path;
+import java.time.Duration;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.extension.RegisterExtension;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.EnumSource;
+import org.zinnia.client.SubmissionResult.Kind;
+import org.zinnia.protocol.entry.Operation;
+
+/** Another journal's payment answers only the key for which its reference is reserved. */
+class ReservedPaymentTest {
+  private static final Operation.Transfer TRANSFER = MockChain.createTransfer(1);
+
+  /** The state of the key "first" in the active journal. */
+  enum KeyState {
+    NEW,
+    RESERVED,
+    PENDING,
+    PENDING_WITH_THE_SEQUENCE_OF_THE_PAYMENT,
+    CANCEL_PENDING,
+    DISPLACED
+  }
+
+  @RegisterExtension final MockCluster cluster = new MockCluster();
+  @TempDir Path active;
+  @TempDir Path standby;
+
+  @ParameterizedTest
+  @EnumSource
+  void refusesAKeyIfThePaymentIsReservedForAnother(KeyState state) {
+    prepareKey(state);
+    reserveAndPay("second");
+
+    for (int runIndex = 0; runIndex < 2; runIndex++) {
+      assertThatThrownBy(() -> submitTransfer(active, "first"))
+          .isInstanceOf(IllegalArgumentException.class)
+          .hasMessageContaining("paid under another key");
+    }
+    assertThat(submitTransfer(active, "second")).isEqualTo(Kind.APPLIED);
+    assertThat(cluster.chain.listPayments()).containsExactly(TRANSFER);
+  }
+
+  @ParameterizedTest
+  @EnumSource
+  void answersAKeyWithThePaymentThatIsReservedForIt(KeyState state) {
+    prepareKey(state);
+    reserveAndPay("first");
+
+    assertThat(submitTransfer(active, "first")).isEqualTo(Kind.APPLIED);
+    assertThat(cluster.chain.listPayments()).containsExactly(TRANSFER);
+  }
+
+  @ParameterizedTest
+  @EnumSource
+  void answersAKeyWithAPaymentThatHasNoReservation(KeyState state) {
+    prepareKey(state);
+    submitTransfer(standby, "first");
+
+    assertThat(submitTransfer(active, "first")).isEqualTo(Kind.APPLIED);
+    assertThat(cluster.chain.listPayments()).containsExactly(TRANSFER);
+  }
+
+  @Test
+  void ignoresTheReservationOfAFailedKey() {
+    try (var process = new SimulatedProcess(cluster)) {
+      var client = process.openClient(standby);
+      process.awaitFinal(submitReservation(client, "failed"));
+      process.awaitFinal(client.submit("failed", createExcessiveAttempt()));
+    }
+    submitTransfer(standby, "first");
+
+    assertThat(submitTransfer(active, "first")).isEqualTo(Kind.APPLIED);
+  }
+
+  private static Operation.Transfer createExcessiveAttempt() {
+    return new Operation.Transfer(
+        TRANSFER.debitAccount(),
+        TRANSFER.creditAccount(),
+        MockChain.BALANCE + 1,
+        TRANSFER.reference());
+  }
+
+  private void prepareKey(KeyState state) {
+    try (var process = new SimulatedProcess(cluster)) {
+      var client = process.openClient(active);
+      if (state == KeyState.RESERVED || state == KeyState.DISPLACED) {
+        process.awaitSaved(submitReservation(client, "first"));
+      } else {
+        process.runFor(500);
+        cluster.setBehavior(MockReplica.Behavior.SILENT, 0, 1, 2, 3);
+      }
+      switch (state) {
+        case NEW, RESERVED -> {}
+        case PENDING -> client.submit("first", TRANSFER);
+        case PENDING_WITH_THE_SEQUENCE_OF_THE_PAYMENT -> {
+          client.submit("other", MockChain.createTransfer(MockChain.BALANCE + 1));
+          assertThat(client.submit("first", TRANSFER).getSequence()).isOne();
+        }
+        case CANCEL_PENDING -> client.cancel(client.submit("first", TRANSFER));
+        case DISPLACED -> process.awaitSaved(client.submit("first", TRANSFER));
+      }
+      process.runFor(100);
+    }
+    cluster.setBehavior(MockReplica.Behavior.HONEST, 0, 1, 2, 3);
+    if (state == KeyState.RESERVED || state == KeyState.DISPLACED) {
+      cluster.chain.recoverFromFork(0);
+    }
+  }
+
+  private void reserveAndPay(String key) {
+    try (var process = new SimulatedProcess(cluster)) {
+      var client = process.openClient(standby);
+      process.awaitFinal(submitReservation(client, key));
+      process.awaitFinal(client.submit(key, TRANSFER));
+    }
+  }
+
+  private static Submission submitReservation(GatewayClient client, String key) {
+    return client.submit(
+        client.createReservation(key, TRANSFER.reference(), /* isOnlyAttempt= */ false));
+  }
+
+  private Kind submitTransfer(Path journal, String key) {
+    try (var process = new SimulatedProcess(cluster)) {
+      var submission = process.openClient(journal).submit(key, TRANSFER);
+      process.runUntil(
+          () -> {
+            cluster.chain.certifyCheckpoint();
+            return submission.isFinalResultDone();
+          });
+      return submission.awaitFinal(Duration.ZERO).getOutcome();
+    } catch (InterruptedException exception) {
+      throw new AssertionError(exception);
+    }
+  }
+}
