@@ -668,6 +668,27 @@ class PaymentFileTest {
   }
 
   @Test
+  void reportsAReturnAsPaidUnderItsNewKeyAfterItsFormerKeyIsCancelled() throws IOException {
+    writeReturn("FIRST");
+    writePendingReturn();
+    String keyText = "FIRST\0\0ORDER-9\0TRANSACTION-9\0TRANSACTION-9\0" + RETURNED_UETR;
+    String newKey = "pacs.004:" + Digest.compute(keyText.getBytes(StandardCharsets.UTF_8)).toHex();
+    try (ClientRuntime runtime = createRuntime();
+        GatewayClient standby = openClient(runtime, 1, "bank0/gateway.key", "standby")) {
+      standby
+          .submit(standby.createReservation(newKey, RETURN_TRANSFER.reference(), true))
+          .getFinal()
+          .join();
+      consortium.runJson(1, SUBMIT_XML + CALLER);
+      standby.submit(newKey, RETURN_TRANSFER).getFinal().join();
+    }
+
+    consortium.runJson(0, SUBMIT_XML + CALLER);
+
+    assertBalance(750);
+  }
+
+  @Test
   void sendsNoPendingKeyWhoseStatedReferenceAnotherKeyHolds() throws IOException {
     writePendingReturn();
     try (ClientRuntime runtime = createRuntime();

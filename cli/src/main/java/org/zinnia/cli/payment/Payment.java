@@ -37,13 +37,20 @@ public record Payment(
 
   /**
    * Keeps the former key if the journal has it or its reservation, so that the payment is
-   * recognized as repeated.
+   * recognized as repeated, unless another journal has reserved and decided the new key.
    */
   Payment selectKey(GatewayClient client) {
-    return formerKey != null
-            && (client.findSubmission(formerKey) != null
-                || (client.isHeldByOtherKey(idempotencyKey, transfer.reference())
-                    && !client.isHeldByOtherKey(formerKey, transfer.reference())))
+    if (formerKey == null) {
+      return this;
+    }
+    boolean isNewKeyRefused = client.isHeldByOtherKey(idempotencyKey, transfer.reference());
+    boolean isFormerKeyRefused = client.isHeldByOtherKey(formerKey, transfer.reference());
+    if (isFormerKeyRefused
+        && !isNewKeyRefused
+        && client.findSubmission(idempotencyKey, transfer) != null) {
+      return this;
+    }
+    return client.findSubmission(formerKey) != null || (isNewKeyRefused && !isFormerKeyRefused)
         ? new Payment(id, formerKey, null, transfer, currency, identification)
         : this;
   }
