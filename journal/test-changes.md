@@ -273,3 +273,7 @@ The set-up of `FeedReversalTest` failed once with a refused connection to a repl
 ## Mutations of an unconfirmed proof
 
 `DocumentMutationTest` failed once on a random draw. A run of all 135,869 mutations showed that two more verify: number 0 in the two vectors whose verdict is `UNCONFIRMED`, which they keep. It now skips exactly those.
+
+## A planned change that meets its rival
+
+With seed 9148633 the simulator's operators submitted a planned change to a replica that held only the rival change, which the scenario had planted. The replica rightly refused it, and the run counted that as a crash. The operators now repeat a change after exactly that refusal. Every other one still fails the run.

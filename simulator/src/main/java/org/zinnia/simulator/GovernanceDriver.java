@@ -36,6 +36,9 @@ public final class GovernanceDriver {
   private int lastWaiverEpoch = -1;
   private boolean changesBanks;
 
+  /** The fresh seats of a change of epoch 0 that conflicts with the planned ones. */
+  private @Nullable BankSet rivalFreshSeats;
+
   GovernanceDriver(Cluster cluster) {
     this.cluster = cluster;
   }
@@ -101,7 +104,26 @@ public final class GovernanceDriver {
                 + change.epoch()
                 + " for seats "
                 + change.seats().stream().map(SeatChange::bank).toList());
-    submitUntilClosed(change.epoch(), replica -> replica.submitCommitteeChange(change));
+    submitUntilClosed(change.epoch(), replica -> submitChangeTo(replica, change));
+  }
+
+  /** A replica that holds only the change with these seats must refuse the planned ones. */
+  void setRivalFreshSeats(BankSet seats) {
+    rivalFreshSeats = seats;
+  }
+
+  private void submitChangeTo(Replica replica, CommitteeChange change) {
+    try {
+      replica.submitCommitteeChange(change);
+    } catch (InvalidDataException refusal) {
+      String reason = String.valueOf(refusal.getMessage());
+      if (change.epoch() > 0
+          || rivalFreshSeats == null
+          || !reason.endsWith("other changes have the fresh seats " + rivalFreshSeats)) {
+        throw refusal;
+      }
+      cluster.getTrace().recordEvent("script", "refused a change: " + reason);
+    }
   }
 
   /** Returns the highest epoch for which a waiver was submitted, or -1. */

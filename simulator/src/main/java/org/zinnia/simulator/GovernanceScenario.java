@@ -138,8 +138,10 @@ final class GovernanceScenario {
     List<Host> hosts = cluster.getHosts();
     Host host = hosts.getLast();
     int limit = freshSeats.size();
-    for (List<SeatChange> seats :
-        List.of(freshSeats, excessSeats.subList(0, Math.min(limit, excessSeats.size())))) {
+    List<SeatChange> rivalSeats = excessSeats.subList(0, Math.min(limit, excessSeats.size()));
+    governanceDriver.setRivalFreshSeats(
+        BankSet.of(rivalSeats.stream().mapToInt(SeatChange::bank).toArray()));
+    for (List<SeatChange> seats : List.of(freshSeats, rivalSeats)) {
       CommitteeChange change = governanceDriver.signChange(0, seats);
       try {
         host.callReplica(replica -> replica.submitCommitteeChange(change));
