@@ -59,6 +59,7 @@ class MemberControlsTest {
 
   /** Returns the first run of the second change that prints an outcome. */
   private CommandRun limitTwiceWithoutACheckpoint() {
+    TestConsortium.waitUntil(() -> banks.getHost("bank0").getStatus().checkpointHeight() > 0);
     String limit = "gateway limit 0:1" + ADMIN + " --transfer-limit ";
     banks.runJson(0, limit + 987_654_321);
     TestConsortium.waitUntil(
