@@ -10,6 +10,9 @@ Any receipt counted as a successful failover, also from a replica that omitted t
 
 **Fix.** Half of the sample must always be better. After 3 s, or after a failover that has not advanced the oldest entry, the sample is random, so about two thirds of it are correct. After 3 s idle replicas count, but only a fast one is chosen.
 
-**Cost.** Such a failover can choose a far replica, until the client probes nearer ones about 10 s later. The runs with 31 replicas were not repeated with this change.
+**Cost.** Such a failover can choose a far replica, until the client probes nearer ones about 10 s later.
+
+**Result.** It did not end the late receipts. In three alternating runs of each, 35b7ec0f left 58, 3 and 15 of 520,411 transfers without a receipt 8 s after the load, and 7d9273e0 left 24, 38 and 11. The slowest receipt fell from 23 to 25 s to 15 to 18 s.
+An attempt to show the rest with mock replicas failed: 240 gateways all had their receipt within 8 s. So the cause is not known, and no test shows it.
 
 **Tests.** `SlowClusterTest`, `OmittingNeighborsTest`.
