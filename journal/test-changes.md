@@ -277,3 +277,7 @@ The set-up of `FeedReversalTest` failed once with a refused connection to a repl
 ## A planned change that meets its rival
 
 With seed 9148633 the simulator's operators submitted a planned change to a replica that held only the rival change, which the scenario had planted. The replica rightly refused it, and the run counted that as a crash. The operators now repeat a change after exactly that refusal. Every other one still fails the run.
+
+## A cancelled credit
+
+An earlier report asked that a payee see a displaced credit as `REVERSED` once its number has a final cancel, and its script now fails. That cancel can be another journal's, and the library then pays the order under a new number, so `REVERSED` invited a second payment. The row is `NOT_EXECUTED` again, but it keeps that fix's current outcome and its proof of `REVERTED`.
