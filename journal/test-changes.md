@@ -281,3 +281,7 @@ With seed 9148633 the simulator's operators submitted a planned change to a repl
 ## A cancelled credit
 
 An earlier report asked that a payee see a displaced credit as `REVERSED` once its number has a final cancel, and its script now fails. That cancel can be another journal's, and the library then pays the order under a new number, so `REVERSED` invited a second payment. The row is `NOT_EXECUTED` again, but it keeps that fix's current outcome and its proof of `REVERTED`.
+
+## A claim after a final revocation
+
+With seed 9159128, `FINAL_REVOCATION_HOLDS` failed because a replay applied a claim of a finally revoked gateway. The check predates claims. The promise is about transfers, and the ledger's rule replays a claim on purpose: otherwise the entries behind it would be fenced and skipped, instead of rejected with a receipt. The check now allows a claim in a replay block, and is unchanged for every other entry.

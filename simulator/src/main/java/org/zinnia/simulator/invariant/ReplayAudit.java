@@ -356,9 +356,13 @@ final class ReplayAudit implements BlockSource {
       if (result.outcome != Outcome.APPLIED) {
         continue;
       }
+      // It only tells the replay whose entries the later ones are, and each of those is checked.
+      boolean isReplayedClaim =
+          result.content.operation() instanceof Operation.Claim
+              && result.header.hasFlag(BlockHeader.REPLAY);
       Invariant.FINAL_REVOCATION_HOLDS.check(
           options,
-          !revokedIds.contains(result.content.gatewayId()),
+          isReplayedClaim || !revokedIds.contains(result.content.gatewayId()),
           () ->
               "%s is applied at height %d, after a final revocation"
                   .formatted(result.content, result.header.height()));
