@@ -105,11 +105,12 @@ final class StatusTracker {
             .filter(bank -> !context.getPeers().isReachable(bank));
     ReplicaStatus.Recovery recovery = describeRecovery(unreachable);
     Diagnosis diagnosis =
-        localFaults.refineDiagnosis(
-            applyTrustState(applyCatchUp(createDiagnosis(unreachable, recovery))),
-            isStale(),
-            epochs.isFrozen() || epochs.isHalted(),
-            unreachable);
+        appendPendingBlockCount(
+            localFaults.refineDiagnosis(
+                applyTrustState(applyCatchUp(createDiagnosis(unreachable, recovery))),
+                isStale(),
+                epochs.isFrozen() || epochs.isHalted(),
+                unreachable));
     EpochChange change = epochs.getChange();
     ConsensusInstance consensus = change == null ? epochs.getMain() : change.getConsensus();
     CertifiedSnapshot checkpoint = parts.checkpointer.getCheckpoint();
@@ -142,6 +143,21 @@ final class StatusTracker {
         context.getStore().getLowestHeight(),
         parts.fetcher.getSignatureGap().findLowestHeight(),
         parts.fetcher.getFetchedBytes());
+  }
+
+  /** Operators wait for this count before the next disk replacement, so no diagnosis hides it. */
+  private Diagnosis appendPendingBlockCount(Diagnosis diagnosis) {
+    long pendingCount = parts.abandonedBlocks.countPendingBlocks();
+    if (diagnosis.state() != ReplicaState.ACTIVE || pendingCount == 0) {
+      return diagnosis;
+    }
+    return new Diagnosis(
+        diagnosis.state(),
+        diagnosis.reason()
+            + " "
+            + pendingCount
+            + " blocks that a report can cite remain to be fetched.",
+        diagnosis.nextAction());
   }
 
   private ReplicaStatus.Finality describeFinality() {
@@ -459,15 +475,6 @@ final class StatusTracker {
               + epochs.getMain().getLeader()
               + ". Nobody is accused.",
           "If this lasts, ask that bank to check its replica. Restarting it passes the lead on.");
-    }
-    long pendingCount = parts.abandonedBlocks.countPendingBlocks();
-    if (pendingCount > 0) {
-      return new Diagnosis(
-          ReplicaState.ACTIVE,
-          "Committing blocks; "
-              + pendingCount
-              + " blocks that a report can cite remain to be fetched.",
-          NO_ACTION);
     }
     return new Diagnosis(ReplicaState.ACTIVE, "Committing blocks.", NO_ACTION);
   }

@@ -118,12 +118,9 @@ public final class AbandonedBlockFetcher {
     addBlock(senderBank, verified.getBlockId());
   }
 
-  /** Returns the number of cited blocks whose first download has neither ended nor failed. */
+  /** Returns the number of cited blocks that are not stored, including those awaiting a retry. */
   public long countPendingBlocks() {
-    return pendingByBank.values().stream()
-        .flatMap(queue -> queue.values().stream())
-        .filter(pending -> !pending.hasFailed())
-        .count();
+    return pendingByBank.values().stream().mapToLong(Map::size).sum();
   }
 
   /** The epoch record names the blocks of the closed epoch that the backfill must store. */

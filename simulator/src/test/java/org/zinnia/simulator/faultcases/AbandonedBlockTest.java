@@ -18,8 +18,10 @@ import org.zinnia.consensus.api.Branch;
 import org.zinnia.consensus.api.LateCertificates;
 import org.zinnia.consensus.api.ReplicaConfig;
 import org.zinnia.consensus.message.OrderingMessage;
+import org.zinnia.consensus.message.SyncMessage;
 import org.zinnia.consensus.signer.SignerState;
 import org.zinnia.history.branch.DisplacedBranch;
+import org.zinnia.protocol.chain.BlockId;
 import org.zinnia.protocol.chain.Certificate;
 import org.zinnia.protocol.chain.Instance;
 import org.zinnia.protocol.chain.Statement;
@@ -215,6 +217,38 @@ class AbandonedBlockTest {
     script.runUntilWritable(script.getBanks(), 0);
 
     assertReplaysTransfer(script);
+  }
+
+  /** The run covers the failed first download and a retry, with or without a finality delay. */
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void countsACitedBlockInTheStatusUntilItIsStored(boolean isFinalityDelayed) {
+    var script = new ScriptedCluster(7, BankSet.EMPTY);
+    BlockId id = abandonTransfer(script).getBlockId();
+    int bank = LEADERS[2];
+    String expected = " 1 blocks that a report can cite remain to be fetched.";
+    script.dropMessages(
+        (_, _, message) ->
+            (message instanceof SyncMessage.ContentRequest content && content.ids().contains(id))
+                || (message instanceof SyncMessage.BlockRequest block && block.ids().contains(id)));
+    replaceDataDisk(script, bank);
+    script.runUntil(() -> script.getStatus(bank).reason().endsWith(expected));
+    if (isFinalityDelayed) {
+      script.dropMessages(
+          (_, _, message) ->
+              ScriptedCluster.hasVote(message, vote -> vote.kind() == StatementKind.CONFIRM));
+      script.runUntil(() -> script.getStatus(bank).finality().isDelayed());
+    }
+
+    for (int second = 0; second < 45; second++) {
+      assertThat(script.getStatus(bank).reason()).as("second %d", second).endsWith(expected);
+      script.simulation.runFor(1_000);
+    }
+
+    assertThat(script.getHost(bank).getDisk().hasBlock(id)).isFalse();
+    script.healNetwork();
+    script.runUntil(() -> !script.getStatus(bank).reason().endsWith(expected));
+    assertThat(script.getHost(bank).getDisk().hasBlock(id)).isTrue();
   }
 
   private static void replaceDataDisk(ScriptedCluster script, int bank) {
