@@ -371,19 +371,15 @@ final class EntrySender implements ReplicaSelector.Handler {
     }
     if (!refusesEntry) {
       // In a suspension, the refusal of the transfers ends each round before that of a cancel.
-      if (refusal.getReason() == Wire.Refusal.Reason.REASON_WRONG_EPOCH && isGatewayRefused) {
-        outbox.handler.onWrongEpoch();
+      if (isGatewayRefused) {
+        notifyHandler(refusal);
       }
       return;
     }
     recordError(current.bank, cause);
     current.round++;
     outbox.entries.requeueInFlight();
-    if (refusal.getReason() == Wire.Refusal.Reason.REASON_SEQUENCE_GAP) {
-      outbox.handler.onSequenceGap(sequences.getFirst());
-    } else if (refusal.getReason() == Wire.Refusal.Reason.REASON_WRONG_EPOCH) {
-      outbox.handler.onWrongEpoch();
-    }
+    notifyHandler(refusal);
     outbox.prefersCancels = refusal.getReason() == Wire.Refusal.Reason.REASON_BANK_SUSPENDED;
     boolean isCongestion =
         refusal.getReason() != Wire.Refusal.Reason.REASON_NOT_WRITABLE
@@ -392,6 +388,15 @@ final class EntrySender implements ReplicaSelector.Handler {
         outbox.window.recordRefusal(
             isCongestion, refusal.getRetryAfterMillis(), nowMillis, loop.getRandom()),
         this::scheduleFlush);
+  }
+
+  /** Reports the refusals that a retry alone does not resolve. */
+  private void notifyHandler(Wire.Refusal refusal) {
+    if (refusal.getReason() == Wire.Refusal.Reason.REASON_SEQUENCE_GAP) {
+      outbox.handler.onSequenceGap(refusal.getSequences(0));
+    } else if (refusal.getReason() == Wire.Refusal.Reason.REASON_WRONG_EPOCH) {
+      outbox.handler.onWrongEpoch();
+    }
   }
 
   private void handleClose(Status status) {

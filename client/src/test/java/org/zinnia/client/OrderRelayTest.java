@@ -446,6 +446,31 @@ class OrderRelayTest {
     assertThat(database.listBookings()).containsExactlyInAnyOrder("7 APPLIED", "1 APPLIED");
   }
 
+  /** Order 2 is beyond the gap bound, and each of its requests starts with the refused order 1. */
+  @Test
+  void cancelsAnOrderBeyondTheGapBoundDuringASuspension() throws Exception {
+    cluster.chain.enforcesGapBound = true;
+    cluster.replicas.forEach(replica -> replica.isBankSuspended = true);
+    skipSequences(Outbox.GAP_BOUND - 1);
+    addOrders(1, 2);
+    var host = new Host();
+    runHosts(2_000, host);
+    database.runTransaction(next -> table.requestCancel(next, "2"));
+    for (int step = 0; step < 500 && cluster.chain.findReceipt(2) == null; step++) {
+      host.relay.pollDatabase();
+      host.process.runFor(20);
+    }
+    assertThat(cluster.chain.findReceipt(2)).isNotNull();
+    host.relay.closeSession();
+
+    for (int step = 0; step < 20 && database.listBookings().isEmpty(); step++) {
+      cluster.chain.certifyCheckpoint();
+      runHosts(1_000, host);
+    }
+
+    assertThat(database.listBookings()).containsExactly("2 CANCELLED");
+  }
+
   /** An open order below the skipped sequence number can be beyond the session's window. */
   @Test
   void cancelsNoSkippedSequenceAfterARefusalOfAnUnsentOne() {
