@@ -380,7 +380,9 @@ final class EntrySender implements ReplicaSelector.Handler {
     current.round++;
     outbox.entries.requeueInFlight();
     notifyHandler(refusal);
-    outbox.prefersCancels = refusal.getReason() == Wire.Refusal.Reason.REASON_BANK_SUSPENDED;
+    outbox.prefersCancels =
+        refusal.getReason() == Wire.Refusal.Reason.REASON_BANK_SUSPENDED
+            || refusal.getReason() == Wire.Refusal.Reason.REASON_EXPIRED;
     boolean isCongestion =
         refusal.getReason() != Wire.Refusal.Reason.REASON_NOT_WRITABLE
             && refusal.getReason() != Wire.Refusal.Reason.REASON_WRONG_EPOCH;

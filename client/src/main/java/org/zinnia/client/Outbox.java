@@ -45,8 +45,8 @@ final class Outbox {
 
   /**
    * Whether the next request also has the cancels and aborts beyond the window, which a suspension
-   * keeps full of refused transfers. Set by such a refusal, and by a new claim, which another host
-   * can replace before the first retry.
+   * or a limit that is not final keeps full of refused transfers. Set by such a refusal, and by a
+   * new claim, which another host can replace before the first retry.
    */
   boolean prefersCancels;
 

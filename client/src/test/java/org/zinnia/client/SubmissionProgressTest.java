@@ -87,6 +87,25 @@ class SubmissionProgressTest {
   }
 
   @Test
+  void cancelsATransferBehindAWindowOfDeferredOnes() {
+    cluster.replicas.forEach(replica -> replica.defersTransfers = true);
+    try (var process = new SimulatedProcess(cluster)) {
+      var client = process.openClient(directory);
+      var backlog =
+          LongStream.rangeClosed(1, 100)
+              .mapToObj(amount -> client.submit("order-" + amount, createTransfer(amount)))
+              .toList();
+      process.runFor(1_000);
+
+      assertThat(process.awaitFinal(client.cancel(backlog.getLast())).getOutcome())
+          .isEqualTo(Kind.CANCELLED);
+
+      cluster.replicas.forEach(replica -> replica.defersTransfers = false);
+      assertThat(process.awaitFinal(backlog.get(98)).getOutcome()).isEqualTo(Kind.APPLIED);
+    }
+  }
+
+  @Test
   void completesEveryFutureAlthoughTheListenerThrowsAnError() {
     var listener =
         new GatewayListener() {
