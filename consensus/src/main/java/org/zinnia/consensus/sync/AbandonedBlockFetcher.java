@@ -61,7 +61,7 @@ public final class AbandonedBlockFetcher {
     this.signer = signer;
     this.fetcher = fetcher;
     timer = new IntervalTimer(context.getConfig().gossipIntervalMillis());
-    citations = new CitationStore(context);
+    citations = new CitationStore(context, this::isCitable);
   }
 
   /** Returns this seat's abandoned blocks, and its lock if the committed chain has left that. */

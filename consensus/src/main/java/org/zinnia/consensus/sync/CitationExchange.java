@@ -11,7 +11,8 @@ import org.zinnia.protocol.chain.Certificate;
 
 /**
  * Reads the abandoned blocks that each seat knows any seat to cite, once for each connection and
- * epoch, and answers the same requests.
+ * epoch, and answers the same requests. A backfilling replica cannot tell committed blocks from
+ * abandoned ones, which lets a faulty seat fill its lists, so it reads them again afterwards.
  */
 public final class CitationExchange {
   private static final int COMPLETE = Integer.MAX_VALUE;
@@ -19,6 +20,7 @@ public final class CitationExchange {
   private static final class Cursor {
     final IntervalTimer retryTimer;
     int firstBank;
+    boolean isReadDuringBackfill;
 
     Cursor(long retryMillis) {
       retryTimer = new IntervalTimer(retryMillis);
@@ -50,6 +52,12 @@ public final class CitationExchange {
         Cursor cursor =
             cursors.computeIfAbsent(
                 peer, _ -> new Cursor(context.getTimeouts().getRequestMillis()));
+        if (context.getStore().getLowestHeight() > 0) {
+          cursor.isReadDuringBackfill = true;
+        } else if (cursor.isReadDuringBackfill && cursor.firstBank == COMPLETE) {
+          cursor.isReadDuringBackfill = false;
+          cursor.firstBank = 0;
+        }
         if (cursor.firstBank != COMPLETE && cursor.retryTimer.tryRestart(context.getTimeMillis())) {
           context
               .getPeers()

@@ -5,6 +5,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.SequencedMap;
 import java.util.TreeMap;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 import org.zinnia.consensus.api.StoredDocument;
 import org.zinnia.consensus.context.ReplicaContext;
@@ -32,9 +33,11 @@ final class CitationStore {
   }
 
   private final ReplicaContext context;
+  private final Predicate<Certificate> isCitable;
   private final Map<Integer, SeatCitations> citationsByBank = new TreeMap<>();
 
-  CitationStore(ReplicaContext context) {
+  CitationStore(ReplicaContext context, Predicate<Certificate> isCitable) {
+    this.isCitable = isCitable;
     this.context = context;
     loadCitations();
   }
@@ -75,7 +78,8 @@ final class CitationStore {
 
   /**
    * @param isRelayed whether another seat than {@code bank} is the source. Such a certificate
-   *     evicts none, so a faulty relay cannot remove what {@code bank} has cited.
+   *     evicts only that of a committed block, so a faulty relay cannot remove what {@code bank}
+   *     has cited.
    */
   void addCertificate(int bank, Certificate verified, boolean isRelayed) {
     SeatCitations seat = citationsByBank.get(bank);
@@ -84,7 +88,7 @@ final class CitationStore {
     }
     Citation citation = seat.citations.get(verified.statement());
     boolean isFull = seat.citations.size() == Report.Body.MAXIMUM_BRANCH_COUNT;
-    if (isRelayed && (citation != null || isFull)) {
+    if (isRelayed && (citation != null || (isFull && !moveCommittedFirst(seat)))) {
       return;
     }
     if (citation == null) {
@@ -101,6 +105,17 @@ final class CitationStore {
     } else {
       seat.citations.putLast(verified.statement(), citation);
     }
+  }
+
+  /** Makes a citation of a committed block the next to be evicted, or returns false. */
+  private boolean moveCommittedFirst(SeatCitations seat) {
+    for (Citation citation : seat.citations.values()) {
+      if (!isCitable.test(citation.certificate)) {
+        seat.citations.putFirst(citation.certificate.statement(), citation);
+        return true;
+      }
+    }
+    return false;
   }
 
   private static StoredDocument<Certificate> getDocument(int bank, int slotIndex) {

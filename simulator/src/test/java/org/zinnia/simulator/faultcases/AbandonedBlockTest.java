@@ -6,8 +6,11 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Collections;
+import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.Test;
@@ -17,6 +20,7 @@ import org.junit.jupiter.params.provider.ValueSource;
 import org.zinnia.consensus.api.Branch;
 import org.zinnia.consensus.api.LateCertificates;
 import org.zinnia.consensus.api.ReplicaConfig;
+import org.zinnia.consensus.message.GossipMessage;
 import org.zinnia.consensus.message.OrderingMessage;
 import org.zinnia.consensus.message.SyncMessage;
 import org.zinnia.consensus.signer.SignerState;
@@ -32,10 +36,12 @@ import org.zinnia.protocol.committee.BankSet;
 import org.zinnia.protocol.entry.Disposition;
 import org.zinnia.protocol.entry.Outcome;
 import org.zinnia.protocol.epoch.DisplacedSegment;
+import org.zinnia.protocol.epoch.Report;
 import org.zinnia.protocol.evidence.Offense;
 import org.zinnia.protocol.evidence.Proof;
 import org.zinnia.protocol.receipt.Receipt;
 import org.zinnia.protocol.receipt.ReversalProof;
+import org.zinnia.simulator.adversary.Messages;
 import org.zinnia.simulator.world.ClusterOptions;
 import org.zinnia.simulator.world.Host;
 import org.zinnia.simulator.world.MemoryDisk;
@@ -249,6 +255,75 @@ class AbandonedBlockTest {
     script.healNetwork();
     script.runUntil(() -> !script.getStatus(bank).reason().endsWith(expected));
     assertThat(script.getHost(bank).getDisk().hasBlock(id)).isTrue();
+  }
+
+  /** The faulty seat answers first, with certificates of blocks that are not backfilled yet. */
+  @Test
+  void storesARelayedCitationAfterAFaultySeatHasRelayedAFullList() {
+    var script = new ScriptedCluster(7, BankSet.EMPTY);
+    Certificate cited = abandonTransfer(script);
+    int faultyBank = LEADERS[0];
+    int bank = LEADERS[2];
+    List<Certificate> committed = collectPrepareCertificates(script);
+    script.runUnderLoad(300);
+    script.getHost(VOTER).crashReplica();
+    script.getHost(bank).crashReplica();
+    long listedHeight = committed.getLast().statement().getHeight();
+    var isRequested = new AtomicBoolean();
+    script.dropMessages(
+        (sender, receiver, message) -> {
+          if (sender.getBank() != bank) {
+            return false;
+          }
+          boolean isCitationRequest = message instanceof GossipMessage.CitationRequest;
+          if (isCitationRequest && receiver.getBank() == faultyBank) {
+            isRequested.set(true);
+          }
+          return isCitationRequest
+              || (message instanceof SyncMessage.BlockRequest request
+                  && request.ids().stream().anyMatch(id -> id.height() <= listedHeight));
+        });
+    script.restartWithDisk(bank, new MemoryDisk(script.getHost(bank).getDisk().getSignerState()));
+    script.runUntil(isRequested::get);
+    assertThat(script.getHost(bank).getDisk().getLowestHeight()).isGreaterThan(listedHeight);
+    script.injectMessage(
+        faultyBank, BankSet.of(bank), new GossipMessage.CitationResponse(0, VOTER, committed));
+    script.simulation.runFor(1_000);
+    script.healNetwork();
+    script.runUntil(() -> script.getHost(bank).getDisk().getLowestHeight() == 0);
+    script.simulation.runFor(10_000);
+
+    List<Statement> relayed = new ArrayList<>();
+    script.dropMessages(
+        (sender, _, message) -> {
+          if (sender.getBank() == bank && message instanceof GossipMessage.CitationResponse list) {
+            list.certificates().forEach(certificate -> relayed.add(certificate.statement()));
+          }
+          return false;
+        });
+    script.injectMessage(faultyBank, BankSet.of(bank), new GossipMessage.CitationRequest(0, VOTER));
+    script.simulation.runFor(1_000);
+
+    assertThat(script.getHost(bank).getDisk().hasBlock(cited.getBlockId())).isTrue();
+    assertThat(relayed).as("relayed citations").contains(cited.statement());
+  }
+
+  private static List<Certificate> collectPrepareCertificates(ScriptedCluster script) {
+    Map<Statement, Certificate> certificates = new LinkedHashMap<>();
+    long height = script.getHeight(VOTER);
+    script.dropMessages(
+        (_, _, message) -> {
+          Messages.listCertificates(message).stream()
+              .filter(certificate -> certificate.statement().kind() == StatementKind.PREPARE)
+              .filter(certificate -> certificate.statement().getHeight() > height)
+              .forEach(certificate -> certificates.put(certificate.statement(), certificate));
+          return false;
+        });
+    while (certificates.size() < Report.Body.MAXIMUM_BRANCH_COUNT) {
+      script.runUnderLoad(10);
+    }
+    script.removeFilters();
+    return certificates.values().stream().limit(Report.Body.MAXIMUM_BRANCH_COUNT).toList();
   }
 
   private static void replaceDataDisk(ScriptedCluster script, int bank) {
