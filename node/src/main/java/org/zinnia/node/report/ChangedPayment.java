@@ -56,6 +56,10 @@ public record ChangedPayment(
       this.direction = direction;
     }
 
+    int getDirection() {
+      return direction;
+    }
+
     boolean hasBooking() {
       return direction != 0;
     }

@@ -47,8 +47,11 @@ public final class ChangedPayments {
           .flatMap(List::stream)
           .toList();
 
-  /** An entry that several branches displaced needs one correction. */
-  private record Change(EntryContent content, ChangedPayment.Kind kind) {}
+  /**
+   * An entry that several branches displaced needs one correction. Its proofs can differ in kind,
+   * because a rejection can become final between them.
+   */
+  private record Change(EntryContent content, int direction) {}
 
   /** {@code tip} is the certified block, so all blocks under it are of one branch. */
   private record DisplacedAccount(BlockId tip, long accountId) {}
@@ -114,7 +117,10 @@ public final class ChangedPayments {
    */
   public void addProof(ReversalProof proof) {
     ChangedPayment payment = ChangedPayment.of(proof, this::findSurvivingCurrency);
-    payments.putIfAbsent(new Change(payment.content(), payment.kind()), payment);
+    payments.merge(
+        new Change(payment.content(), payment.kind().getDirection()),
+        payment,
+        BinaryOperator.minBy(Comparator.comparing(ChangedPayment::kind)));
   }
 
   public int getCount() {

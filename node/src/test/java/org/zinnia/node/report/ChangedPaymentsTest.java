@@ -129,8 +129,28 @@ class ChangedPaymentsTest {
         .isEqualTo(ChangedPayment.Kind.NOT_EXECUTED);
   }
 
+  @Test
+  void listsATransferOnceIfItsRejectionBecomesFinalBetweenTwoProofs() {
+    for (var kind : List.of(StatementKind.COMMIT, StatementKind.CONFIRM, StatementKind.COMMIT)) {
+      payments.addProof(
+          createReplacementProof(createTransfer(100), Outcome.REJECTED_INSUFFICIENT_FUNDS, kind));
+    }
+
+    assertThat(payments.listPayments())
+        .extracting(ChangedPayment::kind)
+        .containsExactly(ChangedPayment.Kind.REVERSED);
+  }
+
   /** Returns the kind of an applied transfer of 100 whose number has the given result now. */
   private static ChangedPayment.Kind classifyChange(
+      EntryContent content, Outcome outcome, StatementKind certificateKind) {
+    ChangedPayments list = createPayments();
+    list.addProof(createReplacementProof(content, outcome, certificateKind));
+    assertThat(list.listPayments().getFirst().computeNetChange(0)).isEqualTo(100);
+    return list.listPayments().getFirst().kind();
+  }
+
+  private static ReversalProof createReplacementProof(
       EntryContent content, Outcome outcome, StatementKind certificateKind) {
     BlockHeader header = createHeader(1, 9, 0);
     Statement statement =
@@ -140,15 +160,11 @@ class ChangedPaymentsTest {
                 .withKind(certificateKind);
     var blockProof =
         new BlockProof(header, null, new Certificate(statement, BankSet.EMPTY, List.of()));
-    ChangedPayments list = createPayments();
-    list.addProof(
-        new ReversalProof(
-            createProof(0, 5, 0, createTransfer(100)).displacedReceipt(),
-            null,
-            List.of(),
-            new Receipt(content, outcome, 0, List.of(), blockProof)));
-    assertThat(list.listPayments().getFirst().computeNetChange(0)).isEqualTo(100);
-    return list.listPayments().getFirst().kind();
+    return new ReversalProof(
+        createProof(0, 5, 0, createTransfer(100)).displacedReceipt(),
+        null,
+        List.of(),
+        new Receipt(content, outcome, 0, List.of(), blockProof));
   }
 
   private static ChangedPayments createPayments() {
