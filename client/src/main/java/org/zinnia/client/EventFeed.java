@@ -36,7 +36,7 @@ public final class EventFeed implements AutoCloseable {
    * @param hasMoreReversals whether that replica has reversals that it has not delivered
    * @param mayRepeat whether the feed went back for omitted events, or below a final height after a
    *     recovery, and so may repeat events, or the reversals can be of a lost branch that the
-   *     caller has withdrawn already
+   *     caller has withdrawn already, or of blocks that a missed branch has in common with another
    * @param failoverReason why the feed left its first replica, or null while it is there
    * @param isFromOwnReceipts whether the feed has built {@code reversals} from the events that it
    *     delivered, because no replica could list them. They can then name too few culprits.
@@ -231,7 +231,9 @@ public final class EventFeed implements AutoCloseable {
   private Batch deliverBatch(FeedVerifier.VerifiedBatch verified) {
     int replicaBank = stream.getReplicaBank();
     tracker.detectRewind(verified, transport.getHistory());
-    boolean mayRepeat = tracker.isRepeating(verified);
+    boolean mayRepeat =
+        tracker.isRepeating(verified)
+            || tracker.overlapsOtherBranch(verified, transport.getHistory());
     boolean isStalled = stream.isStalled();
     hasStalled = isStalled || (hasStalled && !verified.isProgress());
     tracker.recordBatch(verified, replicaBank, isTrusted());

@@ -3,7 +3,9 @@ package org.zinnia.client;
 import com.google.common.hash.HashFunction;
 import com.google.common.hash.Hashing;
 import com.google.protobuf.ByteString;
+import java.util.List;
 import java.util.Objects;
+import java.util.Set;
 import java.util.random.RandomGenerator;
 import org.jspecify.annotations.Nullable;
 import org.zinnia.client.grpc.Wire;
@@ -150,6 +152,29 @@ final class FeedTracker {
         || batch.reversals().stream()
             .anyMatch(
                 reversal -> reversal.displacedReceipt().getEpoch() < state.getWithdrawalEpoch());
+  }
+
+  /**
+   * Returns whether the block of the reversals in {@code batch} can have been delivered under
+   * another tip. A replica that lacks that tip's branch cannot tell. All replicas divide the
+   * branches that the decisions list in the same way.
+   */
+  boolean overlapsOtherBranch(FeedVerifier.VerifiedBatch batch, EpochHistory history) {
+    if (batch.reversals().isEmpty()) {
+      return false;
+    }
+    Receipt first = batch.reversals().getFirst().displacedReceipt();
+    long parentHeight = first.blockProof().header().height() - 1;
+    ByteString tip = WireCodec.encodeValue(first.blockProof().certificate().getBlockId().hash());
+    Set<ByteString> listedTips = FeedVerifier.collectListedTips(history);
+    return getDeliveredPosition().getSegmentsList().stream()
+        .filter(segment -> !segment.getTipHash().equals(tip))
+        .filter(segment -> !listedTips.containsAll(List.of(tip, segment.getTipHash())))
+        .anyMatch(
+            segment ->
+                segment.getHeight() == parentHeight
+                    ? segment.getLeafIndex() > first.leafIndex()
+                    : segment.getHeight() > parentHeight);
   }
 
   /**

@@ -312,13 +312,7 @@ final class FeedVerifier {
    */
   private static void copySegments(
       Wire.EventCursor claimed, Wire.EventCursor.Builder next, EpochHistory history) {
-    Set<ByteString> listedTips = new HashSet<>();
-    for (EpochRecord record : history.getRecords()) {
-      record
-          .decision()
-          .displaced()
-          .forEach(segment -> listedTips.add(WireCodec.encodeValue(segment.tip().hash())));
-    }
+    Set<ByteString> listedTips = collectListedTips(history);
     List<Wire.EventCursor.SegmentPosition> kept = new ArrayList<>();
     int unlistedCount = 0;
     for (Wire.EventCursor.SegmentPosition segment : claimed.getSegmentsList().reversed()) {
@@ -336,6 +330,18 @@ final class FeedVerifier {
           .setHeight(segment.getHeight())
           .setLeafIndex(segment.getLeafIndex());
     }
+  }
+
+  /** Returns a mutable set of the tip hashes of the displaced segments that the decisions list. */
+  static Set<ByteString> collectListedTips(EpochHistory history) {
+    Set<ByteString> listedTips = new HashSet<>();
+    for (EpochRecord record : history.getRecords()) {
+      record
+          .decision()
+          .displaced()
+          .forEach(segment -> listedTips.add(WireCodec.encodeValue(segment.tip().hash())));
+    }
+    return listedTips;
   }
 
   private List<Receipt> verifyReceipts(Wire.BlockReceipts block, BlockProof proof) {

@@ -16,6 +16,7 @@ import java.util.function.UnaryOperator;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 import org.zinnia.client.grpc.Wire;
 import org.zinnia.client.grpc.WireCodec;
@@ -352,6 +353,29 @@ class EventFeedTest {
     replicas.edits.put(2, batch -> batch.setDisplaced(createWithdrawal(displaced)));
 
     assertThat(readUntil(batch -> !batch.reversals().isEmpty()).mayRepeat()).isTrue();
+  }
+
+  /** The replica lacks the branch of the cursor's segment, which can contain the block at 2. */
+  @ParameterizedTest
+  @CsvSource({"3, 0, true", "2, 0, true", "1, 1, true", "1, 0, false"})
+  void marksAReversalThatAnotherBranchOfTheCursorCanContain(
+      long height, int leafIndex, boolean expectedMayRepeat) throws InterruptedException {
+    creditBankTwo(7);
+    creditBankTwo(8);
+    Receipt displaced = replicas.chain.findReceipt(1);
+    replicas.chain.recoverFromFork(1);
+    var cursor = Wire.EventCursor.newBuilder();
+    cursor
+        .addSegmentsBuilder()
+        .setTipHash(WireCodec.encodeValue(Digest.ZERO))
+        .setHeight(height)
+        .setLeafIndex(leafIndex);
+    feed = openFeedOfBankTwo(cursor.build());
+    replicas.edits.put(
+        2, batch -> batch.setDisplaced(createWithdrawal(displaced).setWithdrawsEvents(false)));
+
+    assertThat(readUntil(batch -> !batch.reversals().isEmpty()).mayRepeat())
+        .isEqualTo(expectedMayRepeat);
   }
 
   @ParameterizedTest

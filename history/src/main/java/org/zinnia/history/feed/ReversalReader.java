@@ -2,10 +2,12 @@ package org.zinnia.history.feed;
 
 import java.util.ArrayList;
 import java.util.Collections;
+import java.util.Comparator;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.function.BinaryOperator;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 import org.zinnia.consensus.api.ChainHead;
@@ -30,6 +32,10 @@ import org.zinnia.protocol.receipt.ReversalProof;
 
 /** Reads one bank's reversals, block by block, from the displaced branches. Not thread-safe. */
 final class ReversalReader {
+  private static final Comparator<FeedCursor.BranchPosition> POSITION_ORDER =
+      Comparator.comparingLong(FeedCursor.BranchPosition::height)
+          .thenComparingInt(FeedCursor.BranchPosition::leafIndex);
+
   private final ChainSource chain;
   private final FeedFilter filter;
   private final long startHeight;
@@ -37,6 +43,9 @@ final class ReversalReader {
 
   /** The listing of which every reversal has been delivered. */
   private @Nullable BranchListing finishedListing;
+
+  /** The last argument of {@link #inheritPositions}. */
+  private @Nullable BranchListing inheritedListing;
 
   /**
    * Those of the last batch, by height. The next displaced block's entries are in the same blocks,
@@ -70,6 +79,11 @@ final class ReversalReader {
     if (listing == finishedListing) {
       return FeedBatch.createEmpty(FeedBatch.State.CURRENT);
     }
+    // A feed with openings needs the common blocks again under each certificate.
+    if (listing != inheritedListing && !filter.includesOpenings()) {
+      inheritPositions(listing);
+      inheritedListing = listing;
+    }
     for (BlockId tip : listing.missingTips()) {
       if (isUndelivered(tip)) {
         throw new DataUnavailableException(
@@ -101,6 +115,41 @@ final class ReversalReader {
     }
     finishedListing = state == FeedBatch.State.CURRENT ? listing : null;
     return FeedBatch.createEmpty(state);
+  }
+
+  /**
+   * Advances each branch past the blocks that were delivered under another tip: an ancestor, which
+   * the listing can omit, or the tip of a listed branch with common blocks.
+   */
+  private void inheritPositions(BranchListing listing) {
+    for (BranchReader view : listing.views()) {
+      DisplacedBranch branch = view.getBranch();
+      for (BlockId ancestor : branch.chain()) {
+        inheritPosition(branch.getTip(), ancestor, ancestor.height());
+      }
+      for (BranchReader other : listing.views()) {
+        if (other == view || other.getBranch().getEpoch() != branch.getEpoch()) {
+          continue;
+        }
+        branch.chain().stream()
+            .takeWhile(other.getBranch()::containsBlock)
+            .mapToLong(BlockId::height)
+            .max()
+            .ifPresent(
+                height -> inheritPosition(branch.getTip(), other.getBranch().getTip(), height));
+      }
+    }
+  }
+
+  /** The branches of {@code tip} and {@code sourceTip} are equal up to {@code commonHeight}. */
+  private void inheritPosition(BlockId tip, BlockId sourceTip, long commonHeight) {
+    FeedCursor.BranchPosition source = positions.get(sourceTip.hash());
+    if (source != null) {
+      positions.merge(
+          tip.hash(),
+          source.height() < commonHeight ? source : new FeedCursor.BranchPosition(commonHeight, 0),
+          BinaryOperator.maxBy(POSITION_ORDER));
+    }
   }
 
   private boolean isUndelivered(BlockId tip) {
