@@ -276,7 +276,11 @@ The set-up of `FeedReversalTest` failed once with a refused connection to a repl
 
 ## A planned change that meets its rival
 
-With seed 9148633 the simulator's operators submitted a planned change to a replica that held only the rival change, which the scenario had planted. The replica rightly refused it, and the run counted that as a crash. The operators now repeat a change after exactly that refusal. Every other one still fails the run.
+With seed 9148633 the simulator's operators submitted a planned change to a replica that held only the rival change, which the scenario had planted. The replica rightly refused it, and the run counted that as a crash. The operators now repeat a change after exactly that refusal, and only in a run without malicious seats, because otherwise no replica may hold the rival. Every other one still fails the run.
+
+## Limits before the first checkpoint
+
+`MemberControlsTest` failed now and then because it set its first limit before the chain's first checkpoint. It now waits for that checkpoint; its subject is the second limit.
 
 ## A cancelled credit
 

@@ -139,8 +139,10 @@ final class GovernanceScenario {
     Host host = hosts.getLast();
     int limit = freshSeats.size();
     List<SeatChange> rivalSeats = excessSeats.subList(0, Math.min(limit, excessSeats.size()));
-    governanceDriver.setRivalFreshSeats(
-        BankSet.of(rivalSeats.stream().mapToInt(SeatChange::bank).toArray()));
+    if (malicious.isEmpty()) {
+      governanceDriver.setRivalFreshSeats(
+          BankSet.of(rivalSeats.stream().mapToInt(SeatChange::bank).toArray()));
+    }
     for (List<SeatChange> seats : List.of(freshSeats, rivalSeats)) {
       CommitteeChange change = governanceDriver.signChange(0, seats);
       try {
