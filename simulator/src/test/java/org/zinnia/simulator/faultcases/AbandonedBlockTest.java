@@ -47,6 +47,7 @@ import org.zinnia.simulator.world.Host;
 import org.zinnia.simulator.world.MemoryDisk;
 import org.zinnia.simulator.world.Network;
 import org.zinnia.simulator.world.SimulatedConsortium;
+import org.zinnia.testing.ExpectedFailure;
 
 class AbandonedBlockTest {
   private static final int[] LEADERS = ScriptedCluster.listLeaders(7, 0);
@@ -264,7 +265,8 @@ class AbandonedBlockTest {
     Certificate cited = abandonTransfer(script);
     int faultyBank = LEADERS[0];
     int bank = LEADERS[2];
-    List<Certificate> committed = collectPrepareCertificates(script);
+    List<Certificate> committed =
+        collectPrepareCertificates(script, VOTER, () -> script.runUnderLoad(10));
     script.runUnderLoad(300);
     script.getHost(VOTER).crashReplica();
     script.getHost(bank).crashReplica();
@@ -293,6 +295,62 @@ class AbandonedBlockTest {
     script.runUntil(() -> script.getHost(bank).getDisk().getLowestHeight() == 0);
     script.simulation.runFor(10_000);
 
+    List<Statement> relayed = requestCitations(script, faultyBank, bank);
+
+    assertThat(script.getHost(bank).getDisk().hasBlock(cited.getBlockId())).isTrue();
+    assertThat(relayed).as("relayed citations").contains(cited.statement());
+  }
+
+  /** The faulty seat answers first, and no block commits until the other seats have answered. */
+  @Test
+  @ExpectedFailure("relayed citations")
+  void storesARelayedCitationAfterAFaultySeatHasRelayedAFullListOfUncommittedBlocks() {
+    var script = new ScriptedCluster(7, BankSet.EMPTY);
+    Certificate cited = abandonTransfer(script);
+    int faultyBank = LEADERS[0];
+    int bank = LEADERS[2];
+    script.getHost(VOTER).crashReplica();
+    dropCitationRequests(script, bank);
+    replaceDataDisk(script, bank);
+    dropCommitVotes(script);
+    script.simulation.runFor(2_000);
+    List<Certificate> uncommitted =
+        collectPrepareCertificates(script, bank, () -> script.simulation.runFor(1_000));
+    dropCommitVotes(script);
+    dropCitationRequests(script, bank);
+    script.injectMessage(
+        faultyBank, BankSet.of(bank), new GossipMessage.CitationResponse(0, VOTER, uncommitted));
+    script.simulation.runFor(1_000);
+    script.removeFilters();
+    dropCommitVotes(script);
+    script.simulation.runFor(10_000);
+    assertThat(uncommitted)
+        .allMatch(certificate -> certificate.statement().getHeight() > script.getHeight(bank));
+    script.removeFilters();
+    script.runUntil(() -> script.getHeight(bank) > uncommitted.getLast().statement().getHeight());
+    script.simulation.runFor(10_000);
+
+    List<Statement> relayed = requestCitations(script, faultyBank, bank);
+
+    assertThat(script.getHost(bank).getDisk().hasBlock(cited.getBlockId())).isTrue();
+    assertThat(relayed).as("relayed citations").contains(cited.statement());
+  }
+
+  private static void dropCitationRequests(ScriptedCluster script, int senderBank) {
+    script.dropMessages(
+        (sender, _, message) ->
+            sender.getBank() == senderBank && message instanceof GossipMessage.CitationRequest);
+  }
+
+  private static void dropCommitVotes(ScriptedCluster script) {
+    script.dropMessages(
+        (_, _, message) ->
+            ScriptedCluster.hasVote(message, vote -> vote.kind() == StatementKind.COMMIT));
+  }
+
+  /** Returns the citations of {@link #VOTER} that {@code bank} relays to {@code faultyBank}. */
+  private static List<Statement> requestCitations(
+      ScriptedCluster script, int faultyBank, int bank) {
     List<Statement> relayed = new ArrayList<>();
     script.dropMessages(
         (sender, _, message) -> {
@@ -303,14 +361,14 @@ class AbandonedBlockTest {
         });
     script.injectMessage(faultyBank, BankSet.of(bank), new GossipMessage.CitationRequest(0, VOTER));
     script.simulation.runFor(1_000);
-
-    assertThat(script.getHost(bank).getDisk().hasBlock(cited.getBlockId())).isTrue();
-    assertThat(relayed).as("relayed citations").contains(cited.statement());
+    return relayed;
   }
 
-  private static List<Certificate> collectPrepareCertificates(ScriptedCluster script) {
+  /** Collects certificates above the committed height of {@code bank}, and removes all filters. */
+  private static List<Certificate> collectPrepareCertificates(
+      ScriptedCluster script, int bank, Runnable simulationStep) {
     Map<Statement, Certificate> certificates = new LinkedHashMap<>();
-    long height = script.getHeight(VOTER);
+    long height = script.getHeight(bank);
     script.dropMessages(
         (_, _, message) -> {
           Messages.listCertificates(message).stream()
@@ -320,7 +378,7 @@ class AbandonedBlockTest {
           return false;
         });
     while (certificates.size() < Report.Body.MAXIMUM_BRANCH_COUNT) {
-      script.runUnderLoad(10);
+      simulationStep.run();
     }
     script.removeFilters();
     return certificates.values().stream().limit(Report.Body.MAXIMUM_BRANCH_COUNT).toList();

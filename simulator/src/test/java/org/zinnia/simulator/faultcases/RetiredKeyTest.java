@@ -32,6 +32,7 @@ import org.zinnia.simulator.Simulation;
 import org.zinnia.simulator.world.Host;
 import org.zinnia.simulator.world.MemoryDisk;
 import org.zinnia.simulator.world.Trace;
+import org.zinnia.testing.ExpectedFailure;
 
 /** Every honest seat has a new key, and one malicious seat holds all keys of closed epoch 0. */
 class RetiredKeyTest {
@@ -125,6 +126,25 @@ class RetiredKeyTest {
     var listing = host.getBranches().listBranches(script.getHead(0));
     assertThat(listing.missingLateCertificates()).isEmpty();
     assertThat(listing.findBranch(id).certificate()).isEqualTo(committed);
+  }
+
+  @Test
+  @ExpectedFailure("missing certificates of replica 1")
+  void marksTheListsOfAnotherReplicaAfterACheckpointCertificateIsPresented() {
+    BlockId id = attacker.inventDisplacedBlock().getHeader().computeId();
+    Certificate confirmed =
+        simulation.signCertificate(
+            HONEST, Statement.forAttestation(0, id, Digest.ZERO).withKind(StatementKind.CONFIRM));
+
+    script.getHost(0).getBranches().presentCertificate(script.getHead(0), confirmed, 2);
+    simulation.runFor(30_000);
+
+    for (int bank : List.of(0, 1)) {
+      var listing = script.getHost(bank).getBranches().listBranches(script.getHead(bank));
+      assertThat(listing.missingLateCertificates())
+          .as("missing certificates of replica %d", bank)
+          .containsExactly(confirmed);
+    }
   }
 
   @Test
