@@ -515,6 +515,38 @@ class PaymentFileTest {
   }
 
   @Test
+  void reportsAReservedUetrInEachRunAfterItsCancel() throws IOException {
+    addSecondGateway();
+    writeReturn("FIRST");
+    writePendingReturn();
+    submitReservation(2, "bank0/second.key", "other", RETURN_TRANSFER.reference());
+
+    for (String journalOption : List.of("", "", " --journal @standby")) {
+      consortium.runJson(1, SUBMIT_XML + CALLER + journalOption);
+
+      assertThat(readStatuses().getFirst().getStsRsnInf().getFirst().getRsn().getCd())
+          .isEqualTo("AM05");
+      assertThat(directory.resolve("file.xml.results.csv")).content().contains("RESERVED_UETR");
+    }
+    assertBalance(1000);
+  }
+
+  /** A journal matches a payment with the nil reference by its other values alone. */
+  @Test
+  void refusesTheNilUuidAsAStatedReference() {
+    String submit = SUBMIT_REFERENCE.replace(REFERENCE, new UUID(0, 0).toString());
+
+    CommandRun first = CommandRun.execute(directory, submit + "first");
+    CommandRun second = CommandRun.execute(directory, submit + "second --journal @standby");
+
+    assertThat(List.of(first.exitCode(), second.exitCode()))
+        .as(first.output() + second.output())
+        .containsOnly(1);
+    assertThat(first.errorOutput()).contains("nil UUID");
+    assertBalance(1000);
+  }
+
+  @Test
   void sendsAPendingUetrOnlyAfterItsReservationIsFinal() throws IOException {
     writeReturn("FIRST");
     writePendingReturn();
@@ -767,14 +799,7 @@ class PaymentFileTest {
   @ExpectedFailure("is reserved for another id")
   void paysTheReferenceOfAFailedKeyThatHasLeftTheRetention() throws IOException {
     String lateOption = " --not-after 2020-01-01T00:00Z";
-    consortium.runJson(1, SUBMIT_REFERENCE + "first" + lateOption);
-    writeCsv(
-        IntStream.range(0, 10)
-            .mapToObj(index -> "row" + index + ",1,BANKDEF1,0,0.01,EUR\n")
-            .collect(Collectors.joining()));
-    consortium.runJson(0, SUBMIT_CSV);
-    openJournal("standby", new Retention(Duration.ofDays(1), 5)).close();
-    String journal = " --journal @standby --first-sequence 13";
+    String journal = createJournalWithoutFailedHolder(lateOption);
 
     CommandRun run = CommandRun.execute(directory, SUBMIT_REFERENCE + "second" + journal);
 
@@ -783,6 +808,39 @@ class PaymentFileTest {
     assertThat(CommandRun.execute(directory, SUBMIT_REFERENCE + "second" + journal).exitCode())
         .isZero();
     assertThat(run.exitCode()).as(run.errorOutput()).isZero();
+  }
+
+  @Test
+  @ExpectedFailure("of \"c\" is reserved for another id")
+  void keepsNoReservationOfAFileThatTheLedgerRefuses() throws IOException {
+    String submit = SUBMIT_CSV + createJournalWithoutFailedHolder(" --not-after 2020-01-01T00:00Z");
+    String header = "reference," + HEADER;
+    String otherReference = REFERENCE.replace("eb63", "0000");
+    String row = "%s,%s,0,BANKDEF1,0,1,EUR\n";
+    Path file = directory.resolve("file.csv");
+    Files.writeString(
+        file, header + row.formatted(otherReference, "a") + row.formatted(REFERENCE, "b"));
+    consortium.assertError(1, submit, "of \"b\" is reserved for another id");
+    Files.writeString(file, header + row.formatted(otherReference, "c"));
+
+    CommandRun run = CommandRun.execute(directory, submit);
+
+    assertThat(run.exitCode()).as(run.errorOutput()).isZero();
+  }
+
+  /**
+   * Makes the holder of {@link #REFERENCE} fail by {@code lateOption}, and returns the options of a
+   * journal whose retention excludes that failure.
+   */
+  private String createJournalWithoutFailedHolder(String lateOption) throws IOException {
+    consortium.runJson(1, SUBMIT_REFERENCE + "first" + lateOption);
+    writeCsv(
+        IntStream.range(0, 10)
+            .mapToObj(index -> "row" + index + ",1,BANKDEF1,0,0.01,EUR\n")
+            .collect(Collectors.joining()));
+    consortium.runJson(0, SUBMIT_CSV);
+    openJournal("standby", new Retention(Duration.ofDays(1), 5)).close();
+    return " --journal @standby --first-sequence 13";
   }
 
   @Test

@@ -269,6 +269,18 @@ public final class GatewayClient implements AutoCloseable {
   }
 
   /**
+   * Returns whether the last final reservation of {@code reference} for {@code idempotencyKey}, as
+   * the only attempt, lost to another holder.
+   *
+   * @throws IllegalStateException if the client has no journal
+   */
+  public boolean isReservationRefused(String idempotencyKey, UUID reference) {
+    return getJournal(idempotencyKey)
+        .isReservationRefused(
+            createReservation(idempotencyKey, reference, /* isOnlyAttempt= */ true));
+  }
+
+  /**
    * Returns the reference of the newest open or applied reservation of each key that has one.
    *
    * @throws IllegalStateException if the client has no journal

@@ -279,9 +279,12 @@ public final class PaymentRun {
     }
     Map<UUID, Row> rowsByUetr = new LinkedHashMap<>();
     for (Row row : unpaidRows) {
-      if (row.refusal == null
-          && !row.isCancelRequested()
-          && rowsByUetr.putIfAbsent(row.getReference(), row) != null) {
+      if (row.isCancelRequested()) {
+        if (row.refusal != PaymentResult.Cause.DUPLICATE_UETR
+            && client.isReservationRefused(row.payment.idempotencyKey(), row.getReference())) {
+          row.refusal = PaymentResult.Cause.RESERVED_UETR;
+        }
+      } else if (row.refusal == null && rowsByUetr.putIfAbsent(row.getReference(), row) != null) {
         row.refusal = PaymentResult.Cause.DUPLICATE_UETR;
       }
     }

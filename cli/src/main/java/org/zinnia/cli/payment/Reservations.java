@@ -12,6 +12,7 @@ import org.zinnia.client.GatewayClient;
 import org.zinnia.client.SequenceConflictException;
 import org.zinnia.client.Submission;
 import org.zinnia.client.SubmissionResult;
+import org.zinnia.protocol.codec.InvalidDataException;
 import org.zinnia.protocol.entry.Operation;
 import org.zinnia.protocol.entry.Outcome;
 import org.zinnia.protocol.receipt.Receipt;
@@ -19,6 +20,9 @@ import org.zinnia.protocol.receipt.Receipt;
 /** Reserves references in the log, whose order decides between concurrent senders. */
 public record Reservations(
     GatewayClient client, WaitOptions waitOptions, Consumer<String> progress) {
+  /** A journal reads it as no reference, so its reservation would not tell two ids apart. */
+  private static final UUID NIL_UUID = new UUID(0, 0);
+
   enum Refusal {
     /** Another gateway or idempotency key has the reference, and that is final. */
     RESERVED,
@@ -52,6 +56,10 @@ public record Reservations(
   /** Returns the references that must not be paid. Those of {@code reservations} are distinct. */
   Map<UUID, Refusal> reserveReferences(List<Operation.Reservation> reservations)
       throws InterruptedException {
+    InvalidDataException.require(
+        reservations.stream().noneMatch(reservation -> reservation.reference().equals(NIL_UUID)),
+        "the nil UUID %s is no valid reference or UETR, so this run sent no transfer; replace or omit it in each payment that was never submitted, and cancel a pending one",
+        NIL_UUID);
     Map<UUID, Refusal> refusals = new HashMap<>();
     Map<Outcome, Integer> rejectionCounts = new LinkedHashMap<>();
     for (List<Operation.Reservation> remaining = reservations; !remaining.isEmpty(); ) {

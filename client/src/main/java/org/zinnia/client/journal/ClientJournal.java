@@ -260,6 +260,15 @@ public final class ClientJournal implements AutoCloseable {
         && findFailedSequence(holder) == JournalEntry.NO_SEQUENCE;
   }
 
+  /** Returns whether the newest final entry with {@code reservation} lost to another holder. */
+  public boolean isReservationRefused(Operation.Reservation reservation) {
+    return findImportedEntries(reservation).reversed().stream()
+        .map(ImportedEntry::entry)
+        .filter(entry -> entry.content().operation().equals(reservation))
+        .limit(1)
+        .anyMatch(entry -> entry.importedOutcome() == Outcome.REJECTED_ALREADY_EXISTS);
+  }
+
   /** Returns the reference of the newest open or applied reservation of each key that has one. */
   public Map<String, UUID> findReservedReferences(Collection<String> idempotencyKeys) {
     // The open entries are read first, so one that becomes final meanwhile is not missed.
