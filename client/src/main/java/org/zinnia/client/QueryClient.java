@@ -152,7 +152,9 @@ public final class QueryClient {
     long finalHeight = findFinalHeight();
     requiredHeight.accumulateAndGet(finalHeight, Math::max);
     long deadlineMillis = runtime.getNowMillis() + CHECKPOINT_TIMEOUT_MILLIS;
-    while (isCheckpointPending(finalHeight) && runtime.getNowMillis() < deadlineMillis) {
+    // A replica without a checkpoint reports checkpoint height 0.
+    long height = Math.max(finalHeight, 1);
+    while (isCheckpointPending(height) && runtime.getNowMillis() < deadlineMillis) {
       Uninterruptibles.sleepUninterruptibly(CHECKPOINT_POLL_INTERVAL);
     }
   }
