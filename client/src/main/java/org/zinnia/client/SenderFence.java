@@ -17,7 +17,9 @@ import org.zinnia.protocol.receipt.Receipt;
  * lost order, which must not execute after the operator has read the statement.
  *
  * <p>A claim owns only the numbers above the highest used one, and a recovery can replay a lost
- * order under a lower one. So the unused lower numbers are cancelled. Not thread-safe.
+ * order under a lower one. So the unused lower numbers are cancelled. A survey includes uncommitted
+ * blocks, which can be abandoned and later replayed, so a second one follows the final claim. Not
+ * thread-safe.
  */
 final class SenderFence implements AutoCloseable {
   private static final long TIMEOUT_MILLIS = 10_000;
@@ -41,6 +43,10 @@ final class SenderFence implements AutoCloseable {
   /** The number of the applied claim, or 0. */
   private long claimSequence;
 
+  /** The lowest number that the last attempted claim owns. */
+  private long firstOwnedSequence;
+
+  private boolean hasSurveyAfterClaim;
   private long nextSequence;
   private long nextRequestMillis;
   private volatile boolean isClaimFinal;
@@ -71,7 +77,13 @@ final class SenderFence implements AutoCloseable {
   /** Throws {@link JournalBehindException} once all its entries are final, or after the timeout. */
   void pollClaim() {
     long nowMillis = caller.getRuntime().getNowMillis();
-    if (isClaimFinal && cancels.values().stream().allMatch(SenderFence::hasFinalReceipt)) {
+    if (pendingSurvey != null && pendingSurvey.isDone()) {
+      if (pendingSurvey.state() == Future.State.SUCCESS) {
+        acceptSurvey(pendingSurvey.resultNow());
+      }
+      pendingSurvey = null;
+    }
+    if (hasSurveyAfterClaim && cancels.values().stream().allMatch(SenderFence::hasFinalReceipt)) {
       throw loss.withNextSequence(nextSequence, "");
     }
     if (nowMillis >= deadlineMillis) {
@@ -79,15 +91,6 @@ final class SenderFence implements AutoCloseable {
           0,
           "; the fence was not final within %d ms, so lost orders can still execute; run the relay again before you call skipSequences"
               .formatted(TIMEOUT_MILLIS));
-    }
-    if (pendingSurvey != null && pendingSurvey.isDone()) {
-      if (pendingSurvey.state() == Future.State.SUCCESS) {
-        SequenceSurvey.Result used = pendingSurvey.resultNow();
-        nextSequence = Math.max(nextSequence, used.nextSequence());
-        cancelUnusedSequences(used);
-        pendingClaim = new ClaimSender(caller, credentials, token, used).startAttempt();
-      }
-      pendingSurvey = null;
     }
     if (pendingClaim != null && pendingClaim.isDone()) {
       claimSequence = pendingClaim.resultNow();
@@ -97,7 +100,7 @@ final class SenderFence implements AutoCloseable {
       return;
     }
     nextRequestMillis = nowMillis + RETRY_INTERVAL_MILLIS;
-    if (claimSequence == 0) {
+    if (claimSequence == 0 || isClaimFinal) {
       pendingSurvey =
           CompletableFuture.completedFuture(credentials.gatewayId())
               .thenComposeAsync(id -> SequenceSurvey.surveyQuorum(caller, id, 0), caller.getLoop());
@@ -121,9 +124,21 @@ final class SenderFence implements AutoCloseable {
             || cancel.getFinal().exceptionNow() instanceof SequenceConflictException);
   }
 
+  private void acceptSurvey(SequenceSurvey.Result used) {
+    hasSurveyAfterClaim = claimSequence != 0;
+    if (hasSurveyAfterClaim) {
+      cancelUnusedSequences(used);
+      return;
+    }
+    firstOwnedSequence = used.nextSequence();
+    nextSequence = Math.max(nextSequence, firstOwnedSequence);
+    cancelUnusedSequences(used);
+    pendingClaim = new ClaimSender(caller, credentials, token, used).startAttempt();
+  }
+
   private void cancelUnusedSequences(SequenceSurvey.Result used) {
     Range<Long> range =
-        Range.closedOpen(skippedSequence, Math.max(skippedSequence, used.nextSequence()));
+        Range.closedOpen(skippedSequence, Math.max(skippedSequence, firstOwnedSequence));
     for (Range<Long> gap : used.used().complement().subRangeSet(range).asRanges()) {
       for (long sequence = gap.lowerEndpoint(); sequence < gap.upperEndpoint(); sequence++) {
         cancels.computeIfAbsent(sequence, this::submitCancel);

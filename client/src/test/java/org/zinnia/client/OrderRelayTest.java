@@ -35,6 +35,7 @@ import org.zinnia.protocol.entry.Entry;
 import org.zinnia.protocol.entry.EntryContent;
 import org.zinnia.protocol.entry.Operation;
 import org.zinnia.protocol.hash.Digest;
+import org.zinnia.testing.ExpectedFailure;
 
 /** Hosts that share only a database. An order's key and reference follow from its amount. */
 class OrderRelayTest {
@@ -383,6 +384,29 @@ class OrderRelayTest {
     assertThat(database.listBookings()).containsExactly("7 APPLIED", "1 APPLIED");
   }
 
+  /** Until the claim, each replica reports number 1, which is in a block that never commits. */
+  @Test
+  void paysALostOrderOnceThatTheFenceHasSeenInAnAbandonedBlock() throws Exception {
+    Host host = loseOrdersAroundAGap();
+    MockChain abandoned = cluster.chain.copyBranch();
+    abandoned.executeEntry(signTransfer(1, 1));
+    int claimCount = cluster.chain.listAppliedClaims().size();
+    for (MockReplica replica : cluster.replicas) {
+      replica.onGatewayRead =
+          () ->
+              replica.claimedNextSequence =
+                  cluster.chain.listAppliedClaims().size() == claimCount ? 3L : null;
+    }
+
+    skipSequences(awaitLoss(host).getNextSequence());
+    assertPaidOnce(7, 2);
+    addOrders(1);
+    finishOrders(host);
+    cluster.chain.replayBranch(abandoned);
+
+    assertPaidOnce(7, 2, 1);
+  }
+
   @Test
   void reportsNoSequenceToSkipUntilItsClaimIsFinal() throws Exception {
     var reporter = new Host();
@@ -444,6 +468,33 @@ class OrderRelayTest {
 
     assertPaidOnce(7, 1);
     assertThat(database.listBookings()).containsExactlyInAnyOrder("7 APPLIED", "1 APPLIED");
+  }
+
+  /** Any refusal of the number is correct, as is a relay that pays without a cancel for each. */
+  @Test
+  @ExpectedFailure("cancels of skipped numbers")
+  void sendsNoCancelsAfterASkipFarAboveTheReportedSequence() throws Exception {
+    cluster.chain.enforcesGapBound = true;
+    Host host = loseOrdersAroundAGap();
+    long reportedSequence = awaitLoss(host).getNextSequence();
+    try {
+      skipSequences(1_000_000_000_000L);
+    } catch (IllegalArgumentException refusal) {
+      skipSequences(reportedSequence);
+    }
+    addOrders(1);
+    long skippedSequence = reportedSequence + 1;
+
+    for (int step = 0; step < 500 && cluster.chain.findReceipt(skippedSequence) == null; step++) {
+      host.relay.pollDatabase();
+      host.process.runFor(20);
+    }
+    host.relay.closeSession();
+
+    assertThat(cluster.chain.findReceipt(skippedSequence))
+        .as("cancels of skipped numbers")
+        .isNull();
+    assertPaidOnce(7, 2, 1);
   }
 
   /** Order 2 is beyond the gap bound, and each of its requests starts with the refused order 1. */
