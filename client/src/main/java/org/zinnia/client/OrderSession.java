@@ -290,11 +290,8 @@ final class OrderSession implements AutoCloseable {
       isSurveyHandled = false;
       unusedSequence = NO_ORDER;
       cursor = isSending ? cursor : 0;
-    } else if (done.exceptionNow() instanceof InvalidDataException refusal
-        // The replicas also refuse a token that the key's device could not sign, which is
-        // temporary.
-        && caller.getKeyError() == null) {
-      throw refusal;
+    } else if (SequenceSurvey.isKeyRefused(caller, done.exceptionNow())) {
+      throw (InvalidDataException) done.exceptionNow();
     } else if (survey == null) {
       throw new UnavailableException(Caller.describeFailure(done.exceptionNow()));
     }

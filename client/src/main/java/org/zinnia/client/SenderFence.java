@@ -80,6 +80,11 @@ final class SenderFence implements AutoCloseable {
     if (pendingSurvey != null && pendingSurvey.isDone()) {
       if (pendingSurvey.state() == Future.State.SUCCESS) {
         acceptSurvey(pendingSurvey.resultNow());
+      } else if (SequenceSurvey.isKeyRefused(caller, pendingSurvey.exceptionNow())) {
+        throw loss.withNextSequence(
+            0,
+            "; the replicas refuse the gateway's key (%s), so the relay cannot fence the lost orders; if the gateway is revoked, read the statement with another key once that is final"
+                .formatted(pendingSurvey.exceptionNow().getMessage()));
       }
       pendingSurvey = null;
     }

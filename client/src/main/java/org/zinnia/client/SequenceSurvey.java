@@ -130,6 +130,11 @@ final class SequenceSurvey {
             });
   }
 
+  /** The replicas also refuse a token that the key's device could not sign, which is temporary. */
+  static boolean isKeyRefused(Caller caller, Throwable surveyFailure) {
+    return surveyFailure instanceof InvalidDataException && caller.getKeyError() == null;
+  }
+
   private void addAnswer(int bank, Wire.GetGatewayResponse response) {
     caller.acceptView(bank, response.getView());
     // A replica without a quorum has its newest committed state, not an older checkpoint.

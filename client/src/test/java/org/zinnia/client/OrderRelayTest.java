@@ -870,6 +870,20 @@ class OrderRelayTest {
   }
 
   @Test
+  void reportsARevokedKeyTogetherWithALoss() throws Exception {
+    var reporter = new Host();
+    loseOrderOfPausedSender(new Host(), reporter);
+    cluster.replicas.forEach(replica -> replica.refusesCredentials = true);
+
+    JournalBehindException loss = awaitLoss(reporter, 11_000);
+
+    assertThat(loss)
+        .hasMessageNotContaining("run the relay again")
+        .hasMessageContaining("refuse the gateway's key");
+    assertThat(loss.getNextSequence()).isZero();
+  }
+
+  @Test
   void retriesThroughAnOutageOfTheKeysDevice() throws Exception {
     var host = new Host();
     runHosts(1_000, host);
