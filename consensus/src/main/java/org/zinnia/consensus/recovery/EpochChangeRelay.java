@@ -19,9 +19,9 @@ import org.zinnia.protocol.epoch.ClosingRule;
 import org.zinnia.protocol.epoch.Report;
 
 /**
- * Carries an epoch change across broken links. A replica that does not reach a seat asks the other
- * seats in turn for that seat's freeze notice and report, and for the certificates that need its
- * votes. All of them are signed, so the relaying seat is not trusted.
+ * Carries an epoch change across broken links. A replica asks the other seats in turn for the freeze
+ * notices and reports that it lacks, and for their certificates. All of them are signed, so the
+ * relaying seat is not trusted. Reachable seats are included, because the reachable machine of a seat need not be the one that signs.
  */
 final class EpochChangeRelay {
   private final ReplicaContext context;
@@ -68,16 +68,16 @@ final class EpochChangeRelay {
     if (ownNotice != null) {
       peers.broadcast(new RelayResponse(epoch, List.of(ownNotice), List.of(), List.of()));
     }
-    BankSet unreachable = findUnreachableSeats(rule);
+    BankSet otherSigners = findOtherSigners(rule);
     List<Peer> sources =
         peers.getReachablePeers().stream().filter(peer -> peer.getBank() >= 0).toList();
-    if (!unreachable.isEmpty() && !sources.isEmpty() && peers.getOwnBank() >= 0) {
+    if (!sources.isEmpty() && peers.getOwnBank() >= 0) {
       peers.send(
           sources.get(Math.floorMod(rotation++, sources.size())),
           new RelayRequest(
               epoch,
-              unreachable.subtract(frozenSeats),
-              unreachable.subtract(reports.getReporters())));
+              otherSigners.subtract(frozenSeats),
+              otherSigners.subtract(reports.getReporters())));
     }
   }
 
@@ -112,7 +112,7 @@ final class EpochChangeRelay {
       }
     }
     for (Report report : response.reports()) {
-      if (report.body().epoch() == epoch && findUnreachableSeats(rule).contains(report.bank())) {
+      if (report.body().epoch() == epoch && findOtherSigners(rule).contains(report.bank())) {
         reports.addReport(report, rule.provenSeats());
       }
     }
@@ -121,11 +121,11 @@ final class EpochChangeRelay {
         .forEach(consensus::onCertificate);
   }
 
-  private BankSet findUnreachableSeats(ClosingRule rule) {
+  private BankSet findOtherSigners(ClosingRule rule) {
     return rule.committee()
         .getBanks()
         .subtract(rule.provenSeats())
-        .filter(bank -> !context.getPeers().isReachable(bank));
+        .filter(bank -> bank != context.getPeers().getOwnBank());
   }
 
   private boolean isValidNotice(FreezeNotice notice, ClosingRule rule) {

@@ -36,6 +36,27 @@ class BrokenLinkEpochChangeTest {
     script.assertNothingIsDisplaced();
   }
 
+  @ParameterizedTest
+  @ValueSource(ints = {0, 1, 2})
+  void closesTheEpochWhileOnlyTheReplacedMachineOfAFreshSeatIsReachable(int bank) {
+    var script = new ScriptedCluster(4, BankSet.EMPTY);
+    script.runUnderLoad(5);
+    Host oldHost = script.getHost(3);
+    oldHost.setReplicaKeys(List.of());
+    script.restartBanks(BankSet.of(3));
+    var seat = script.simulation.getGovernanceDriver().addCleanMachine(3, 0);
+    script
+        .simulation
+        .getNetwork()
+        .partitionHosts(
+            List.of(script.getHost(bank)), List.of(script.cluster.getHosts().getLast()), false);
+
+    script.simulation.getGovernanceDriver().submitChange(0, List.of(seat));
+
+    script.runUntilWritable(BankSet.of(0, 1, 2), 1);
+    script.assertNothingIsDisplaced();
+  }
+
   @Test
   void reportsOnlyOnANoticeThatTheUnreachableSeatHasSigned() {
     var script = new ScriptedCluster(4, BankSet.of(2));
