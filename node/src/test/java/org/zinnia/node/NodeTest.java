@@ -204,7 +204,7 @@ class NodeTest {
 
     var status = cluster.getJson(0, "/v1/status");
     assertThat(status.get("writable").asBoolean()).isFalse();
-    assertThat(status.get("reason").asString()).contains("minimum_free_bytes");
+    assertThat(status.get("reason").asString()).contains("minimum_free_bytes", "Committing blocks");
     assertThat(cluster.sendRequest(0, "/readyz", null).statusCode()).isEqualTo(503);
   }
 

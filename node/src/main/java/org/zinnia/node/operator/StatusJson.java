@@ -35,7 +35,7 @@ final class StatusJson {
             .objectNode()
             .put("state", status.state().name())
             .put("since", Instant.ofEpochMilli(status.sinceMillis()).toString())
-            .put("reason", isDiskTheCause ? LOW_DISK_REASON : status.reason())
+            .put("reason", (isDiskTheCause ? LOW_DISK_REASON + ". " : "") + status.reason())
             .put(
                 "next_action",
                 isDiskTheCause
