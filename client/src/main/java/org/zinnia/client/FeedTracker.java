@@ -292,6 +292,9 @@ final class FeedTracker {
     state.setRepeatedHeight(
         Math.max(Math.max(1, state.getRepeatedHeight()), delivered.getPosition().getHeight()));
     state.setOmissionHeight(Math.max(state.getOmissionHeight(), state.getRepeatedHeight()));
+    // The auditing replica can get a displaced branch at any time after the second pass.
+    state.setWithdrawalEpoch(
+        Math.max(state.getWithdrawalEpoch(), delivered.getPosition().getEpoch()));
     return AuditResult.OMISSION_FOUND;
   }
 

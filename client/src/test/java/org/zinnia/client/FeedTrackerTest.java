@@ -8,6 +8,7 @@ import org.junit.jupiter.api.Test;
 import org.zinnia.client.grpc.Wire;
 import org.zinnia.protocol.entry.Outcome;
 import org.zinnia.protocol.receipt.Receipt;
+import org.zinnia.protocol.receipt.ReversalProof;
 
 class FeedTrackerTest {
   private final MockChain winner = new MockChain(MockChain.createGenesis(List.of(1, 2, 3, 4)));
@@ -33,6 +34,28 @@ class FeedTrackerTest {
     assertThat(restarted.isRepeating(createBatch(appendTransfer(winner, 2, 5)))).isFalse();
   }
 
+  @Test
+  void marksTheReversalsThatRepeatAfterAnAuditAtAReplicaWithoutTheirBranch() {
+    Receipt displaced = appendTransfer(winner.copyBranch(), 0, 3);
+    Receipt kept = appendTransfer(winner, 0, 1);
+    var position = createBatch(kept).position().toBuilder().setEpoch(1).build();
+    var transfers = createBatch(List.of(kept), List.of(), position);
+    var reversals =
+        createBatch(
+            List.of(), List.of(new ReversalProof(displaced, null, List.of(), null)), position);
+    var tracker = openTracker(Wire.EventCursor.getDefaultInstance());
+    tracker.recordBatch(transfers, 3, /* isTrusted= */ false);
+    assertThat(tracker.isRepeating(reversals)).isFalse();
+    tracker.recordBatch(reversals, 3, /* isTrusted= */ false);
+    tracker.startAudit();
+    assertThat(tracker.recordAuditBatch(transfers))
+        .isEqualTo(FeedTracker.AuditResult.OMISSION_FOUND);
+
+    tracker.recordBatch(transfers, 0, /* isTrusted= */ true);
+
+    assertThat(openTracker(tracker.createCursor()).isRepeating(reversals)).isTrue();
+  }
+
   private FeedTracker openTracker(Wire.EventCursor cursor) {
     return new FeedTracker(cursor, winner.getHistory(), 0, new Random(1));
   }
@@ -44,11 +67,17 @@ class FeedTrackerTest {
 
   private static FeedVerifier.VerifiedBatch createBatch(Receipt... transfers) {
     long height = transfers[transfers.length - 1].blockProof().header().height();
+    return createBatch(
+        List.of(transfers), List.of(), Wire.EventCursor.newBuilder().setHeight(height).build());
+  }
+
+  private static FeedVerifier.VerifiedBatch createBatch(
+      List<Receipt> transfers, List<ReversalProof> reversals, Wire.EventCursor position) {
     return new FeedVerifier.VerifiedBatch(
-        List.of(transfers),
-        List.of(),
+        transfers,
+        reversals,
         /* withdrawsEvents= */ false,
-        Wire.EventCursor.newBuilder().setHeight(height).build(),
+        position,
         Wire.EventBatch.Reversals.REVERSALS_DELIVERED,
         /* isStale= */ false,
         /* isBehind= */ false,

@@ -19,9 +19,10 @@ import org.zinnia.protocol.epoch.ClosingRule;
 import org.zinnia.protocol.epoch.Report;
 
 /**
- * Carries an epoch change across broken links. A replica asks the other seats in turn for the freeze
- * notices and reports that it lacks, and for their certificates. All of them are signed, so the
- * relaying seat is not trusted. Reachable seats are included, because the reachable machine of a seat need not be the one that signs.
+ * Carries an epoch change across broken links. A replica asks the other seats in turn for the
+ * freeze notices and reports that it lacks, and for their certificates. All of them are signed, so
+ * the relaying seat is not trusted. Reachable seats are included, because the reachable machine of
+ * a seat need not be the one that signs.
  */
 final class EpochChangeRelay {
   private final ReplicaContext context;
