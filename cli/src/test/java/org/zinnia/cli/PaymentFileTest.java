@@ -721,6 +721,56 @@ class PaymentFileTest {
   }
 
   @Test
+  void paysNoReturnWhoseFormerKeyAnotherJournalHasCancelled() throws IOException {
+    writeReturn("FIRST");
+    writePendingReturn();
+    consortium.runJson(0, CANCEL + " --all");
+
+    for (String journal : List.of(" --journal @standby", "")) {
+      consortium.runJson(1, SUBMIT_XML + journal + CALLER);
+
+      assertThat(directory.resolve("file.xml.results.csv")).content().contains("RJCT,CANCELLED");
+    }
+    assertBalance(1000);
+  }
+
+  @Test
+  void rejectsASecondReturnAfterTheFirstHasContinuedTheFormerKey() throws IOException {
+    writeReturn("FIRST");
+    writePendingReturn();
+    consortium.runJson(0, SUBMIT_XML + CALLER);
+
+    for (String journal : List.of(" --journal @standby", "")) {
+      writeReturn("SECOND");
+      consortium.runJson(1, SUBMIT_XML + journal + CALLER);
+      assertRejectedAsDuplicate();
+      writeReturn("FIRST");
+      consortium.runJson(0, SUBMIT_XML + journal + CALLER);
+    }
+  }
+
+  @Test
+  void refusesAPaidReferenceWhoseNewestTransferIsRejected() throws IOException {
+    try (ClientRuntime runtime = createRuntime();
+        GatewayClient client =
+            openClient(runtime, 1, "bank0/gateway.key", "bank0/gateway.key.journal")) {
+      for (long amount : new long[] {100, 9900}) {
+        Operation transfer =
+            new Operation.Transfer(
+                RETURN_TRANSFER.debitAccount(),
+                RETURN_TRANSFER.creditAccount(),
+                amount,
+                UUID.fromString(REFERENCE));
+        client.submit("part-" + amount, transfer).getFinal().join();
+      }
+    }
+
+    consortium.assertError(1, SUBMIT_REFERENCE + "third", "was paid under another id");
+
+    assertBalance(900);
+  }
+
+  @Test
   void sendsNoPendingKeyWhoseStatedReferenceAnotherKeyHolds() throws IOException {
     writePendingReturn();
     try (ClientRuntime runtime = createRuntime();

@@ -2,6 +2,7 @@ package org.zinnia.client;
 
 import java.io.IOException;
 import java.io.UncheckedIOException;
+import java.nio.charset.StandardCharsets;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.Collection;
@@ -190,14 +191,20 @@ public final class GatewayClient implements AutoCloseable {
     return new Builder(runtime, credentials);
   }
 
+  /** Returns the reference that the commands give a transfer that states none. */
+  public static UUID deriveReference(int gatewayId, String idempotencyKey) {
+    return UUID.nameUUIDFromBytes(
+        (gatewayId + ":" + idempotencyKey).getBytes(StandardCharsets.UTF_8));
+  }
+
   /**
    * Submits {@code operation} at most once for {@code idempotencyKey}. Repeating the call, also
    * after a crash, leads to the first call's surviving outcome. If the journal lacks the key, and
    * it has failed in another journal, or that has paid the same operation, that is the outcome.
    *
    * @throws IllegalArgumentException if the key is not 1 to 256 bytes or names another operation,
-   *     or if another journal has paid the reference with other values or under another key's
-   *     reservation
+   *     or if another journal has paid the key or the reference with other values, or under another
+   *     key's reservation
    * @throws IllegalStateException if the client has no journal
    * @throws RejectedExecutionException if the client is closed or has 1,048,576 non-final
    *     submissions
@@ -293,17 +300,16 @@ public final class GatewayClient implements AutoCloseable {
    * Like {@link #cancel(Submission)}, for a key that may have only a reservation. If no transfer is
    * known, the submission has one of amount 0 with the reserved reference.
    *
-   * @param defaultReference the reference with which the key is paid without a reservation
    * @throws IllegalArgumentException if {@link #findReservedReferences} lacks the key, or another
    *     journal has paid the reference under another key
    */
-  public Submission cancelReservedKey(String idempotencyKey, UUID defaultReference) {
+  public Submission cancelReservedKey(String idempotencyKey) {
     UUID reference = findReservedReferences(List.of(idempotencyKey)).get(idempotencyKey);
     if (reference == null) {
       throw new IllegalArgumentException(
           "idempotencyKey \"" + idempotencyKey + "\" has no reservation in the journal");
     }
-    return cancel(registry.registerReservedKey(idempotencyKey, reference, defaultReference));
+    return cancel(registry.registerReservedKey(idempotencyKey, reference));
   }
 
   /** Makes the later lookups that wait for the journal cover all entries that are final now. */
@@ -328,6 +334,25 @@ public final class GatewayClient implements AutoCloseable {
    */
   public CompletableFuture<@Nullable Submission> findSubmissionByReference(UUID reference) {
     return queryCompleteJournal(() -> registry.findByReference(reference));
+  }
+
+  /**
+   * Like {@link #findSubmissionByReference}, among the final transfers with a number below {@code
+   * sequenceLimit}.
+   */
+  public CompletableFuture<@Nullable Submission> findFinalSubmission(
+      UUID reference, long sequenceLimit) {
+    return queryCompleteJournal(() -> registry.findFinalByReference(reference, sequenceLimit));
+  }
+
+  /**
+   * Returns whether the journal has a final abort or cancel that names {@code idempotencyKey}.
+   *
+   * @throws IllegalStateException if the client has no journal
+   */
+  public boolean isKeyAborted(String idempotencyKey) {
+    return getJournal(idempotencyKey).findAbortedEntry(idempotencyKey, new Operation.Cancel())
+        != null;
   }
 
   /**

@@ -1,16 +1,22 @@
 package org.zinnia.client;
 
+import java.util.ArrayList;
 import java.util.List;
 import java.util.UUID;
+import java.util.function.Function;
 import java.util.function.LongPredicate;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.zinnia.client.journal.ClientJournal;
 import org.zinnia.client.journal.JournalEntry;
 import org.zinnia.protocol.entry.Operation;
 import org.zinnia.protocol.entry.Outcome;
 
-/** Finds what aborts and other journals' entries say about an idempotency key. Changes nothing. */
-record KeyResolver(ClientJournal journal) {
+/**
+ * Finds what aborts, reservations and other journals' entries say about an idempotency key. Changes
+ * nothing.
+ */
+record KeyResolver(ClientJournal journal, int gatewayId) {
   private static final UUID NO_REFERENCE = new UUID(0, 0);
 
   sealed interface Resolution {}
@@ -18,7 +24,7 @@ record KeyResolver(ClientJournal journal) {
   /** The receipt for the sequence number of {@code entry} is the key's final result. */
   record Answered(JournalEntry entry) implements Resolution {}
 
-  /** The reference is paid with other values, or under another key's reservation. */
+  /** The key or its reference is paid with other values, or the reference is another key's. */
   record Refused(IllegalArgumentException exception) implements Resolution {}
 
   /** An equal operation was rejected, and no abort says for which key. It needs one. */
@@ -40,7 +46,59 @@ record KeyResolver(ClientJournal journal) {
   }
 
   /**
-   * Returns null if {@code operation} must be sent under a new number.
+   * Returns other journals' payments with a reference that is reserved for {@code key} or derived
+   * from it, unless a reservation gives them to another key.
+   */
+  List<JournalEntry> listKeyPayments(String key) {
+    return Stream.concat(
+            journal.listReservedReferences(key).stream(),
+            Stream.of(GatewayClient.deriveReference(gatewayId, key)))
+        .filter(reference -> !reference.equals(NO_REFERENCE))
+        .flatMap(
+            reference ->
+                journal.findImportedEntries(new Operation.Transfer(0, 0, 0, reference)).stream())
+        .map(ClientJournal.ImportedEntry::entry)
+        .filter(
+            entry -> entry.importedOutcome() == Outcome.APPLIED && !isPaymentOfOtherKey(key, entry))
+        .toList();
+  }
+
+  /**
+   * Returns null unless a reservation forbids sending {@code operation} under {@code key}. It never
+   * forbids a cancel. The journal must be complete, because a holder can have failed.
+   *
+   * @param listOpenReservations returns the unfinished ones with a reference or a key hash
+   */
+  @Nullable Refused findReservationConflict(
+      String key,
+      Operation operation,
+      Function<UUID, List<Operation.Reservation>> listOpenReservations) {
+    if (!(operation instanceof Operation.Transfer transfer)) {
+      return null;
+    }
+    List<UUID> reservedReferences = new ArrayList<>(journal.listReservedReferences(key));
+    UUID keyHash =
+        journal.createReservation(key, transfer.reference(), /* isOnlyAttempt= */ true).keyHash();
+    listOpenReservations.apply(keyHash).forEach(open -> reservedReferences.add(open.reference()));
+    if (!reservedReferences.isEmpty() && !reservedReferences.contains(transfer.reference())) {
+      return new Refused(
+          new IllegalArgumentException(
+              "idempotencyKey \"%s\" has reserved the reference %s, so its transfer with the reference %s was not sent"
+                  .formatted(key, reservedReferences.getLast(), transfer.reference())));
+    }
+    return hasReference(transfer)
+            && (journal.isReservedForOtherKey(key, transfer.reference(), Long.MAX_VALUE)
+                || (reservedReferences.isEmpty()
+                    && !listOpenReservations.apply(transfer.reference()).isEmpty()))
+        ? new Refused(
+            new IllegalArgumentException(
+                "the reference %s of idempotencyKey \"%s\" is reserved for another key, so its transfer was not sent"
+                    .formatted(transfer.reference(), key)))
+        : null;
+  }
+
+  /**
+   * Returns null if {@code operation} needs a new number.
    *
    * @param isAssigned whether an open submission has a sequence number
    */
@@ -80,6 +138,17 @@ record KeyResolver(ClientJournal journal) {
                               key,
                               isEqual ? "paid under another key" : "used for a different operation",
                               sequence)));
+        }
+      }
+    }
+    if (!(resolution instanceof Refused) && operation instanceof Operation.Transfer transfer) {
+      for (JournalEntry entry : listKeyPayments(key)) {
+        if (entry.content().operation() instanceof Operation.Transfer payment
+            && !payment.reference().equals(transfer.reference())) {
+          return new Refused(
+              new IllegalArgumentException(
+                  "idempotencyKey \"%s\" was paid with the reference %s, with sequence number %d, by another journal"
+                      .formatted(key, payment.reference(), entry.content().sequence())));
         }
       }
     }

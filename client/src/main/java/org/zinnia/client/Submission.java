@@ -20,9 +20,9 @@ import org.zinnia.protocol.receipt.Receipt;
 /**
  * One entry from its submission until it is final. The futures complete on the client's event loop,
  * and never by a timeout. They fail with {@link SequenceConflictException}; with {@link
- * IllegalArgumentException} if another journal has paid the reference with other values or under
- * another key's reservation; or with {@link UnavailableException} if the client stops first, which
- * leaves the outcome unknown.
+ * IllegalArgumentException} if another journal has paid the key or the reference with other values,
+ * or a reservation gives the reference to another key or the key another reference; or with {@link
+ * UnavailableException} if the client stops first, which leaves the outcome unknown.
  */
 public final class Submission {
   /** The result of {@link #getSequence} while the submission has no sequence number. */

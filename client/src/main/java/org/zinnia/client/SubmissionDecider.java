@@ -146,7 +146,7 @@ final class SubmissionDecider {
     }
     // An equal entry after the key's abort is a later attempt.
     JournalEntry aborted = journal.findAbortedEntry(key, operation);
-    KeyResolver resolver = new KeyResolver(journal);
+    KeyResolver resolver = new KeyResolver(journal, submission.getContent().gatewayId());
     return submission.matchesReceipt(receipt)
         && (aborted == null || aborted.content().equals(submission.getContent()))
         && journal.findImportedEntries(operation).stream()

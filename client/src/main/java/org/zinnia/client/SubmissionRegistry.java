@@ -78,6 +78,9 @@ final class SubmissionRegistry {
   /** The numbers of the open submissions whose receipt is not final, if there is a journal. */
   private final NavigableSet<Long> savedSequences = new TreeSet<>();
 
+  /** The unfinished reservations, each under its reference and under its key hash. */
+  private final Map<UUID, Set<Submission>> openReservations = new HashMap<>();
+
   private final Set<Operation> openAborts = new HashSet<>();
   private boolean isJournalComplete;
   private long nextSequence;
@@ -152,7 +155,8 @@ final class SubmissionRegistry {
                 match ->
                     match.entry().importedOutcome() == Outcome.APPLIED
                         && (match.isClaimed()
-                            || new KeyResolver(journal).isPaymentOfOtherKey(key, match.entry())));
+                            || new KeyResolver(journal, gatewayId)
+                                .isPaymentOfOtherKey(key, match.entry())));
   }
 
   /** Like {@link #findPrevious}, and null if the key {@link #isPaidUnderOtherKey}. */
@@ -184,6 +188,12 @@ final class SubmissionRegistry {
     return retained == null || (open != null && getRank(open) >= retained.content().sequence())
         ? open
         : restoreEntry(retained, false);
+  }
+
+  synchronized @Nullable Submission findFinalByReference(UUID reference, long sequenceLimit) {
+    JournalEntry retained =
+        journal == null ? null : journal.findFinalEntry(reference, sequenceLimit);
+    return retained == null || retained.isSuperseded() ? null : restoreEntry(retained, false);
   }
 
   /**
@@ -221,9 +231,9 @@ final class SubmissionRegistry {
 
   /**
    * Returns the submission under {@code key}, which has reserved {@code reference}, or another
-   * journal's payment for it or for {@code defaultReference}, or else a new cancel.
+   * journal's payment for that reference or for the key, or else a new cancel.
    */
-  synchronized Submission registerReservedKey(String key, UUID reference, UUID defaultReference) {
+  synchronized Submission registerReservedKey(String key, UUID reference) {
     Submission existing = findByKey(key);
     if (existing != null) {
       return existing;
@@ -231,13 +241,12 @@ final class SubmissionRegistry {
     Operation placeholder = createPlaceholder(reference);
     ClientJournal keyJournal = Objects.requireNonNull(journal);
     if (keyJournal.findAbortedEntry(key, placeholder) == null) {
-      List<ClientJournal.ImportedEntry> matches =
-          new ArrayList<>(keyJournal.findImportedEntries(placeholder));
-      matches.addAll(keyJournal.findImportedEntries(createPlaceholder(defaultReference)));
-      for (ClientJournal.ImportedEntry match : matches) {
-        Operation operation = match.entry().content().operation();
-        if (match.entry().importedOutcome() == Outcome.APPLIED
-            && !isPaidUnderOtherKey(key, operation)) {
+      List<JournalEntry> entries = new ArrayList<>();
+      keyJournal.findImportedEntries(placeholder).forEach(match -> entries.add(match.entry()));
+      entries.addAll(new KeyResolver(keyJournal, gatewayId).listKeyPayments(key));
+      for (JournalEntry entry : entries) {
+        Operation operation = entry.content().operation();
+        if (entry.importedOutcome() == Outcome.APPLIED && !isPaidUnderOtherKey(key, operation)) {
           return addOperation(key, operation, true);
         }
       }
@@ -305,6 +314,9 @@ final class SubmissionRegistry {
     while (closeCause == null && !undecided.isEmpty()) {
       Submission submission = undecided.firstEntry().getValue();
       KeyResolver.Resolution resolution = resolveSubmission(submission);
+      if (resolution == null && !submission.isHeld) {
+        resolution = findReservationConflict(submission);
+      }
       if (resolution instanceof KeyResolver.Refused(IllegalArgumentException exception)) {
         Objects.requireNonNull(journal).removeEntry(submission.id);
         removeSubmission(submission);
@@ -441,6 +453,12 @@ final class SubmissionRegistry {
     if (submission.isAbort()) {
       openAborts.remove(submission.getContent().operation());
     }
+    for (UUID indexKey : listReservationIndexKeys(submission)) {
+      Set<Submission> open = openReservations.get(indexKey);
+      if (open != null && open.remove(submission) && open.isEmpty()) {
+        openReservations.remove(indexKey);
+      }
+    }
     if (submission.getIdempotencyKey() != null) {
       byKey.remove(submission.getIdempotencyKey(), submission);
     }
@@ -483,7 +501,7 @@ final class SubmissionRegistry {
 
   /**
    * Stands for the unknown transfer of a reserved key. {@link KeyResolver} refuses its cancel if
-   * another journal pays {@code reference} first.
+   * another journal pays {@code reference} or the key first.
    */
   private static Operation createPlaceholder(UUID reference) {
     return new Operation.Transfer(0, 0, 0, reference);
@@ -515,7 +533,7 @@ final class SubmissionRegistry {
   private KeyResolver.@Nullable Resolution resolveKey(@Nullable String key, Operation operation) {
     return journal == null || key == null
         ? null
-        : new KeyResolver(journal).resolveKey(key, operation, this::isAssigned);
+        : new KeyResolver(journal, gatewayId).resolveKey(key, operation, this::isAssigned);
   }
 
   private KeyResolver.@Nullable Resolution resolveNewKey(
@@ -525,6 +543,27 @@ final class SubmissionRegistry {
       throw exception;
     }
     return resolution;
+  }
+
+  private KeyResolver.@Nullable Refused findReservationConflict(Submission submission) {
+    String key = submission.getIdempotencyKey();
+    return journal == null || key == null || submission.isCancelRequested
+        ? null
+        : new KeyResolver(journal, gatewayId)
+            .findReservationConflict(
+                key, submission.getContent().operation(), this::listOpenReservations);
+  }
+
+  private List<Operation.Reservation> listOpenReservations(UUID referenceOrKeyHash) {
+    return openReservations.getOrDefault(referenceOrKeyHash, Set.of()).stream()
+        .map(open -> (Operation.Reservation) open.getContent().operation())
+        .toList();
+  }
+
+  private static List<UUID> listReservationIndexKeys(Submission submission) {
+    return submission.getContent().operation() instanceof Operation.Reservation reservation
+        ? List.of(reservation.reference(), reservation.keyHash())
+        : List.of();
   }
 
   private boolean isAssigned(long sequence) {
@@ -575,7 +614,8 @@ final class SubmissionRegistry {
     submission.isCancelRequested = isCancelRequested;
     indexSubmission(submission);
     if (!isJournalComplete
-        || (resolution == null && !undecided.isEmpty())
+        || (resolution == null
+            && (!undecided.isEmpty() || findReservationConflict(submission) != null))
         || !applyResolution(submission, resolution)) {
       startSubmission(submission);
     }
@@ -666,6 +706,9 @@ final class SubmissionRegistry {
     }
     if (submission.isAbort()) {
       openAborts.add(submission.getContent().operation());
+    }
+    for (UUID indexKey : listReservationIndexKeys(submission)) {
+      openReservations.computeIfAbsent(indexKey, unused -> new HashSet<>()).add(submission);
     }
     if (submission.getIdempotencyKey() != null) {
       byKey.put(submission.getIdempotencyKey(), submission);

@@ -5,17 +5,20 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.UUID;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.extension.RegisterExtension;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
+import org.junit.jupiter.params.provider.ValueSource;
 import org.zinnia.client.SubmissionResult.Kind;
 import org.zinnia.protocol.entry.Operation;
 
 /** Another journal's payment answers only the key for which its reference is reserved. */
 class ReservedPaymentTest {
   private static final Operation.Transfer TRANSFER = MockChain.createTransfer(1);
+  private static final UUID OTHER_REFERENCE = new UUID(7, 7);
 
   /** The state of the key "first" in the active journal. */
   enum KeyState {
@@ -76,6 +79,108 @@ class ReservedPaymentTest {
     submitTransfer(standby, "first");
 
     assertThat(submitTransfer(active, "first")).isEqualTo(Kind.APPLIED);
+  }
+
+  @ParameterizedTest
+  @EnumSource
+  void sendsNoKeyWhoseReferenceIsReservedForAnother(KeyState state) {
+    prepareKey(state);
+    reserveReference("second", TRANSFER.reference());
+
+    assertUnsent(state, "is reserved for another key");
+    assertThat(submitTransfer(active, "second")).isEqualTo(Kind.APPLIED);
+  }
+
+  @ParameterizedTest
+  @EnumSource
+  void sendsNoKeyThatHasReservedAnotherReference(KeyState state) {
+    prepareKey(state);
+    reserveReference("first", OTHER_REFERENCE);
+
+    assertUnsent(state, "has reserved the reference " + OTHER_REFERENCE);
+  }
+
+  @ParameterizedTest
+  @EnumSource
+  void refusesAKeyThatIsPaidWithItsReservedReference(KeyState state) {
+    prepareKey(state);
+    reserveReference("first", OTHER_REFERENCE);
+    Operation.Transfer payment = payWithReference(OTHER_REFERENCE);
+
+    assertThatThrownBy(() -> submitTransfer(active, "first"))
+        .isInstanceOf(IllegalArgumentException.class)
+        .hasMessageContaining("was paid with the reference " + OTHER_REFERENCE);
+    assertThat(cluster.chain.listPayments()).containsExactly(payment);
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {true, false})
+  void cancelsNoPaidKeyThroughAnUnsentReservation(boolean isDerived, @TempDir Path third) {
+    int gatewayId;
+    try (var process = new SimulatedProcess(cluster)) {
+      var client = process.openClient(active);
+      process.runFor(500);
+      cluster.setBehavior(MockReplica.Behavior.SILENT, 0, 1, 2, 3);
+      gatewayId = submitReservation(client, "first").getContent().gatewayId();
+      process.runFor(100);
+      client.cancelReservedKey("first");
+      process.runFor(100);
+    }
+    cluster.setBehavior(MockReplica.Behavior.HONEST, 0, 1, 2, 3);
+    if (!isDerived) {
+      reserveReference("first", OTHER_REFERENCE);
+    }
+    Operation.Transfer payment =
+        payWithReference(
+            isDerived ? GatewayClient.deriveReference(gatewayId, "first") : OTHER_REFERENCE);
+
+    assertThatThrownBy(() -> submitTransfer(active, "first"))
+        .isInstanceOf(IllegalArgumentException.class)
+        .hasMessageContaining("was paid with the reference " + payment.reference());
+    try (var process = new SimulatedProcess(cluster)) {
+      Submission repeat = process.openClient(third).submit("first", payment);
+      process.awaitFinal(repeat);
+      assertThat(repeat.getCurrentResult().getOutcome()).isEqualTo(Kind.APPLIED);
+    }
+  }
+
+  @Test
+  void sendsNoKeyWhoseReferenceHasAnOpenReservationForAnother() {
+    try (var process = new SimulatedProcess(cluster)) {
+      process.awaitSaved(submitReservation(process.openClient(active), "second"));
+    }
+
+    assertUnsent(KeyState.NEW, "is reserved for another key");
+    assertThat(submitTransfer(active, "second")).isEqualTo(Kind.APPLIED);
+  }
+
+  private void assertUnsent(KeyState state, String expectedMessage) {
+    if (state == KeyState.CANCEL_PENDING) {
+      assertThat(submitTransfer(active, "first")).isEqualTo(Kind.CANCELLED);
+    } else {
+      assertThatThrownBy(() -> submitTransfer(active, "first"))
+          .isInstanceOf(IllegalArgumentException.class)
+          .hasMessageContaining(expectedMessage);
+    }
+    assertThat(cluster.chain.listPayments()).isEmpty();
+  }
+
+  private void reserveReference(String key, UUID reference) {
+    try (var process = new SimulatedProcess(cluster)) {
+      var client = process.openClient(standby);
+      process.awaitFinal(
+          client.submit(client.createReservation(key, reference, /* isOnlyAttempt= */ false)));
+    }
+  }
+
+  private Operation.Transfer payWithReference(UUID reference) {
+    var transfer =
+        new Operation.Transfer(
+            TRANSFER.debitAccount(), TRANSFER.creditAccount(), TRANSFER.amount(), reference);
+    try (var process = new SimulatedProcess(cluster)) {
+      process.awaitFinal(process.openClient(standby).submit("first", transfer));
+    }
+    return transfer;
   }
 
   private static Operation.Transfer createExcessiveAttempt() {

@@ -25,6 +25,8 @@ public record Payment(
     Operation.Transfer transfer,
     Currency currency,
     @Nullable Identification identification) {
+  private static final String ALIAS_PREFIX = "alias:";
+
   /**
    * The children of the ISO 20022 element PmtId. A return has those of the returned payment, with
    * RtrId for TxId.
@@ -36,8 +38,9 @@ public record Payment(
       @Nullable String uetr) {}
 
   /**
-   * Keeps the former key if the journal has it or its reservation, so that the payment is
-   * recognized as repeated, unless another journal has reserved and decided the new key.
+   * Keeps the former key if the journal has it, its reservation or its abort, so that the payment
+   * is recognized as repeated, unless another journal has reserved and decided the new key, or
+   * another transaction continues the former key.
    */
   Payment selectKey(GatewayClient client) {
     if (formerKey == null) {
@@ -45,14 +48,31 @@ public record Payment(
     }
     boolean isNewKeyRefused = client.isHeldByOtherKey(idempotencyKey, transfer.reference());
     boolean isFormerKeyRefused = client.isHeldByOtherKey(formerKey, transfer.reference());
-    if (isFormerKeyRefused
-        && !isNewKeyRefused
-        && client.findSubmission(idempotencyKey, transfer) != null) {
+    boolean isNewKeyHolder = isFormerKeyRefused && !isNewKeyRefused;
+    Payment formerPayment = new Payment(id, formerKey, null, transfer, currency, identification);
+    if (!isNewKeyHolder && client.isKeyAborted(formerKey)) {
+      return formerPayment;
+    }
+    if ((isNewKeyHolder && client.findSubmission(idempotencyKey, transfer) != null)
+        || client.isHeldByOtherKey(ALIAS_PREFIX + idempotencyKey, deriveAliasReference())) {
       return this;
     }
     return client.findSubmission(formerKey) != null || (isNewKeyRefused && !isFormerKeyRefused)
-        ? new Payment(id, formerKey, null, transfer, currency, identification)
+        ? formerPayment
         : this;
+  }
+
+  /**
+   * Returns the reservation that makes {@link #formerKey}, which transactions with different MsgId
+   * share, an alias of {@link #idempotencyKey} alone. No transfer has its key or its reference.
+   */
+  Operation.Reservation createAliasReservation(GatewayClient client) {
+    return client.createReservation(
+        ALIAS_PREFIX + idempotencyKey, deriveAliasReference(), /* isOnlyAttempt= */ false);
+  }
+
+  private UUID deriveAliasReference() {
+    return UUID.nameUUIDFromBytes((ALIAS_PREFIX + formerKey).getBytes(StandardCharsets.UTF_8));
   }
 
   boolean hasUetr() {
@@ -61,8 +81,7 @@ public record Payment(
 
   /** Returns the reference of a transfer that states none. It must not vary between retries. */
   public static UUID deriveReference(int gatewayId, String idempotencyKey) {
-    return UUID.nameUUIDFromBytes(
-        (gatewayId + ":" + idempotencyKey).getBytes(StandardCharsets.UTF_8));
+    return GatewayClient.deriveReference(gatewayId, idempotencyKey);
   }
 
   /**

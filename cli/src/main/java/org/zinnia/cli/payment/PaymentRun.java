@@ -28,6 +28,7 @@ import org.zinnia.client.SubmissionResult;
 import org.zinnia.client.UnavailableException;
 import org.zinnia.protocol.codec.InvalidDataException;
 import org.zinnia.protocol.entry.EntryContent;
+import org.zinnia.protocol.entry.Operation;
 import org.zinnia.protocol.receipt.Receipt;
 
 /** Submits the payments of one file and collects their results. */
@@ -41,6 +42,9 @@ public final class PaymentRun {
   private static final class Row {
     final Payment payment;
 
+    /** Differs from {@link #payment} if that has the former key. */
+    final Payment parsedPayment;
+
     /** Set if the journal has the key. */
     @Nullable Submission previous;
 
@@ -52,9 +56,10 @@ public final class PaymentRun {
      */
     boolean isOnlyFollowed;
 
-    Row(Payment payment, @Nullable Submission previous) {
-      this.payment = payment;
-      this.previous = previous;
+    Row(GatewayClient client, Payment parsedPayment) {
+      this.parsedPayment = parsedPayment;
+      payment = parsedPayment.selectKey(client);
+      previous = findPreviousSubmission(client, payment);
     }
 
     UUID getReference() {
@@ -92,6 +97,12 @@ public final class PaymentRun {
     boolean isJournalComplete = awaitJournalCheck(client, timeout);
     List<Row> rows = createRows(client, payments);
     List<Row> unpaidRows = selectUnpaidUetrRows(client, rows);
+    if (!isJournalComplete) {
+      // Their keys were selected from an incomplete journal, even if it is complete by now.
+      unpaidRows.stream()
+          .filter(row -> row.previous == null)
+          .forEach(row -> row.refusal = PaymentResult.Cause.UNCHECKED_UETR);
+    }
     checkUetrs(client, unpaidRows, logSearch, isJournalComplete ? timeout : Duration.ZERO);
     reserveUetrs(client, rows, unpaidRows, reservations);
     Set<EntryContent> previousContents = new HashSet<>();
@@ -157,10 +168,7 @@ public final class PaymentRun {
   }
 
   private static List<Row> createRows(GatewayClient client, List<Payment> payments) {
-    return payments.stream()
-        .map(payment -> payment.selectKey(client))
-        .map(payment -> new Row(payment, findPreviousSubmission(client, payment)))
-        .toList();
+    return payments.stream().map(payment -> new Row(client, payment)).toList();
   }
 
   private static @Nullable Submission findPreviousSubmission(
@@ -288,22 +296,33 @@ public final class PaymentRun {
         row.refusal = PaymentResult.Cause.DUPLICATE_UETR;
       }
     }
-    Map<UUID, Reservations.Refusal> refusals =
-        reservations.reserveReferences(
-            rowsByUetr.values().stream()
-                .map(
-                    row ->
-                        client.createReservation(
-                            row.payment.idempotencyKey(),
-                            row.getReference(),
-                            /* isOnlyAttempt= */ true))
-                .toList());
-    refusals.forEach(
-        (uetr, refusal) ->
-            Objects.requireNonNull(rowsByUetr.get(uetr)).refusal =
-                refusal == Reservations.Refusal.RESERVED
-                    ? PaymentResult.Cause.RESERVED_UETR
-                    : PaymentResult.Cause.UNCHECKED_UETR);
+    List<Operation.Reservation> operations = new ArrayList<>();
+    Map<UUID, Row> rowsByAlias = new LinkedHashMap<>();
+    for (Row row : rowsByUetr.values()) {
+      if (!row.payment.equals(row.parsedPayment)) {
+        Operation.Reservation alias = row.parsedPayment.createAliasReservation(client);
+        operations.add(alias);
+        rowsByAlias.put(alias.reference(), row);
+      }
+      operations.add(
+          client.createReservation(
+              row.payment.idempotencyKey(), row.getReference(), /* isOnlyAttempt= */ true));
+    }
+    reservations
+        .reserveReferences(operations)
+        .forEach(
+            (reference, refusal) -> {
+              Row row =
+                  Objects.requireNonNull(
+                      rowsByUetr.getOrDefault(reference, rowsByAlias.get(reference)));
+              // A refused alias must not cancel the former key, which another transaction
+              // continues.
+              if (refusal == Reservations.Refusal.RESERVED && rowsByUetr.containsKey(reference)) {
+                row.refusal = PaymentResult.Cause.RESERVED_UETR;
+              } else if (row.refusal == null) {
+                row.refusal = PaymentResult.Cause.UNCHECKED_UETR;
+              }
+            });
   }
 
   private static Submission submitRow(GatewayClient client, Row row) {

@@ -1,5 +1,6 @@
 package org.zinnia.cli.payment;
 
+import com.google.common.collect.ArrayListMultimap;
 import com.google.common.collect.ListMultimap;
 import com.google.common.collect.Multimaps;
 import java.time.Duration;
@@ -78,7 +79,15 @@ public record ReferenceCheck(GatewayClient client, Reservations reservations, Du
     if (!newTransfers.isEmpty() && !client.awaitJournalCheck(timeout)) {
       throw createUnavailableException("the journal cannot be compared with the log");
     }
+    checkReservedKeys(newTransfers);
     checkPendingKeys(transfersByKey);
+    // The open transfers are read first, so one that becomes final meanwhile is not missed.
+    ListMultimap<UUID, Submission> openTransfers = ArrayListMultimap.create();
+    for (Submission open : client.listOpenSubmissions()) {
+      if (open.getContent().operation() instanceof Operation.Transfer transfer) {
+        openTransfers.put(transfer.reference(), open);
+      }
+    }
     List<Lookup> lookups = new ArrayList<>();
     newTransfers.forEach(
         (key, transfer) ->
@@ -87,14 +96,15 @@ public record ReferenceCheck(GatewayClient client, Reservations reservations, Du
                     key,
                     transfer.reference(),
                     client.findSubmissionByKey(key, transfer),
-                    client.findSubmissionByReference(transfer.reference()))));
+                    client.findFinalSubmission(transfer.reference(), Long.MAX_VALUE))));
     ListMultimap<UUID, Submission> openReservations =
         Multimaps.index(
             Reservations.listOpenReservations(client),
             submission -> Reservations.getReservation(submission).reference());
     Map<UUID, String> newKeys = new LinkedHashMap<>();
     for (Lookup lookup : lookups) {
-      if (checkNewKey(lookup, openReservations.get(lookup.reference))) {
+      if (checkNewKey(
+          lookup, openTransfers.get(lookup.reference), openReservations.get(lookup.reference))) {
         newKeys.put(lookup.reference, lookup.key);
       }
     }
@@ -143,7 +153,8 @@ public record ReferenceCheck(GatewayClient client, Reservations reservations, Du
   }
 
   /** Returns false if another journal's entry answers the key. */
-  private boolean checkNewKey(Lookup lookup, List<Submission> openReservations)
+  private boolean checkNewKey(
+      Lookup lookup, List<Submission> openTransfers, List<Submission> openReservations)
       throws InterruptedException {
     String key = lookup.key;
     UUID reference = lookup.reference;
@@ -152,14 +163,16 @@ public record ReferenceCheck(GatewayClient client, Reservations reservations, Du
         return false;
       }
       Submission holder = lookup.holder.get(timeout.toNanos(), TimeUnit.NANOSECONDS);
-      if (holder != null) {
-        SubmissionResult result = holder.getFinal().get(timeout.toNanos(), TimeUnit.NANOSECONDS);
-        InvalidDataException.require(
-            result.getOutcome() != SubmissionResult.Kind.APPLIED,
-            "the reference %s of \"%s\" was paid under another id, with sequence number %d, so no transfer was sent; give each payment its own",
-            reference,
-            key,
-            holder.getSequence());
+      while (holder != null) {
+        long sequence = holder.getContent().sequence();
+        requireUnpaid(holder, lookup);
+        holder =
+            client
+                .findFinalSubmission(reference, sequence)
+                .get(timeout.toNanos(), TimeUnit.NANOSECONDS);
+      }
+      for (Submission open : openTransfers) {
+        requireUnpaid(open, lookup);
       }
       for (Submission open : openReservations) {
         UUID keyHash = Reservations.getReservation(open).keyHash();
@@ -178,6 +191,17 @@ public record ReferenceCheck(GatewayClient client, Reservations reservations, Du
     }
     requireUnreserved(!client.isHeldByOtherKey(key, reference), reference, key);
     return true;
+  }
+
+  private void requireUnpaid(Submission holder, Lookup lookup)
+      throws ExecutionException, InterruptedException, TimeoutException {
+    SubmissionResult result = holder.getFinal().get(timeout.toNanos(), TimeUnit.NANOSECONDS);
+    InvalidDataException.require(
+        result.getOutcome() != SubmissionResult.Kind.APPLIED,
+        "the reference %s of \"%s\" was paid under another id, with sequence number %d, so no transfer was sent; give each payment its own",
+        lookup.reference,
+        lookup.key,
+        holder.getSequence());
   }
 
   private static void requireUnreserved(boolean isUnreserved, UUID reference, String key) {

@@ -13,7 +13,6 @@ import org.jspecify.annotations.Nullable;
 import org.zinnia.cli.base.CommandException;
 import org.zinnia.cli.base.ExitCodes;
 import org.zinnia.cli.base.Inputs;
-import org.zinnia.cli.payment.Payment;
 import org.zinnia.cli.payment.Reservations;
 import org.zinnia.client.ClientRuntime;
 import org.zinnia.client.GatewayClient;
@@ -96,8 +95,7 @@ final class TransferCancelCommand extends SubmissionCommand {
   private Submission cancelKey(GatewayClient client, String idempotencyKey) {
     Submission submission = client.findSubmission(idempotencyKey);
     return submission == null
-        ? client.cancelReservedKey(
-            idempotencyKey, Payment.deriveReference(caller.getGatewayId(), idempotencyKey))
+        ? client.cancelReservedKey(idempotencyKey)
         : client.cancel(submission);
   }
 

@@ -195,8 +195,14 @@ public final class ClientJournal implements AutoCloseable {
    * superseded one only if there is no other.
    */
   public @Nullable JournalEntry findFinalEntry(UUID reference) {
+    return findFinalEntry(reference, Long.MAX_VALUE);
+  }
+
+  /** Like {@link #findFinalEntry(UUID)}, among the numbers below {@code sequenceLimit}. */
+  public @Nullable JournalEntry findFinalEntry(UUID reference, long sequenceLimit) {
     return finalEntries.findRecords(FinalRecord.Key.forReference(reference, 0)).stream()
         .map(FinalRecord::entry)
+        .filter(entry -> entry.content().sequence() < sequenceLimit)
         .max(
             Comparator.comparing((JournalEntry entry) -> !entry.isSuperseded())
                 .thenComparingLong(entry -> entry.content().sequence()))
@@ -269,6 +275,15 @@ public final class ClientJournal implements AutoCloseable {
         .anyMatch(entry -> entry.importedOutcome() == Outcome.REJECTED_ALREADY_EXISTS);
   }
 
+  /** Returns the references of the final, applied reservations of a key, oldest first. */
+  public List<UUID> listReservedReferences(String idempotencyKey) {
+    return finalEntries
+        .findRecords(FinalRecord.Key.forReservedKey(computeKeyHash(idempotencyKey), 0))
+        .stream()
+        .map(record -> ((Operation.Reservation) record.entry().content().operation()).reference())
+        .toList();
+  }
+
   /** Returns the reference of the newest open or applied reservation of each key that has one. */
   public Map<String, UUID> findReservedReferences(Collection<String> idempotencyKeys) {
     // The open entries are read first, so one that becomes final meanwhile is not missed.
@@ -281,11 +296,7 @@ public final class ClientJournal implements AutoCloseable {
     Map<String, UUID> references = new HashMap<>();
     for (String key : idempotencyKeys) {
       UUID keyHash = computeKeyHash(key);
-      for (FinalRecord record :
-          finalEntries.findRecords(FinalRecord.Key.forReservedKey(keyHash, 0))) {
-        references.put(
-            key, ((Operation.Reservation) record.entry().content().operation()).reference());
-      }
+      listReservedReferences(key).forEach(reference -> references.put(key, reference));
       if (openReferences.containsKey(keyHash)) {
         references.put(key, openReferences.get(keyHash));
       }
