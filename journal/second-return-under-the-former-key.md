@@ -8,4 +8,4 @@
 
 **Cost.** One more entry for each such return. For a return that 0.2.0 itself has paid, nothing records `MsgId`, so a second one still looks repeated.
 
-**Tests.** `PaymentFileTest.rejectsASecondReturnAfterTheFirstHasContinuedTheFormerKey`.
+**Tests.** `PaymentFileTest.rejectsASecondReturnAfterTheFirstHasContinuedTheFormerKey`. `rejectsASecondReturnAfterThePreviousReleaseHasPaidTheFirst` is an expected failure.

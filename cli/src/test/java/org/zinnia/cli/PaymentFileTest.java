@@ -749,6 +749,23 @@ class PaymentFileTest {
     }
   }
 
+  /** Version 0.2.0 stored no MsgId, so nothing tells a second return from a repeat. */
+  @Test
+  @ExpectedFailure("exit code of the unpaid second return")
+  void rejectsASecondReturnAfterThePreviousReleaseHasPaidTheFirst() throws IOException {
+    try (ClientRuntime runtime = createRuntime();
+        GatewayClient client =
+            openClient(runtime, 1, "bank0/gateway.key", "bank0/gateway.key.journal")) {
+      client.submit(RETURN_KEY, RETURN_TRANSFER).getFinal().join();
+    }
+    writeReturn("SECOND");
+
+    CommandRun run = CommandRun.execute(directory, SUBMIT_XML + CALLER);
+
+    assertBalance(750);
+    assertThat(run.exitCode()).as("exit code of the unpaid second return").isNotZero();
+  }
+
   @Test
   void refusesAPaidReferenceWhoseNewestTransferIsRejected() throws IOException {
     try (ClientRuntime runtime = createRuntime();
