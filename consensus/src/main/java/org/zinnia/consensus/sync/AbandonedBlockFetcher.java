@@ -55,6 +55,7 @@ public final class AbandonedBlockFetcher {
 
   private final Set<BlockId> storedIds = BoundedMap.createSet(MAXIMUM_BLOCK_COUNT);
   private int rotation;
+  private boolean areStoredCitationsQueued;
 
   public AbandonedBlockFetcher(ReplicaContext context, Signer signer, BlockFetcher fetcher) {
     this.context = context;
@@ -128,6 +129,7 @@ public final class AbandonedBlockFetcher {
     pendingByBank.clear();
     storedIds.clear();
     citations.loadCitations();
+    areStoredCitationsQueued = false;
   }
 
   /** Call this periodically while the epoch is not frozen and the chain is reconciled. */
@@ -135,7 +137,18 @@ public final class AbandonedBlockFetcher {
     if (timer.tryRestart(context.getTimeMillis())) {
       int ownBank = context.getPeers().getOwnBank();
       listOwnCertificates().forEach(cited -> addBlock(ownBank, cited.getBlockId()));
+      if (!areStoredCitationsQueued) {
+        queueStoredCitations();
+        areStoredCitationsQueued = true;
+      }
       pendingByBank.forEach(this::pollBlocks);
+    }
+  }
+
+  /** The sender of a citation is not stored, so the citing seat's queue takes its block. */
+  private void queueStoredCitations() {
+    for (int bank : context.getCommittee().getBanks().toArray()) {
+      citations.listCertificates(bank).forEach(cited -> addBlock(bank, cited.getBlockId()));
     }
   }
 

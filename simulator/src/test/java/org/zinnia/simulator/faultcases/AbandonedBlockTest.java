@@ -220,10 +220,82 @@ class AbandonedBlockTest {
         script.simulation.runFor(2_000);
       }
     }
-    script.restartWithDisk(VOTER, new MemoryDisk(script.getHost(VOTER).getDisk().getSignerState()));
-    script.runUntilWritable(script.getBanks(), 0);
+    restartVoterWithEmptyDisk(script);
 
     assertReplaysTransfer(script);
+  }
+
+  @Test
+  @ExpectedFailure("cite blocks or proofs that no reachable replica supplies")
+  void changesTheCommitteeAfterAllDisksAreReplacedBeforeALockIsCited() {
+    var script = new ScriptedCluster(7, BankSet.EMPTY);
+    crashWithUncitedLock(script);
+    replaceOtherDataDisks(script);
+    restartVoterWithEmptyDisk(script);
+    script.getHost(LEADERS[3]).crashReplica();
+
+    script.freezeEpoch();
+    script.simulation.runFor(60_000);
+
+    assertThat(script.getStatus(VOTER).epoch())
+        .as(script.getStatus(VOTER).nextAction())
+        .isEqualTo(1);
+  }
+
+  /** The runbook's order: no other disk is replaced while {@link #VOTER} is unreachable. */
+  @Test
+  void changesTheCommitteeIfTheSeatWithAnUncitedLockRejoinsFirst() {
+    var script = new ScriptedCluster(7, BankSet.EMPTY);
+    crashWithUncitedLock(script);
+    restartVoterWithEmptyDisk(script);
+    awaitCitedBlocks(script, VOTER);
+    replaceOtherDataDisks(script);
+
+    assertReplaysTransfer(script);
+  }
+
+  /** The runbook's remedy: a seat restarts with its old data and its current signer state. */
+  @Test
+  void fetchesALostLockFromARetainedDataDisk() {
+    var script = new ScriptedCluster(7, BankSet.EMPTY);
+    crashWithUncitedLock(script);
+    Host host = script.getHost(LEADERS[2]);
+    MemoryDisk retainedDisk = host.getDisk();
+    replaceOtherDataDisks(script);
+    restartVoterWithEmptyDisk(script);
+    script.simulation.runFor(10_000);
+
+    host.crashReplica();
+    script.restartWithDisk(
+        host.getBank(), retainedDisk.copyWithSignerState(host.getDisk().getSignerState()));
+    awaitCitedBlocks(script, VOTER);
+
+    assertReplaysTransfer(script);
+  }
+
+  /** No peer names the block after the restart, so only the stored citation does. */
+  @Test
+  void countsAndFetchesTheBlockOfAStoredCitationAfterARestart() {
+    var script = new ScriptedCluster(7, BankSet.EMPTY);
+    BlockId id = abandonTransfer(script).getBlockId();
+    int bank = LEADERS[2];
+    String expected = " 1 blocks that a report can cite remain to be fetched.";
+    script.getHost(VOTER).crashReplica();
+    dropBlockRequests(script, id);
+    replaceDataDisk(script, bank);
+    script.runUntil(() -> script.getStatus(bank).reason().endsWith(expected));
+    script.simulation.runFor(2_000);
+
+    dropCitationRequests(script, bank);
+    script.restartBanks(BankSet.of(bank));
+    script.simulation.runFor(10_000);
+
+    assertThat(script.getHost(bank).getDisk().hasBlock(id)).isFalse();
+    assertThat(script.getStatus(bank).reason()).endsWith(expected);
+    script.removeFilters();
+    dropCitationRequests(script, bank);
+    awaitCitedBlocks(script, bank);
+    assertThat(script.getHost(bank).getDisk().hasBlock(id)).isTrue();
   }
 
   /** The run covers the failed first download and a retry, with or without a finality delay. */
@@ -234,10 +306,7 @@ class AbandonedBlockTest {
     BlockId id = abandonTransfer(script).getBlockId();
     int bank = LEADERS[2];
     String expected = " 1 blocks that a report can cite remain to be fetched.";
-    script.dropMessages(
-        (_, _, message) ->
-            (message instanceof SyncMessage.ContentRequest content && content.ids().contains(id))
-                || (message instanceof SyncMessage.BlockRequest block && block.ids().contains(id)));
+    dropBlockRequests(script, id);
     replaceDataDisk(script, bank);
     script.runUntil(() -> script.getStatus(bank).reason().endsWith(expected));
     if (isFinalityDelayed) {
@@ -334,6 +403,37 @@ class AbandonedBlockTest {
 
     assertThat(script.getHost(bank).getDisk().hasBlock(cited.getBlockId())).isTrue();
     assertThat(relayed).as("relayed citations").contains(cited.statement());
+  }
+
+  /** {@link #VOTER} stops before it learns that the chain has left its lock. */
+  private static void crashWithUncitedLock(ScriptedCluster script) {
+    HiddenLock.createLock(script, BankSet.of(VOTER), true).commitOtherBranch();
+    script.getHost(VOTER).crashReplica();
+    script.healNetwork();
+  }
+
+  private static void restartVoterWithEmptyDisk(ScriptedCluster script) {
+    script.restartWithDisk(VOTER, new MemoryDisk(script.getHost(VOTER).getDisk().getSignerState()));
+    script.runUntilWritable(script.getBanks(), 0);
+  }
+
+  private static void replaceOtherDataDisks(ScriptedCluster script) {
+    for (int bank : script.getBanks().subtract(BankSet.of(VOTER)).toArray()) {
+      replaceDataDisk(script, bank);
+      awaitCitedBlocks(script, bank);
+    }
+  }
+
+  private static void awaitCitedBlocks(ScriptedCluster script, int bank) {
+    script.simulation.runFor(10_000);
+    script.runUntil(() -> !script.getStatus(bank).reason().contains("remain to be fetched"));
+  }
+
+  private static void dropBlockRequests(ScriptedCluster script, BlockId id) {
+    script.dropMessages(
+        (_, _, message) ->
+            (message instanceof SyncMessage.ContentRequest content && content.ids().contains(id))
+                || (message instanceof SyncMessage.BlockRequest block && block.ids().contains(id)));
   }
 
   private static void dropCitationRequests(ScriptedCluster script, int senderBank) {
