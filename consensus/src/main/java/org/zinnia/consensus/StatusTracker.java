@@ -289,6 +289,15 @@ final class StatusTracker {
     if (recovery != null && epochs.isFrozen()) {
       return diagnoseFreeze(recovery);
     }
+    if (!parts.rejoin.isSynced()
+        && parts.signer.getState().isRejoining()
+        && context.getPeers().getOwnBank() >= 0
+        && context.getCommittee().getQuorum() == context.getCommittee().getSize()) {
+      return new Diagnosis(
+          ReplicaState.SYNCING,
+          "Not signing: the signer state was lost or old, and the other seats are no quorum.",
+          "Propose a fresh seat for this bank.");
+    }
     if (!parts.rejoin.isSynced() || parts.snapshotFetcher.isActive()) {
       return new Diagnosis(
           ReplicaState.SYNCING,

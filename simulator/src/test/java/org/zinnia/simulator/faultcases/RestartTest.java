@@ -114,6 +114,19 @@ class RestartTest {
   }
 
   @Test
+  void advisesAFreshSeatIfTheOtherSeatsAreNoQuorumAfterALostSignerState() {
+    var script = new ScriptedCluster(3, BankSet.EMPTY);
+    script.simulation.runUntilCommitted(3);
+
+    script.restartWithDisk(2, new MemoryDisk(null));
+    script.simulation.runFor(20_000);
+
+    assertThat(script.getStatus(2).state()).isEqualTo(ReplicaState.SYNCING);
+    assertThat(script.getStatus(2).reason()).contains("signer state was lost or old");
+    assertThat(script.getStatus(2).nextAction()).contains("fresh seat");
+  }
+
+  @Test
   void doesNotSignOnAnswersOfMaliciousAndLaggingPeersAlone() {
     var script = new ScriptedCluster(7, BankSet.of(5, 6));
     BankSet lagging = BankSet.of(3, 4);
