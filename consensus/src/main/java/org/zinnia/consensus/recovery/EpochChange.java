@@ -209,7 +209,7 @@ public final class EpochChange {
       signReport();
     }
     consensus.runTasks();
-    relay.runTasks(rule, collectFrozenSeats());
+    relay.runTasks(rule, collectFrozenSeats(), getReporters());
     detectShortage();
     ReplayPlan plan =
         committer.isReconciled() && !snapshotFetcher.isActive() ? rules.predictPlan() : null;

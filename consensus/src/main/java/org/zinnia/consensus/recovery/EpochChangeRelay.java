@@ -1,5 +1,6 @@
 package org.zinnia.consensus.recovery;
 
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -15,6 +16,7 @@ import org.zinnia.consensus.message.GossipMessage.RelayRequest;
 import org.zinnia.consensus.message.GossipMessage.RelayResponse;
 import org.zinnia.consensus.signer.Signer;
 import org.zinnia.protocol.committee.BankSet;
+import org.zinnia.protocol.crypto.PublicKey;
 import org.zinnia.protocol.epoch.ClosingRule;
 import org.zinnia.protocol.epoch.Report;
 
@@ -32,6 +34,7 @@ final class EpochChangeRelay {
   private final int epoch;
   private final IntervalTimer timer;
   private final Map<Integer, FreezeNotice> notices = new TreeMap<>();
+  private final Map<PublicKey, Integer> requestCounts = new HashMap<>();
 
   /** An epoch change with intact links usually ends before this time, and relays nothing. */
   private final long startMillis;
@@ -55,8 +58,8 @@ final class EpochChangeRelay {
     return context.getCommittee().getBanks().filter(notices::containsKey);
   }
 
-  /** {@code frozenSeats} are the seats that are known to have frozen. */
-  void runTasks(ClosingRule rule, BankSet frozenSeats) {
+  /** {@code frozenSeats} are known to have frozen. No further report of {@code reporters} is needed. */
+  void runTasks(ClosingRule rule, BankSet frozenSeats, BankSet reporters) {
     if (context.getTimeMillis() < startMillis || !timer.tryRestart(context.getTimeMillis())) {
       return;
     }
@@ -78,7 +81,7 @@ final class EpochChangeRelay {
           new RelayRequest(
               epoch,
               otherSigners.subtract(frozenSeats),
-              otherSigners.subtract(reports.getReporters())));
+              otherSigners.subtract(reporters)));
     }
   }
 
@@ -92,11 +95,7 @@ final class EpochChangeRelay {
                 notices.values().stream()
                     .filter(notice -> request.noticeSeats().contains(notice.bank()))
                     .toList(),
-                reports
-                    .streamReports()
-                    .filter(report -> request.reportSeats().contains(report.bank()))
-                    .limit(1)
-                    .toList(),
+                selectReport(peer, request.reportSeats()),
                 Stream.of(consensus.getViewEntry(), consensus.getHighestPrepare())
                     .filter(Objects::nonNull)
                     .toList()));
@@ -120,6 +119,16 @@ final class EpochChangeRelay {
     response.certificates().stream()
         .filter(certificate -> rule.isSufficient(certificate.signers()))
         .forEach(consensus::onCertificate);
+  }
+
+  /** Returns at most one report. They take turns, because the peer may be unable to use some. */
+  private List<Report> selectReport(Peer peer, BankSet seats) {
+    List<Report> requested =
+        reports.streamReports().filter(report -> seats.contains(report.bank())).toList();
+    int requestCount = requestCounts.merge(peer.getKey(), 1, Integer::sum);
+    return requested.isEmpty()
+        ? List.of()
+        : List.of(requested.get(Math.floorMod(requestCount, requested.size())));
   }
 
   private BankSet findOtherSigners(ClosingRule rule) {

@@ -3,6 +3,7 @@ package org.zinnia.simulator.faultcases;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.List;
+import java.util.Objects;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -10,7 +11,11 @@ import org.junit.jupiter.params.provider.ValueSource;
 import org.zinnia.consensus.api.ReplicaStatus;
 import org.zinnia.consensus.message.FreezeNotice;
 import org.zinnia.consensus.message.GossipMessage;
+import org.zinnia.simulator.adversary.AdversaryCommand;
+import org.zinnia.simulator.adversary.MisbehaviorMode;
+import org.zinnia.protocol.chain.Rank;
 import org.zinnia.protocol.committee.BankSet;
+import org.zinnia.protocol.epoch.Report;
 import org.zinnia.protocol.hash.Digest;
 import org.zinnia.simulator.world.Host;
 import org.zinnia.simulator.world.SimulatedConsortium;
@@ -55,6 +60,40 @@ class BrokenLinkEpochChangeTest {
 
     script.runUntilWritable(BankSet.of(0, 1, 2), 1);
     script.assertNothingIsDisplaced();
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {0, 1, 2})
+  void relaysTheFreshReportOfASeatWhoseOldReportIsUnusable(int bank) {
+    var script = new ScriptedCluster(4, BankSet.of(3));
+    script.runUnderLoad(5);
+    script.simulation.setMisbehavior(BankSet.of(3), new AdversaryCommand.Misbehave(MisbehaviorMode.SILENT));
+    script.freezeEpoch();
+    BankSet honestBanks = BankSet.of(0, 1, 2);
+    script.runUntilAll(honestBanks, ReplicaStatus::isStale);
+    var prepare = Objects.requireNonNull(script.loadSignerState(0).main().lock()).statement();
+    var unknown = Records.replaceComponent(prepare, "rank", new Rank(1L << 40, 1L << 40));
+    var body =
+        new Report.Body(
+            0, BankSet.EMPTY, null, null, null,
+            List.of(script.simulation.signCertificate(BankSet.of(1, 2, 3), unknown)));
+    script.injectMessage(
+        3,
+        honestBanks,
+        new GossipMessage.ReportMessage(
+            new Report(body, 3, script.simulation.signVote(3, body.createStatement()).signature())));
+    script.simulation.runFor(20_000);
+    assertThat(script.getStatus(0).nextAction()).contains("no reachable replica supplies");
+    var seat = script.simulation.getGovernanceDriver().addCleanMachine(3, 0);
+    script
+        .simulation
+        .getNetwork()
+        .partitionHosts(
+            List.of(script.getHost(bank)), List.of(script.cluster.getHosts().getLast()), false);
+
+    script.simulation.getGovernanceDriver().submitChange(0, List.of(seat));
+
+    script.runUntilWritable(honestBanks, 1);
   }
 
   @Test
