@@ -58,7 +58,9 @@ final class EpochChangeRelay {
     return context.getCommittee().getBanks().filter(notices::containsKey);
   }
 
-  /** {@code frozenSeats} are known to have frozen. No further report of {@code reporters} is needed. */
+  /**
+   * {@code frozenSeats} are known to have frozen. No further report of {@code reporters} is needed.
+   */
   void runTasks(ClosingRule rule, BankSet frozenSeats, BankSet reporters) {
     if (context.getTimeMillis() < startMillis || !timer.tryRestart(context.getTimeMillis())) {
       return;
@@ -79,9 +81,7 @@ final class EpochChangeRelay {
       peers.send(
           sources.get(Math.floorMod(rotation++, sources.size())),
           new RelayRequest(
-              epoch,
-              otherSigners.subtract(frozenSeats),
-              otherSigners.subtract(reporters)));
+              epoch, otherSigners.subtract(frozenSeats), otherSigners.subtract(reporters)));
     }
   }
 

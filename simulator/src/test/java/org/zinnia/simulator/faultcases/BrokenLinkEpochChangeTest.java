@@ -11,12 +11,12 @@ import org.junit.jupiter.params.provider.ValueSource;
 import org.zinnia.consensus.api.ReplicaStatus;
 import org.zinnia.consensus.message.FreezeNotice;
 import org.zinnia.consensus.message.GossipMessage;
-import org.zinnia.simulator.adversary.AdversaryCommand;
-import org.zinnia.simulator.adversary.MisbehaviorMode;
 import org.zinnia.protocol.chain.Rank;
 import org.zinnia.protocol.committee.BankSet;
 import org.zinnia.protocol.epoch.Report;
 import org.zinnia.protocol.hash.Digest;
+import org.zinnia.simulator.adversary.AdversaryCommand;
+import org.zinnia.simulator.adversary.MisbehaviorMode;
 import org.zinnia.simulator.world.Host;
 import org.zinnia.simulator.world.SimulatedConsortium;
 
@@ -67,7 +67,8 @@ class BrokenLinkEpochChangeTest {
   void relaysTheFreshReportOfASeatWhoseOldReportIsUnusable(int bank) {
     var script = new ScriptedCluster(4, BankSet.of(3));
     script.runUnderLoad(5);
-    script.simulation.setMisbehavior(BankSet.of(3), new AdversaryCommand.Misbehave(MisbehaviorMode.SILENT));
+    script.simulation.setMisbehavior(
+        BankSet.of(3), new AdversaryCommand.Misbehave(MisbehaviorMode.SILENT));
     script.freezeEpoch();
     BankSet honestBanks = BankSet.of(0, 1, 2);
     script.runUntilAll(honestBanks, ReplicaStatus::isStale);
@@ -75,13 +76,18 @@ class BrokenLinkEpochChangeTest {
     var unknown = Records.replaceComponent(prepare, "rank", new Rank(1L << 40, 1L << 40));
     var body =
         new Report.Body(
-            0, BankSet.EMPTY, null, null, null,
+            0,
+            BankSet.EMPTY,
+            null,
+            null,
+            null,
             List.of(script.simulation.signCertificate(BankSet.of(1, 2, 3), unknown)));
     script.injectMessage(
         3,
         honestBanks,
         new GossipMessage.ReportMessage(
-            new Report(body, 3, script.simulation.signVote(3, body.createStatement()).signature())));
+            new Report(
+                body, 3, script.simulation.signVote(3, body.createStatement()).signature())));
     script.simulation.runFor(20_000);
     assertThat(script.getStatus(0).nextAction()).contains("no reachable replica supplies");
     var seat = script.simulation.getGovernanceDriver().addCleanMachine(3, 0);
