@@ -20,6 +20,7 @@ import org.zinnia.client.grpc.WireCodec;
 import org.zinnia.protocol.codec.InvalidDataException;
 import org.zinnia.protocol.committee.Committee;
 import org.zinnia.protocol.committee.Thresholds;
+import org.zinnia.protocol.entry.Claims;
 import org.zinnia.protocol.entry.Ids;
 import org.zinnia.protocol.receipt.Receipt;
 
@@ -41,7 +42,8 @@ final class SequenceSurvey {
   /**
    * @param nextSequence the number after the highest used one; for an admin identity, which has no
    *     gap bound, the lowest unused one
-   * @param used the numbers that enough replicas claim, or one with a receipt
+   * @param used the numbers that enough replicas claim, and all those of an answer with a receipt
+   *     for its highest disputed one; it can include unused numbers
    * @param answers the used numbers according to each replica
    * @param appliedClaimSequence the number of the last applied claim, or 0; it has no proof
    */
@@ -145,9 +147,13 @@ final class SequenceSurvey {
         state);
     long appliedClaimSequence =
         response.getGatewaysCount() == 0 ? 0 : response.getGateways(0).getAppliedClaimSequence();
-    answers.add(
-        new Answer(
-            bank, response.getView().getEpoch(), decodeUsed(response), appliedClaimSequence));
+    RangeSet<Long> used = decodeUsed(response);
+    // An Operation.Claim has a receipt, which proveUse would accept.
+    InvalidDataException.require(
+        used.isEmpty() || !Claims.isClaimSequence(gatewayId, used.span().upperEndpoint() - 1),
+        "its used_sequences include a number from %d on, which is reserved for claims",
+        Claims.FIRST_SEQUENCE);
+    answers.add(new Answer(bank, response.getView().getEpoch(), used, appliedClaimSequence));
   }
 
   private void countReply(int bank, @Nullable Throwable exception) {

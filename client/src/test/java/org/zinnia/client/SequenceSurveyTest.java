@@ -8,6 +8,8 @@ import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.extension.RegisterExtension;
+import org.zinnia.protocol.entry.Claims;
+import org.zinnia.protocol.entry.Operation;
 
 /** The gateway has used the numbers 0 to 3. Replica N has executed 4 - N of them. */
 class SequenceSurveyTest {
@@ -73,6 +75,20 @@ class SequenceSurveyTest {
     assertThat(survey.join().nextSequence()).isEqualTo(4);
     // Each GetTransfer call decrements the count.
     assertThat(cluster.replicas.get(0).uncommittedReadCount).hasValue(-1);
+  }
+
+  @Test
+  void ignoresAnAnswerThatReportsTheNumberOfAClaim() {
+    var claim = new Operation.Claim(Claims.NO_TOKEN, 7, 4);
+    cluster.chain.executeEntry(cluster.chain.signEntry(Claims.FIRST_SEQUENCE, claim));
+    cluster.replicas.forEach(replica -> replica.claimedNextSequence = 4L);
+    cluster.replicas.get(0).claimedNextSequence = Claims.FIRST_SEQUENCE + 1;
+
+    var survey = startSurvey();
+    process.runUntil(survey::isDone);
+
+    assertThat(survey.join().nextSequence()).isEqualTo(4);
+    assertThat(survey.join().isUsed(4)).isFalse();
   }
 
   @Test
