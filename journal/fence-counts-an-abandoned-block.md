@@ -11,6 +11,6 @@ The statement had no payment, so the operator added the order again. An epoch ch
 
 **Rejected, by reasoning.** A receipt for each used number would read the gateway's whole history. Cancelling each number that any one replica denies would let a faulty one prevent every fence.
 
-**Cost.** One more survey within the fence's 10 s. The number still counts if faulty replicas, and honest ones that still have the abandoned block after the claim is final, give `f + 1` of that survey's answers.
+**Cost.** One more survey within the fence's 10 s. One faulty replica could still make the number count, so [a registry proof](fence-trusts-unproven-numbers.md) has replaced that survey.
 
 **Test.** `OrderRelayTest.paysALostOrderOnceThatTheFenceHasSeenInAnAbandonedBlock`.

@@ -1,24 +1,35 @@
 package org.zinnia.client;
 
 import com.google.common.collect.Range;
+import com.google.common.collect.RangeSet;
+import com.google.common.collect.TreeRangeSet;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.Map;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Future;
 import org.jspecify.annotations.Nullable;
+import org.zinnia.client.grpc.GatewayServiceGrpc;
+import org.zinnia.client.grpc.Wire;
+import org.zinnia.client.grpc.WireCodec;
 import org.zinnia.client.journal.ClientJournal;
+import org.zinnia.protocol.chain.BlockHeader;
+import org.zinnia.protocol.chain.Statement;
 import org.zinnia.protocol.entry.Operation;
 import org.zinnia.protocol.entry.Outcome;
 import org.zinnia.protocol.epoch.BlockVerdict;
+import org.zinnia.protocol.epoch.EpochHistory;
 import org.zinnia.protocol.receipt.Receipt;
+import org.zinnia.protocol.receipt.RegistryProof;
 
 /**
  * Fences every sender of a gateway before a loss of orders is reported. A paused host can hold a
  * lost order, which must not execute after the operator has read the statement.
  *
  * <p>A claim owns only the numbers above the highest used one, and a recovery can replay a lost
- * order under a lower one. So the unused lower numbers are cancelled. A survey includes uncommitted
- * blocks, which can be abandoned and later replayed, so a second one follows the final claim. Not
+ * order under a lower one. So the unused lower numbers are cancelled. A survey does not prove that
+ * they are used, so a registry proof at a checkpoint that includes the claim decides. Not
  * thread-safe.
  */
 final class SenderFence implements AutoCloseable {
@@ -37,6 +48,9 @@ final class SenderFence implements AutoCloseable {
 
   private final Map<Long, Submission> cancels = new HashMap<>();
 
+  /** The banks with an unanswered request for a registry proof. Only on the caller's loop. */
+  private final Set<Integer> pendingProofBanks = new HashSet<>();
+
   private @Nullable CompletableFuture<SequenceSurvey.Result> pendingSurvey;
   private @Nullable CompletableFuture<Long> pendingClaim;
 
@@ -46,10 +60,14 @@ final class SenderFence implements AutoCloseable {
   /** The lowest number that the last attempted claim owns. */
   private long firstOwnedSequence;
 
-  private boolean hasSurveyAfterClaim;
   private long nextSequence;
   private long nextRequestMillis;
-  private volatile boolean isClaimFinal;
+
+  /** The block of the claim, once that is final. */
+  private volatile @Nullable BlockHeader finalClaimHeader;
+
+  /** The used numbers at a checkpoint that includes the claim. */
+  private volatile @Nullable RangeSet<Long> provenSequences;
 
   /**
    * @param token no entry may be signed with it
@@ -88,8 +106,12 @@ final class SenderFence implements AutoCloseable {
       }
       pendingSurvey = null;
     }
-    if (hasSurveyAfterClaim && cancels.values().stream().allMatch(SenderFence::hasFinalReceipt)) {
-      throw loss.withNextSequence(nextSequence, "");
+    RangeSet<Long> usedSequences = provenSequences;
+    if (usedSequences != null) {
+      cancelUnusedSequences(usedSequences);
+      if (cancels.values().stream().allMatch(SenderFence::hasFinalReceipt)) {
+        throw loss.withNextSequence(nextSequence, "");
+      }
     }
     if (nowMillis >= deadlineMillis) {
       throw loss.withNextSequence(
@@ -105,7 +127,10 @@ final class SenderFence implements AutoCloseable {
       return;
     }
     nextRequestMillis = nowMillis + RETRY_INTERVAL_MILLIS;
-    if (claimSequence == 0 || isClaimFinal) {
+    BlockHeader claimHeader = finalClaimHeader;
+    if (claimHeader != null) {
+      caller.getLoop().execute(() -> requestRegistryProofs(claimHeader));
+    } else if (claimSequence == 0) {
       pendingSurvey =
           CompletableFuture.completedFuture(credentials.gatewayId())
               .thenComposeAsync(id -> SequenceSurvey.surveyQuorum(caller, id, 0), caller.getLoop());
@@ -130,21 +155,16 @@ final class SenderFence implements AutoCloseable {
   }
 
   private void acceptSurvey(SequenceSurvey.Result used) {
-    hasSurveyAfterClaim = claimSequence != 0;
-    if (hasSurveyAfterClaim) {
-      cancelUnusedSequences(used);
-      return;
-    }
     firstOwnedSequence = used.nextSequence();
     nextSequence = Math.max(nextSequence, firstOwnedSequence);
-    cancelUnusedSequences(used);
+    cancelUnusedSequences(used.used());
     pendingClaim = new ClaimSender(caller, credentials, token, used).startAttempt();
   }
 
-  private void cancelUnusedSequences(SequenceSurvey.Result used) {
+  private void cancelUnusedSequences(RangeSet<Long> used) {
     Range<Long> range =
         Range.closedOpen(skippedSequence, Math.max(skippedSequence, firstOwnedSequence));
-    for (Range<Long> gap : used.used().complement().subRangeSet(range).asRanges()) {
+    for (Range<Long> gap : used.complement().subRangeSet(range).asRanges()) {
       for (long sequence = gap.lowerEndpoint(); sequence < gap.upperEndpoint(); sequence++) {
         cancels.computeIfAbsent(sequence, this::submitCancel);
       }
@@ -169,7 +189,51 @@ final class SenderFence implements AutoCloseable {
         && claim.token() == token
         && caller.getRuntime().getHistory().classifyBlockProof(receipt.blockProof())
             == BlockVerdict.FINAL) {
-      isClaimFinal = true;
+      finalClaimHeader = receipt.blockProof().header();
+    }
+  }
+
+  private void requestRegistryProofs(BlockHeader claimHeader) {
+    EpochHistory history = caller.getRuntime().getHistory();
+    Wire.GetGatewayRequest request =
+        Wire.GetGatewayRequest.newBuilder()
+            .setKnownEpoch(history.getEpoch())
+            .setGatewayId(credentials.gatewayId())
+            .setWithProof(true)
+            .setWithoutConfirmation(true)
+            .build();
+    for (int bank : history.getCommittee().getSeats().keySet()) {
+      if (provenSequences == null && pendingProofBanks.add(bank)) {
+        caller
+            .callReplica(
+                bank, GatewayServiceGrpc.getGetGatewayMethod(), request, true, TIMEOUT_MILLIS)
+            .thenAccept(response -> acceptRegistryProof(bank, response, claimHeader))
+            .whenComplete((unusedResult, unusedFailure) -> pendingProofBanks.remove(bank));
+      }
+    }
+  }
+
+  /**
+   * Ignores a checkpoint before the claim, and one of a closed epoch, which retired keys can sign.
+   */
+  private void acceptRegistryProof(
+      int bank, Wire.GetGatewayResponse response, BlockHeader claimHeader) {
+    caller.acceptView(bank, response.getView());
+    EpochHistory history = caller.getRuntime().getHistory();
+    Statement checkpoint =
+        AccountReading.verifyCheckpoint(response.getCheckpoint(), history).statement();
+    RegistryProof.Gateway gateway =
+        WireCodec.decodeValue(response.getRegistryProof(), RegistryProof::read)
+            .verifyGateway(checkpoint.dataDigest(), credentials.gatewayId(), history);
+    if (gateway != null
+        && checkpoint.epoch() == history.getEpoch()
+        && (checkpoint.epoch() > claimHeader.epoch()
+            || checkpoint.getHeight() >= claimHeader.height())) {
+      RangeSet<Long> usedSequences = TreeRangeSet.create();
+      gateway
+          .usedSequences()
+          .forEach(used -> usedSequences.add(Range.closedOpen(used.start(), used.end())));
+      provenSequences = usedSequences;
     }
   }
 }

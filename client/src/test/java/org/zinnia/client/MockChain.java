@@ -16,6 +16,7 @@ import org.zinnia.protocol.chain.Instance;
 import org.zinnia.protocol.chain.Rank;
 import org.zinnia.protocol.chain.Statement;
 import org.zinnia.protocol.chain.StatementKind;
+import org.zinnia.protocol.codec.ByteWriter;
 import org.zinnia.protocol.codec.InvalidDataException;
 import org.zinnia.protocol.committee.Genesis;
 import org.zinnia.protocol.committee.Member;
@@ -37,6 +38,7 @@ import org.zinnia.protocol.hash.Digest;
 import org.zinnia.protocol.hash.Merkle;
 import org.zinnia.protocol.hash.MerkleTree;
 import org.zinnia.protocol.receipt.Receipt;
+import org.zinnia.protocol.receipt.RegistryProof;
 
 /** A chain of four replicas with real signatures, in which each entry gets its own block. */
 final class MockChain {
@@ -325,6 +327,43 @@ final class MockChain {
       }
     }
     return response;
+  }
+
+  /** Adds the gateway's used numbers at the last checkpoint, with their proof. */
+  synchronized void addRegistryProof(Wire.GetGatewayResponse.Builder response) {
+    List<Long> usedSequences =
+        executions.subList(0, checkpointHeight).stream()
+            .filter(execution -> !isClaim(execution.entry))
+            .map(execution -> execution.entry.content().sequence())
+            .toList();
+    // One admin key, no approval, and one gateway.
+    var registry =
+        new ByteWriter()
+            .writeInt(1)
+            .writeLong(0)
+            .writeKey(createKey("admin0").getPublicKey())
+            .writeInt(0)
+            .writeInt(1)
+            .writeInt(GATEWAY_ID)
+            .writeKey(createKey("gateway").getPublicKey())
+            .writeBoolean(false)
+            .writeLong(0)
+            .writeList(
+                usedSequences,
+                (writer, sequence) -> writer.writeLong(sequence).writeLong(sequence + 1));
+    var fragment = new RegistryProof.Fragment(0, registry.toBytes());
+    MerkleTree state =
+        MerkleTree.fromLeafHashes(
+            List.of(Digest.ZERO, Merkle.hashLeaf(fragment.encode()), Merkle.EMPTY_ROOT));
+    Statement statement =
+        Statement.forAttestation(
+                history.getEpoch(), getHeader(checkpointHeight).computeId(), state.getRoot())
+            .withKind(StatementKind.CONFIRM);
+    response
+        .setCheckpoint(WireCodec.encodeValue(certifyStatement(statement)))
+        .setRegistryProof(
+            WireCodec.encodeValue(
+                new RegistryProof(1, 3, List.of(fragment), List.of(state.getPath(1)))));
   }
 
   private BlockProof createProof(int height) {
