@@ -12,10 +12,13 @@ import java.util.concurrent.ExecutionException;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.TimeoutException;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.stream.Collectors;
 import java.util.stream.LongStream;
 import org.jspecify.annotations.Nullable;
 import org.zinnia.client.journal.ClientJournal;
 import org.zinnia.protocol.codec.InvalidDataException;
+import org.zinnia.protocol.entry.EntryContent;
+import org.zinnia.protocol.receipt.Receipt;
 
 /**
  * Completes the journal from the log: at the start, and whenever a receipt shows that another
@@ -89,6 +92,11 @@ final class JournalCheck {
 
   /** From this number on, a finished submission can have another journal's equal receipt. */
   private long reimportSequence = Long.MAX_VALUE;
+
+  /** The end of the last window below {@link ClientJournal#getUnverifiedEndSequence}. */
+  private long verifiedSequence;
+
+  private final List<Submission> verificationWindow = new ArrayList<>();
 
   /** The lowest imported cancel that lacked an abort when the import last ended. */
   private long unexplainedCancelSequence = Submission.NO_SEQUENCE;
@@ -249,6 +257,7 @@ final class JournalCheck {
     }
     try {
       importWindow();
+      importVerificationWindow();
       if (reimportSequence >= journal.getKnownSequence()) {
         reimportSequence = Long.MAX_VALUE;
       }
@@ -256,6 +265,8 @@ final class JournalCheck {
         openReimportWindow();
       } else if (journal.getKnownSequence() < survey.nextSequence()) {
         openWindow(survey.nextSequence());
+      } else if (!needsSurvey && journal.getUnverifiedEndSequence() > 0) {
+        openVerificationWindow();
       } else if (!needsSurvey) {
         finishCheck();
       } else if (claims != null && isClaimRequested && claims.isActive()) {
@@ -399,17 +410,61 @@ final class JournalCheck {
     lookUpWindow(start, reimportSequence);
   }
 
-  private void lookUpWindow(long start, long end) {
-    for (long sequence = start; sequence < end; sequence++) {
-      Submission lookup = registry.registerLookup(sequence);
-      if (lookup != null) {
-        lookup.isKnownUsed = survey.isUsed(sequence);
-        lookup.isReleased = true;
-        window.add(lookup);
-        handler.queueSubmission(lookup);
+  /** Releases no open submission, because the numbers are usually this journal's own. */
+  private void openVerificationWindow() {
+    long start = Math.max(verifiedSequence, journal.getNextSequence() - options.maximumImportCount);
+    verifiedSequence = Math.min(journal.getUnverifiedEndSequence(), start + WINDOW_SIZE);
+    for (long sequence = start; sequence < verifiedSequence; sequence++) {
+      if (isSurveyReplaced || survey.isUsed(sequence)) {
+        lookUpSequence(sequence, verificationWindow);
       }
     }
-    awaited.addAll(window);
+    scheduleTasks();
+  }
+
+  /** An entry without a reference may be an expired own one, so it must answer no new key. */
+  private void importVerificationWindow() {
+    List<Receipt> receipts =
+        verificationWindow.stream()
+            .map(ReceiptImporter::getReceipt)
+            .filter(receipt -> !journal.isOwnTransfer(receipt.content()))
+            .toList();
+    verificationWindow.clear();
+    journal.supersedeConflictingEntries(
+        receipts.stream()
+            .map(Receipt::content)
+            .collect(Collectors.toMap(EntryContent::sequence, EntryContent::operation)));
+    List<Receipt> missingReceipts =
+        receipts.stream()
+            .filter(receipt -> KeyResolver.hasReference(receipt.content().operation()))
+            .filter(receipt -> !journal.isImported(receipt.content()))
+            .toList();
+    if (!missingReceipts.isEmpty()) {
+      releaseOpenSequences();
+      importer.importReceipts(missingReceipts);
+      needsSurvey = true;
+    }
+    long endSequence = journal.getUnverifiedEndSequence();
+    if (endSequence > 0 && verifiedSequence >= endSequence) {
+      journal.markSequencesVerified();
+    }
+  }
+
+  private void lookUpSequence(long sequence, List<Submission> lookups) {
+    Submission lookup = registry.registerLookup(sequence);
+    if (lookup != null) {
+      lookup.isKnownUsed = survey.isUsed(sequence);
+      lookup.isReleased = true;
+      lookups.add(lookup);
+      awaited.add(lookup);
+      handler.queueSubmission(lookup);
+    }
+  }
+
+  private void lookUpWindow(long start, long end) {
+    for (long sequence = start; sequence < end; sequence++) {
+      lookUpSequence(sequence, window);
+    }
     if (!window.isEmpty()) {
       releaseOpenSequences();
     }

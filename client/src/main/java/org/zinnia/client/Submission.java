@@ -378,9 +378,7 @@ public final class Submission {
   /** An abort ties a rejection to the key, also if that attempt had other values. */
   private boolean isSequenceConflict(Receipt receipt) {
     Operation executed = receipt.content().operation();
-    return !executed.equals(content.operation())
-        && !(executed instanceof Operation.Cancel)
-        && !(content.operation() instanceof Operation.Cancel)
+    return JournalEntry.isConflicting(content.operation(), executed)
         && !(isAborted && receipt.outcome().isRejected());
   }
 

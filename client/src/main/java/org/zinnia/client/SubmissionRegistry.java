@@ -176,7 +176,11 @@ final class SubmissionRegistry {
     // In format 2 a key has another journal's rejection, although a later attempt may have paid.
     Outcome imported = retained.importedOutcome();
     Operation operation = retained.content().operation();
-    return imported != null && imported.isRejected() && KeyResolver.hasReference(operation)
+    boolean needsResolution =
+        (imported != null && imported.isRejected())
+            || (retained.isSuperseded()
+                && resolveKey(key, operation) instanceof KeyResolver.Answered);
+    return needsResolution && KeyResolver.hasReference(operation)
         ? addOperation(key, operation, true)
         : restoreEntry(retained, false);
   }

@@ -67,6 +67,8 @@ public final class ClientJournal implements AutoCloseable {
   private long nextId;
   private long nextSequence;
   private long knownSequence;
+  private long unverifiedEndSequence;
+  private volatile boolean isCompactionRequested;
   private boolean isWriteScheduled;
   private boolean isClosed;
 
@@ -78,7 +80,11 @@ public final class ClientJournal implements AutoCloseable {
     finalEntries = new FinalIndex(directory);
     receiptStore = new ReceiptStore(directory);
     try {
-      if (!file.loadEntries(new Loader()) || !getRetention().equals(storedRetention)) {
+      boolean isCurrentFormat = file.loadEntries(new Loader());
+      if (!isCurrentFormat) {
+        unverifiedEndSequence = knownSequence;
+      }
+      if (!isCurrentFormat || !getRetention().equals(storedRetention)) {
         compactFile();
       }
     } catch (IOException | RuntimeException exception) {
@@ -130,6 +136,53 @@ public final class ClientJournal implements AutoCloseable {
       knownSequence = Math.max(knownSequence, laterSequences.removeFirst() + 1);
     }
     nextSequence = Math.max(nextSequence, knownSequence);
+  }
+
+  /**
+   * Returns the exclusive end of the known numbers that must still be compared with the log, or 0.
+   * Format 1 records neither skipped numbers nor sequence conflicts, and format 2 does not record
+   * whether it was converted from format 1.
+   */
+  public synchronized long getUnverifiedEndSequence() {
+    return unverifiedEndSequence;
+  }
+
+  /** One compaction makes this durable together with {@link #supersedeConflictingEntries}. */
+  public void markSequencesVerified() {
+    synchronized (this) {
+      unverifiedEndSequence = 0;
+      isCompactionRequested = true;
+    }
+    // The writer compacts only after a write.
+    removeEntry(allocateId());
+  }
+
+  /** Returns whether {@code content} is a final transfer that this journal has submitted. */
+  public boolean isOwnTransfer(EntryContent content) {
+    if (!(content.operation() instanceof Operation.Transfer transfer)) {
+      return false;
+    }
+    FinalRecord.Key key = FinalRecord.Key.forReference(transfer.reference(), content.sequence());
+    return finalEntries.findRecords(key, key).stream()
+        .map(FinalRecord::entry)
+        .anyMatch(entry -> entry.importedOutcome() == null && entry.content().equals(content));
+  }
+
+  /**
+   * Marks each final submission as superseded that conflicts with the log's operation for its
+   * sequence number in {@code executedOperations}. Reads all tables unless the map is empty.
+   */
+  public void supersedeConflictingEntries(Map<Long, Operation> executedOperations) {
+    if (!executedOperations.isEmpty()) {
+      finalEntries.supersedeEntries(
+          entry -> {
+            Operation executed = executedOperations.get(entry.content().sequence());
+            return executed != null
+                && entry.importedOutcome() == null
+                && !entry.hasFlag(JournalEntry.ABORTED_FLAG)
+                && JournalEntry.isConflicting(entry.content().operation(), executed);
+          });
+    }
   }
 
   /** Returns an id above that of every open entry. */
@@ -191,8 +244,8 @@ public final class ClientJournal implements AutoCloseable {
   }
 
   /**
-   * Returns the newest final transfer with {@code reference}, without its idempotency key. It is a
-   * superseded one only if there is no other.
+   * Returns the newest final transfer with {@code reference}, without its idempotency key. Ignores
+   * superseded ones, which formats 1 and 2 indexed by reference.
    */
   public @Nullable JournalEntry findFinalEntry(UUID reference) {
     return findFinalEntry(reference, Long.MAX_VALUE);
@@ -203,9 +256,8 @@ public final class ClientJournal implements AutoCloseable {
     return finalEntries.findRecords(FinalRecord.Key.forReference(reference, 0)).stream()
         .map(FinalRecord::entry)
         .filter(entry -> entry.content().sequence() < sequenceLimit)
-        .max(
-            Comparator.comparing((JournalEntry entry) -> !entry.isSuperseded())
-                .thenComparingLong(entry -> entry.content().sequence()))
+        .filter(entry -> !entry.isSuperseded())
+        .max(Comparator.comparingLong(entry -> entry.content().sequence()))
         .orElse(null);
   }
 
@@ -448,7 +500,9 @@ public final class ClientJournal implements AutoCloseable {
         file.appendAndSync(
             group.stream().map(Write::entry).toList(), group.getLast().knownSequence);
         group.forEach(write -> write.onDurable.run());
-        if (file.needsCompaction(slackBytes) || finalEntries.isBufferFull()) {
+        if (isCompactionRequested
+            || file.needsCompaction(slackBytes)
+            || finalEntries.isBufferFull()) {
           compactFile();
         }
       }
@@ -481,6 +535,7 @@ public final class ClientJournal implements AutoCloseable {
     List<Write> covered;
     long next;
     long known;
+    long unverifiedEnd;
     long abortCount;
     synchronized (this) {
       entries = List.copyOf(openEntries.values());
@@ -489,6 +544,8 @@ public final class ClientJournal implements AutoCloseable {
       writes.clear();
       next = nextSequence;
       known = knownSequence;
+      unverifiedEnd = unverifiedEndSequence;
+      isCompactionRequested = false;
       abortCount = finalEntries.countAborts();
     }
     abortCount +=
@@ -507,7 +564,8 @@ public final class ClientJournal implements AutoCloseable {
                 options.clock.millis() - retention.duration().toMillis()));
     receiptStore.flushEntries();
     file.replaceEntries(
-        new JournalFile.Header(next, known, finalEntries.listTables(), retention), entries);
+        new JournalFile.Header(next, known, finalEntries.listTables(), retention, unverifiedEnd),
+        entries);
     storedRetention = retention;
     finalEntries.deleteUnusedFiles();
     covered.forEach(write -> write.onDurable.run());
@@ -531,6 +589,7 @@ public final class ClientJournal implements AutoCloseable {
       storedRetention = header.retention();
       nextSequence = header.nextSequence();
       knownSequence = header.knownSequence();
+      unverifiedEndSequence = header.unverifiedEndSequence();
     }
 
     @Override

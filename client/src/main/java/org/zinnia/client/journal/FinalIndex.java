@@ -12,6 +12,7 @@ import java.util.Iterator;
 import java.util.List;
 import java.util.NavigableMap;
 import java.util.TreeMap;
+import java.util.function.Predicate;
 
 /**
  * The final submissions within the retention: the newest in memory, the others in sorted tables on
@@ -60,6 +61,22 @@ final class FinalIndex implements AutoCloseable {
 
   synchronized void addEntry(JournalEntry entry) {
     FinalRecord.createRecords(entry).forEach(record -> buffered.put(record.key(), record));
+  }
+
+  /** Buffers a superseded copy of each record whose entry passes {@code filter}. */
+  synchronized void supersedeEntries(Predicate<JournalEntry> filter) {
+    Iterator<FinalRecord> records = listBufferedRecords().iterator();
+    for (RecordTable table : tables.reversed()) {
+      records = mergeRecords(records, table.iterateRecords());
+    }
+    while (records.hasNext()) {
+      FinalRecord record = records.next();
+      if (filter.test(record.entry())) {
+        JournalEntry entry = record.entry().withFlag(JournalEntry.SUPERSEDED_FLAG);
+        buffered.put(record.key(), new FinalRecord(record.key(), entry, record.isClaimed()));
+        addEntry(entry);
+      }
+    }
   }
 
   /** Returns the records with the hash of {@code first}, by ascending sequence number. */

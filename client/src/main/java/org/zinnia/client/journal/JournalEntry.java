@@ -8,6 +8,7 @@ import org.zinnia.protocol.codec.Encodable;
 import org.zinnia.protocol.codec.InvalidDataException;
 import org.zinnia.protocol.entry.Disposition;
 import org.zinnia.protocol.entry.EntryContent;
+import org.zinnia.protocol.entry.Operation;
 import org.zinnia.protocol.entry.Outcome;
 import org.zinnia.protocol.receipt.Receipt;
 
@@ -94,6 +95,13 @@ public record JournalEntry(
     }
   }
 
+  /** Returns whether {@code executed} is another order than {@code submitted}. A cancel is none. */
+  public static boolean isConflicting(Operation submitted, Operation executed) {
+    return !executed.equals(submitted)
+        && !(executed instanceof Operation.Cancel)
+        && !(submitted instanceof Operation.Cancel);
+  }
+
   public static JournalEntry importReceipt(Receipt receipt, long finalMillis) {
     return new JournalEntry(
         NO_ID, null, receipt.content(), 0, null, null, null, finalMillis, receipt.outcome());
@@ -167,6 +175,19 @@ public record JournalEntry(
         key,
         content,
         flags,
+        receipt,
+        disposition,
+        previousOutcome,
+        finalMillis,
+        importedOutcome);
+  }
+
+  JournalEntry withFlag(int flag) {
+    return new JournalEntry(
+        id,
+        idempotencyKey,
+        content,
+        flags | flag,
         receipt,
         disposition,
         previousOutcome,

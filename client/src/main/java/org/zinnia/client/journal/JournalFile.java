@@ -38,12 +38,17 @@ final class JournalFile implements Closeable {
 
   private static final int MAXIMUM_TABLE_COUNT = 1 << 20;
 
-  /** {@code retention} is null before version 3. */
+  /**
+   * @param retention null before version 3
+   * @param unverifiedEndSequence see {@link ClientJournal#getUnverifiedEndSequence}; the last
+   *     field, omitted if it is 0
+   */
   record Header(
       long nextSequence,
       long knownSequence,
       List<RecordTable.Descriptor> tables,
-      @Nullable Retention retention) {}
+      @Nullable Retention retention,
+      long unverifiedEndSequence) {}
 
   interface Visitor {
     void visitHeader(Header header) throws IOException;
@@ -123,8 +128,7 @@ final class JournalFile implements Closeable {
             StandardOpenOption.CREATE,
             StandardOpenOption.TRUNCATE_EXISTING,
             StandardOpenOption.WRITE)) {
-      FrameFile.writeFrame(
-          target,
+      ByteWriter headerWriter =
           new ByteWriter()
               .writeByte(FORMAT_VERSION)
               .write(chainId)
@@ -133,8 +137,11 @@ final class JournalFile implements Closeable {
               .writeLong(header.knownSequence)
               .writeList(header.tables)
               .writeLong(retention.duration().toMillis())
-              .writeInt(retention.entryCount())
-              .toBuffer());
+              .writeInt(retention.entryCount());
+      if (header.unverifiedEndSequence > 0) {
+        headerWriter.writeLong(header.unverifiedEndSequence);
+      }
+      FrameFile.writeFrame(target, headerWriter.toBuffer());
       for (List<JournalEntry> frame : Lists.partition(entries, MAXIMUM_FRAME_ENTRY_COUNT)) {
         writeEntries(target, frame, header.knownSequence);
       }
@@ -188,7 +195,7 @@ final class JournalFile implements Closeable {
     }
     List<JournalEntry> entries =
         reader.readList("entries", MAXIMUM_FRAME_ENTRY_COUNT, this::readEntry);
-    // Version 1 skipped numbers on purpose, and its user checked what they had paid.
+    // The numbers that version 1 skipped are below ClientJournal.getUnverifiedEndSequence().
     long knownSequence =
         storedVersion == 1
             ? entries.stream().mapToLong(entry -> entry.content().sequence() + 1).max().orElse(0)
@@ -217,14 +224,15 @@ final class JournalFile implements Closeable {
         storedChainId.toHex());
     long nextSequence = reader.readCounter("nextSequence");
     return storedVersion == 1
-        ? new Header(nextSequence, nextSequence, List.of(), null)
+        ? new Header(nextSequence, nextSequence, List.of(), null, 0)
         : new Header(
             nextSequence,
             reader.readCounter("knownSequence"),
             reader.readList("tables", MAXIMUM_TABLE_COUNT, RecordTable.Descriptor::read),
             storedVersion == 2
                 ? null
-                : new Retention(Duration.ofMillis(reader.readLong()), reader.readInt()));
+                : new Retention(Duration.ofMillis(reader.readLong()), reader.readInt()),
+            reader.hasRemaining() ? reader.readCounter("unverifiedEndSequence") : 0);
   }
 
   private static void writeEntries(

@@ -1,0 +1,111 @@
+package org.zinnia.client;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.zinnia.client.MockChain.createTransfer;
+
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.List;
+import org.junit.jupiter.api.extension.RegisterExtension;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+import org.zinnia.client.journal.ClientJournal;
+import org.zinnia.client.journal.JournalEntry;
+import org.zinnia.client.journal.LegacyJournalWriter;
+import org.zinnia.client.journal.Retention;
+import org.zinnia.protocol.entry.Entry;
+import org.zinnia.protocol.entry.EntryContent;
+
+/** Journals that version 0.1.0 wrote while the gateway had another journal. */
+class JournalUpgradeTest {
+  @RegisterExtension final MockCluster cluster = new MockCluster();
+  @TempDir Path directory;
+
+  @ParameterizedTest
+  @ValueSource(ints = {1, 2})
+  void importsSkippedSequences(int formatVersion) throws IOException {
+    executeTransfers(1, 2, 3);
+    convertJournal(formatVersion, createEntry(2, 3, 0), createEntry(3, 2, JournalEntry.NOT_FINAL));
+
+    for (int round = 0; round < 2; round++) {
+      try (var process = new SimulatedProcess(cluster)) {
+        var client = process.openClient(directory);
+        assertThat(submitOrder(process, client, 1)).isZero();
+        assertThat(submitOrder(process, client, 2)).isOne();
+        assertThat(submitOrder(process, client, 3)).isEqualTo(2);
+      }
+    }
+    assertThat(cluster.chain.listOperations())
+        .containsOnlyOnce(createTransfer(1), createTransfer(2), createTransfer(3));
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {1, 2})
+  void supersedesEntriesWithSequenceConflicts(int formatVersion) throws IOException {
+    executeTransfers(1, 2);
+    convertJournal(formatVersion, createEntry(0, 3, 0), createEntry(1, 1, 0));
+
+    for (int round = 0; round < 2; round++) {
+      try (var process = new SimulatedProcess(cluster)) {
+        var client = process.openClient(directory);
+        assertThat(submitOrder(process, client, 2)).isOne();
+        assertThat(submitOrder(process, client, 1)).isZero();
+        assertThatThrownBy(() -> client.cancel(0)).hasMessageContaining("nothing was cancelled");
+        var unpaid = client.findSubmissionByReference(createTransfer(3).reference());
+        process.runUntil(unpaid::isDone);
+        assertThat(unpaid.join()).isNull();
+      }
+    }
+    assertThat(cluster.chain.listOperations())
+        .containsExactly(createTransfer(1), createTransfer(2));
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {1, 2})
+  void neitherReleasesNorImportsOwnEntries(int formatVersion) throws IOException {
+    executeTransfers(1);
+    convertJournal(formatVersion, createEntry(0, 1, 0), createEntry(1, 2, JournalEntry.NOT_FINAL));
+
+    try (var process = new SimulatedProcess(cluster)) {
+      var client = process.openClient(directory);
+      assertThat(submitOrder(process, client, 2)).isOne();
+      process.awaitFinal(client.submit("other key", createTransfer(1)));
+    }
+    assertThat(cluster.chain.listOperations())
+        .containsExactly(createTransfer(1), createTransfer(2), createTransfer(1));
+  }
+
+  /** Returns the sequence number of the final receipt. */
+  private static long submitOrder(SimulatedProcess process, GatewayClient client, long amount) {
+    return process
+        .awaitFinal(client.submit("order-" + amount, createTransfer(amount)))
+        .receipt()
+        .content()
+        .sequence();
+  }
+
+  private static JournalEntry createEntry(long sequence, long amount, long finalMillis) {
+    var content = new EntryContent(MockChain.GATEWAY_ID, sequence, createTransfer(amount));
+    return new JournalEntry("order-" + amount, content, false, null, null, null, finalMillis);
+  }
+
+  /** Closes the journal between its conversion and its comparison with the log. */
+  private void convertJournal(int formatVersion, JournalEntry... entries) throws IOException {
+    var chainId = cluster.chain.getHistory().getChainId();
+    LegacyJournalWriter.writeJournal(directory, chainId, formatVersion, List.of(entries));
+    ClientJournal.open(directory, chainId, MockChain.GATEWAY_ID, Retention.DEFAULT).close();
+  }
+
+  private void executeTransfers(long... amounts) {
+    for (int sequence = 0; sequence < amounts.length; sequence++) {
+      var content =
+          new EntryContent(MockChain.GATEWAY_ID, sequence, createTransfer(amounts[sequence]));
+      cluster.chain.executeEntry(
+          Entry.sign(
+              cluster.chain.getHistory().getChainId(), 0, content, MockChain.createKey("gateway")));
+    }
+    cluster.chain.certifyCheckpoint();
+  }
+}
