@@ -1,5 +1,7 @@
 package org.zinnia.consensus;
 
+import static org.zinnia.consensus.api.ReplicaStatus.NO_ACTION;
+
 import java.util.List;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
@@ -23,7 +25,6 @@ import org.zinnia.protocol.epoch.TrustState;
 final class StatusTracker {
 
   private static final int SYNCING_BLOCK_COUNT = 256;
-  private static final String NO_ACTION = "None.";
   private static final String HOLD_FUNDS_ACTION =
       "Release no funds on receipts that are not final: an undetected fork looks like this.";
 

@@ -205,6 +205,9 @@ class NodeTest {
     var status = cluster.getJson(0, "/v1/status");
     assertThat(status.get("writable").asBoolean()).isFalse();
     assertThat(status.get("reason").asString()).contains("minimum_free_bytes", "Committing blocks");
+    waitUntil("a finality delay", () -> cluster.getHost(0).getStatus().finality().isDelayed());
+    assertThat(cluster.getJson(0, "/v1/status").get("next_action").asString())
+        .contains("Free or add disk space", "Release no funds");
     assertThat(cluster.sendRequest(0, "/readyz", null).statusCode()).isEqualTo(503);
   }
 

@@ -47,6 +47,9 @@ public record ReplicaStatus(
     @Nullable Long signatureGapHeight,
     long fetchedBytes) {
 
+  /** The {@code nextAction} of a replica that needs no operator. */
+  public static final String NO_ACTION = "None.";
+
   public enum Phase {
     REPORTING,
     DECIDING,

@@ -38,9 +38,7 @@ final class StatusJson {
             .put("reason", (isDiskTheCause ? LOW_DISK_REASON + ". " : "") + status.reason())
             .put(
                 "next_action",
-                isDiskTheCause
-                    ? "Free or add disk space. Writes resume by themselves."
-                    : status.nextAction())
+                isDiskTheCause ? prependDiskAction(status.nextAction()) : status.nextAction())
             .put("writable", host.isWritable(status))
             .put("stale", status.isStale())
             .put("reads", describeReads(host))
@@ -137,5 +135,10 @@ final class StatusJson {
     ArrayNode array = NODES.arrayNode();
     Arrays.stream(banks.toArray()).forEach(array::add);
     return array;
+  }
+
+  private static String prependDiskAction(String nextAction) {
+    return "Free or add disk space. Writes resume by themselves."
+        + (nextAction.equals(ReplicaStatus.NO_ACTION) ? "" : " " + nextAction);
   }
 }
