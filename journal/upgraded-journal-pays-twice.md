@@ -9,4 +9,4 @@ The existing reimport does not fit: it would release every open number of an int
 
 **Cost.** Eight bytes in the header, until the comparison ends. The first start after an upgrade reads up to 1,000,000 receipts (the retention's count) before it sends, also for a journal that 0.2.0 created. An interrupted comparison starts again. Its duration was not measured.
 
-**Test.** `JournalUpgradeTest`.
+**Test.** `JournalUpgradeTest`, with an expected failure for a transfer without a reference.

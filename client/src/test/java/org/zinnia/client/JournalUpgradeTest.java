@@ -7,6 +7,8 @@ import static org.zinnia.client.MockChain.createTransfer;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.UUID;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.extension.RegisterExtension;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -17,6 +19,8 @@ import org.zinnia.client.journal.LegacyJournalWriter;
 import org.zinnia.client.journal.Retention;
 import org.zinnia.protocol.entry.Entry;
 import org.zinnia.protocol.entry.EntryContent;
+import org.zinnia.protocol.entry.Operation;
+import org.zinnia.testing.ExpectedFailure;
 
 /** Journals that version 0.1.0 wrote while the gateway had another journal. */
 class JournalUpgradeTest {
@@ -77,6 +81,38 @@ class JournalUpgradeTest {
         .containsExactly(createTransfer(1), createTransfer(2), createTransfer(1));
   }
 
+  @Test
+  void paysATransferWithoutAReferenceOnceWithAnEmptyJournal() throws IOException {
+    assertSinglePaymentWithoutReference();
+  }
+
+  @Test
+  @ExpectedFailure("payments of the transfer without a reference")
+  void paysATransferWithoutAReferenceOnceWithAConvertedJournal() throws IOException {
+    convertJournal(1, createEntry(1, 2, 0));
+
+    assertSinglePaymentWithoutReference();
+  }
+
+  /** Another journal has paid the transfer under sequence number 0. */
+  private void assertSinglePaymentWithoutReference() throws IOException {
+    var template = createTransfer(1);
+    var transfer =
+        new Operation.Transfer(
+            template.debitAccount(), template.creditAccount(), 1, new UUID(0, 0));
+    executeOperation(0, transfer);
+    executeOperation(1, createTransfer(2));
+    cluster.chain.certifyCheckpoint();
+
+    try (var process = new SimulatedProcess(cluster)) {
+      process.awaitFinal(process.openClient(directory).submit("order-1", transfer));
+    }
+
+    assertThat(cluster.chain.listOperations())
+        .as("payments of the transfer without a reference")
+        .containsOnlyOnce(transfer);
+  }
+
   /** Returns the sequence number of the final receipt. */
   private static long submitOrder(SimulatedProcess process, GatewayClient client, long amount) {
     return process
@@ -100,12 +136,15 @@ class JournalUpgradeTest {
 
   private void executeTransfers(long... amounts) {
     for (int sequence = 0; sequence < amounts.length; sequence++) {
-      var content =
-          new EntryContent(MockChain.GATEWAY_ID, sequence, createTransfer(amounts[sequence]));
-      cluster.chain.executeEntry(
-          Entry.sign(
-              cluster.chain.getHistory().getChainId(), 0, content, MockChain.createKey("gateway")));
+      executeOperation(sequence, createTransfer(amounts[sequence]));
     }
     cluster.chain.certifyCheckpoint();
+  }
+
+  private void executeOperation(long sequence, Operation operation) {
+    var content = new EntryContent(MockChain.GATEWAY_ID, sequence, operation);
+    cluster.chain.executeEntry(
+        Entry.sign(
+            cluster.chain.getHistory().getChainId(), 0, content, MockChain.createKey("gateway")));
   }
 }
