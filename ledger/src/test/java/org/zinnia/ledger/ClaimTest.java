@@ -173,6 +173,45 @@ class ClaimTest {
   }
 
   @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void replaysAClaimIfALaterPlainEpochEntryIsCopiedToTheWinner(boolean hasEntryIndex) {
+    chain.hasEntryIndex = hasEntryIndex;
+    chain.executeEntries();
+    var displaced =
+        chain.displaceEntries(
+            createClaim(0, 0, 5, 0), payWithToken(0, 5), payWithToken(1, 5), createPayment(2, 1));
+    chain.executeEntries(createPayment(2, 1));
+    assertThat(chain.replaySegments(displaced))
+        .as("outcomes of the claim and its transfers")
+        .containsExactly(APPLIED, APPLIED, APPLIED);
+    var stateRoot = chain.getStateRoot();
+    chain.rollBackTo(2);
+    assertThat(chain.finishReplay()).containsExactly(APPLIED, APPLIED, APPLIED);
+    assertThat(chain.getStateRoot()).isEqualTo(stateRoot);
+    assertThat(chain.getBalance(PAYEE)).isEqualTo(103);
+  }
+
+  @Test
+  void paysOnceIfTheWinnerHasACopyAndTheSameOrderUnderAnotherNumber() {
+    var displaced =
+        chain.displaceEntries(createClaim(0, 0, 5, 0), payWithToken(0, 5), createPayment(2, 1));
+    chain.executeEntries(createPayment(1, 1, 0), createPayment(2, 1));
+    assertThat(chain.replaySegments(displaced))
+        .containsExactly(REJECTED_ALREADY_EXISTS, SKIPPED_WRONG_EPOCH);
+    assertThat(chain.getBalance(PAYEE)).isEqualTo(102);
+  }
+
+  @Test
+  void paysOnceIfTheWinnerHasTheSameOrderUnderALaterNumberOfTheBranch() {
+    var displaced =
+        chain.displaceEntries(createClaim(0, 0, 5, 0), payWithToken(0, 5), payWithToken(1, 5));
+    chain.executeEntries(createPayment(1, 1, 0));
+    assertThat(chain.replaySegments(displaced))
+        .containsExactly(REJECTED_ALREADY_EXISTS, SKIPPED_WRONG_EPOCH);
+    assertThat(chain.getBalance(PAYEE)).isEqualTo(101);
+  }
+
+  @ParameterizedTest
   @ValueSource(ints = {0, 1, 2})
   void revertsNothingIfOneJournalsClaimsAreCopiedToTheWinner(int copiedCount) {
     var claims = List.of(createClaim(0, 0, 5, 0), createClaim(1, 5, 6, 1));
