@@ -31,6 +31,7 @@ import org.zinnia.ledger.snapshot.LedgerSnapshot;
 import org.zinnia.protocol.entry.Claims;
 import org.zinnia.protocol.entry.Entry;
 import org.zinnia.protocol.entry.Operation;
+import org.zinnia.protocol.epoch.DisplacedSegment;
 
 class ClaimTest {
   private final TestChain chain = new TestChain();
@@ -211,6 +212,46 @@ class ClaimTest {
     assertThat(chain.getBalance(PAYEE)).isEqualTo(101);
   }
 
+  @Test
+  void rejectsAClaimIfTheWinnerAppliedATransferThatItsBranchRejected() {
+    var payment = createPayment(0, chain.getBalance(Fixtures.PAYER) + 1);
+    var displaced = chain.displaceEntries(createClaim(0, 0, 5, 0), payment, payWithToken(1, 5));
+    assertThat(chain.executeEntries(Fixtures.createRefund(0, 1), payment)).containsOnly(APPLIED);
+    assertThat(chain.replaySegments(displaced))
+        .containsExactly(REJECTED_ALREADY_EXISTS, SKIPPED_SEQUENCE_USED, SKIPPED_WRONG_EPOCH);
+  }
+
+  @Test
+  void acceptsACopyFromTheSegmentThatExtendsTheClaims() {
+    chain.executeEntries(createClaim(0, 0, 5, 0), payWithToken(0, 5));
+    var child = displaceChildSegment(createPayment(1, 1));
+    var parent = chain.rollBackTo(0);
+    chain.executeEntries(createPayment(1, 1));
+    assertThat(chain.replaySegments(parent, child)).containsExactly(APPLIED, APPLIED);
+  }
+
+  @Test
+  void paysOnceIfTheCopyIsFromASiblingOfTheBranchThatPaidTheSameOrder() {
+    chain.executeEntries(createClaim(0, 0, 5, 0));
+    var first = displaceChildSegment(payWithToken(0, 5));
+    var second = displaceChildSegment(createClaim(1, 5, 6, 0), createPayment(1, 1, 0));
+    var parent = chain.rollBackTo(0);
+    chain.executeEntries(createPayment(1, 1, 0));
+    assertThat(chain.replaySegments(parent, first, second)).doesNotContain(APPLIED);
+    assertThat(chain.getBalance(PAYEE)).isEqualTo(101);
+  }
+
+  @Test
+  void paysOnceIfTheCopyFollowsAClaimWithALowerFirstSequence() {
+    chain.executeEntries(createClaim(0, 0, 5, 1));
+    var first = displaceChildSegment(createClaim(1, 5, 6, 0), createPayment(2, 1, 1));
+    var second = displaceChildSegment(payWithToken(1, 5));
+    var parent = chain.rollBackTo(0);
+    chain.executeEntries(createPayment(0, 1), createPayment(2, 1, 1));
+    assertThat(chain.replaySegments(parent, first, second)).doesNotContain(APPLIED);
+    assertThat(chain.getBalance(PAYEE)).isEqualTo(102);
+  }
+
   @ParameterizedTest
   @ValueSource(ints = {0, 1, 2})
   void revertsNothingIfOneJournalsClaimsAreCopiedToTheWinner(int copiedCount) {
@@ -268,6 +309,11 @@ class ClaimTest {
     var outcomes = chain.replaySegments(displaced);
     assertThat(outcomes.subList(0, 60)).containsOnly(APPLIED);
     assertThat(outcomes.subList(60, 90)).containsOnly(SKIPPED_WRONG_EPOCH);
+  }
+
+  /** Returns a segment at height 2 whose branch forks at height 0. */
+  private DisplacedSegment displaceChildSegment(Entry... entries) {
+    return new DisplacedSegment(chain.displaceEntries(entries).tip(), 1, 0, true);
   }
 
   private static Entry createClaim(int index, int previousToken, int token, long firstSequence) {

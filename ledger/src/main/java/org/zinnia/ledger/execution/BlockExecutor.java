@@ -11,6 +11,7 @@ import org.zinnia.ledger.state.AccountTable;
 import org.zinnia.ledger.state.Allowance;
 import org.zinnia.ledger.state.Gateway;
 import org.zinnia.ledger.state.LedgerState;
+import org.zinnia.ledger.state.SequenceSet;
 import org.zinnia.ledger.state.UndoLog;
 import org.zinnia.protocol.entry.Batch;
 import org.zinnia.protocol.entry.Claims;
@@ -297,6 +298,12 @@ public final class BlockExecutor {
     undoLog.runActions(-1);
   }
 
+  /** See {@link Gateway#applyClaim}. */
+  public Outcome applyClaim(
+      Gateway gateway, Operation.Claim claim, @Nullable SequenceSet copiedSequences) {
+    return gateway.applyClaim(claim, copiedSequences, block.height(), undoLog);
+  }
+
   /** Revokes a gateway as a side effect of the present entry. */
   public void revokeGateway(Gateway gateway) {
     if (!gateway.isRevoked()) {
@@ -324,7 +331,7 @@ public final class BlockExecutor {
           cancel.keyHash() == null || block.rules() == RuleVersion.CURRENT
               ? Outcome.CANCELLED
               : Outcome.REJECTED_MALFORMED;
-      case Operation.Claim claim -> gateway.applyClaim(claim, block.height(), undoLog);
+      case Operation.Claim claim -> applyClaim(gateway, claim, null);
       case Operation.Reservation reservation -> applyReservation(gateway, reservation);
       case Operation.Malformed _ -> Outcome.REJECTED_MALFORMED;
       default ->

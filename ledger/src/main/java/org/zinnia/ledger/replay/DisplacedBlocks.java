@@ -26,8 +26,11 @@ final class DisplacedBlocks {
   /**
    * @param index the segment's position in the decision
    * @param parentBlockIndex the nearest displaced ancestor of its first block, or {@link #NO_BLOCK}
+   * @param chainIndex that of the preceding block's segment if that block is {@code
+   *     parentBlockIndex}, and otherwise {@code index}
    */
-  record Segment(int index, long forkHeight, boolean isCommitted, int parentBlockIndex) {}
+  record Segment(
+      int index, long forkHeight, boolean isCommitted, int parentBlockIndex, int chainIndex) {}
 
   private record Reference(BlockId id, Segment segment, long timeMillis) {}
 
@@ -189,12 +192,15 @@ final class DisplacedBlocks {
     isSingleChain &= lastTip == null || lastTip.equals(id);
     lastTip = displaced.tip();
     int nearestIndex = nearestBlockIndexes.getOrDefault(id, NO_BLOCK);
+    boolean extendsPreviousBlock =
+        nearestIndex != NO_BLOCK && nearestIndex == references.size() - 1;
     Segment segment =
         new Segment(
             index,
             displaced.forkHeight(),
             displaced.isCommitted() || presumesCommits,
-            nearestIndex);
+            nearestIndex,
+            extendsPreviousBlock ? getSegment(nearestIndex).chainIndex() : index);
     for (BlockId next : descendingIds.reversed()) {
       Long timeMillis = timesWithResults.get(next);
       if (timeMillis != null) {

@@ -212,7 +212,7 @@ final class Replay {
       return Outcome.SKIPPED_INVALID_SIGNATURE;
     }
     if (fence != null && Claims.isClaimSequence(gateway.getId(), sequence)) {
-      return replayClaim(fence, gateway, batch, index, original);
+      return replayClaim(fence, gateway, batch, index, original, address);
     }
     if (fence != null && fence.isFenced(gateway.getId(), sequence, address)) {
       return Outcome.SKIPPED_WRONG_EPOCH;
@@ -232,15 +232,26 @@ final class Replay {
    * A revocation does not stop a claim, which moves no money. Each later entry has its own check.
    */
   private Outcome replayClaim(
-      ReplayFence ownFence, Gateway gateway, Batch batch, int index, Outcome original) {
+      ReplayFence ownFence,
+      Gateway gateway,
+      Batch batch,
+      int index,
+      Outcome original,
+      long address) {
     if (!BlockExecutor.isNextClaim(gateway, batch, index)) {
       return Outcome.SKIPPED_SEQUENCE_GAP;
     }
+    if (!(batch.getEntry(index).content().operation() instanceof Operation.Claim claim)) {
+      gateway.consumeClaimSequence();
+      return original == Outcome.APPLIED ? Outcome.REJECTED_MALFORMED : original;
+    }
     Outcome outcome =
-        original == Outcome.APPLIED ? executor.applyOperation(gateway, batch, index) : original;
+        original == Outcome.APPLIED
+            ? executor.applyClaim(
+                gateway, claim, ownFence.findCopiedSequences(gateway.getId(), address))
+            : original;
     gateway.consumeClaimSequence();
-    if (outcome == Outcome.APPLIED
-        && batch.getEntry(index).content().operation() instanceof Operation.Claim claim) {
+    if (outcome == Outcome.APPLIED) {
       ownFence.addClaim(gateway.getId(), claim);
       laterFences.forEach(later -> later.addEarlierClaim(gateway.getId(), claim));
     }

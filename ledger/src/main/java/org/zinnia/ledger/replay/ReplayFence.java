@@ -9,6 +9,7 @@ import java.util.Objects;
 import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
 import org.zinnia.ledger.state.LedgerState;
+import org.zinnia.ledger.state.SequenceSet;
 import org.zinnia.ledger.state.UndoLog;
 import org.zinnia.protocol.block.FullBlock;
 import org.zinnia.protocol.entry.Operation;
@@ -27,6 +28,7 @@ final class ReplayFence {
   private final ReplayIndex index;
   private final UndoLog undoLog;
   private final WinnerClaims winnerClaims;
+  private final CopiedEntryIndex copiedEntries;
 
   /** By gateway and height. */
   private final Map<Integer, NavigableMap<Long, ClaimStack>> winnerStacks = new TreeMap<>();
@@ -51,6 +53,7 @@ final class ReplayFence {
     blocks = index.getBlocks();
     undoLog = state.getUndoLog();
     winnerClaims = new WinnerClaims(blocks, state);
+    copiedEntries = new CopiedEntryIndex(blocks, state);
   }
 
   boolean isComplete() {
@@ -64,10 +67,14 @@ final class ReplayFence {
   @Nullable FullBlock indexNextBlock() {
     if (!isIndexApplied) {
       winnerClaims.applyIndex(index);
+      copiedEntries.applyIndex(index);
       isIndexApplied = true;
     }
     if (!winnerClaims.isComplete()) {
       return winnerClaims.indexNextBlock();
+    }
+    if (!copiedEntries.isComplete()) {
+      return copiedEntries.indexNextBlock();
     }
     buildStacks();
     isComplete = true;
@@ -88,6 +95,11 @@ final class ReplayFence {
     ClaimStack previous = survivingStacks.getOrDefault(gatewayId, ClaimStack.EMPTY);
     undoLog.addAction(() -> survivingStacks.put(gatewayId, previous));
     pushSurvivingClaim(gatewayId, claim);
+  }
+
+  /** See {@link CopiedEntryIndex#findSequences}. */
+  @Nullable SequenceSet findCopiedSequences(int gatewayId, long address) {
+    return copiedEntries.findSequences(gatewayId, address);
   }
 
   boolean isFenced(int gatewayId, long sequence, long address) {

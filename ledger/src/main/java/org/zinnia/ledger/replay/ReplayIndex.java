@@ -33,7 +33,7 @@ public final class ReplayIndex {
   record KeyChange(long address, int adminId, Operation operation) {}
 
   /** An applied claim, at its {@link ReplayBlock} address. */
-  record DisplacedClaim(long address, int gatewayId, Operation.Claim claim) {}
+  record DisplacedClaim(long address, int gatewayId, long sequence, Operation.Claim claim) {}
 
   private final ReplayPlan plan;
   private final DisplacedBlocks blocks;
@@ -172,7 +172,7 @@ public final class ReplayIndex {
             && batch.getEntry(index).content().operation() instanceof Operation.Claim claim) {
           claims.add(
               new DisplacedClaim(
-                  ReplayBlock.createAddress(blockIndex, position), gatewayId, claim));
+                  ReplayBlock.createAddress(blockIndex, position), gatewayId, sequence, claim));
         } else if (segment.isCommitted()
             && Ids.getGatewayIndex(gatewayId) != 0
             && segment.forkHeight() < findLowestForkHeight(gatewayId)) {

@@ -99,13 +99,27 @@ public final class Gateway {
     return claims;
   }
 
-  /** Executes the claim with the next claim number. The caller consumes that number. */
-  public Outcome applyClaim(Operation.Claim claim, long height, UndoLog undoLog) {
+  /**
+   * Returns whether an ordinary number from {@code start} on is used and not in {@code ignored}.
+   */
+  public boolean hasUsedSequenceFrom(long start, @Nullable SequenceSet ignored) {
+    return start < usedSequences.getNextSequence()
+        && (ignored == null || !usedSequences.isSubsetFrom(start, ignored));
+  }
+
+  /**
+   * Executes the claim with the next claim number. The caller consumes that number.
+   *
+   * @param copiedSequences used numbers that do not reject the claim; null outside a replay
+   */
+  public Outcome applyClaim(
+      Operation.Claim claim, @Nullable SequenceSet copiedSequences, long height, UndoLog undoLog) {
     if (claim.token() <= 0) {
       return Outcome.REJECTED_MALFORMED;
     }
     if (claim.previousToken() != claims.token()
-        || claim.firstSequence() < usedSequences.getNextSequence()) {
+        || claim.firstSequence() < 0
+        || hasUsedSequenceFrom(claim.firstSequence(), copiedSequences)) {
       return Outcome.REJECTED_ALREADY_EXISTS;
     }
     ClaimState previous = claims;

@@ -65,6 +65,26 @@ public final class SequenceSet {
     return interval != null && sequence < interval.getValue();
   }
 
+  /** Returns whether {@code other} has every number of this set from {@code start} on. */
+  boolean isSubsetFrom(long start, SequenceSet other) {
+    return listIntervals().stream()
+        .filter(interval -> interval.end() > start)
+        .allMatch(
+            interval -> other.findUnusedFrom(Math.max(start, interval.start())) >= interval.end());
+  }
+
+  private long findUnusedFrom(long sequence) {
+    if (!contains(sequence)) {
+      return sequence;
+    }
+    if (sequence < firstUnused) {
+      return firstUnused;
+    }
+    return sequence >= lastStart
+        ? lastEnd
+        : Objects.requireNonNull(endsByStart.floorEntry(sequence)).getValue();
+  }
+
   /** {@code sequence} must be absent. */
   public void add(long sequence) {
     if (sequence == firstUnused && lastEnd == 0) {
