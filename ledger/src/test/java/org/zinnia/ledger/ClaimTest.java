@@ -32,6 +32,7 @@ import org.zinnia.protocol.entry.Claims;
 import org.zinnia.protocol.entry.Entry;
 import org.zinnia.protocol.entry.Operation;
 import org.zinnia.protocol.epoch.DisplacedSegment;
+import org.zinnia.testing.ExpectedFailure;
 
 class ClaimTest {
   private final TestChain chain = new TestChain();
@@ -193,6 +194,16 @@ class ClaimTest {
   }
 
   @Test
+  @ExpectedFailure("outcomes after an unrelated plain-epoch entry")
+  void replaysAClaimIfOnlyTheWinnerHasAnUnrelatedPlainEpochEntry() {
+    var displaced = chain.displaceEntries(createClaim(0, 0, 5, 0), payWithToken(0, 5));
+    chain.executeEntries(createPayment(1, 1));
+    assertThat(chain.replaySegments(displaced))
+        .as("outcomes after an unrelated plain-epoch entry")
+        .containsExactly(APPLIED, APPLIED);
+  }
+
+  @Test
   void paysOnceIfTheWinnerHasACopyAndTheSameOrderUnderAnotherNumber() {
     var displaced =
         chain.displaceEntries(createClaim(0, 0, 5, 0), payWithToken(0, 5), createPayment(2, 1));
@@ -222,7 +233,7 @@ class ClaimTest {
   }
 
   @Test
-  void acceptsACopyFromTheSegmentThatExtendsTheClaims() {
+  void acceptsACopyFromTheSegmentThatExtendsTheClaimSegment() {
     chain.executeEntries(createClaim(0, 0, 5, 0), payWithToken(0, 5));
     var child = displaceChildSegment(createPayment(1, 1));
     var parent = chain.rollBackTo(0);
