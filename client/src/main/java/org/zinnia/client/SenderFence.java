@@ -29,7 +29,7 @@ import org.zinnia.protocol.receipt.RegistryProof;
  *
  * <p>A claim owns only the numbers above the highest used one, and a recovery can replay a lost
  * order under a lower one. So the unused lower numbers are cancelled. A survey does not prove that
- * they are used, so a registry proof at a checkpoint that includes the claim decides. Not
+ * they are used, so registry proofs at certified checkpoints decide. Not
  * thread-safe.
  */
 final class SenderFence implements AutoCloseable {
@@ -51,6 +51,12 @@ final class SenderFence implements AutoCloseable {
   /** The banks with an unanswered request for a registry proof. Only on the caller's loop. */
   private final Set<Integer> pendingProofBanks = new HashSet<>();
 
+  /** The banks that sent a valid registry proof. Only on the caller's loop. */
+  private final Set<Integer> provingBanks = new HashSet<>();
+
+  /** The union of the used numbers in their proofs. Only on the caller's loop. */
+  private final RangeSet<Long> checkpointSequences = TreeRangeSet.create();
+
   private @Nullable CompletableFuture<SequenceSurvey.Result> pendingSurvey;
   private @Nullable CompletableFuture<Long> pendingClaim;
 
@@ -66,7 +72,7 @@ final class SenderFence implements AutoCloseable {
   /** The block of the claim, once that is final. */
   private volatile @Nullable BlockHeader finalClaimHeader;
 
-  /** The used numbers at a checkpoint that includes the claim. */
+  /** A copy of {@link #checkpointSequences}, once the proofs are recent enough. */
   private volatile @Nullable RangeSet<Long> provenSequences;
 
   /**
@@ -214,7 +220,7 @@ final class SenderFence implements AutoCloseable {
   }
 
   /**
-   * Ignores a checkpoint before the claim, and one of a closed epoch, which retired keys can sign.
+   * Ignores a checkpoint of a closed epoch, which retired keys can sign. One before the claim costs a cancel for each number used since, so it needs the proofs of a quorum.
    */
   private void acceptRegistryProof(
       int bank, Wire.GetGatewayResponse response, BlockHeader claimHeader) {
@@ -225,15 +231,19 @@ final class SenderFence implements AutoCloseable {
     RegistryProof.Gateway gateway =
         WireCodec.decodeValue(response.getRegistryProof(), RegistryProof::read)
             .verifyGateway(checkpoint.dataDigest(), credentials.gatewayId(), history);
-    if (gateway != null
-        && checkpoint.epoch() == history.getEpoch()
-        && (checkpoint.epoch() > claimHeader.epoch()
-            || checkpoint.getHeight() >= claimHeader.height())) {
-      RangeSet<Long> usedSequences = TreeRangeSet.create();
+    if (checkpoint.epoch() != history.getEpoch()) {
+      return;
+    }
+    if (gateway != null) {
       gateway
           .usedSequences()
-          .forEach(used -> usedSequences.add(Range.closedOpen(used.start(), used.end())));
-      provenSequences = usedSequences;
+          .forEach(used -> checkpointSequences.add(Range.closedOpen(used.start(), used.end())));
+    }
+    provingBanks.add(bank);
+    if (checkpoint.epoch() > claimHeader.epoch()
+        || checkpoint.getHeight() >= claimHeader.height()
+        || provingBanks.size() >= history.getCommittee().getQuorum()) {
+      provenSequences = TreeRangeSet.create(checkpointSequences);
     }
   }
 }

@@ -56,12 +56,13 @@ class SenderFenceTest {
   }
 
   @Test
-  void reportsNoSequenceWithACheckpointBeforeTheClaim() {
+  void cancelsANumberThatIsUnusedAtACheckpointBeforeTheClaim() {
     MockChain prefix = cluster.chain.copyBranch();
     prefix.certifyCheckpoint();
+    cluster.replicas.forEach(replica -> replica.claimedNextSequence = NEXT_SEQUENCE);
     cluster.replicas.forEach(replica -> replica.registryProver = prefix::addRegistryProof);
 
-    assertThat(runFence().getNextSequence()).isZero();
+    assertFencePreventsReplay();
   }
 
   @Test
