@@ -29,8 +29,7 @@ import org.zinnia.protocol.receipt.RegistryProof;
  *
  * <p>A claim owns only the numbers above the highest used one, and a recovery can replay a lost
  * order under a lower one. So the unused lower numbers are cancelled. A survey does not prove that
- * they are used, so registry proofs at certified checkpoints decide. Not
- * thread-safe.
+ * they are used, so registry proofs at certified checkpoints decide. Not thread-safe.
  */
 final class SenderFence implements AutoCloseable {
   private static final long TIMEOUT_MILLIS = 10_000;
@@ -220,7 +219,8 @@ final class SenderFence implements AutoCloseable {
   }
 
   /**
-   * Ignores a checkpoint of a closed epoch, which retired keys can sign. One before the claim costs a cancel for each number used since, so it needs the proofs of a quorum.
+   * Ignores a checkpoint of a closed epoch, which retired keys can sign. One before the claim costs
+   * a cancel for each number used since, so it needs the proofs of a quorum.
    */
   private void acceptRegistryProof(
       int bank, Wire.GetGatewayResponse response, BlockHeader claimHeader) {
