@@ -6,8 +6,10 @@
 
 **Cause.** A replica asked for relayed reports and certificates only while some seat was unreachable. A seat counts as reachable if any of its machines is, also one that signs nothing.
 
-**Fix.** After 7Δ a replica asks for every notice and report that it lacks, and for the certificates, whatever it reaches.
+**Fix.** A replica asks for a seat's messages unless it reaches all of that seat's machines.
 
-**Cost.** An epoch change that lasts over 7Δ has one request and one response for each replica and gossip interval, also with intact links.
+**Failed attempt.** Asking for every missing report, whatever the links, worked too. But it added relay messages to every long epoch change, and ended the frozen epochs that three fault tests hold by dropping reports.
+
+**Cost.** An epoch change that lasts over 7Δ also relays while a replaced machine is down.
 
 **Test.** `BrokenLinkEpochChangeTest.closesTheEpochWhileOnlyTheReplacedMachineOfAFreshSeatIsReachable`.

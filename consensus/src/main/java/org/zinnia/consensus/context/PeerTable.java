@@ -1,6 +1,7 @@
 package org.zinnia.consensus.context;
 
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -172,6 +173,13 @@ public final class PeerTable {
       }
     }
     return bank == getOwnBank();
+  }
+
+  /** A seat that a committee change moves has two machines, and either can be the signer. */
+  public boolean hasUnreachableMachine(int bank) {
+    return bank != getOwnBank()
+        && getConnectedPeers(bank).stream().filter(this::isReachable).count()
+            < Collections.frequency(banksByKey.values(), bank);
   }
 
   public List<Peer> getReachablePeers() {

@@ -21,10 +21,9 @@ import org.zinnia.protocol.epoch.ClosingRule;
 import org.zinnia.protocol.epoch.Report;
 
 /**
- * Carries an epoch change across broken links. A replica asks the other seats in turn for the
- * freeze notices and reports that it lacks, and for their certificates. All of them are signed, so
- * the relaying seat is not trusted. Reachable seats are included, because the reachable machine of
- * a seat need not be the one that signs.
+ * Carries an epoch change across broken links. A replica that does not reach every machine of a
+ * seat asks the other seats in turn for that seat's freeze notice and report, and for the
+ * certificates that need its votes. All of them are signed, so the relaying seat is not trusted.
  */
 final class EpochChangeRelay {
   private final ReplicaContext context;
@@ -74,14 +73,14 @@ final class EpochChangeRelay {
     if (ownNotice != null) {
       peers.broadcast(new RelayResponse(epoch, List.of(ownNotice), List.of(), List.of()));
     }
-    BankSet otherSigners = findOtherSigners(rule);
+    BankSet unreachable = findUnreachableSeats(rule);
     List<Peer> sources =
         peers.getReachablePeers().stream().filter(peer -> peer.getBank() >= 0).toList();
-    if (!sources.isEmpty() && peers.getOwnBank() >= 0) {
+    if (!unreachable.isEmpty() && !sources.isEmpty() && peers.getOwnBank() >= 0) {
       peers.send(
           sources.get(Math.floorMod(rotation++, sources.size())),
           new RelayRequest(
-              epoch, otherSigners.subtract(frozenSeats), otherSigners.subtract(reporters)));
+              epoch, unreachable.subtract(frozenSeats), unreachable.subtract(reporters)));
     }
   }
 
@@ -112,7 +111,7 @@ final class EpochChangeRelay {
       }
     }
     for (Report report : response.reports()) {
-      if (report.body().epoch() == epoch && findOtherSigners(rule).contains(report.bank())) {
+      if (report.body().epoch() == epoch && findUnreachableSeats(rule).contains(report.bank())) {
         reports.addReport(report, rule.provenSeats());
       }
     }
@@ -131,11 +130,11 @@ final class EpochChangeRelay {
         : List.of(requested.get(Math.floorMod(requestCount, requested.size())));
   }
 
-  private BankSet findOtherSigners(ClosingRule rule) {
+  private BankSet findUnreachableSeats(ClosingRule rule) {
     return rule.committee()
         .getBanks()
         .subtract(rule.provenSeats())
-        .filter(bank -> bank != context.getPeers().getOwnBank());
+        .filter(context.getPeers()::hasUnreachableMachine);
   }
 
   private boolean isValidNotice(FreezeNotice notice, ClosingRule rule) {
