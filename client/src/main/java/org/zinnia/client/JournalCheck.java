@@ -47,6 +47,9 @@ final class JournalCheck {
     /** Fetches the receipt of a submission whose number is used. */
     void lookUpReceipt(Submission submission);
 
+    /** Stops resending the entry of {@code submission} until {@link #onJournalComplete}. */
+    void dequeueEntry(Submission submission);
+
     void repeatLookup(Submission submission);
 
     /** Gets a receipt for a released number, although the check has not ended. */
@@ -380,6 +383,10 @@ final class JournalCheck {
           && (isClaim || result.isUsed(submission.getContent().sequence()))) {
         submission.isKnownUsed = !isClaim;
         awaited.add(submission);
+        // A suspended or deferred entry gets only refusals. A lookup shows that its number is unused.
+        if (isClaim && !submission.isReleased) {
+          handler.dequeueEntry(submission);
+        }
         handler.lookUpReceipt(submission);
       }
     }

@@ -459,6 +459,11 @@ final class SubmissionTracker
   }
 
   @Override
+  public void dequeueEntry(Submission submission) {
+    outbox.entries.removeSubmission(submission.getContent().sequence());
+  }
+
+  @Override
   public void repeatLookup(Submission submission) {
     outbox.lookups.requeueRefused(submission.getSequence());
     sender.scheduleFlush();

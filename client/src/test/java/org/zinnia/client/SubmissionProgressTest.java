@@ -87,6 +87,30 @@ class SubmissionProgressTest {
   }
 
   @Test
+  void cancelsATransferOfASuspendedBankAfterAClaimHasReplacedASurvey() {
+    cluster.replicas.forEach(replica -> replica.isBankSuspended = true);
+    try (var process = new SimulatedProcess(cluster)) {
+      var client = process.openClient(directory);
+      client.submit("pending", createTransfer(1));
+      var cancelled = client.submit("cancelled", createTransfer(2));
+      process.runFor(2 * IdleCheck.IDLE_MILLIS);
+      cluster.replicas.subList(2, 4).forEach(replica -> replica.isSyncing = true);
+      var last = client.submit("last", createTransfer(3));
+      process.runUntil(() -> cluster.chain.listAppliedClaims().size() == 2);
+      process.runFor(8_000);
+      cluster.replicas.forEach(replica -> replica.isSyncing = false);
+
+      assertThat(process.awaitFinal(client.cancel(cancelled)).getOutcome())
+          .isEqualTo(Kind.CANCELLED);
+
+      cluster.replicas.forEach(replica -> replica.isBankSuspended = false);
+      process.awaitFinal(last);
+      assertThat(cluster.chain.listPayments())
+          .containsExactly(createTransfer(1), createTransfer(3));
+    }
+  }
+
+  @Test
   void cancelsATransferBehindAWindowOfDeferredOnes() {
     cluster.replicas.forEach(replica -> replica.defersTransfers = true);
     try (var process = new SimulatedProcess(cluster)) {
