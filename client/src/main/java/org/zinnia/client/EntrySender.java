@@ -380,9 +380,9 @@ final class EntrySender implements ReplicaSelector.Handler {
     current.round++;
     outbox.entries.requeueInFlight();
     notifyHandler(refusal);
+    outbox.isRoundExpired = refusal.getReason() == Wire.Refusal.Reason.REASON_EXPIRED;
     outbox.prefersCancels =
-        refusal.getReason() == Wire.Refusal.Reason.REASON_BANK_SUSPENDED
-            || refusal.getReason() == Wire.Refusal.Reason.REASON_EXPIRED;
+        outbox.isRoundExpired || refusal.getReason() == Wire.Refusal.Reason.REASON_BANK_SUSPENDED;
     boolean isCongestion =
         refusal.getReason() != Wire.Refusal.Reason.REASON_NOT_WRITABLE
             && refusal.getReason() != Wire.Refusal.Reason.REASON_WRONG_EPOCH;

@@ -383,7 +383,8 @@ final class JournalCheck {
           && (isClaim || result.isUsed(submission.getContent().sequence()))) {
         submission.isKnownUsed = !isClaim;
         awaited.add(submission);
-        // A suspended or deferred entry gets only refusals. A lookup shows that its number is unused.
+        // A suspended or deferred entry gets only refusals. A lookup shows that its number is
+        // unused.
         if (isClaim && !submission.isReleased) {
           handler.dequeueEntry(submission);
         }

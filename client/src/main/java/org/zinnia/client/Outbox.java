@@ -2,6 +2,7 @@ package org.zinnia.client;
 
 import com.google.protobuf.ByteString;
 import com.google.protobuf.UnsafeByteOperations;
+import java.util.Comparator;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 import org.zinnia.client.grpc.Limits;
@@ -17,6 +18,7 @@ import org.zinnia.protocol.receipt.Receipt;
 final class Outbox {
   static final long GAP_BOUND = 65_536;
   private static final int LOOKUP_WINDOW = 1024;
+  private static final long FULL_REQUEST_INTERVAL_MILLIS = 2_000;
 
   /** Receives what the replicas' answers mean for the submissions. */
   interface Handler {
@@ -49,6 +51,11 @@ final class Outbox {
    * new claim, which another host can replace before the first retry.
    */
   boolean prefersCancels;
+
+  /** Whether REASON_EXPIRED has ended the last round, and no entry has been sent since. */
+  boolean isRoundExpired;
+
+  private long nextFullRequestMillis;
 
   /** The token of the last claim of this process that was applied. */
   int token = Claims.NO_TOKEN;
@@ -90,6 +97,10 @@ final class Outbox {
       submitted.addAll(
           entries.takeUnsentCancels(
               Limits.MAXIMUM_REQUEST_ENTRY_COUNT - submitted.size(), GAP_BOUND, nowMillis));
+    }
+    if (isRoundExpired && !submitted.isEmpty()) {
+      isRoundExpired = false;
+      fillRequestIfDue(submitted, nowMillis);
     }
     // Large groups of lookups share their block reads at the replica.
     boolean sendsLookups =
@@ -167,6 +178,20 @@ final class Outbox {
     if (submission != null && !submission.isKnownUsed) {
       lookups.removeSubmission(sequence);
       handler.onUnused(submission);
+    }
+  }
+
+  /**
+   * Deferred transfers can fill the window until their limit is final, so a periodic request
+   * ignores the window. It omits no refused entry: a replica gives the same reason to the rest of
+   * the round, whose order must be kept.
+   */
+  private void fillRequestIfDue(List<Submission> submitted, long nowMillis) {
+    if (nowMillis >= nextFullRequestMillis) {
+      nextFullRequestMillis = nowMillis + FULL_REQUEST_INTERVAL_MILLIS;
+      submitted.addAll(
+          entries.takeUnsent(Limits.MAXIMUM_REQUEST_ENTRY_COUNT, GAP_BOUND, nowMillis));
+      submitted.sort(Comparator.comparingLong(submission -> submission.getContent().sequence()));
     }
   }
 

@@ -13,7 +13,9 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.extension.RegisterExtension;
 import org.junit.jupiter.api.io.TempDir;
 import org.zinnia.client.SubmissionResult.Kind;
+import org.zinnia.client.grpc.Limits;
 import org.zinnia.protocol.receipt.Receipt;
+import org.zinnia.testing.ExpectedFailure;
 
 /** No held submission, backlog or failed callback leaves a future incomplete. */
 class SubmissionProgressTest {
@@ -130,6 +132,18 @@ class SubmissionProgressTest {
   }
 
   @Test
+  void sendsPermittedTransfersInOrderBehindAWindowOfDeferredOnes() {
+    assertPermittedTransfersExecute(100);
+  }
+
+  /** A request has only the lowest 4,096 entries, and their refusal ends the round. */
+  @Test
+  @ExpectedFailure("payments within transferLimit")
+  void sendsPermittedTransfersBehindAFullRequestOfDeferredOnes() {
+    assertPermittedTransfersExecute(Limits.MAXIMUM_REQUEST_ENTRY_COUNT);
+  }
+
+  @Test
   void completesEveryFutureAlthoughTheListenerThrowsAnError() {
     var listener =
         new GatewayListener() {
@@ -176,6 +190,27 @@ class SubmissionProgressTest {
     assertThatThrownBy(() -> closing.get(1, TimeUnit.MINUTES)).hasMessageContaining("event loop");
     client.close();
     runtime.close();
+  }
+
+  private void assertPermittedTransfersExecute(int deferredCount) {
+    for (MockReplica replica : cluster.replicas) {
+      replica.defersTransfers = true;
+      replica.transferLimit = 20;
+    }
+    try (var process = new SimulatedProcess(cluster)) {
+      var client = process.openClient(directory);
+      LongStream.range(21, 21 + deferredCount)
+          .forEach(amount -> client.submit("order-" + amount, createTransfer(amount)));
+      process.runFor(1_000);
+      var permitted = LongStream.rangeClosed(1, 20).mapToObj(MockChain::createTransfer).toList();
+
+      permitted.forEach(transfer -> client.submit("order-" + transfer.amount(), transfer));
+      process.runFor(5_000);
+
+      assertThat(cluster.chain.listPayments())
+          .as("payments within transferLimit")
+          .containsExactlyElementsOf(permitted);
+    }
   }
 
   private void writePendingOrder() {
