@@ -17,7 +17,8 @@ final class DeadlineQueue {
   DeadlineQueue(ToLongFunction<Submission> getKey) {
     submissions =
         new TreeSet<>(
-            Comparator.comparingLong(DeadlineQueue::getNotAfterMillis).thenComparingLong(getKey));
+            Comparator.<Submission>comparingLong(DeadlineQueue::getNotAfterMillis)
+                .thenComparingLong(getKey));
   }
 
   /** Ignores a submission without a deadline. */
@@ -41,7 +42,11 @@ final class DeadlineQueue {
   }
 
   private static long getNotAfterMillis(Submission submission) {
-    return submission.getContent().operation() instanceof Operation.Transfer transfer
+    return getNotAfterMillis(submission.getContent().operation());
+  }
+
+  static long getNotAfterMillis(Operation operation) {
+    return operation instanceof Operation.Transfer transfer
         ? Objects.requireNonNullElse(transfer.notAfterMillis(), Long.MAX_VALUE)
         : Long.MAX_VALUE;
   }

@@ -12,11 +12,17 @@ final class GapFiller {
   private final int gatewayId;
   private boolean isSurveying;
   private long nextSurveyMillis;
+  private volatile long endSequence = Long.MAX_VALUE;
 
   GapFiller(Caller caller, SubmissionRegistry registry, int gatewayId) {
     this.caller = caller;
     this.registry = registry;
     this.gatewayId = gatewayId;
+  }
+
+  /** No number from {@code endSequence} on counts as a gap. Any thread. */
+  void setEndSequence(long endSequence) {
+    this.endSequence = endSequence;
   }
 
   /** A replica has refused {@code sequence} for its distance. A faulty one can name any number. */
@@ -43,7 +49,7 @@ final class GapFiller {
   private void cancelUnused(SequenceSurvey.Result survey, long refusedSequence) {
     long start = survey.getFirstUnused();
     long gapEnd = Math.max(survey.nextSequence(), registry.getSkippedSequence());
-    long end = Math.min(gapEnd, start + Outbox.GAP_BOUND);
+    long end = Math.min(Math.min(gapEnd, endSequence), start + Outbox.GAP_BOUND);
     for (long sequence = start;
         refusedSequence - start >= Outbox.GAP_BOUND && sequence < end;
         sequence++) {

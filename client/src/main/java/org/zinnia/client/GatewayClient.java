@@ -442,11 +442,19 @@ public final class GatewayClient implements AutoCloseable {
   }
 
   /**
-   * For such a client, which must get the open orders in ascending order: it cancels the other
-   * unused numbers below {@code skippedSequence} once they keep an order beyond the gap bound.
+   * For such a client: it cancels the unused numbers without an order below {@code skippedSequence}
+   * once they keep an order beyond the gap bound.
    */
   void setSkippedSequence(long skippedSequence) {
     registry.setSkippedSequence(skippedSequence);
+  }
+
+  /**
+   * For such a client: it has every open order below {@code endSequence}, and takes no other number
+   * for a gap.
+   */
+  void setGapEndSequence(long endSequence) {
+    tracker.setGapEndSequence(endSequence);
   }
 
   private void start() {

@@ -27,6 +27,15 @@ public record Order(
     return ClientJournal.createCancel(idempotencyKey);
   }
 
+  /** Returns {@link Long#MAX_VALUE} for an order without a deadline. */
+  long getNotAfterMillis() {
+    return DeadlineQueue.getNotAfterMillis(operation);
+  }
+
+  Order withCancelRequest() {
+    return new Order(idempotencyKey, gatewayId, sequence, operation, true, state);
+  }
+
   Order withState(State newState) {
     return new Order(idempotencyKey, gatewayId, sequence, operation, isCancelRequested, newState);
   }

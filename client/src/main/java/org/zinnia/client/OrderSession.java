@@ -67,6 +67,11 @@ final class OrderSession implements AutoCloseable {
   /** Numbers commit in ascending order, because each transaction locks the counter. */
   private long cursor;
 
+  /** The open orders from {@link #cursor} to {@link #deadlineCursor} that have a deadline. */
+  private final NavigableMap<Long, Order> expiringOrders = new TreeMap<>();
+
+  private long deadlineCursor;
+
   /** The number of outcomes in the next transaction. A long one loses every conflict. */
   private int groupSize = TRANSACTION_ORDER_COUNT;
 
@@ -120,6 +125,7 @@ final class OrderSession implements AutoCloseable {
     table = new OrderTable(runtime.getHistory().getChainId(), gatewayId);
     client = GatewayClient.builder(runtime, credentials).open();
     client.setClaimToken(token);
+    client.setGapEndSequence(0);
     caller = new Caller(runtime, credentials);
     startSurvey();
   }
@@ -258,7 +264,11 @@ final class OrderSession implements AutoCloseable {
 
   private boolean isSurveyDue(SequenceSurvey.Result used) {
     long nowMillis = runtime.getNowMillis();
+    // A new survey restarts the comparison, which reads at most one window in each poll.
+    boolean isComparing =
+        !isSending && cursor < used.nextSequence() && sentOrders.size() < WINDOW_SIZE;
     return pendingSurvey == null
+        && !isComparing
         && pendingClaim == null
         && oldestSequence != NO_ORDER
         && nowMillis >= nextSurveyMillis
@@ -362,41 +372,86 @@ final class OrderSession implements AutoCloseable {
     if (cursor >= end || count <= 0) {
       return;
     }
-    List<Order> orders =
-        Sql.runTransaction(database, connection -> readOpenOrders(connection, count));
+    List<Order> orders = readOpenOrders(cursor, count);
     for (Order order : orders) {
       if (isSending || used.isUsed(order.sequence())) {
-        sentOrders.computeIfAbsent(
-            order.sequence(),
-            unused -> new SentOrder(order, client.submitOrder(order, !isSending)));
+        submitIfAbsent(order);
       } else {
         unusedSequence = Math.min(unusedSequence, order.sequence());
       }
       cursor = order.sequence() + 1;
     }
+    if (isSending && !orders.isEmpty()) {
+      client.setGapEndSequence(cursor);
+    }
     cursor = orders.size() < count ? Math.max(cursor, end) : cursor;
   }
 
-  private List<Order> readOpenOrders(Connection connection, int count) throws SQLException {
-    return hasLostOrders(connection)
-        ? List.of()
-        : table.listOpenOrders(connection, cursor, count).stream()
-            .filter(order -> order.sequence() < lastOrder.getNextSequence())
-            .toList();
+  private SentOrder submitIfAbsent(Order order) {
+    return sentOrders.computeIfAbsent(
+        order.sequence(), unused -> new SentOrder(order, client.submitOrder(order, !isSending)));
   }
 
+  /** Returns those of {@code orders} that {@link #lastOrder} covers, and none after a loss. */
+  private List<Order> filterRecordedOrders(Connection connection, List<Order> orders)
+      throws SQLException {
+    return hasLostOrders(connection)
+        ? List.of()
+        : orders.stream().filter(order -> order.sequence() < lastOrder.getNextSequence()).toList();
+  }
+
+  /** Includes the orders beyond the window, which a suspension keeps full, up to the gap bound. */
   private void sendCancels() throws SQLException {
     if (sentOrders.isEmpty() || runtime.getNowMillis() < nextCancelPollMillis) {
       return;
     }
     nextCancelPollMillis = runtime.getNowMillis() + CANCEL_POLL_MILLIS;
+    long gapBoundEnd = sentOrders.firstKey() + Outbox.GAP_BOUND;
+    long end = Math.max(cursor, Math.min(gapBoundEnd, lastOrder.getNextSequence()));
     for (Order order :
-        Sql.runTransaction(database, connection -> table.listCancelRequests(connection, cursor))) {
-      SentOrder sent = sentOrders.get(order.sequence());
+        Sql.runTransaction(
+            database,
+            connection ->
+                filterRecordedOrders(connection, table.listCancelRequests(connection, end)))) {
+      SentOrder sent =
+          order.sequence() < cursor ? sentOrders.get(order.sequence()) : submitIfAbsent(order);
       if (sent != null && sent.order.idempotencyKey().equals(order.idempotencyKey())) {
         client.cancel(sent.submission);
       }
     }
+    cancelLateOrders(end);
+  }
+
+  /** Covers the numbers from {@link #cursor} to {@code end}. The client covers the lower ones. */
+  private void cancelLateOrders(long end) throws SQLException {
+    long start = Math.max(cursor, deadlineCursor);
+    if (start < end) {
+      int count = (int) Math.min(end - start, WINDOW_SIZE);
+      for (Order order : readOpenOrders(start, count)) {
+        if (order.getNotAfterMillis() != Long.MAX_VALUE) {
+          expiringOrders.put(order.sequence(), order);
+        }
+        deadlineCursor = order.sequence() + 1;
+      }
+    }
+    expiringOrders.headMap(cursor).clear();
+    for (Order order :
+        expiringOrders.headMap(end).values().stream().filter(this::isLate).toList()) {
+      expiringOrders.remove(order.sequence());
+      submitIfAbsent(order.withCancelRequest());
+    }
+  }
+
+  private List<Order> readOpenOrders(long startSequence, int count) throws SQLException {
+    return Sql.runTransaction(
+        database,
+        connection ->
+            filterRecordedOrders(
+                connection, table.listOpenOrders(connection, startSequence, count)));
+  }
+
+  private boolean isLate(Order order) {
+    return order.getNotAfterMillis() < runtime.getClock().millis();
   }
 
   /** Returns false if the database has lost orders. */
@@ -415,7 +470,10 @@ final class OrderSession implements AutoCloseable {
         return false;
       }
       groupSize = Math.min(TRANSACTION_ORDER_COUNT, 2 * group.size());
-      group.forEach(next -> sentOrders.remove(next.order.sequence()));
+      for (FinalOrder next : group) {
+        sentOrders.remove(next.order.sequence());
+        expiringOrders.remove(next.order.sequence());
+      }
       index += group.size();
     }
     return true;
@@ -456,11 +514,7 @@ final class OrderSession implements AutoCloseable {
    */
   private boolean isOwnReceipt(Order order, Receipt receipt) {
     Operation executed = receipt.content().operation();
-    if (executed.equals(new Operation.Cancel())
-        && (order.isCancelRequested()
-            || (order.operation() instanceof Operation.Transfer transfer
-                && transfer.notAfterMillis() != null
-                && transfer.notAfterMillis() < runtime.getClock().millis()))) {
+    if (executed.equals(new Operation.Cancel()) && (order.isCancelRequested() || isLate(order))) {
       return true;
     }
     return executed.equals(order.operation()) || executed.equals(order.createCancel());

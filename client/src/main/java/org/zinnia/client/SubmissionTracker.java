@@ -168,6 +168,11 @@ final class SubmissionTracker
     outbox.token = token;
   }
 
+  /** See {@link GapFiller#setEndSequence}. */
+  void setGapEndSequence(long endSequence) {
+    gapFiller.setEndSequence(endSequence);
+  }
+
   void start() {
     sender.start();
     if (check != null) {

@@ -522,6 +522,79 @@ class OrderRelayTest {
     assertThat(database.listBookings()).containsExactly("2 CANCELLED");
   }
 
+  @Test
+  void cancelsOrdersBeyondTheWindowDuringASuspension() throws Exception {
+    cluster.replicas.forEach(replica -> replica.isBankSuspended = true);
+    addOrders(LongStream.rangeClosed(1, 32_771).toArray());
+    var late = createTransfer(1).withDeadline(Instant.ofEpochSecond(5));
+    var timely = createTransfer(2).withDeadline(Instant.ofEpochSecond(3_600));
+    database.runTransaction(next -> table.addOrder(next, "timely", timely));
+    database.runTransaction(next -> table.addOrder(next, "late", late));
+    var host = new Host();
+    runHosts(2_000, host);
+
+    database.runTransaction(next -> table.requestCancel(next, "32770"));
+    for (int step = 0; step < 10 && database.listBookings().size() < 2; step++) {
+      cluster.chain.certifyCheckpoint();
+      runHosts(1_000, host);
+    }
+
+    assertThat(database.listBookings())
+        .containsExactlyInAnyOrder("32770 CANCELLED", "late CANCELLED");
+    assertThat(cluster.chain.listOperations()).hasSize(2);
+  }
+
+  /** The comparison with the log takes two polls, and a survey can end between any two. */
+  @Test
+  void takesOverWithSlowPollsAfterACancelBeyondTheWindow() throws Exception {
+    cluster.replicas.forEach(replica -> replica.isBankSuspended = true);
+    addOrders(LongStream.rangeClosed(1, 32_771).toArray());
+    database.runTransaction(next -> table.requestCancel(next, "32770"));
+    var first = new Host();
+    runHosts(5_000, first);
+    assertThat(cluster.chain.listOperations()).hasSize(1);
+    first.relay.closeSession();
+    database.runTransaction(next -> table.requestCancel(next, "1"));
+
+    var second = new Host();
+    for (int step = 0; step < 40 && database.listBookings().size() < 2; step++) {
+      cluster.chain.certifyCheckpoint();
+      second.relay.pollDatabase();
+      second.process.runFor(1_000);
+    }
+
+    assertThat(database.listBookings()).containsExactlyInAnyOrder("1 CANCELLED", "32770 CANCELLED");
+    assertThat(cluster.chain.listOperations()).hasSize(2);
+  }
+
+  /** The numbers from 4 on can belong to open orders that the session has not read. */
+  @Test
+  void cancelsNoSequenceBeyondTheWindowAfterARefusalOfALaterCancel() {
+    try (var process = new SimulatedProcess(cluster)) {
+      var registry = new SubmissionRegistry(MockChain.GATEWAY_ID, null, 10, _ -> {});
+      registry.setSkippedSequence(10);
+      registry.registerOrder(
+          new Order(
+              "1",
+              MockChain.GATEWAY_ID,
+              Outbox.GAP_BOUND,
+              createTransfer(1),
+              true,
+              Order.State.OPEN),
+          false);
+      var caller = new Caller(process.runtime, MockChain.createCredentials());
+      var filler = new GapFiller(caller, registry, MockChain.GATEWAY_ID);
+      filler.setEndSequence(4);
+
+      filler.fillGapsBelow(Outbox.GAP_BOUND);
+      process.runFor(1_000);
+
+      assertThat(registry.listSubmissions())
+          .map(Submission::getSequence)
+          .containsExactlyInAnyOrder(0L, 1L, 2L, 3L, Outbox.GAP_BOUND);
+    }
+  }
+
   /** An open order below the skipped sequence number can be beyond the session's window. */
   @Test
   void cancelsNoSkippedSequenceAfterARefusalOfAnUnsentOne() {
