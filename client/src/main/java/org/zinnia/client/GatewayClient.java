@@ -184,6 +184,7 @@ public final class GatewayClient implements AutoCloseable {
                 options.firstSequence,
                 options.resumesPending));
     registry = tracker.getRegistry();
+    registry.setJournalCheckScheduler(this::restartJournalCheck);
     runtime.addClientCount(1);
   }
 

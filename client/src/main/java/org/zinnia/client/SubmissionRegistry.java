@@ -82,6 +82,15 @@ final class SubmissionRegistry {
   private final Map<UUID, Set<Submission>> openReservations = new HashMap<>();
 
   private final Set<Operation> openAborts = new HashSet<>();
+
+  /** The {@link #checkGeneration} at which each undecided submission was requested. */
+  private final Map<Submission, Long> requestGenerations = new HashMap<>();
+
+  /** Counts the restarts of the journal check. */
+  private long checkGeneration;
+
+  private @Nullable Runnable journalCheckScheduler;
+  private boolean isJournalCheckScheduled;
   private boolean isJournalComplete;
   private long nextSequence;
   private long skippedSequence;
@@ -101,6 +110,13 @@ final class SubmissionRegistry {
     this.onAdded = onAdded;
     nextSequence =
         journal == null ? firstSequence : Math.max(firstSequence, journal.getNextSequence());
+  }
+
+  /**
+   * {@code scheduler} runs under the registry's lock, and queues a restart of the journal check.
+   */
+  synchronized void setJournalCheckScheduler(Runnable scheduler) {
+    journalCheckScheduler = scheduler;
   }
 
   /** Returns the submission under {@code key} or a new one. */
@@ -303,6 +319,8 @@ final class SubmissionRegistry {
   /** Assigns no number and answers no new key until {@link #decideUnnumbered}. */
   synchronized void suspendDecisions() {
     isJournalComplete = false;
+    isJournalCheckScheduled = false;
+    checkGeneration++;
   }
 
   /**
@@ -312,7 +330,7 @@ final class SubmissionRegistry {
   synchronized Map<Submission, IllegalArgumentException> decideUnnumbered() {
     if (!isJournalComplete) {
       isJournalComplete = true;
-      unnumbered.values().forEach(this::requestDecision);
+      unnumbered.values().forEach(this::addUndecided);
     }
     Map<Submission, IllegalArgumentException> refusals = new LinkedHashMap<>();
     while (closeCause == null && !undecided.isEmpty()) {
@@ -320,6 +338,13 @@ final class SubmissionRegistry {
       KeyResolver.Resolution resolution = resolveSubmission(submission);
       if (resolution == null && !submission.isHeld) {
         resolution = findReservationConflict(submission);
+        // The holder can have failed since a check that started before the request.
+        if (resolution != null
+            && requestGenerations.computeIfAbsent(submission, unused -> checkGeneration)
+                == checkGeneration) {
+          scheduleJournalCheck();
+          break;
+        }
       }
       if (resolution instanceof KeyResolver.Refused(IllegalArgumentException exception)) {
         Objects.requireNonNull(journal).removeEntry(submission.id);
@@ -350,6 +375,11 @@ final class SubmissionRegistry {
 
   /** {@code submission} has no number, and is new, not held any more, or cancelled. */
   synchronized void requestDecision(Submission submission) {
+    requestGenerations.put(submission, checkGeneration);
+    addUndecided(submission);
+  }
+
+  private void addUndecided(Submission submission) {
     undecided.put(submission.id, submission);
     if (submission.isCancelRequested) {
       undecidedCancels.put(submission.id, submission);
@@ -593,7 +623,15 @@ final class SubmissionRegistry {
     }
   }
 
+  private void scheduleJournalCheck() {
+    if (!isJournalCheckScheduled) {
+      isJournalCheckScheduled = true;
+      Objects.requireNonNull(journalCheckScheduler).run();
+    }
+  }
+
   private void removeUndecided(Submission submission) {
+    requestGenerations.remove(submission);
     undecided.remove(submission.id);
     undecidedCancels.remove(submission.id);
     undecidedDeadlines.removeSubmission(submission);

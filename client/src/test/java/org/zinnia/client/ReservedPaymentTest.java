@@ -154,6 +154,25 @@ class ReservedPaymentTest {
     assertThat(submitTransfer(active, "second")).isEqualTo(Kind.APPLIED);
   }
 
+  @ParameterizedTest
+  @ValueSource(longs = {0, 2 * IdleCheck.IDLE_MILLIS})
+  void paysAReferenceWhoseHolderFailedAfterTheJournalCheck(long idleMillis) {
+    reserveReference("second", TRANSFER.reference());
+    try (var process = new SimulatedProcess(cluster)) {
+      var client = process.openClient(active);
+      process.runFor(500);
+      assertThat(client.isHeldByOtherKey("first", TRANSFER.reference())).isTrue();
+      try (var standbyProcess = new SimulatedProcess(cluster)) {
+        standbyProcess.awaitFinal(standbyProcess.openClient(standby).cancelReservedKey("second"));
+      }
+      process.runFor(idleMillis);
+
+      process.awaitFinal(client.submit("first", TRANSFER));
+    }
+
+    assertThat(cluster.chain.listPayments()).containsExactly(TRANSFER);
+  }
+
   private void assertUnsent(KeyState state, String expectedMessage) {
     if (state == KeyState.CANCEL_PENDING) {
       assertThat(submitTransfer(active, "first")).isEqualTo(Kind.CANCELLED);
