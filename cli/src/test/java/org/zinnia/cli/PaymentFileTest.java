@@ -749,6 +749,89 @@ class PaymentFileTest {
     }
   }
 
+  @Test
+  void reportsNoSecondReturnAsPaidWhileTheAliasIsNotFinal() throws IOException {
+    writeReturn("FIRST");
+    writePendingReturn();
+    consortium.stopNode("bank3");
+    consortium.runJson(0, SUBMIT_XML + " --wait saved" + CALLER);
+    writeReturn("SECOND");
+
+    consortium.runJson(3, SUBMIT_XML.replace("120", "3") + " --wait saved" + CALLER);
+
+    consortium.startNode("bank3");
+    consortium.waitUntilSigning(0, TestConsortium.BANK_COUNT);
+    consortium.runJson(1, SUBMIT_XML + CALLER);
+    assertRejectedAsDuplicate();
+  }
+
+  @Test
+  void confirmsNoCancelOfAReturnUntilItsNewKeyHasFailed() throws IOException {
+    writePendingReturn();
+    try (ClientRuntime runtime = createRuntime();
+        GatewayClient standby = openClient(runtime, 1, "bank0/gateway.key", "standby")) {
+      standby
+          .submit(standby.createReservation("pacs.004:new", RETURN_TRANSFER.reference(), true))
+          .getFinal()
+          .join();
+    }
+
+    consortium.runJson(3, CANCEL + " --all");
+    consortium.assertError(3, CANCEL + " --idempotency-key " + RETURN_KEY, "another key");
+    consortium.runJson(3, CANCEL + " --all");
+
+    consortium.runJson(0, CANCEL + " --journal @standby --idempotency-key pacs.004:new");
+    consortium.runJson(0, CANCEL + " --idempotency-key " + RETURN_KEY);
+  }
+
+  @Test
+  void paysNoReturnWhoseFormerKeyIsCancelledBeforeItsReservation() throws Exception {
+    writePendingReturn();
+    Payment payment =
+        new Payment(
+            "return",
+            "pacs.004:new",
+            RETURN_KEY,
+            RETURN_TRANSFER,
+            Currency.getInstance("EUR"),
+            new Payment.Identification(null, "ORDER-9", null, RETURNED_UETR));
+    try (ClientRuntime runtime = createRuntime();
+        GatewayClient standby = openClient(runtime, 1, "bank0/gateway.key", "standby")) {
+      runPayment(
+          standby,
+          payment,
+          _ -> {
+            consortium.runJson(0, CANCEL + " --all");
+            return Map.of();
+          });
+
+      assertBalance(1000);
+      assertThat(standby.isKeyAborted("pacs.004:new")).isTrue();
+    }
+  }
+
+  @Test
+  void paysNoCancelledReturnAfterAnInterruptedRunHasReservedItsNewKey() throws IOException {
+    writeReturn("FIRST");
+    writePendingReturn();
+    consortium.runJson(0, CANCEL + " --all");
+    String keyText = "FIRST\0\0ORDER-9\0TRANSACTION-9\0TRANSACTION-9\0" + RETURNED_UETR;
+    String newKey = "pacs.004:" + Digest.compute(keyText.getBytes(StandardCharsets.UTF_8)).toHex();
+    try (ClientRuntime runtime = createRuntime();
+        GatewayClient standby = openClient(runtime, 1, "bank0/gateway.key", "standby")) {
+      standby
+          .submit(standby.createReservation(newKey, RETURN_TRANSFER.reference(), true))
+          .getFinal()
+          .join();
+    }
+
+    consortium.runJson(1, SUBMIT_XML + CALLER);
+    assertThat(directory.resolve("file.xml.results.csv")).content().contains("RESERVED_UETR");
+    consortium.runJson(1, SUBMIT_XML + " --journal @standby" + CALLER);
+
+    assertBalance(1000);
+  }
+
   /** Version 0.2.0 stored no MsgId, so nothing tells a second return from a repeat. */
   @Test
   @ExpectedFailure("exit code of the unpaid second return")

@@ -50,7 +50,7 @@ public record Payment(
     boolean isFormerKeyRefused = client.isHeldByOtherKey(formerKey, transfer.reference());
     boolean isNewKeyHolder = isFormerKeyRefused && !isNewKeyRefused;
     Payment formerPayment = new Payment(id, formerKey, null, transfer, currency, identification);
-    if (!isNewKeyHolder && client.isKeyAborted(formerKey)) {
+    if (!isNewKeyHolder && isFormerKeyAborted(client)) {
       return formerPayment;
     }
     if ((isNewKeyHolder && client.findSubmission(idempotencyKey, transfer) != null)
@@ -73,6 +73,10 @@ public record Payment(
 
   private UUID deriveAliasReference() {
     return UUID.nameUUIDFromBytes((ALIAS_PREFIX + formerKey).getBytes(StandardCharsets.UTF_8));
+  }
+
+  boolean isFormerKeyAborted(GatewayClient client) {
+    return formerKey != null && client.isKeyAborted(formerKey);
   }
 
   boolean hasUetr() {

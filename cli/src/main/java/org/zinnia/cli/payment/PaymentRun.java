@@ -1,5 +1,7 @@
 package org.zinnia.cli.payment;
 
+import com.google.common.collect.ListMultimap;
+import com.google.common.collect.Multimaps;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.HashSet;
@@ -56,9 +58,10 @@ public final class PaymentRun {
      */
     boolean isOnlyFollowed;
 
-    Row(GatewayClient client, Payment parsedPayment) {
+    Row(GatewayClient client, Payment parsedPayment, boolean isAliasUndecided) {
       this.parsedPayment = parsedPayment;
-      payment = parsedPayment.selectKey(client);
+      payment = isAliasUndecided ? parsedPayment : parsedPayment.selectKey(client);
+      refusal = isAliasUndecided ? PaymentResult.Cause.UNCHECKED_UETR : null;
       previous = findPreviousSubmission(client, payment);
     }
 
@@ -95,7 +98,7 @@ public final class PaymentRun {
       throws InterruptedException {
     this.progress = progress;
     boolean isJournalComplete = awaitJournalCheck(client, timeout);
-    List<Row> rows = createRows(client, payments);
+    List<Row> rows = createRows(client, payments, isJournalComplete ? timeout : Duration.ZERO);
     List<Row> unpaidRows = selectUnpaidUetrRows(client, rows);
     if (!isJournalComplete) {
       // Their keys were selected from an incomplete journal, even if it is complete by now.
@@ -167,8 +170,33 @@ public final class PaymentRun {
     }
   }
 
-  private static List<Row> createRows(GatewayClient client, List<Payment> payments) {
-    return payments.stream().map(payment -> new Row(client, payment)).toList();
+  /** Waits for other transactions' open aliases, because only a final one selects a key. */
+  private static List<Row> createRows(
+      GatewayClient client, List<Payment> payments, Duration timeout) throws InterruptedException {
+    ListMultimap<UUID, Submission> openReservations =
+        Multimaps.index(
+            Reservations.listOpenReservations(client),
+            open -> Reservations.getReservation(open).reference());
+    long timeoutNanos = timeout.toNanos();
+    List<Row> rows = new ArrayList<>();
+    for (Payment payment : payments) {
+      boolean isAliasUndecided = false;
+      if (payment.formerKey() != null) {
+        Operation.Reservation alias = payment.createAliasReservation(client);
+        try {
+          for (Submission open : openReservations.get(alias.reference())) {
+            if (!Reservations.getReservation(open).keyHash().equals(alias.keyHash())) {
+              open.getFinal().get(timeoutNanos, TimeUnit.NANOSECONDS);
+            }
+          }
+        } catch (ExecutionException | TimeoutException exception) {
+          isAliasUndecided = true;
+          timeoutNanos = 0;
+        }
+      }
+      rows.add(new Row(client, payment, isAliasUndecided));
+    }
+    return rows;
   }
 
   private static @Nullable Submission findPreviousSubmission(
@@ -199,7 +227,7 @@ public final class PaymentRun {
     List<Row> unpaidRows = new ArrayList<>();
     for (Row row : rows) {
       Submission previous = row.previous;
-      if (!row.payment.hasUetr()) {
+      if (!row.payment.hasUetr() || row.refusal != null) {
         continue;
       }
       if (previous == null
@@ -289,7 +317,9 @@ public final class PaymentRun {
     for (Row row : unpaidRows) {
       if (row.isCancelRequested()) {
         if (row.refusal != PaymentResult.Cause.DUPLICATE_UETR
-            && client.isReservationRefused(row.payment.idempotencyKey(), row.getReference())) {
+            && (client.isReservationRefused(row.payment.idempotencyKey(), row.getReference())
+                || Reservations.isReturnHeldByOtherKey(
+                    client, Objects.requireNonNull(row.previous)))) {
           row.refusal = PaymentResult.Cause.RESERVED_UETR;
         }
       } else if (row.refusal == null && rowsByUetr.putIfAbsent(row.getReference(), row) != null) {
@@ -329,6 +359,12 @@ public final class PaymentRun {
     Submission previous = row.previous;
     if (previous != null && (previous.isFinalResultDone() || row.isOnlyFollowed)) {
       return previous;
+    }
+    if (row.payment.isFormerKeyAborted(client)) {
+      // The return has failed finally under its former key, so its new key must not pay it.
+      return previous == null
+          ? client.cancelReservedKey(row.payment.idempotencyKey())
+          : client.cancel(previous);
     }
     // An earlier process may have sent a refused key, so only a cancel decides its outcome.
     // Submitting an unfinished key again makes the client send it.

@@ -23,6 +23,8 @@ public record Reservations(
   /** A journal reads it as no reference, so its reservation would not tell two ids apart. */
   private static final UUID NIL_UUID = new UUID(0, 0);
 
+  private static final String RETURN_KEY_PREFIX = "pacs.004:";
+
   enum Refusal {
     /** Another gateway or idempotency key has the reference, and that is final. */
     RESERVED,
@@ -40,6 +42,21 @@ public record Reservations(
     Receipt receipt = result.receipt();
     return !isOrder(submission)
         || (receipt != null && receipt.content().operation() instanceof Operation.Reservation);
+  }
+
+  /**
+   * Returns whether {@code submission} is a pending or cancelled return whose reference is reserved
+   * for another key. That can be the new key of the same return: see {@link Payment#formerKey}.
+   */
+  public static boolean isReturnHeldByOtherKey(GatewayClient client, Submission submission) {
+    String key = submission.getIdempotencyKey();
+    Receipt receipt = submission.getCurrentResult().receipt();
+    return key != null
+        && key.startsWith(RETURN_KEY_PREFIX)
+        && (receipt == null || receipt.outcome() == Outcome.CANCELLED)
+        && submission.getFinal().state() != Future.State.FAILED
+        && submission.getContent().operation() instanceof Operation.Transfer transfer
+        && client.isHeldByOtherKey(key, transfer.reference());
   }
 
   /** Returns the unfinished reservations, which can be of an earlier run. */

@@ -57,6 +57,9 @@ abstract class SubmissionCommand extends ResultCommand {
     if (Reservations.hasReservation(submission, result)) {
       throw new CommandException(ExitCodes.UNAVAILABLE, describeReservation(submission));
     }
+    if (successKind == SubmissionResult.Kind.CANCELLED) {
+      checkReturnHolder(client, submission);
+    }
     int exitCode = reportResult(runtime, createFields(submission, result), result, successKind);
     if (exitCode == ExitCodes.UNAVAILABLE) {
       String lastError = client.getStatus().lastError();
@@ -71,6 +74,18 @@ abstract class SubmissionCommand extends ResultCommand {
               : NOT_FINAL_ADVICE);
     }
     return exitCode;
+  }
+
+  /** Throws if a cancel of {@code submission} does not prevent the payment of its return. */
+  static void checkReturnHolder(GatewayClient client, Submission submission) {
+    if (Reservations.isReturnHeldByOtherKey(client, submission)) {
+      throw new CommandException(ExitCodes.UNAVAILABLE, describeHeldReturn(submission));
+    }
+  }
+
+  static String describeHeldReturn(Submission submission) {
+    return "the UETR of the return \"%s\" is reserved for another key, under which the same return can be paid; do not pay again, cancel it in the journal that reserved the UETR, and repeat this command"
+        .formatted(submission.getIdempotencyKey());
   }
 
   /** The outcome of a reservation says nothing about its key's transfer. */

@@ -81,14 +81,16 @@ final class TransferCancelCommand extends SubmissionCommand {
       List<Submission> named =
           cancelsAll
               ? Reservations.selectOrders(client.listSubmissionsHeldAtOpen()).stream()
-                  .map(client::cancel)
+                  .map(submission -> cancelSubmission(client, submission))
                   .toList()
               : idempotencyKeys.stream().map(key -> cancelKey(client, key)).toList();
       List<Submission> submissions =
           Stream.concat(numbered.reversed().stream(), named.stream()).distinct().toList();
-      return count == 1
-          ? awaitResult(runtime, client, submissions.getFirst(), SubmissionResult.Kind.CANCELLED)
-          : awaitResults(client, submissions);
+      if (count != 1) {
+        return awaitResults(client, submissions);
+      }
+      checkReturnHolder(client, submissions.getFirst());
+      return awaitResult(runtime, client, submissions.getFirst(), SubmissionResult.Kind.CANCELLED);
     }
   }
 
@@ -96,6 +98,13 @@ final class TransferCancelCommand extends SubmissionCommand {
     Submission submission = client.findSubmission(idempotencyKey);
     return submission == null
         ? client.cancelReservedKey(idempotencyKey)
+        : cancelSubmission(client, submission);
+  }
+
+  /** A return that another key can pay stays pending, so that a repeat of --all reports it too. */
+  private static Submission cancelSubmission(GatewayClient client, Submission submission) {
+    return Reservations.isReturnHeldByOtherKey(client, submission)
+        ? submission
         : client.cancel(submission);
   }
 
@@ -130,7 +139,11 @@ final class TransferCancelCommand extends SubmissionCommand {
 
   private int awaitResults(GatewayClient client, List<Submission> submissions)
       throws InterruptedException {
-    wait.awaitSubmissions(submissions, this::printProgress);
+    wait.awaitSubmissions(
+        submissions.stream()
+            .filter(submission -> !Reservations.isReturnHeldByOtherKey(client, submission))
+            .toList(),
+        this::printProgress);
     ObjectNode json = createObject();
     ArrayNode transfers = json.putArray("transfers");
     List<String> lines = new ArrayList<>();
@@ -138,13 +151,15 @@ final class TransferCancelCommand extends SubmissionCommand {
     for (Submission submission : submissions) {
       SubmissionResult result = submission.getCurrentResult();
       boolean hasReservation = Reservations.hasReservation(submission, result);
-      result = hasReservation ? SubmissionResult.UNKNOWN : result;
+      boolean isHeldReturn = Reservations.isReturnHeldByOtherKey(client, submission);
+      result = hasReservation || isHeldReturn ? SubmissionResult.UNKNOWN : result;
       ObjectNode transfer = formatResult(createFields(submission, result), result);
       transfers.add(transfer);
       String refusal = findRefusal(submission);
-      if (hasReservation) {
+      if (hasReservation || isHeldReturn) {
         lines.add(TransferPendingCommand.formatLine(submission, result));
-        printProgress(describeReservation(submission));
+        printProgress(
+            hasReservation ? describeReservation(submission) : describeHeldReturn(submission));
         exitCode = ExitCodes.UNAVAILABLE;
       } else if (refusal == null) {
         lines.add(TransferPendingCommand.formatLine(submission, result));
