@@ -290,8 +290,7 @@ final class StatusTracker {
     if (recovery != null && epochs.isFrozen()) {
       return diagnoseFreeze(recovery);
     }
-    if (!parts.rejoin.isSynced()
-        && parts.signer.getState().isRejoining()
+    if (parts.signer.getState().isRejoining()
         && context.getPeers().getOwnBank() >= 0
         && context.getCommittee().getQuorum() == context.getCommittee().getSize()) {
       return new Diagnosis(

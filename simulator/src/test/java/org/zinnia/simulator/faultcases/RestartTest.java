@@ -127,6 +127,21 @@ class RestartTest {
   }
 
   @Test
+  void advisesAFreshSeatIfTheCommitteeShrinksDuringARejoin() {
+    BankSet culprits = ScriptedCluster.createRange(3, 7);
+    var script = new ScriptedCluster(7, culprits);
+    script.simulation.runUntilCommitted(3);
+    script.restartWithDisk(2, new MemoryDisk(null));
+    script.runUntil(() -> script.getStatus(2).reason().startsWith("Not signing yet"));
+
+    script.proveEquivocation(culprits, 0);
+    script.runUntilAll(BankSet.of(0, 1, 2), status -> status.epoch() == 1);
+    script.simulation.runFor(20_000);
+
+    assertThat(script.getStatus(2).nextAction()).contains("fresh seat");
+  }
+
+  @Test
   void doesNotSignOnAnswersOfMaliciousAndLaggingPeersAlone() {
     var script = new ScriptedCluster(7, BankSet.of(5, 6));
     BankSet lagging = BankSet.of(3, 4);
