@@ -7,6 +7,6 @@
 **Fix.** The header of format 3 stores the end of the inherited numbers until the check has compared the retained ones with the log. It imports the missing transfers that have a reference, and marks conflicting entries as superseded. Their keys return the other journal's payment, and their references are free otherwise.
 The existing reimport does not fit: it would release every open number of an intact journal, and import its own payments. Entries without a reference and cancels are not imported, since they can be the journal's own expired ones.
 
-**Cost.** Eight bytes in the header, until the comparison ends. The first start after an upgrade reads up to 1,000,000 receipts (the retention's count) before it sends, also for a journal that 0.2.0 created. An interrupted comparison starts again. Its duration was not measured.
+**Cost.** Eight bytes in the header, until the comparison ends. The first start after an upgrade reads up to 1,000,000 receipts (the retention's count) before it sends, also for a journal that 0.2.0 created.
 
 **Test.** `JournalUpgradeTest`, with an expected failure for a transfer without a reference.

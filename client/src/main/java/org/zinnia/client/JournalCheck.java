@@ -7,6 +7,8 @@ import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Objects;
 import java.util.SequencedSet;
+import java.util.Set;
+import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.TimeUnit;
@@ -18,6 +20,7 @@ import org.jspecify.annotations.Nullable;
 import org.zinnia.client.journal.ClientJournal;
 import org.zinnia.protocol.codec.InvalidDataException;
 import org.zinnia.protocol.entry.EntryContent;
+import org.zinnia.protocol.entry.Operation;
 import org.zinnia.protocol.receipt.Receipt;
 
 /**
@@ -96,8 +99,8 @@ final class JournalCheck {
   /** From this number on, a finished submission can have another journal's equal receipt. */
   private long reimportSequence = Long.MAX_VALUE;
 
-  /** The end of the last window below {@link ClientJournal#getUnverifiedEndSequence}. */
-  private long verifiedSequence;
+  /** The start of the last verification window, or 0 if no retained number is below it. */
+  private long verifiedSequence = Long.MAX_VALUE;
 
   private final List<Submission> verificationWindow = new ArrayList<>();
 
@@ -420,9 +423,11 @@ final class JournalCheck {
 
   /** Releases no open submission, because the numbers are usually this journal's own. */
   private void openVerificationWindow() {
-    long start = Math.max(verifiedSequence, journal.getNextSequence() - options.maximumImportCount);
-    verifiedSequence = Math.min(journal.getUnverifiedEndSequence(), start + WINDOW_SIZE);
-    for (long sequence = start; sequence < verifiedSequence; sequence++) {
+    long oldestRetained = Math.max(0, journal.getNextSequence() - options.maximumImportCount);
+    long end = journal.getUnverifiedEndSequence();
+    long start = Math.max(oldestRetained, end - WINDOW_SIZE);
+    verifiedSequence = start == oldestRetained ? 0 : start;
+    for (long sequence = start; sequence < end; sequence++) {
       if (isSurveyReplaced || survey.isUsed(sequence)) {
         lookUpSequence(sequence, verificationWindow);
       }
@@ -447,15 +452,30 @@ final class JournalCheck {
             .filter(receipt -> KeyResolver.hasReference(receipt.content().operation()))
             .filter(receipt -> !journal.isImported(receipt.content()))
             .toList();
-    if (!missingReceipts.isEmpty()) {
+    if (hasOpenReference(missingReceipts)) {
       releaseOpenSequences();
-      importer.importReceipts(missingReceipts);
       needsSurvey = true;
     }
-    long endSequence = journal.getUnverifiedEndSequence();
-    if (endSequence > 0 && verifiedSequence >= endSequence) {
-      journal.markSequencesVerified();
+    importer.importReceipts(missingReceipts);
+    if (verifiedSequence < journal.getUnverifiedEndSequence()) {
+      journal.markSequencesVerified(verifiedSequence);
     }
+  }
+
+  /** Returns whether an open submission has the reference of one of {@code transferReceipts}. */
+  private boolean hasOpenReference(List<Receipt> transferReceipts) {
+    Set<UUID> references =
+        transferReceipts.stream()
+            .map(receipt -> ((Operation.Transfer) receipt.content().operation()).reference())
+            .collect(Collectors.toSet());
+    return !references.isEmpty()
+        && registry.listSubmissions().stream()
+            .anyMatch(
+                submission ->
+                    !submission.isHistorical
+                        && submission.getContent().operation()
+                            instanceof Operation.Transfer transfer
+                        && references.contains(transfer.reference()));
   }
 
   private void lookUpSequence(long sequence, List<Submission> lookups) {

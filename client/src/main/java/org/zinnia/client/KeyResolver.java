@@ -125,6 +125,13 @@ record KeyResolver(ClientJournal journal, int gatewayId) {
             && !isAssigned.test(sequence)) {
           resolution = new Rejected(sequence);
         }
+      } else if (entry.hasFlag(JournalEntry.UNKNOWN_SENDER_FLAG)
+          && operation instanceof Operation.Transfer transfer
+          && !transfer.reference().equals(GatewayClient.deriveReference(gatewayId, key))) {
+        return new Refused(
+            new IllegalArgumentException(
+                "the reference of idempotencyKey \"%s\" was paid with sequence number %d, before the journal's upgrade, under an unknown key; if that payment is for another order, submit this one with a new reference"
+                    .formatted(key, sequence)));
       } else if (isFree || hasReference(operation)) {
         if (isEqual && !isPaymentOfOtherKey(key, entry)) {
           return new Answered(entry.withIdempotencyKey(key));

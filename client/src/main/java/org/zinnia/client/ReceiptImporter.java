@@ -21,7 +21,12 @@ record ReceiptImporter(ClientJournal journal, InstantSource clock) {
     for (Receipt receipt : receipts) {
       if (!receipt.content().operation().equals(new Operation.Cancel())) {
         if (!journal.isImported(receipt.content())) {
-          journal.appendEntry(JournalEntry.importReceipt(receipt, nowMillis), () -> {});
+          JournalEntry entry = JournalEntry.importReceipt(receipt, nowMillis);
+          journal.appendEntry(
+              journal.mayHaveExpired(receipt.content().sequence())
+                  ? entry.withFlag(JournalEntry.UNKNOWN_SENDER_FLAG)
+                  : entry,
+              () -> {});
         }
       } else if (cancels.add(receipt.content())) {
         journal.appendEntry(

@@ -81,6 +81,66 @@ class JournalUpgradeTest {
         .containsExactly(createTransfer(1), createTransfer(2), createTransfer(1));
   }
 
+  @ParameterizedTest
+  @ValueSource(ints = {1, 2})
+  void refusesANewKeyForAPossiblyExpiredTransfer(int formatVersion) throws IOException {
+    executeTransfers(1, 2, 3);
+    convertCompactedJournal(
+        formatVersion, createEntry(2, 3, 0), createEntry(3, 4, JournalEntry.NOT_FINAL));
+
+    for (int round = 0; round < 2; round++) {
+      try (var process = new SimulatedProcess(cluster)) {
+        var client = process.openClient(directory);
+        assertThat(submitOrder(process, client, 2)).isOne();
+        assertThatThrownBy(() -> client.submit("new key", createTransfer(1)))
+            .hasMessageContaining("paid with sequence number 0, before the journal's upgrade");
+        assertThat(submitOrder(process, client, 4)).isEqualTo(3);
+      }
+    }
+    assertThat(cluster.chain.listOperations())
+        .containsOnlyOnce(createTransfer(1), createTransfer(2));
+  }
+
+  @Test
+  void answersTheKeyOfAPossiblyExpiredDerivedReference() throws IOException {
+    var template = createTransfer(1);
+    var transfer =
+        new Operation.Transfer(
+            template.debitAccount(),
+            template.creditAccount(),
+            1,
+            GatewayClient.deriveReference(MockChain.GATEWAY_ID, "invoice"));
+    executeOperation(0, transfer);
+    executeOperation(1, createTransfer(2));
+    cluster.chain.certifyCheckpoint();
+    convertCompactedJournal(2, createEntry(1, 2, 0));
+
+    try (var process = new SimulatedProcess(cluster)) {
+      var result = process.awaitFinal(process.openClient(directory).submit("invoice", transfer));
+      assertThat(result.receipt().content().sequence()).isZero();
+    }
+    assertThat(cluster.chain.listOperations()).containsOnlyOnce(transfer);
+  }
+
+  @Test
+  void resumesAnInterruptedComparison() throws IOException {
+    executeTransfers(1, 2, 3);
+    convertJournal(2, createEntry(2, 3, 0));
+    try (var journal = openJournal()) {
+      journal.markSequencesVerified(2);
+    }
+    try (var journal = openJournal()) {
+      assertThat(journal.getUnverifiedEndSequence()).isEqualTo(2);
+    }
+
+    try (var process = new SimulatedProcess(cluster)) {
+      assertThat(submitOrder(process, process.openClient(directory), 2)).isOne();
+    }
+    try (var journal = openJournal()) {
+      assertThat(journal.getUnverifiedEndSequence()).isZero();
+    }
+  }
+
   @Test
   void paysATransferWithoutAReferenceOnceWithAnEmptyJournal() throws IOException {
     assertSinglePaymentWithoutReference();
@@ -131,7 +191,20 @@ class JournalUpgradeTest {
   private void convertJournal(int formatVersion, JournalEntry... entries) throws IOException {
     var chainId = cluster.chain.getHistory().getChainId();
     LegacyJournalWriter.writeJournal(directory, chainId, formatVersion, List.of(entries));
-    ClientJournal.open(directory, chainId, MockChain.GATEWAY_ID, Retention.DEFAULT).close();
+    openJournal().close();
+  }
+
+  /** The journal's last compaction can have dropped sequence number 0. */
+  private void convertCompactedJournal(int formatVersion, JournalEntry... entries)
+      throws IOException {
+    var chainId = cluster.chain.getHistory().getChainId();
+    LegacyJournalWriter.writeJournal(directory, chainId, formatVersion, 1, List.of(entries));
+    openJournal().close();
+  }
+
+  private ClientJournal openJournal() {
+    var chainId = cluster.chain.getHistory().getChainId();
+    return ClientJournal.open(directory, chainId, MockChain.GATEWAY_ID, Retention.DEFAULT);
   }
 
   private void executeTransfers(long... amounts) {

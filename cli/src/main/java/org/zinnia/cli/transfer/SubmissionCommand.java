@@ -9,6 +9,7 @@ import org.zinnia.cli.base.ExitCodes;
 import org.zinnia.cli.payment.Reservations;
 import org.zinnia.client.ClientRuntime;
 import org.zinnia.client.GatewayClient;
+import org.zinnia.client.JournalBehindException;
 import org.zinnia.client.QueryClient;
 import org.zinnia.client.Submission;
 import org.zinnia.client.SubmissionResult;
@@ -50,7 +51,9 @@ abstract class SubmissionCommand extends ResultCommand {
       Submission submission,
       SubmissionResult.Kind successKind)
       throws InterruptedException {
-    wait.awaitSubmissions(List.of(submission), this::printProgress);
+    if (submission.getSequence() != Submission.NO_SEQUENCE || awaitJournalCheck(client)) {
+      wait.awaitSubmissions(List.of(submission), this::printProgress);
+    }
     // Throws if another entry has used the number, or has paid the reference with other values.
     submission.awaitFinal(Duration.ZERO);
     SubmissionResult result = submission.getCurrentResult();
@@ -74,6 +77,16 @@ abstract class SubmissionCommand extends ResultCommand {
               : NOT_FINAL_ADVICE);
     }
     return exitCode;
+  }
+
+  /** Returns false if the journal check has made no progress for the timeout. */
+  private boolean awaitJournalCheck(GatewayClient client) throws InterruptedException {
+    try {
+      return client.awaitJournalCheck(wait.getTimeout());
+    } catch (JournalBehindException | InvalidDataException exception) {
+      // The submission's failure or the client's last error reports it.
+      return true;
+    }
   }
 
   /** Throws if a cancel of {@code submission} does not prevent the payment of its return. */

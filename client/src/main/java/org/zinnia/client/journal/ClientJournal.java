@@ -68,6 +68,7 @@ public final class ClientJournal implements AutoCloseable {
   private long nextSequence;
   private long knownSequence;
   private long unverifiedEndSequence;
+  private long expiredEndSequence;
   private volatile boolean isCompactionRequested;
   private boolean isWriteScheduled;
   private boolean isClosed;
@@ -147,10 +148,20 @@ public final class ClientJournal implements AutoCloseable {
     return unverifiedEndSequence;
   }
 
-  /** One compaction makes this durable together with {@link #supersedeConflictingEntries}. */
-  public void markSequencesVerified() {
+  /**
+   * Returns whether format 1 or 2 can have dropped an entry with the unverified {@code sequence}.
+   */
+  public synchronized boolean mayHaveExpired(long sequence) {
+    return sequence < Math.min(expiredEndSequence, unverifiedEndSequence);
+  }
+
+  /**
+   * Lowers {@link #getUnverifiedEndSequence} to {@code firstSequence}. One compaction makes this
+   * durable together with {@link #supersedeConflictingEntries}.
+   */
+  public void markSequencesVerified(long firstSequence) {
     synchronized (this) {
-      unverifiedEndSequence = 0;
+      unverifiedEndSequence = firstSequence;
       isCompactionRequested = true;
     }
     // The writer compacts only after a write.
@@ -536,6 +547,7 @@ public final class ClientJournal implements AutoCloseable {
     long next;
     long known;
     long unverifiedEnd;
+    long expiredEnd;
     long abortCount;
     synchronized (this) {
       entries = List.copyOf(openEntries.values());
@@ -545,6 +557,7 @@ public final class ClientJournal implements AutoCloseable {
       next = nextSequence;
       known = knownSequence;
       unverifiedEnd = unverifiedEndSequence;
+      expiredEnd = expiredEndSequence;
       isCompactionRequested = false;
       abortCount = finalEntries.countAborts();
     }
@@ -564,7 +577,8 @@ public final class ClientJournal implements AutoCloseable {
                 options.clock.millis() - retention.duration().toMillis()));
     receiptStore.flushEntries();
     file.replaceEntries(
-        new JournalFile.Header(next, known, finalEntries.listTables(), retention, unverifiedEnd),
+        new JournalFile.Header(
+            next, known, finalEntries.listTables(), retention, unverifiedEnd, expiredEnd),
         entries);
     storedRetention = retention;
     finalEntries.deleteUnusedFiles();
@@ -590,6 +604,7 @@ public final class ClientJournal implements AutoCloseable {
       nextSequence = header.nextSequence();
       knownSequence = header.knownSequence();
       unverifiedEndSequence = header.unverifiedEndSequence();
+      expiredEndSequence = header.expiredEndSequence();
     }
 
     @Override

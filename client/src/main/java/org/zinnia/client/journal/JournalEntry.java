@@ -56,7 +56,9 @@ public record JournalEntry(
   /** It is a claim and not a submission. It stays open until it is removed. */
   static final int CLAIM_FLAG = 64;
 
-  private static final int ALL_FLAGS = 127;
+  /** It is imported, and can be this journal's own submission whose key has expired. */
+  public static final int UNKNOWN_SENDER_FLAG = 128;
+
   private static final int MAXIMUM_KEY_LENGTH = 256;
 
   /** For an entry that this journal's client submitted, with its sequence number as the id. */
@@ -123,7 +125,6 @@ public record JournalEntry(
         reader.readOptional(field -> field.readString("idempotencyKey", MAXIMUM_KEY_LENGTH));
     EntryContent content = EntryContent.read(reader);
     int flags = reader.readByte();
-    InvalidDataException.require((flags & ~ALL_FLAGS) == 0, "unknown bits in flags=%d", flags);
     JournalEntry entry =
         new JournalEntry(
             content.sequence(),
@@ -135,6 +136,10 @@ public record JournalEntry(
             reader.readOptional(Outcome::read),
             reader.readLong(),
             formatVersion == 1 ? null : reader.readOptional(Outcome::read));
+    InvalidDataException.require(
+        entry.importedOutcome != null || !entry.hasFlag(UNKNOWN_SENDER_FLAG),
+        "unknown bits in flags=%d",
+        flags);
     return entry.importedOutcome == null ? entry : entry.withId(NO_ID);
   }
 
@@ -182,7 +187,7 @@ public record JournalEntry(
         importedOutcome);
   }
 
-  JournalEntry withFlag(int flag) {
+  public JournalEntry withFlag(int flag) {
     return new JournalEntry(
         id,
         idempotencyKey,

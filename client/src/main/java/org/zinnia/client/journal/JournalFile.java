@@ -40,15 +40,18 @@ final class JournalFile implements Closeable {
 
   /**
    * @param retention null before version 3
-   * @param unverifiedEndSequence see {@link ClientJournal#getUnverifiedEndSequence}; the last
-   *     field, omitted if it is 0
+   * @param unverifiedEndSequence see {@link ClientJournal#getUnverifiedEndSequence}; if it is 0, it
+   *     and the next field are omitted
+   * @param expiredEndSequence see {@link ClientJournal#mayHaveExpired}; {@code nextSequence} before
+   *     version 3, because only the compaction that writes a header drops entries
    */
   record Header(
       long nextSequence,
       long knownSequence,
       List<RecordTable.Descriptor> tables,
       @Nullable Retention retention,
-      long unverifiedEndSequence) {}
+      long unverifiedEndSequence,
+      long expiredEndSequence) {}
 
   interface Visitor {
     void visitHeader(Header header) throws IOException;
@@ -139,7 +142,7 @@ final class JournalFile implements Closeable {
               .writeLong(retention.duration().toMillis())
               .writeInt(retention.entryCount());
       if (header.unverifiedEndSequence > 0) {
-        headerWriter.writeLong(header.unverifiedEndSequence);
+        headerWriter.writeLong(header.unverifiedEndSequence).writeLong(header.expiredEndSequence);
       }
       FrameFile.writeFrame(target, headerWriter.toBuffer());
       for (List<JournalEntry> frame : Lists.partition(entries, MAXIMUM_FRAME_ENTRY_COUNT)) {
@@ -224,7 +227,7 @@ final class JournalFile implements Closeable {
         storedChainId.toHex());
     long nextSequence = reader.readCounter("nextSequence");
     return storedVersion == 1
-        ? new Header(nextSequence, nextSequence, List.of(), null, 0)
+        ? new Header(nextSequence, nextSequence, List.of(), null, 0, nextSequence)
         : new Header(
             nextSequence,
             reader.readCounter("knownSequence"),
@@ -232,7 +235,8 @@ final class JournalFile implements Closeable {
             storedVersion == 2
                 ? null
                 : new Retention(Duration.ofMillis(reader.readLong()), reader.readInt()),
-            reader.hasRemaining() ? reader.readCounter("unverifiedEndSequence") : 0);
+            reader.hasRemaining() ? reader.readCounter("unverifiedEndSequence") : 0,
+            reader.hasRemaining() ? reader.readCounter("expiredEndSequence") : nextSequence);
   }
 
   private static void writeEntries(

@@ -17,6 +17,17 @@ public final class LegacyJournalWriter {
   public static void writeJournal(
       Path directory, Digest chainId, int formatVersion, List<JournalEntry> entries)
       throws IOException {
+    writeJournal(directory, chainId, formatVersion, 0, entries);
+  }
+
+  /** {@code compactionSequence} is the next sequence number at the journal's last compaction. */
+  public static void writeJournal(
+      Path directory,
+      Digest chainId,
+      int formatVersion,
+      long compactionSequence,
+      List<JournalEntry> entries)
+      throws IOException {
     try (var file =
         FileChannel.open(
             directory.resolve("journal"),
@@ -27,9 +38,9 @@ public final class LegacyJournalWriter {
               .writeByte(formatVersion)
               .write(chainId)
               .writeInt(entries.getFirst().content().gatewayId())
-              .writeLong(0);
+              .writeLong(compactionSequence);
       if (formatVersion == 2) {
-        header.writeLong(0).writeList(List.of());
+        header.writeLong(compactionSequence).writeList(List.of());
       }
       FrameFile.writeFrame(file, header.toBuffer());
       for (JournalEntry entry : entries) {
