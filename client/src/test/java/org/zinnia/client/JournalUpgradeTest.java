@@ -154,6 +154,38 @@ class JournalUpgradeTest {
     assertSinglePaymentWithoutReference();
   }
 
+  @Test
+  void paysWithoutAnOldReceiptWithACurrentJournal() {
+    cluster.writeJournal(directory, createEntry(0, 1, 0));
+
+    assertPaymentWithoutOldReceipt();
+  }
+
+  @Test
+  @ExpectedFailure("payments while the receipt of sequence number 0 is unavailable")
+  void paysWithoutAnOldReceiptWithAConvertedJournal() throws IOException {
+    convertJournal(2, createEntry(0, 1, 0));
+
+    assertPaymentWithoutOldReceipt();
+  }
+
+  private void assertPaymentWithoutOldReceipt() {
+    executeTransfers(1);
+    for (MockReplica replica : cluster.replicas) {
+      replica.refusesLookups = true;
+      replica.omittedSequence = 0;
+    }
+
+    try (var process = new SimulatedProcess(cluster)) {
+      process.openClient(directory).submit("order-2", createTransfer(2));
+      process.runFor(30_000);
+    }
+
+    assertThat(cluster.chain.listOperations())
+        .as("payments while the receipt of sequence number 0 is unavailable")
+        .contains(createTransfer(2));
+  }
+
   /** Another journal has paid the transfer under sequence number 0. */
   private void assertSinglePaymentWithoutReference() throws IOException {
     var template = createTransfer(1);
