@@ -291,6 +291,7 @@ final class StatusTracker {
       return diagnoseFreeze(recovery);
     }
     if (parts.signer.getState().isRejoining()
+        && !parts.rejoin.getAnsweredSeats().isEmpty()
         && context.getPeers().getOwnBank() >= 0
         && context.getCommittee().getQuorum() == context.getCommittee().getSize()) {
       return new Diagnosis(

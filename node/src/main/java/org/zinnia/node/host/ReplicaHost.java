@@ -26,6 +26,8 @@ import org.zinnia.transport.api.TransportStatus;
  * SYNCING} with the failure as its reason.
  */
 public interface ReplicaHost {
+  String LOW_DISK_REASON = "free disk space is below minimum_free_bytes";
+
   /** For {@link #confirmRead}. It is above the replica's own, which a discard cancels. */
   long CONFIRMATION_TIMEOUT_MILLIS = 4_000;
 
@@ -95,6 +97,20 @@ public interface ReplicaHost {
   /** A replica without a seat has no share of the batch pool. */
   default boolean isWritable(ReplicaStatus status) {
     return status.isWritable() && !isDiskLow() && findLocalSeat(status) != null;
+  }
+
+  /** Returns the replica's reason, after that of a low disk if the replica would accept writes. */
+  default String describeReason(ReplicaStatus status) {
+    return (status.isWritable() && isDiskLow() ? LOW_DISK_REASON + ". " : "") + status.reason();
+  }
+
+  /** Returns the next action for {@link #describeReason}. */
+  default String describeNextAction(ReplicaStatus status) {
+    String nextAction = status.nextAction();
+    return status.isWritable() && isDiskLow()
+        ? "Free or add disk space. Writes resume by themselves."
+            + (nextAction.equals(ReplicaStatus.NO_ACTION) ? "" : " " + nextAction)
+        : nextAction;
   }
 
   NodeConfig getConfig();

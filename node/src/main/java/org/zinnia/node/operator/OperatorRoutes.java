@@ -59,7 +59,7 @@ public final class OperatorRoutes {
       return Response.ofText(503, status.state() + ": " + status.reason());
     }
     return host.isDiskLow()
-        ? Response.ofText(503, StatusJson.LOW_DISK_REASON)
+        ? Response.ofText(503, ReplicaHost.LOW_DISK_REASON)
         : Response.ofText(200, "ok");
   }
 

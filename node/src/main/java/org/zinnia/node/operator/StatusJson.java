@@ -20,25 +20,20 @@ import tools.jackson.databind.node.ObjectNode;
 
 /** The bodies of /v1/status and /v1/members. Their field names are a public contract. */
 final class StatusJson {
-  static final String LOW_DISK_REASON = "free disk space is below minimum_free_bytes";
-
   private static final JsonNodeFactory NODES = JsonNodeFactory.instance;
 
   private StatusJson() {}
 
   static ObjectNode describeStatus(ReplicaHost host) {
     ReplicaStatus status = host.getStatus();
-    boolean isDiskTheCause = status.isWritable() && host.isDiskLow();
     Integer bank = host.findLocalSeat(status);
     ObjectNode json =
         NODES
             .objectNode()
             .put("state", status.state().name())
             .put("since", Instant.ofEpochMilli(status.sinceMillis()).toString())
-            .put("reason", (isDiskTheCause ? LOW_DISK_REASON + ". " : "") + status.reason())
-            .put(
-                "next_action",
-                isDiskTheCause ? prependDiskAction(status.nextAction()) : status.nextAction())
+            .put("reason", host.describeReason(status))
+            .put("next_action", host.describeNextAction(status))
             .put("writable", host.isWritable(status))
             .put("stale", status.isStale())
             .put("reads", describeReads(host))
@@ -135,10 +130,5 @@ final class StatusJson {
     ArrayNode array = NODES.arrayNode();
     Arrays.stream(banks.toArray()).forEach(array::add);
     return array;
-  }
-
-  private static String prependDiskAction(String nextAction) {
-    return "Free or add disk space. Writes resume by themselves."
-        + (nextAction.equals(ReplicaStatus.NO_ACTION) ? "" : " " + nextAction);
   }
 }

@@ -126,6 +126,18 @@ class RestartTest {
     assertThat(script.getStatus(2).nextAction()).contains("fresh seat");
   }
 
+  /** A later epoch can have more seats. */
+  @Test
+  void advisesNoFreshSeatBeforeAPeerHasAnswered() {
+    var script = new ScriptedCluster(3, BankSet.EMPTY);
+    script.isolateBanks(BankSet.of(2));
+
+    script.restartWithDisk(2, new MemoryDisk(null));
+    script.simulation.runFor(20_000);
+
+    assertThat(script.getStatus(2).nextAction()).contains("check the replicas of banks [0, 1]");
+  }
+
   @Test
   void advisesAFreshSeatIfTheCommitteeShrinksDuringARejoin() {
     BankSet culprits = ScriptedCluster.createRange(3, 7);
