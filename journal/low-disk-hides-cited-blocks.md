@@ -6,8 +6,8 @@
 
 **Cause.** The node replaced the replica's reason and next action with its own.
 
-**Fix.** Both follow those of the disk.
+**Fix.** Both follow those of the disk. `GetStatus`, which did not name the disk at all, has the same texts.
 
 **Cost.** None.
 
-**Test.** `NodeTest.refusesWritesButVotesWhileItsDiskIsLow`.
+**Test.** `NodeTest.refusesWritesButVotesWhileItsDiskIsLow` and `LowDiskStatusTest`.

@@ -6,7 +6,7 @@
 
 **Cause.** A seat without a current signer state needs a quorum of the others, which three seats cannot have. That rule is right, but the status did not name it.
 
-**Fix.** The status names the signer state, and advises a fresh seat. A first attempt did so only after a start, and missed a committee that shrinks during a rejoin.
+**Fix.** The status names the signer state, and advises a fresh seat. A first attempt did so only after a start, and missed a committee that shrinks during a rejoin. It also advised a replica that had no answer yet, although a later epoch can have more seats.
 
 **Cost.** None.
 
