@@ -117,21 +117,22 @@ record KeyResolver(ClientJournal journal, int gatewayId) {
       boolean isEqual = entry.content().operation().equals(operation);
       boolean isFree =
           !match.isClaimed() || (bound != null && bound.content().equals(entry.content()));
+      boolean hasUnknownKey =
+          entry.hasFlag(JournalEntry.UNKNOWN_SENDER_FLAG)
+              && operation instanceof Operation.Transfer transfer
+              && !transfer.reference().equals(GatewayClient.deriveReference(gatewayId, key))
+              && !(isEqual && bound != null && bound.isSuperseded());
       if (entry.importedOutcome() != Outcome.APPLIED) {
         if (resolution == null
             && isEqual
             && isFree
             && !journal.isAborted(sequence)
             && !isAssigned.test(sequence)) {
-          resolution = new Rejected(sequence);
+          resolution =
+              hasUnknownKey ? refuseUnknownKey(key, "rejected", sequence) : new Rejected(sequence);
         }
-      } else if (entry.hasFlag(JournalEntry.UNKNOWN_SENDER_FLAG)
-          && operation instanceof Operation.Transfer transfer
-          && !transfer.reference().equals(GatewayClient.deriveReference(gatewayId, key))) {
-        return new Refused(
-            new IllegalArgumentException(
-                "the reference of idempotencyKey \"%s\" was paid with sequence number %d, before the journal's upgrade, under an unknown key; if that payment is for another order, submit this one with a new reference"
-                    .formatted(key, sequence)));
+      } else if (hasUnknownKey) {
+        return refuseUnknownKey(key, "paid", sequence);
       } else if (isFree || hasReference(operation)) {
         if (isEqual && !isPaymentOfOtherKey(key, entry)) {
           return new Answered(entry.withIdempotencyKey(key));
@@ -162,5 +163,12 @@ record KeyResolver(ClientJournal journal, int gatewayId) {
     return resolution == null && bound != null && bound.importedOutcome() != null
         ? new Rejected(bound.content().sequence())
         : resolution;
+  }
+
+  private static Refused refuseUnknownKey(String key, String result, long sequence) {
+    return new Refused(
+        new IllegalArgumentException(
+            "the reference of idempotencyKey \"%s\" was %s with sequence number %d, before the journal's upgrade, under an unknown key; if that transfer is this order, do not submit it again, and otherwise use a new reference"
+                .formatted(key, result, sequence)));
   }
 }

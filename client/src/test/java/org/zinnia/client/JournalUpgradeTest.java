@@ -1,11 +1,13 @@
 package org.zinnia.client;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatCode;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.zinnia.client.MockChain.createTransfer;
 
 import java.io.IOException;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.List;
 import java.util.UUID;
 import org.junit.jupiter.api.Test;
@@ -20,6 +22,7 @@ import org.zinnia.client.journal.Retention;
 import org.zinnia.protocol.entry.Entry;
 import org.zinnia.protocol.entry.EntryContent;
 import org.zinnia.protocol.entry.Operation;
+import org.zinnia.protocol.entry.Outcome;
 import org.zinnia.testing.ExpectedFailure;
 
 /** Journals that version 0.1.0 wrote while the gateway had another journal. */
@@ -120,6 +123,69 @@ class JournalUpgradeTest {
       assertThat(result.receipt().content().sequence()).isZero();
     }
     assertThat(cluster.chain.listOperations()).containsOnlyOnce(transfer);
+  }
+
+  @Test
+  void answersAConflictingKeyWithAPossiblyExpiredPayment() throws IOException {
+    executeTransfers(1, 2);
+    convertCompactedJournal(2, createEntry(1, 1, 0));
+
+    for (int round = 0; round < 2; round++) {
+      try (var process = new SimulatedProcess(cluster)) {
+        var client = process.openClient(directory);
+        assertThat(submitOrder(process, client, 2)).isOne();
+        assertThat(submitOrder(process, client, 1)).isZero();
+      }
+    }
+  }
+
+  @Test
+  void refusesANewKeyForATransferThatExpiredInTheConversion() throws IOException {
+    executeTransfers(1, 2, 3);
+    var chainId = cluster.chain.getHistory().getChainId();
+    LegacyJournalWriter.writeJournal(
+        directory,
+        chainId,
+        2,
+        List.of(createEntry(0, 1, 0), createEntry(1, 2, 0), createEntry(2, 3, 0)));
+    ClientJournal.open(directory, chainId, MockChain.GATEWAY_ID, new Retention(Duration.ZERO, 1))
+        .close();
+    openJournal().close();
+
+    assertNewKeyIsRefused("paid with sequence number 0");
+  }
+
+  @Test
+  void refusesANewKeyForAPossiblyExpiredRejection() throws IOException {
+    cluster.chain.appendBlock(
+        cluster.chain.signEntry(0, createTransfer(1)), Outcome.REJECTED_INSUFFICIENT_FUNDS);
+    executeOperation(1, createTransfer(2));
+    cluster.chain.certifyCheckpoint();
+    convertCompactedJournal(2, createEntry(1, 2, 0));
+
+    assertNewKeyIsRefused("rejected with sequence number 0");
+  }
+
+  @Test
+  @ExpectedFailure("under an unknown key")
+  void answersAnotherJournalsKeyWithAPossiblyExpiredPayment() throws IOException {
+    executeTransfers(1, 2);
+    convertCompactedJournal(2, createEntry(1, 2, 0));
+
+    try (var process = new SimulatedProcess(cluster)) {
+      var client = process.openClient(directory);
+      submitOrder(process, client, 4);
+      assertThatCode(() -> submitOrder(process, client, 1)).doesNotThrowAnyException();
+    }
+  }
+
+  private void assertNewKeyIsRefused(String expectedText) throws IOException {
+    try (var process = new SimulatedProcess(cluster)) {
+      var client = process.openClient(directory);
+      submitOrder(process, client, 4);
+      assertThatThrownBy(() -> client.submit("new key", createTransfer(1)))
+          .hasMessageContaining(expectedText);
+    }
   }
 
   @Test

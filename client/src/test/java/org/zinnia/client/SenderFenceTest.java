@@ -8,6 +8,7 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.extension.RegisterExtension;
 import org.zinnia.client.journal.ClientJournal;
+import org.zinnia.testing.ExpectedFailure;
 
 /**
  * The log has a cancel with number 1 and a payment with number 2. A lost order with number 0 is in
@@ -79,6 +80,16 @@ class SenderFenceTest {
     }
 
     assertThat(runFence().getNextSequence()).isZero();
+  }
+
+  @Test
+  @ExpectedFailure("next sequence without a checkpoint")
+  void finishesBeforeTheFirstCheckpoint() {
+    cluster.replicas.forEach(replica -> replica.registryProver = _ -> {});
+
+    assertThat(runFence().getNextSequence())
+        .as("next sequence without a checkpoint")
+        .isEqualTo(NEXT_SEQUENCE);
   }
 
   private void assertFencePreventsReplay() {

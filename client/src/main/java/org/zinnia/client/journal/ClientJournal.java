@@ -568,13 +568,19 @@ public final class ClientJournal implements AutoCloseable {
     Retention retention = getRetention();
     // An older format does not say how long its application retains keys.
     boolean isRetentionKnown = options.retention != null || storedRetention != null;
+    long expirySequence = next - retention.entryCount() - abortCount;
+    if (isRetentionKnown && unverifiedEnd > 0) {
+      synchronized (this) {
+        expiredEndSequence = Math.max(expiredEndSequence, expirySequence);
+        expiredEnd = expiredEndSequence;
+      }
+    }
     finalEntries.flushRecords(
         records,
         !isRetentionKnown
             ? FinalIndex.Expiry.NONE
             : new FinalIndex.Expiry(
-                next - retention.entryCount() - abortCount,
-                options.clock.millis() - retention.duration().toMillis()));
+                expirySequence, options.clock.millis() - retention.duration().toMillis()));
     receiptStore.flushEntries();
     file.replaceEntries(
         new JournalFile.Header(
