@@ -832,6 +832,42 @@ class PaymentFileTest {
     assertBalance(1000);
   }
 
+  @Test
+  @ExpectedFailure("balance after the final cancel of the return")
+  void resumesNoFormerKeyOfAReturnThatTheStandbyHasCancelled() throws IOException {
+    writePendingReturn();
+    String newKey = reserveReturnOnStandby();
+    consortium.runJson(0, CANCEL + " --journal @standby --idempotency-key " + newKey);
+
+    Credentials credentials =
+        new Credentials(GATEWAY_ID, KeyFiles.read(directory.resolve("bank0/gateway.key")));
+    try (ClientRuntime runtime = createRuntime();
+        GatewayClient client =
+            GatewayClient.builder(runtime, credentials)
+                .setJournalDirectory(directory.resolve("bank0/gateway.key.journal"))
+                .open()) {
+      // A refused submission completes exceptionally, which is a correct result here.
+      client.listOpenSubmissions().forEach(open -> open.getFinal().handle((_, _) -> true).join());
+    }
+
+    assertThat(consortium.runJson(0, "account get 0:0 --proof" + CALLER).get("balance").asLong())
+        .as("balance after the final cancel of the return")
+        .isEqualTo(1000);
+  }
+
+  @Test
+  @ExpectedFailure("is reserved for another key, under which the same return can be paid")
+  void cancelsAReturnThatTheStandbyHasOnlyReserved() throws IOException {
+    writePendingReturn();
+    reserveReturnOnStandby();
+    consortium.runJson(0, CANCEL + " --journal @standby --all");
+
+    CommandRun run = CommandRun.execute(directory, CANCEL + " --idempotency-key " + RETURN_KEY);
+
+    assertBalance(1000);
+    assertThat(run.exitCode()).as("exit code of the cancel: %s", run.errorOutput()).isZero();
+  }
+
   /** Version 0.2.0 stored no MsgId, so nothing tells a second return from a repeat. */
   @Test
   @ExpectedFailure("exit code of the unpaid second return")
@@ -1082,6 +1118,20 @@ class PaymentFileTest {
           new JournalEntry(RETURN_KEY, content, false, null, null, null, JournalEntry.NOT_FINAL),
           () -> {});
     }
+  }
+
+  /** Reserves the return of the message FIRST in the journal "standby", and returns its key. */
+  private String reserveReturnOnStandby() throws IOException {
+    String keyText = "FIRST\0\0ORDER-9\0TRANSACTION-9\0TRANSACTION-9\0" + RETURNED_UETR;
+    String newKey = "pacs.004:" + Digest.compute(keyText.getBytes(StandardCharsets.UTF_8)).toHex();
+    try (ClientRuntime runtime = createRuntime();
+        GatewayClient standby = openClient(runtime, 1, "bank0/gateway.key", "standby")) {
+      standby
+          .submit(standby.createReservation(newKey, RETURN_TRANSFER.reference(), true))
+          .getFinal()
+          .join();
+    }
+    return newKey;
   }
 
   private void assertBalance(long expectedBalance) {
