@@ -3,6 +3,7 @@ package org.zinnia.client;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatCode;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.assertj.core.api.Assertions.catchThrowable;
 import static org.zinnia.client.MockChain.createTransfer;
 
 import java.io.IOException;
@@ -175,6 +176,39 @@ class JournalUpgradeTest {
     try (var process = new SimulatedProcess(cluster)) {
       var client = process.openClient(directory);
       submitOrder(process, client, 4);
+      assertThatCode(() -> submitOrder(process, client, 1)).doesNotThrowAnyException();
+    }
+  }
+
+  /** Sequence number 0 can be an expired order with equal values, so only a refusal is safe. */
+  @Test
+  @ExpectedFailure("result of the conflicting key")
+  void refusesAConflictingKeyWhosePaymentCanBeAnotherOrder() throws IOException {
+    executeTransfers(1, 2);
+    convertCompactedJournal(2, createEntry(1, 1, 0));
+
+    try (var process = new SimulatedProcess(cluster)) {
+      var client = process.openClient(directory);
+      submitOrder(process, client, 4);
+      assertThat(catchThrowable(() -> submitOrder(process, client, 1)))
+          .as("result of the conflicting key")
+          .hasMessageContaining("under an unknown key");
+    }
+  }
+
+  @Test
+  @ExpectedFailure("was rejected with sequence number 0")
+  void returnsTheOwnRejectionOfAnOpenKeyAfterAnExpiredOne() throws IOException {
+    for (long sequence = 0; sequence < 2; sequence++) {
+      cluster.chain.appendBlock(
+          cluster.chain.signEntry(sequence, createTransfer(1)),
+          Outcome.REJECTED_INSUFFICIENT_FUNDS);
+    }
+    cluster.chain.certifyCheckpoint();
+    convertCompactedJournal(2, createEntry(1, 1, JournalEntry.NOT_FINAL));
+
+    try (var process = new SimulatedProcess(cluster)) {
+      var client = process.openClient(directory);
       assertThatCode(() -> submitOrder(process, client, 1)).doesNotThrowAnyException();
     }
   }
