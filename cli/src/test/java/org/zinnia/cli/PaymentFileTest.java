@@ -833,7 +833,6 @@ class PaymentFileTest {
   }
 
   @Test
-  @ExpectedFailure("balance after the final cancel of the return")
   void resumesNoFormerKeyOfAReturnThatTheStandbyHasCancelled() throws IOException {
     writePendingReturn();
     String newKey = reserveReturnOnStandby();

@@ -79,7 +79,13 @@ record KeyResolver(ClientJournal journal, int gatewayId) {
     List<UUID> reservedReferences = new ArrayList<>(journal.listReservedReferences(key));
     UUID keyHash =
         journal.createReservation(key, transfer.reference(), /* isOnlyAttempt= */ true).keyHash();
-    listOpenReservations.apply(keyHash).forEach(open -> reservedReferences.add(open.reference()));
+    List<Operation.Reservation> openReservations = listOpenReservations.apply(keyHash);
+    // The ledger lets no only attempt replace a holder, even a failed one.
+    boolean mayBeHolder =
+        !reservedReferences.isEmpty()
+            || openReservations.stream()
+                .anyMatch(open -> open.attempt() != Operation.Reservation.ONLY_ATTEMPT);
+    openReservations.forEach(open -> reservedReferences.add(open.reference()));
     if (!reservedReferences.isEmpty() && !reservedReferences.contains(transfer.reference())) {
       return new Refused(
           new IllegalArgumentException(
@@ -88,6 +94,7 @@ record KeyResolver(ClientJournal journal, int gatewayId) {
     }
     return hasReference(transfer)
             && (journal.isReservedForOtherKey(key, transfer.reference(), Long.MAX_VALUE)
+                || (!mayBeHolder && journal.hasOnlyAttemptReservation(transfer.reference()))
                 || (reservedReferences.isEmpty()
                     && !listOpenReservations.apply(transfer.reference()).isEmpty()))
         ? new Refused(

@@ -173,6 +173,40 @@ class ReservedPaymentTest {
     assertThat(cluster.chain.listPayments()).containsExactly(TRANSFER);
   }
 
+  @ParameterizedTest
+  @EnumSource(names = {"NEW", "PENDING", "CANCEL_PENDING"})
+  void sendsNoKeyAfterTheOnlyAttemptOfAnotherHasFailed(KeyState state) {
+    prepareKey(state);
+    cancelOnlyAttempt("second");
+
+    assertUnsent(state, "is reserved for another key");
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {true, false})
+  void sendsAfterAFailedOnlyAttemptOnlyWithAReplacingReservation(boolean isOnlyAttempt) {
+    cancelOnlyAttempt("second");
+
+    try (var process = new SimulatedProcess(cluster)) {
+      var client = process.openClient(active);
+      process.runUntil(() -> client.isKeyAborted("second"));
+      client.submit(client.createReservation("first", TRANSFER.reference(), isOnlyAttempt));
+      process.runUntil(client.submit("first", TRANSFER)::isSavedResultDone);
+    }
+
+    assertThat(cluster.chain.listPayments()).hasSize(isOnlyAttempt ? 0 : 1);
+  }
+
+  private void cancelOnlyAttempt(String key) {
+    try (var process = new SimulatedProcess(cluster)) {
+      var client = process.openClient(standby);
+      process.awaitFinal(
+          client.submit(
+              client.createReservation(key, TRANSFER.reference(), /* isOnlyAttempt= */ true)));
+      process.awaitFinal(client.cancelReservedKey(key));
+    }
+  }
+
   private void assertUnsent(KeyState state, String expectedMessage) {
     if (state == KeyState.CANCEL_PENDING) {
       assertThat(submitTransfer(active, "first")).isEqualTo(Kind.CANCELLED);

@@ -329,6 +329,17 @@ public final class ClientJournal implements AutoCloseable {
         && findFailedSequence(holder) == JournalEntry.NO_SEQUENCE;
   }
 
+  /** Returns whether a final, applied reservation of {@code reference} is an only attempt. */
+  public boolean hasOnlyAttemptReservation(UUID reference) {
+    return findImportedEntries(new Operation.Reservation(reference, new UUID(0, 0), 0)).stream()
+        .map(ImportedEntry::entry)
+        .anyMatch(
+            entry ->
+                entry.importedOutcome() == Outcome.APPLIED
+                    && ((Operation.Reservation) entry.content().operation()).attempt()
+                        == Operation.Reservation.ONLY_ATTEMPT);
+  }
+
   /** Returns whether the newest final entry with {@code reservation} lost to another holder. */
   public boolean isReservationRefused(Operation.Reservation reservation) {
     return findImportedEntries(reservation).reversed().stream()
