@@ -1,7 +1,11 @@
 package org.zinnia.client.journal;
 
+import com.google.common.collect.Interner;
+import com.google.common.collect.Interners;
 import java.nio.charset.StandardCharsets;
 import org.jspecify.annotations.Nullable;
+import org.zinnia.client.grpc.WireCodec;
+import org.zinnia.protocol.chain.BlockProof;
 import org.zinnia.protocol.codec.ByteReader;
 import org.zinnia.protocol.codec.ByteWriter;
 import org.zinnia.protocol.codec.Encodable;
@@ -60,6 +64,7 @@ public record JournalEntry(
   public static final int UNKNOWN_SENDER_FLAG = 128;
 
   private static final int MAXIMUM_KEY_LENGTH = 256;
+  private static final Interner<BlockProof> BLOCK_PROOFS = Interners.newWeakInterner();
 
   /** For an entry that this journal's client submitted, with its sequence number as the id. */
   public JournalEntry(
@@ -131,7 +136,7 @@ public record JournalEntry(
             key,
             content,
             flags,
-            reader.readOptional(Receipt::read),
+            reader.readOptional(field -> readReceipt(field, content)),
             reader.readOptional(field -> field.readEnum(Disposition.values())),
             reader.readOptional(Outcome::read),
             reader.readLong(),
@@ -141,6 +146,17 @@ public record JournalEntry(
         "unknown bits in flags=%d",
         flags);
     return entry.importedOutcome == null ? entry : entry.withId(NO_ID);
+  }
+
+  /** Shares {@code content} and the block proof, and packs the path, to save heap. */
+  private static Receipt readReceipt(ByteReader reader, EntryContent content) {
+    Receipt receipt = Receipt.read(reader);
+    return new Receipt(
+        receipt.content().equals(content) ? content : receipt.content(),
+        receipt.outcome(),
+        receipt.leafIndex(),
+        WireCodec.decodePath(WireCodec.encodePath(receipt.resultsPath())),
+        BLOCK_PROOFS.intern(receipt.blockProof()));
   }
 
   @Override
