@@ -17,6 +17,8 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 import org.zinnia.client.grpc.Wire;
 import org.zinnia.protocol.entry.KeyPossession;
 import tools.jackson.databind.JsonNode;
@@ -44,8 +46,9 @@ class CommandsAcrossForkTest {
     banks.close();
   }
 
-  @Test
-  void invitesNoSecondPaymentAfterACancelOnTheDisplacedBranch() throws IOException {
+  @ParameterizedTest
+  @ValueSource(booleans = {true, false})
+  void invitesNoSecondPaymentAfterACancelOnTheDisplacedBranch(boolean hasPendingOrder) throws IOException {
     var fork = new ForkedConsortium(banks, directory);
     // The winner has the signed transfer. The second journal stands for a receipt that was lost.
     fork.runBranch(
@@ -58,18 +61,22 @@ class CommandsAcrossForkTest {
                   + SAVED);
           banks.runJson(0, OTHER_BANKS_ENTRIES);
         });
-    JournalCommandsTest.writePendingTransfer(directory, "bank0/gateway.key", "invoice-17", 400);
-    String cancel = "transfer cancel 0 --wait saved" + CALLER;
+    if (hasPendingOrder) {
+      JournalCommandsTest.writePendingTransfer(directory, "bank0/gateway.key", "invoice-17", 400);
+    }
+    String cancel = "transfer cancel 0 --wait saved" + (hasPendingOrder ? "" : " --first-sequence 1") + CALLER;
     fork.runBranch(
         0,
         () -> {
           TestConsortium.waitUntil(
-              () ->
-                  banks
-                      .runJson(3, cancel + " --timeout 2")
-                      .get("outcome")
-                      .asString()
-                      .equals("CANCELLED"));
+              () -> {
+                JsonNode result = banks.runJson(3, cancel + " --timeout 2");
+                if (!hasPendingOrder) {
+                  // Without a journal entry for the number, the cancel reports only a final outcome.
+                  result = banks.runJson(3, "transfer get 0 --timeout 1" + CALLER);
+                }
+                return result.path("outcome").asString().equals("CANCELLED");
+              });
           assertThat(
                   banks
                       .runJson(3, "transfer get 0 --timeout 1" + CALLER)
@@ -81,7 +88,9 @@ class CommandsAcrossForkTest {
 
     JsonNode repeated = banks.runJson(1, cancel + " --timeout 120");
     assertThat(repeated.get("outcome").asString()).isEqualTo("APPLIED");
+    if (hasPendingOrder) {
     assertThat(repeated.get("previous_outcome").asString()).isEqualTo("CANCELLED");
+    }
     assertThat(banks.runJson(0, "account get 0:0" + CALLER).get("balance").asString())
         .isEqualTo("600");
     var reversals = banks.runJson(0, "transfer reversals @reversals" + CALLER);

@@ -330,6 +330,51 @@ class JournalCheckTest {
     assertThat(cluster.chain.listExecutions()).hasSize(2);
   }
 
+  @Test
+  void reportsThePaidAttemptAfterACrashWithTheKeyBoundToTheRejectedOne() {
+    appendAttempt(Outcome.REJECTED_INSUFFICIENT_FUNDS);
+    submitPayment(standby);
+    try (var process = new SimulatedProcess(cluster)) {
+      var client = process.openClient(standby);
+      process.runFor(5_000);
+      appendAttempt(Outcome.APPLIED);
+      cluster.replicas.forEach(replica -> replica.isSyncing = true);
+      cluster.setBehavior(MockReplica.Behavior.SILENT, 0, 1, 2, 3);
+      var submission = client.submit("order-1", createTransfer(1));
+      process.runFor(1_000);
+      assertThat(submission.getSequence()).isZero();
+      assertThat(submission.getFinal()).isNotDone();
+    }
+
+    try (var process = new SimulatedProcess(cluster)) {
+      var submission = process.openClient(standby).submit("order-1", createTransfer(1));
+      cluster.replicas.forEach(replica -> replica.isSyncing = false);
+      cluster.setBehavior(MockReplica.Behavior.HONEST, 0, 1, 2, 3);
+
+      assertThat(process.awaitFinal(submission).getOutcome())
+          .isEqualTo(SubmissionResult.Kind.APPLIED);
+    }
+    assertThat(submitPayment(standby, 1).getFirst().receipt().content().sequence()).isOne();
+    assertThat(cluster.chain.listExecutions()).hasSize(2);
+  }
+
+  /** Version 0.2.0 sent no abort, so the log does not identify the rejected entry's key. */
+  @Test
+  void permitsTheRepaymentOfARejectedOrderWithoutAnAbort() {
+    long amount = MockChain.BALANCE + 1;
+    executeTransfer(0, 1);
+    executeTransfer(1, amount);
+    cluster.chain.certifyCheckpoint();
+
+    try (var process = new SimulatedProcess(cluster)) {
+      var client = process.openClient(standby);
+
+      assertThat(client.submit("first attempt", createTransfer(amount)).getSequence()).isEqualTo(1);
+      assertThat(client.submit("repayment", createTransfer(amount)).getSequence()).isEqualTo(2);
+      assertThat(findByReference(process, client, amount).getSequence()).isEqualTo(2);
+    }
+  }
+
   @ParameterizedTest
   @EnumSource(names = {"APPLIED", "REJECTED_INSUFFICIENT_FUNDS"})
   void checksAnIdleJournalBeforeItReportsAnImportedRejection(Outcome secondOutcome) {
