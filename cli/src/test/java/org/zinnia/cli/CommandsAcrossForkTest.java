@@ -48,7 +48,8 @@ class CommandsAcrossForkTest {
 
   @ParameterizedTest
   @ValueSource(booleans = {true, false})
-  void invitesNoSecondPaymentAfterACancelOnTheDisplacedBranch(boolean hasPendingOrder) throws IOException {
+  void invitesNoSecondPaymentAfterACancelOnTheDisplacedBranch(boolean hasPendingOrder)
+      throws IOException {
     var fork = new ForkedConsortium(banks, directory);
     // The winner has the signed transfer. The second journal stands for a receipt that was lost.
     fork.runBranch(
@@ -64,7 +65,8 @@ class CommandsAcrossForkTest {
     if (hasPendingOrder) {
       JournalCommandsTest.writePendingTransfer(directory, "bank0/gateway.key", "invoice-17", 400);
     }
-    String cancel = "transfer cancel 0 --wait saved" + (hasPendingOrder ? "" : " --first-sequence 1") + CALLER;
+    String cancel =
+        "transfer cancel 0 --wait saved" + (hasPendingOrder ? "" : " --first-sequence 1") + CALLER;
     fork.runBranch(
         0,
         () -> {
@@ -72,7 +74,8 @@ class CommandsAcrossForkTest {
               () -> {
                 JsonNode result = banks.runJson(3, cancel + " --timeout 2");
                 if (!hasPendingOrder) {
-                  // Without a journal entry for the number, the cancel reports only a final outcome.
+                  // Without a journal entry for the number, the cancel reports only a final
+                  // outcome.
                   result = banks.runJson(3, "transfer get 0 --timeout 1" + CALLER);
                 }
                 return result.path("outcome").asString().equals("CANCELLED");
@@ -89,7 +92,7 @@ class CommandsAcrossForkTest {
     JsonNode repeated = banks.runJson(1, cancel + " --timeout 120");
     assertThat(repeated.get("outcome").asString()).isEqualTo("APPLIED");
     if (hasPendingOrder) {
-    assertThat(repeated.get("previous_outcome").asString()).isEqualTo("CANCELLED");
+      assertThat(repeated.get("previous_outcome").asString()).isEqualTo("CANCELLED");
     }
     assertThat(banks.runJson(0, "account get 0:0" + CALLER).get("balance").asString())
         .isEqualTo("600");

@@ -56,7 +56,14 @@ class InvalidProposalTest {
   }
 
   @ParameterizedTest
-  @CsvSource({"MAIN,8", "MAIN,16", "MAIN,24", "EPOCH_CHANGE,8", "EPOCH_CHANGE,16", "EPOCH_CHANGE,24"})
+  @CsvSource({
+    "MAIN,8",
+    "MAIN,16",
+    "MAIN,24",
+    "EPOCH_CHANGE,8",
+    "EPOCH_CHANGE,16",
+    "EPOCH_CHANGE,24"
+  })
   void votesForNoBlockUnderAnEarlierVersionOfTheRules(Instance instance, int omittedFlag) {
     var script = new ScriptedCluster(7, BankSet.of(LEADERS[0]));
     Set<Digest> forgedHashes =
