@@ -8,7 +8,6 @@ import java.util.List;
 import java.util.Objects;
 import java.util.SequencedSet;
 import java.util.Set;
-import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.TimeUnit;
@@ -18,6 +17,7 @@ import java.util.stream.Collectors;
 import java.util.stream.LongStream;
 import org.jspecify.annotations.Nullable;
 import org.zinnia.client.journal.ClientJournal;
+import org.zinnia.client.journal.SubmittedSequences;
 import org.zinnia.protocol.codec.InvalidDataException;
 import org.zinnia.protocol.entry.EntryContent;
 import org.zinnia.protocol.entry.Operation;
@@ -103,6 +103,9 @@ final class JournalCheck {
   private long verifiedSequence = Long.MAX_VALUE;
 
   private final List<Submission> verificationWindow = new ArrayList<>();
+
+  /** Of the unverified numbers. It is read once, on demand. */
+  private @Nullable SubmittedSequences submittedSequences;
 
   /** The lowest imported cancel that lacked an abort when the import last ended. */
   private long unexplainedCancelSequence = Submission.NO_SEQUENCE;
@@ -435,7 +438,6 @@ final class JournalCheck {
     scheduleTasks();
   }
 
-  /** An entry without a reference may be an expired own one, so it must answer no new key. */
   private void importVerificationWindow() {
     List<Receipt> receipts =
         verificationWindow.stream()
@@ -446,13 +448,12 @@ final class JournalCheck {
     journal.supersedeConflictingEntries(
         receipts.stream()
             .map(Receipt::content)
+            .filter(content -> !(content.operation() instanceof Operation.Cancel))
+            .filter(content -> getSubmittedSequences().hasSubmission(content.sequence()))
             .collect(Collectors.toMap(EntryContent::sequence, EntryContent::operation)));
     List<Receipt> missingReceipts =
-        receipts.stream()
-            .filter(receipt -> KeyResolver.hasReference(receipt.content().operation()))
-            .filter(receipt -> !journal.isImported(receipt.content()))
-            .toList();
-    if (hasOpenReference(missingReceipts)) {
+        receipts.stream().filter(receipt -> needsImport(receipt.content())).toList();
+    if (hasOpenOrder(missingReceipts)) {
       releaseOpenSequences();
       needsSurvey = true;
     }
@@ -462,20 +463,43 @@ final class JournalCheck {
     }
   }
 
-  /** Returns whether an open submission has the reference of one of {@code transferReceipts}. */
-  private boolean hasOpenReference(List<Receipt> transferReceipts) {
-    Set<UUID> references =
-        transferReceipts.stream()
-            .map(receipt -> ((Operation.Transfer) receipt.content().operation()).reference())
+  /** An admin identity cannot pay, and the journal has no record of its entries without a key. */
+  private boolean needsImport(EntryContent content) {
+    if (content.operation() instanceof Operation.Cancel) {
+      return claims != null
+          && journal.isFromFirstFormat()
+          && !getSubmittedSequences().hasCancelRequest(content.sequence());
+    }
+    return content.operation() instanceof Operation.Transfer && !journal.isImported(content);
+  }
+
+  private SubmittedSequences getSubmittedSequences() {
+    if (submittedSequences == null) {
+      long end = journal.getUnverifiedEndSequence();
+      submittedSequences = journal.readSubmittedSequences(end - options.maximumImportCount, end);
+    }
+    return submittedSequences;
+  }
+
+  /** Returns whether a transfer in {@code receipts} can be the order of an open submission. */
+  private boolean hasOpenOrder(List<Receipt> receipts) {
+    Set<Object> identities =
+        receipts.stream()
+            .map(receipt -> receipt.content().operation())
+            .filter(Operation.Transfer.class::isInstance)
+            .map(JournalCheck::getOrderIdentity)
             .collect(Collectors.toSet());
-    return !references.isEmpty()
+    return !identities.isEmpty()
         && registry.listSubmissions().stream()
-            .anyMatch(
-                submission ->
-                    !submission.isHistorical
-                        && submission.getContent().operation()
-                            instanceof Operation.Transfer transfer
-                        && references.contains(transfer.reference()));
+            .filter(submission -> !submission.isHistorical)
+            .map(submission -> getOrderIdentity(submission.getContent().operation()))
+            .anyMatch(identities::contains);
+  }
+
+  private static Object getOrderIdentity(Operation operation) {
+    return KeyResolver.hasReference(operation)
+        ? ((Operation.Transfer) operation).reference()
+        : operation;
   }
 
   private void lookUpSequence(long sequence, List<Submission> lookups) {
@@ -606,7 +630,7 @@ final class JournalCheck {
 
   private void requireAcknowledged(long sequence, String cause) {
     if (sequence >= options.firstSequence) {
-      throw new JournalBehindException(cause, survey.nextSequence());
+      throw new JournalBehindException(cause, Math.max(survey.nextSequence(), sequence + 1));
     }
   }
 

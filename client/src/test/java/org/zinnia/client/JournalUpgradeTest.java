@@ -247,7 +247,6 @@ class JournalUpgradeTest {
   }
 
   @Test
-  @ExpectedFailure("payments of the transfer without a reference")
   void paysATransferWithoutAReferenceOnceWithAConvertedJournal() throws IOException {
     convertJournal(1, createEntry(1, 2, 0));
 

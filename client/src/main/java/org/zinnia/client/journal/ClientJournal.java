@@ -69,6 +69,7 @@ public final class ClientJournal implements AutoCloseable {
   private long knownSequence;
   private long unverifiedEndSequence;
   private long expiredEndSequence;
+  private volatile boolean isFromFirstFormat;
   private volatile boolean isCompactionRequested;
   private boolean isWriteScheduled;
   private boolean isClosed;
@@ -153,6 +154,21 @@ public final class ClientJournal implements AutoCloseable {
    */
   public synchronized boolean mayHaveExpired(long sequence) {
     return sequence < Math.min(expiredEndSequence, unverifiedEndSequence);
+  }
+
+  /**
+   * Returns whether the unverified numbers come directly from format 1. Only format 2 has cancelled
+   * unused numbers and accepted other journals' cancels, and it keeps no record of either.
+   */
+  public boolean isFromFirstFormat() {
+    return isFromFirstFormat;
+  }
+
+  /** Reads all tables. {@code endSequence} is exclusive. */
+  public SubmittedSequences readSubmittedSequences(long startSequence, long endSequence) {
+    SubmittedSequences sequences = new SubmittedSequences(startSequence, endSequence);
+    finalEntries.visitEntries(sequences::addEntry);
+    return sequences;
   }
 
   /**
@@ -245,11 +261,11 @@ public final class ClientJournal implements AutoCloseable {
   }
 
   /**
-   * Returns the imported entries with {@code operation}, or with its reference if it is a transfer,
-   * by ascending sequence number.
+   * Returns the imported entries with {@code operation}, or with its reference if it is a transfer
+   * that has one, by ascending sequence number.
    */
   public List<ImportedEntry> findImportedEntries(Operation operation) {
-    return finalEntries.findRecords(FinalRecord.Key.forOperation(operation, 0)).stream()
+    return findImportedRecords(operation, 0, Long.MAX_VALUE).stream()
         .map(record -> new ImportedEntry(record.entry(), record.isClaimed()))
         .toList();
   }
@@ -419,8 +435,25 @@ public final class ClientJournal implements AutoCloseable {
 
   /** Returns whether {@link #findImportedEntries} has {@code content}. */
   public boolean isImported(EntryContent content) {
-    FinalRecord.Key key = FinalRecord.Key.forOperation(content.operation(), content.sequence());
-    return !finalEntries.findRecords(key, key).isEmpty();
+    return !findImportedRecords(content.operation(), content.sequence(), content.sequence())
+        .isEmpty();
+  }
+
+  /** Both bounds are inclusive. */
+  private Collection<FinalRecord> findImportedRecords(
+      Operation operation, long firstSequence, long lastSequence) {
+    boolean hasNilReference = FinalRecord.hasNilReference(operation);
+    Map<Long, FinalRecord> records = new TreeMap<>();
+    for (Operation identity :
+        hasNilReference ? List.of(FinalRecord.NIL_TRANSFER, operation) : List.of(operation)) {
+      FinalRecord.Key first = FinalRecord.Key.forOperation(identity, firstSequence);
+      for (FinalRecord record : finalEntries.findRecords(first, first.withSequence(lastSequence))) {
+        if (!hasNilReference || record.entry().content().operation().equals(operation)) {
+          records.put(record.key().sequence(), record);
+        }
+      }
+    }
+    return records.values();
   }
 
   /** Returns the open submissions in the order of their ids. */
@@ -595,7 +628,13 @@ public final class ClientJournal implements AutoCloseable {
     receiptStore.flushEntries();
     file.replaceEntries(
         new JournalFile.Header(
-            next, known, finalEntries.listTables(), retention, unverifiedEnd, expiredEnd),
+            next,
+            known,
+            finalEntries.listTables(),
+            retention,
+            unverifiedEnd,
+            expiredEnd,
+            isFromFirstFormat),
         entries);
     storedRetention = retention;
     finalEntries.deleteUnusedFiles();
@@ -622,6 +661,7 @@ public final class ClientJournal implements AutoCloseable {
       knownSequence = header.knownSequence();
       unverifiedEndSequence = header.unverifiedEndSequence();
       expiredEndSequence = header.expiredEndSequence();
+      isFromFirstFormat = header.isFromFirstFormat();
     }
 
     @Override

@@ -12,6 +12,7 @@ import java.util.Iterator;
 import java.util.List;
 import java.util.NavigableMap;
 import java.util.TreeMap;
+import java.util.function.Consumer;
 import java.util.function.Predicate;
 
 /**
@@ -63,6 +64,14 @@ final class FinalIndex implements AutoCloseable {
     FinalRecord.createRecords(entry).forEach(record -> buffered.put(record.key(), record));
   }
 
+  /** Passes the entry of each record to {@code visitor}, also of one that a newer one replaces. */
+  synchronized void visitEntries(Consumer<JournalEntry> visitor) {
+    for (RecordTable table : tables) {
+      table.iterateRecords().forEachRemaining(record -> visitor.accept(record.entry()));
+    }
+    buffered.values().forEach(record -> visitor.accept(record.entry()));
+  }
+
   /** Buffers a superseded copy of each record whose entry passes {@code filter}. */
   synchronized void supersedeEntries(Predicate<JournalEntry> filter) {
     Iterator<FinalRecord> records = listBufferedRecords().iterator();
@@ -81,7 +90,7 @@ final class FinalIndex implements AutoCloseable {
 
   /** Returns the records with the hash of {@code first}, by ascending sequence number. */
   List<FinalRecord> findRecords(FinalRecord.Key first) {
-    return findRecords(first, first.createUpperBound());
+    return findRecords(first, first.withSequence(Long.MAX_VALUE));
   }
 
   /** Both bounds are inclusive. Throws after {@link #close}, when a key could only seem absent. */

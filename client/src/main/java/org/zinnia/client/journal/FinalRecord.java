@@ -21,6 +21,10 @@ import org.zinnia.protocol.hash.Digest;
  */
 record FinalRecord(Key key, JournalEntry entry, boolean isClaimed) {
   static final int LENGTH = 96;
+
+  /** Tables of format 2 have every imported transfer without a reference under this one's hash. */
+  static final Operation.Transfer NIL_TRANSFER = new Operation.Transfer(0, 0, 0, new UUID(0, 0));
+
   private static final int CHECKSUM_OFFSET = LENGTH - Integer.BYTES;
 
   /** The first 128 bits of a SHA-256 hash, and a sequence number that orders equal hashes. */
@@ -36,11 +40,11 @@ record FinalRecord(Key key, JournalEntry entry, boolean isClaimed) {
 
     /**
      * For an imported entry or any reservation. Transfers with one reference have one hash, and
-     * reservations another.
+     * reservations another. A transfer without a reference has the hash of all its values.
      */
     static Key forOperation(Operation operation, long sequence) {
       Operation identity =
-          operation instanceof Operation.Transfer transfer
+          operation instanceof Operation.Transfer transfer && !hasNilReference(transfer)
               ? new Operation.Transfer(0, 0, 0, transfer.reference())
               : operation instanceof Operation.Reservation reservation
                   ? new Operation.Reservation(reservation.reference(), new UUID(0, 0), 0)
@@ -77,9 +81,8 @@ record FinalRecord(Key key, JournalEntry entry, boolean isClaimed) {
       return computeKey(new ByteWriter().writeByte(7).writeString(keyHash.toString()), sequence);
     }
 
-    /** Returns the highest key with this hash. */
-    Key createUpperBound() {
-      return new Key(hashHigh, hashLow, Long.MAX_VALUE);
+    Key withSequence(long newSequence) {
+      return new Key(hashHigh, hashLow, newSequence);
     }
 
     @Override
@@ -141,6 +144,11 @@ record FinalRecord(Key key, JournalEntry entry, boolean isClaimed) {
               idempotencyKey != null));
     }
     return records;
+  }
+
+  static boolean hasNilReference(Operation operation) {
+    return operation instanceof Operation.Transfer transfer
+        && transfer.reference().equals(NIL_TRANSFER.reference());
   }
 
   /** Returns whether {@code bytes}, of {@link #LENGTH}, end with their checksum. */

@@ -41,9 +41,10 @@ final class JournalFile implements Closeable {
   /**
    * @param retention null before version 3
    * @param unverifiedEndSequence see {@link ClientJournal#getUnverifiedEndSequence}; if it is 0, it
-   *     and the next field are omitted
+   *     and the later fields are omitted
    * @param expiredEndSequence see {@link ClientJournal#mayHaveExpired}; {@code nextSequence} before
    *     version 3, because only the compaction that writes a header drops entries
+   * @param isFromFirstFormat see {@link ClientJournal#isFromFirstFormat}
    */
   record Header(
       long nextSequence,
@@ -51,7 +52,8 @@ final class JournalFile implements Closeable {
       List<RecordTable.Descriptor> tables,
       @Nullable Retention retention,
       long unverifiedEndSequence,
-      long expiredEndSequence) {}
+      long expiredEndSequence,
+      boolean isFromFirstFormat) {}
 
   interface Visitor {
     void visitHeader(Header header) throws IOException;
@@ -142,7 +144,10 @@ final class JournalFile implements Closeable {
               .writeLong(retention.duration().toMillis())
               .writeInt(retention.entryCount());
       if (header.unverifiedEndSequence > 0) {
-        headerWriter.writeLong(header.unverifiedEndSequence).writeLong(header.expiredEndSequence);
+        headerWriter
+            .writeLong(header.unverifiedEndSequence)
+            .writeLong(header.expiredEndSequence)
+            .writeBoolean(header.isFromFirstFormat);
       }
       FrameFile.writeFrame(target, headerWriter.toBuffer());
       for (List<JournalEntry> frame : Lists.partition(entries, MAXIMUM_FRAME_ENTRY_COUNT)) {
@@ -227,7 +232,7 @@ final class JournalFile implements Closeable {
         storedChainId.toHex());
     long nextSequence = reader.readCounter("nextSequence");
     return storedVersion == 1
-        ? new Header(nextSequence, nextSequence, List.of(), null, 0, nextSequence)
+        ? new Header(nextSequence, nextSequence, List.of(), null, 0, nextSequence, true)
         : new Header(
             nextSequence,
             reader.readCounter("knownSequence"),
@@ -236,7 +241,8 @@ final class JournalFile implements Closeable {
                 ? null
                 : new Retention(Duration.ofMillis(reader.readLong()), reader.readInt()),
             reader.hasRemaining() ? reader.readCounter("unverifiedEndSequence") : 0,
-            reader.hasRemaining() ? reader.readCounter("expiredEndSequence") : nextSequence);
+            reader.hasRemaining() ? reader.readCounter("expiredEndSequence") : nextSequence,
+            reader.hasRemaining() && reader.readBoolean());
   }
 
   private static void writeEntries(

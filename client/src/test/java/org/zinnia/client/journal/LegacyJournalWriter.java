@@ -13,7 +13,10 @@ import org.zinnia.protocol.hash.Digest;
 public final class LegacyJournalWriter {
   private LegacyJournalWriter() {}
 
-  /** {@code entries} ascend by sequence number, and have no flags and no receipts. */
+  /**
+   * {@code entries} ascend by sequence number, and have no receipts, and no flag but a cancel
+   * request.
+   */
   public static void writeJournal(
       Path directory, Digest chainId, int formatVersion, List<JournalEntry> entries)
       throws IOException {
@@ -61,7 +64,7 @@ public final class LegacyJournalWriter {
         writer
             .writeOptional(key == null ? null : field -> field.writeString(key))
             .write(entry.content())
-            .writeBoolean(false)
+            .writeBoolean(entry.isCancelRequested())
             .writeOptional(null)
             .writeOptional(null)
             .writeOptional(null)

@@ -1,0 +1,224 @@
+package org.zinnia.client;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.assertj.core.api.Assertions.catchThrowable;
+import static org.zinnia.client.MockChain.createJournalEntry;
+import static org.zinnia.client.MockChain.createTransfer;
+
+import java.io.IOException;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.List;
+import java.util.UUID;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.extension.RegisterExtension;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+import org.zinnia.client.journal.ClientJournal;
+import org.zinnia.client.journal.JournalEntry;
+import org.zinnia.client.journal.LegacyJournalWriter;
+import org.zinnia.client.journal.Retention;
+import org.zinnia.protocol.entry.Operation;
+import org.zinnia.testing.ExpectedFailure;
+
+/** Cancels, and transfers without a reference, below the highest number of a converted journal. */
+class JournalUpgradeImportTest {
+  private static final Operation CANCEL = new Operation.Cancel();
+
+  @RegisterExtension final MockCluster cluster = new MockCluster();
+  @TempDir Path directory;
+
+  @ParameterizedTest
+  @ValueSource(longs = {0, 2})
+  void stopsAtACancelOfASkippedSequence(long compactionSequence) throws IOException {
+    executeOperations(CANCEL, createTransfer(2));
+    convertJournal(1, compactionSequence, createJournalEntry("paid", 1, createTransfer(2), true));
+
+    assertStopUntilAcknowledged();
+  }
+
+  @Test
+  void stopsAtAnUnrequestedCancelOfAnOwnSequence() throws IOException {
+    executeOperations(CANCEL, createTransfer(2));
+    convertJournal(
+        1,
+        0,
+        createJournalEntry("conflict", 0, createTransfer(3), true),
+        createJournalEntry("paid", 1, createTransfer(2), true));
+
+    assertStopUntilAcknowledged();
+  }
+
+  @Test
+  void holdsAnUnfinishedKeyAfterAnAcknowledgedCancel() throws IOException {
+    executeOperations(CANCEL);
+    convertJournal(1, 0, createJournalEntry("open", 1, createTransfer(1), false));
+
+    try (var process = new SimulatedProcess(cluster)) {
+      var client = openClient(process, 1);
+      process.awaitFinal(client.submit("new", createTransfer(4)));
+      assertThat(cluster.chain.listPayments()).containsExactly(createTransfer(4));
+
+      process.awaitFinal(client.submit("open", createTransfer(1)));
+    }
+    assertThat(cluster.chain.listPayments()).containsExactly(createTransfer(4), createTransfer(1));
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {1, 2})
+  void continuesAfterAnOwnCancel(int formatVersion) throws IOException {
+    executeOperations(CANCEL, CANCEL);
+    convertJournal(
+        formatVersion,
+        2,
+        createJournalEntry("cancelled", 0, createTransfer(1), true)
+            .withFlag(JournalEntry.CANCEL_REQUESTED_FLAG),
+        createJournalEntry(null, 1, createTransfer(2), true)
+            .withFlag(JournalEntry.CANCEL_REQUESTED_FLAG));
+
+    try (var process = new SimulatedProcess(cluster)) {
+      var client = openClient(process, 0);
+      assertThat(submitOrder(process, client, "cancelled", createTransfer(1))).isZero();
+      submitOrder(process, client, "new", createTransfer(4));
+    }
+    assertThat(cluster.chain.listPayments()).containsExactly(createTransfer(4));
+  }
+
+  /** Version 0.2.0 cancelled the unused number 0 while it completed this journal. */
+  @Test
+  void continuesAfterAGapCancelOfTheSecondFormat() throws IOException {
+    assertThat(submitAfterAnUnrecordedCancel()).contains(createTransfer(1));
+  }
+
+  /** The log, the journal and the call equal those of the previous test. */
+  @Test
+  @ExpectedFailure("payments of the cancelled order")
+  void sendsNoOrderThatWasCancelledBeforeAConversionToTheSecondFormat() throws IOException {
+    assertThat(submitAfterAnUnrecordedCancel())
+        .as("payments of the cancelled order")
+        .doesNotContain(createTransfer(1));
+  }
+
+  @Test
+  void answersOneKeyWithATransferWithoutAReference() throws IOException {
+    executeOperations(createNilTransfer(1), createTransfer(2));
+    convertJournal(1, 0, createJournalEntry("paid", 1, createTransfer(2), true));
+
+    try (var process = new SimulatedProcess(cluster)) {
+      var client = openClient(process, 0);
+      assertThat(submitOrder(process, client, "other values", createNilTransfer(3))).isEqualTo(2);
+      assertThat(submitOrder(process, client, "first", createNilTransfer(1))).isZero();
+      assertThat(submitOrder(process, client, "second", createNilTransfer(1))).isEqualTo(3);
+    }
+  }
+
+  @ParameterizedTest
+  @ValueSource(longs = {1, 2})
+  void answersAnOpenKeyWithoutAReferenceOnlyWithEqualValues(long amount) throws IOException {
+    executeOperations(createNilTransfer(1));
+    convertJournal(1, 0, createJournalEntry("open", 1, createNilTransfer(amount), false));
+
+    try (var process = new SimulatedProcess(cluster)) {
+      assertThat(submitOrder(process, openClient(process, 0), "open", createNilTransfer(amount)))
+          .isEqualTo(amount - 1);
+    }
+    assertThat(cluster.chain.listPayments()).containsOnlyOnce(createNilTransfer(amount));
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {1, 2})
+  void refusesOnlyTheValuesOfAPossiblyExpiredTransferWithoutAReference(int formatVersion)
+      throws IOException {
+    executeOperations(createNilTransfer(1), createNilTransfer(2));
+    convertJournal(formatVersion, 2, createJournalEntry("paid", 1, createNilTransfer(2), true));
+
+    try (var process = new SimulatedProcess(cluster)) {
+      var client = openClient(process, 0);
+      assertThat(submitOrder(process, client, "recurring", createNilTransfer(2))).isEqualTo(2);
+      assertThatThrownBy(() -> client.submit("repeated", createNilTransfer(1)))
+          .hasMessageContaining("paid with sequence number 0");
+    }
+    assertThat(cluster.chain.listPayments()).containsOnlyOnce(createNilTransfer(1));
+  }
+
+  @Test
+  void paysOtherValuesWithoutAReferenceOnAStandby() {
+    executeOperations(createNilTransfer(1));
+
+    try (var process = new SimulatedProcess(cluster)) {
+      assertThat(submitOrder(process, openClient(process, 0), "new", createNilTransfer(2))).isOne();
+    }
+  }
+
+  private List<Operation.Transfer> submitAfterAnUnrecordedCancel() throws IOException {
+    executeOperations(CANCEL, createTransfer(2));
+    convertJournal(2, 2, createJournalEntry("paid", 1, createTransfer(2), true));
+
+    try (var process = new SimulatedProcess(cluster)) {
+      var client = openClient(process, 0);
+      var _ = catchThrowable(() -> submitOrder(process, client, "order", createTransfer(1)));
+    }
+    return cluster.chain.listPayments();
+  }
+
+  private void assertStopUntilAcknowledged() {
+    for (int round = 0; round < 2; round++) {
+      try (var process = new SimulatedProcess(cluster)) {
+        var client = openClient(process, 0);
+        process.runFor(10_000);
+        assertThatThrownBy(() -> client.awaitJournalCheck(Duration.ZERO))
+            .hasMessageContaining("sequence number 0 was cancelled")
+            .isInstanceOfSatisfying(
+                JournalBehindException.class,
+                exception -> assertThat(exception.getNextSequence()).isEqualTo(2));
+        assertThatThrownBy(() -> client.submit("cancelled", createTransfer(1)))
+            .hasMessageContaining("nothing was submitted");
+      }
+    }
+    for (long firstSequence : new long[] {2, 0}) {
+      try (var process = new SimulatedProcess(cluster)) {
+        submitOrder(process, openClient(process, firstSequence), "new", createTransfer(4));
+      }
+    }
+    assertThat(cluster.chain.listPayments()).containsExactly(createTransfer(2), createTransfer(4));
+  }
+
+  private GatewayClient openClient(SimulatedProcess process, long firstSequence) {
+    return process.openClient(
+        builder -> builder.setJournalDirectory(directory).setFirstSequence(firstSequence));
+  }
+
+  /** Returns the sequence number of the final receipt. */
+  private static long submitOrder(
+      SimulatedProcess process, GatewayClient client, String key, Operation operation) {
+    return process.awaitFinal(client.submit(key, operation)).receipt().content().sequence();
+  }
+
+  private static Operation.Transfer createNilTransfer(long amount) {
+    return createReferencedTransfer(amount, new UUID(0, 0));
+  }
+
+  private static Operation.Transfer createReferencedTransfer(long amount, UUID reference) {
+    var template = createTransfer(amount);
+    return new Operation.Transfer(
+        template.debitAccount(), template.creditAccount(), amount, reference);
+  }
+
+  /** Closes the journal between its conversion and its comparison with the log. */
+  private void convertJournal(int formatVersion, long compactionSequence, JournalEntry... entries)
+      throws IOException {
+    var chainId = cluster.chain.getHistory().getChainId();
+    LegacyJournalWriter.writeJournal(
+        directory, chainId, formatVersion, compactionSequence, List.of(entries));
+    ClientJournal.open(directory, chainId, MockChain.GATEWAY_ID, Retention.DEFAULT).close();
+  }
+
+  private void executeOperations(Operation... operations) {
+    for (int sequence = 0; sequence < operations.length; sequence++) {
+      cluster.chain.executeEntry(cluster.chain.signEntry(sequence, operations[sequence]));
+    }
+    cluster.chain.certifyCheckpoint();
+  }
+}
