@@ -16,6 +16,6 @@ A second attempt always waited for a checkpoint after the claim. An independent 
 
 **Other users of the survey,** by reading. For them a falsely used number causes a lookup or a wait, and no result. `PredecessorCheck` needs the numbers that only one honest answer has, so the survey still counts them.
 
-**Cost.** A fence downloads its bank's registry from each replica, in place of the second survey. If the epoch changes after the claim, it waits for that epoch's first checkpoint, within its 10 s.
+**Cost.** A fence downloads its bank's registry from each replica, in place of the second survey. It also [needed a recent checkpoint](fence-waits-for-a-checkpoint.md).
 
 **Test.** `SenderFenceTest`.

@@ -3,12 +3,17 @@ package org.zinnia.client;
 import com.google.common.collect.Range;
 import com.google.common.collect.RangeSet;
 import com.google.common.collect.TreeRangeSet;
+import io.grpc.Status;
+import java.util.Collections;
 import java.util.HashMap;
 import java.util.HashSet;
+import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Future;
+import java.util.stream.LongStream;
 import org.jspecify.annotations.Nullable;
 import org.zinnia.client.grpc.GatewayServiceGrpc;
 import org.zinnia.client.grpc.Wire;
@@ -29,31 +34,43 @@ import org.zinnia.protocol.receipt.RegistryProof;
  *
  * <p>A claim owns only the numbers above the highest used one, and a recovery can replay a lost
  * order under a lower one. So the unused lower numbers are cancelled. A survey does not prove that
- * they are used, so registry proofs at certified checkpoints decide. Not thread-safe.
+ * a number is used, so each needs a registry proof at a certified checkpoint, or the final receipt
+ * that answers its cancel. Not thread-safe.
  */
 final class SenderFence implements AutoCloseable {
   private static final long TIMEOUT_MILLIS = 10_000;
   private static final long RETRY_INTERVAL_MILLIS = 200;
+  private static final long PROOF_REFRESH_INTERVAL_MILLIS = 1_000;
+  private static final int CANCEL_WINDOW_SIZE = 16_384;
+
+  /** A replica's last checkpoint, and the epoch in which that replica had a seat when asked. */
+  private record NamedCheckpoint(int requestEpoch, Statement checkpoint) {}
 
   private final Caller caller;
   private final Credentials credentials;
   private final int token;
   private final JournalBehindException loss;
-  private final long deadlineMillis;
   private final long skippedSequence;
 
   /** It has no token, so the claims of other hosts do not fence its cancels. */
-  private final GatewayClient client;
+  private GatewayClient client;
 
+  /** The cancels without a final receipt. */
   private final Map<Long, Submission> cancels = new HashMap<>();
+
+  /** The numbers that a registry proof or a final receipt proves used. */
+  private final RangeSet<Long> finalSequences = TreeRangeSet.create();
 
   /** The banks with an unanswered request for a registry proof. Only on the caller's loop. */
   private final Set<Integer> pendingProofBanks = new HashSet<>();
 
-  /** The banks that sent a valid registry proof. Only on the caller's loop. */
-  private final Set<Integer> provingBanks = new HashSet<>();
+  /** The banks that sent a valid registry proof, or have none. Only on the caller's loop. */
+  private final Set<Integer> answeringBanks = new HashSet<>();
 
-  /** The union of the used numbers in their proofs. Only on the caller's loop. */
+  /** The checkpoint of each bank's last valid proof. Only on the caller's loop. */
+  private final Map<Integer, NamedCheckpoint> checkpointsByBank = new HashMap<>();
+
+  /** The union of the used numbers in the accepted proofs. Only on the caller's loop. */
   private final RangeSet<Long> checkpointSequences = TreeRangeSet.create();
 
   private @Nullable CompletableFuture<SequenceSurvey.Result> pendingSurvey;
@@ -67,11 +84,18 @@ final class SenderFence implements AutoCloseable {
 
   private long nextSequence;
   private long nextRequestMillis;
+  private long deadlineMillis;
+
+  /** The used numbers of the last survey. Their cancels wait for {@link #provenSequences}. */
+  private RangeSet<Long> surveyedSequences = TreeRangeSet.create();
 
   /** The block of the claim, once that is final. */
   private volatile @Nullable BlockHeader finalClaimHeader;
 
-  /** A copy of {@link #checkpointSequences}, once the proofs are recent enough. */
+  /**
+   * A copy of {@link #checkpointSequences}, once a proof follows the claim or a quorum has
+   * answered.
+   */
   private volatile @Nullable RangeSet<Long> provenSequences;
 
   /**
@@ -85,19 +109,19 @@ final class SenderFence implements AutoCloseable {
       long skippedSequence,
       JournalBehindException loss) {
     this.skippedSequence = skippedSequence;
-    client =
-        GatewayClient.builder(caller.getRuntime(), credentials)
-            .setFailoverOrder(ClaimSender.shuffleBanks(caller, credentials.gatewayId(), token))
-            .open();
     this.caller = caller;
     this.credentials = credentials;
     this.token = token;
     this.loss = loss;
+    client = openClient();
     nextSequence = loss.getNextSequence();
     deadlineMillis = caller.getRuntime().getNowMillis() + TIMEOUT_MILLIS;
   }
 
-  /** Throws {@link JournalBehindException} once all its entries are final, or after the timeout. */
+  /**
+   * Throws {@link JournalBehindException} once all its entries are final, or after the timeout.
+   * Once the claim is final, each newly proven number restarts the timeout.
+   */
   void pollClaim() {
     long nowMillis = caller.getRuntime().getNowMillis();
     if (pendingSurvey != null && pendingSurvey.isDone()) {
@@ -112,12 +136,19 @@ final class SenderFence implements AutoCloseable {
       pendingSurvey = null;
     }
     RangeSet<Long> usedSequences = provenSequences;
-    if (usedSequences != null) {
-      cancelUnusedSequences(usedSequences);
-      if (cancels.values().stream().allMatch(SenderFence::hasFinalReceipt)) {
-        throw loss.withNextSequence(nextSequence, "");
-      }
+    RangeSet<Long> previousSequences = listUnprovenSequences();
+    collectFinalSequences(usedSequences);
+    RangeSet<Long> unprovenSequences = listUnprovenSequences();
+    if (finalClaimHeader != null && unprovenSequences.isEmpty()) {
+      throw loss.withNextSequence(nextSequence, "");
     }
+    if (finalClaimHeader != null && !unprovenSequences.equals(previousSequences)) {
+      deadlineMillis = nowMillis + TIMEOUT_MILLIS;
+    }
+    if (usedSequences == null) {
+      unprovenSequences.removeAll(surveyedSequences);
+    }
+    cancelLowestSequences(unprovenSequences);
     if (nowMillis >= deadlineMillis) {
       throw loss.withNextSequence(
           0,
@@ -131,7 +162,9 @@ final class SenderFence implements AutoCloseable {
     if (pendingSurvey != null || pendingClaim != null || nowMillis < nextRequestMillis) {
       return;
     }
-    nextRequestMillis = nowMillis + RETRY_INTERVAL_MILLIS;
+    nextRequestMillis =
+        nowMillis
+            + (provenSequences == null ? RETRY_INTERVAL_MILLIS : PROOF_REFRESH_INTERVAL_MILLIS);
     BlockHeader claimHeader = finalClaimHeader;
     if (claimHeader != null) {
       caller.getLoop().execute(() -> requestRegistryProofs(claimHeader));
@@ -162,18 +195,47 @@ final class SenderFence implements AutoCloseable {
   private void acceptSurvey(SequenceSurvey.Result used) {
     firstOwnedSequence = used.nextSequence();
     nextSequence = Math.max(nextSequence, firstOwnedSequence);
-    cancelUnusedSequences(used.used());
+    surveyedSequences = used.used();
     pendingClaim = new ClaimSender(caller, credentials, token, used).startAttempt();
   }
 
-  private void cancelUnusedSequences(RangeSet<Long> used) {
+  private GatewayClient openClient() {
+    return GatewayClient.builder(caller.getRuntime(), credentials)
+        .setFailoverOrder(ClaimSender.shuffleBanks(caller, credentials.gatewayId(), token))
+        .open();
+  }
+
+  /** Returns the numbers below the claim under which a lost order may still execute. */
+  private RangeSet<Long> listUnprovenSequences() {
     Range<Long> range =
         Range.closedOpen(skippedSequence, Math.max(skippedSequence, firstOwnedSequence));
-    for (Range<Long> gap : used.complement().subRangeSet(range).asRanges()) {
-      for (long sequence = gap.lowerEndpoint(); sequence < gap.upperEndpoint(); sequence++) {
-        cancels.computeIfAbsent(sequence, this::submitCancel);
+    return TreeRangeSet.create(finalSequences.complement().subRangeSet(range));
+  }
+
+  private void collectFinalSequences(@Nullable RangeSet<Long> usedSequences) {
+    for (long sequence : List.copyOf(cancels.keySet())) {
+      if (hasFinalReceipt(Objects.requireNonNull(cancels.get(sequence)))) {
+        cancels.remove(sequence);
+        finalSequences.add(Range.closedOpen(sequence, sequence + 1));
       }
     }
+    if (usedSequences != null) {
+      finalSequences.addAll(usedSequences);
+      // The client sends the lowest numbers first, so obsolete cancels would delay the others.
+      if (cancels.keySet().stream().anyMatch(usedSequences::contains)) {
+        client.close();
+        cancels.clear();
+        client = openClient();
+      }
+    }
+  }
+
+  /** Submits the missing cancels of the lowest {@link #CANCEL_WINDOW_SIZE} of {@code sequences}. */
+  private void cancelLowestSequences(RangeSet<Long> sequences) {
+    sequences.asRanges().stream()
+        .flatMapToLong(range -> LongStream.range(range.lowerEndpoint(), range.upperEndpoint()))
+        .limit(CANCEL_WINDOW_SIZE)
+        .forEach(sequence -> cancels.computeIfAbsent(sequence, this::submitCancel));
   }
 
   /** No order has the empty key, so an open order with this number ends as SUPERSEDED. */
@@ -208,30 +270,47 @@ final class SenderFence implements AutoCloseable {
             .setWithoutConfirmation(true)
             .build();
     for (int bank : history.getCommittee().getSeats().keySet()) {
-      if (provenSequences == null && pendingProofBanks.add(bank)) {
+      if (pendingProofBanks.add(bank)) {
         caller
             .callReplica(
                 bank, GatewayServiceGrpc.getGetGatewayMethod(), request, true, TIMEOUT_MILLIS)
-            .thenAccept(response -> acceptRegistryProof(bank, response, claimHeader))
-            .whenComplete((unusedResult, unusedFailure) -> pendingProofBanks.remove(bank));
+            .thenAccept(
+                response -> acceptRegistryProof(bank, history.getEpoch(), response, claimHeader))
+            .whenComplete(
+                (unusedResult, failure) -> {
+                  pendingProofBanks.remove(bank);
+                  // A replica without a certified checkpoint answers FAILED_PRECONDITION.
+                  if (failure == null
+                      || Status.fromThrowable(failure).getCode()
+                          == Status.Code.FAILED_PRECONDITION) {
+                    countAnswer(bank);
+                  }
+                });
       }
     }
   }
 
   /**
-   * Ignores a checkpoint of a closed epoch, which retired keys can sign. One before the claim costs
-   * a cancel for each number used since, so it needs the proofs of a quorum.
+   * Retired keys can sign a checkpoint of a closed epoch, so a quorum of the newest committee must
+   * name such a one.
    */
   private void acceptRegistryProof(
-      int bank, Wire.GetGatewayResponse response, BlockHeader claimHeader) {
+      int bank, int requestEpoch, Wire.GetGatewayResponse response, BlockHeader claimHeader) {
     caller.acceptView(bank, response.getView());
+    if (response.getCheckpoint().isEmpty()) {
+      return;
+    }
     EpochHistory history = caller.getRuntime().getHistory();
     Statement checkpoint =
         AccountReading.verifyCheckpoint(response.getCheckpoint(), history).statement();
     RegistryProof.Gateway gateway =
         WireCodec.decodeValue(response.getRegistryProof(), RegistryProof::read)
             .verifyGateway(checkpoint.dataDigest(), credentials.gatewayId(), history);
-    if (checkpoint.epoch() != history.getEpoch()) {
+    checkpointsByBank.put(bank, new NamedCheckpoint(requestEpoch, checkpoint));
+    if (checkpoint.epoch() != history.getEpoch()
+        && Collections.frequency(
+                checkpointsByBank.values(), new NamedCheckpoint(history.getEpoch(), checkpoint))
+            < history.getCommittee().getQuorum()) {
       return;
     }
     if (gateway != null) {
@@ -239,10 +318,16 @@ final class SenderFence implements AutoCloseable {
           .usedSequences()
           .forEach(used -> checkpointSequences.add(Range.closedOpen(used.start(), used.end())));
     }
-    provingBanks.add(bank);
     if (checkpoint.epoch() > claimHeader.epoch()
-        || checkpoint.getHeight() >= claimHeader.height()
-        || provingBanks.size() >= history.getCommittee().getQuorum()) {
+        || checkpoint.getHeight() >= claimHeader.height()) {
+      provenSequences = TreeRangeSet.create(checkpointSequences);
+    }
+  }
+
+  /** Each used number without a proof costs a cancel, so those wait for the answers of a quorum. */
+  private void countAnswer(int bank) {
+    answeringBanks.add(bank);
+    if (answeringBanks.size() >= caller.getRuntime().getHistory().getCommittee().getQuorum()) {
       provenSequences = TreeRangeSet.create(checkpointSequences);
     }
   }
