@@ -12,5 +12,4 @@
 
 **Test.** `AdminSequenceTest.returnsTheReceiptsOfEntriesWhoseKeyIsReplacedInTheSameCall`.
 
-**What remains.** A second independent test found that one entry of the old key that does not execute still fails the whole request. Submit that entry in a call of its own. No fix was built. Checking the entries after a failed one would let a caller without a key cause 256 lookups and signature checks in one request, and sending them singly would submit a part of a refused call.
-`returnsTheReceiptsOfARotationThatALaterEntryOfTheOldKeyFollows` is the expected failure.
+An entry that does not execute is [a separate case](refused-admin-entry-hides-receipts.md).

@@ -36,6 +36,7 @@ import org.zinnia.protocol.receipt.Receipt;
 public final class GovernanceClient {
   private static final long POLL_MILLIS = 100;
   private static final int POLLS_PER_REPLICA = 20;
+  private static final Duration LOOKUP_TIMEOUT = Duration.ofMillis(POLLS_PER_REPLICA * POLL_MILLIS);
 
   private final ClientRuntime runtime;
 
@@ -86,17 +87,22 @@ public final class GovernanceClient {
     int bankIndex = 0;
     for (int pollCount = 1; System.nanoTime() - deadlineNanos < 0; pollCount++) {
       int bank = banks.get(bankIndex % banks.size());
+      List<Entry> pending =
+          entries.stream().filter(entry -> !receipts.containsKey(entry.content())).toList();
+      List<Receipt> received = List.of();
       try {
-        List<Entry> pending =
-            entries.stream().filter(entry -> !receipts.containsKey(entry.content())).toList();
-        relayEntries(bank, pending).forEach(receipt -> receipts.put(receipt.content(), receipt));
-        if (entries.stream().allMatch(entry -> receipts.containsKey(entry.content()))) {
-          break;
-        }
+        received = fetchReceipts(bank, createRequest(pending));
         bankIndex += pollCount % POLLS_PER_REPLICA == 0 ? 1 : 0;
       } catch (StatusRuntimeException | InvalidDataException exception) {
         onRefusal.accept("replica " + bank + ": " + exception.getMessage());
         bankIndex++;
+        if (pending.size() > 1 && FanOut.isRefusal(exception)) {
+          received = lookUpEntries(bank, pending, deadlineNanos);
+        }
+      }
+      received.forEach(receipt -> receipts.put(receipt.content(), receipt));
+      if (entries.stream().allMatch(entry -> receipts.containsKey(entry.content()))) {
+        break;
       }
       Thread.sleep(POLL_MILLIS);
     }
@@ -142,8 +148,32 @@ public final class GovernanceClient {
         .build();
   }
 
-  private List<Receipt> relayEntries(int bank, List<Entry> entries) {
-    Wire.SubmitGovernanceRequest request = createRequest(entries);
+  /**
+   * Looks up each entry alone, because one refused entry fails a whole request. It submits nothing.
+   * The order is random, so that repeated calls cover more entries than fit in one timeout.
+   */
+  private List<Receipt> lookUpEntries(int bank, List<Entry> entries, long deadlineNanos) {
+    long startNanos = System.nanoTime();
+    long timeoutNanos = Math.min(deadlineNanos - startNanos, LOOKUP_TIMEOUT.toNanos());
+    List<Entry> remaining = new ArrayList<>(entries);
+    Collections.shuffle(remaining);
+    List<Receipt> receipts = new ArrayList<>();
+    while (!remaining.isEmpty() && System.nanoTime() - startNanos < timeoutNanos) {
+      Wire.SubmitGovernanceRequest.Builder request =
+          Wire.SubmitGovernanceRequest.newBuilder().setWithWinnerPaths(true);
+      request.getAdminLookupsBuilder().addEntries(WireCodec.encodeValue(remaining.removeLast()));
+      try {
+        receipts.addAll(fetchReceipts(bank, request.build()));
+      } catch (StatusRuntimeException | InvalidDataException exception) {
+        if (!FanOut.isRefusal(exception)) {
+          break;
+        }
+      }
+    }
+    return receipts;
+  }
+
+  private List<Receipt> fetchReceipts(int bank, Wire.SubmitGovernanceRequest request) {
     Wire.SubmitGovernanceResponse response;
     try {
       response =

@@ -33,8 +33,11 @@ import org.zinnia.protocol.receipt.Receipt;
  * token: it lets its holder submit that entry and read its receipt. Runs on query threads.
  */
 record AdminRelay(ReplicaHost host, ReplicaViews views, ChainAccess chain, AdminRelayQuota quota) {
-  /** Returns the receipts of the committed entries, and submits the others. */
-  Wire.SubmitGovernanceResponse relayEntries(Wire.AdminEntries request, ProofFormat format) {
+  /**
+   * Returns the receipts of the committed entries, and submits the others unless {@code isLookup}.
+   */
+  Wire.SubmitGovernanceResponse relayEntries(
+      Wire.AdminEntries request, boolean isLookup, ProofFormat format) {
     InvalidDataException.require(
         request.getEntriesCount() <= Limits.MAXIMUM_ADMIN_ENTRY_COUNT,
         "%d admin entries, expected at most %d",
@@ -66,9 +69,9 @@ record AdminRelay(ReplicaHost host, ReplicaViews views, ChainAccess chain, Admin
         pending.add(entry);
       }
     }
-    if (!pending.isEmpty()) {
+    if (!pending.isEmpty() && !isLookup) {
       submitEntries(Batch.of(head.history().getEpoch(), 0, pending));
-    } else if (!committed.isEmpty()) {
+    } else if (pending.isEmpty() && !committed.isEmpty()) {
       boolean isInForce =
           host.callReplica(
                   replica ->

@@ -174,9 +174,13 @@ public final class ReceiptAccounting {
         proof.verify(history.getVerifier());
         chain.runOnCore(replica -> replica.submitProof(proof)).join();
       }
-      case ADMIN_ENTRIES -> {
+      case ADMIN_ENTRIES, ADMIN_LOOKUPS -> {
+        boolean isLookup = request.hasAdminLookups();
         return new AdminRelay(host, views, chain, relayQuota)
-            .relayEntries(request.getAdminEntries(), ProofFormat.of(request.getWithWinnerPaths()));
+            .relayEntries(
+                isLookup ? request.getAdminLookups() : request.getAdminEntries(),
+                isLookup,
+                ProofFormat.of(request.getWithWinnerPaths()));
       }
       case DOCUMENT_NOT_SET -> throw new InvalidDataException("the request has no document");
     }
