@@ -4,10 +4,13 @@
 
 **How it showed.** After `skipSequences` with 10^12 in place of 3, the relay began to cancel every skipped number, and the next order waited for that.
 
-**Cause.** The table accepts any number, and the ledger's gap bound makes each skipped one cost an entry.
+**Cause.** The table accepted any number, and the ledger's gap bound makes each skipped one cost an entry.
 
-**Not fixed.** The table has no bound to check against. The exception's number comes from the log and from each host's file, and can be any distance above the table's.
-Storing it would refuse a skip that no relay has reported to this database, which version 0.2.0 allows. Lowering the number afterwards would renumber orders that are already signed.
-No order is paid twice. The bank can revoke the gateway, and continue with another one.
+**Fix.** `skipSequences` throws `IllegalArgumentException`, before any write, for a number more than 131,072 above both `next_sequence` and `lost_sequence`.
+The exception's number can be any distance above those, so a relay stores one beyond that limit in `lost_sequence` before it throws.
 
-**Test.** The expected failure `OrderRelayTest.sendsNoCancelsAfterASkipFarAboveTheReportedSequence`.
+**Rejected.** Accepting only a stored number would refuse a skip that no relay has reported to this database, such as that of a relay of 0.2.0. Lowering the number afterwards would renumber orders that are already signed.
+
+**Cost.** A mistake within the margin is accepted, and costs up to 131,072 cancels. A larger skip first needs a run of a current relay on that database.
+
+**Tests.** In `OrderRelayTest`: `sendsNoCancelsAfterASkipFarAboveTheReportedSequence` and `acceptsAFarSkipOnlyAfterARelayHasReportedIt`.

@@ -147,14 +147,28 @@ final class OrderSession implements AutoCloseable {
       } catch (JournalBehindException loss) {
         // An admin identity pays nothing.
         if (token == Claims.NO_TOKEN) {
-          throw loss;
+          throw permitSkip(counter, loss);
         }
         close();
         fence = new SenderFence(caller, credentials, createToken(), startSkippedSequence, loss);
       }
     }
-    fence.pollClaim();
+    try {
+      fence.pollClaim();
+    } catch (JournalBehindException loss) {
+      throw permitSkip(counter, loss);
+    }
     return true;
+  }
+
+  /** Returns {@code loss}, once {@link OrderTable#skipSequences} accepts its number. */
+  private JournalBehindException permitSkip(OrderTable.Counter counter, JournalBehindException loss)
+      throws SQLException {
+    if (loss.getNextSequence() > counter.getSkipLimit()) {
+      Sql.runTransaction(
+          database, connection -> table.recordLoss(connection, loss.getNextSequence()));
+    }
+    return loss;
   }
 
   private boolean pollOrders(OrderTable.Counter counter, @Nullable Future<Survey> done)

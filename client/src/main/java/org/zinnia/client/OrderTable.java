@@ -1,5 +1,6 @@
 package org.zinnia.client;
 
+import com.google.common.math.LongMath;
 import java.nio.ByteBuffer;
 import java.security.SecureRandom;
 import java.sql.Connection;
@@ -50,6 +51,12 @@ public final class OrderTable {
   private static final String SELECT_OPEN_ORDERS =
       "SELECT * FROM zinnia_orders WHERE gateway_id = ? AND state = 'OPEN' AND %s ORDER BY sequence_number";
 
+  /**
+   * How far a skip may exceed the numbers that the gateway's row records. The row can lack a
+   * reported number, and each skipped one costs a cancel in the log.
+   */
+  private static final long SKIP_MARGIN = 2 * Outbox.GAP_BOUND;
+
   private static final SecureRandom RANDOM = new SecureRandom();
 
   /**
@@ -62,6 +69,11 @@ public final class OrderTable {
   record Counter(long nextSequence, long lostSequence, long skippedSequence) {
     boolean hasLostOrders() {
       return lostSequence > skippedSequence;
+    }
+
+    /** Returns the highest number that {@link OrderTable#skipSequences} accepts. */
+    long getSkipLimit() {
+      return LongMath.saturatedAdd(Math.max(nextSequence, lostSequence), SKIP_MARGIN);
     }
   }
 
@@ -154,11 +166,25 @@ public final class OrderTable {
    * Continues after a {@link JournalBehindException}, from its next sequence number. The caller
    * confirms that no open or later order repeats a payment that the log has below that number. An
    * open order whose number another entry has used ends as SUPERSEDED.
+   *
+   * @throws IllegalArgumentException if {@code nextSequence} is more than 131,072 above both the
+   *     table's next number and every number that a relay has recorded as lost; nothing is changed
    */
   public void skipSequences(Connection connection, long nextSequence) throws SQLException {
-    readCounter(connection);
+    long skipLimit = readCounter(connection).getSkipLimit();
+    if (nextSequence > skipLimit) {
+      throw new IllegalArgumentException(
+          "nextSequence=%d exceeds %d, the limit for gateway %s; nothing was skipped. Run an OrderRelay on this database, and pass getNextSequence() of its JournalBehindException"
+              .formatted(nextSequence, skipLimit, Ids.formatGatewayId(gatewayId)));
+    }
     raiseColumn(connection, "next_sequence", nextSequence);
     raiseColumn(connection, "skipped_sequence", nextSequence);
+  }
+
+  /** Stops the relays of all hosts until a skip to {@code nextSequence}, and permits that skip. */
+  Counter recordLoss(Connection connection, long nextSequence) throws SQLException {
+    raiseColumn(connection, "lost_sequence", nextSequence);
+    return readCounter(connection);
   }
 
   /**
@@ -176,8 +202,7 @@ public final class OrderTable {
     if (stored == null ? lastSeen.sequence < counter.nextSequence : stored.equals(lastSeen)) {
       return counter;
     }
-    raiseColumn(connection, "lost_sequence", lastSeen.sequence + 1);
-    return readCounter(connection);
+    return recordLoss(connection, lastSeen.sequence + 1);
   }
 
   @Nullable RowId findRowId(Connection connection, long sequence) throws SQLException {

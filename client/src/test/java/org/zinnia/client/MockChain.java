@@ -1,5 +1,6 @@
 package org.zinnia.client;
 
+import com.google.common.collect.Range;
 import java.nio.charset.StandardCharsets;
 import java.util.ArrayList;
 import java.util.List;
@@ -51,6 +52,9 @@ final class MockChain {
   record Execution(BlockHeader header, Entry entry, Outcome outcome) {}
 
   volatile boolean enforcesGapBound;
+
+  /** A registry proof also has the numbers below it, although they have no blocks. */
+  volatile long usedPrefixLength;
 
   private final List<Execution> executions = new ArrayList<>();
   private EpochHistory history;
@@ -331,11 +335,14 @@ final class MockChain {
 
   /** Adds the gateway's used numbers at the last checkpoint, with their proof. */
   synchronized void addRegistryProof(Wire.GetGatewayResponse.Builder response) {
-    List<Long> usedSequences =
-        executions.subList(0, checkpointHeight).stream()
-            .filter(execution -> !isClaim(execution.entry))
-            .map(execution -> execution.entry.content().sequence())
-            .toList();
+    List<Range<Long>> usedSequences = new ArrayList<>();
+    if (usedPrefixLength > 0) {
+      usedSequences.add(Range.closedOpen(0L, usedPrefixLength));
+    }
+    executions.subList(0, checkpointHeight).stream()
+        .filter(execution -> !isClaim(execution.entry))
+        .map(execution -> execution.entry.content().sequence())
+        .forEach(sequence -> usedSequences.add(Range.closedOpen(sequence, sequence + 1)));
     // One admin key, no approval, and one gateway.
     var registry =
         new ByteWriter()
@@ -350,7 +357,8 @@ final class MockChain {
             .writeLong(0)
             .writeList(
                 usedSequences,
-                (writer, sequence) -> writer.writeLong(sequence).writeLong(sequence + 1));
+                (writer, range) ->
+                    writer.writeLong(range.lowerEndpoint()).writeLong(range.upperEndpoint()));
     var fragment = new RegistryProof.Fragment(0, registry.toBytes());
     MerkleTree state =
         MerkleTree.fromLeafHashes(

@@ -35,7 +35,6 @@ import org.zinnia.protocol.entry.Entry;
 import org.zinnia.protocol.entry.EntryContent;
 import org.zinnia.protocol.entry.Operation;
 import org.zinnia.protocol.hash.Digest;
-import org.zinnia.testing.ExpectedFailure;
 
 /** Hosts that share only a database. An order's key and reference follow from its amount. */
 class OrderRelayTest {
@@ -472,7 +471,6 @@ class OrderRelayTest {
 
   /** Any refusal of the number is correct, as is a relay that pays without a cancel for each. */
   @Test
-  @ExpectedFailure("cancels of skipped numbers")
   void sendsNoCancelsAfterASkipFarAboveTheReportedSequence() throws Exception {
     cluster.chain.enforcesGapBound = true;
     Host host = loseOrdersAroundAGap();
@@ -495,6 +493,28 @@ class OrderRelayTest {
         .as("cancels of skipped numbers")
         .isNull();
     assertPaidOnce(7, 2, 1);
+  }
+
+  /**
+   * No host has seen the lost order. Its number is high, but the log proves all lower ones used.
+   */
+  @Test
+  void acceptsAFarSkipOnlyAfterARelayHasReportedIt() throws Exception {
+    long lostSequence = 1_000_000;
+    cluster.chain.executeEntry(signTransfer(lostSequence, 7));
+    cluster.chain.usedPrefixLength = lostSequence;
+    cluster.replicas.forEach(replica -> replica.claimedNextSequence = lostSequence + 1);
+    assertThatThrownBy(() -> skipSequences(lostSequence + 1))
+        .isInstanceOf(IllegalArgumentException.class)
+        .hasMessageContaining("nextSequence=1000001 exceeds 131072");
+    var host = new Host();
+
+    assertThat(awaitLoss(host).getNextSequence()).isEqualTo(lostSequence + 1);
+    skipSequences(lostSequence + 1);
+    addOrders(1);
+    finishOrders(host);
+
+    assertPaidOnce(7, 1);
   }
 
   /** Order 2 is beyond the gap bound, and each of its requests starts with the refused order 1. */
