@@ -9,11 +9,22 @@ import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
 import java.time.Instant;
 import java.util.List;
+import java.util.UUID;
+import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicReference;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.zinnia.client.ClientRuntime;
+import org.zinnia.client.Credentials;
+import org.zinnia.client.GatewayClient;
+import org.zinnia.client.SubmissionResult;
+import org.zinnia.client.grpc.Limits;
+import org.zinnia.protocol.document.Documents;
+import org.zinnia.protocol.document.KeyFiles;
+import org.zinnia.protocol.entry.Ids;
+import org.zinnia.protocol.entry.Operation;
 import org.zinnia.testing.ExpectedFailure;
 
 /**
@@ -55,6 +66,32 @@ class MemberControlsTest {
   @ExpectedFailure("REJECTED_ALREADY_EXISTS")
   void changesALimitTwiceWithoutACheckpoint() {
     assertThat(limitTwiceWithoutACheckpoint().output()).contains("APPLIED");
+  }
+
+  /** Three of four replicas make no block final, so the limit defers the larger transfers. */
+  @Test
+  void savesAPermittedTransferBehindAFullRequestOfDeferredOnes() throws Exception {
+    TestConsortium.waitUntil(() -> banks.getHost("bank0").getStatus().checkpointHeight() > 0);
+    banks.stopNode("bank3");
+    banks.runJson(0, "gateway limit 0:1 --transfer-limit 10 --wait saved --timeout 120" + ADMIN);
+    var credentials =
+        new Credentials(
+            Ids.createGatewayId(0, 1), KeyFiles.read(directory.resolve("bank0/gateway.key")));
+    try (var runtime = new ClientRuntime(Documents.readGenesis(directory.resolve("genesis.json")));
+        var client = GatewayClient.builder(runtime, credentials).open()) {
+      for (int index = 0; index < Limits.MAXIMUM_REQUEST_ENTRY_COUNT; index++) {
+        client.submit(createTransfer(50));
+      }
+
+      var result = client.submit(createTransfer(1)).getSaved().get(2, TimeUnit.MINUTES);
+
+      assertThat(result.getOutcome()).isEqualTo(SubmissionResult.Kind.APPLIED);
+    }
+  }
+
+  private static Operation.Transfer createTransfer(long amount) {
+    return new Operation.Transfer(
+        Ids.createAccountId(0, 0), Ids.createAccountId(1, 0), amount, UUID.randomUUID());
   }
 
   /** Returns the first run of the second change that prints an outcome. */

@@ -285,6 +285,7 @@ final class EntrySender implements ReplicaSelector.Handler {
       }
     }
     response.getUnusedSequencesList().forEach(outbox::acceptUnused);
+    response.getDeferredSequencesList().forEach(outbox::acceptDeferred);
     response.getRefusalsList().forEach(refusal -> handleRefusal(current, refusal, nowMillis));
     followEpoch();
     if (stream == current) {

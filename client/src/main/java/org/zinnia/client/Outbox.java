@@ -95,8 +95,12 @@ final class Outbox {
     if (prefersCancels && !submitted.isEmpty()) {
       prefersCancels = false;
       submitted.addAll(
-          entries.takeUnsentCancels(
-              Limits.MAXIMUM_REQUEST_ENTRY_COUNT - submitted.size(), GAP_BOUND, nowMillis));
+          entries.takeUnsentMatches(
+              submission ->
+                  submission.isCancelRequested || submission.isReleased || submission.isAbort(),
+              Limits.MAXIMUM_REQUEST_ENTRY_COUNT - submitted.size(),
+              GAP_BOUND,
+              nowMillis));
     }
     if (isRoundExpired && !submitted.isEmpty()) {
       isRoundExpired = false;
@@ -181,14 +185,28 @@ final class Outbox {
     }
   }
 
+  /** A false claim can only let later entries overtake that one, as a faulty replica can anyway. */
+  void acceptDeferred(long sequence) {
+    Submission submission = entries.findSubmission(sequence);
+    if (submission != null && submission.sentMillis != Submission.NOT_SENT) {
+      submission.isDeferredByLimit = true;
+    }
+  }
+
   /**
    * Deferred transfers can fill the window until their limit is final, so a periodic request
-   * ignores the window. It omits no refused entry: a replica gives the same reason to the rest of
-   * the round, whose order must be kept.
+   * ignores the window. Only transfers that are reported as deferred give way to later entries: a
+   * replica gives the same reason to the rest of the round, whose order must be kept.
    */
   private void fillRequestIfDue(List<Submission> submitted, long nowMillis) {
     if (nowMillis >= nextFullRequestMillis) {
       nextFullRequestMillis = nowMillis + FULL_REQUEST_INTERVAL_MILLIS;
+      submitted.addAll(
+          entries.takeUnsentMatches(
+              submission -> !submission.isDeferredByLimit,
+              Limits.MAXIMUM_REQUEST_ENTRY_COUNT - entries.getInFlightCount(),
+              GAP_BOUND,
+              nowMillis));
       submitted.addAll(
           entries.takeUnsent(Limits.MAXIMUM_REQUEST_ENTRY_COUNT, GAP_BOUND, nowMillis));
       submitted.sort(Comparator.comparingLong(submission -> submission.getContent().sequence()));

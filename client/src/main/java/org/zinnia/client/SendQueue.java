@@ -4,6 +4,7 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Objects;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 import org.zinnia.client.grpc.Limits;
 import org.zinnia.protocol.entry.Claims;
@@ -140,16 +141,18 @@ final class SendQueue {
     return taken;
   }
 
-  /** Like {@link #takeUnsent}, for up to {@code count} cancels or aborts and without a window. */
-  List<Submission> takeUnsentCancels(int count, long gapBound, long nowMillis) {
+  /**
+   * Like {@link #takeUnsent}, for up to {@code count} that match {@code filter} and without a
+   * window.
+   */
+  List<Submission> takeUnsentMatches(
+      Predicate<Submission> filter, int count, long gapBound, long nowMillis) {
     List<Submission> taken = new ArrayList<>();
     for (int index = start;
         index < end && taken.size() < count && sequences[index] - sequences[start] < gapBound;
         index++) {
       Submission submission = submissions[index];
-      if (submission != null
-          && submission.isUnsent
-          && (submission.isCancelRequested || submission.isReleased || submission.isAbort())) {
+      if (submission != null && submission.isUnsent && filter.test(submission)) {
         taken.add(markInFlight(submission, nowMillis));
       }
     }

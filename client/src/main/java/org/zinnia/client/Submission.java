@@ -110,6 +110,9 @@ public final class Submission {
   /** Whether it is in a {@link SendQueue} and not in flight. */
   boolean isUnsent;
 
+  /** Whether a replica has reported it beyond a gateway limit that is not final; unverified. */
+  boolean isDeferredByLimit;
+
   Submission(@Nullable String idempotencyKey, EntryContent content, boolean isHistorical) {
     this.idempotencyKey = idempotencyKey;
     this.content = content;

@@ -15,7 +15,6 @@ import org.junit.jupiter.api.io.TempDir;
 import org.zinnia.client.SubmissionResult.Kind;
 import org.zinnia.client.grpc.Limits;
 import org.zinnia.protocol.receipt.Receipt;
-import org.zinnia.testing.ExpectedFailure;
 
 /** No held submission, backlog or failed callback leaves a future incomplete. */
 class SubmissionProgressTest {
@@ -136,9 +135,8 @@ class SubmissionProgressTest {
     assertPermittedTransfersExecute(100);
   }
 
-  /** A request has only the lowest 4,096 entries, and their refusal ends the round. */
+  /** A request has at most 4,096 entries, and their refusal ends the round. */
   @Test
-  @ExpectedFailure("payments within transferLimit")
   void sendsPermittedTransfersBehindAFullRequestOfDeferredOnes() {
     assertPermittedTransfersExecute(Limits.MAXIMUM_REQUEST_ENTRY_COUNT);
   }

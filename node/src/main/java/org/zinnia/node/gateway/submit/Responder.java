@@ -16,6 +16,7 @@ import org.zinnia.protocol.chain.BlockProof;
 import org.zinnia.protocol.entry.Batch;
 import org.zinnia.protocol.entry.Entry;
 import org.zinnia.protocol.entry.EntryContent;
+import org.zinnia.protocol.entry.Operation;
 import org.zinnia.protocol.entry.Outcome;
 import org.zinnia.protocol.entry.ResultsTree;
 import org.zinnia.protocol.hash.MerkleTree;
@@ -132,6 +133,13 @@ final class Responder {
                 offset,
                 offset + Entry.LENGTH)
             && !(outcome == Outcome.SKIPPED_DEADLINE_PASSED && pending.markLate(entry))) {
+          if (outcome == Outcome.SKIPPED_DEFERRED
+              && batch.getEntry(index).content().operation() instanceof Operation.Transfer) {
+            sessions
+                .beginResponse(entry.session)
+                .getResponse()
+                .addDeferredSequences(entry.sequence);
+          }
           refuseEntry(entry, Wire.Refusal.Reason.REASON_EXPIRED);
         }
       }
