@@ -12,6 +12,6 @@
 
 **Cost.** While entries expire, for any cause, a gateway sends up to 4,096 more every 2 s.
 
-**Still open.** 4,096 or more deferred transfers block the later ones until the limit is final.
+A larger backlog needed [a second fix](deferred-transfers-fill-a-request.md).
 
-**Tests.** `SubmissionProgressTest.sendsPermittedTransfersInOrderBehindAWindowOfDeferredOnes`, and the expected failure `sendsPermittedTransfersBehindAFullRequestOfDeferredOnes`.
+**Test.** `SubmissionProgressTest.sendsPermittedTransfersInOrderBehindAWindowOfDeferredOnes`.

@@ -207,9 +207,10 @@ final class Outbox {
               Limits.MAXIMUM_REQUEST_ENTRY_COUNT - entries.getInFlightCount(),
               GAP_BOUND,
               nowMillis));
+      submitted.sort(Comparator.comparingLong(submission -> submission.getContent().sequence()));
+      // A report can be false. These come last, because a full queue refuses the end of a request.
       submitted.addAll(
           entries.takeUnsent(Limits.MAXIMUM_REQUEST_ENTRY_COUNT, GAP_BOUND, nowMillis));
-      submitted.sort(Comparator.comparingLong(submission -> submission.getContent().sequence()));
     }
   }
 
