@@ -8,4 +8,4 @@
 
 **Cost.** One compaction for each 16,384 numbers. The comparison still takes minutes for 1,000,000 entries.
 
-**Test.** `JournalUpgradeTest.resumesAnInterruptedComparison` covers the stored position. The command's wait has no test.
+**Test.** `JournalUpgradeTest.resumesAnInterruptedComparison` covers the stored position. `JournalComparisonWaitTest` covers the command's wait.

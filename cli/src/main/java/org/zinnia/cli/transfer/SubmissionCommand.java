@@ -51,9 +51,7 @@ abstract class SubmissionCommand extends ResultCommand {
       Submission submission,
       SubmissionResult.Kind successKind)
       throws InterruptedException {
-    if (submission.getSequence() != Submission.NO_SEQUENCE || awaitJournalCheck(client)) {
-      wait.awaitSubmissions(List.of(submission), this::printProgress);
-    }
+    awaitSubmissions(client, List.of(submission));
     // Throws if another entry has used the number, or has paid the reference with other values.
     submission.awaitFinal(Duration.ZERO);
     SubmissionResult result = submission.getCurrentResult();
@@ -77,6 +75,14 @@ abstract class SubmissionCommand extends ResultCommand {
               : NOT_FINAL_ADVICE);
     }
     return exitCode;
+  }
+
+  /** The client sends nothing before its journal check ends, so that counts as progress too. */
+  final void awaitSubmissions(GatewayClient client, List<Submission> submissions)
+      throws InterruptedException {
+    if (!submissions.isEmpty() && awaitJournalCheck(client)) {
+      wait.awaitSubmissions(submissions, this::printProgress);
+    }
   }
 
   /** Returns false if the journal check has made no progress for the timeout. */

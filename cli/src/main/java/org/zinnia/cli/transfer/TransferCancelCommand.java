@@ -139,11 +139,11 @@ final class TransferCancelCommand extends SubmissionCommand {
 
   private int awaitResults(GatewayClient client, List<Submission> submissions)
       throws InterruptedException {
-    wait.awaitSubmissions(
+    awaitSubmissions(
+        client,
         submissions.stream()
             .filter(submission -> !Reservations.isReturnHeldByOtherKey(client, submission))
-            .toList(),
-        this::printProgress);
+            .toList());
     ObjectNode json = createObject();
     ArrayNode transfers = json.putArray("transfers");
     List<String> lines = new ArrayList<>();
