@@ -885,6 +885,43 @@ class PaymentFileTest {
   }
 
   @Test
+  void paysTheOtherRowsOfAFileWithAnAmbiguousReference() throws IOException {
+    try (ClientRuntime runtime = createRuntime();
+        GatewayClient other = openClient(runtime, 1, "bank0/gateway.key", "other");
+        ClientJournal journal = openJournal("bank0/gateway.key.journal", Retention.DEFAULT)) {
+      // The comparison of a converted journal with the log stores such an entry.
+      journal.appendEntry(
+          JournalEntry.importReceipt(
+                  other.submit("a", RETURN_TRANSFER).getFinal().join().receipt(),
+                  System.currentTimeMillis())
+              .withFlag(JournalEntry.UNKNOWN_SENDER_FLAG),
+          () -> {});
+    }
+    String reference = RETURN_TRANSFER.reference().toString();
+    String row = "%s,%s,0,BANKDEF1,0,2.50,EUR\n";
+    Files.writeString(
+        directory.resolve("file.csv"),
+        "reference," + HEADER + row.formatted(reference, "a") + row.formatted(REFERENCE, "b"));
+    writeReturn("FIRST");
+
+    for (String command :
+        List.of(
+            SUBMIT_CSV,
+            SUBMIT_XML + CALLER,
+            SUBMIT_REFERENCE.replace(REFERENCE, reference) + "a")) {
+      CommandRun run = CommandRun.execute(directory, command);
+
+      assertThat(run.exitCode()).as(run.errorOutput()).isEqualTo(3);
+      assertThat(run.errorOutput())
+          .contains("was paid with sequence number 0")
+          .doesNotContain("different transfer");
+    }
+    assertThat(directory.resolve("file.csv.results.csv")).content().contains("a,PDNG", "b,ACSC");
+    assertThat(readStatuses()).extracting(PaymentTransaction110::getTxSts).containsExactly("PDNG");
+    assertBalance(500);
+  }
+
+  @Test
   void refusesAPaidReferenceWhoseNewestTransferIsRejected() throws IOException {
     try (ClientRuntime runtime = createRuntime();
         GatewayClient client =

@@ -206,6 +206,7 @@ public final class GatewayClient implements AutoCloseable {
    * @throws IllegalArgumentException if the key is not 1 to 256 bytes or names another operation,
    *     or if another journal has paid the key or the reference with other values, or under another
    *     key's reservation
+   * @throws AmbiguousTransferException if a transfer with an unknown key can be this order
    * @throws IllegalStateException if the client has no journal
    * @throws RejectedExecutionException if the client is closed or has 1,048,576 non-final
    *     submissions

@@ -24,7 +24,10 @@ record KeyResolver(ClientJournal journal, int gatewayId) {
   /** The receipt for the sequence number of {@code entry} is the key's final result. */
   record Answered(JournalEntry entry) implements Resolution {}
 
-  /** The key or its reference is paid with other values, or the reference is another key's. */
+  /**
+   * The key or its reference is paid with other values, the reference is another key's, or a
+   * transfer is {@link AmbiguousTransferException ambiguous}.
+   */
   record Refused(IllegalArgumentException exception) implements Resolution {}
 
   /** An equal operation was rejected, and no abort says for which key. It needs one. */
@@ -107,7 +110,7 @@ record KeyResolver(ClientJournal journal, int gatewayId) {
   /**
    * Returns null if {@code operation} needs a new number.
    *
-   * @param isAssigned whether an open submission has a sequence number
+   * @param isAssigned whether a sequence number's rejection cannot become the result of {@code key}
    */
   @Nullable Resolution resolveKey(String key, Operation operation, LongPredicate isAssigned) {
     JournalEntry aborted = journal.findAbortedEntry(key, operation);
@@ -127,8 +130,7 @@ record KeyResolver(ClientJournal journal, int gatewayId) {
       boolean hasUnknownKey =
           entry.hasFlag(JournalEntry.UNKNOWN_SENDER_FLAG)
               && operation instanceof Operation.Transfer transfer
-              && !transfer.reference().equals(GatewayClient.deriveReference(gatewayId, key))
-              && !(isEqual && bound != null && bound.isSuperseded());
+              && !transfer.reference().equals(GatewayClient.deriveReference(gatewayId, key));
       if (entry.importedOutcome() != Outcome.APPLIED) {
         if (resolution == null
             && isEqual
@@ -174,7 +176,7 @@ record KeyResolver(ClientJournal journal, int gatewayId) {
 
   private static Refused refuseUnknownKey(String key, String result, long sequence) {
     return new Refused(
-        new IllegalArgumentException(
+        new AmbiguousTransferException(
             "the reference of idempotencyKey \"%s\" was %s with sequence number %d, before the journal's upgrade, under an unknown key; if that transfer is this order, do not submit it again, and otherwise use a new reference"
                 .formatted(key, result, sequence)));
   }

@@ -175,7 +175,7 @@ final class SubmissionDecider {
             && receipt.content().operation().equals(ClientJournal.createCancel(key))
             && journal.findAbortedEntry(key, submission.getContent().operation()) == null;
     KeyResolver.Resolution resolution =
-        isCancelDecisive ? null : registry.resolveSubmission(submission);
+        isCancelDecisive ? null : registry.resolveFailure(submission);
     if (key == null
         ? journal.isAborted(sequence)
         : resolution instanceof KeyResolver.Answered(JournalEntry entry)

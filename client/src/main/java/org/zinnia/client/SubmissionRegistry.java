@@ -189,14 +189,18 @@ final class SubmissionRegistry {
     if (retained == null) {
       return submission;
     }
+    Operation operation = retained.content().operation();
+    if (!KeyResolver.hasReference(operation)) {
+      return restoreEntry(retained, false);
+    }
+    KeyResolver.Resolution resolution = retained.isSuperseded() ? resolveKey(key, operation) : null;
+    if (resolution instanceof KeyResolver.Refused(IllegalArgumentException exception)) {
+      // The key's sequence conflict would permit another payment.
+      return createRefusedSubmission(key, operation, exception);
+    }
     // In format 2 a key has another journal's rejection, although a later attempt may have paid.
     Outcome imported = retained.importedOutcome();
-    Operation operation = retained.content().operation();
-    boolean needsResolution =
-        (imported != null && imported.isRejected())
-            || (retained.isSuperseded()
-                && resolveKey(key, operation) instanceof KeyResolver.Answered);
-    return needsResolution && KeyResolver.hasReference(operation)
+    return (imported != null && imported.isRejected()) || resolution instanceof KeyResolver.Answered
         ? addOperation(key, operation, true)
         : restoreEntry(retained, false);
   }
@@ -312,8 +316,13 @@ final class SubmissionRegistry {
     return true;
   }
 
-  synchronized KeyResolver.@Nullable Resolution resolveSubmission(Submission submission) {
-    return resolveKey(submission.getIdempotencyKey(), submission.getContent().operation());
+  /** Ignores rejections without an abort, because {@code submission} has its own failure. */
+  synchronized KeyResolver.@Nullable Resolution resolveFailure(Submission submission) {
+    String key = submission.getIdempotencyKey();
+    return journal == null || key == null
+        ? null
+        : new KeyResolver(journal, gatewayId)
+            .resolveKey(key, submission.getContent().operation(), sequence -> true);
   }
 
   /** Assigns no number and answers no new key until {@link #decideUnnumbered}. */
@@ -564,6 +573,10 @@ final class SubmissionRegistry {
     return submission;
   }
 
+  private KeyResolver.@Nullable Resolution resolveSubmission(Submission submission) {
+    return resolveKey(submission.getIdempotencyKey(), submission.getContent().operation());
+  }
+
   private KeyResolver.@Nullable Resolution resolveKey(@Nullable String key, Operation operation) {
     return journal == null || key == null
         ? null
@@ -719,6 +732,15 @@ final class SubmissionRegistry {
   private Submission createCancel(long sequence, boolean isHistorical) {
     return new Submission(
         null, new EntryContent(gatewayId, sequence, new Operation.Cancel()), isHistorical);
+  }
+
+  private Submission createRefusedSubmission(
+      String key, Operation operation, IllegalArgumentException refusal) {
+    Submission submission =
+        new Submission(key, new EntryContent(gatewayId, Submission.NO_SEQUENCE, operation), true);
+    submission.isFinished = true;
+    submission.fail(refusal);
+    return submission;
   }
 
   private void requireOpen() {

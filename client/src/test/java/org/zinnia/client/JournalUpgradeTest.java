@@ -127,20 +127,6 @@ class JournalUpgradeTest {
   }
 
   @Test
-  void answersAConflictingKeyWithAPossiblyExpiredPayment() throws IOException {
-    executeTransfers(1, 2);
-    convertCompactedJournal(2, createEntry(1, 1, 0));
-
-    for (int round = 0; round < 2; round++) {
-      try (var process = new SimulatedProcess(cluster)) {
-        var client = process.openClient(directory);
-        assertThat(submitOrder(process, client, 2)).isOne();
-        assertThat(submitOrder(process, client, 1)).isZero();
-      }
-    }
-  }
-
-  @Test
   void refusesANewKeyForATransferThatExpiredInTheConversion() throws IOException {
     executeTransfers(1, 2, 3);
     var chainId = cluster.chain.getHistory().getChainId();
@@ -182,22 +168,27 @@ class JournalUpgradeTest {
 
   /** Sequence number 0 can be an expired order with equal values, so only a refusal is safe. */
   @Test
-  @ExpectedFailure("result of the conflicting key")
   void refusesAConflictingKeyWhosePaymentCanBeAnotherOrder() throws IOException {
     executeTransfers(1, 2);
     convertCompactedJournal(2, createEntry(1, 1, 0));
 
-    try (var process = new SimulatedProcess(cluster)) {
-      var client = process.openClient(directory);
-      submitOrder(process, client, 4);
-      assertThat(catchThrowable(() -> submitOrder(process, client, 1)))
-          .as("result of the conflicting key")
-          .hasMessageContaining("under an unknown key");
+    for (int round = 0; round < 2; round++) {
+      try (var process = new SimulatedProcess(cluster)) {
+        var client = process.openClient(directory);
+        assertThat(submitOrder(process, client, 2)).isOne();
+        assertThat(catchThrowable(() -> submitOrder(process, client, 1)))
+            .as("result of the conflicting key")
+            .hasMessageContainingAll("paid with sequence number 0", "under an unknown key");
+        assertThatThrownBy(
+                () -> process.awaitFinal(client.cancel(client.findSubmission("order-1"))))
+            .hasCauseInstanceOf(AmbiguousTransferException.class);
+      }
     }
+    assertThat(cluster.chain.listOperations())
+        .containsExactly(createTransfer(1), createTransfer(2));
   }
 
   @Test
-  @ExpectedFailure("was rejected with sequence number 0")
   void returnsTheOwnRejectionOfAnOpenKeyAfterAnExpiredOne() throws IOException {
     for (long sequence = 0; sequence < 2; sequence++) {
       cluster.chain.appendBlock(
@@ -209,7 +200,8 @@ class JournalUpgradeTest {
 
     try (var process = new SimulatedProcess(cluster)) {
       var client = process.openClient(directory);
-      assertThatCode(() -> submitOrder(process, client, 1)).doesNotThrowAnyException();
+      assertThat(submitOrder(process, client, 1)).isOne();
+      assertThat(client.isKeyAborted("order-1")).isTrue();
     }
   }
 

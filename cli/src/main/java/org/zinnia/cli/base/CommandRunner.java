@@ -10,6 +10,7 @@ import java.util.Locale;
 import java.util.Objects;
 import java.util.concurrent.CompletionException;
 import java.util.concurrent.ExecutionException;
+import org.zinnia.client.AmbiguousTransferException;
 import org.zinnia.client.SequenceConflictException;
 import org.zinnia.client.UnavailableException;
 import org.zinnia.protocol.codec.InvalidDataException;
@@ -136,6 +137,7 @@ public final class CommandRunner {
         Objects.requireNonNullElse(exception.getMessage(), exception.getClass().getSimpleName());
     return switch (exception) {
       case CommandException error -> error;
+      case AmbiguousTransferException _ -> new CommandException(ExitCodes.UNAVAILABLE, message);
       case InvalidDataException _, IllegalArgumentException _, SequenceConflictException _ ->
           new CommandException(ExitCodes.INVALID, message);
       case NoSuchFileException _ ->

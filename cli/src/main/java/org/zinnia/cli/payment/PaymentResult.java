@@ -64,7 +64,7 @@ public sealed interface PaymentResult {
     DUPLICATE_UETR,
     /** Another transaction has reserved the UETR, and may not have paid it. */
     RESERVED_UETR,
-    /** It is unknown whether another host has sent the UETR. */
+    /** It is unknown whether another host has sent the UETR or reference, or for which order. */
     UNCHECKED_UETR
   }
 

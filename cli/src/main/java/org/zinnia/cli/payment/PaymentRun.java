@@ -23,6 +23,7 @@ import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 import org.zinnia.cli.base.CommandException;
 import org.zinnia.cli.base.ExitCodes;
+import org.zinnia.client.AmbiguousTransferException;
 import org.zinnia.client.GatewayClient;
 import org.zinnia.client.JournalBehindException;
 import org.zinnia.client.Submission;
@@ -58,11 +59,29 @@ public final class PaymentRun {
      */
     boolean isOnlyFollowed;
 
+    /** Set if the log has a transfer that may be this row's. */
+    @Nullable AmbiguousTransferException ambiguity;
+
     Row(GatewayClient client, Payment parsedPayment, boolean isAliasUndecided) {
       this.parsedPayment = parsedPayment;
-      payment = isAliasUndecided ? parsedPayment : parsedPayment.selectKey(client);
       refusal = isAliasUndecided ? PaymentResult.Cause.UNCHECKED_UETR : null;
-      previous = findPreviousSubmission(client, payment);
+      Payment selectedPayment = parsedPayment;
+      try {
+        selectedPayment = isAliasUndecided ? parsedPayment : parsedPayment.selectKey(client);
+        previous = findPreviousSubmission(client, selectedPayment);
+      } catch (IllegalArgumentException exception) {
+        applyKeyRefusal(exception);
+      }
+      payment = selectedPayment;
+    }
+
+    /** Throws unless {@code exception} leaves the other rows of the file valid. */
+    void applyKeyRefusal(IllegalArgumentException exception) {
+      if (!(exception instanceof AmbiguousTransferException ambiguous)) {
+        throw describeUsedId(parsedPayment, exception);
+      }
+      ambiguity = ambiguous;
+      refusal = PaymentResult.Cause.UNCHECKED_UETR;
     }
 
     UUID getReference() {
@@ -113,6 +132,9 @@ public final class PaymentRun {
       Payment payment = row.payment;
       Submission previous = row.previous;
       PaymentResult.Cause refusal = row.refusal;
+      if (row.ambiguity != null) {
+        reportFailure(payment, row.ambiguity);
+      }
       if (previous == null && refusal != null) {
         results.add(() -> new PaymentResult.Unsent(payment, refusal));
       } else if (previous == null
@@ -135,7 +157,7 @@ public final class PaymentRun {
 
   /** Throws if the journal has one of the idempotency keys for another transfer. Sends nothing. */
   public static void checkKeys(GatewayClient client, List<Payment> payments) {
-    payments.forEach(payment -> findPreviousSubmission(client, payment));
+    payments.forEach(payment -> new Row(client, payment, /* isAliasUndecided= */ false));
   }
 
   /** Detects a heap that would run out before the results are written, while nothing is paid. */
@@ -201,13 +223,9 @@ public final class PaymentRun {
 
   private static @Nullable Submission findPreviousSubmission(
       GatewayClient client, Payment payment) {
-    try {
-      return client.isPaidUnderOtherKey(payment.idempotencyKey(), payment.transfer())
-          ? null
-          : client.findSubmission(payment.idempotencyKey(), payment.transfer());
-    } catch (IllegalArgumentException exception) {
-      throw describeUsedId(payment, exception);
-    }
+    return client.isPaidUnderOtherKey(payment.idempotencyKey(), payment.transfer())
+        ? null
+        : client.findSubmission(payment.idempotencyKey(), payment.transfer());
   }
 
   private static InvalidDataException describeUsedId(
@@ -291,10 +309,11 @@ public final class PaymentRun {
         }
       } catch (ExecutionException | TimeoutException exception) {
         if (exception.getCause() instanceof IllegalArgumentException refusal) {
-          throw describeUsedId(row.payment, refusal);
+          row.applyKeyRefusal(refusal);
+        } else {
+          row.refusal = PaymentResult.Cause.UNCHECKED_UETR;
+          timeoutNanos = 0;
         }
-        row.refusal = PaymentResult.Cause.UNCHECKED_UETR;
-        timeoutNanos = 0;
       }
     }
   }
@@ -373,15 +392,15 @@ public final class PaymentRun {
         : client.submit(row.payment.idempotencyKey(), row.payment.transfer());
   }
 
+  private void reportFailure(Payment payment, Throwable failure) {
+    progress.accept("transfer \"" + payment.id() + "\": " + failure.getMessage());
+  }
+
   private PaymentResult createResult(Row row, Submission submission) {
     Payment payment = row.payment;
     if (submission.getFinal().state() == Future.State.FAILED
         && !(submission.getFinal().exceptionNow() instanceof UnavailableException)) {
-      progress.accept(
-          "transfer \""
-              + payment.id()
-              + "\": "
-              + submission.getFinal().exceptionNow().getMessage());
+      reportFailure(payment, submission.getFinal().exceptionNow());
     }
     SubmissionResult result = submission.getCurrentResult();
     // DS02 would invite another attempt under a new UETR.

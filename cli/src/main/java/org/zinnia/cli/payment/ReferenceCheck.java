@@ -17,6 +17,7 @@ import java.util.concurrent.TimeoutException;
 import org.jspecify.annotations.Nullable;
 import org.zinnia.cli.base.CommandException;
 import org.zinnia.cli.base.ExitCodes;
+import org.zinnia.client.AmbiguousTransferException;
 import org.zinnia.client.GatewayClient;
 import org.zinnia.client.Submission;
 import org.zinnia.client.SubmissionResult;
@@ -152,7 +153,7 @@ public record ReferenceCheck(GatewayClient client, Reservations reservations, Du
     }
   }
 
-  /** Returns false if another journal's entry answers the key. */
+  /** Returns false if another journal's entry answers the key, or may be its transfer. */
   private boolean checkNewKey(
       Lookup lookup, List<Submission> openTransfers, List<Submission> openReservations)
       throws InterruptedException {
@@ -182,6 +183,10 @@ public record ReferenceCheck(GatewayClient client, Reservations reservations, Du
         }
       }
     } catch (ExecutionException | TimeoutException exception) {
+      if (exception.getCause() instanceof AmbiguousTransferException) {
+        // The client refuses the key again. The nil UUID must still make the file invalid.
+        return reference.equals(Reservations.NIL_UUID);
+      }
       if (exception.getCause() instanceof IllegalArgumentException refusal) {
         throw refusal;
       }

@@ -14,6 +14,7 @@ import org.zinnia.cli.base.CommandException;
 import org.zinnia.cli.base.ExitCodes;
 import org.zinnia.cli.base.Inputs;
 import org.zinnia.cli.payment.Reservations;
+import org.zinnia.client.AmbiguousTransferException;
 import org.zinnia.client.ClientRuntime;
 import org.zinnia.client.GatewayClient;
 import org.zinnia.client.SequenceConflictException;
@@ -121,12 +122,16 @@ final class TransferCancelCommand extends SubmissionCommand {
   /**
    * Returns a message if another journal has paid the reference with other values or another key.
    */
-  private static @Nullable String findRefusal(Submission submission) throws InterruptedException {
+  private @Nullable String findRefusal(Submission submission) throws InterruptedException {
     try {
       submission.awaitFinal(Duration.ZERO);
       return null;
     } catch (SequenceConflictException exception) {
       // The submission's current result reports the conflict.
+      return null;
+    } catch (AmbiguousTransferException exception) {
+      // The submission's current result is UNKNOWN.
+      printProgress(String.valueOf(exception.getMessage()));
       return null;
     } catch (IllegalArgumentException exception) {
       // Without a key, the exception says that the number has an abort and no known order.
