@@ -855,16 +855,72 @@ class PaymentFileTest {
   }
 
   @Test
-  @ExpectedFailure("is reserved for another key, under which the same return can be paid")
   void cancelsAReturnThatTheStandbyHasOnlyReserved() throws IOException {
+    writeReturn("FIRST");
     writePendingReturn();
-    reserveReturnOnStandby();
+    consortium.stopNode("bank3");
+    runUntilEntryIsSaved(SUBMIT_XML + CALLER, "standby");
+    consortium.runJson(3, CANCEL.replace("120", "1") + " --journal @standby --all");
+    consortium.startNode("bank3");
     consortium.runJson(0, CANCEL + " --journal @standby --all");
 
     CommandRun run = CommandRun.execute(directory, CANCEL + " --idempotency-key " + RETURN_KEY);
 
     assertBalance(1000);
     assertThat(run.exitCode()).as("exit code of the cancel: %s", run.errorOutput()).isZero();
+    for (String journal : List.of(" --journal @standby", "")) {
+      consortium.runJson(1, SUBMIT_XML + journal + CALLER);
+      assertThat(consortium.runJson(0, CANCEL + journal + " --all").get("transfers")).isEmpty();
+    }
+    assertBalance(1000);
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {true, false})
+  void reportsACancelledReturnUntilItsNewKeyIsDecided(boolean isPaid) throws IOException {
+    writePendingReturn();
+    consortium.runJson(0, CANCEL + " 0");
+    String newKey = reserveReturnOnStandby();
+
+    consortium.runJson(3, CANCEL + " --all");
+    consortium.runJson(3, CANCEL + " --all");
+
+    try (ClientRuntime runtime = createRuntime();
+        GatewayClient standby = openClient(runtime, 1, "bank0/gateway.key", "standby")) {
+      (isPaid ? standby.submit(newKey, RETURN_TRANSFER) : standby.cancelReservedKey(newKey))
+          .getFinal()
+          .join();
+    }
+    consortium.runJson(isPaid ? 1 : 0, CANCEL + " --all");
+    assertThat(consortium.runJson(0, CANCEL + " --all").get("transfers")).isEmpty();
+  }
+
+  @Test
+  void cancelsTheNewKeyOfAReturnThatWasRejectedAsReserved() throws IOException {
+    writeReturn("FIRST");
+    writePendingReturn();
+    String newKey = reserveReturnOnStandby();
+    consortium.runJson(1, SUBMIT_XML + CALLER);
+
+    consortium.runJson(0, CANCEL + " --all");
+
+    try (ClientRuntime runtime = createRuntime();
+        GatewayClient standby = openClient(runtime, 1, "bank0/gateway.key", "standby")) {
+      assertThat(standby.submit(newKey, RETURN_TRANSFER).getFinal().join().getOutcome())
+          .isEqualTo(SubmissionResult.Kind.CANCELLED);
+    }
+  }
+
+  @Test
+  void cancelsNoReservedReturnOfAnotherMessage() throws IOException {
+    reserveReturnOnStandby();
+    writeReturn("SECOND");
+    consortium.runJson(1, SUBMIT_XML + CALLER);
+
+    assertThat(consortium.runJson(0, CANCEL + " --all").get("transfers")).isEmpty();
+
+    writeReturn("FIRST");
+    consortium.runJson(0, SUBMIT_XML + " --journal @standby" + CALLER);
   }
 
   /** Version 0.2.0 stored no MsgId, so nothing tells a second return from a repeat. */
@@ -1134,16 +1190,21 @@ class PaymentFileTest {
   /** Leaves an applied reservation of {@link #REFERENCE}, and no transfer. */
   private void interruptAfterReservation(String idempotencyKey) throws IOException {
     consortium.stopNode("bank3");
-    boolean isReservationSaved = false;
-    while (!isReservationSaved) {
-      consortium.runJson(3, SUBMIT_REFERENCE.replace("120", "3") + idempotencyKey);
-      try (ClientJournal journal = openJournal("bank0/gateway.key.journal", Retention.DEFAULT)) {
-        isReservationSaved =
+    runUntilEntryIsSaved(SUBMIT_REFERENCE + idempotencyKey, "bank0/gateway.key.journal");
+    consortium.startNode("bank3");
+    consortium.waitUntilSigning(0, TestConsortium.BANK_COUNT);
+  }
+
+  /** Repeats {@code command} with a short timeout while no block becomes final. */
+  private void runUntilEntryIsSaved(String command, String journalName) throws IOException {
+    boolean isEntrySaved = false;
+    while (!isEntrySaved) {
+      consortium.runJson(3, command.replace("120", "3") + " --journal @" + journalName);
+      try (ClientJournal journal = openJournal(journalName, Retention.DEFAULT)) {
+        isEntrySaved =
             journal.listOpenEntries().stream().anyMatch(entry -> entry.receipt() != null);
       }
     }
-    consortium.startNode("bank3");
-    consortium.waitUntilSigning(0, TestConsortium.BANK_COUNT);
   }
 
   /** Stores {@link #RETURN_TRANSFER} as version 0.2.0 left it in an outage: without reservation. */

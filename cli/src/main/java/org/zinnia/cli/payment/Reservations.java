@@ -23,7 +23,7 @@ public record Reservations(
   /** A journal reads it as no reference, so its reservation would not tell two ids apart. */
   static final UUID NIL_UUID = new UUID(0, 0);
 
-  private static final String RETURN_KEY_PREFIX = "pacs.004:";
+  static final String RETURN_KEY_PREFIX = "pacs.004:";
 
   enum Refusal {
     /** Another gateway or idempotency key has the reference, and that is final. */

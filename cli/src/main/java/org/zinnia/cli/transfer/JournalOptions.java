@@ -27,12 +27,16 @@ final class JournalOptions {
           "After a refusal of a journal that is behind the log: confirms that no order from before this number will be repeated.")
   private long firstSequence;
 
+  Path getDirectory(CallerOptions caller) {
+    return directory == null ? caller.getDefaultJournal() : directory;
+  }
+
   /** The client sends only what the command submits or cancels. */
   GatewayClient openClient(ClientRuntime runtime, CallerOptions caller) throws IOException {
     GatewayClient.Builder builder =
         caller
             .createClientBuilder(runtime)
-            .setJournalDirectory(directory == null ? caller.getDefaultJournal() : directory)
+            .setJournalDirectory(getDirectory(caller))
             .setResumePending(false)
             .setFirstSequence(firstSequence);
     try {

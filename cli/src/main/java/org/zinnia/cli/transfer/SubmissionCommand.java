@@ -7,6 +7,7 @@ import java.util.Objects;
 import org.zinnia.cli.base.CommandException;
 import org.zinnia.cli.base.ExitCodes;
 import org.zinnia.cli.payment.Reservations;
+import org.zinnia.cli.payment.UndecidedReturns;
 import org.zinnia.client.ClientRuntime;
 import org.zinnia.client.GatewayClient;
 import org.zinnia.client.JournalBehindException;
@@ -42,6 +43,10 @@ abstract class SubmissionCommand extends ResultCommand {
       client.close();
       throw exception;
     }
+  }
+
+  final UndecidedReturns createUndecidedReturns(GatewayClient client) {
+    return new UndecidedReturns(journal.getDirectory(caller).resolve("return-keys"), client, wait);
   }
 
   /** Waits for {@code submission}, prints its outcome and returns the exit code. */
@@ -103,7 +108,7 @@ abstract class SubmissionCommand extends ResultCommand {
   }
 
   static String describeHeldReturn(Submission submission) {
-    return "the UETR of the return \"%s\" is reserved for another key, under which the same return can be paid; do not pay again, cancel it in the journal that reserved the UETR, and repeat this command"
+    return "the UETR of the return \"%s\" is reserved for another key, under which the same return can be paid; do not pay again, cancel it in the journal that reserved the UETR, with --all if it is not pending there, and repeat this command"
         .formatted(submission.getIdempotencyKey());
   }
 

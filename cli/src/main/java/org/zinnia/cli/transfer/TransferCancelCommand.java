@@ -14,6 +14,7 @@ import org.zinnia.cli.base.CommandException;
 import org.zinnia.cli.base.ExitCodes;
 import org.zinnia.cli.base.Inputs;
 import org.zinnia.cli.payment.Reservations;
+import org.zinnia.cli.payment.UndecidedReturns;
 import org.zinnia.client.AmbiguousTransferException;
 import org.zinnia.client.ClientRuntime;
 import org.zinnia.client.GatewayClient;
@@ -47,7 +48,10 @@ final class TransferCancelCommand extends SubmissionCommand {
           "Cancel the transfer with this key, also if it has no sequence number or only a reservation. Repeatable.")
   private List<String> idempotencyKeys = new ArrayList<>();
 
-  @Option(names = "--all", description = "Cancel every unfinished transfer of the journal.")
+  @Option(
+      names = "--all",
+      description =
+          "Cancel every unfinished transfer of the journal, and each of its returns that has only a reservation.")
   private boolean cancelsAll;
 
   @Override
@@ -66,6 +70,15 @@ final class TransferCancelCommand extends SubmissionCommand {
     try (ClientRuntime runtime = caller.createRuntime();
         GatewayClient client = openClient(runtime, ExitCodes.UNAVAILABLE)) {
       idempotencyKeys.forEach(key -> checkKey(client, key));
+      UndecidedReturns undecidedReturns = createUndecidedReturns(client);
+      undecidedReturns.addKeys(
+          client.listSubmissionsHeldAtOpen().stream()
+              .map(Submission::getIdempotencyKey)
+              .filter(Objects::nonNull)
+              .toList());
+      if (cancelsAll) {
+        return cancelAllTransfers(client, undecidedReturns);
+      }
       Map<Long, Submission> reservations = new HashMap<>();
       Reservations.listOpenReservations(client)
           .forEach(open -> reservations.put(open.getContent().sequence(), open));
@@ -79,12 +92,7 @@ final class TransferCancelCommand extends SubmissionCommand {
                       Objects.requireNonNullElseGet(
                           reservations.get(sequence), () -> client.cancel(sequence)))
               .toList();
-      List<Submission> named =
-          cancelsAll
-              ? Reservations.selectOrders(client.listSubmissionsHeldAtOpen()).stream()
-                  .map(submission -> cancelSubmission(client, submission))
-                  .toList()
-              : idempotencyKeys.stream().map(key -> cancelKey(client, key)).toList();
+      List<Submission> named = idempotencyKeys.stream().map(key -> cancelKey(client, key)).toList();
       List<Submission> submissions =
           Stream.concat(numbered.reversed().stream(), named.stream()).distinct().toList();
       if (count != 1) {
@@ -93,6 +101,20 @@ final class TransferCancelCommand extends SubmissionCommand {
       checkReturnHolder(client, submissions.getFirst());
       return awaitResult(runtime, client, submissions.getFirst(), SubmissionResult.Kind.CANCELLED);
     }
+  }
+
+  private int cancelAllTransfers(GatewayClient client, UndecidedReturns undecidedReturns)
+      throws IOException, InterruptedException {
+    List<Submission> submissions = new ArrayList<>();
+    for (Submission submission : Reservations.selectOrders(client.listSubmissionsHeldAtOpen())) {
+      submissions.add(cancelSubmission(client, submission));
+    }
+    submissions.addAll(undecidedReturns.cancelReturns());
+    int exitCode = awaitResults(client, submissions);
+    if (exitCode != ExitCodes.UNAVAILABLE) {
+      undecidedReturns.removeDecidedKeys(undecidedReturns.readKeys());
+    }
+    return exitCode;
   }
 
   private Submission cancelKey(GatewayClient client, String idempotencyKey) {

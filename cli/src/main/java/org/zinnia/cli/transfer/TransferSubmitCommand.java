@@ -20,6 +20,7 @@ import org.zinnia.cli.payment.PaymentRun;
 import org.zinnia.cli.payment.PaymentSummary;
 import org.zinnia.cli.payment.ReferenceCheck;
 import org.zinnia.cli.payment.Reservations;
+import org.zinnia.cli.payment.UndecidedReturns;
 import org.zinnia.client.ClientRuntime;
 import org.zinnia.client.GatewayClient;
 import org.zinnia.client.QueryClient;
@@ -234,6 +235,9 @@ final class TransferSubmitCommand extends SubmissionCommand {
       if (message == null) {
         checkStatedReferences(client, content.payments());
       }
+      UndecidedReturns undecidedReturns = createUndecidedReturns(client);
+      List<String> keys = content.payments().stream().map(Payment::idempotencyKey).toList();
+      undecidedReturns.addKeys(keys);
       PaymentRun run =
           new PaymentRun(
               client,
@@ -272,6 +276,7 @@ final class TransferSubmitCommand extends SubmissionCommand {
                 .formatted(client.getStatus().lastError()));
         return ExitCodes.UNAVAILABLE;
       }
+      undecidedReturns.removeDecidedKeys(keys);
       return results.stream().allMatch(row -> row.getOutcome() == SubmissionResult.Kind.APPLIED)
           ? ExitCodes.SUCCESS
           : ExitCodes.INVALID;
