@@ -7,6 +7,8 @@
 **Fix.** The command says that it did not set the limits, and why. Its hint asks for a repetition until the change is applied and final.
 
 **Rejected options.** Signing a higher version would undo the earlier change's values for every omitted option. Only a checkpoint proves those values; finding their receipt needs a scan of all later admin entries.
+Taking the version from such a saved receipt is unsafe too, even if the command states every option. Two saved changes on a losing branch would have a higher version than a later change on the winner, and the replay would replace that one's limits.
+A run of the ledger confirmed this for an attested change on the winner. With the checkpoint's version, an earlier command never outranks a later one. A safe fix needs a new operation that names the limits that it replaces.
 Without checkpoints, a gateway's limits therefore still change at most once. `gateway revoke` needs none.
 
 **Cost.** None.
