@@ -10,4 +10,4 @@
 
 **Cost.** One hash lookup for each stored receipt. The file still has one proof for each receipt.
 
-**Test.** `JournalHeapTest` checks the shared objects. The case with 250,000 receipts now reopens and finishes in 512 MiB.
+**Test.** `JournalHeapTest` checks the shared objects. The case with 250,000 receipts now reopens in 320 MiB, where its writer took 307 MiB.

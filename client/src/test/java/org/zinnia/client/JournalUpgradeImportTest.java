@@ -23,7 +23,7 @@ import org.zinnia.client.journal.Retention;
 import org.zinnia.protocol.entry.Operation;
 import org.zinnia.testing.ExpectedFailure;
 
-/** Cancels, and transfers without a reference, below the highest number of a converted journal. */
+/** Other journals' entries below the highest number of a converted journal. */
 class JournalUpgradeImportTest {
   private static final Operation CANCEL = new Operation.Cancel();
 
@@ -152,6 +152,51 @@ class JournalUpgradeImportTest {
     }
   }
 
+  @Test
+  void importsSkippedSequencesAfterTwoConversions() throws IOException {
+    executeOperations(createOrder(1), createOrder(2), createOrder(3));
+    convertJournal(
+        2,
+        4,
+        createJournalEntry("order-3", 2, createOrder(3), true),
+        createJournalEntry("order-2", 3, createOrder(2), false));
+
+    for (int round = 0; round < 2; round++) {
+      try (var process = new SimulatedProcess(cluster)) {
+        var client = openClient(process, 0);
+        for (long amount = 1; amount <= 3; amount++) {
+          assertThat(submitOrder(process, client, "order-" + amount, createOrder(amount)))
+              .isEqualTo(amount - 1);
+        }
+      }
+    }
+    assertThat(cluster.chain.listPayments())
+        .containsExactly(createOrder(1), createOrder(2), createOrder(3));
+  }
+
+  @Test
+  void supersedesEntriesWithSequenceConflictsAfterTwoConversions() throws IOException {
+    executeOperations(createOrder(1), createOrder(2));
+    convertJournal(
+        2,
+        2,
+        createJournalEntry("order-3", 0, createOrder(3), true),
+        createJournalEntry("order-1", 1, createOrder(1), true));
+
+    for (int round = 0; round < 2; round++) {
+      try (var process = new SimulatedProcess(cluster)) {
+        var client = openClient(process, 0);
+        assertThat(submitOrder(process, client, "order-2", createOrder(2))).isOne();
+        assertThat(submitOrder(process, client, "order-1", createOrder(1))).isZero();
+        assertThatThrownBy(() -> client.cancel(0)).hasMessageContaining("nothing was cancelled");
+        var unpaid = client.findSubmissionByReference(createOrder(3).reference());
+        process.runUntil(unpaid::isDone);
+        assertThat(unpaid.join()).isNull();
+      }
+    }
+    assertThat(cluster.chain.listOperations()).containsExactly(createOrder(1), createOrder(2));
+  }
+
   private List<Operation.Transfer> submitAfterAnUnrecordedCancel() throws IOException {
     executeOperations(CANCEL, createTransfer(2));
     convertJournal(2, 2, createJournalEntry("paid", 1, createTransfer(2), true));
@@ -194,6 +239,12 @@ class JournalUpgradeImportTest {
   private static long submitOrder(
       SimulatedProcess process, GatewayClient client, String key, Operation operation) {
     return process.awaitFinal(client.submit(key, operation)).receipt().content().sequence();
+  }
+
+  /** Its reference is derived from its key, so it answers that key even if it may have expired. */
+  private static Operation.Transfer createOrder(long amount) {
+    return createReferencedTransfer(
+        amount, GatewayClient.deriveReference(MockChain.GATEWAY_ID, "order-" + amount));
   }
 
   private static Operation.Transfer createNilTransfer(long amount) {

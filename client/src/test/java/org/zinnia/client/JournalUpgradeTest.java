@@ -31,11 +31,10 @@ class JournalUpgradeTest {
   @RegisterExtension final MockCluster cluster = new MockCluster();
   @TempDir Path directory;
 
-  @ParameterizedTest
-  @ValueSource(ints = {1, 2})
-  void importsSkippedSequences(int formatVersion) throws IOException {
+  @Test
+  void importsSkippedSequences() throws IOException {
     executeTransfers(1, 2, 3);
-    convertJournal(formatVersion, createEntry(2, 3, 0), createEntry(3, 2, JournalEntry.NOT_FINAL));
+    convertJournal(1, createEntry(2, 3, 0), createEntry(3, 2, JournalEntry.NOT_FINAL));
 
     for (int round = 0; round < 2; round++) {
       try (var process = new SimulatedProcess(cluster)) {
@@ -49,11 +48,10 @@ class JournalUpgradeTest {
         .containsOnlyOnce(createTransfer(1), createTransfer(2), createTransfer(3));
   }
 
-  @ParameterizedTest
-  @ValueSource(ints = {1, 2})
-  void supersedesEntriesWithSequenceConflicts(int formatVersion) throws IOException {
+  @Test
+  void supersedesEntriesWithSequenceConflicts() throws IOException {
     executeTransfers(1, 2);
-    convertJournal(formatVersion, createEntry(0, 3, 0), createEntry(1, 1, 0));
+    convertJournal(1, createEntry(0, 3, 0), createEntry(1, 1, 0));
 
     for (int round = 0; round < 2; round++) {
       try (var process = new SimulatedProcess(cluster)) {
@@ -133,7 +131,7 @@ class JournalUpgradeTest {
     LegacyJournalWriter.writeJournal(
         directory,
         chainId,
-        2,
+        1,
         List.of(createEntry(0, 1, 0), createEntry(1, 2, 0), createEntry(2, 3, 0)));
     ClientJournal.open(directory, chainId, MockChain.GATEWAY_ID, new Retention(Duration.ZERO, 1))
         .close();
@@ -217,7 +215,7 @@ class JournalUpgradeTest {
   @Test
   void resumesAnInterruptedComparison() throws IOException {
     executeTransfers(1, 2, 3);
-    convertJournal(2, createEntry(2, 3, 0));
+    convertJournal(1, createEntry(2, 3, 0));
     try (var journal = openJournal()) {
       journal.markSequencesVerified(2);
     }
@@ -256,6 +254,14 @@ class JournalUpgradeTest {
   @ExpectedFailure("payments while the receipt of sequence number 0 is unavailable")
   void paysWithoutAnOldReceiptWithAConvertedJournal() throws IOException {
     convertJournal(2, createEntry(0, 1, 0));
+
+    assertPaymentWithoutOldReceipt();
+  }
+
+  @Test
+  void paysWithoutAnOldReceiptIfTheSecondFormatWasNeverCompacted() throws IOException {
+    LegacyJournalWriter.writeJournal(
+        directory, cluster.chain.getHistory().getChainId(), 2, 0, List.of(createEntry(0, 1, 0)));
 
     assertPaymentWithoutOldReceipt();
   }

@@ -83,7 +83,8 @@ public final class ClientJournal implements AutoCloseable {
     receiptStore = new ReceiptStore(directory);
     try {
       boolean isCurrentFormat = file.loadEntries(new Loader());
-      if (!isCurrentFormat) {
+      // A conversion to format 2 is a compaction, so without one it has no number of format 1.
+      if (!isCurrentFormat && (isFromFirstFormat || expiredEndSequence > 0)) {
         unverifiedEndSequence = knownSequence;
       }
       if (!isCurrentFormat || !getRetention().equals(storedRetention)) {

@@ -20,7 +20,9 @@ public final class LegacyJournalWriter {
   public static void writeJournal(
       Path directory, Digest chainId, int formatVersion, List<JournalEntry> entries)
       throws IOException {
-    writeJournal(directory, chainId, formatVersion, 0, entries);
+    // A conversion to format 2 is a compaction.
+    long compactionSequence = formatVersion == 1 ? 0 : entries.getLast().content().sequence() + 1;
+    writeJournal(directory, chainId, formatVersion, compactionSequence, entries);
   }
 
   /** {@code compactionSequence} is the next sequence number at the journal's last compaction. */
