@@ -11,4 +11,6 @@ Listing a branch from it: the commit certificates of a listed block are not exam
 
 **Cost.** Only the replicas that get the receipt are marked, and not one whose backfill has yet to reach its height. Retired keys can mark a list in this way too, as with an invented commit certificate.
 
+[A later fix](final-receipt-marks-one-replica.md) marks the other replicas too.
+
 **Tests.** `LaterEpochProofTest.marksTheIncidentOfALostBranchThatOnlyAFinalReceiptShows`, `MissedBranchTest.namesTheBranchOfAFinalReceiptInTheBundle`, `RetiredKeyTest.storesAPresentedCheckpointCertificateWithoutNamingItInAStatus`.

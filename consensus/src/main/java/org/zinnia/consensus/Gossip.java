@@ -50,6 +50,7 @@ final class Gossip {
   void runTimers() {
     if (context.getEpoch() > 0 && decisionTimer.tryRestart(context.getTimeMillis())) {
       context.getPeers().broadcast(createDecisionList());
+      parts.displacedConfirmations.broadcastCertificate();
     }
     boolean isStatusDue = statusTimer.tryRestart(context.getTimeMillis());
     if (isStatusDue) {

@@ -5,6 +5,7 @@ import org.zinnia.consensus.context.Peer;
 import org.zinnia.consensus.context.ReplicaContext;
 import org.zinnia.consensus.message.GossipMessage;
 import org.zinnia.consensus.recovery.EpochChange;
+import org.zinnia.protocol.chain.Certificate;
 import org.zinnia.protocol.epoch.CommitteeChange;
 import org.zinnia.protocol.epoch.EpochRecord;
 import org.zinnia.protocol.epoch.Report;
@@ -61,6 +62,8 @@ final class GossipRouter {
       case GossipMessage.ReadIndexResponse response -> parts.readIndex.onResponse(peer, response);
       case GossipMessage.CitationRequest request -> parts.citations.onRequest(peer, request);
       case GossipMessage.CitationResponse response -> parts.citations.onResponse(peer, response);
+      case GossipMessage.DisplacedConfirmation(Certificate certificate) ->
+          parts.displacedConfirmations.onCertificate(peer, certificate);
       case GossipMessage.DecisionList decisions -> gossip.compareDecisions(peer, decisions);
       case GossipMessage.CommitteeChangeMessage(CommitteeChange change) ->
           runInEpoch(change.epoch(), () -> parts.governance.addChange(change));

@@ -21,6 +21,7 @@ import org.zinnia.consensus.evidence.UnreachedCertificates;
 import org.zinnia.consensus.finality.Checkpointer;
 import org.zinnia.consensus.finality.Finalizer;
 import org.zinnia.consensus.recovery.DisplacedCommits;
+import org.zinnia.consensus.recovery.DisplacedConfirmations;
 import org.zinnia.consensus.recovery.EpochChange;
 import org.zinnia.consensus.recovery.Governance;
 import org.zinnia.consensus.rejoin.FrozenSeats;
@@ -60,6 +61,7 @@ final class ReplicaParts {
   final Finalizer finalizer;
   final ForkDetector detector;
   final DisplacedCommits displacedCommits;
+  final DisplacedConfirmations displacedConfirmations;
   final RetainedCommits retainedCommits;
   final PresentedCommits presentedCommits;
   final UnreachedCertificates unreachedCertificates;
@@ -114,6 +116,7 @@ final class ReplicaParts {
             changes::reportHeadChange,
             detector::examineCertificate);
     displacedCommits = new DisplacedCommits(context, committer, fetcher);
+    displacedConfirmations = new DisplacedConfirmations(context, committer);
     retainedCommits =
         new RetainedCommits(
             context, committer, fetcher, detector, displacedCommits::pollCertificate);

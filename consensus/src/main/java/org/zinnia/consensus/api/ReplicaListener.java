@@ -22,9 +22,15 @@ public interface ReplicaListener {
    * {@code certificate} commits blocks of a closed epoch that are displaced. The call repeats while
    * they are missing, and comes once more when they are stored. Those that the host adds to the
    * late certificates' document are gossiped. A CONFIRM certificate is reported once, also in its
-   * own epoch, and is not gossiped.
+   * own epoch.
    */
   default void onDisplacedCommit(Certificate certificate) {}
+
+  /**
+   * A peer has gossiped this verified CONFIRM certificate of a closed epoch's displaced block. The
+   * call repeats as long as a peer stores it.
+   */
+  default void onDisplacedConfirmation(Certificate certificate) {}
 
   /** The epochs, certificates, proofs or state that reads are served from have changed. */
   default void onHeadChanged(ChainHead head) {}

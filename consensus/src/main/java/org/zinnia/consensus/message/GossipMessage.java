@@ -38,7 +38,11 @@ public sealed interface GossipMessage extends Message {
             43, ReadIndexRequest.class, reader -> new ReadIndexRequest(reader.readLong())),
         new MessageType(44, ReadIndexResponse.class, ReadIndexResponse::read),
         new MessageType(45, CitationRequest.class, CitationRequest::read),
-        new MessageType(46, CitationResponse.class, CitationResponse::read));
+        new MessageType(46, CitationResponse.class, CitationResponse::read),
+        new MessageType(
+            47,
+            DisplacedConfirmation.class,
+            reader -> new DisplacedConfirmation(Certificate.read(reader))));
   }
 
   /**
@@ -219,6 +223,14 @@ public sealed interface GossipMessage extends Message {
     @Override
     public void write(ByteWriter writer) {
       writer.writeInt(epoch).writeInt(bank).writeList(certificates);
+    }
+  }
+
+  /** A CONFIRM certificate of a closed epoch whose block is not in the sender's history. */
+  record DisplacedConfirmation(Certificate certificate) implements GossipMessage {
+    @Override
+    public void write(ByteWriter writer) {
+      writer.write(certificate);
     }
   }
 

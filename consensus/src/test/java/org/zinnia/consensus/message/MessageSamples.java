@@ -95,6 +95,7 @@ final class MessageSamples {
             List.of(new FreezeNotice(1, vote.signature())),
             List.of(decision.reports().getFirst()),
             List.of(certificate)),
+        new GossipMessage.DisplacedConfirmation(certificate),
         new GossipMessage.CitationRequest(2, 1),
         new GossipMessage.CitationResponse(2, 3, List.of(certificate)));
   }

@@ -123,6 +123,17 @@ public final class BranchRegistry {
                     && unstoredCertificates.add(certificate));
   }
 
+  /**
+   * Stores a peer's verified CONFIRM certificate, unless its epoch is already marked as incomplete.
+   * Otherwise replicas with full documents would evict and store each other's certificates forever.
+   */
+  void addGossipedConfirmation(ChainHead head, Certificate certificate) {
+    if (chain.createReader(head).isReconciled()
+        && listBranches(head).describeMissingBranches(certificate.statement().epoch()) == null) {
+      addCertificate(head, certificate, LateCertificates.ANONYMOUS);
+    }
+  }
+
   /** Returns and forgets the certificates whose write a reload of the replica has dropped. */
   List<Certificate> takeUnstoredCertificates() {
     List<Certificate> certificates = List.copyOf(unstoredCertificates);

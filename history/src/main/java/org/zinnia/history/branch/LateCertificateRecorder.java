@@ -35,6 +35,12 @@ public final class LateCertificateRecorder implements ReplicaListener {
   }
 
   @Override
+  public void onDisplacedConfirmation(Certificate certificate) {
+    ChainHead head = lastHead;
+    executor.execute(() -> branches.addGossipedConfirmation(head, certificate));
+  }
+
+  @Override
   public void onDisplacedCommit(Certificate certificate) {
     ChainHead head = lastHead;
     executor.execute(() -> branches.addCertificate(head, certificate, LateCertificates.ANONYMOUS));

@@ -106,6 +106,11 @@ final class ReplicaEvents implements ReplicaListener {
   }
 
   @Override
+  public void onDisplacedConfirmation(Certificate certificate) {
+    notifyListeners(listener -> listener.onDisplacedConfirmation(certificate));
+  }
+
+  @Override
   public void onDisplacedCommit(Certificate certificate) {
     notifyListeners(listener -> listener.onDisplacedCommit(certificate));
   }

@@ -267,6 +267,11 @@ final class SimulatedReplica implements Environment, ReplicaListener {
   }
 
   @Override
+  public void onDisplacedConfirmation(Certificate certificate) {
+    lateCertificates.onDisplacedConfirmation(certificate);
+  }
+
+  @Override
   public void onDisplacedCommit(Certificate certificate) {
     lateCertificates.onDisplacedCommit(certificate);
   }

@@ -14,6 +14,7 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 import org.zinnia.consensus.api.LateCertificates;
 import org.zinnia.consensus.api.ReplicaState;
+import org.zinnia.consensus.message.GossipMessage;
 import org.zinnia.consensus.message.Message;
 import org.zinnia.consensus.message.SyncMessage;
 import org.zinnia.consensus.sync.SignatureGap;
@@ -32,7 +33,6 @@ import org.zinnia.simulator.Simulation;
 import org.zinnia.simulator.world.Host;
 import org.zinnia.simulator.world.MemoryDisk;
 import org.zinnia.simulator.world.Trace;
-import org.zinnia.testing.ExpectedFailure;
 
 /** Every honest seat has a new key, and one malicious seat holds all keys of closed epoch 0. */
 class RetiredKeyTest {
@@ -129,7 +129,6 @@ class RetiredKeyTest {
   }
 
   @Test
-  @ExpectedFailure("missing certificates of replica 1")
   void marksTheListsOfAnotherReplicaAfterACheckpointCertificateIsPresented() {
     BlockId id = attacker.inventDisplacedBlock().getHeader().computeId();
     Certificate confirmed =
@@ -145,6 +144,69 @@ class RetiredKeyTest {
           .as("missing certificates of replica %d", bank)
           .containsExactly(confirmed);
     }
+  }
+
+  @Test
+  void marksTheListsOfAReplacedDiskAfterACheckpointCertificateIsPresented() {
+    Certificate confirmed = signConfirmation(HONEST, new BlockId(1, Digest.ZERO));
+    script.getHost(1).crashReplica();
+    script.getHost(0).getBranches().presentCertificate(script.getHead(0), confirmed, 2);
+    simulation.runFor(5_000);
+    script.getHost(0).crashReplica();
+
+    script.restartWithDisk(1, new MemoryDisk(script.getHost(1).getDisk().getSignerState()));
+    simulation.runFor(30_000);
+
+    assertThat(listMissingCertificates(1)).containsExactly(confirmed);
+  }
+
+  @Test
+  void ignoresAGossipedConfirmationOfACommittedBlockOrWithTooFewSigners() {
+    BlockId committedId = script.getDecision(0).winner().computeId();
+    for (Certificate certificate :
+        List.of(
+            signConfirmation(HONEST, committedId),
+            signConfirmation(BankSet.of(SENDER), new BlockId(1, Digest.ZERO)))) {
+      script.injectMessage(SENDER, HONEST, new GossipMessage.DisplacedConfirmation(certificate));
+      simulation.runFor(2_000);
+
+      assertThat(LateCertificates.load(script.getHost(0).getDisk()::getDocument))
+          .doesNotContain(certificate);
+    }
+  }
+
+  @Test
+  void storesOneGossipedConfirmationOfAnEpochUntilABranchCoversIt() {
+    FullBlock block = attacker.inventDisplacedBlock();
+    BlockId id = block.getHeader().computeId();
+    Certificate first = signConfirmation(HONEST, id);
+    Certificate second = signConfirmation(HONEST, new BlockId(1, Digest.ZERO));
+    Host host = script.getHost(0);
+    for (Certificate certificate : List.of(first, second)) {
+      host.getBranches().presentCertificate(script.getHead(0), certificate, 2);
+      simulation.runFor(5_000);
+    }
+    assertThat(listMissingCertificates(1)).containsExactly(first);
+
+    host.getDisk().putBlock(id, block);
+    host.getBranches()
+        .presentCertificate(script.getHead(0), attacker.signCommit(block.getHeader()), 2);
+    simulation.runFor(30_000);
+
+    assertThat(listMissingCertificates(1)).containsExactly(second);
+  }
+
+  private Certificate signConfirmation(BankSet signers, BlockId id) {
+    return simulation.signCertificate(
+        signers, Statement.forAttestation(0, id, Digest.ZERO).withKind(StatementKind.CONFIRM));
+  }
+
+  private List<Certificate> listMissingCertificates(int bank) {
+    return script
+        .getHost(bank)
+        .getBranches()
+        .listBranches(script.getHead(bank))
+        .missingLateCertificates();
   }
 
   @Test
