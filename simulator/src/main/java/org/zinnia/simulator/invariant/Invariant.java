@@ -80,7 +80,10 @@ public enum Invariant {
    * signature.
    */
   RESET_TAKES_NO_SEAT(Invariant::getSupermajorityBound),
-  /** A replay reads the divergent suffix, and one committed block for each displaced rejection. */
+  /**
+   * A replay reads the divergent suffix, and one committed block for each displaced rejection and
+   * for each number of a displaced claim that both branches have used.
+   */
   REPLAY_COST_IS_BOUNDED(Invariant::getSupermajorityBound),
   /** A payer who follows the documentation pays no order twice. */
   NOTHING_IS_PAID_TWICE(Invariant::getSupermajorityBound),

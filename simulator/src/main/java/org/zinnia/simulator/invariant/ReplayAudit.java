@@ -18,6 +18,7 @@ import org.zinnia.protocol.block.FullBlock;
 import org.zinnia.protocol.chain.BlockHeader;
 import org.zinnia.protocol.chain.BlockId;
 import org.zinnia.protocol.committee.Committee;
+import org.zinnia.protocol.entry.Claims;
 import org.zinnia.protocol.entry.EntryContent;
 import org.zinnia.protocol.entry.GatewayLimits;
 import org.zinnia.protocol.entry.Ids;
@@ -145,7 +146,7 @@ final class ReplayAudit implements BlockSource {
   /** A replay that waits for an earlier one cannot use the index of entries. */
   private long computeReadLimit(EpochRecord record) {
     Decision decision = record.decision();
-    long limit = 0;
+    long limit = computeCopyReadLimit(decision);
     for (DisplacedSegment segment : decision.displaced()) {
       long winnerHeight = decision.winner().height();
       limit +=
@@ -174,6 +175,39 @@ final class ReplayAudit implements BlockSource {
               : 0;
     }
     return limit;
+  }
+
+  /**
+   * Allows one read of each block of the winner that has the number of a displaced entry which a
+   * displaced claim covers. A replay that waits for an earlier one scans the winner once more.
+   */
+  private long computeCopyReadLimit(Decision decision) {
+    List<Result> displaced =
+        decision.displaced().stream().flatMap(segment -> listResults(segment).stream()).toList();
+    Map<Integer, Long> firstSequences = new HashMap<>();
+    for (Result result : displaced) {
+      if (result.outcome == Outcome.APPLIED
+          && result.content.operation() instanceof Operation.Claim claim) {
+        firstSequences.merge(result.content.gatewayId(), claim.firstSequence(), Math::min);
+      }
+    }
+    long blockCount =
+        displaced.stream()
+            .map(ReplayAudit::getId)
+            .filter(
+                id ->
+                    id.sequence >= firstSequences.getOrDefault(id.gatewayId, Long.MAX_VALUE)
+                        && id.sequence < Claims.FIRST_SEQUENCE)
+            .flatMap(id -> Stream.ofNullable(results.get(id)))
+            .map(copy -> copy.header.height())
+            .distinct()
+            .count();
+    if (firstSequences.isEmpty() || !ledger.isReplaying()) {
+      return blockCount;
+    }
+    long forkHeight =
+        decision.displaced().stream().mapToLong(DisplacedSegment::forkHeight).min().orElseThrow();
+    return blockCount + decision.winner().height() - forkHeight;
   }
 
   private void checkSavedEntries(EpochRecord record) {
