@@ -12,6 +12,6 @@ The new disk fetched the block that this seat really cited, but did not store it
 **Rejected, by reasoning.** Dropping the certificates that the chain cannot place yet would drop correct citations too.
 
 **Cost.** One more pass over each seat's lists after a backfill.
-A faulty seat can still fill a list if the epoch has 64 prepared blocks that are not committed at the receiver during the last pass.
+[A later fix](uncommitted-blocks-fill-a-citation-list.md) covers a list of 64 prepared blocks that are not committed.
 
 **Test.** `AbandonedBlockTest.storesARelayedCitationAfterAFaultySeatHasRelayedAFullList`.

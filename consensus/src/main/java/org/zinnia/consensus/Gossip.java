@@ -61,6 +61,7 @@ final class Gossip {
         && epochs.getMain().isChainReady()) {
       parts.abandonedBlocks.runTimers();
       if (isStatusDue) {
+        parts.abandonedBlocks.broadcastNotice();
         parts.citations.sendRequests();
       }
     }

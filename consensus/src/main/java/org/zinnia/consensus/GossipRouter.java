@@ -3,6 +3,7 @@ package org.zinnia.consensus;
 import java.util.function.Consumer;
 import org.zinnia.consensus.context.Peer;
 import org.zinnia.consensus.context.ReplicaContext;
+import org.zinnia.consensus.message.CitationNotice;
 import org.zinnia.consensus.message.GossipMessage;
 import org.zinnia.consensus.recovery.EpochChange;
 import org.zinnia.protocol.chain.Certificate;
@@ -62,6 +63,8 @@ final class GossipRouter {
       case GossipMessage.ReadIndexResponse response -> parts.readIndex.onResponse(peer, response);
       case GossipMessage.CitationRequest request -> parts.citations.onRequest(peer, request);
       case GossipMessage.CitationResponse response -> parts.citations.onResponse(peer, response);
+      case GossipMessage.CitationNoticeMessage(CitationNotice notice) ->
+          parts.abandonedBlocks.addNotice(notice);
       case GossipMessage.DisplacedConfirmation(Certificate certificate) ->
           parts.displacedConfirmations.onCertificate(peer, certificate);
       case GossipMessage.DecisionList decisions -> gossip.compareDecisions(peer, decisions);

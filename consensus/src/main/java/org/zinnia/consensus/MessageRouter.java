@@ -64,10 +64,12 @@ final class MessageRouter {
               peer, message, Budget.CERTIFICATES, 1 + report.body().getCertificates().size());
       case GossipMessage.RelayResponse response ->
           context.admitWork(peer, message, Budget.CERTIFICATES, response.countChecks());
-      case GossipMessage.CommitteeChangeMessage _ ->
+      case GossipMessage.CommitteeChangeMessage _, GossipMessage.CitationNoticeMessage _ ->
           context.admitWork(peer, message, Budget.CERTIFICATES, 1);
       case GossipMessage.CitationResponse response -> {
-        long checkCount = certificates.countCitationChecks(response.certificates());
+        long checkCount =
+            certificates.countCitationChecks(response.certificates())
+                + (response.notice() == null ? 0 : 1);
         yield checkCount == 0 || context.admitWork(peer, message, Budget.CERTIFICATES, checkCount);
       }
       case GossipMessage.Status status ->

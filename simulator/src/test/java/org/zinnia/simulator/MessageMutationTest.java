@@ -12,24 +12,30 @@ import java.util.SplittableRandom;
 import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.Test;
 import org.zinnia.consensus.api.ReplicaConfig;
+import org.zinnia.consensus.message.CitationNotice;
 import org.zinnia.consensus.message.DisseminationMessage;
 import org.zinnia.consensus.message.GossipMessage;
 import org.zinnia.consensus.message.Message;
 import org.zinnia.consensus.message.MessageCodec;
 import org.zinnia.consensus.message.OrderingMessage;
 import org.zinnia.consensus.message.SyncMessage;
+import org.zinnia.protocol.chain.BlockId;
+import org.zinnia.protocol.chain.Certificate;
+import org.zinnia.protocol.chain.Rank;
 import org.zinnia.protocol.chain.Statement;
 import org.zinnia.protocol.chain.StatementKind;
 import org.zinnia.protocol.chain.Vote;
 import org.zinnia.protocol.codec.ByteWriter;
 import org.zinnia.protocol.codec.InvalidDataException;
 import org.zinnia.protocol.committee.BankSet;
+import org.zinnia.protocol.hash.Digest;
 import org.zinnia.simulator.adversary.AdversaryCommand;
 import org.zinnia.simulator.adversary.ForkMode;
 import org.zinnia.simulator.world.ClusterOptions;
 import org.zinnia.simulator.world.Host;
 import org.zinnia.simulator.world.MemoryDisk;
 import org.zinnia.simulator.world.MessageFilter.Verdict;
+import org.zinnia.simulator.world.SimulatedConsortium;
 
 /** Delivers mutated and replayed messages during a fork, a recovery and a snapshot download. */
 class MessageMutationTest {
@@ -103,7 +109,31 @@ class MessageMutationTest {
         .getGovernanceDriver()
         .submitWaiver(epoch, simulation.getStatus(0).committee().getBanks());
     simulation.runFor(8_000);
+    sendRareGossip(simulation);
     return simulation.getMonitor().getEpochChangeCount() > 0;
+  }
+
+  /** These messages need an abandoned block or a displaced final receipt, which few runs have. */
+  private static void sendRareGossip(Simulation simulation) {
+    var id = new BlockId(1, Digest.ZERO);
+    Certificate confirmed =
+        simulation.signCertificate(
+            BankSet.of(0, 1, 2, 3, 4, 5),
+            Statement.forAttestation(0, id, Digest.ZERO).withKind(StatementKind.CONFIRM));
+    var body =
+        new CitationNotice.Body(
+            simulation.getStatus(1).epoch(), 0, new Rank(1 << 20, 1), List.of(id));
+    var notice = new CitationNotice(body, SimulatedConsortium.getReplicaKey(0).sign(body.encode()));
+    for (Message message :
+        List.of(
+            new GossipMessage.DisplacedConfirmation(confirmed),
+            new GossipMessage.CitationNoticeMessage(notice))) {
+      simulation
+          .getNetwork()
+          .sendMessage(
+              simulation.getHost(0), List.of(simulation.getHost(1).getTransportKey()), message);
+    }
+    simulation.runFor(2_000);
   }
 
   private void addMutationFilter(

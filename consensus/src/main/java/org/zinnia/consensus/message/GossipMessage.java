@@ -1,6 +1,7 @@
 package org.zinnia.consensus.message;
 
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 import org.zinnia.protocol.chain.Certificate;
 import org.zinnia.protocol.chain.Vote;
 import org.zinnia.protocol.codec.ByteReader;
@@ -42,7 +43,11 @@ public sealed interface GossipMessage extends Message {
         new MessageType(
             47,
             DisplacedConfirmation.class,
-            reader -> new DisplacedConfirmation(Certificate.read(reader))));
+            reader -> new DisplacedConfirmation(Certificate.read(reader))),
+        new MessageType(
+            48,
+            CitationNoticeMessage.class,
+            reader -> new CitationNoticeMessage(CitationNotice.read(reader))));
   }
 
   /**
@@ -210,19 +215,30 @@ public sealed interface GossipMessage extends Message {
 
   /**
    * The prepare certificates that {@code bank} cites. None means that no bank from it on cites any.
+   *
+   * @param notice the newest one of {@code bank} that the sender holds
    */
-  record CitationResponse(int epoch, int bank, List<Certificate> certificates)
+  record CitationResponse(
+      int epoch, int bank, List<Certificate> certificates, @Nullable CitationNotice notice)
       implements GossipMessage {
     static CitationResponse read(ByteReader reader) {
       return new CitationResponse(
           reader.readEpoch(),
           reader.readInt("bank", Ids.MAXIMUM_BANK_COUNT),
-          reader.readList("certificates", Report.Body.MAXIMUM_BRANCH_COUNT, Certificate::read));
+          reader.readList("certificates", Report.Body.MAXIMUM_BRANCH_COUNT, Certificate::read),
+          reader.readOptional(CitationNotice::read));
     }
 
     @Override
     public void write(ByteWriter writer) {
-      writer.writeInt(epoch).writeInt(bank).writeList(certificates);
+      writer.writeInt(epoch).writeInt(bank).writeList(certificates).writeOptional(notice);
+    }
+  }
+
+  record CitationNoticeMessage(CitationNotice notice) implements GossipMessage {
+    @Override
+    public void write(ByteWriter writer) {
+      writer.write(notice);
     }
   }
 

@@ -9,6 +9,7 @@ import java.util.function.Consumer;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import org.zinnia.consensus.api.Environment;
+import org.zinnia.consensus.message.CitationNotice;
 import org.zinnia.consensus.message.FreezeNotice;
 import org.zinnia.protocol.chain.BlockHeader;
 import org.zinnia.protocol.chain.BlockId;
@@ -287,6 +288,18 @@ public final class Signer {
     SigningKey key = Objects.requireNonNull(activeKeys.get(Instance.EPOCH_CHANGE));
     byte[] message = FreezeNotice.createSignedBytes(chainId, epoch, state.decisionHash());
     durableQueue.enqueueSigning(() -> new FreezeNotice(seat, key.sign(message)), release);
+    return new SignResult.Signed();
+  }
+
+  /** Signs the list of the abandoned blocks that this seat cites. */
+  public SignResult signCitationNotice(CitationNotice.Body body, Consumer<CitationNotice> release) {
+    SigningRule violated = findViolation(body.epoch(), Instance.MAIN);
+    if (violated != null) {
+      return new SignResult.Refused(violated);
+    }
+    SigningKey key = Objects.requireNonNull(activeKeys.get(Instance.MAIN));
+    byte[] message = body.createSignedBytes(chainId, state.decisionHash());
+    durableQueue.enqueueSigning(() -> new CitationNotice(body, key.sign(message)), release);
     return new SignResult.Signed();
   }
 

@@ -12,12 +12,16 @@ import org.zinnia.consensus.api.Branch;
 import org.zinnia.consensus.context.BoundedMap;
 import org.zinnia.consensus.context.IntervalTimer;
 import org.zinnia.consensus.context.ReplicaContext;
+import org.zinnia.consensus.message.CitationNotice;
+import org.zinnia.consensus.message.GossipMessage;
 import org.zinnia.consensus.signer.Signer;
 import org.zinnia.protocol.chain.BlockId;
 import org.zinnia.protocol.chain.Certificate;
 import org.zinnia.protocol.chain.Instance;
+import org.zinnia.protocol.chain.Rank;
 import org.zinnia.protocol.chain.Statement;
 import org.zinnia.protocol.chain.StatementKind;
+import org.zinnia.protocol.codec.InvalidDataException;
 import org.zinnia.protocol.committee.BankSet;
 import org.zinnia.protocol.entry.Ids;
 import org.zinnia.protocol.epoch.Report;
@@ -55,6 +59,7 @@ public final class AbandonedBlockFetcher {
 
   private final Set<BlockId> storedIds = BoundedMap.createSet(MAXIMUM_BLOCK_COUNT);
   private int rotation;
+  private boolean isSigningNotice;
   private boolean areStoredCitationsQueued;
 
   public AbandonedBlockFetcher(ReplicaContext context, Signer signer, BlockFetcher fetcher) {
@@ -87,6 +92,51 @@ public final class AbandonedBlockFetcher {
     return certificates.isEmpty()
         ? null
         : certificates.get(Math.floorMod(rotation++, certificates.size()));
+  }
+
+  /** Sends this seat's notice if it cites any block, after signing it if a block is new. */
+  public void broadcastNotice() {
+    List<Certificate> cited = listOwnCertificates();
+    if (cited.isEmpty() || isSigningNotice) {
+      return;
+    }
+    var body =
+        new CitationNotice.Body(
+            context.getEpoch(),
+            context.getPeers().getOwnBank(),
+            cited.stream().map(Certificate::getRank).reduce(Rank.ZERO, Rank::max),
+            cited.stream().map(Certificate::getBlockId).toList());
+    CitationNotice notice = findNotice(body.bank());
+    if (citations.isNewerNotice(body)) {
+      isSigningNotice = signer.signCitationNotice(body, this::onNoticeSigned).isSigned();
+    } else if (notice != null) {
+      context.getPeers().broadcast(new GossipMessage.CitationNoticeMessage(notice));
+    }
+  }
+
+  /** Takes an unverified notice from its seat or from a relay. */
+  public void addNotice(CitationNotice notice) {
+    CitationNotice.Body body = notice.body();
+    if (citations.isNewerNotice(body)) {
+      byte[] message =
+          body.createSignedBytes(
+              context.getHistory().getChainId(), context.getDecisionHash(body.epoch()));
+      InvalidDataException.require(
+          context
+              .getVerifier()
+              .signatureVerifier()
+              .verify(
+                  context.getCommittee().getKeys(body.bank()).getFirst(),
+                  message,
+                  notice.signature()),
+          "the citation notice of bank=%d has an invalid signature",
+          body.bank());
+      citations.addNotice(notice);
+    }
+  }
+
+  @Nullable CitationNotice findNotice(int bank) {
+    return citations.findNotice(bank);
   }
 
   /** Returns the certificates of the uncommitted blocks that {@code bank} is known to cite. */
@@ -143,6 +193,12 @@ public final class AbandonedBlockFetcher {
       }
       pendingByBank.forEach(this::pollBlocks);
     }
+  }
+
+  private void onNoticeSigned(CitationNotice notice) {
+    isSigningNotice = false;
+    citations.addNotice(notice);
+    context.getPeers().broadcast(new GossipMessage.CitationNoticeMessage(notice));
   }
 
   /** The sender of a citation is not stored, so the citing seat's queue takes its block. */

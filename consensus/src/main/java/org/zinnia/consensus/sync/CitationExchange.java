@@ -6,6 +6,7 @@ import java.util.WeakHashMap;
 import org.zinnia.consensus.context.IntervalTimer;
 import org.zinnia.consensus.context.Peer;
 import org.zinnia.consensus.context.ReplicaContext;
+import org.zinnia.consensus.message.CitationNotice;
 import org.zinnia.consensus.message.GossipMessage;
 import org.zinnia.protocol.chain.Certificate;
 
@@ -75,12 +76,14 @@ public final class CitationExchange {
       return;
     }
     var response =
-        new GossipMessage.CitationResponse(request.epoch(), request.firstBank(), List.of());
+        new GossipMessage.CitationResponse(request.epoch(), request.firstBank(), List.of(), null);
     for (int bank :
         context.getCommittee().getBanks().filter(seat -> seat >= request.firstBank()).toArray()) {
       List<Certificate> certificates = blocks.listCitations(bank);
       if (!certificates.isEmpty()) {
-        response = new GossipMessage.CitationResponse(request.epoch(), bank, certificates);
+        response =
+            new GossipMessage.CitationResponse(
+                request.epoch(), bank, certificates, blocks.findNotice(bank));
         break;
       }
     }
@@ -97,6 +100,10 @@ public final class CitationExchange {
     }
     cursor.firstBank = response.certificates().isEmpty() ? COMPLETE : response.bank() + 1;
     cursor.retryTimer.expireInterval();
+    CitationNotice notice = response.notice();
+    if (notice != null) {
+      blocks.addNotice(notice);
+    }
     response
         .certificates()
         .forEach(cited -> blocks.addCitation(peer.getBank(), response.bank(), cited));

@@ -3,12 +3,14 @@ package org.zinnia.consensus.sync;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.SequencedMap;
 import java.util.TreeMap;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 import org.zinnia.consensus.api.StoredDocument;
 import org.zinnia.consensus.context.ReplicaContext;
+import org.zinnia.consensus.message.CitationNotice;
 import org.zinnia.protocol.chain.Certificate;
 import org.zinnia.protocol.chain.Statement;
 import org.zinnia.protocol.epoch.Report;
@@ -29,7 +31,12 @@ final class CitationStore {
     /** The least recently cited one is first. */
     final SequencedMap<Statement, Citation> citations = new LinkedHashMap<>();
 
+    @Nullable CitationNotice notice;
     int writeCount;
+
+    boolean isInNotice(Certificate certificate) {
+      return notice != null && notice.body().blockIds().contains(certificate.getBlockId());
+    }
   }
 
   private final ReplicaContext context;
@@ -48,6 +55,10 @@ final class CitationStore {
     for (int bank : context.getCommittee().getBanks().toArray()) {
       var seat = new SeatCitations();
       citationsByBank.put(bank, seat);
+      CitationNotice notice = getNoticeDocument(bank).loadValue(context.getStore());
+      if (notice != null && isNewerNotice(notice.body())) {
+        seat.notice = notice;
+      }
       for (int index = 0; index < Report.Body.MAXIMUM_BRANCH_COUNT; index++) {
         Certificate stored = getDocument(bank, index).loadValue(context.getStore());
         if (stored == null || stored.statement().epoch() != context.getEpoch()) {
@@ -76,10 +87,32 @@ final class CitationStore {
     return null;
   }
 
+  @Nullable CitationNotice findNotice(int bank) {
+    SeatCitations seat = citationsByBank.get(bank);
+    return seat == null ? null : seat.notice;
+  }
+
+  /** Returns whether {@code body} is of a seat of this epoch, and supersedes its stored notice. */
+  boolean isNewerNotice(CitationNotice.Body body) {
+    SeatCitations seat = citationsByBank.get(body.bank());
+    return seat != null
+        && body.epoch() == context.getEpoch()
+        && (seat.notice == null || seat.notice.body().highestRank().isBelow(body.highestRank()));
+  }
+
+  void addNotice(CitationNotice verified) {
+    int bank = verified.body().bank();
+    if (isNewerNotice(verified.body())) {
+      SeatCitations seat = Objects.requireNonNull(citationsByBank.get(bank));
+      seat.notice = verified;
+      saveDocument(seat, getNoticeDocument(bank), verified);
+    }
+  }
+
   /**
-   * @param isRelayed whether another seat than {@code bank} is the source. Such a certificate
-   *     evicts only that of a committed block, so a faulty relay cannot remove what {@code bank}
-   *     has cited.
+   * @param isRelayed whether another seat than {@code bank} is the source. Unless the notice of
+   *     {@code bank} names its block, such a certificate evicts only that of a committed block. So
+   *     a faulty relay can neither remove nor keep out what {@code bank} has cited.
    */
   void addCertificate(int bank, Certificate verified, boolean isRelayed) {
     SeatCitations seat = citationsByBank.get(bank);
@@ -87,35 +120,51 @@ final class CitationStore {
       return;
     }
     Citation citation = seat.citations.get(verified.statement());
-    boolean isFull = seat.citations.size() == Report.Body.MAXIMUM_BRANCH_COUNT;
-    if (isRelayed && (citation != null || (isFull && !moveCommittedFirst(seat)))) {
+    boolean isAuthenticated = !isRelayed || seat.isInNotice(verified);
+    if (citation != null && !isAuthenticated) {
       return;
     }
     if (citation == null) {
-      int slotIndex =
-          isFull ? seat.citations.pollFirstEntry().getValue().slotIndex : seat.citations.size();
-      citation = new Citation(slotIndex, verified);
-      if (seat.writeCount < MAXIMUM_WRITES_PER_SEAT) {
-        seat.writeCount++;
-        getDocument(bank, slotIndex).saveValue(context.getStore(), verified);
+      int slotIndex = seat.citations.size();
+      if (slotIndex == Report.Body.MAXIMUM_BRANCH_COUNT) {
+        Citation evicted = selectEvictedCitation(seat, isAuthenticated);
+        if (evicted == null) {
+          return;
+        }
+        seat.citations.remove(evicted.certificate.statement());
+        slotIndex = evicted.slotIndex;
       }
+      citation = new Citation(slotIndex, verified);
+      saveDocument(seat, getDocument(bank, slotIndex), verified);
     }
-    if (isRelayed) {
-      seat.citations.putFirst(verified.statement(), citation);
-    } else {
+    if (isAuthenticated) {
       seat.citations.putLast(verified.statement(), citation);
+    } else {
+      seat.citations.putFirst(verified.statement(), citation);
     }
   }
 
-  /** Makes a citation of a committed block the next to be evicted, or returns false. */
-  private boolean moveCommittedFirst(SeatCitations seat) {
+  /** Returns the citation that a new one replaces in a full list, or null if it replaces none. */
+  private @Nullable Citation selectEvictedCitation(SeatCitations seat, boolean isAuthenticated) {
+    Predicate<Certificate> isRetained = isAuthenticated ? seat::isInNotice : isCitable;
     for (Citation citation : seat.citations.values()) {
-      if (!isCitable.test(citation.certificate)) {
-        seat.citations.putFirst(citation.certificate.statement(), citation);
-        return true;
+      if (!isRetained.test(citation.certificate)) {
+        return citation;
       }
     }
-    return false;
+    return isAuthenticated ? seat.citations.firstEntry().getValue() : null;
+  }
+
+  private <T> void saveDocument(SeatCitations seat, StoredDocument<T> document, T value) {
+    if (seat.writeCount < MAXIMUM_WRITES_PER_SEAT) {
+      seat.writeCount++;
+      document.saveValue(context.getStore(), value);
+    }
+  }
+
+  private static StoredDocument<CitationNotice> getNoticeDocument(int bank) {
+    return StoredDocument.of("citation-notice-" + bank, CitationNotice::read)
+        .withVersion(FORMAT_VERSION);
   }
 
   private static StoredDocument<Certificate> getDocument(int bank, int slotIndex) {

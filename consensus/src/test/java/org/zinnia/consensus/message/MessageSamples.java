@@ -97,6 +97,14 @@ final class MessageSamples {
             List.of(certificate)),
         new GossipMessage.DisplacedConfirmation(certificate),
         new GossipMessage.CitationRequest(2, 1),
-        new GossipMessage.CitationResponse(2, 3, List.of(certificate)));
+        new GossipMessage.CitationResponse(
+            2, 3, List.of(certificate), createNotice(certificate, vote)),
+        new GossipMessage.CitationNoticeMessage(createNotice(certificate, vote)));
+  }
+
+  private static CitationNotice createNotice(Certificate cited, Vote vote) {
+    return new CitationNotice(
+        new CitationNotice.Body(2, 3, cited.getRank(), List.of(cited.getBlockId())),
+        vote.signature());
   }
 }

@@ -23,7 +23,8 @@ public enum Domain {
   CHAIN_MEMBER,
   ADMIN_KEY_RESET,
   FREEZE_NOTICE,
-  ADMIN_KEY_POSSESSION;
+  ADMIN_KEY_POSSESSION,
+  CITATION_NOTICE;
 
   public static final int FORMAT_VERSION = 1;
 

@@ -11,6 +11,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.function.Function;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.Test;
@@ -20,6 +21,7 @@ import org.junit.jupiter.params.provider.ValueSource;
 import org.zinnia.consensus.api.Branch;
 import org.zinnia.consensus.api.LateCertificates;
 import org.zinnia.consensus.api.ReplicaConfig;
+import org.zinnia.consensus.message.CitationNotice;
 import org.zinnia.consensus.message.GossipMessage;
 import org.zinnia.consensus.message.OrderingMessage;
 import org.zinnia.consensus.message.SyncMessage;
@@ -28,17 +30,22 @@ import org.zinnia.history.branch.DisplacedBranch;
 import org.zinnia.protocol.chain.BlockId;
 import org.zinnia.protocol.chain.Certificate;
 import org.zinnia.protocol.chain.Instance;
+import org.zinnia.protocol.chain.Rank;
 import org.zinnia.protocol.chain.Statement;
 import org.zinnia.protocol.chain.StatementKind;
 import org.zinnia.protocol.chain.Vote;
 import org.zinnia.protocol.codec.InvalidDataException;
 import org.zinnia.protocol.committee.BankSet;
+import org.zinnia.protocol.entry.Claims;
 import org.zinnia.protocol.entry.Disposition;
+import org.zinnia.protocol.entry.EntryContent;
+import org.zinnia.protocol.entry.Operation;
 import org.zinnia.protocol.entry.Outcome;
 import org.zinnia.protocol.epoch.DisplacedSegment;
 import org.zinnia.protocol.epoch.Report;
 import org.zinnia.protocol.evidence.Offense;
 import org.zinnia.protocol.evidence.Proof;
+import org.zinnia.protocol.hash.Digest;
 import org.zinnia.protocol.receipt.Receipt;
 import org.zinnia.protocol.receipt.ReversalProof;
 import org.zinnia.simulator.adversary.Messages;
@@ -191,6 +198,29 @@ class AbandonedBlockTest {
     fillAbandonedBlocks(script, prepared);
 
     assertThat(script.loadSignerState(VOTER).abandoned()).containsExactly(prepared);
+  }
+
+  /** The replay reads the winner's copy, although no displaced entry is rejected or saved. */
+  @Test
+  void replaysAnAbandonedClaimWhoseLaterTransferTheWinnerHas() {
+    var script = new ScriptedCluster(7, BankSet.EMPTY);
+    var claim =
+        new EntryContent(
+            HiddenLock.TRANSFER.gatewayId(),
+            Claims.FIRST_SEQUENCE,
+            new Operation.Claim(Claims.NO_TOKEN, 5, 0));
+    HiddenLock.createLock(script, BankSet.of(VOTER), List.of(claim, HiddenLock.TRANSFER))
+        .commitOtherBranch();
+    script.healNetwork();
+    Entries.saveEntry(script, LEADERS[1], HiddenLock.TRANSFER);
+    script.simulation.runFor(PRUNING_MILLIS);
+
+    assertReplaysTransfer(script);
+
+    script.runUntil(() -> Entries.findReceipt(script.getHost(VOTER), claim) != null);
+    assertThat(Entries.findReceipt(script.getHost(VOTER), claim).outcome())
+        .isEqualTo(Outcome.APPLIED);
+    script.assertNothingIsDisplaced();
   }
 
   /** Only {@link #VOTER} cites the block, and its disk is replaced first or last. */
@@ -358,7 +388,9 @@ class AbandonedBlockTest {
     script.runUntil(isRequested::get);
     assertThat(script.getHost(bank).getDisk().getLowestHeight()).isGreaterThan(listedHeight);
     script.injectMessage(
-        faultyBank, BankSet.of(bank), new GossipMessage.CitationResponse(0, VOTER, committed));
+        faultyBank,
+        BankSet.of(bank),
+        new GossipMessage.CitationResponse(0, VOTER, committed, null));
     script.simulation.runFor(1_000);
     script.healNetwork();
     script.runUntil(() -> script.getHost(bank).getDisk().getLowestHeight() == 0);
@@ -370,15 +402,44 @@ class AbandonedBlockTest {
     assertThat(relayed).as("relayed citations").contains(cited.statement());
   }
 
-  /** The faulty seat answers first, and no block commits until the other seats have answered. */
   @Test
-  @ExpectedFailure("relayed citations")
   void storesARelayedCitationAfterAFaultySeatHasRelayedAFullListOfUncommittedBlocks() {
     var script = new ScriptedCluster(7, BankSet.EMPTY);
     Certificate cited = abandonTransfer(script);
+    script.getHost(VOTER).crashReplica();
+
+    assertRelaysCitationAfterFullList(script, cited, _ -> null);
+  }
+
+  /** The other seats have only a relayed copy of the current notice, loaded from their disks. */
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void storesARelayedCitationAfterAnOutdatedOrForgedNotice(boolean isForged) {
+    var script = new ScriptedCluster(7, BankSet.EMPTY);
+    Certificate cited = abandonTransfer(script);
+    Digest chainId = script.cluster.getGenesisHistory().getChainId();
+    script.getHost(VOTER).crashReplica();
+    replaceOtherDataDisks(script);
+    script.restartBanks(script.getBanks().subtract(BankSet.of(VOTER)));
+    Rank rank = isForged ? new Rank(1 << 30, 1) : Rank.ZERO;
+    var key = SimulatedConsortium.getReplicaKey(isForged ? LEADERS[0] : VOTER);
+
+    assertRelaysCitationAfterFullList(
+        script,
+        cited,
+        blockIds -> {
+          var body = new CitationNotice.Body(0, VOTER, rank, blockIds);
+          return new CitationNotice(body, key.sign(body.createSignedBytes(chainId, Digest.ZERO)));
+        });
+  }
+
+  /** The faulty seat answers first, and no block commits until the other seats have answered. */
+  private static void assertRelaysCitationAfterFullList(
+      ScriptedCluster script,
+      Certificate cited,
+      Function<List<BlockId>, @Nullable CitationNotice> createNotice) {
     int faultyBank = LEADERS[0];
     int bank = LEADERS[2];
-    script.getHost(VOTER).crashReplica();
     dropCitationRequests(script, bank);
     replaceDataDisk(script, bank);
     dropCommitVotes(script);
@@ -387,8 +448,12 @@ class AbandonedBlockTest {
         collectPrepareCertificates(script, bank, () -> script.simulation.runFor(1_000));
     dropCommitVotes(script);
     dropCitationRequests(script, bank);
+    CitationNotice notice =
+        createNotice.apply(uncommitted.stream().map(Certificate::getBlockId).toList());
     script.injectMessage(
-        faultyBank, BankSet.of(bank), new GossipMessage.CitationResponse(0, VOTER, uncommitted));
+        faultyBank,
+        BankSet.of(bank),
+        new GossipMessage.CitationResponse(0, VOTER, uncommitted, notice));
     script.simulation.runFor(1_000);
     script.removeFilters();
     dropCommitVotes(script);

@@ -37,23 +37,29 @@ record HiddenLock(
 
   /** {@code script} has not run yet, and the leader of view 1 is not among {@code voters}. */
   static HiddenLock createLock(ScriptedCluster script, BankSet voters, boolean hasTransfer) {
+    return createLock(script, voters, hasTransfer ? List.of(TRANSFER) : List.of());
+  }
+
+  /** The parent of the locked block holds {@code entries}, unless there are none. */
+  static HiddenLock createLock(ScriptedCluster script, BankSet voters, List<EntryContent> entries) {
     return createBlock(
         script,
         voters,
-        hasTransfer,
+        entries,
         lock -> script.runUntil(() -> lock.listCommitVotes().size() == voters.size()));
   }
 
   /** Like {@link #createLock} without a transfer, for voters that may withhold the commit vote. */
   static HiddenLock createPreparedBlock(ScriptedCluster script, BankSet voters) {
-    return createBlock(script, voters, false, _ -> script.simulation.runFor(1_000));
+    return createBlock(script, voters, List.of(), _ -> script.simulation.runFor(1_000));
   }
 
   private static HiddenLock createBlock(
       ScriptedCluster script,
       BankSet voters,
-      boolean hasTransfer,
+      List<EntryContent> entries,
       Consumer<HiddenLock> awaitVotes) {
+    boolean hasTransfer = !entries.isEmpty();
     script.simulation.runUntilCommitted(1);
     Host leader = script.getHost(script.getStatus(0).leader());
     List<BlockHeader> headers = new ArrayList<>();
@@ -76,7 +82,8 @@ record HiddenLock(
                       findIndex(headers, vote) >= 0 && findIndex(headers, vote) != visibleIndex);
         });
     if (hasTransfer) {
-      Entries.submitEntries(leader, List.of(Entries.signEntry(leader, 0, TRANSFER)));
+      Entries.submitEntries(
+          leader, entries.stream().map(entry -> Entries.signEntry(leader, 0, entry)).toList());
     }
     script.runUntil(() -> headers.size() >= blockCount);
     var lock =
