@@ -203,6 +203,19 @@ class ClaimTest {
         .containsExactly(APPLIED, APPLIED);
   }
 
+  /** An applied claim tells its journal that it lacks no entry, so it would send that order. */
+  @Test
+  void paysOnceIfOnlyTheWinnerHasAnOrderThatTheJournalSendsAfterTheReplay() {
+    var displaced = chain.displaceEntries(createClaim(0, 0, 5, 0), payWithToken(0, 5));
+    assertThat(chain.executeEntries(createPayment(2, 10, 7))).containsExactly(APPLIED);
+    chain.replaySegments(displaced);
+    long balance = chain.getBalance(PAYEE);
+
+    chain.executeEntries(signForEpoch(Claims.computeEpochField(1, 5), createPayment(1, 10, 7)));
+
+    assertThat(chain.getBalance(PAYEE)).isEqualTo(balance);
+  }
+
   @Test
   void paysOnceIfTheWinnerHasACopyAndTheSameOrderUnderAnotherNumber() {
     var displaced =

@@ -5,9 +5,11 @@ import java.util.Collections;
 import java.util.Comparator;
 import java.util.EnumMap;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Set;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 import java.util.stream.Stream;
@@ -348,16 +350,45 @@ public final class FinalAudit {
     int gatewayId = receipt.content().gatewayId();
     int bank = Ids.getGatewayBank(gatewayId);
     PublicKey adminKey = host.getReplica().getGatewayKeys().getKey(Ids.createAdminId(bank));
-    return isInUncommittedSegment(host, receipt)
+    DisplacedSegment segment = findUncommittedSegment(host, receipt);
+    return segment != null
+        && hasAdminKeyChange(host, bank, receipt.getEpoch(), segment.forkHeight())
         && (gatewayId == Ids.createAdminId(bank)
             || host.getReplica().readGateway(gatewayId) == null)
         && !history.getCommittee(receipt.getEpoch()).getAdminKeys().get(bank).equals(adminKey);
   }
 
-  /** That replay also skips a transfer whose deadline is before the winner's time. */
+  /**
+   * Returns whether the winner of {@code epoch} above {@code forkHeight}, or a decision or replay
+   * after it, has changed the admin key of {@code bank}.
+   */
+  private static boolean hasAdminKeyChange(Host host, int bank, int epoch, long forkHeight) {
+    Set<Integer> rotatedAdminIds = new HashSet<>();
+    for (long height = forkHeight + 1; height <= getHeight(host); height++) {
+      FullBlock block = host.getDisk().getCommittedBlock(height);
+      if (block != null
+          && (block.getHeader().epoch() == epoch
+              || block.getHeader().hasFlag(BlockHeader.REPLAY))) {
+        block.visitResults(
+            (batch, index, outcome, _) -> {
+              if (outcome == Outcome.APPLIED
+                  && batch.getOperationKind(index) == Operation.ROTATE_ADMIN_KEY) {
+                rotatedAdminIds.add(batch.getGatewayId(index));
+              }
+            });
+      }
+    }
+    return rotatedAdminIds.contains(Ids.createAdminId(bank))
+        || host.getReplica().getHead().history().getRecords().stream()
+            .skip(epoch)
+            .flatMap(record -> record.decision().getBankChanges().keyResets().stream())
+            .anyMatch(reset -> reset.bank() == bank);
+  }
+
+  /** Such a replay also skips a transfer whose deadline is before the winner's time. */
   private static boolean isSkippedAsLate(Host host, Receipt receipt) {
     EpochHistory history = host.getReplica().getHead().history();
-    return isInUncommittedSegment(host, receipt)
+    return findUncommittedSegment(host, receipt) != null
         && receipt.outcome() == Outcome.APPLIED
         && receipt.content().operation() instanceof Operation.Transfer transfer
         && transfer.notAfterMillis() != null
@@ -365,11 +396,11 @@ public final class FinalAudit {
             < history.getStartHeader(receipt.getEpoch() + 1).timestampMillis();
   }
 
-  private static boolean isInUncommittedSegment(Host host, Receipt receipt) {
+  private static @Nullable DisplacedSegment findUncommittedSegment(Host host, Receipt receipt) {
     EpochHistory history = host.getReplica().getHead().history();
     BlockId id = receipt.blockProof().header().computeId();
     if (receipt.getEpoch() >= history.getEpoch()) {
-      return false;
+      return null;
     }
     EpochRecord record = history.getRecords().get(receipt.getEpoch());
     return record.decision().displaced().stream()
@@ -377,8 +408,13 @@ public final class FinalAudit {
             segment ->
                 !ReplayAudit.isPresumedSaved(history, record, segment)
                     && segment.parentHeight() < id.height())
-        .map(segment -> Branch.find(host.getDisk(), segment.tip()))
-        .anyMatch(branch -> branch != null && branch.contains(id));
+        .filter(
+            segment -> {
+              Branch branch = Branch.find(host.getDisk(), segment.tip());
+              return branch != null && branch.contains(id);
+            })
+        .findFirst()
+        .orElse(null);
   }
 
   private void checkLedger(Host reference) {
