@@ -13,6 +13,10 @@ After that seat had returned, the next committee change stopped writes. No saved
 - Counting only the blocks that `f + 1` peers name misses this case: without the stopped seat and the new disk, one of the three voters remains.
 - Citing every lock at once does not help a seat whose last messages are lost in the crash.
 
+A second reader confirmed the last two reasons, but the first shows no impossibility. The wait could count an uncertified block for its first download only, which covers a cluster without faulty seats.
+That was not built. Each new disk would store and relay blocks that no quorum has signed, and a bounded list of them can drop the locked one, because no peer knows which that is.
+Dropping a block that all other reports omit is unsafe: with two faulty seats of four it can be saved.
+
 The runbook now says to retain the old directories, to postpone replacements while a seat is unreachable, and how to supply a lost block.
 
 **Test.** The expected failure `AbandonedBlockTest.changesTheCommitteeAfterAllDisksAreReplacedBeforeALockIsCited`.
