@@ -7,10 +7,10 @@
 **Cause.** Both kinds can be the journal's own expired entries, so neither was imported.
 
 **Fix.** A transfer without a reference is imported like any other. It answers one key with equal values, or refuses such keys if it may be an expired own one.
-Importing it would have refused every other transfer with the nil reference, as it did on a standby. The index therefore has such a transfer under the hash of all its values. Tables of format 2 are also searched under their common hash.
+Another journal's one also [refuses other values](nil-reference-refused-as-paid.md), as on a standby. A possibly own one must not, so the index has it under the hash of all its values.
 Format 1 records every cancel request, and 0.1.0 never cancelled by itself. So a cancel without a retained request is imported, and stops the journal with `JournalBehindException` like any cancel that names no key.
 
-**Cost.** One byte in the header until the comparison ends. If the upgrade of a 0.1.0 journal raises its retention, an expired own cancel stops it once too. A standby no longer refuses a key that is repeated with other values and the nil reference.
+**Cost.** One byte in the header until the comparison ends. If the upgrade of a 0.1.0 journal raises its retention, an expired own cancel stops it once too.
 
 **What cannot be fixed.** A cancel of 0.1.0 or 0.2.0 has only a gateway id and a number, and the log lacks the transfer that it replaced. Any unknown key can be the cancelled one, so the only safe refusal stops the whole journal. In each pair below, the log, journal B and the next call, `submit(K, T)`, are the same. History 1 follows the documentation and must pay. History 2 must not.
 

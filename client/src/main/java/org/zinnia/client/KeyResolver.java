@@ -148,13 +148,17 @@ record KeyResolver(ClientJournal journal, int gatewayId) {
         }
         if (!(resolution instanceof Refused)) {
           resolution =
-              new Refused(
-                  new IllegalArgumentException(
-                      "the reference of idempotencyKey \"%s\" was %s, with sequence number %d, by another journal"
-                          .formatted(
-                              key,
-                              isEqual ? "paid under another key" : "used for a different operation",
-                              sequence)));
+              !isEqual && !hasReference(operation)
+                  ? refuseMissingReference(key, sequence)
+                  : new Refused(
+                      new IllegalArgumentException(
+                          "the reference of idempotencyKey \"%s\" was %s, with sequence number %d, by another journal"
+                              .formatted(
+                                  key,
+                                  isEqual
+                                      ? "paid under another key"
+                                      : "used for a different operation",
+                                  sequence)));
         }
       }
     }
@@ -172,6 +176,13 @@ record KeyResolver(ClientJournal journal, int gatewayId) {
     return resolution == null && bound != null && bound.importedOutcome() != null
         ? new Rejected(bound.content().sequence())
         : resolution;
+  }
+
+  private static Refused refuseMissingReference(String key, long sequence) {
+    return new Refused(
+        new AmbiguousTransferException(
+            "idempotencyKey \"%s\" was not sent: it has no reference, like the transfer that another journal paid with sequence number %d; if that or a later such transfer is this order, do not submit it again, and otherwise give the order a reference"
+                .formatted(key, sequence)));
   }
 
   private static Refused refuseUnknownKey(String key, String result, long sequence) {

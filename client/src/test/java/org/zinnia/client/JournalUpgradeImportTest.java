@@ -15,6 +15,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.extension.RegisterExtension;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 import org.zinnia.client.journal.ClientJournal;
 import org.zinnia.client.journal.JournalEntry;
@@ -108,8 +109,10 @@ class JournalUpgradeImportTest {
 
     try (var process = new SimulatedProcess(cluster)) {
       var client = openClient(process, 0);
-      assertThat(submitOrder(process, client, "other values", createNilTransfer(3))).isEqualTo(2);
+      assertThatThrownBy(() -> submitOrder(process, client, "other values", createNilTransfer(3)))
+          .hasMessageContaining("sequence number 0");
       assertThat(submitOrder(process, client, "first", createNilTransfer(1))).isZero();
+      assertThat(submitOrder(process, client, "other values", createNilTransfer(3))).isEqualTo(2);
       assertThat(submitOrder(process, client, "second", createNilTransfer(1))).isEqualTo(3);
     }
   }
@@ -144,11 +147,34 @@ class JournalUpgradeImportTest {
   }
 
   @Test
-  void paysOtherValuesWithoutAReferenceOnAStandby() {
+  void refusesOtherValuesWithoutAReferenceUntilTheImportedTransferHasAKey() {
     executeOperations(createNilTransfer(1));
 
     try (var process = new SimulatedProcess(cluster)) {
-      assertThat(submitOrder(process, openClient(process, 0), "new", createNilTransfer(2))).isOne();
+      var client = openClient(process, 0);
+      assertThat(submitOrder(process, client, "with a reference", createTransfer(3))).isOne();
+      assertThatThrownBy(() -> client.submit("repeated", createNilTransfer(2)))
+          .isInstanceOf(AmbiguousTransferException.class)
+          .hasMessageContaining("sequence number 0");
+      assertThat(submitOrder(process, client, "repeated", createNilTransfer(1))).isZero();
+      assertThat(submitOrder(process, client, "new", createNilTransfer(2))).isEqualTo(2);
+    }
+  }
+
+  @ParameterizedTest
+  @CsvSource({"1, 0", "1, 2", "2, 0", "2, 2"})
+  void paysWithoutAReferenceAfterOwnTransfersWithoutAKey(int formatVersion, long compactedSequence)
+      throws IOException {
+    executeOperations(createNilTransfer(1), createNilTransfer(2));
+    convertJournal(
+        formatVersion,
+        compactedSequence,
+        createJournalEntry(null, 0, createNilTransfer(1), true),
+        createJournalEntry(null, 1, createNilTransfer(2), true));
+
+    try (var process = new SimulatedProcess(cluster)) {
+      assertThat(submitOrder(process, openClient(process, 0), "new", createNilTransfer(3)))
+          .isEqualTo(2);
     }
   }
 

@@ -262,8 +262,8 @@ public final class ClientJournal implements AutoCloseable {
   }
 
   /**
-   * Returns the imported entries with {@code operation}, or with its reference if it is a transfer
-   * that has one, by ascending sequence number.
+   * Returns the imported entries with {@code operation}, or with its reference if it is a transfer,
+   * by ascending sequence number. A possibly own transfer without a reference must be equal.
    */
   public List<ImportedEntry> findImportedEntries(Operation operation) {
     return findImportedRecords(operation, 0, Long.MAX_VALUE).stream()
@@ -449,9 +449,7 @@ public final class ClientJournal implements AutoCloseable {
         hasNilReference ? List.of(FinalRecord.NIL_TRANSFER, operation) : List.of(operation)) {
       FinalRecord.Key first = FinalRecord.Key.forOperation(identity, firstSequence);
       for (FinalRecord record : finalEntries.findRecords(first, first.withSequence(lastSequence))) {
-        if (!hasNilReference || record.entry().content().operation().equals(operation)) {
-          records.put(record.key().sequence(), record);
-        }
+        records.put(record.key().sequence(), record);
       }
     }
     return records.values();

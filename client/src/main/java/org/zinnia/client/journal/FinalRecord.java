@@ -22,7 +22,10 @@ import org.zinnia.protocol.hash.Digest;
 record FinalRecord(Key key, JournalEntry entry, boolean isClaimed) {
   static final int LENGTH = 96;
 
-  /** Tables of format 2 have every imported transfer without a reference under this one's hash. */
+  /**
+   * Another journal's transfer without a reference has this one's hash, because an order with any
+   * values can repeat it.
+   */
   static final Operation.Transfer NIL_TRANSFER = new Operation.Transfer(0, 0, 0, new UUID(0, 0));
 
   private static final int CHECKSUM_OFFSET = LENGTH - Integer.BYTES;
@@ -137,9 +140,12 @@ record FinalRecord(Key key, JournalEntry entry, boolean isClaimed) {
     }
     if (entry.importedOutcome() != null
         && !(entry.content().operation() instanceof Operation.Cancel)) {
+      Operation operation = entry.content().operation();
+      boolean matchesAnyValues =
+          hasNilReference(operation) && !entry.hasFlag(JournalEntry.UNKNOWN_SENDER_FLAG);
       records.add(
           new FinalRecord(
-              Key.forOperation(entry.content().operation(), sequence),
+              Key.forOperation(matchesAnyValues ? NIL_TRANSFER : operation, sequence),
               stored,
               idempotencyKey != null));
     }
