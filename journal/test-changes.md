@@ -300,7 +300,7 @@ The verdicts are by reading, unless a run is named. The restored cases pass.
 | `JournalCheckTest` | **Lost two cases; restored:** a crash after a key was bound to a rejected attempt, and a repayment after a rejection without an abort. The other expectations follow from aborts and renumbering, and each order is still paid once. |
 | `InvalidProposalTest` | **Lost a case; restored:** a block with neither rule flag. |
 | `CommandsAcrossForkTest` | **Lost a case; partly restored:** a cancel of a number without a known order. Its original assertions fail: that cancel reports `UNKNOWN` until it is final, despite `--wait saved`, and later no `previous_outcome`. The final outcome, balance, reversal and statement are checked. |
-| `OrderRelayTest` | **Weaker twice.** The limit for reporting a restore rose from 1 s to 5 s, because the relay now fences first; it takes up to 1.5 s. The revocation now follows a claim. With a revocation before the first claim, the relay also threw in a run. |
+| `OrderRelayTest` | **Weaker.** The limit for reporting a restore rose from 1 s to 2 s, because the relay now fences first; it takes up to 1.5 s. The revocation now follows a claim. `throwsIfTheGatewayIsRevokedBeforeItsFirstClaim` has the former set-up, without its entry count, because no order is sent before a claim. |
 | `ReplayAudit` | Stricter for segments that are presumed saved. Weaker by two documented rules: a replayed claim, and an entry that a second journal's claim fenced. The read limit gains one block for each claim. |
 | `FeedCheck`, `PromiseChecker`, `FaultBounds` | Stricter: the saved feed of a lost branch must now be complete. The final feed is excused only from blocks that no replica has listed. |
 | `ReadProbe` | As strict. A cut-off replica's newest balance is checked like a current one. |

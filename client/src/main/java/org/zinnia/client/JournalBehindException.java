@@ -24,7 +24,8 @@ public final class JournalBehindException extends RuntimeException {
 
   /**
    * Returns the number after the highest that the log has for the gateway, or a relay has sent. An
-   * {@link OrderRelay} that could not fence the lost orders gives 0, which skips nothing.
+   * {@link OrderRelay} that could not fence the lost orders, such as those of another gateway,
+   * gives 0, which skips nothing.
    */
   public long getNextSequence() {
     return nextSequence;

@@ -5,6 +5,8 @@ import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.HashMap;
+import java.util.Map;
 import org.jspecify.annotations.Nullable;
 import org.zinnia.protocol.codec.InvalidDataException;
 import org.zinnia.protocol.file.DurableFiles;
@@ -20,22 +22,36 @@ final class LastOrderFile {
   private static final byte FORMAT_VERSION = 1;
   private static final int FILE_LENGTH = 1 + 2 * Long.BYTES;
 
+  private final String pathPrefix;
   private final Path file;
   private OrderTable.@Nullable RowId row;
 
+  /** The newest order of each other gateway that this relay has seen. Only in memory. */
+  private final Map<Integer, OrderTable.RowId> otherRows = new HashMap<>();
+
   LastOrderFile(Path epochsFile, Digest chainId, int gatewayId) throws IOException {
-    String chainPrefix = chainId.toHex().substring(0, 16);
-    file = Path.of(epochsFile + ".last-order-" + chainPrefix + "-" + gatewayId);
+    pathPrefix = epochsFile + ".last-order-" + chainId.toHex().substring(0, 16) + "-";
+    file = Path.of(pathPrefix + gatewayId);
     MoreFiles.createParentDirectories(file);
-    if (!Files.notExists(file)) {
-      ByteBuffer content = ByteBuffer.wrap(Files.readAllBytes(file));
-      InvalidDataException.require(
-          content.remaining() == FILE_LENGTH && content.get() == FORMAT_VERSION,
-          "%s is damaged or not of format version %d; delete it if the database has lost no commit",
-          file,
-          FORMAT_VERSION);
-      row = new OrderTable.RowId(content.getLong(), content.getLong());
+    row = readRow(file);
+  }
+
+  /** Returns the order that the relay of {@code gatewayId} has stored for the same epochs file. */
+  OrderTable.@Nullable RowId readOtherFile(int gatewayId) {
+    Path otherFile = Path.of(pathPrefix + gatewayId);
+    try {
+      return readRow(otherFile);
+    } catch (IOException exception) {
+      throw new UnavailableException("cannot read " + otherFile + ": " + exception);
     }
+  }
+
+  OrderTable.@Nullable RowId getOtherRow(int gatewayId) {
+    return otherRows.get(gatewayId);
+  }
+
+  void setOtherRow(int gatewayId, OrderTable.RowId newRow) {
+    otherRows.put(gatewayId, newRow);
   }
 
   OrderTable.@Nullable RowId getRow() {
@@ -57,5 +73,18 @@ final class LastOrderFile {
       throw new UnavailableException("cannot write " + file + ": " + exception);
     }
     row = newRow;
+  }
+
+  private static OrderTable.@Nullable RowId readRow(Path file) throws IOException {
+    if (Files.notExists(file)) {
+      return null;
+    }
+    ByteBuffer content = ByteBuffer.wrap(Files.readAllBytes(file));
+    InvalidDataException.require(
+        content.remaining() == FILE_LENGTH && content.get() == FORMAT_VERSION,
+        "%s is damaged or not of format version %d; delete it if the database has lost no commit",
+        file,
+        FORMAT_VERSION);
+    return new OrderTable.RowId(content.getLong(), content.getLong());
   }
 }

@@ -1,7 +1,9 @@
 package org.zinnia.client;
 
+import java.time.InstantSource;
 import org.zinnia.client.journal.ClientJournal;
 import org.zinnia.protocol.entry.Operation;
+import org.zinnia.protocol.receipt.Receipt;
 
 /** A row of an {@link OrderTable}. Its operation can execute only under {@code sequence}. */
 public record Order(
@@ -38,5 +40,21 @@ public record Order(
 
   Order withState(State newState) {
     return new Order(idempotencyKey, gatewayId, sequence, operation, isCancelRequested, newState);
+  }
+
+  boolean isLate(InstantSource clock) {
+    return getNotAfterMillis() < clock.millis();
+  }
+
+  /**
+   * A relay's cancel names its order. One of version 0.2.0 does not, and counts only if the order
+   * would be cancelled anyway.
+   */
+  boolean isOwnReceipt(Receipt receipt, InstantSource clock) {
+    Operation executed = receipt.content().operation();
+    if (executed.equals(new Operation.Cancel()) && (isCancelRequested || isLate(clock))) {
+      return true;
+    }
+    return executed.equals(operation) || executed.equals(createCancel());
   }
 }

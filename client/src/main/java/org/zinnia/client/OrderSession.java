@@ -5,6 +5,7 @@ import java.sql.Connection;
 import java.sql.SQLException;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.NavigableMap;
 import java.util.Objects;
 import java.util.TreeMap;
@@ -15,7 +16,6 @@ import org.jspecify.annotations.Nullable;
 import org.zinnia.protocol.codec.InvalidDataException;
 import org.zinnia.protocol.entry.Claims;
 import org.zinnia.protocol.entry.Ids;
-import org.zinnia.protocol.entry.Operation;
 import org.zinnia.protocol.receipt.Receipt;
 
 /**
@@ -26,7 +26,8 @@ import org.zinnia.protocol.receipt.Receipt;
  * requires their own receipts. A lost order that is still in flight is not in the log. If this host
  * has sent it, {@link LastOrderFile} shows the loss. Otherwise the session's claim fences it: the
  * session compares the database with the log once more after that, and only then sends. A session
- * that finds a loss stops sending, and reports it through a {@link SenderFence}.
+ * that finds a loss stops sending, and reports it through a {@link SenderFence}. An {@link
+ * OtherGatewayCheck} covers the orders of each other gateway of the database.
  */
 final class OrderSession implements AutoCloseable {
   private static final int WINDOW_SIZE = 32_768;
@@ -63,6 +64,8 @@ final class OrderSession implements AutoCloseable {
   private final int token;
 
   private final NavigableMap<Long, SentOrder> sentOrders = new TreeMap<>();
+
+  private final NavigableMap<Integer, OtherGatewayCheck> checksByGatewayId = new TreeMap<>();
 
   /** Numbers commit in ascending order, because each transaction locks the counter. */
   private long cursor;
@@ -107,6 +110,9 @@ final class OrderSession implements AutoCloseable {
 
   private @Nullable SenderFence fence;
 
+  /** It ends the session without a fence, since this gateway has lost no order. */
+  private @Nullable JournalBehindException otherGatewayLoss;
+
   OrderSession(
       ClientRuntime runtime,
       Credentials credentials,
@@ -134,7 +140,14 @@ final class OrderSession implements AutoCloseable {
   boolean pollDatabase() throws SQLException {
     // The counter is read afterwards, so that it covers every number that the survey counts.
     Future<Survey> done = pendingSurvey != null && pendingSurvey.isDone() ? pendingSurvey : null;
-    OrderTable.Counter counter = Sql.runTransaction(database, this::recordLastOrder);
+    OrderTable.Counter counter =
+        Sql.runTransaction(
+            database,
+            connection -> {
+              OrderTable.Counter current = recordLastOrder(connection);
+              updateOtherGateways(connection);
+              return current;
+            });
     startSkippedSequence =
         startSkippedSequence < 0 ? counter.skippedSequence() : startSkippedSequence;
     // The session can hold a lost order below the new skipped_sequence.
@@ -143,7 +156,10 @@ final class OrderSession implements AutoCloseable {
     }
     if (fence == null) {
       try {
-        return pollOrders(counter, done);
+        boolean isValid = pollOrders(counter, done);
+        if (otherGatewayLoss == null) {
+          return isValid;
+        }
       } catch (JournalBehindException loss) {
         // An admin identity pays nothing.
         if (token == Claims.NO_TOKEN) {
@@ -152,6 +168,9 @@ final class OrderSession implements AutoCloseable {
         close();
         fence = new SenderFence(caller, credentials, createToken(), startSkippedSequence, loss);
       }
+    }
+    if (fence == null) {
+      throw Objects.requireNonNull(otherGatewayLoss);
     }
     try {
       fence.pollClaim();
@@ -181,6 +200,7 @@ final class OrderSession implements AutoCloseable {
     if (done != null) {
       acceptSurvey(done);
     }
+    JournalBehindException otherLoss = pollOtherGateways(isSending ? counter.nextSequence() : 0);
     SequenceSurvey.Result used = survey;
     if (used == null) {
       return true;
@@ -194,8 +214,15 @@ final class OrderSession implements AutoCloseable {
     if (!isSending) {
       pollTakeover(used);
     }
-    if (isSending) {
-      submitOpenOrders(used, counter.nextSequence());
+    if (otherLoss != null) {
+      // A loss of this gateway takes precedence, because only its own relay can fence it.
+      otherGatewayLoss = isSending || isSurveyHandled ? otherLoss : null;
+    } else if (isSending) {
+      submitOpenOrders(
+          used,
+          checksByGatewayId.values().stream()
+              .mapToLong(OtherGatewayCheck::getApprovedEndSequence)
+              .reduce(counter.nextSequence(), Math::min));
       sendCancels();
     }
     if (isSurveyDue(used)) {
@@ -233,12 +260,53 @@ final class OrderSession implements AutoCloseable {
   private OrderTable.Counter recordLastOrder(Connection connection) throws SQLException {
     OrderTable.Counter counter = table.readCounter(connection, lastOrder.getRow());
     if (!counter.hasLostOrders() && counter.nextSequence() > lastOrder.getNextSequence()) {
-      long sequence = counter.nextSequence() - 1;
-      lastOrder.storeRow(
-          Objects.requireNonNullElse(
-              table.findRowId(connection, sequence), new OrderTable.RowId(sequence, 0)));
+      lastOrder.storeRow(table.readLastRowId(connection, counter));
     }
     return counter;
+  }
+
+  /** An admin identity pays nothing, so it needs no check. */
+  private void updateOtherGateways(Connection connection) throws SQLException {
+    if (token == Claims.NO_TOKEN) {
+      return;
+    }
+    List<Integer> gatewayIds = table.listOtherGatewayIds(connection);
+    checksByGatewayId.keySet().retainAll(gatewayIds);
+    for (int gatewayId : gatewayIds) {
+      checksByGatewayId.computeIfAbsent(
+          gatewayId, id -> new OtherGatewayCheck(caller, credentials.gatewayId(), id, lastOrder));
+    }
+  }
+
+  /** Returns the loss of another gateway, or null. */
+  private @Nullable JournalBehindException pollOtherGateways(long endSequence) throws SQLException {
+    if (checksByGatewayId.isEmpty()) {
+      return null;
+    }
+    checksByGatewayId.values().forEach(check -> check.collectEvidence(endSequence));
+    List<String> losses = Sql.runTransaction(database, this::listOtherLosses);
+    return losses.isEmpty()
+        ? null
+        : new JournalBehindException(
+            "the database has lost orders of %s, which an order of gateway %s can repeat; run the relay of each such gateway and handle its exception, or once its revocation is final, call skipSequences on its OrderTable with lost_sequence"
+                .formatted(String.join(", ", losses), Ids.formatGatewayId(credentials.gatewayId())),
+            0);
+  }
+
+  private List<String> listOtherLosses(Connection connection) throws SQLException {
+    List<String> losses = new ArrayList<>();
+    // Only a database server that has this gateway's orders may approve them.
+    if (!hasLostOrders(connection)) {
+      for (Map.Entry<Integer, OtherGatewayCheck> entry : checksByGatewayId.entrySet()) {
+        OrderTable.Counter counter = entry.getValue().pollDatabase(connection);
+        if (counter.hasLostOrders()) {
+          losses.add(
+              "gateway %s (lost_sequence=%d)"
+                  .formatted(Ids.formatGatewayId(entry.getKey()), counter.lostSequence()));
+        }
+      }
+    }
+    return losses;
   }
 
   /** Each transaction checks this, because each connection can lead to another database server. */
@@ -376,7 +444,7 @@ final class OrderSession implements AutoCloseable {
 
   private boolean hasOwnReceipt(SentOrder sent) {
     Receipt receipt = sent.submission.getCurrentResult().receipt();
-    return receipt != null && isOwnReceipt(sent.order, receipt);
+    return receipt != null && sent.order.isOwnReceipt(receipt, runtime.getClock());
   }
 
   /** Unless {@link #isSending}, it only looks up the orders that {@code used} has. */
@@ -386,7 +454,10 @@ final class OrderSession implements AutoCloseable {
     if (cursor >= end || count <= 0) {
       return;
     }
-    List<Order> orders = readOpenOrders(cursor, count);
+    List<Order> orders =
+        readOpenOrders(cursor, count).stream()
+            .filter(order -> !isSending || order.sequence() < end)
+            .toList();
     for (Order order : orders) {
       if (isSending || used.isUsed(order.sequence())) {
         submitIfAbsent(order);
@@ -450,7 +521,9 @@ final class OrderSession implements AutoCloseable {
     }
     expiringOrders.headMap(cursor).clear();
     for (Order order :
-        expiringOrders.headMap(end).values().stream().filter(this::isLate).toList()) {
+        expiringOrders.headMap(end).values().stream()
+            .filter(next -> next.isLate(runtime.getClock()))
+            .toList()) {
       expiringOrders.remove(order.sequence());
       submitIfAbsent(order.withCancelRequest());
     }
@@ -462,10 +535,6 @@ final class OrderSession implements AutoCloseable {
         connection ->
             filterRecordedOrders(
                 connection, table.listOpenOrders(connection, startSequence, count)));
-  }
-
-  private boolean isLate(Order order) {
-    return order.getNotAfterMillis() < runtime.getClock().millis();
   }
 
   /** Returns false if the database has lost orders. */
@@ -522,25 +591,13 @@ final class OrderSession implements AutoCloseable {
     return group;
   }
 
-  /**
-   * A relay's cancel names its order. One of version 0.2.0 does not, and counts only if the order
-   * would be cancelled anyway.
-   */
-  private boolean isOwnReceipt(Order order, Receipt receipt) {
-    Operation executed = receipt.content().operation();
-    if (executed.equals(new Operation.Cancel()) && (order.isCancelRequested() || isLate(order))) {
-      return true;
-    }
-    return executed.equals(order.operation()) || executed.equals(order.createCancel());
-  }
-
   private FinalOrder createFinalOrder(
       Order order, Future<SubmissionResult> future, long skippedSequence) {
     if (future.state() == Future.State.SUCCESS) {
       SubmissionResult result = future.resultNow();
       Receipt receipt = Objects.requireNonNull(result.receipt());
       return new FinalOrder(
-          isOwnReceipt(order, receipt)
+          order.isOwnReceipt(receipt, runtime.getClock())
               ? order.withState(Order.State.valueOf(result.getOutcome().name()))
               : supersedeOrder(order, skippedSequence),
           receipt);

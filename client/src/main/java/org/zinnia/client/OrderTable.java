@@ -8,6 +8,7 @@ import java.sql.ResultSet;
 import java.sql.SQLException;
 import java.util.HexFormat;
 import java.util.List;
+import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 import org.zinnia.client.journal.JournalEntry;
 import org.zinnia.protocol.codec.ByteReader;
@@ -205,6 +206,26 @@ public final class OrderTable {
     return recordLoss(connection, lastSeen.sequence + 1);
   }
 
+  /** Returns the row with the highest number that {@code counter} has assigned. */
+  RowId readLastRowId(Connection connection, Counter counter) throws SQLException {
+    long sequence = counter.nextSequence - 1;
+    return Objects.requireNonNullElse(findRowId(connection, sequence), new RowId(sequence, 0));
+  }
+
+  /** Returns the other gateways of this chain in the database, without admin identities. */
+  List<Integer> listOtherGatewayIds(Connection connection) throws SQLException {
+    return Sql.queryRows(
+            connection,
+            0,
+            row -> row.getInt(1),
+            "SELECT gateway_id FROM zinnia_gateways WHERE gateway_id <> ? AND chain_id = ?",
+            gatewayId,
+            chainId.toHex())
+        .stream()
+        .filter(id -> Ids.getGatewayIndex(id) != 0)
+        .toList();
+  }
+
   @Nullable RowId findRowId(Connection connection, long sequence) throws SQLException {
     List<RowId> ids =
         Sql.queryRows(
@@ -249,6 +270,20 @@ public final class OrderTable {
         SELECT_OPEN_ORDERS.formatted("sequence_number >= ?"),
         gatewayId,
         startSequence);
+  }
+
+  /** Returns the last {@code maximumCount} open orders of a range, by descending number. */
+  List<Order> listLastOpenOrders(
+      Connection connection, long startSequence, long endSequence, int maximumCount)
+      throws SQLException {
+    return Sql.queryRows(
+        connection,
+        maximumCount,
+        OrderTable::readOrder,
+        SELECT_OPEN_ORDERS.formatted("sequence_number >= ? AND sequence_number < ?") + " DESC",
+        gatewayId,
+        startSequence,
+        endSequence);
   }
 
   List<Order> listCancelRequests(Connection connection, long endSequence) throws SQLException {

@@ -6,6 +6,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.UUID;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.zinnia.client.grpc.Wire;
 import org.zinnia.client.grpc.WireCodec;
 import org.zinnia.client.journal.JournalEntry;
@@ -45,6 +46,9 @@ import org.zinnia.protocol.receipt.RegistryProof;
 final class MockChain {
   static final int SIZE = 4;
   static final int GATEWAY_ID = Ids.createGatewayId(0, 1);
+
+  /** The only gateway with separate sequence numbers. {@link #appendBlock} adds its entries. */
+  static final int OTHER_GATEWAY_ID = Ids.createGatewayId(0, 9);
 
   /** A transfer of more than this is rejected. */
   static final long BALANCE = 1_000;
@@ -139,7 +143,17 @@ final class MockChain {
 
   /** Omits claims. */
   synchronized List<Execution> listExecutions() {
-    return executions.stream().filter(execution -> !isClaim(execution.entry)).toList();
+    return listExecutions(GATEWAY_ID);
+  }
+
+  synchronized List<Execution> listExecutions(int gatewayId) {
+    return streamExecutions(gatewayId).filter(execution -> !isClaim(execution.entry)).toList();
+  }
+
+  private Stream<Execution> streamExecutions(int gatewayId) {
+    boolean isOther = gatewayId == OTHER_GATEWAY_ID;
+    return executions.stream()
+        .filter(next -> (next.entry.content().gatewayId() == OTHER_GATEWAY_ID) == isOther);
   }
 
   static boolean isClaim(Entry entry) {
@@ -250,7 +264,11 @@ final class MockChain {
   }
 
   synchronized Receipt findReceipt(long sequence) {
-    return executions.stream()
+    return findReceipt(GATEWAY_ID, sequence);
+  }
+
+  synchronized Receipt findReceipt(int gatewayId, long sequence) {
+    return streamExecutions(gatewayId)
         .filter(execution -> execution.entry.content().sequence() == sequence)
         .findFirst()
         .map(

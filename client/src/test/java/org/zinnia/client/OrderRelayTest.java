@@ -34,7 +34,9 @@ import org.zinnia.protocol.crypto.SigningKey;
 import org.zinnia.protocol.entry.Entry;
 import org.zinnia.protocol.entry.EntryContent;
 import org.zinnia.protocol.entry.Operation;
+import org.zinnia.protocol.entry.Outcome;
 import org.zinnia.protocol.hash.Digest;
+import org.zinnia.testing.ExpectedFailure;
 
 /** Hosts that share only a database. An order's key and reference follow from its amount. */
 class OrderRelayTest {
@@ -255,7 +257,7 @@ class OrderRelayTest {
     database.executeUpdate("UPDATE zinnia_gateways SET next_sequence = 1");
     var host = keepsRunning ? first : new Host();
 
-    assertThat(awaitLoss(host)).hasMessageContaining("next_sequence=1");
+    assertThat(awaitLoss(host, 2_000)).hasMessageContaining("next_sequence=1");
     addOrders(4, 5, 2, 6);
     assertThatThrownBy(() -> finishOrders(host))
         .hasMessageContaining(
@@ -715,6 +717,115 @@ class OrderRelayTest {
   }
 
   @Test
+  void stopsWhileAnotherGatewayHasARecordedLoss() throws Exception {
+    OrderTable other = addOtherGateway();
+    database.runTransaction(next -> other.recordLoss(next, 1));
+    addOrders(1);
+
+    assertOtherLoss(new Host(), 1);
+    assertPaidOnce();
+  }
+
+  /** No relay has seen the lost order, and the other gateway has none. */
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void repeatsNoPaidOrderThatAnotherGatewayHasLost(boolean keepsRunning) throws Exception {
+    OrderTable other = addOtherGateway();
+    var first = new Host();
+    addOrders(7);
+    finishOrders(first);
+    executeOtherTransfer(0, 1);
+    addOrders(1, 2);
+    Host host = keepsRunning ? first : new Host();
+
+    assertOtherLoss(host, 1);
+    assertPaidOnce(7);
+
+    database.runTransaction(
+        connection -> {
+          other.skipSequences(connection, 1);
+          return table.requestCancel(connection, "1");
+        });
+    finishOrders(host);
+    assertPaidOnce(7, 2);
+  }
+
+  /** Only the lowest of 40 open orders differs from the log. */
+  @Test
+  void stopsIfAnotherGatewayHasReusedTheSequenceOfALostOrder() throws Exception {
+    OrderTable other = addOtherGateway();
+    for (int sequence = 0; sequence < 40; sequence++) {
+      addOrder(other, 100 + sequence);
+      executeOtherTransfer(sequence, sequence == 0 ? 1 : 100 + sequence);
+    }
+    addOrders(1);
+
+    assertOtherLoss(new Host(), 40);
+    assertPaidOnce();
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void stopsIfItsHostHasSeenAnotherGatewaysLostOrder(boolean isInFile) throws Exception {
+    OrderTable other = addOtherGateway();
+    var host = new Host();
+    addOrder(other, 1);
+    if (isInFile) {
+      Digest chainId = cluster.chain.getHistory().getChainId();
+      new LastOrderFile(directory.resolve("epochs0"), chainId, MockChain.OTHER_GATEWAY_ID)
+          .storeRow(database.runTransaction(next -> other.findRowId(next, 0)));
+    } else {
+      host.relay.pollDatabase();
+      host.relay.closeSession();
+    }
+    loseAllOrders();
+    addOrders(1);
+
+    assertOtherLoss(host, 1);
+    assertPaidOnce();
+  }
+
+  @Test
+  void reportsItsOwnLossBeforeThatOfAnotherGateway() throws Exception {
+    OrderTable other = addOtherGateway();
+    database.runTransaction(next -> other.recordLoss(next, 5));
+    cluster.chain.executeEntry(signTransfer(0, 1));
+    addOrders(2);
+
+    assertThat(awaitLoss(new Host()).getNextSequence()).isEqualTo(1);
+  }
+
+  /** Its orders are deleted, paid and open, and unsent. One replica has the receipts. */
+  @Test
+  void paysWhileAnotherGatewayHasNoRelay() throws Exception {
+    OrderTable other = addOtherGateway();
+    LongStream.of(100, 101, 102).forEach(amount -> addOrder(other, amount));
+    executeOtherTransfer(0, 100);
+    executeOtherTransfer(1, 101);
+    database.executeUpdate("DELETE FROM zinnia_orders WHERE sequence_number = 0");
+    cluster.replicas.subList(0, 3).forEach(replica -> replica.withholdsReceipts = true);
+    addOrders(1);
+
+    finishOrders(new Host());
+
+    assertPaidOnce(1);
+  }
+
+  /** Only the other gateway's key can fence that order, and nothing shows it to this host. */
+  @Test
+  @ExpectedFailure("repeats of the other gateway's order")
+  void repeatsNoLostOrderInFlightOfAnotherGatewayThatNoRunningHostHasSeen() throws Exception {
+    addOrder(addOtherGateway(), 1);
+    loseAllOrders();
+    addOrders(1);
+
+    runHosts(5_000, new Host());
+    executeOtherTransfer(0, 1);
+
+    assertThat(cluster.chain.listPayments()).as("repeats of the other gateway's order").isEmpty();
+  }
+
+  @Test
   void takesOverOnlyFromASenderThatHasStopped() throws Exception {
     Host[] both = {new Host(), new Host()};
     for (int amount = 1; amount <= 5; amount++) {
@@ -963,6 +1074,17 @@ class OrderRelayTest {
   }
 
   @Test
+  void throwsIfTheGatewayIsRevokedBeforeItsFirstClaim() throws Exception {
+    var host = new Host();
+    runHosts(1_000, host);
+    cluster.setBehavior(MockReplica.Behavior.CLAIM_UNKNOWN_KEY, 0, 1, 2, 3);
+    cluster.replicas.forEach(replica -> replica.refusesCredentials = true);
+    addOrders(1);
+
+    assertThatThrownBy(() -> runHosts(20_000, host)).isInstanceOf(InvalidDataException.class);
+  }
+
+  @Test
   void reportsARevokedKeyTogetherWithALoss() throws Exception {
     var reporter = new Host();
     loseOrderOfPausedSender(new Host(), reporter);
@@ -1125,9 +1247,38 @@ class OrderRelayTest {
 
   private void addOrders(long... amounts) {
     for (long amount : amounts) {
-      database.runTransaction(
-          connection -> table.addOrder(connection, Long.toString(amount), createTransfer(amount)));
+      addOrder(table, amount);
     }
+  }
+
+  private void addOrder(OrderTable target, long amount) {
+    database.runTransaction(
+        connection -> target.addOrder(connection, Long.toString(amount), createTransfer(amount)));
+  }
+
+  private OrderTable addOtherGateway() {
+    var other = new OrderTable(cluster.chain.getHistory().getChainId(), MockChain.OTHER_GATEWAY_ID);
+    return database.runTransaction(
+        connection -> {
+          other.addGateway(connection);
+          return other;
+        });
+  }
+
+  private void executeOtherTransfer(long sequence, long amount) {
+    cluster.chain.appendBlock(
+        Entry.sign(
+            cluster.chain.getHistory().getChainId(),
+            0,
+            new EntryContent(MockChain.OTHER_GATEWAY_ID, sequence, createTransfer(amount)),
+            MockChain.createKey("other gateway")),
+        Outcome.APPLIED);
+  }
+
+  private void assertOtherLoss(Host host, long expectedLostSequence) {
+    JournalBehindException loss = awaitLoss(host);
+    assertThat(loss).hasMessageContaining("gateway 0:9 (lost_sequence=%d)", expectedLostSequence);
+    assertThat(loss.getNextSequence()).isZero();
   }
 
   private static void runHosts(long durationMillis, Host... running) throws SQLException {

@@ -1,0 +1,29 @@
+# A database's other gateway paid a lost order again
+
+**Found by** an independent test of the connectors, on real processes with PostgreSQL. A restore lost an order that gateway 0:1 had paid, and its relay threw. The application added the key again through 0:2, which paid it.
+
+**Cause.** Keys are unique among all gateways of a database, but a relay looked only for losses of its own.
+
+**Fix.** A session has an `OtherGatewayCheck` for each other gateway of the chain, except admin identities.
+
+| The lost order | How the check finds it |
+|---|---|
+| A relay has recorded the loss | `lost_sequence` |
+| It is in the log, above the counter | A survey that begins after the session has read the orders that it will send |
+| It is in the log, and a new order has its number | The receipt of each open order whose number that survey shows as used |
+| It is in flight, and this host has seen it | The newest row, from memory and from the other relay's `LastOrderFile` |
+
+The check records the loss, and the relay throws with the number 0 until that gateway's skip. It reports its own loss first, so two gateways do not wait for each other.
+The check needs neither the other gateway's key nor its relay, so a retired or revoked gateway without a loss stops nobody. With a loss, the message has the number to skip.
+
+**What remains.** Adding a key always through the same gateway avoids each of these:
+
+- A lost order that is in flight, or on the other side of a fork, and that no running host has seen. Its gateway looks idle, and only its own key can fence it.
+- A gateway whose row is lost too. Nothing then says that it belongs to this database.
+- Replicas do not serve another bank's gateway, so only the first and last rows cover one.
+
+**Rejected.** Reading only `lost_sequence` misses the time before the other relay notices. Waiting for the other relay's claim lets a gateway without a relay stop all others. One comparison at the session's start misses a pool that reconnects silently.
+
+**Cost.** One more query in each poll. With several gateways, also a transaction in each poll, and new orders wait for a quorum's survey of each other gateway, and for its sent orders' receipts, 16 at a time, unless those become final first.
+
+**Tests.** In `OrderRelayTest`, from `stopsWhileAnotherGatewayHasARecordedLoss` to `paysWhileAnotherGatewayHasNoRelay`. `repeatsNoLostOrderInFlightOfAnotherGatewayThatNoRunningHostHasSeen` is expected to fail.
