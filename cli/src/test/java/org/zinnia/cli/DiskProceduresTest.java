@@ -9,6 +9,7 @@ import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
+import java.util.HexFormat;
 import java.util.List;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.AfterEach;
@@ -18,8 +19,14 @@ import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.zinnia.consensus.api.CertifiedSnapshot;
+import org.zinnia.consensus.api.LateCertificates;
 import org.zinnia.node.host.ReplicaHost;
+import org.zinnia.protocol.block.FullBlock;
 import org.zinnia.protocol.chain.BlockId;
+import org.zinnia.protocol.chain.Certificate;
+import org.zinnia.protocol.chain.Statement;
+import org.zinnia.protocol.chain.StatementKind;
+import org.zinnia.protocol.codec.ByteReader;
 import org.zinnia.protocol.hash.MerkleFrontier;
 import org.zinnia.storage.FileChainStore;
 import tools.jackson.databind.JsonNode;
@@ -87,13 +94,7 @@ class DiskProceduresTest {
     byte[] block = getStore(NODE).getBlock(id).encode();
     sealSegment();
     banks.stopNode(NODE);
-    Path segment = directory.resolve("bank3/data/log/0000000000.log");
-    byte[] content = Files.readAllBytes(segment);
-    content[
-            new String(content, StandardCharsets.ISO_8859_1)
-                .indexOf(new String(block, StandardCharsets.ISO_8859_1))] ^=
-        1;
-    Files.write(segment, content);
+    corruptRecord(block);
     banks.assertError(1, "backup create @unrepaired" + CONFIG, "0000000000.log");
     banks.startNode(NODE);
 
@@ -110,6 +111,43 @@ class DiskProceduresTest {
     banks.runJson(0, "backup restore @backup" + CONFIG);
     assertThat(banks.runJson(0, "log verify" + CONFIG).get("entry_count").asInt())
         .isEqualTo(2 * TestConsortium.ENTRIES_PER_SUBMIT);
+  }
+
+  @Test
+  void reportsACorruptBlockOfALateBranch() throws IOException {
+    FullBlock block = addLateCertificate();
+    BlockId id = block.getHeader().computeId();
+    banks.getHost(NODE).runOnCore(_ -> getStore(NODE).putBlock(id, block)).join();
+    sealSegment();
+    banks.stopNode(NODE);
+    corruptRecord(block.encode());
+    banks.startNode(NODE);
+
+    assertThat(banks.runJson(3, "node scrub" + CONFIG).get("unavailable_block_count").asInt())
+        .isOne();
+    assertThat(
+            banks
+                .runJson(3, "backup create @unrepaired" + CONFIG)
+                .get("incomplete_displaced_branch_count")
+                .asInt())
+        .isOne();
+
+    banks.getHost("bank0").runOnCore(_ -> getStore("bank0").putBlock(id, block)).join();
+    TestConsortium.waitUntil(() -> getStore(NODE).hasBlock(id));
+    banks.runJson(0, "node scrub" + CONFIG);
+  }
+
+  @Test
+  void reportsALateBranchThatABackupLacks() {
+    addLateCertificate();
+    sealSegment();
+
+    assertThat(
+            banks
+                .runJson(0, "backup create @backup" + CONFIG)
+                .path("unfetched_late_branch_count")
+                .asInt(0))
+        .isOne();
   }
 
   @Test
@@ -289,6 +327,43 @@ class DiskProceduresTest {
   }
 
   /** After this, a start reads no block of the first segment. */
+  private void corruptRecord(byte[] block) throws IOException {
+    Path segment = directory.resolve("bank3/data/log/0000000000.log");
+    byte[] content = Files.readAllBytes(segment);
+    content[
+            new String(content, StandardCharsets.ISO_8859_1)
+                .indexOf(new String(block, StandardCharsets.ISO_8859_1))] ^=
+        1;
+    Files.write(segment, content);
+  }
+
+  /** Returns a sibling of the block at height 1, and stores a late certificate for it. */
+  private FullBlock addLateCertificate() {
+    FullBlock committed = getStore(NODE).getCommittedBlock(1);
+    HexFormat hex = HexFormat.of();
+    long timestampMillis = committed.getHeader().timestampMillis();
+    String siblingHex =
+        hex.formatHex(committed.encode())
+            .replaceFirst(hex.toHexDigits(timestampMillis), hex.toHexDigits(timestampMillis + 1));
+    FullBlock sibling = ByteReader.decode(hex.parseHex(siblingHex), FullBlock::read);
+    Certificate newest = banks.getHost(NODE).getHead().commitCertificate();
+    var late =
+        new Certificate(
+            Statement.forBlock(StatementKind.COMMIT, sibling.getHeader()),
+            newest.signers(),
+            newest.signatures());
+    banks
+        .getHost(NODE)
+        .runOnCore(
+            _ ->
+                getStore(NODE)
+                    .putDocument(
+                        LateCertificates.DOCUMENT_NAME,
+                        LateCertificates.encodeDocument(List.of(late))))
+        .join();
+    return sibling;
+  }
+
   private void sealSegment() {
     ReplicaHost host = banks.getHost(NODE);
     host.runOnCore(

@@ -54,7 +54,8 @@ public final class BackupCommand extends BaseCommand {
               .put("lowest_height", coverage.lowestHeight())
               .put("signature_gap_height", coverage.signatureGapHeight())
               .put("height", coverage.tipHeight())
-              .put("incomplete_displaced_branch_count", coverage.incompleteBranchCount()),
+              .put("incomplete_displaced_branch_count", coverage.incompleteBranchCount())
+              .put("unfetched_late_branch_count", coverage.unfetchedLateBranchCount()),
           "%s %s: %d files, %d bytes. %s%s"
               .formatted(
                   action,

@@ -8,6 +8,7 @@ import java.util.function.BinaryOperator;
 import java.util.function.Function;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
+import org.zinnia.protocol.chain.BlockId;
 import org.zinnia.protocol.chain.Certificate;
 import org.zinnia.protocol.codec.ByteReader;
 import org.zinnia.protocol.codec.ByteWriter;
@@ -37,6 +38,11 @@ public final class LateCertificates {
   /** {@code documents} returns a stored document by its name. */
   public static List<Certificate> load(Function<String, byte @Nullable []> documents) {
     return decodeDocument(documents.apply(DOCUMENT_NAME));
+  }
+
+  /** Returns the ids of the blocks that the stored certificates name, each once. */
+  public static List<BlockId> listTips(ChainStore store) {
+    return load(store::getDocument).stream().map(Certificate::getBlockId).distinct().toList();
   }
 
   /** Returns the certificate of the greatest height of each epoch, oldest epoch first. */

@@ -8,7 +8,6 @@ import org.zinnia.consensus.api.LateCertificates;
 import org.zinnia.consensus.api.StoredDocument;
 import org.zinnia.consensus.context.BoundedMap;
 import org.zinnia.protocol.chain.BlockId;
-import org.zinnia.protocol.chain.Certificate;
 import org.zinnia.protocol.codec.ByteReader;
 import org.zinnia.protocol.codec.ByteWriter;
 
@@ -55,10 +54,7 @@ public final class SignatureGap {
   }
 
   Stream<BlockId> streamLateTips() {
-    return Stream.concat(
-            LateCertificates.load(store::getDocument).stream().map(Certificate::getBlockId),
-            lateTips.stream())
-        .distinct();
+    return Stream.concat(LateCertificates.listTips(store).stream(), lateTips.stream()).distinct();
   }
 
   long getLowestHeight() {

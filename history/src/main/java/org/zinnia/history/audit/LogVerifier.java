@@ -25,8 +25,8 @@ public final class LogVerifier {
    * What a verified log contains.
    *
    * @param checkpointHeight that of the checkpoint whose state root was recomputed, or 0
-   * @param contentOnlyCount the blocks whose entries' signatures are not stored, and were not
-   *     checked
+   * @param contentOnlyCount the committed and displaced blocks whose entries' signatures are not
+   *     stored, and were not checked
    */
   public record Result(
       BlockId tip,
@@ -67,6 +67,8 @@ public final class LogVerifier {
     FullBlock block = FullBlock.createGenesis(history.getChainId());
     BlockId id = checker.appendBlock(block);
     long contentOnlyCount = 0;
+    DisplacedBranchVerifier displaced = new DisplacedBranchVerifier(chain);
+    displaced.verifyBranches(ledger);
     for (long height = 1; height <= tipHeight; height++) {
       block = chain.readCommittedBlock(height);
       id = checker.appendBlock(block);
@@ -82,6 +84,7 @@ public final class LogVerifier {
           ChainChecker.verifyState(new CertifiedSnapshot(stored, ledger.takeSnapshot()), history);
         }
       }
+      displaced.verifyBranches(ledger);
       progress.accept(height);
     }
     chain.beginEpochs(ledger);
@@ -95,10 +98,10 @@ public final class LogVerifier {
         ledger.getEpoch(),
         checkpointHeight,
         finality,
-        contentOnlyCount);
+        contentOnlyCount + displaced.getUncheckedBlockCount());
   }
 
-  private static void executeBlock(Ledger ledger, FullBlock block) {
+  static void executeBlock(Ledger ledger, FullBlock block) {
     BlockHeader header = block.getHeader();
     InvalidDataException.require(
         header.epoch() == ledger.getEpoch(),

@@ -245,7 +245,12 @@ public record StoredChain(FileChainStore store, EpochHistory history, EpochHisto
 
   /** Starts each epoch whose starting block is the last one that {@code ledger} executed. */
   void beginEpochs(Ledger ledger) {
-    while (ledger.getEpoch() < history.getEpoch()) {
+    beginEpochs(ledger, history.getEpoch());
+  }
+
+  /** The same up to {@code lastEpoch}. */
+  void beginEpochs(Ledger ledger, int lastEpoch) {
+    while (ledger.getEpoch() < lastEpoch) {
       EpochRecord record = history.getRecords().get(ledger.getEpoch());
       if (!record
           .decision()

@@ -3,12 +3,15 @@ package org.zinnia.node.operator;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Set;
+import org.zinnia.consensus.api.Branch;
 import org.zinnia.consensus.api.ChainStore;
+import org.zinnia.consensus.api.LateCertificates;
 import org.zinnia.io.MonotonicClock;
 import org.zinnia.ledger.api.StoreRead;
 import org.zinnia.node.host.ReplicaHost;
-import org.zinnia.protocol.chain.BlockHeader;
 import org.zinnia.protocol.chain.BlockId;
 import org.zinnia.protocol.document.Documents;
 import org.zinnia.protocol.document.RecordMapper;
@@ -86,29 +89,40 @@ public final class ScrubRoute {
     for (; height <= tipHeight && MonotonicClock.getMillis() < endMillis; height++) {
       unavailableCount += store.readCommittedBlock(height) instanceof StoreRead.Unavailable ? 1 : 0;
     }
+    long endHeight = height > tipHeight ? Long.MAX_VALUE : height;
+    Set<BlockId> displacedIds = new HashSet<>();
     for (EpochRecord record : host.getHead().history().getRecords()) {
       for (DisplacedSegment segment : record.decision().displaced()) {
-        unavailableCount +=
-            readSegment(store, segment, fromHeight, height > tipHeight ? Long.MAX_VALUE : height);
+        boolean isStored =
+            addBranch(
+                store,
+                segment.tip(),
+                Math.max(fromHeight, segment.parentHeight() + 1),
+                endHeight,
+                displacedIds);
+        unavailableCount += isStored ? 0 : 1;
       }
     }
+    // Retired keys can certify a branch that nobody holds, so only its stored blocks count.
+    for (BlockId tip : LateCertificates.listTips(store)) {
+      addBranch(store, tip, fromHeight, endHeight, displacedIds);
+    }
+    unavailableCount += displacedIds.stream().filter(id -> store.getBlock(id) == null).count();
     return new Progress(height, tipHeight, unavailableCount);
   }
 
-  /** Returns how many blocks from {@code fromHeight} to below {@code endHeight} are unavailable. */
-  private static long readSegment(
-      ChainStore store, DisplacedSegment segment, long fromHeight, long endHeight) {
-    long unavailableCount = 0;
-    long lowestHeight = Math.max(fromHeight, segment.parentHeight() + 1);
-    BlockId id = segment.tip();
-    while (id.height() >= lowestHeight && lowestHeight < endHeight) {
-      BlockHeader header = store.getHeader(id);
-      if (header == null) {
-        return unavailableCount + 1;
-      }
-      unavailableCount += id.height() < endHeight && store.getBlock(id) == null ? 1 : 0;
-      id = header.getParentId();
+  /**
+   * Adds to {@code ids} the uncommitted blocks of the branch of {@code tip} from {@code fromHeight}
+   * to below {@code endHeight}. Returns false if a header is missing.
+   */
+  private static boolean addBranch(
+      ChainStore store, BlockId tip, long fromHeight, long endHeight, Set<BlockId> ids) {
+    if (fromHeight >= endHeight) {
+      return true;
     }
-    return unavailableCount;
+    List<BlockId> descending = new ArrayList<>();
+    BlockId end = Branch.walkAncestors(store, tip, descending, height -> height >= fromHeight);
+    descending.stream().filter(id -> id.height() < endHeight).forEach(ids::add);
+    return end.height() < fromHeight || Branch.isCommitted(store, end);
   }
 }

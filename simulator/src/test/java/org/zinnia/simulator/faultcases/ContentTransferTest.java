@@ -18,6 +18,7 @@ import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.Consumer;
+import java.util.function.UnaryOperator;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -50,7 +51,10 @@ import org.zinnia.protocol.chain.BlockHeader;
 import org.zinnia.protocol.chain.BlockId;
 import org.zinnia.protocol.chain.EntryPayload;
 import org.zinnia.protocol.chain.Instance;
+import org.zinnia.protocol.codec.InvalidDataException;
 import org.zinnia.protocol.committee.BankSet;
+import org.zinnia.protocol.entry.Batch;
+import org.zinnia.protocol.entry.Entry;
 import org.zinnia.protocol.entry.Ids;
 import org.zinnia.protocol.epoch.EpochHistory;
 import org.zinnia.protocol.receipt.Receipt;
@@ -161,6 +165,22 @@ class ContentTransferTest {
       assertThat(bundle.findings())
           .noneMatch(line -> line.contains("without their entries' signatures"));
       assertThat(bundle.manifest().summary().replayedCount()).isOne();
+    }
+  }
+
+  @Test
+  void checksTheSignaturesOfReplayedEntriesInTheirDisplacedBlocks(@TempDir Path directory)
+      throws IOException {
+    fork.recoverCluster();
+    script.runUntilAll(HONEST, ContentTransferTest::hasAllSignatures);
+
+    try (StoredChain unsigned = copyChain(directory.resolve("unsigned"), FullBlock::retainResults);
+        StoredChain forged =
+            copyChain(directory.resolve("forged"), ContentTransferTest::corruptSignatures)) {
+      assertThat(LogVerifier.verifyLog(unsigned, _ -> {}).contentOnlyCount()).isPositive();
+      assertThatThrownBy(() -> LogVerifier.verifyLog(forged, _ -> {}))
+          .isInstanceOf(InvalidDataException.class)
+          .hasMessageContaining("the displaced block at height");
     }
   }
 
@@ -418,7 +438,6 @@ class ContentTransferTest {
     };
   }
 
-  /** Copies the blocks of a replica of the losing side to files. */
   @Test
   void endsAFeedBatchAfterASlowObjectRead(@TempDir Path data) throws IOException {
     fork.recoverCluster();
@@ -479,7 +498,23 @@ class ContentTransferTest {
     }
   }
 
+  private static FullBlock corruptSignatures(FullBlock block) {
+    List<Batch> batches = new ArrayList<>();
+    for (Batch batch : block.batches()) {
+      byte[] entries = batch.getEntryBytes().clone();
+      entries[Entry.UNSIGNED_LENGTH] ^= 1;
+      batches.add(new Batch(batch.getEpoch(), batch.getOrigin(), entries));
+    }
+    return new FullBlock(block.block(), batches);
+  }
+
+  /** Copies the blocks of a replica of the losing side to files. */
   private StoredChain copyChain(Path directory) throws IOException {
+    return copyChain(directory, UnaryOperator.identity());
+  }
+
+  private StoredChain copyChain(Path directory, UnaryOperator<FullBlock> changeDisplacedBlock)
+      throws IOException {
     MemoryDisk disk = getDisk(TwinFork.DISPLACED);
     EpochHistory history = script.getHead(TwinFork.DISPLACED).history();
     FileChainStore store = FileChainStore.open(directory, history.getChainId());
@@ -487,7 +522,7 @@ class ContentTransferTest {
       store.commitBlock(disk.getCommittedId(height), disk.getCommittedBlock(height));
     }
     StoredBlocks.listDisplacedBlocks(script.cluster)
-        .forEach(id -> store.putBlock(id, disk.getBlock(id)));
+        .forEach(id -> store.putBlock(id, changeDisplacedBlock.apply(disk.getBlock(id))));
     store.putDocument(
         StoredDocument.COMMIT_CERTIFICATE.name(),
         disk.getDocument(StoredDocument.COMMIT_CERTIFICATE.name()));
