@@ -23,6 +23,7 @@ import org.zinnia.protocol.document.Documents;
 import org.zinnia.protocol.entry.EntryContent;
 import org.zinnia.protocol.entry.Ids;
 import org.zinnia.protocol.entry.Operation;
+import org.zinnia.testing.ExpectedFailure;
 import tools.jackson.databind.JsonNode;
 
 /** Pays from account 0:0, which has 10.00 EUR, through more than one journal or attempt. */
@@ -91,6 +92,59 @@ class JournalCommandsTest {
     assertThat(result.at("/transfers/0/error").asString()).contains("different operation");
     assertThat(result.findValuesAsString("outcome")).endsWith("CANCELLED", "CANCELLED");
     assertBalance(1000 - 8);
+  }
+
+  @Test
+  void reportsNoCancelOfAnotherOrderThatHasTheSameSequence() throws IOException {
+    payOnStandbyAfterALateOrder();
+
+    for (String journal : List.of(" --journal @standby", " --journal @third")) {
+      banks.runJson(0, SUBMIT_FILE + journal);
+      banks.assertError(3, "transfer cancel 0" + CALLER + journal, "--idempotency-key");
+      assertThat(
+              banks
+                  .runJson(3, "transfer cancel 0 2" + CALLER + journal)
+                  .findValuesAsString("outcome"))
+          .containsExactly("UNKNOWN", "APPLIED");
+    }
+    assertThat(CommandRun.execute(directory, "transfer get 0" + CALLER).toString())
+        .contains("can be another order");
+  }
+
+  /** The command has only the number, and the log does not show that two orders had it. */
+  @Test
+  @ExpectedFailure("exit code for the former number of a paid order")
+  void getsNoFinalFailureForTheFormerSequenceOfAPaidOrder() throws IOException {
+    payOnStandbyAfterALateOrder();
+
+    assertThat(CommandRun.execute(directory, "transfer get 0" + CALLER).exitCode())
+        .as("exit code for the former number of a paid order")
+        .isNotEqualTo(1);
+  }
+
+  @Test
+  void repeatsACancelBySequenceAfterItIsFinal() throws IOException {
+    writeNumberedRows();
+    banks.runJson(0, "transfer cancel 0" + CALLER);
+
+    banks.runJson(0, "transfer cancel 0 1" + CALLER);
+    banks.runJson(0, "transfer cancel 1" + CALLER);
+
+    Files.writeString(directory.resolve("bank0/gateway.key.journal/pending-sequences"), "3 0\n");
+    banks.assertError(3, "transfer cancel 1" + CALLER, "remove that line");
+  }
+
+  @Test
+  void cancelsNothingIfOneSequenceIsSuperseded() throws IOException {
+    writePendingTransfer(directory, "bank0/gateway.key", "a", 1);
+    banks.runJson(0, SUBMIT_ONE + "other --journal @standby");
+    banks.runJson(0, SUBMIT_ONE + "first");
+    writePendingTransfer(directory, "bank0/gateway.key", "second", 8);
+
+    banks.assertError(3, "transfer cancel 0 2" + CALLER, "nothing was cancelled");
+
+    banks.runJson(0, SUBMIT_ONE + "second");
+    assertBalance(1000 - 24);
   }
 
   @Test
@@ -166,6 +220,13 @@ class JournalCommandsTest {
         .startsWith("VALID unused_sequence: UNUSABLE")
         .contains("Sequence number 3 of gateway 0:1 is unused");
     banks.assertError(1, "gateway revoke 0:7" + ADMIN, "no replica knows gateway 0:7");
+  }
+
+  /** The default journal has number 0 for row "a", and the log has a cancel of "late" under it. */
+  private void payOnStandbyAfterALateOrder() throws IOException {
+    writeNumberedRows();
+    banks.runJson(1, SUBMIT_ONE + "late --not-after 2020-01-01T00:00Z --journal @standby");
+    banks.runJson(0, SUBMIT_FILE + " --journal @standby");
   }
 
   /** Leaves the journal of a command that was killed before it sent the file's rows. */

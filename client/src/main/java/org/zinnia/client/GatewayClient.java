@@ -369,6 +369,11 @@ public final class GatewayClient implements AutoCloseable {
     return cancel(registry.registerCancel(sequence));
   }
 
+  /** Throws what {@link #cancel(long)} would throw for {@code sequence}, and cancels nothing. */
+  public void checkCancel(long sequence) {
+    registry.checkCancel(sequence);
+  }
+
   /**
    * Like {@link #cancel(long)}, whatever number {@code submission} has now. It must be of this
    * client.

@@ -224,6 +224,17 @@ final class SubmissionRegistry {
    * Returns the submission that got {@code sequence}, or a new cancel if its content is not known.
    */
   synchronized Submission registerCancel(long sequence) {
+    checkCancel(sequence);
+    Submission submission = findHolder(sequence);
+    if (submission == null) {
+      submission = addSubmission(createCancel(sequence, sequence < nextSequence));
+      nextSequence = Math.max(nextSequence, sequence + 1);
+    }
+    return submission;
+  }
+
+  /** Throws unless {@code sequence} identifies at most one order. */
+  synchronized void checkCancel(long sequence) {
     // Without a journal, an earlier process can have sent the next number.
     if (sequence < 0 || sequence > (journal == null ? nextSequence : nextSequence - 1)) {
       throw new IllegalArgumentException(
@@ -233,24 +244,18 @@ final class SubmissionRegistry {
               .formatted(sequence, nextSequence));
     }
     if (ambiguousSequences.contains(sequence)) {
-      throw new IllegalArgumentException(
+      throw new AmbiguousTransferException(
           "sequence="
               + sequence
-              + " was given to two orders, by two journals; cancel the Submission instead");
+              + " was given to two orders, by two journals; cancel the order by its Submission or idempotency key");
     }
     if (journal != null && !superseded.containsKey(sequence) && journal.isSuperseded(sequence)) {
-      throw new IllegalArgumentException(
+      throw new AmbiguousTransferException(
           ("nothing was cancelled: the order that got sequence=%d does not have that number in the"
                   + " log, because another journal used this gateway. It may have been paid under"
                   + " another number; repeat it with its idempotency key to get its outcome")
               .formatted(sequence));
     }
-    Submission submission = findHolder(sequence);
-    if (submission == null) {
-      submission = addSubmission(createCancel(sequence, sequence < nextSequence));
-      nextSequence = Math.max(nextSequence, sequence + 1);
-    }
-    return submission;
   }
 
   /**

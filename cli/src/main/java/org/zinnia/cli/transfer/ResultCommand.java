@@ -6,6 +6,7 @@ import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 import org.zinnia.cli.base.BaseCommand;
 import org.zinnia.cli.base.CommandException;
+import org.zinnia.cli.base.ExitCodes;
 import org.zinnia.cli.base.FieldTable;
 import org.zinnia.cli.option.CallerOptions;
 import org.zinnia.cli.option.WaitOptions;
@@ -66,7 +67,12 @@ abstract class ResultCommand extends BaseCommand {
     if (receipt != null && receiptFile != null) {
       writeReceipt(receiptFile, ReceiptDocument.of(receipt, runtime.getHistory()));
     }
-    return wait.selectExitCode(result, successKind);
+    int exitCode = wait.selectExitCode(result, successKind);
+    if (exitCode == ExitCodes.INVALID && !json.hasNonNull("idempotency_key")) {
+      printProgress(
+          "If the gateway has had another journal, this can be another order with the same number. Before you pay again, repeat 'submit' with the same idempotency key.");
+    }
+    return exitCode;
   }
 
   /** Describes the replicas' refusal of the caller's credentials. */

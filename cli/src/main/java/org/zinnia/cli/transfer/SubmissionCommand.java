@@ -1,9 +1,12 @@
 package org.zinnia.cli.transfer;
 
+import com.google.common.collect.ImmutableRangeSet;
+import com.google.common.collect.RangeSet;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.List;
 import java.util.Objects;
+import org.jspecify.annotations.Nullable;
 import org.zinnia.cli.base.CommandException;
 import org.zinnia.cli.base.ExitCodes;
 import org.zinnia.cli.payment.Reservations;
@@ -15,6 +18,7 @@ import org.zinnia.client.QueryClient;
 import org.zinnia.client.Submission;
 import org.zinnia.client.SubmissionResult;
 import org.zinnia.protocol.codec.InvalidDataException;
+import org.zinnia.protocol.entry.Operation;
 import org.zinnia.protocol.entry.Outcome;
 import org.zinnia.protocol.receipt.Receipt;
 import picocli.CommandLine.Mixin;
@@ -22,6 +26,9 @@ import picocli.CommandLine.Mixin;
 /** A command that submits log entries through the caller's journal and waits for their receipts. */
 abstract class SubmissionCommand extends ResultCommand {
   @Mixin JournalOptions journal;
+
+  /** Those of {@link PendingSequenceFile}, from {@link #openClient} on. */
+  private RangeSet<Long> pendingSequences = ImmutableRangeSet.of();
 
   /**
    * Opens a client that can reach a replica.
@@ -32,6 +39,10 @@ abstract class SubmissionCommand extends ResultCommand {
       throws IOException, InterruptedException {
     GatewayClient client = journal.openClient(runtime, caller);
     try {
+      pendingSequences =
+          PendingSequenceFile.addSequences(
+              journal.getDirectory(caller).resolve("pending-sequences"),
+              client.listSubmissionsHeldAtOpen());
       if (!client.awaitJournalCheck(Duration.ZERO)) {
         new QueryClient(runtime, null).getStatus();
       }
@@ -39,7 +50,7 @@ abstract class SubmissionCommand extends ResultCommand {
     } catch (InvalidDataException exception) {
       client.close();
       throw describeRefusal(refusalExitCode, exception);
-    } catch (RuntimeException | InterruptedException exception) {
+    } catch (RuntimeException | IOException | InterruptedException exception) {
       client.close();
       throw exception;
     }
@@ -60,8 +71,9 @@ abstract class SubmissionCommand extends ResultCommand {
     // Throws if another entry has used the number, or has paid the reference with other values.
     submission.awaitFinal(Duration.ZERO);
     SubmissionResult result = submission.getCurrentResult();
-    if (Reservations.hasReservation(submission, result)) {
-      throw new CommandException(ExitCodes.UNAVAILABLE, describeReservation(submission));
+    String unrelatedResult = describeUnrelatedResult(submission, result);
+    if (unrelatedResult != null) {
+      throw new CommandException(ExitCodes.UNAVAILABLE, unrelatedResult);
     }
     if (successKind == SubmissionResult.Kind.CANCELLED) {
       checkReturnHolder(client, submission);
@@ -71,12 +83,10 @@ abstract class SubmissionCommand extends ResultCommand {
       String lastError = client.getStatus().lastError();
       printProgress(
           result.receipt() == null
-              ? "No receipt within %d s%s. The entry may still execute. Repeat the command with the same idempotency key, or run 'zinnia transfer cancel %s'."
+              ? "No receipt within %d s%s. The entry may still execute. Repeat the command with the same idempotency key, or run 'zinnia transfer cancel --idempotency-key KEY'."
                   .formatted(
                       wait.getTimeout().toSeconds(),
-                      lastError.isEmpty() ? "" : " (" + lastError + ")",
-                      Objects.requireNonNullElse(
-                          formatSequence(submission.getSequence()), "--idempotency-key KEY"))
+                      lastError.isEmpty() ? "" : " (" + lastError + ")")
               : NOT_FINAL_ADVICE);
     }
     return exitCode;
@@ -112,10 +122,23 @@ abstract class SubmissionCommand extends ResultCommand {
         .formatted(submission.getIdempotencyKey());
   }
 
-  /** The outcome of a reservation says nothing about its key's transfer. */
-  static String describeReservation(Submission submission) {
-    return "sequence number %d has a reservation and no transfer, so it was not cancelled; do not pay again, and cancel with --idempotency-key"
-        .formatted(submission.getContent().sequence());
+  /** Returns a message if {@code result} says nothing about the order that the user has named. */
+  final @Nullable String describeUnrelatedResult(Submission submission, SubmissionResult result) {
+    long sequence = submission.getContent().sequence();
+    if (Reservations.hasReservation(submission, result)) {
+      return "sequence number %d has a reservation and no transfer, so it was not cancelled; do not pay again, and cancel with --idempotency-key"
+          .formatted(sequence);
+    }
+    Receipt receipt = result.receipt();
+    if (submission.getIdempotencyKey() == null
+        && !pendingSequences.contains(sequence)
+        && receipt != null
+        && receipt.content().operation() instanceof Operation.Cancel cancel
+        && cancel.keyHash() != null) {
+      return "sequence number %d has the cancel of an order that was not pending in this journal, and another order with that number may be paid; do not pay again, and cancel with --idempotency-key"
+          .formatted(sequence);
+    }
+    return null;
   }
 
   final EntryFields createFields(Submission submission, SubmissionResult result) {

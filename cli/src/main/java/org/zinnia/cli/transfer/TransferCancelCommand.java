@@ -3,7 +3,6 @@ package org.zinnia.cli.transfer;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.ArrayList;
-import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -38,7 +37,7 @@ import tools.jackson.databind.node.ObjectNode;
 final class TransferCancelCommand extends SubmissionCommand {
   @Parameters(
       paramLabel = "SEQUENCE",
-      description = "The sequence numbers that 'submit' or 'pending' printed.")
+      description = "The sequence numbers that 'submit' or 'pending' printed with this journal.")
   private List<Long> sequences = new ArrayList<>();
 
   @Option(
@@ -82,11 +81,13 @@ final class TransferCancelCommand extends SubmissionCommand {
       Map<Long, Submission> reservations = new HashMap<>();
       Reservations.listOpenReservations(client)
           .forEach(open -> reservations.put(open.getContent().sequence(), open));
-      // The highest comes first, so a number that was never assigned cancels nothing.
+      sequences.stream()
+          .filter(sequence -> !reservations.containsKey(sequence))
+          .forEach(client::checkCancel);
       List<Submission> numbered =
           sequences.stream()
               .distinct()
-              .sorted(Comparator.reverseOrder())
+              .sorted()
               .map(
                   sequence ->
                       Objects.requireNonNullElseGet(
@@ -94,7 +95,7 @@ final class TransferCancelCommand extends SubmissionCommand {
               .toList();
       List<Submission> named = idempotencyKeys.stream().map(key -> cancelKey(client, key)).toList();
       List<Submission> submissions =
-          Stream.concat(numbered.reversed().stream(), named.stream()).distinct().toList();
+          Stream.concat(numbered.stream(), named.stream()).distinct().toList();
       if (count != 1) {
         return awaitResults(client, submissions);
       }
@@ -177,16 +178,15 @@ final class TransferCancelCommand extends SubmissionCommand {
     int exitCode = ExitCodes.SUCCESS;
     for (Submission submission : submissions) {
       SubmissionResult result = submission.getCurrentResult();
-      boolean hasReservation = Reservations.hasReservation(submission, result);
+      String unrelatedResult = describeUnrelatedResult(submission, result);
       boolean isHeldReturn = Reservations.isReturnHeldByOtherKey(client, submission);
-      result = hasReservation || isHeldReturn ? SubmissionResult.UNKNOWN : result;
+      result = unrelatedResult != null || isHeldReturn ? SubmissionResult.UNKNOWN : result;
       ObjectNode transfer = formatResult(createFields(submission, result), result);
       transfers.add(transfer);
       String refusal = findRefusal(submission);
-      if (hasReservation || isHeldReturn) {
+      if (unrelatedResult != null || isHeldReturn) {
         lines.add(TransferPendingCommand.formatLine(submission, result));
-        printProgress(
-            hasReservation ? describeReservation(submission) : describeHeldReturn(submission));
+        printProgress(unrelatedResult != null ? unrelatedResult : describeHeldReturn(submission));
         exitCode = ExitCodes.UNAVAILABLE;
       } else if (refusal == null) {
         lines.add(TransferPendingCommand.formatLine(submission, result));
