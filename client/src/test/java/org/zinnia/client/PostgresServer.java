@@ -17,7 +17,10 @@ import java.util.List;
 import javax.sql.ConnectionPoolDataSource;
 import org.postgresql.ds.PGConnectionPoolDataSource;
 
-/** A temporary server from Debian's PostgreSQL package. Without that, the test is skipped. */
+/**
+ * A temporary server from Debian's PostgreSQL package. Without that, the test fails in CI, and is
+ * skipped elsewhere.
+ */
 final class PostgresServer implements AutoCloseable {
   private static final Path INSTALLATIONS = Path.of("/usr/lib/postgresql");
   private static final boolean IS_ROOT = System.getProperty("user.name").equals("root");
@@ -27,11 +30,11 @@ final class PostgresServer implements AutoCloseable {
   private int port;
 
   PostgresServer() throws IOException {
-    assumeTrue(Files.isDirectory(INSTALLATIONS), "PostgreSQL is not installed");
+    requireInstallation(Files.isDirectory(INSTALLATIONS), "PostgreSQL is not installed");
     try (var files = Files.find(INSTALLATIONS, 3, (file, _) -> file.endsWith("bin/pg_ctl"))) {
       controlProgram = files.max(Comparator.naturalOrder()).orElse(null);
     }
-    assumeTrue(controlProgram != null, "PostgreSQL's server is not installed");
+    requireInstallation(controlProgram != null, "PostgreSQL's server is not installed");
     directory = Files.createTempDirectory(Path.of("/tmp"), "zinnia-postgres-");
     if (IS_ROOT) {
       Files.setOwner(
@@ -67,6 +70,11 @@ final class PostgresServer implements AutoCloseable {
   public void close() throws IOException {
     assertThat(runControlProgram("stop", "-m", "immediate")).isEmpty();
     MoreFiles.deleteRecursively(directory, RecursiveDeleteOption.ALLOW_INSECURE);
+  }
+
+  private static void requireInstallation(boolean isInstalled, String message) {
+    assumeTrue(isInstalled || "true".equals(System.getenv("CI")), message);
+    assertThat(isInstalled).as(message).isTrue();
   }
 
   /** Returns the output of a failure, or nothing. PostgreSQL refuses to run as root. */
