@@ -144,9 +144,9 @@ public final class QueryClient {
   }
 
   /**
-   * Waits until a checkpoint covers the blocks that are final now. That takes up to 5 s. It stops
-   * waiting after 10 s, and at once if checkpoints cannot be expected. From then on, this client's
-   * proven balances include those blocks or are marked stale.
+   * Waits until a checkpoint covers the blocks that are final now. That can take 5 s, and longer
+   * under a faulty leader. It stops waiting after 10 s, and at once if checkpoints cannot be
+   * expected. From then on, this client's proven balances include those blocks or are marked stale.
    */
   public void awaitCheckpoint() {
     long finalHeight = findFinalHeight();
