@@ -11,7 +11,7 @@ If neither applies, `CheckpointValidator` executes the blocks from the last cert
 Remembering only the roots would not do: the attestations show the true root to everyone, and a certificate for it can be answered only with that state.
 The decision's attested height refutes only the blocks above it, and faulty seats can let finality advance while they withhold the checkpoints.
 
-**Cost.** If a quorum missed a real checkpoint and no longer holds its state, they serve the previous one, marked stale.
+**Cost.** The quorum could also refute a real checkpoint, which was [fixed later](quorum-refuted-a-real-checkpoint.md).
 Stale reads are refused for 2Δ and the time to execute those blocks. The copy of the ledger stays in memory until the current epoch has a checkpoint.
 
 **Tests.** `InventedCheckpointTest`, `StaleCheckpointTest`.

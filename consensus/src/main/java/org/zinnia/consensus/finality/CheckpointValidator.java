@@ -20,8 +20,8 @@ import org.zinnia.protocol.chain.Statement;
 import org.zinnia.protocol.chain.StatementKind;
 
 /**
- * Decides a closed epoch's checkpoint certificate that no quorum confirms or refutes, by computing
- * the state of its block again.
+ * Decides a closed epoch's checkpoint certificate that no quorum confirms, by computing the state
+ * of its block again.
  */
 final class CheckpointValidator {
   /** An evicted statement is computed again. */

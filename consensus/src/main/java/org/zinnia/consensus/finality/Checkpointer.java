@@ -168,7 +168,7 @@ public final class Checkpointer {
 
   /**
    * Returns whether a closed epoch has certified a checkpoint above every one that counts here,
-   * which neither this replica's chain and state nor a quorum of the current seats refutes.
+   * which this replica has not refuted.
    */
   public boolean lacksClosedEpochCheckpoint() {
     return closedCheckpoints.hasStatement(this::isUndecided);
@@ -182,7 +182,8 @@ public final class Checkpointer {
         closedCheckpoints
             .streamCertificates()
             .filter(
-                certificate -> isUndecided(certificate.statement()) && canRecompute(certificate))
+                certificate ->
+                    isUndecided(certificate.statement()) && canRecompute(certificate.statement()))
             .toList(),
         checkpoint);
   }
@@ -254,11 +255,10 @@ public final class Checkpointer {
     return isAboveHighest(confirmation) && !isRefuted(confirmation);
   }
 
-  private boolean canRecompute(Certificate certificate) {
+  private boolean canRecompute(Statement confirmation) {
     return committer.isReconciled()
-        && Branch.isCommitted(context.getStore(), certificate.getBlockId())
-        && certificate.getRank().height()
-            > (checkpoint == null ? 0 : checkpoint.snapshot().getHeight());
+        && Branch.isCommitted(context.getStore(), confirmation.getBlockId())
+        && confirmation.getHeight() > (checkpoint == null ? 0 : checkpoint.snapshot().getHeight());
   }
 
   private void publishIfHighest(CertifiedSnapshot state) {
@@ -279,9 +279,10 @@ public final class Checkpointer {
         || validator.isRefuted(confirmation)) {
       return true;
     }
+    // A quorum can have missed a real certificate, so a recomputed state takes precedence over it.
     return candidates.containsKey(height)
         ? !isComputedHere(confirmation)
-        : closedCheckpoints.isAboveQuorum(confirmation);
+        : !canRecompute(confirmation) && closedCheckpoints.isAboveQuorum(confirmation);
   }
 
   private boolean isAboveHighest(Statement statement) {

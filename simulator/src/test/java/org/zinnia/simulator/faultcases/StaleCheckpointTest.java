@@ -11,6 +11,7 @@ import org.zinnia.consensus.api.ReplicaStatus;
 import org.zinnia.consensus.message.GossipMessage;
 import org.zinnia.consensus.message.Message;
 import org.zinnia.consensus.message.SyncMessage;
+import org.zinnia.protocol.chain.StatementKind;
 import org.zinnia.protocol.committee.BankSet;
 import org.zinnia.simulator.world.MemoryDisk;
 
@@ -119,6 +120,44 @@ class StaleCheckpointTest {
     assertThat(script.getStatus(0).isStale()).isTrue();
     assertThat(script.getStatus(0).isReadable()).isTrue();
     assertThat(script.getStatus(0).checkpointHeight()).isEqualTo(checkpointHeight);
+  }
+
+  /** Only replica 0 gets the last checkpoints' confirmations, and names one only in epoch 1. */
+  @Test
+  void servesTheLastCheckpointAlthoughAQuorumMissedIt() {
+    script.runUntilAll(script.getBanks(), status -> status.checkpointHeight() > 10);
+    boolean[] isCertificateWithheld = {true};
+    script.dropMessages(
+        (sender, receiver, message) ->
+            isCertificateWithheld[0]
+                && receiver.getBank() != 0
+                && (ScriptedCluster.hasVote(message, vote -> vote.kind() == StatementKind.CONFIRM)
+                    || sender.getBank() == 0));
+    checkpointHeight = script.getStatus(1).checkpointHeight();
+    script.runUntil(() -> script.getStatus(0).checkpointHeight() > checkpointHeight + 5);
+    // Later attested blocks replace the checkpoint's state in the other replicas' memory.
+    script.dropMessages(
+        (_, _, message) ->
+            ScriptedCluster.hasVote(message, vote -> vote.kind() == StatementKind.CONFIRM));
+    script.simulation.runFor(30_000);
+    script.freezeEpoch();
+    script.runUntilWritable(script.getBanks(), 1);
+    script.dropMessages((_, _, message) -> message instanceof GossipMessage.ReportMessage);
+    script.freezeEpoch();
+    script.runUntilAll(script.getBanks(), ReplicaStatus::isStale);
+    long lastHeight = script.getStatus(0).checkpointHeight();
+    assertThat(script.getStatus(1).checkpointHeight())
+        .as("before the gossip")
+        .isLessThan(lastHeight);
+
+    isCertificateWithheld[0] = false;
+    script.simulation.runFor(5_000);
+
+    for (int bank : script.getBanks().toArray()) {
+      ReplicaStatus status = script.getStatus(bank);
+      assertThat(status.isStale() && status.isReadable()).as(status.toString()).isTrue();
+      assertThat(status.checkpointHeight()).as("bank %d", bank).isEqualTo(lastHeight);
+    }
   }
 
   private void withholdCheckpointVotes() {
