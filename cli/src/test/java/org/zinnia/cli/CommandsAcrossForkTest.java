@@ -21,6 +21,7 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 import org.zinnia.client.grpc.Wire;
 import org.zinnia.protocol.entry.KeyPossession;
+import org.zinnia.testing.ExpectedFailure;
 import tools.jackson.databind.JsonNode;
 
 /** Bank 0 runs commands on the branch that loses, because it has fewer entries. */
@@ -44,6 +45,28 @@ class CommandsAcrossForkTest {
   @AfterEach
   void stopChain() throws IOException {
     banks.close();
+  }
+
+  /** The branch has three of four replicas, so the cancel does not become final. */
+  @Test
+  @ExpectedFailure("the outcome of the repeated cancel")
+  void reportsTheSavedCancelOfANumberThatTheJournalLacks() throws IOException {
+    String cancel = "transfer cancel 0 --wait saved --first-sequence 1" + CALLER;
+    new ForkedConsortium(banks, directory)
+        .runBranch(
+            0,
+            () -> {
+              TestConsortium.waitUntil(
+                  () -> {
+                    banks.runJson(3, cancel + " --timeout 2");
+                    JsonNode transfer = banks.runJson(3, "transfer get 0 --timeout 1" + CALLER);
+                    return transfer.path("outcome").asString().equals("CANCELLED");
+                  });
+
+              assertThat(banks.runJson(3, cancel + " --timeout 10").get("outcome").asString())
+                  .as("the outcome of the repeated cancel")
+                  .isEqualTo("CANCELLED");
+            });
   }
 
   @ParameterizedTest
