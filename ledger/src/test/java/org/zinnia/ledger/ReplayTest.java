@@ -207,6 +207,32 @@ class ReplayTest {
   }
 
   @Test
+  void continuesAtABlockThatIsLostAfterTheFirstReplayBlock() {
+    int entryCount = 40_000;
+    for (int firstSequence = 0; firstSequence < entryCount; firstSequence += 1_000) {
+      chain.executeEntries(
+          IntStream.range(firstSequence, firstSequence + 1_000)
+              .mapToObj(sequence -> createEntry(GATEWAY, sequence, CANCEL))
+              .toArray(Entry[]::new));
+    }
+    var displaced = chain.rollBackTo(0);
+    chain.beginEpoch(displaced);
+    int replayedCount = chain.replayBlock().size();
+    assertThat(chain.ledger.isReplayPrepared()).isTrue();
+    FullBlock missing = chain.blocks.remove(displaced.tip());
+
+    assertThatThrownBy(chain::replayBlock)
+        .isInstanceOfSatisfying(
+            MissingBlockException.class,
+            exception -> assertThat(exception.findBlockId(chain)).isEqualTo(displaced.tip()));
+    assertThat(chain.ledger.getGateway(GATEWAY).getFirstUnusedSequence()).isEqualTo(replayedCount);
+
+    chain.blocks.put(displaced.tip(), missing);
+    assertThat(chain.finishReplay()).hasSize(entryCount - replayedCount).containsOnly(CANCELLED);
+    assertThat(chain.ledger.getGateway(GATEWAY).getFirstUnusedSequence()).isEqualTo(entryCount);
+  }
+
+  @Test
   void boundsTheRetryPasses() {
     long first = Ids.createAccountId(0, 100);
     int linkCount = 12;

@@ -9,6 +9,7 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 import org.zinnia.consensus.api.Branch;
 import org.zinnia.consensus.api.ReplicaConfig;
+import org.zinnia.consensus.api.ReplicaState;
 import org.zinnia.consensus.api.ReplicaStatus;
 import org.zinnia.consensus.message.GossipMessage;
 import org.zinnia.consensus.message.Message;
@@ -77,14 +78,7 @@ class ReplayCaseTest {
     BlockId displacedId = commitRejectedTransfer(simulation, 2);
     simulation.runFor(6_000);
     healFork();
-    simulation
-        .getNetwork()
-        .addFilter(
-            (_, _, message) ->
-                message instanceof OrderingMessage.Proposal proposal
-                        && proposal.block().header().epoch() > 0
-                    ? Verdict.DROP
-                    : Verdict.DELIVER);
+    dropReplayProposals();
     var host = simulation.getHost(1);
     simulation.runUntil(() -> isReplaying(1) && host.getDisk().hasBlock(displacedId), 30_000);
     simulation.runFor(2_000);
@@ -99,6 +93,35 @@ class ReplayCaseTest {
 
     assertThat(simulation.finishRun()).containsKey(Disposition.REPLAYED);
     assertThat(host.getDisk().isIntact(displacedId)).isTrue();
+  }
+
+  @Test
+  void readsOnlyTheCheckpointWhileAReplayIsStalled() {
+    commitRejectedTransfer(simulation, 0);
+    commitRejectedTransfer(simulation, 2);
+    simulation.runFor(6_000);
+    healFork();
+    dropReplayProposals();
+    simulation.runUntil(() -> isReplaying(1), 30_000);
+    simulation.getHost(0).crashReplica();
+    simulation.runUntil(() -> simulation.getStatus(1).state() == ReplicaState.NO_QUORUM, 60_000);
+
+    var replica = simulation.getHost(1).getReplica();
+    for (int step = 0; step < 20; step++) {
+      simulation.runFor(500);
+      ReplicaStatus status = replica.getStatus();
+      var account = replica.readAccount(Ids.createAccountId(0, 0));
+      assertThat(status.state()).isEqualTo(ReplicaState.NO_QUORUM);
+      assertThat(status.isWritable()).isFalse();
+      assertThat(List.of(status.isStale(), replica.getHead().isStale(), account.isStale()))
+          .containsOnly(true);
+      assertThat(account.height())
+          .isEqualTo(status.checkpointHeight())
+          .isLessThan(simulation.getHost(1).getDisk().getCommittedTip().height());
+    }
+    simulation.getHost(0).startReplica();
+    simulation.healNetwork();
+    assertThat(simulation.finishRun()).containsKey(Disposition.REPLAYED);
   }
 
   @Test
@@ -184,6 +207,17 @@ class ReplayCaseTest {
                 message instanceof GossipMessage.ReportMessage
                         && sender.getBank() < 2
                         && receiver.getBank() < 2
+                    ? Verdict.DROP
+                    : Verdict.DELIVER);
+  }
+
+  private void dropReplayProposals() {
+    simulation
+        .getNetwork()
+        .addFilter(
+            (_, _, message) ->
+                message instanceof OrderingMessage.Proposal proposal
+                        && proposal.block().header().epoch() > 0
                     ? Verdict.DROP
                     : Verdict.DELIVER);
   }

@@ -166,6 +166,28 @@ class PeerTransportTest {
     assertThat(small.counters.disconnections.sum()).isZero();
   }
 
+  /** On UDP a paused receiver offers no window, so the messages stay in the sender's buffers. */
+  @Test
+  void closesOnlyTheUdpPeerWithTheLargestBacklogWhenTheBuffersAreFull() throws IOException {
+    var sender = startMember(0, 0);
+    var small = startMember(1, 0);
+    var large = startMember(2, 0);
+    for (TestEndpoint receiver : List.of(small, large)) {
+      sender.waitForDatagramPath(receiver);
+      receiver.pausedPeers.add(sender.key);
+    }
+    List<ByteBuffer> messages = Collections.nCopies(15, createRandomMessage(1 << 20));
+
+    sender.sendMessages(small, Lane.BULK, messages);
+    sender.sendMessages(large, Lane.BULK, messages);
+    sender.sendMessages(large, Lane.REQUIRED, messages);
+
+    waitUntil("disconnection", () -> large.counters.disconnections.sum() > 0);
+    small.pausedPeers.clear();
+    assertThat(small.takeMessages(15)).isEqualTo(messages);
+    assertThat(small.counters.disconnections.sum()).isZero();
+  }
+
   @Test
   void servesAQuietPeerBeforeTheBacklogOfAFloodingPeer() throws IOException {
     var receiver = startMember(0, 0);
