@@ -45,13 +45,21 @@ public final class Backup {
   public static Summary create(
       Path dataDirectory, @Nullable ArchiveLocation archive, Path backupDirectory)
       throws IOException {
-    copyDirectory(
-        new DataDirectory(dataDirectory), archive, new DataDirectory(backupDirectory), null, 0);
-    List<String> manifest = createManifest(new DataDirectory(backupDirectory));
+    DataDirectory backup = new DataDirectory(backupDirectory);
+    for (int segment : copyDirectory(new DataDirectory(dataDirectory), archive, backup, null, 0)) {
+      // The object store can have failed between the check of the source and the download.
+      if (!isSegmentRepaired(backup, createSegmentFiles(backup, null), segment)) {
+        throw new IOException(
+            "backup "
+                + backup.root()
+                + " lacks blocks of segment "
+                + SegmentFiles.createName(segment));
+      }
+    }
+    List<String> manifest = createManifest(backup);
     byte[] content = (String.join("\n", manifest) + "\n").getBytes(StandardCharsets.UTF_8);
-    DISK.replaceFile(
-        new DataDirectory(backupDirectory).getManifestFile(), output -> output.write(content));
-    return summarizeFiles(new DataDirectory(backupDirectory));
+    DISK.replaceFile(backup.getManifestFile(), output -> output.write(content));
+    return summarizeFiles(backup);
   }
 
   /** Reads every file. Throws an exception that names the first missing or corrupt one. */
@@ -134,8 +142,8 @@ public final class Backup {
         retainedSegmentCount);
   }
 
-  /** At most one of the two directories has an archive. */
-  private static void copyDirectory(
+  /** At most one of the two directories has an archive. Returns the partly copied segments. */
+  private static List<Integer> copyDirectory(
       DataDirectory source,
       @Nullable ArchiveLocation sourceArchive,
       DataDirectory target,
@@ -184,12 +192,13 @@ public final class Backup {
               firstLocalSegment,
               (long) retainedSegmentCount * StoreOptions.DEFAULTS.segmentBytes()));
     }
+    List<Integer> partialSegments = new ArrayList<>();
     for (Path path : paths) {
       Path targetPath = target.root().resolve(source.root().relativize(path));
       if (archivedPaths.contains(path)) {
         targetFiles.archive().importFile(path, targetPath);
-      } else {
-        exportFile(source, sourceFiles, path, targetPath);
+      } else if (!exportFile(source, sourceFiles, path, targetPath)) {
+        partialSegments.add(SegmentFiles.parseName(path));
       }
     }
     SegmentScanner scanner = new SegmentScanner(sourceFiles, openSegment, false);
@@ -204,27 +213,37 @@ public final class Backup {
     }
     // Last, because a store refuses a log without this file.
     target.writeFormatFile(DISK, chainId);
+    return partialSegments;
   }
 
-  /** A lost segment whose blocks are stored again becomes an empty file. */
-  private static void exportFile(DataDirectory source, SegmentFiles files, Path path, Path target)
-      throws IOException {
+  /**
+   * Returns false for a lost segment whose unreadable blocks are stored again. Its copy has only
+   * the intact chunks of its object, if any.
+   */
+  private static boolean exportFile(
+      DataDirectory source, SegmentFiles files, Path path, Path target) throws IOException {
     try {
       if (!files.archive().exportFile(path, target)) {
         throw new IOException(
             path + " is missing, with archive=" + files.archive().getLocation(),
             new NoSuchFileException(path.toString()));
       }
+      return true;
     } catch (IOException exception) {
       if (!SegmentFiles.isFileLost(exception)
           || !path.startsWith(files.logDirectory())
-          || SegmentVerifier.findUnrepairedSegment(
-                  source, files, Map.of(SegmentFiles.parseName(path), false))
-              != null) {
+          || !isSegmentRepaired(source, files, SegmentFiles.parseName(path))) {
         throw exception;
       }
-      DISK.replaceFile(target, _ -> {});
+      byte[] content = files.archive().readIntactChunks(path);
+      DISK.replaceFile(target, output -> output.write(content));
+      return false;
     }
+  }
+
+  private static boolean isSegmentRepaired(DataDirectory directory, SegmentFiles files, int segment)
+      throws IOException {
+    return SegmentVerifier.findUnrepairedSegment(directory, files, Map.of(segment, false)) == null;
   }
 
   /** Starts again if the running replica replaces a file between the listing and the link. */

@@ -133,6 +133,13 @@ public final class FileScrubber {
         | NoSuchFileException exception) {
       tree.requestRebuild(table);
       throw exception;
+    } catch (ArchiveUnavailableException exception) {
+      if (exception.isObjectLost()) {
+        // With wrong credentials every object appears lost, and a rebuild could not read the log.
+        new Archiver(directory, segments, sequences).requireArchivedSegments();
+        tree.requestRebuild(table);
+      }
+      throw exception;
     } catch (FileNotFoundException exception) {
       // A merge can have replaced the table since it was found.
       if (tree.listTables().contains(table)) {
@@ -189,20 +196,24 @@ public final class FileScrubber {
     }
   }
 
-  /** A start and the archive need a readable file for each segment, so it becomes an empty one. */
+  /**
+   * A start and the archive need a readable file for each segment, so it becomes an empty one. An
+   * object keeps its reference, because its intact chunks still supply their blocks.
+   */
   private void replaceLostSegment(int segment, List<BlockId> ids) throws IOException {
     Path path = segments.findPath(segment);
+    boolean isObject = segments.isInObjectStore(segment);
     if (ids.stream()
-        .anyMatch(
-            id ->
-                blocks.isLocatedIn(id, segment) && id.equals(store.getCommittedId(id.height())))) {
+        .filter(
+            id -> blocks.isLocatedIn(id, segment) && id.equals(store.getCommittedId(id.height())))
+        .anyMatch(id -> !isObject || store.getBlock(id) == null)) {
       throw new IOException(path + " is lost, and its blocks are not fetched yet");
     }
     boolean isLocal =
         segment >= segments.listLocalSegments().first()
             || segments.archive().getDirectory() == null;
     Path target = isLocal ? segments.getLocalPath(segment) : path;
-    if (segments.isInObjectStore(segment)) {
+    if (isObject) {
       return;
     }
     try {

@@ -138,10 +138,10 @@ public final class Archive implements Closeable {
         });
   }
 
-  /** Returns whether the object store answers, but not with the moved file. */
-  public boolean isObjectLost(Path localPath) throws IOException {
+  /** Returns whether the object store answers, but not with that range of the moved file. */
+  public boolean isRangeLost(Path localPath, int offset, int length) throws IOException {
     try {
-      probeObject(localPath);
+      tryReadRange(localPath, offset, new byte[length], length);
       return false;
     } catch (ArchiveUnavailableException exception) {
       return exception.isObjectLost();
@@ -153,7 +153,19 @@ public final class Archive implements Closeable {
     return readAnywhere(
         localPath,
         path -> disk.readFile(path, MAXIMUM_FILE_BYTES),
-        reference -> new Disk.FileContent(downloadObject(localPath, reference), true));
+        reference -> new Disk.FileContent(getObjects(localPath).downloadObject(reference), true));
+  }
+
+  /** Returns the intact chunks of a file whose object is damaged, at their offsets. */
+  public byte[] readIntactChunks(Path localPath) throws IOException {
+    try {
+      return readAnywhere(
+          localPath,
+          path -> disk.readFile(path, MAXIMUM_FILE_BYTES).bytes(),
+          reference -> getObjects(localPath).downloadIntactChunks(reference));
+    } catch (NoSuchFileException | Disk.DefectiveFileException _) {
+      return new byte[0];
+    }
   }
 
   /** Links, copies or downloads the file to {@code target}. Returns false if it is nowhere. */
@@ -166,7 +178,7 @@ public final class Archive implements Closeable {
             return true;
           },
           reference -> {
-            byte[] content = downloadObject(localPath, reference);
+            byte[] content = getObjects(localPath).downloadObject(reference);
             disk.replaceFile(target, output -> output.write(content));
             return true;
           });
@@ -229,12 +241,6 @@ public final class Archive implements Closeable {
       }
       return objectReader.readSource(reference);
     }
-  }
-
-  private byte[] downloadObject(Path localPath, ObjectReference reference) throws IOException {
-    byte[] content = new byte[reference.length()];
-    getObjects(localPath).readRange(reference, 0, content, content.length);
-    return content;
   }
 
   private ObjectReference uploadFile(Path path) throws IOException {

@@ -11,7 +11,7 @@ public interface ObjectStore {
   String NEWEST_VERSION = "";
 
   /** The store has answered, but not with that range of that object. */
-  final class MissingObjectException extends IOException {
+  class MissingObjectException extends IOException {
     private static final long serialVersionUID = 1;
 
     public MissingObjectException(String message) {

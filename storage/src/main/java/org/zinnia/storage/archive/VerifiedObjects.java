@@ -23,6 +23,15 @@ final class VerifiedObjects {
 
   private record ChunkId(String objectName, int offset) {}
 
+  /** The store has the range, but it differs from the reference's digests. */
+  private static final class WrongContentException extends ObjectStore.MissingObjectException {
+    private static final long serialVersionUID = 1;
+
+    WrongContentException(String message) {
+      super(message);
+    }
+  }
+
   private final ObjectStore store;
   private final StorageMetrics metrics;
   private final BoundedCache<ChunkId, byte[]> chunks =
@@ -71,6 +80,41 @@ final class VerifiedObjects {
       System.arraycopy(range, position - start, bytes, position - offset, byteCount);
       position += byteCount;
     }
+  }
+
+  /** Reads the store, not the cache. Later reads of a chunk that it lacks fail too. */
+  byte[] downloadObject(ObjectReference reference) throws ArchiveUnavailableException {
+    for (int offset = 0; offset < reference.length(); offset += ObjectReference.CHUNK_BYTES) {
+      chunks.removeValue(new ChunkId(reference.name(), offset));
+    }
+    byte[] content = new byte[reference.length()];
+    readRange(reference, 0, content, content.length);
+    return content;
+  }
+
+  /** Returns the content before the first missing chunk, with zeros for each wrong chunk. */
+  byte[] downloadIntactChunks(ObjectReference reference) throws ArchiveUnavailableException {
+    byte[] content = new byte[reference.length()];
+    int requestBytes = MAXIMUM_REQUEST_BYTES;
+    for (int offset = 0; offset < content.length; ) {
+      try {
+        byte[] range = fetchChunks(reference, offset, offset + requestBytes);
+        System.arraycopy(range, 0, content, offset, range.length);
+        offset += range.length;
+        requestBytes = Math.min(MAXIMUM_REQUEST_BYTES, 2 * requestBytes);
+      } catch (ArchiveUnavailableException exception) {
+        if (!exception.isObjectLost()) {
+          throw exception;
+        } else if (requestBytes > ObjectReference.CHUNK_BYTES) {
+          requestBytes /= 2;
+        } else if (exception.getCause() instanceof WrongContentException) {
+          offset += ObjectReference.CHUNK_BYTES;
+        } else {
+          return Arrays.copyOf(content, offset);
+        }
+      }
+    }
+    return content;
   }
 
   void probeObject(ObjectReference reference) throws ArchiveUnavailableException {
@@ -142,7 +186,7 @@ final class VerifiedObjects {
     if (!reference.matchesChunks(offset, range)
         || readVersion.getBytes(StandardCharsets.UTF_8).length
             > ObjectReference.MAXIMUM_TEXT_BYTES) {
-      throw new ObjectStore.MissingObjectException(
+      throw new WrongContentException(
           "%s has wrong content in object %s, within %d bytes from offset %d"
               .formatted(store, reference.name(), range.length, offset));
     }

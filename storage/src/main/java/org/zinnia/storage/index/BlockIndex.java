@@ -168,14 +168,17 @@ public final class BlockIndex implements Closeable {
     }
   }
 
-  /** Like {@link #isInMissingArchive}, but false if the object store has lost the segment. */
+  /** Like {@link #isInMissingArchive}, but false if the object store has lost the record. */
   public boolean isAwaitingArchive(BlockId id) throws IOException {
     Location location = findLocation(id);
     return location != null
         && isInMissingArchive(id)
         && !files
             .archive()
-            .isObjectLost(files.getLocalPath(LogRecord.getSegment(location.position())));
+            .isRangeLost(
+                files.getLocalPath(LogRecord.getSegment(location.position())),
+                LogRecord.getOffset(location.position()),
+                location.length());
   }
 
   /** Makes the next read of the block use the disk. */
