@@ -5,6 +5,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 import com.prowidesoftware.swift.model.mx.MxPacs00200110;
 import com.prowidesoftware.swift.model.mx.dic.PaymentTransaction110;
 import java.io.IOException;
+import java.io.PrintWriter;
+import java.io.StringWriter;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -25,6 +27,8 @@ import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.zinnia.cli.base.BaseCommand;
+import org.zinnia.cli.base.CommandRunner;
 import org.zinnia.cli.option.WaitOptions;
 import org.zinnia.cli.payment.Payment;
 import org.zinnia.cli.payment.PaymentResult;
@@ -1122,6 +1126,112 @@ class PaymentFileTest {
   }
 
   @Test
+  void rejectsNoUetrBecauseOfAPendingTransferWithoutAReservation() throws IOException {
+    writePendingTransfer("library");
+    writeReturn("FIRST");
+
+    CommandRun run = CommandRun.execute(directory, SUBMIT_XML.replace("120", "3") + CALLER);
+
+    assertThat(readStatuses()).extracting(PaymentTransaction110::getTxSts).containsExactly("PDNG");
+    assertThat(run.exitCode()).isEqualTo(3);
+    assertBalance(1000);
+    consortium.runJson(
+        0, SUBMIT_REFERENCE.replace(REFERENCE, RETURN_TRANSFER.reference().toString()) + "library");
+    consortium.runJson(1, SUBMIT_XML + CALLER);
+    assertRejectedAsDuplicate();
+  }
+
+  @Test
+  void paysNoRowOnAStandbyThatWasRejectedBecauseOfACancelledTransfer() throws IOException {
+    writePendingTransfer("library");
+    writeReturn("FIRST");
+    consortium.runJson(0, CANCEL + " --idempotency-key library");
+    for (int runIndex = 0; runIndex < 2; runIndex++) {
+      consortium.runJson(1, SUBMIT_XML + CALLER);
+      assertThat(directory.resolve("file.xml.results.csv")).content().contains("DUPLICATE_UETR");
+    }
+
+    CommandRun.execute(directory, SUBMIT_XML + CALLER + " --journal @standby");
+
+    assertThat(readStatuses()).extracting(PaymentTransaction110::getTxSts).containsExactly("RJCT");
+    assertBalance(1000);
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"", REFERENCE})
+  void refusesARejectedIdWithAnotherAmountOnAStandby(String reference) throws IOException {
+    String content = "reference," + HEADER + reference + ",a,0,BANKDEF1,0,99,EUR\n";
+    String submitOnStandby = SUBMIT_CSV + " --journal @standby";
+    Path file = Files.writeString(directory.resolve("file.csv"), content);
+    consortium.runJson(1, SUBMIT_CSV);
+
+    Files.writeString(file, content.replace(",99,", ",1,") + ",b,0,BANKDEF1,0,1,EUR\n");
+    consortium.assertError(1, submitOnStandby, "was used for a different");
+
+    assertBalance(1000);
+    Files.writeString(file, content);
+    assertThat(consortium.runJson(1, submitOnStandby).get("repeated_count").asInt()).isOne();
+  }
+
+  @Test
+  void refusesARejectedReturnWithAnotherAmountOnAStandby() throws IOException {
+    String submitOnStandby = SUBMIT_XML + CALLER + " --journal @standby";
+    writeReturn("FIRST");
+    Path file = directory.resolve("file.xml");
+    String rejectedMessage = Files.readString(file).replace("2.50", "99.00");
+    Files.writeString(file, rejectedMessage);
+    consortium.runJson(1, SUBMIT_XML + CALLER);
+
+    writeReturn("FIRST");
+    consortium.assertError(1, submitOnStandby, "was used for a different");
+
+    Files.writeString(file, rejectedMessage);
+    assertThat(consortium.runJson(1, submitOnStandby).get("repeated_count").asInt()).isOne();
+  }
+
+  @Test
+  @ExpectedFailure("error for the changed amount")
+  void refusesACancelledIdWithAnotherAmountOnAStandby() throws IOException {
+    String content = "not_after," + HEADER + "2020-01-01T00:00Z,a,0,BANKDEF1,0,2,EUR\n";
+    Path file = Files.writeString(directory.resolve("file.csv"), content);
+    consortium.runJson(1, SUBMIT_CSV);
+    Files.writeString(file, content.replace(",2,", ",1,"));
+
+    CommandRun run = CommandRun.execute(directory, SUBMIT_CSV + " --journal @standby");
+
+    assertBalance(1000);
+    assertThat(run.errorOutput())
+        .as("error for the changed amount")
+        .contains("was used for a different");
+  }
+
+  @Test
+  void reportsTheCauseWhenAStoppedClientRefusesASubmission() throws IOException {
+    try (ClientRuntime runtime = createRuntime()) {
+      GatewayClient client = openClient(runtime, 1, "bank0/gateway.key", "journal");
+      client.close();
+      @CommandLine.Command(name = "submit")
+      class SubmitCommand extends BaseCommand {
+        @Override
+        public Integer call() {
+          client.submit("a", RETURN_TRANSFER);
+          return 0;
+        }
+      }
+      StringWriter errorOutput = new StringWriter();
+
+      int exitCode =
+          CommandRunner.createCommandLine(new SubmitCommand())
+              .setErr(new PrintWriter(errorOutput))
+              .execute();
+
+      assertThat(errorOutput.toString().strip())
+          .isEqualTo("submit: the client is closed; entries that were sent may still execute");
+      assertThat(exitCode).isEqualTo(3);
+    }
+  }
+
+  @Test
   void sendsNothingFromAFileThatExceedsTheHeap() throws Exception {
     writeCsv(
         IntStream.range(0, 60_000)
@@ -1209,10 +1319,14 @@ class PaymentFileTest {
 
   /** Stores {@link #RETURN_TRANSFER} as version 0.2.0 left it in an outage: without reservation. */
   private void writePendingReturn() throws IOException {
+    writePendingTransfer(RETURN_KEY);
+  }
+
+  private void writePendingTransfer(String key) throws IOException {
     try (ClientJournal journal = openJournal("bank0/gateway.key.journal", Retention.DEFAULT)) {
       EntryContent content = new EntryContent(GATEWAY_ID, 0, RETURN_TRANSFER);
       journal.appendEntry(
-          new JournalEntry(RETURN_KEY, content, false, null, null, null, JournalEntry.NOT_FINAL),
+          new JournalEntry(key, content, false, null, null, null, JournalEntry.NOT_FINAL),
           () -> {});
     }
   }

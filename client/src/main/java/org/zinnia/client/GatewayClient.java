@@ -18,6 +18,7 @@ import org.jspecify.annotations.Nullable;
 import org.zinnia.client.journal.ClientJournal;
 import org.zinnia.client.journal.JournalEntry;
 import org.zinnia.client.journal.Retention;
+import org.zinnia.protocol.entry.EntryContent;
 import org.zinnia.protocol.entry.Ids;
 import org.zinnia.protocol.entry.Operation;
 import org.zinnia.protocol.epoch.EpochHistory;
@@ -33,6 +34,7 @@ public final class GatewayClient implements AutoCloseable {
 
   private final ClientRuntime runtime;
   private final ClientLoop loop;
+  private final int gatewayId;
   private final @Nullable ClientJournal journal;
   private final @Nullable Path epochsFile;
   private final SubmissionRegistry registry;
@@ -152,7 +154,7 @@ public final class GatewayClient implements AutoCloseable {
   private GatewayClient(Builder options) {
     runtime = options.runtime;
     EpochHistory history = runtime.getHistory();
-    int gatewayId = options.credentials.gatewayId();
+    gatewayId = options.credentials.gatewayId();
     List<Integer> order =
         ReplicaSelector.completeOrder(
             options.failoverOrder, ReplicaSelector.countBanks(history, gatewayId), gatewayId);
@@ -277,6 +279,11 @@ public final class GatewayClient implements AutoCloseable {
         .isReservedForOtherKey(idempotencyKey, reference, Long.MAX_VALUE);
   }
 
+  /** Like {@link #isHeldByOtherKey}, also if that key has failed. */
+  public boolean hasOtherHolder(String idempotencyKey, UUID reference) {
+    return getJournal(idempotencyKey).hasOtherHolder(idempotencyKey, reference);
+  }
+
   /**
    * Returns whether the last final reservation of {@code reference} for {@code idempotencyKey}, as
    * the only attempt, lost to another holder.
@@ -312,6 +319,28 @@ public final class GatewayClient implements AutoCloseable {
           "idempotencyKey \"" + idempotencyKey + "\" has no reservation in the journal");
     }
     return cancel(registry.registerReservedKey(idempotencyKey, reference));
+  }
+
+  /**
+   * Like {@link #cancel(Submission)}, for a key that may be new. It throws like {@link
+   * #submit(String, Operation)}, and never sends {@code operation}.
+   */
+  public Submission cancelKey(String idempotencyKey, Operation operation) {
+    // Without a journal, the registry would send the operation.
+    getJournal(idempotencyKey);
+    return cancel(registry.registerCancelledKey(idempotencyKey, operation));
+  }
+
+  /**
+   * Returns another journal's rejected transfer for {@code idempotencyKey}, unless this journal has
+   * finished that key. Finds it only under {@code reference}, or a reference that is reserved for
+   * the key or derived from it.
+   *
+   * @throws IllegalStateException if the client has no journal
+   */
+  public @Nullable EntryContent findRejectedAttempt(String idempotencyKey, UUID reference) {
+    return new KeyResolver(getJournal(idempotencyKey), gatewayId)
+        .findRejectedAttempt(idempotencyKey, reference);
   }
 
   /** Makes the later lookups that wait for the journal cover all entries that are final now. */

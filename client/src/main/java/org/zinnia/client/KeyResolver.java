@@ -9,6 +9,7 @@ import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.zinnia.client.journal.ClientJournal;
 import org.zinnia.client.journal.JournalEntry;
+import org.zinnia.protocol.entry.EntryContent;
 import org.zinnia.protocol.entry.Operation;
 import org.zinnia.protocol.entry.Outcome;
 
@@ -53,17 +54,35 @@ record KeyResolver(ClientJournal journal, int gatewayId) {
    * from it, unless a reservation gives them to another key.
    */
   List<JournalEntry> listKeyPayments(String key) {
+    return streamImportedTransfers(key, NO_REFERENCE)
+        .filter(
+            entry -> entry.importedOutcome() == Outcome.APPLIED && !isPaymentOfOtherKey(key, entry))
+        .toList();
+  }
+
+  /** See {@link GatewayClient#findRejectedAttempt}. */
+  @Nullable EntryContent findRejectedAttempt(String key, UUID reference) {
+    JournalEntry aborted = journal.findAbortedEntry(key, new Operation.Cancel());
+    if (aborted == null || journal.findFinalEntry(key) != null) {
+      return null;
+    }
+    return streamImportedTransfers(key, reference)
+        .map(JournalEntry::content)
+        .filter(content -> content.sequence() == aborted.content().sequence())
+        .findFirst()
+        .orElse(null);
+  }
+
+  /** Covers {@code statedReference}, and those reserved for {@code key} or derived from it. */
+  private Stream<JournalEntry> streamImportedTransfers(String key, UUID statedReference) {
     return Stream.concat(
             journal.listReservedReferences(key).stream(),
-            Stream.of(GatewayClient.deriveReference(gatewayId, key)))
+            Stream.of(GatewayClient.deriveReference(gatewayId, key), statedReference))
         .filter(reference -> !reference.equals(NO_REFERENCE))
         .flatMap(
             reference ->
                 journal.findImportedEntries(new Operation.Transfer(0, 0, 0, reference)).stream())
-        .map(ClientJournal.ImportedEntry::entry)
-        .filter(
-            entry -> entry.importedOutcome() == Outcome.APPLIED && !isPaymentOfOtherKey(key, entry))
-        .toList();
+        .map(ClientJournal.ImportedEntry::entry);
   }
 
   /**

@@ -283,6 +283,14 @@ final class SubmissionRegistry {
     return addOperation(key, placeholder, /* isHeld= */ false, /* isCancelRequested= */ true);
   }
 
+  /** Returns the submission under {@code key}, or a new one that never sends {@code operation}. */
+  synchronized Submission registerCancelledKey(String key, Operation operation) {
+    Submission existing = findEqual(key, operation);
+    return existing == null
+        ? addOperation(key, operation, /* isHeld= */ false, /* isCancelRequested= */ true)
+        : existing;
+  }
+
   /** Consumes an unused number of no submission. Another journal would stop at a cancel. */
   synchronized void registerGap(long sequence) {
     if (journal == null) {
@@ -750,16 +758,20 @@ final class SubmissionRegistry {
 
   private void requireOpen() {
     if (closeCause != null) {
-      throw new RejectedExecutionException("nothing was submitted: " + closeCause);
+      throw createRejection(closeCause);
     }
   }
 
   private void requireCapacity() {
     requireOpen();
     if (getSubmissionCount() >= MAXIMUM_SUBMISSION_COUNT) {
-      throw new RejectedExecutionException(
-          "nothing was submitted: " + getSubmissionCount() + " submissions are not final");
+      throw createRejection(getSubmissionCount() + " submissions are not final");
     }
+  }
+
+  private static RejectedExecutionException createRejection(String cause) {
+    return new RejectedExecutionException(
+        "nothing was submitted: " + cause, new UnavailableException(cause));
   }
 
   private Submission addSubmission(Submission submission) {

@@ -10,6 +10,7 @@ import java.util.Locale;
 import java.util.Objects;
 import java.util.concurrent.CompletionException;
 import java.util.concurrent.ExecutionException;
+import java.util.concurrent.RejectedExecutionException;
 import org.zinnia.client.AmbiguousTransferException;
 import org.zinnia.client.SequenceConflictException;
 import org.zinnia.client.UnavailableException;
@@ -148,6 +149,12 @@ public final class CommandRunner {
           new CommandException(ExitCodes.UNAVAILABLE, message + ": permission denied");
       case IOException _, UnavailableException _ ->
           new CommandException(ExitCodes.UNAVAILABLE, message);
+      // Its own message denies one submission, but the command can have sent others.
+      case RejectedExecutionException _
+          when exception.getCause() instanceof UnavailableException cause ->
+          new CommandException(
+              ExitCodes.UNAVAILABLE,
+              cause.getMessage() + "; entries that were sent may still execute");
       default ->
           new CommandException(
               ExitCodes.UNAVAILABLE, "internal error: " + describeOrigin(exception));

@@ -4,6 +4,7 @@ import com.google.common.collect.ListMultimap;
 import com.google.common.collect.Multimaps;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -59,6 +60,9 @@ public final class PaymentRun {
      */
     boolean isOnlyFollowed;
 
+    /** Whether only a cancel of the new key can make {@link #refusal} hold in other journals. */
+    boolean needsCancel;
+
     /** Set if the log has a transfer that may be this row's. */
     @Nullable AmbiguousTransferException ambiguity;
 
@@ -78,7 +82,7 @@ public final class PaymentRun {
     /** Throws unless {@code exception} leaves the other rows of the file valid. */
     void applyKeyRefusal(IllegalArgumentException exception) {
       if (!(exception instanceof AmbiguousTransferException ambiguous)) {
-        throw describeUsedId(parsedPayment, exception);
+        throw ReferenceCheck.describeUsedId(parsedPayment.id(), exception.getMessage());
       }
       ambiguity = ambiguous;
       refusal = PaymentResult.Cause.UNCHECKED_UETR;
@@ -117,7 +121,8 @@ public final class PaymentRun {
       throws InterruptedException {
     this.progress = progress;
     boolean isJournalComplete = awaitJournalCheck(client, timeout);
-    List<Row> rows = createRows(client, payments, isJournalComplete ? timeout : Duration.ZERO);
+    Duration lookupTimeout = isJournalComplete ? timeout : Duration.ZERO;
+    List<Row> rows = createRows(client, payments, lookupTimeout);
     List<Row> unpaidRows = selectUnpaidUetrRows(client, rows);
     if (!isJournalComplete) {
       // Their keys were selected from an incomplete journal, even if it is complete by now.
@@ -125,8 +130,9 @@ public final class PaymentRun {
           .filter(row -> row.previous == null)
           .forEach(row -> row.refusal = PaymentResult.Cause.UNCHECKED_UETR);
     }
-    checkUetrs(client, unpaidRows, logSearch, isJournalComplete ? timeout : Duration.ZERO);
+    checkUetrs(client, unpaidRows, logSearch, lookupTimeout, progress);
     reserveUetrs(client, rows, unpaidRows, reservations);
+    restoreDuplicateRefusals(client, unpaidRows, lookupTimeout);
     Set<EntryContent> previousContents = new HashSet<>();
     for (Row row : rows) {
       Payment payment = row.payment;
@@ -135,7 +141,7 @@ public final class PaymentRun {
       if (row.ambiguity != null) {
         reportFailure(payment, row.ambiguity);
       }
-      if (previous == null && refusal != null) {
+      if (previous == null && refusal != null && !row.needsCancel) {
         results.add(() -> new PaymentResult.Unsent(payment, refusal));
       } else if (previous == null
           ? client.isPaidUnderOtherKey(payment.idempotencyKey(), payment.transfer())
@@ -223,16 +229,11 @@ public final class PaymentRun {
 
   private static @Nullable Submission findPreviousSubmission(
       GatewayClient client, Payment payment) {
+    ReferenceCheck.checkRejectedAttempt(
+        client, payment.id(), payment.idempotencyKey(), payment.transfer());
     return client.isPaidUnderOtherKey(payment.idempotencyKey(), payment.transfer())
         ? null
         : client.findSubmission(payment.idempotencyKey(), payment.transfer());
-  }
-
-  private static InvalidDataException describeUsedId(
-      Payment payment, IllegalArgumentException exception) {
-    return new InvalidDataException(
-        "the id \"%s\" was used for a different transfer, so no transfer was sent: %s"
-            .formatted(payment.id(), exception.getMessage()));
   }
 
   /**
@@ -261,13 +262,18 @@ public final class PaymentRun {
 
   /** Refuses the {@code rows} whose UETR the bank has, or may have, sent before. */
   private static void checkUetrs(
-      GatewayClient client, List<Row> rows, LogSearch logSearch, Duration timeout)
+      GatewayClient client,
+      List<Row> rows,
+      LogSearch logSearch,
+      Duration timeout,
+      Consumer<String> progress)
       throws InterruptedException {
     awaitLookups(
         rows.stream().filter(row -> row.previous == null).toList(),
         row -> client.findSubmissionByReference(row.getReference()),
         timeout,
         (row, _) -> row.refusal = PaymentResult.Cause.DUPLICATE_UETR);
+    List<Row> journalRows = selectNewDuplicateRows(rows);
     List<Row> unknownRows = rows.stream().filter(row -> row.refusal == null).toList();
     if (!unknownRows.isEmpty()) {
       Map<UUID, PaymentResult.Cause> causes =
@@ -275,11 +281,7 @@ public final class PaymentRun {
               unknownRows.stream().map(Row::getReference).collect(Collectors.toSet()));
       unknownRows.forEach(row -> row.refusal = causes.get(row.getReference()));
     }
-    List<Row> duplicateRows =
-        rows.stream()
-            .filter(
-                row -> row.previous == null && row.refusal == PaymentResult.Cause.DUPLICATE_UETR)
-            .toList();
+    List<Row> duplicateRows = selectNewDuplicateRows(rows);
     if (!duplicateRows.isEmpty()) {
       // The payment can be the row's own, from another host since the journal was completed.
       client.restartJournalCheck();
@@ -289,6 +291,60 @@ public final class PaymentRun {
           timeout,
           (row, submission) -> row.previous = submission);
     }
+    confirmDuplicates(client, selectNewDuplicateRows(journalRows), timeout, progress);
+  }
+
+  private static List<Row> selectNewDuplicateRows(List<Row> rows) {
+    return rows.stream()
+        .filter(row -> row.previous == null && row.refusal == PaymentResult.Cause.DUPLICATE_UETR)
+        .toList();
+  }
+
+  /** The journal has the UETRs of {@code rows}, but another journal refuses only by the log. */
+  private static void confirmDuplicates(
+      GatewayClient client, List<Row> rows, Duration timeout, Consumer<String> progress)
+      throws InterruptedException {
+    if (rows.isEmpty()) {
+      return;
+    }
+    ReferenceHistory history = new ReferenceHistory(client);
+    List<Row> sortedRows = new ArrayList<>(rows);
+    // A held transfer exhausts the timeout, so the rows that depend on none come first.
+    sortedRows.sort(
+        Comparator.comparingInt(row -> history.listOpenTransfers(row.getReference()).size()));
+    Duration rowTimeout = timeout;
+    for (Row row : sortedRows) {
+      try {
+        row.needsCancel =
+            !client.hasOtherHolder(row.payment.idempotencyKey(), row.getReference())
+                && !history.hasExecutedTransfer(row.getReference(), rowTimeout);
+      } catch (ExecutionException | TimeoutException exception) {
+        row.refusal = PaymentResult.Cause.UNCHECKED_UETR;
+        rowTimeout = Duration.ZERO;
+        progress.accept(
+            "transfer \"%s\" was not sent: the final result of another transfer with the reference %s is unknown; repeat or cancel that one if 'zinnia transfer pending' lists it"
+                .formatted(row.payment.id(), row.getReference()));
+      }
+    }
+  }
+
+  /** Gives the rows that an earlier run cancelled for {@link Row#needsCancel} the same reason. */
+  private static void restoreDuplicateRefusals(
+      GatewayClient client, List<Row> rows, Duration timeout) throws InterruptedException {
+    List<Row> cancelledRows =
+        rows.stream().filter(row -> row.refusal == null && row.isCancelRequested()).toList();
+    Map<String, UUID> reservedReferences =
+        client.findReservedReferences(
+            cancelledRows.stream().map(row -> row.payment.idempotencyKey()).toList());
+    awaitLookups(
+        cancelledRows.stream()
+            .filter(row -> !reservedReferences.containsKey(row.payment.idempotencyKey()))
+            .toList(),
+        row ->
+            client.findFinalSubmission(
+                row.getReference(), Objects.requireNonNull(row.previous).getContent().sequence()),
+        timeout,
+        (row, _) -> row.refusal = PaymentResult.Cause.DUPLICATE_UETR);
   }
 
   /** Calls {@code onFound} for each result other than null, and refuses each row without one. */
@@ -378,6 +434,9 @@ public final class PaymentRun {
     Submission previous = row.previous;
     if (previous != null && (previous.isFinalResultDone() || row.isOnlyFollowed)) {
       return previous;
+    }
+    if (row.needsCancel) {
+      return client.cancelKey(row.payment.idempotencyKey(), row.payment.transfer());
     }
     if (row.payment.isFormerKeyAborted(client)) {
       // The return has failed finally under its former key, so its new key must not pay it.

@@ -1,6 +1,5 @@
 package org.zinnia.cli.payment;
 
-import com.google.common.collect.ArrayListMultimap;
 import com.google.common.collect.ListMultimap;
 import com.google.common.collect.Multimaps;
 import java.time.Duration;
@@ -22,6 +21,7 @@ import org.zinnia.client.GatewayClient;
 import org.zinnia.client.Submission;
 import org.zinnia.client.SubmissionResult;
 import org.zinnia.protocol.codec.InvalidDataException;
+import org.zinnia.protocol.entry.EntryContent;
 import org.zinnia.protocol.entry.Operation;
 
 /**
@@ -37,12 +37,13 @@ public record ReferenceCheck(GatewayClient client, Reservations reservations, Du
 
   /**
    * Throws if a key that has only a reservation has another reference now. Other journals look for
-   * its payment under the reserved one.
+   * its payment under the reserved one. Also applies {@link #checkRejectedAttempt}.
    */
   public void checkReservedKeys(Map<String, Operation.Transfer> transfersByKey) {
     Map<String, UUID> reservedReferences = client.findReservedReferences(transfersByKey.keySet());
     transfersByKey.forEach(
         (key, transfer) -> {
+          checkRejectedAttempt(client, key, key, transfer);
           UUID reserved = reservedReferences.getOrDefault(key, transfer.reference());
           InvalidDataException.require(
               reserved.equals(transfer.reference()) || client.findSubmission(key) != null,
@@ -50,6 +51,24 @@ public record ReferenceCheck(GatewayClient client, Reservations reservations, Du
               key,
               reserved);
         });
+  }
+
+  /**
+   * Throws if another journal's rejected transfer for {@code key} differs from {@code transfer}. It
+   * must precede the key's lookup, which stores the values of {@code transfer} with that rejection.
+   */
+  static void checkRejectedAttempt(
+      GatewayClient client, String id, String key, Operation.Transfer transfer) {
+    EntryContent rejected = client.findRejectedAttempt(key, transfer.reference());
+    if (rejected != null && !rejected.operation().equals(transfer)) {
+      throw describeUsedId(id, "it was rejected with sequence number " + rejected.sequence());
+    }
+  }
+
+  static InvalidDataException describeUsedId(String id, @Nullable String cause) {
+    return new InvalidDataException(
+        "the id \"%s\" was used for a different transfer, so no transfer was sent: %s"
+            .formatted(id, cause));
   }
 
   /**
@@ -82,13 +101,7 @@ public record ReferenceCheck(GatewayClient client, Reservations reservations, Du
     }
     checkReservedKeys(newTransfers);
     checkPendingKeys(transfersByKey);
-    // The open transfers are read first, so one that becomes final meanwhile is not missed.
-    ListMultimap<UUID, Submission> openTransfers = ArrayListMultimap.create();
-    for (Submission open : client.listOpenSubmissions()) {
-      if (open.getContent().operation() instanceof Operation.Transfer transfer) {
-        openTransfers.put(transfer.reference(), open);
-      }
-    }
+    ReferenceHistory history = new ReferenceHistory(client);
     List<Lookup> lookups = new ArrayList<>();
     newTransfers.forEach(
         (key, transfer) ->
@@ -105,7 +118,9 @@ public record ReferenceCheck(GatewayClient client, Reservations reservations, Du
     Map<UUID, String> newKeys = new LinkedHashMap<>();
     for (Lookup lookup : lookups) {
       if (checkNewKey(
-          lookup, openTransfers.get(lookup.reference), openReservations.get(lookup.reference))) {
+          lookup,
+          history.listOpenTransfers(lookup.reference),
+          openReservations.get(lookup.reference))) {
         newKeys.put(lookup.reference, lookup.key);
       }
     }

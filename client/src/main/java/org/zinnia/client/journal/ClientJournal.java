@@ -346,6 +346,12 @@ public final class ClientJournal implements AutoCloseable {
         && findFailedSequence(holder) == JournalEntry.NO_SEQUENCE;
   }
 
+  /** Returns whether another key, failed or not, has the last final, applied reservation. */
+  public boolean hasOtherHolder(String idempotencyKey, UUID reference) {
+    UUID holder = findHolderKeyHash(reference, Long.MAX_VALUE);
+    return holder != null && !holder.equals(computeKeyHash(idempotencyKey));
+  }
+
   /** Returns whether a final, applied reservation of {@code reference} is an only attempt. */
   public boolean hasOnlyAttemptReservation(UUID reference) {
     return findImportedEntries(new Operation.Reservation(reference, new UUID(0, 0), 0)).stream()
@@ -564,6 +570,7 @@ public final class ClientJournal implements AutoCloseable {
       synchronized (this) {
         isClosed = true;
       }
+      finalEntries.setCloseCause("cannot write the journal: " + exception);
       failure.complete(exception);
     }
     closeFiles();

@@ -43,6 +43,7 @@ final class FinalIndex implements AutoCloseable {
 
   private long nextTableNumber;
   private boolean isClosed;
+  private String closeCause = "the journal is closed";
 
   FinalIndex(Path directory) {
     this.directory = directory;
@@ -96,7 +97,7 @@ final class FinalIndex implements AutoCloseable {
   /** Both bounds are inclusive. Throws after {@link #close}, when a key could only seem absent. */
   synchronized List<FinalRecord> findRecords(FinalRecord.Key first, FinalRecord.Key last) {
     if (isClosed) {
-      throw new UncheckedIOException(new IOException("the journal is closed"));
+      throw new UncheckedIOException(new IOException(closeCause));
     }
     NavigableMap<FinalRecord.Key, FinalRecord> found = new TreeMap<>();
     for (RecordTable table : tables) {
@@ -182,6 +183,11 @@ final class FinalIndex implements AutoCloseable {
     isClosed = true;
     tables.forEach(RecordTable::close);
     tables.clear();
+  }
+
+  /** Sets the message with which a lookup fails after {@link #close}. */
+  synchronized void setCloseCause(String cause) {
+    closeCause = cause;
   }
 
   private static Iterator<FinalRecord> mergeRecords(

@@ -104,6 +104,22 @@ class ClientJournalTest {
   }
 
   @Test
+  void reportsAFailedWriteInLaterLookups() throws IOException {
+    Path journalDirectory = directory.resolve("original");
+    try (ClientJournal journal =
+        ClientJournal.open(journalDirectory, Digest.compute(new byte[0]), 1, Retention.DEFAULT)) {
+      Files.move(journalDirectory, directory.resolve("moved"));
+
+      // The compaction cannot create its file.
+      journal.markSequencesVerified(0);
+
+      assertThat(journal.getFailure()).isDone();
+      assertThatThrownBy(() -> journal.findFinalEntry("key"))
+          .hasMessageContaining("cannot write the journal: " + journal.getFailure().join());
+    }
+  }
+
+  @Test
   void countsNoAbortAgainstTheRetention() throws IOException {
     var options = createOptions(new Retention(Duration.ofHours(1), 20));
     try (var journal = new ClientJournal(directory, Digest.ZERO, GATEWAY_ID, options, 0)) {
