@@ -1,6 +1,8 @@
 package org.zinnia.simulator.adversary;
 
+import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.Set;
 import org.jspecify.annotations.Nullable;
 import org.zinnia.consensus.message.DisseminationMessage;
 import org.zinnia.consensus.message.Message;
@@ -19,7 +21,8 @@ import org.zinnia.protocol.crypto.PublicKey;
  * first side, and {@link SecondSideSigner} impersonates it on the second.
  *
  * <p>First the replica withholds its votes but still gossips, until {@link ForkAgreement} has fixed
- * the start of the fork. Then it separates the sides. No step depends on a bound on delays.
+ * the start of the fork. Then it separates the sides. The only bound on delays is that the second
+ * side must enter a shared view within the first side's view limit.
  */
 final class ForkAttack {
   private final AdversaryCommand.Fork plan;
@@ -27,6 +30,7 @@ final class ForkAttack {
   private final boolean isDoubleSigner;
   private final ForkAgreement agreement;
   private final ViewTracker firstSideView;
+  private final Set<Vote> earlyTimeouts = new LinkedHashSet<>();
   private @Nullable Split split;
   private boolean isEnded;
   private boolean hasSignedFirstSide;
@@ -95,6 +99,9 @@ final class ForkAttack {
     if (!plan.malicious().contains(bank)) {
       firstSideView.observeMessage(message);
     }
+    if (plan.secondSide().contains(bank) && message instanceof OrderingMessage.Timeout timeout) {
+      earlyTimeouts.add(timeout.vote());
+    }
     // In a small committee, the honest votes and the withheld one would end the later views too.
     Vote vote = Messages.findVote(message);
     return vote == null
@@ -121,7 +128,9 @@ final class ForkAttack {
       ViewAssignment views = new ViewAssignment(plan, context, agreement.getLastVotedView());
       split =
           new Split(
-              views, new SecondSideSigner(plan, context, views, agreement.getCommonPrepare()));
+              views,
+              new SecondSideSigner(
+                  plan, context, views, agreement.getCommonPrepare(), List.copyOf(earlyTimeouts)));
     }
   }
 

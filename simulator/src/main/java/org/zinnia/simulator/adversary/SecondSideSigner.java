@@ -36,6 +36,11 @@ final class SecondSideSigner {
    */
   private final @Nullable Certificate commonPrepare;
 
+  /**
+   * The side's timeouts from before the split. It does not repeat those of a view that has ended.
+   */
+  private final List<Vote> earlyTimeouts;
+
   private final @Nullable HiddenCertificateCollector hiddenCollector;
   private final LinkedHashSet<Statement> signedStatements = new LinkedHashSet<>();
   private final NavigableMap<Long, VoteSet> timeouts = new TreeMap<>();
@@ -54,12 +59,14 @@ final class SecondSideSigner {
       AdversaryCommand.Fork plan,
       AttackContext context,
       ViewAssignment views,
-      @Nullable Certificate commonPrepare) {
+      @Nullable Certificate commonPrepare,
+      List<Vote> earlyTimeouts) {
     this.plan = plan;
     this.context = context;
     this.views = views;
     tracker = new ViewTracker(context.getCommittee());
     this.commonPrepare = commonPrepare;
+    this.earlyTimeouts = earlyTimeouts;
     hiddenCollector =
         plan.mode() == ForkMode.HIDDEN_CERTIFICATE
             ? new HiddenCertificateCollector(plan, context, views.getStartView())
@@ -144,6 +151,10 @@ final class SecondSideSigner {
       }
       if (hiddenCollector != null) {
         hiddenCollector.requestBlock();
+      }
+      if (timeoutView == tracker.getView()) {
+        // The unanswered timeout can have completed a certificate at the side's replicas.
+        earlyTimeouts.forEach(this::addTimeout);
       }
       // Repeats the current timeout or new-view message, in case it was lost.
       timeoutView = 0;

@@ -33,6 +33,7 @@ import org.zinnia.simulator.world.Host;
 import org.zinnia.simulator.world.MessageFilter;
 import org.zinnia.simulator.world.SimulatedConsortium;
 import org.zinnia.simulator.world.SimulatedGateway;
+import org.zinnia.testing.ExpectedFailure;
 
 /** The forks of the example scenarios, at 31 replicas. */
 class ForkModeTest {
@@ -178,6 +179,55 @@ class ForkModeTest {
     simulation.runUntil(simulation.getMonitor()::hasForked, 30_000);
 
     assertFirstNewViewsAreEqual(simulation, 0, 2, commonView);
+  }
+
+  /** Without pending entries, the second side does not time out a leader that sends heartbeats. */
+  @ParameterizedTest
+  @ValueSource(ints = {3, 4})
+  void commitsOneViewOnBothSidesEvenIfTheSecondTimesOutBeforeTheAgreement(int leader) {
+    var malicious = BankSet.of(0, 1, 2);
+    for (long seed = 1; seed <= 5; seed++) {
+      var simulation =
+          Clusters.startCluster(
+              new ClusterOptions(seed, 7, malicious, ReplicaConfig.DEFAULT, 1, true));
+      simulation.moveLeadTo(leader);
+      simulation.getCluster().setTransferRate(0);
+      simulation.runFor(1_000);
+      long commonView = simulation.getStatus(leader).view();
+
+      simulation.startFork(
+          new AdversaryCommand.Fork(
+              ForkMode.SAME_VIEW, malicious, BankSet.of(3, 4), BankSet.of(5, 6), BankSet.EMPTY));
+      simulation.runUntil(simulation.getMonitor()::hasForked, 60_000);
+
+      assertFirstNewViewsAreEqual(simulation, 3, 5, commonView);
+    }
+  }
+
+  /** The first side reaches its view limit in the shared view, and then refuses the proposal. */
+  @Test
+  @ExpectedFailure("the condition is false after timeoutMillis=60000")
+  void commitsOneViewOnBothSidesEvenIfTheSecondIsDelayedBeyondTheViewLimit() {
+    var malicious = BankSet.of(0, 1, 2);
+    var secondSide = BankSet.of(5, 6);
+    var simulation =
+        Clusters.startCluster(new ClusterOptions(1, 7, malicious, ReplicaConfig.DEFAULT, 1, true));
+    long commonView = simulation.getStatus(3).view();
+    simulation.startFork(
+        new AdversaryCommand.Fork(
+            ForkMode.SAME_VIEW, malicious, BankSet.of(3, 4), secondSide, BankSet.EMPTY));
+    var network = simulation.getNetwork();
+    network.addFilter(
+        (_, receiver, _) ->
+            secondSide.contains(receiver.getBank())
+                ? MessageFilter.Verdict.HOLD
+                : MessageFilter.Verdict.DELIVER);
+    simulation.runFor(25_000);
+    network.removeFilters();
+    network.releaseHeldMessages();
+    simulation.runUntil(simulation.getMonitor()::hasForked, 60_000);
+
+    assertFirstNewViewsAreEqual(simulation, 3, 5, commonView);
   }
 
   @Test
