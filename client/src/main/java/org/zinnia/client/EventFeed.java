@@ -80,6 +80,7 @@ public final class EventFeed implements AutoCloseable {
   /** A replica has stalled, and no other has advanced the feed since. */
   private boolean hasStalled;
 
+  private long reversedBlockCount;
   private boolean isClosed;
 
   EventFeed(
@@ -155,6 +156,11 @@ public final class EventFeed implements AutoCloseable {
       }
     }
     return null;
+  }
+
+  /** Returns how many displaced blocks the feed has passed, as a measure of its progress. */
+  public long getReversedBlockCount() {
+    return reversedBlockCount;
   }
 
   @Override
@@ -236,6 +242,7 @@ public final class EventFeed implements AutoCloseable {
             || tracker.overlapsOtherBranch(verified, transport.getHistory());
     boolean isStalled = stream.isStalled();
     hasStalled = isStalled || (hasStalled && !verified.isProgress());
+    reversedBlockCount += verified.reversedBlockCount();
     tracker.recordBatch(verified, replicaBank, isTrusted());
     if (isTrusted()
         && tracker.hasUnconfirmedEvents()

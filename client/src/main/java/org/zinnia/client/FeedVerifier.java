@@ -34,11 +34,12 @@ import org.zinnia.protocol.receipt.ReversalProof;
  * position from what a batch proves, so no claim of a replica moves it beyond the certified blocks.
  */
 final class FeedVerifier {
-  private static final int MAXIMUM_UNLISTED_SEGMENT_COUNT = 128;
+  static final int MAXIMUM_UNLISTED_SEGMENT_COUNT = 128;
 
   /**
    * @param withdrawsEvents whether the feed has delivered the events of {@code reversals}
    * @param isBehind whether another replica is likely to have more
+   * @param reversedBlockCount the number of displaced blocks passed since the previous batch
    */
   record VerifiedBatch(
       List<Receipt> transfers,
@@ -48,7 +49,8 @@ final class FeedVerifier {
       Wire.EventBatch.Reversals reversalState,
       boolean isStale,
       boolean isBehind,
-      boolean isProgress) {
+      boolean isProgress,
+      long reversedBlockCount) {
 
     /** Returns whether the position is on the replica's history, after its provable reversals. */
     boolean isSettled() {
@@ -63,8 +65,8 @@ final class FeedVerifier {
   private final boolean includeOpenings;
   private final Map<ReversedBlock, Integer> reversedLeafIndexes = new HashMap<>();
   private final PathCache pathCache = new PathCache();
+  private final ReversalProgress reversalProgress = new ReversalProgress();
   private Wire.EventCursor position;
-  private long reversedBlockCount;
 
   /** {@code position} must name the caller's bank. */
   FeedVerifier(Wire.EventCursor position, boolean includeSaved, boolean includeOpenings) {
@@ -86,7 +88,8 @@ final class FeedVerifier {
           Wire.EventBatch.Reversals.REVERSALS_REMAINING,
           true,
           true,
-          false);
+          false,
+          0);
     }
     InvalidDataException.require(
         view.getEpoch() == history.getEpoch(),
@@ -97,6 +100,7 @@ final class FeedVerifier {
         batch.hasDisplaced() ? verifyReversals(batch.getDisplaced(), history) : List.of();
     Wire.EventCursor previous = position;
     position = computePosition(batch, transfers, history);
+    long reversedBlockCount = reversalProgress.recordBatch(batch, position, history);
     return new VerifiedBatch(
         transfers,
         reversals,
@@ -105,9 +109,10 @@ final class FeedVerifier {
         batch.getReversals(),
         view.getStale(),
         WireCodec.isBehind(view),
-        advanceReversedCount(history)
+        reversedBlockCount > 0
             || !reversals.isEmpty()
-            || position.getHeight() != previous.getHeight());
+            || position.getHeight() != previous.getHeight(),
+        reversedBlockCount);
   }
 
   /** Returns whether a recovery in {@code history} can have displaced saved events of this feed. */
@@ -125,13 +130,6 @@ final class FeedVerifier {
             || history.classifyBlockProof(current.blockProof())
                 != BlockVerdict.CERTIFIED_IN_CLOSED_EPOCH,
         "a current receipt is certified only in a closed epoch");
-  }
-
-  /** Most blocks of a long fork can have nothing for this bank. */
-  private boolean advanceReversedCount(EpochHistory history) {
-    long previousCount = reversedBlockCount;
-    reversedBlockCount = Math.max(previousCount, WireCodec.countReversedBlocks(position, history));
-    return reversedBlockCount > previousCount;
   }
 
   private List<Receipt> verifyTransfers(List<Wire.BlockReceipts> blocks, EpochHistory history) {

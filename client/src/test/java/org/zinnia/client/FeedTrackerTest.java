@@ -81,6 +81,7 @@ class FeedTrackerTest {
         Wire.EventBatch.Reversals.REVERSALS_DELIVERED,
         /* isStale= */ false,
         /* isBehind= */ false,
-        /* isProgress= */ true);
+        /* isProgress= */ true,
+        /* reversedBlockCount= */ 0);
   }
 }

@@ -18,7 +18,6 @@ import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import org.zinnia.cli.base.CommandException;
 import org.zinnia.cli.base.ExitCodes;
-import org.zinnia.client.ClientRuntime;
 import org.zinnia.client.QueryClient;
 import org.zinnia.client.UnavailableException;
 import org.zinnia.protocol.receipt.Receipt;
@@ -28,11 +27,7 @@ import org.zinnia.protocol.receipt.Receipt;
  * several replicas at once. Each transfer has a proof, but the list's completeness has none.
  */
 record ComparedScan(
-    ClientRuntime runtime,
-    QueryClient client,
-    long startHeight,
-    long endHeight,
-    Consumer<String> printProgress) {
+    QueryClient client, long startHeight, long endHeight, Consumer<String> printProgress) {
   /** {@code digest} is null after a failure. */
   private record Reading(int bank, @Nullable HashCode digest, String failure) {}
 
@@ -108,7 +103,7 @@ record ComparedScan(
   private Reading readReplica(int bank, @Nullable Consumer<Receipt> visitor)
       throws InterruptedException {
     Hasher hasher = Hashing.sha256().newHasher();
-    try (FeedScan feed = new FeedScan(runtime, client.atBank(bank), startHeight)) {
+    try (FeedScan feed = new FeedScan(client.atBank(bank), startHeight)) {
       feed.visitTransfers(
           endHeight,
           visitor == null ? _ -> {} : printProgress,

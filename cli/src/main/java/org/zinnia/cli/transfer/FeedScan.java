@@ -5,32 +5,27 @@ import java.util.function.Consumer;
 import org.zinnia.cli.base.CommandException;
 import org.zinnia.cli.base.ExitCodes;
 import org.zinnia.cli.base.ThrottledProgress;
-import org.zinnia.client.ClientRuntime;
 import org.zinnia.client.EventFeed;
 import org.zinnia.client.QueryClient;
 import org.zinnia.client.grpc.Wire;
-import org.zinnia.client.grpc.WireCodec;
 import org.zinnia.protocol.receipt.Receipt;
 
 /** Reads final events that one replica claims to hold already, within a {@link ScanDeadline}. */
 final class FeedScan implements AutoCloseable {
-  private final ClientRuntime runtime;
   private final EventFeed feed;
   private final ScanDeadline deadline = new ScanDeadline();
   private long height;
   private long blockCount;
 
-  FeedScan(ClientRuntime runtime, QueryClient client, long startHeight) {
+  FeedScan(QueryClient client, long startHeight) {
     this(
-        runtime,
         client.watchEvents(
             Wire.EventCursor.newBuilder().setStartHeight(startHeight).build(), false),
         startHeight);
   }
 
   /** Takes over {@code feed}, which starts above {@code startHeight}. */
-  FeedScan(ClientRuntime runtime, EventFeed feed, long startHeight) {
-    this.runtime = runtime;
+  FeedScan(EventFeed feed, long startHeight) {
     this.feed = feed;
     height = startHeight;
     blockCount = startHeight;
@@ -59,10 +54,7 @@ final class FeedScan implements AutoCloseable {
     long elapsedMillis = TimeUnit.NANOSECONDS.toMillis(System.nanoTime() - startNanos);
     long previousCount = blockCount;
     height = Math.max(height, batch.completeHeight());
-    blockCount =
-        Math.max(
-            blockCount,
-            height + WireCodec.countReversedBlocks(batch.cursor(), runtime.getHistory()));
+    blockCount = height + feed.getReversedBlockCount();
     long itemCount =
         blockCount - previousCount + batch.transfers().size() + batch.reversals().size();
     if (!deadline.recordBatch(itemCount, elapsedMillis, batch.isStale())) {

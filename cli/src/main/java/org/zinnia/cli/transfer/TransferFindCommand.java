@@ -90,8 +90,7 @@ final class TransferFindCommand extends BaseCommand {
       for (HeightRange heights :
           overlap.listCoveringRanges(new HeightRange(startHeight, endHeight), finalHeight)) {
         int previousCount = receipts.size();
-        new ComparedScan(
-                runtime, client, heights.startHeight(), heights.endHeight(), this::printProgress)
+        new ComparedScan(client, heights.startHeight(), heights.endHeight(), this::printProgress)
             .visitTransfers(
                 caller.listReplicas(runtime),
                 caller.countRequiredReplicas(runtime),

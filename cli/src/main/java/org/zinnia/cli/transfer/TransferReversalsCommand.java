@@ -139,7 +139,7 @@ final class TransferReversalsCommand extends BaseCommand {
             }
           };
       try {
-        if (visitProofs(runtime, client.atBank(bank), visitor)) {
+        if (visitProofs(client.atBank(bank), visitor)) {
           tally.completeList(bank);
         } else {
           isOwnListIncomplete |= bank == Ids.getGatewayBank(caller.getGatewayId());
@@ -158,11 +158,11 @@ final class TransferReversalsCommand extends BaseCommand {
    * Returns whether the replica's list is complete. A final feed has only the reverted entries and
    * the openings, and delivers them before its first block.
    */
-  private boolean visitProofs(ClientRuntime runtime, QueryClient client, ProofVisitor visitor)
+  private boolean visitProofs(QueryClient client, ProofVisitor visitor)
       throws IOException, InterruptedException {
     ThrottledProgress progress = new ThrottledProgress(this::printProgress);
     long proofCount = 0;
-    try (FeedScan feed = new FeedScan(runtime, client.watchEventsWithOpenings(), 0)) {
+    try (FeedScan feed = new FeedScan(client.watchEventsWithOpenings(), 0)) {
       EventFeed.Batch batch;
       do {
         batch = feed.readBatch();

@@ -73,7 +73,7 @@ record UetrSearch(
             ? overlap.listEpochRanges(finalHeight)
             : overlap.listCoveringRanges(
                 new HeightRange(first.height() - 1, finalHeight), finalHeight)) {
-      new ComparedScan(runtime, client, heights.startHeight(), heights.endHeight(), printProgress)
+      new ComparedScan(client, heights.startHeight(), heights.endHeight(), printProgress)
           .visitTransfers(
               caller.listReplicas(runtime), caller.countRequiredReplicas(runtime), () -> visitor);
     }

@@ -78,6 +78,7 @@ public final class FeedReader {
    * @throws InvalidDataException if the cursor is not of this chain
    */
   public FeedBatch readBatch(ChainHead head) {
+    reversals.clearPassedBlock();
     if (head.history().getEpoch() < epoch) {
       throw new DataUnavailableException(
           "the replica is in epoch %d, and the caller in epoch %d"
@@ -101,6 +102,11 @@ public final class FeedReader {
     return batch.state() == FeedBatch.State.REVERSING
         ? batch
         : readTransfers(head, filter.includesSaved(), batch.state());
+  }
+
+  /** Returns the displaced block of the last batch, or null if it had none or none is provable. */
+  public @Nullable PassedBlock findPassedBlock(ChainHead head) {
+    return reversals.findPassedBlock(head);
   }
 
   /**

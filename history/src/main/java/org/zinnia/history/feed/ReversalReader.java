@@ -55,6 +55,11 @@ final class ReversalReader {
 
   private int currentProofEpoch;
 
+  /** Null unless a block has been read since the last {@link #clearPassedBlock}. */
+  private @Nullable BranchBlock passedBlock;
+
+  private record BranchBlock(BranchReader view, BlockId id) {}
+
   ReversalReader(
       ChainSource chain,
       FeedFilter filter,
@@ -68,6 +73,25 @@ final class ReversalReader {
 
   Map<Digest, FeedCursor.BranchPosition> getPositions() {
     return Collections.unmodifiableMap(new LinkedHashMap<>(positions));
+  }
+
+  void clearPassedBlock() {
+    passedBlock = null;
+  }
+
+  /** See {@link FeedReader#findPassedBlock}. */
+  @Nullable PassedBlock findPassedBlock(ChainHead head) {
+    if (passedBlock == null) {
+      return null;
+    }
+    try {
+      return proveBlock(
+          chain.createReader(head),
+          passedBlock.view,
+          chain.getStore().requireHeader(passedBlock.id));
+    } catch (DataUnavailableException exception) {
+      return null;
+    }
   }
 
   /**
@@ -203,23 +227,28 @@ final class ReversalReader {
         nextLeafIndex < 0
             ? new FeedCursor.BranchPosition(id.height(), 0)
             : new FeedCursor.BranchPosition(id.height() - 1, nextLeafIndex));
+    passedBlock = new BranchBlock(view, id);
     return new FeedBatch(List.of(), reversals, wasDelivered, FeedBatch.State.REVERSING);
+  }
+
+  private static PassedBlock proveBlock(ChainReader reader, BranchReader view, BlockHeader header) {
+    return new PassedBlock(
+        view.createBlockProof(header),
+        reader.readDisplacement(view.getBranch().getEpoch(), header.height()));
   }
 
   private List<ReversalProof> createProofs(
       ChainHead head, BranchReader view, List<DisplacedEntry> entries, List<Proof> causes) {
     ChainReader reader = chain.createReader(head);
     BlockHeader header = entries.getFirst().previous().getHeader();
-    BlockProof blockProof = view.createBlockProof(header);
-    ReversalProof.Displacement displacement =
-        reader.readDisplacement(view.getBranch().getEpoch(), header.height());
+    PassedBlock block = proveBlock(reader, view, header);
     Map<Long, BlockProof> proofsByHeight = new HashMap<>();
     Map<Long, BlockProof> previousProofs =
         currentProofEpoch == head.history().getEpoch() ? currentProofs : Map.of();
     List<ReversalProof> proofs = new ArrayList<>();
     for (DisplacedEntry entry : entries) {
       ResultReader.Result current = entry.current();
-      Receipt displaced = entry.previous().createReceipt(blockProof);
+      Receipt displaced = entry.previous().createReceipt(block.proof());
       EntryContent content = displaced.content();
       if (current == null && !reader.isUnused(content.gatewayId(), content.sequence())) {
         throw new DataUnavailableException(
@@ -241,7 +270,7 @@ final class ReversalReader {
                       }));
       proofs.add(
           Disclosure.restrictReversal(
-              new ReversalProof(displaced, displacement, causes, currentReceipt),
+              new ReversalProof(displaced, block.displacement(), causes, currentReceipt),
               bank -> bank == filter.bank()));
     }
     currentProofs = proofsByHeight;

@@ -225,6 +225,31 @@ class FeedReversalTest {
         .isPositive();
   }
 
+  /** Bank 3 has no entry on the displaced branch. */
+  @Test
+  void provesADisplacedBlockThatHasNothingForTheBank() throws Exception {
+    var channel =
+        RawStream.createChannel(cluster.network.banks().getFirst(), TlsIdentity.SERVER_NAME);
+    try {
+      assertThat(readReversals(3)).isEmpty();
+      var batch =
+          RawStream.createStub(channel, cluster.network, 0, gateways.getGateway(3))
+              .watchEvents(Wire.WatchEventsRequest.getDefaultInstance())
+              .read();
+
+      assertThat(batch.hasDisplaced()).isFalse();
+      assertThat(batch.hasPassedBlock()).isTrue();
+      var block = batch.getPassedBlock();
+      BlockProof proof = WireCodec.decodeValue(block.getBlockProof(), BlockProof::read);
+      assertThat(runtime.getHistory().verifyBlockProof(proof))
+          .isEqualTo(BlockVerdict.CERTIFIED_IN_CLOSED_EPOCH);
+      ReversalProof.verifyDisplacement(
+          proof, WireCodec.decodeDisplacement(block.getDisplacement()), runtime.getHistory());
+    } finally {
+      channel.shutdownNow();
+    }
+  }
+
   @Test
   void addsTheWinnerPathToAReceiptOnlyForACallerThatAsks() throws Exception {
     Receipt completed = createClient(2).submitReceipt(survivingReceipt).inHistory();

@@ -4,6 +4,7 @@ import java.util.List;
 import org.jspecify.annotations.Nullable;
 import org.zinnia.protocol.chain.BlockHeader;
 import org.zinnia.protocol.chain.BlockId;
+import org.zinnia.protocol.chain.BlockProof;
 import org.zinnia.protocol.codec.ByteReader;
 import org.zinnia.protocol.codec.ByteWriter;
 import org.zinnia.protocol.codec.Encodable;
@@ -125,9 +126,7 @@ public record ReversalProof(
   public BankSet verifyWithoutCulpritBound(EpochHistory history) {
     displacedReceipt.verify(history);
     int epoch = displacedReceipt.getEpoch();
-    InvalidDataException.require(
-        epoch < history.getEpoch(), "no epoch record closes epoch %d", epoch);
-    verifyDisplacement(history.getStartHeader(epoch + 1));
+    verifyDisplacement(displacedReceipt.blockProof(), displacement, history);
     verifyCurrentReceipt(history);
     proofs.forEach(proof -> proof.verify(history.getVerifier()));
     Committee committee = history.getCommittee(epoch);
@@ -155,8 +154,14 @@ public record ReversalProof(
         displacedEpoch);
   }
 
-  private void verifyDisplacement(BlockHeader winner) {
-    BlockId displacedId = displacedReceipt.blockProof().header().computeId();
+  /** Throws unless the block of the verified {@code proof} is not in the surviving history. */
+  public static void verifyDisplacement(
+      BlockProof proof, @Nullable Displacement displacement, EpochHistory history) {
+    int epoch = proof.certificate().statement().epoch();
+    InvalidDataException.require(
+        epoch < history.getEpoch(), "no epoch record closes epoch %d", epoch);
+    BlockHeader winner = history.getStartHeader(epoch + 1);
+    BlockId displacedId = proof.header().computeId();
     Digest survivingHash = winner.computeId().hash();
     if (displacement == null) {
       InvalidDataException.require(

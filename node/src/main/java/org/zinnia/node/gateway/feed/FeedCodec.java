@@ -13,6 +13,7 @@ import org.zinnia.client.grpc.Wire;
 import org.zinnia.client.grpc.WireCodec;
 import org.zinnia.history.feed.FeedBatch;
 import org.zinnia.history.feed.FeedCursor;
+import org.zinnia.history.feed.PassedBlock;
 import org.zinnia.node.gateway.common.ProofFormat;
 import org.zinnia.protocol.chain.BlockId;
 import org.zinnia.protocol.chain.BlockProof;
@@ -55,6 +56,12 @@ record FeedCodec(Digest chainId, int bank, ProofFormat format, boolean sharesPat
                   case UNPROVEN_REVERSALS -> Wire.EventBatch.Reversals.REVERSALS_UNPROVEN;
                 });
     return batch.reversals().isEmpty() ? message : message.setDisplaced(encodeReversals(batch));
+  }
+
+  Wire.EventBatch.PassedBlock.Builder encodePassedBlock(PassedBlock block) {
+    return Wire.EventBatch.PassedBlock.newBuilder()
+        .setBlockProof(WireCodec.encodeValue(block.proof()))
+        .setDisplacement(WireCodec.encodeDisplacement(block.displacement()));
   }
 
   private static FeedCursor.Position decodePosition(Wire.EventCursor cursor) {

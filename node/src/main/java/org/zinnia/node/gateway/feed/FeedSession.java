@@ -12,6 +12,7 @@ import org.zinnia.history.feed.FeedCursor;
 import org.zinnia.history.feed.FeedFilter;
 import org.zinnia.history.feed.FeedReader;
 import org.zinnia.history.feed.MissingReversalsException;
+import org.zinnia.history.feed.PassedBlock;
 import org.zinnia.ledger.api.DataUnavailableException;
 import org.zinnia.node.gateway.common.ChainAccess;
 import org.zinnia.node.gateway.common.Principal;
@@ -138,6 +139,10 @@ public final class FeedSession {
       reader
           .findAncestorPaths(head, sentPosition, batch.transfers())
           .forEach((height, path) -> message.putAncestorPaths(height, WireCodec.encodePath(path)));
+      PassedBlock passedBlock = reader.findPassedBlock(head);
+      if (passedBlock != null) {
+        message.setPassedBlock(codec.encodePassedBlock(passedBlock));
+      }
       sentPosition = cursor.position();
       sender.accept(message.build());
     }
