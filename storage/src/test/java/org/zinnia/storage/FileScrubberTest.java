@@ -19,6 +19,7 @@ import java.io.UncheckedIOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
+import java.util.concurrent.CountDownLatch;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
@@ -29,6 +30,7 @@ import org.junit.jupiter.params.provider.ValueSource;
 import org.zinnia.ledger.api.StoreRead;
 import org.zinnia.storage.archive.ArchiveLocation;
 import org.zinnia.storage.disk.Disk;
+import org.zinnia.storage.disk.FaultInjector;
 
 /** Once a scrub finds nothing, a backup is valid, and the index can be rebuilt without a loss. */
 @Timeout(300)
@@ -121,6 +123,36 @@ class FileScrubberTest {
       assertChain(store, 64);
     }
     assertBackupSurvivesRebuild(null, 65);
+  }
+
+  @Test
+  void evictsAPrefetchedBlockOfALostSegment() throws Exception {
+    writeSegments(6, 3);
+    Path segment = getSegmentPath(data, 1);
+    var readStarted = new CountDownLatch(1);
+    FaultInjector injector =
+        new FaultInjector() {
+          @Override
+          public void checkOperation(FileOperation operation, Path path) {}
+
+          @Override
+          public void checkRead(Path path, long offset, int length) {
+            if (path.equals(segment)) {
+              readStarted.countDown();
+            }
+          }
+        };
+    var options = StoreOptions.DEFAULTS.withFaultInjector(injector);
+    try (var store = FileChainStore.open(data, CHAIN_ID, options)) {
+      store.prefetchBlock(store.getCommittedId(5));
+      readStarted.await();
+      Files.delete(segment);
+
+      assertThatThrownBy(store.createScrubber().listChecks().get("log/0000000001.log")::run)
+          .hasMessageContaining("is lost");
+
+      assertThat(store.readCommittedBlock(5)).isInstanceOf(StoreRead.Unavailable.class);
+    }
   }
 
   @Test

@@ -186,6 +186,7 @@ public final class BlockIndex implements Closeable {
     writtenBlocks.removeValue(id);
     readBlocks.removeValue(id);
     contentBlocks.removeValue(id);
+    prefetcher.discardRead(id);
   }
 
   /** Returns whether the newest record of the block is in {@code segment}. */

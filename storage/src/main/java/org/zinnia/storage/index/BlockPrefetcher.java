@@ -85,6 +85,10 @@ final class BlockPrefetcher implements Closeable {
     return read == null ? null : read.result.exceptionally(_ -> null).join();
   }
 
+  void discardRead(BlockId id) {
+    reads.removeValue(id);
+  }
+
   @Override
   public void close() {
     executor.close();
