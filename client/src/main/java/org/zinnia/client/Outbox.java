@@ -56,6 +56,13 @@ final class Outbox {
   boolean isRoundExpired;
 
   private long nextFullRequestMillis;
+  private long highestDeferredSequence = Submission.NO_SEQUENCE;
+
+  /** The highest number that was deferred again in the current pass over the deferred transfers. */
+  private long retriedSequence = Submission.NO_SEQUENCE;
+
+  /** Fixed at the start of a pass, so that new transfers do not prolong it. */
+  private long retryPassEndSequence = Submission.NO_SEQUENCE;
 
   /** The token of the last claim of this process that was applied. */
   int token = Claims.NO_TOKEN;
@@ -189,7 +196,11 @@ final class Outbox {
   void acceptDeferred(long sequence) {
     Submission submission = entries.findSubmission(sequence);
     if (submission != null && submission.sentMillis != Submission.NOT_SENT) {
+      if (submission.isDeferredByLimit) {
+        retriedSequence = Math.max(retriedSequence, sequence);
+      }
       submission.isDeferredByLimit = true;
+      highestDeferredSequence = Math.max(highestDeferredSequence, sequence);
     }
   }
 
@@ -209,9 +220,28 @@ final class Outbox {
               nowMillis));
       submitted.sort(Comparator.comparingLong(submission -> submission.getContent().sequence()));
       // A report can be false. These come last, because a full queue refuses the end of a request.
+      submitted.addAll(continueRetryPass(nowMillis));
       submitted.addAll(
           entries.takeUnsent(Limits.MAXIMUM_REQUEST_ENTRY_COUNT, GAP_BOUND, nowMillis));
     }
+  }
+
+  /**
+   * Takes the deferred transfers that the earlier requests of this pass had no capacity for. If
+   * there are none, the next pass starts at the lowest number.
+   */
+  private List<Submission> continueRetryPass(long nowMillis) {
+    List<Submission> remaining =
+        entries.takeUnsentMatches(
+            submission -> submission.getContent().sequence() > retriedSequence && submission.getContent().sequence() <= retryPassEndSequence,
+            Limits.MAXIMUM_REQUEST_ENTRY_COUNT - entries.getInFlightCount(),
+            GAP_BOUND,
+            nowMillis);
+    if (remaining.isEmpty() && entries.getInFlightCount() < Limits.MAXIMUM_REQUEST_ENTRY_COUNT) {
+      retriedSequence = Submission.NO_SEQUENCE;
+      retryPassEndSequence = highestDeferredSequence;
+    }
+    return remaining;
   }
 
   /** A receipt stays in memory until it is final, and each of its objects costs collection time. */

@@ -142,6 +142,27 @@ class SubmissionProgressTest {
   }
 
   @Test
+  void retriesADeferredTransferBehindAFullRequestOfDeferredOnes() {
+    for (MockReplica replica : cluster.replicas) {
+      replica.defersTransfers = true;
+      replica.transferLimit = 1;
+    }
+    try (var process = new SimulatedProcess(cluster)) {
+      var client = process.openClient(directory);
+      LongStream.range(3, 3 + Limits.MAXIMUM_REQUEST_ENTRY_COUNT)
+          .forEach(amount -> client.submit("order-" + amount, createTransfer(amount)));
+      client.submit("order-2", createTransfer(2));
+      process.runFor(10_000);
+      assertThat(cluster.chain.listPayments()).isEmpty();
+
+      cluster.replicas.forEach(replica -> replica.transferLimit = 2);
+      process.runFor(10_000);
+
+      assertThat(cluster.chain.listPayments()).containsExactly(createTransfer(2));
+    }
+  }
+
+  @Test
   void completesEveryFutureAlthoughTheListenerThrowsAnError() {
     var listener =
         new GatewayListener() {

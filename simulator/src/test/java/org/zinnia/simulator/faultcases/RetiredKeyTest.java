@@ -147,6 +147,18 @@ class RetiredKeyTest {
   }
 
   @Test
+  void gossipsAHigherCheckpointCertificateAfterALowerOne() {
+    for (long height : List.of(1L, 2L)) {
+      Certificate confirmed = signConfirmation(HONEST, new BlockId(height, Digest.ZERO));
+
+      script.getHost(0).getBranches().presentCertificate(script.getHead(0), confirmed, 2);
+      simulation.runFor(10_000);
+
+      assertThat(listMissingCertificates(1)).contains(confirmed);
+    }
+  }
+
+  @Test
   void marksTheListsOfAReplacedDiskAfterACheckpointCertificateIsPresented() {
     Certificate confirmed = signConfirmation(HONEST, new BlockId(1, Digest.ZERO));
     script.getHost(1).crashReplica();
