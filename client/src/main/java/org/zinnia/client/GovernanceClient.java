@@ -96,7 +96,8 @@ public final class GovernanceClient {
       } catch (StatusRuntimeException | InvalidDataException exception) {
         onRefusal.accept("replica " + bank + ": " + exception.getMessage());
         bankIndex++;
-        boolean isUnwritable = Status.fromThrowable(exception).getCode() == Status.Code.FAILED_PRECONDITION;
+        boolean isUnwritable =
+            Status.fromThrowable(exception).getCode() == Status.Code.FAILED_PRECONDITION;
         if (pending.size() > 1 && (isUnwritable || FanOut.isRefusal(exception))) {
           received = lookUpEntries(bank, pending, deadlineNanos);
         }

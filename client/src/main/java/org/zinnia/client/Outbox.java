@@ -233,7 +233,9 @@ final class Outbox {
   private List<Submission> continueRetryPass(long nowMillis) {
     List<Submission> remaining =
         entries.takeUnsentMatches(
-            submission -> submission.getContent().sequence() > retriedSequence && submission.getContent().sequence() <= retryPassEndSequence,
+            submission ->
+                submission.getContent().sequence() > retriedSequence
+                    && submission.getContent().sequence() <= retryPassEndSequence,
             Limits.MAXIMUM_REQUEST_ENTRY_COUNT - entries.getInFlightCount(),
             GAP_BOUND,
             nowMillis);

@@ -124,12 +124,17 @@ public final class BranchRegistry {
   }
 
   /**
-   * Stores a peer's verified CONFIRM certificate, unless a missing branch of its epoch is at least as high.
-   * Otherwise replicas with full documents would evict and store each other's certificates forever.
+   * Stores a peer's verified CONFIRM certificate, unless a missing branch of its epoch is at least
+   * as high. Otherwise replicas with full documents would evict and store each other's certificates
+   * forever.
    */
   void addGossipedConfirmation(ChainHead head, Certificate certificate) {
     if (chain.createReader(head).isReconciled()
-        && listBranches(head).missingLateCertificates().stream().noneMatch(missing -> missing.statement().epoch() == certificate.statement().epoch() && missing.getRank().height() >= certificate.getRank().height())) {
+        && listBranches(head).missingLateCertificates().stream()
+            .noneMatch(
+                missing ->
+                    missing.statement().epoch() == certificate.statement().epoch()
+                        && missing.getRank().height() >= certificate.getRank().height())) {
       addCertificate(head, certificate, LateCertificates.ANONYMOUS);
     }
   }
