@@ -4,7 +4,7 @@
 
 **Cause.** The comparison needs the receipt of every retained number before the client sends.
 
-**Fix.** Partial. Only numbers from 0.1.0 need the comparison, and 0.2.0 converts by a compaction, which stores the next number in the header. A header of format 2 with the next number 0 therefore needs none. That is a journal that 0.2.0 created, until it has 16 MiB or 32,768 final transfers with keys.
+**Fix.** Partial. Only numbers from 0.1.0, and [skipped ones](uncompacted-journal-pays-twice.md), need the comparison, and 0.2.0 converts by a compaction, which stores the next number in the header. A header of format 2 with the next number 0 therefore needs none, if the file has every number. That is a journal that 0.2.0 created, until it has 16 MiB or 32,768 final transfers with keys.
 
 **What cannot be fixed.** Take a journal of format 1, or a compacted one of format 2, with a final order under number 0, whose receipt is unavailable. The application submits the unknown key K.
 

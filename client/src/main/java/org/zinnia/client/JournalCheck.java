@@ -17,6 +17,7 @@ import java.util.stream.Collectors;
 import java.util.stream.LongStream;
 import org.jspecify.annotations.Nullable;
 import org.zinnia.client.journal.ClientJournal;
+import org.zinnia.client.journal.JournalEntry;
 import org.zinnia.client.journal.SubmittedSequences;
 import org.zinnia.protocol.codec.InvalidDataException;
 import org.zinnia.protocol.entry.EntryContent;
@@ -606,9 +607,17 @@ final class JournalCheck {
     return true;
   }
 
-  /** Returns the sequence numbers of the imported cancels that no abort names. */
+  /**
+   * Returns the sequence numbers of the imported cancels that no abort names. Omits possibly own
+   * ones that only a comparison with a higher retention has imported.
+   */
   private LongStream streamUnexplainedCancels() {
+    long oldestRetained = journal.getNextSequence() - options.maximumImportCount;
     return journal.listImportedCancels().stream()
+        .filter(
+            cancel ->
+                cancel.content().sequence() >= oldestRetained
+                    || !cancel.hasFlag(JournalEntry.UNKNOWN_SENDER_FLAG))
         .mapToLong(cancel -> cancel.content().sequence())
         .filter(sequence -> !journal.isAborted(sequence));
   }

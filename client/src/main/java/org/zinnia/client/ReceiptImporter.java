@@ -21,20 +21,20 @@ record ReceiptImporter(ClientJournal journal, InstantSource clock) {
     for (Receipt receipt : receipts) {
       if (!receipt.content().operation().equals(new Operation.Cancel())) {
         if (!journal.isImported(receipt.content())) {
-          JournalEntry entry = JournalEntry.importReceipt(receipt, nowMillis);
-          journal.appendEntry(
-              journal.mayHaveExpired(receipt.content().sequence())
-                  ? entry.withFlag(JournalEntry.UNKNOWN_SENDER_FLAG)
-                  : entry,
-              () -> {});
+          journal.appendEntry(createEntry(receipt, nowMillis), () -> {});
         }
       } else if (cancels.add(receipt.content())) {
         journal.appendEntry(
-            JournalEntry.importReceipt(receipt, JournalEntry.NOT_FINAL)
-                .withId(journal.allocateId()),
-            () -> {});
+            createEntry(receipt, JournalEntry.NOT_FINAL).withId(journal.allocateId()), () -> {});
       }
     }
+  }
+
+  private JournalEntry createEntry(Receipt receipt, long finalMillis) {
+    JournalEntry entry = JournalEntry.importReceipt(receipt, finalMillis);
+    return journal.mayHaveExpired(receipt.content())
+        ? entry.withFlag(JournalEntry.UNKNOWN_SENDER_FLAG)
+        : entry;
   }
 
   /**

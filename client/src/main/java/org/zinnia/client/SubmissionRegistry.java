@@ -190,13 +190,23 @@ final class SubmissionRegistry {
       return submission;
     }
     Operation operation = retained.content().operation();
-    if (!KeyResolver.hasReference(operation)) {
-      return restoreEntry(retained, false);
-    }
     KeyResolver.Resolution resolution = retained.isSuperseded() ? resolveKey(key, operation) : null;
     if (resolution instanceof KeyResolver.Refused(IllegalArgumentException exception)) {
       // The key's sequence conflict would permit another payment.
       return createRefusedSubmission(key, operation, exception);
+    }
+    if (!KeyResolver.hasReference(operation)) {
+      // Binding the transfer to this key could take it from the key that it has paid.
+      return resolution instanceof KeyResolver.Answered(JournalEntry entry)
+              && entry.importedOutcome() == Outcome.APPLIED
+              && operation instanceof Operation.Transfer
+          ? createRefusedSubmission(
+              key,
+              operation,
+              new AmbiguousTransferException(
+                  "idempotencyKey \"%s\" had a sequence conflict, and another journal paid an equal transfer without a reference with sequence number %d; if that transfer is this order, do not submit it again, and otherwise use a new key and a reference"
+                      .formatted(key, entry.content().sequence())))
+          : restoreEntry(retained, false);
     }
     // In format 2 a key has another journal's rejection, although a later attempt may have paid.
     Outcome imported = retained.importedOutcome();
@@ -369,9 +379,15 @@ final class SubmissionRegistry {
         }
       }
       if (resolution instanceof KeyResolver.Refused(IllegalArgumentException exception)) {
-        Objects.requireNonNull(journal).removeEntry(submission.id);
-        removeSubmission(submission);
-        refusals.put(submission, exception);
+        if (!submission.isHeld || !(exception instanceof AmbiguousTransferException)) {
+          Objects.requireNonNull(journal).removeEntry(submission.id);
+          removeSubmission(submission);
+          refusals.put(submission, exception);
+        } else if (!submission.needsRepeat) {
+          // It stays open until a caller gets the refusal, and must not resume if that expires.
+          submission.needsRepeat = true;
+          Objects.requireNonNull(journal).appendEntry(submission.createOpenEntry(), () -> {});
+        }
       } else if ((resolution != null || !submission.isHeld)
           && !applyResolution(submission, resolution)) {
         break;

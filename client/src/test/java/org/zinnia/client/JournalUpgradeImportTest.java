@@ -102,32 +102,154 @@ class JournalUpgradeImportTest {
         .doesNotContain(createTransfer(1));
   }
 
+  /** The cancel can have been for another journal's order, with the same log and journal. */
   @Test
-  void answersOneKeyWithATransferWithoutAReference() throws IOException {
+  @ExpectedFailure("payments after an own cancel of an unassigned sequence number")
+  void continuesAfterAnOwnCancelOfAnUnassignedSequence() throws IOException {
+    executeOperations(CANCEL);
+    convertJournal(
+        1,
+        0,
+        createJournalEntry(null, 0, CANCEL, true).withFlag(JournalEntry.CANCEL_REQUESTED_FLAG));
+
+    try (var process = new SimulatedProcess(cluster)) {
+      var _ = catchThrowable(() -> openClient(process, 0).submit("new", createTransfer(1)));
+      process.runFor(10_000);
+    }
+    assertThat(cluster.chain.listPayments())
+        .as("payments after an own cancel of an unassigned sequence number")
+        .contains(createTransfer(1));
+  }
+
+  @ParameterizedTest
+  @CsvSource({"2, 1, true", "2, 2, false", "0, 1, false"})
+  void ignoresOnlyAPossiblyExpiredCancelOutsideTheRetention(
+      long compactionSequence, int retentionCount, boolean isIgnored) throws IOException {
+    executeOperations(CANCEL, createTransfer(2));
+    convertJournal(1, compactionSequence, createJournalEntry("paid", 1, createTransfer(2), true));
+    try (var process = new SimulatedProcess(cluster)) {
+      openClient(process, 0);
+      process.runFor(10_000);
+    }
+
+    try (var process = new SimulatedProcess(cluster)) {
+      var client =
+          process.openClient(
+              builder ->
+                  builder
+                      .setJournalDirectory(directory)
+                      .setRetention(new Retention(Duration.ZERO, retentionCount)));
+      var _ = catchThrowable(() -> client.submit("new", createTransfer(4)));
+      process.runFor(10_000);
+    }
+    assertThat(cluster.chain.listPayments().contains(createTransfer(4))).isEqualTo(isIgnored);
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void importsAMissingPaymentIntoAnUncompactedSecondFormat(boolean hasCancel) throws IOException {
+    executeOperations(createTransfer(1), createTransfer(2));
+    JournalEntry paid = createJournalEntry("paid", 1, createTransfer(2), true);
+    if (hasCancel) {
+      convertJournal(2, 0, createJournalEntry(null, 0, CANCEL, true), paid);
+    } else {
+      convertJournal(2, 0, paid);
+    }
+
+    try (var process = new SimulatedProcess(cluster)) {
+      assertThat(submitOrder(process, openClient(process, 0), "order", createTransfer(1))).isZero();
+    }
+    assertThat(cluster.chain.listPayments()).containsOnlyOnce(createTransfer(1));
+  }
+
+  @ParameterizedTest
+  @ValueSource(longs = {0, 2})
+  void refusesOnlyTheValuesOfASkippedTransferWithoutAReference(long firstSequence)
+      throws IOException {
     executeOperations(createNilTransfer(1), createTransfer(2));
     convertJournal(1, 0, createJournalEntry("paid", 1, createTransfer(2), true));
 
     try (var process = new SimulatedProcess(cluster)) {
-      var client = openClient(process, 0);
-      assertThatThrownBy(() -> submitOrder(process, client, "other values", createNilTransfer(3)))
-          .hasMessageContaining("sequence number 0");
-      assertThat(submitOrder(process, client, "first", createNilTransfer(1))).isZero();
+      var client = openClient(process, firstSequence);
       assertThat(submitOrder(process, client, "other values", createNilTransfer(3))).isEqualTo(2);
-      assertThat(submitOrder(process, client, "second", createNilTransfer(1))).isEqualTo(3);
+      assertThatThrownBy(() -> client.submit("equal values", createNilTransfer(1)))
+          .isInstanceOf(AmbiguousTransferException.class)
+          .hasMessageContaining("paid with sequence number 0");
     }
+    assertThat(cluster.chain.listPayments()).containsOnlyOnce(createNilTransfer(1));
+  }
+
+  @Test
+  void paysAnOpenKeyWithoutAReferenceAndWithOtherValues() throws IOException {
+    executeOperations(createNilTransfer(1));
+    convertJournal(1, 0, createJournalEntry("open", 1, createNilTransfer(2), false));
+
+    try (var process = new SimulatedProcess(cluster)) {
+      assertThat(submitOrder(process, openClient(process, 0), "open", createNilTransfer(2)))
+          .isOne();
+    }
+    assertThat(cluster.chain.listPayments()).containsOnlyOnce(createNilTransfer(2));
   }
 
   @ParameterizedTest
-  @ValueSource(longs = {1, 2})
-  void answersAnOpenKeyWithoutAReferenceOnlyWithEqualValues(long amount) throws IOException {
+  @ValueSource(longs = {0, 1})
+  void keepsAHeldAmbiguousKeyOpenUntilItIsRepeated(long compactionSequence) throws IOException {
     executeOperations(createNilTransfer(1));
-    convertJournal(1, 0, createJournalEntry("open", 1, createNilTransfer(amount), false));
+    convertJournal(
+        1, compactionSequence, createJournalEntry("open", 1, createNilTransfer(1), false));
+
+    for (boolean isRepeated : new boolean[] {false, true}) {
+      try (var process = new SimulatedProcess(cluster)) {
+        var client =
+            process.openClient(
+                builder -> builder.setJournalDirectory(directory).setResumePending(false));
+        process.runFor(10_000);
+        assertThat(client.listOpenSubmissions())
+            .map(Submission::getIdempotencyKey)
+            .contains("open");
+        if (isRepeated) {
+          assertThatThrownBy(() -> submitOrder(process, client, "open", createNilTransfer(1)))
+              .hasCauseInstanceOf(AmbiguousTransferException.class);
+        }
+      }
+    }
+    assertThat(cluster.chain.listPayments()).containsExactly(createNilTransfer(1));
+  }
+
+  /** The transfer can also be this order, and have expired while the key was held. */
+  @Test
+  @ExpectedFailure("payments after the application has resumed")
+  void resumesAHeldKeyWhoseEqualTransferIsOutsideTheRetention() throws IOException {
+    executeOperations(createNilTransfer(1), createTransfer(2), createTransfer(3));
+    convertJournal(2, 3, createJournalEntry("open", 3, createNilTransfer(1), false));
+    try (var process = new SimulatedProcess(cluster)) {
+      process.openClient(builder -> builder.setJournalDirectory(directory).setResumePending(false));
+      process.runFor(10_000);
+    }
 
     try (var process = new SimulatedProcess(cluster)) {
-      assertThat(submitOrder(process, openClient(process, 0), "open", createNilTransfer(amount)))
-          .isEqualTo(amount - 1);
+      process.openClient(
+          builder ->
+              builder.setJournalDirectory(directory).setRetention(new Retention(Duration.ZERO, 1)));
+      process.runFor(10_000);
     }
-    assertThat(cluster.chain.listPayments()).containsOnlyOnce(createNilTransfer(amount));
+    assertThat(cluster.chain.listPayments())
+        .as("payments after the application has resumed")
+        .hasSize(4);
+  }
+
+  @Test
+  void refusesAConflictingKeyWithoutAReferenceThatMayBePaid() throws IOException {
+    executeOperations(createTransfer(2), createNilTransfer(1));
+    convertJournal(1, 0, createJournalEntry("conflict", 0, createNilTransfer(1), true));
+
+    try (var process = new SimulatedProcess(cluster)) {
+      var client = openClient(process, 0);
+      submitOrder(process, client, "new", createTransfer(4));
+      assertThatThrownBy(() -> submitOrder(process, client, "conflict", createNilTransfer(1)))
+          .hasCauseInstanceOf(AmbiguousTransferException.class)
+          .hasMessageContaining("sequence number 1");
+    }
   }
 
   @ParameterizedTest

@@ -233,14 +233,14 @@ class JournalUpgradeTest {
 
   @Test
   void paysATransferWithoutAReferenceOnceWithAnEmptyJournal() throws IOException {
-    assertSinglePaymentWithoutReference();
+    assertSinglePaymentWithoutReference(/* isAmbiguous= */ false);
   }
 
   @Test
   void paysATransferWithoutAReferenceOnceWithAConvertedJournal() throws IOException {
     convertJournal(1, createEntry(1, 2, 0));
 
-    assertSinglePaymentWithoutReference();
+    assertSinglePaymentWithoutReference(/* isAmbiguous= */ true);
   }
 
   @Test
@@ -284,7 +284,7 @@ class JournalUpgradeTest {
   }
 
   /** Another journal has paid the transfer under sequence number 0. */
-  private void assertSinglePaymentWithoutReference() throws IOException {
+  private void assertSinglePaymentWithoutReference(boolean isAmbiguous) throws IOException {
     var template = createTransfer(1);
     var transfer =
         new Operation.Transfer(
@@ -294,7 +294,14 @@ class JournalUpgradeTest {
     cluster.chain.certifyCheckpoint();
 
     try (var process = new SimulatedProcess(cluster)) {
-      process.awaitFinal(process.openClient(directory).submit("order-1", transfer));
+      var client = process.openClient(directory);
+      if (isAmbiguous) {
+        submitOrder(process, client, 4);
+        assertThatThrownBy(() -> client.submit("order-1", transfer))
+            .isInstanceOf(AmbiguousTransferException.class);
+      } else {
+        process.awaitFinal(client.submit("order-1", transfer));
+      }
     }
 
     assertThat(cluster.chain.listOperations())

@@ -1,5 +1,8 @@
 package org.zinnia.client.journal;
 
+import com.google.common.collect.Range;
+import com.google.common.collect.RangeSet;
+import com.google.common.collect.TreeRangeSet;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.Path;
@@ -82,9 +85,11 @@ public final class ClientJournal implements AutoCloseable {
     finalEntries = new FinalIndex(directory);
     receiptStore = new ReceiptStore(directory);
     try {
-      boolean isCurrentFormat = file.loadEntries(new Loader());
+      Loader loader = new Loader();
+      boolean isCurrentFormat = file.loadEntries(loader);
       // A conversion to format 2 is a compaction, so without one it has no number of format 1.
-      if (!isCurrentFormat && (isFromFirstFormat || expiredEndSequence > 0)) {
+      if (!isCurrentFormat
+          && (isFromFirstFormat || expiredEndSequence > 0 || loader.hasSkippedSequence())) {
         unverifiedEndSequence = knownSequence;
       }
       if (!isCurrentFormat || !getRetention().equals(storedRetention)) {
@@ -151,10 +156,14 @@ public final class ClientJournal implements AutoCloseable {
   }
 
   /**
-   * Returns whether format 1 or 2 can have dropped an entry with the unverified {@code sequence}.
+   * Returns whether the unverified {@code content} can be a finished order whose key is lost.
+   * Format 1 or 2 can have dropped it, or have skipped it and then paid equal transfers without a
+   * reference as new orders.
    */
-  public synchronized boolean mayHaveExpired(long sequence) {
-    return sequence < Math.min(expiredEndSequence, unverifiedEndSequence);
+  public synchronized boolean mayHaveExpired(EntryContent content) {
+    return content.sequence() < unverifiedEndSequence
+        && (content.sequence() < expiredEndSequence
+            || FinalRecord.hasNilReference(content.operation()));
   }
 
   /**
@@ -659,6 +668,13 @@ public final class ClientJournal implements AutoCloseable {
   }
 
   private final class Loader implements JournalFile.Visitor {
+    /** The sequence numbers that have an order or an imported entry, before format 3. */
+    private final RangeSet<Long> storedSequences = TreeRangeSet.create();
+
+    boolean hasSkippedSequence() {
+      return knownSequence > 0 && !storedSequences.encloses(Range.closedOpen(0L, knownSequence));
+    }
+
     @Override
     public void visitHeader(JournalFile.Header header) throws IOException {
       finalEntries.openTables(header.tables());
@@ -672,7 +688,15 @@ public final class ClientJournal implements AutoCloseable {
 
     @Override
     public void visitFrame(List<JournalEntry> entries, long frameKnownSequence) throws IOException {
-      entries.forEach(ClientJournal.this::indexEntry);
+      for (JournalEntry entry : entries) {
+        indexEntry(entry);
+        if (storedRetention == null
+            && (entry.importedOutcome() != null
+                || !(entry.content().operation() instanceof Operation.Cancel))) {
+          long sequence = entry.content().sequence();
+          storedSequences.add(Range.closedOpen(sequence, sequence + 1));
+        }
+      }
       skipSequences(frameKnownSequence);
       if (finalEntries.isBufferFull()) {
         finalEntries.flushRecords(finalEntries.listBufferedRecords(), FinalIndex.Expiry.NONE);
