@@ -915,6 +915,72 @@ class PaymentFileTest {
     }
   }
 
+  @ParameterizedTest
+  @ValueSource(booleans = {true, false})
+  void cancelsAReservedFormerKeyOnlyForTheMessageWithItsAlias(boolean hasAlias) throws IOException {
+    writeReturn("FIRST");
+    writePendingReturn();
+    try (ClientRuntime runtime = createRuntime();
+        GatewayClient standby = openClient(runtime, 1, "bank0/gateway.key", "standby")) {
+      UUID alias = UUID.nameUUIDFromBytes(("alias:" + RETURN_KEY).getBytes(StandardCharsets.UTF_8));
+      for (Operation reservation :
+          List.of(
+              standby.createReservation("alias:" + computeNewReturnKey(), alias, false),
+              standby.createReservation(RETURN_KEY, RETURN_TRANSFER.reference(), true))) {
+        standby.submit(reservation).getFinal().join();
+      }
+    }
+    writeReturn(hasAlias ? "FIRST" : "SECOND");
+    consortium.stopNode("bank3");
+    runUntilEntryIsSaved(SUBMIT_XML + CALLER, "standby");
+    consortium.startNode("bank3");
+
+    assertThat(consortium.runJson(0, CANCEL + " --journal @standby --all").get("transfers"))
+        .hasSize(hasAlias ? 1 : 0);
+
+    writeReturn("FIRST");
+    consortium.runJson(hasAlias ? 1 : 0, SUBMIT_XML + CALLER);
+    assertBalance(hasAlias ? 1000 : 750);
+  }
+
+  @Test
+  void reportsAnAmbiguousPendingTransferAsNotCancelled() throws IOException {
+    writeAmbiguousPendingReturn();
+
+    assertThat(consortium.runJson(1, CANCEL + " --all").at("/transfers/0/error").asString())
+        .contains("May be paid", "sequence number 0");
+  }
+
+  @Test
+  void reportsAnAmbiguousPendingReturnAsPending() throws IOException {
+    writeAmbiguousPendingReturn();
+    writeReturn("FIRST");
+    assertThat(consortium.runJson(0, "transfer pending" + CALLER).get("transfers")).hasSize(1);
+
+    consortium.runJson(3, SUBMIT_XML + CALLER);
+
+    assertThat(readStatuses()).extracting(PaymentTransaction110::getTxSts).containsExactly("PDNG");
+    assertBalance(750);
+  }
+
+  private void writeAmbiguousPendingReturn() throws IOException {
+    try (ClientRuntime runtime = createRuntime();
+        GatewayClient other = openClient(runtime, 1, "bank0/gateway.key", "other");
+        ClientJournal journal = openJournal("bank0/gateway.key.journal", Retention.DEFAULT)) {
+      journal.appendEntry(
+          JournalEntry.importReceipt(
+                  other.submit(RETURN_KEY, RETURN_TRANSFER).getFinal().join().receipt(),
+                  System.currentTimeMillis())
+              .withFlag(JournalEntry.UNKNOWN_SENDER_FLAG),
+          () -> {});
+      EntryContent content = new EntryContent(GATEWAY_ID, 1, RETURN_TRANSFER);
+      journal.appendEntry(
+          new JournalEntry(RETURN_KEY, content, false, null, null, null, JournalEntry.NOT_FINAL)
+              .withFlag(JournalEntry.RELEASED_FLAG),
+          () -> {});
+    }
+  }
+
   @Test
   void cancelsNoReservedReturnOfAnotherMessage() throws IOException {
     reserveReturnOnStandby();
@@ -1331,10 +1397,15 @@ class PaymentFileTest {
     }
   }
 
+  /** Returns the key of the return of the message FIRST. */
+  private static String computeNewReturnKey() {
+    String keyText = "FIRST\0\0ORDER-9\0TRANSACTION-9\0TRANSACTION-9\0" + RETURNED_UETR;
+    return "pacs.004:" + Digest.compute(keyText.getBytes(StandardCharsets.UTF_8)).toHex();
+  }
+
   /** Reserves the return of the message FIRST in the journal "standby", and returns its key. */
   private String reserveReturnOnStandby() throws IOException {
-    String keyText = "FIRST\0\0ORDER-9\0TRANSACTION-9\0TRANSACTION-9\0" + RETURNED_UETR;
-    String newKey = "pacs.004:" + Digest.compute(keyText.getBytes(StandardCharsets.UTF_8)).toHex();
+    String newKey = computeNewReturnKey();
     try (ClientRuntime runtime = createRuntime();
         GatewayClient standby = openClient(runtime, 1, "bank0/gateway.key", "standby")) {
       standby

@@ -25,7 +25,7 @@ public record Payment(
     Operation.Transfer transfer,
     Currency currency,
     @Nullable Identification identification) {
-  private static final String ALIAS_PREFIX = "alias:";
+  static final String ALIAS_PREFIX = "alias:";
 
   /**
    * The children of the ISO 20022 element PmtId. A return has those of the returned payment, with

@@ -1,5 +1,6 @@
 package org.zinnia.cli.payment;
 
+import com.google.common.base.Splitter;
 import java.io.IOException;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
@@ -33,42 +34,59 @@ import org.zinnia.protocol.file.DurableFiles;
  * only a reservation, or it is cancelled and another key holds its UETR. The journal retains only
  * the hashes of such keys.
  *
- * @param keyFile has one key on each line, and is in the journal directory that {@code client}
- *     locks
+ * @param keyFile has one key on each line, then a tab and its {@link Payment#formerKey} if it has
+ *     one. It is in the journal directory that {@code client} locks
  */
 public record UndecidedReturns(Path keyFile, GatewayClient client, WaitOptions waitOptions) {
-  private static final Pattern KEY_PATTERN =
-      Pattern.compile(Pattern.quote(Reservations.RETURN_KEY_PREFIX) + "\\p{Print}{1,247}");
+  private static final String KEY_REGEX =
+      Pattern.quote(Reservations.RETURN_KEY_PREFIX) + "\\p{Print}{1,247}";
+  private static final Pattern KEY_PATTERN = Pattern.compile(KEY_REGEX);
+  private static final Pattern LINE_PATTERN = Pattern.compile(KEY_REGEX + "(\t" + KEY_REGEX + ")?");
 
   /** Stores those of {@code idempotencyKeys} that belong to returns. */
   public void addKeys(Collection<String> idempotencyKeys) throws IOException {
-    List<String> returnKeys = selectReturnKeys(idempotencyKeys);
-    if (!returnKeys.isEmpty()) {
-      Set<String> keys = readKeys();
-      if (keys.addAll(returnKeys)) {
-        writeKeys(keys);
-      }
-    }
+    addLines(selectReturnKeys(idempotencyKeys));
+  }
+
+  /** Stores the keys and former keys of those of {@code payments} that are returns. */
+  public void addPayments(List<Payment> payments) throws IOException {
+    addLines(
+        payments.stream()
+            .map(
+                payment ->
+                    payment.formerKey() == null
+                        ? payment.idempotencyKey()
+                        : payment.idempotencyKey() + "\t" + payment.formerKey())
+            .filter(LINE_PATTERN.asMatchPredicate())
+            .toList());
   }
 
   /** Removes each of {@code idempotencyKeys} whose return no reservation keeps payable. */
   public void removeDecidedKeys(Collection<String> idempotencyKeys)
       throws IOException, InterruptedException {
-    List<String> returnKeys = selectReturnKeys(idempotencyKeys);
+    Set<String> returnKeys = Set.copyOf(selectReturnKeys(idempotencyKeys));
     if (returnKeys.isEmpty()) {
       return;
     }
-    Set<String> keys = readKeys();
-    Set<String> reservedKeys = findReservedKeys(returnKeys);
-    for (String key : returnKeys) {
-      Submission submission = client.findSubmission(key);
-      if (submission == null
-          ? !reservedKeys.contains(key)
-          : !isHeldByOtherKey(submission) || findPayment(submission) != null) {
-        keys.remove(key);
+    Set<String> lines = readLines();
+    Map<String, List<String>> keysByLine = resolveLines(lines);
+    keysByLine.values().removeIf(keys -> !returnKeys.contains(keys.getFirst()));
+    Set<String> reservedKeys =
+        findReservedKeys(keysByLine.values().stream().flatMap(List::stream).toList());
+    for (Map.Entry<String, List<String>> entry : keysByLine.entrySet()) {
+      boolean isDecided = true;
+      for (String key : entry.getValue()) {
+        Submission submission = client.findSubmission(key);
+        isDecided &=
+            submission == null
+                ? !reservedKeys.contains(key)
+                : !isHeldByOtherKey(submission) || findPayment(submission) != null;
+      }
+      if (isDecided) {
+        lines.remove(entry.getKey());
       }
     }
-    writeKeys(keys);
+    writeKeys(lines);
   }
 
   /**
@@ -79,14 +97,15 @@ public record UndecidedReturns(Path keyFile, GatewayClient client, WaitOptions w
    *     holds, or else that key's payment
    */
   public List<Submission> cancelReturns() throws IOException, InterruptedException {
-    Set<String> keys = readKeys();
-    client.listSubmissionsHeldAtOpen().forEach(open -> keys.remove(open.getIdempotencyKey()));
+    Set<String> keys = readKeysWithoutOpenTransfer();
     if (!keys.isEmpty() && !client.awaitJournalCheck(waitOptions.getTimeout())) {
       throw new CommandException(
           ExitCodes.UNAVAILABLE,
           "the outcomes of %d returns are unknown (%s); do not pay again, and repeat the command"
               .formatted(keys.size(), client.getStatus().lastError()));
     }
+    // The journal check can have imported an alias reservation.
+    keys = readKeysWithoutOpenTransfer();
     // A cancel stops the former key of its return only together with an applied reservation.
     waitOptions.awaitSubmissions(List.copyOf(findOpenReservations(keys).values()), _ -> {});
     Map<String, Submission> openReservations = findOpenReservations(keys);
@@ -111,12 +130,52 @@ public record UndecidedReturns(Path keyFile, GatewayClient client, WaitOptions w
     return List.copyOf(results.values());
   }
 
+  /** Returns the stored keys, and each former key that is reserved as an alias of its key. */
   public Set<String> readKeys() throws IOException {
+    Set<String> keys = new LinkedHashSet<>();
+    resolveLines(readLines()).values().forEach(keys::addAll);
+    return keys;
+  }
+
+  private Set<String> readKeysWithoutOpenTransfer() throws IOException {
+    Set<String> keys = readKeys();
+    client.listSubmissionsHeldAtOpen().forEach(open -> keys.remove(open.getIdempotencyKey()));
+    return keys;
+  }
+
+  /** Omits a former key without an alias reservation, because another message can continue it. */
+  private Map<String, List<String>> resolveLines(Set<String> lines) {
+    Map<String, List<String>> keysByLine = new LinkedHashMap<>();
+    lines.forEach(line -> keysByLine.put(line, Splitter.on('\t').splitToList(line)));
+    Map<String, UUID> aliases =
+        client.findReservedReferences(
+            keysByLine.values().stream()
+                .filter(keys -> keys.size() > 1)
+                .map(keys -> Payment.ALIAS_PREFIX + keys.getFirst())
+                .toList());
+    keysByLine.replaceAll(
+        (_, keys) ->
+            aliases.containsKey(Payment.ALIAS_PREFIX + keys.getFirst())
+                ? keys
+                : keys.subList(0, 1));
+    return keysByLine;
+  }
+
+  private void addLines(List<String> newLines) throws IOException {
+    if (!newLines.isEmpty()) {
+      Set<String> lines = readLines();
+      if (lines.addAll(newLines)) {
+        writeKeys(lines);
+      }
+    }
+  }
+
+  private Set<String> readLines() throws IOException {
     List<String> lines =
         Files.exists(keyFile)
             ? Files.readAllLines(keyFile, StandardCharsets.ISO_8859_1)
             : List.of();
-    if (!selectReturnKeys(lines).equals(lines)) {
+    if (!lines.stream().allMatch(LINE_PATTERN.asMatchPredicate())) {
       throw new CommandException(
           ExitCodes.UNAVAILABLE,
           keyFile + " has a line that is no idempotency key of a return; remove that line");

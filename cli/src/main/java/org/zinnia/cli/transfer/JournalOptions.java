@@ -44,7 +44,7 @@ final class JournalOptions {
     } catch (JournalBehindException exception) {
       throw new CommandException(
           ExitCodes.UNAVAILABLE,
-          "%s. Nothing was sent. Use the gateway's current journal. If that is lost, make sure that this command and later ones repeat no earlier order, and add --first-sequence %d"
+          "%s. Nothing was sent. Use the gateway's current journal. If that is lost, or is this one, make sure that this command and later ones repeat no earlier order, and add --first-sequence %d"
               .formatted(exception.getMessage(), exception.getNextSequence()));
     } catch (InvalidDataException exception) {
       // A damaged journal is no rejection of the order.

@@ -31,7 +31,7 @@ import tools.jackson.databind.node.ObjectNode;
     name = "cancel",
     description = {
       "Consume sequence numbers, which turns unknown outcomes into known ones. It sends no transfer.",
-      "Exit code 0: all are cancelled, and that is final. 1: a transfer executed first. 3: an outcome is unknown or not final."
+      "Exit code 0: all are cancelled, and that is final. 1: a transfer executed first, or may have. 3: an outcome is unknown or not final."
     },
     footer = "  zinnia transfer cancel 3 4 --genesis genesis.json --gateway 0:1 --key gateway.key")
 final class TransferCancelCommand extends SubmissionCommand {
@@ -143,7 +143,8 @@ final class TransferCancelCommand extends SubmissionCommand {
   }
 
   /**
-   * Returns a message if another journal has paid the reference with other values or another key.
+   * Returns a message if another journal has, or may have, paid the reference of {@code
+   * submission}.
    */
   private @Nullable String findRefusal(Submission submission) throws InterruptedException {
     try {
@@ -153,9 +154,8 @@ final class TransferCancelCommand extends SubmissionCommand {
       // The submission's current result reports the conflict.
       return null;
     } catch (AmbiguousTransferException exception) {
-      // The submission's current result is UNKNOWN.
-      printProgress(String.valueOf(exception.getMessage()));
-      return null;
+      // The key has left the journal, so a repeated command could not report it.
+      return "May be paid, and not cancelled: " + exception.getMessage();
     } catch (IllegalArgumentException exception) {
       // Without a key, the exception says that the number has an abort and no known order.
       return submission.getIdempotencyKey() == null

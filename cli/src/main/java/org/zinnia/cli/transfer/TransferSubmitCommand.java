@@ -237,7 +237,7 @@ final class TransferSubmitCommand extends SubmissionCommand {
       }
       UndecidedReturns undecidedReturns = createUndecidedReturns(client);
       List<String> keys = content.payments().stream().map(Payment::idempotencyKey).toList();
-      undecidedReturns.addKeys(keys);
+      undecidedReturns.addPayments(content.payments());
       PaymentRun run =
           new PaymentRun(
               client,
