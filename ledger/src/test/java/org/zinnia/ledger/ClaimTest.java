@@ -203,6 +203,17 @@ class ClaimTest {
         .containsExactly(APPLIED, APPLIED);
   }
 
+  @Test
+  @ExpectedFailure("outcomes after a second journal's claim")
+  void replaysASavedTransferIfTheWinnerHasOnlyASecondJournalsClaim() {
+    chain.executeEntries(createClaim(0, 0, 5, 0));
+    var displaced = chain.displaceEntries(payWithToken(0, 5));
+    chain.executeEntries(createClaim(1, 5, 6, 0));
+    assertThat(chain.replaySegments(displaced))
+        .as("outcomes after a second journal's claim")
+        .containsExactly(APPLIED);
+  }
+
   /** An applied claim tells its journal that it lacks no entry, so it would send that order. */
   @Test
   void paysOnceIfOnlyTheWinnerHasAnOrderThatTheJournalSendsAfterTheReplay() {

@@ -187,6 +187,7 @@ final class ReplayAudit implements BlockSource {
     Map<Integer, Long> firstSequences = new HashMap<>();
     for (Result result : displaced) {
       if (result.outcome == Outcome.APPLIED
+          && !results.containsKey(getId(result))
           && result.content.operation() instanceof Operation.Claim claim) {
         firstSequences.merge(result.content.gatewayId(), claim.firstSequence(), Math::min);
       }
