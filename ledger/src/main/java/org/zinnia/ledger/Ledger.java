@@ -185,6 +185,18 @@ public final class Ledger {
     executor.undoBlock(height + 1, batches, outcomes);
   }
 
+  /**
+   * Runs {@code task}, which can undo all that it executes. The undo log is unbounded meanwhile.
+   */
+  public void runWithoutUndoLimit(Runnable task) {
+    state.getUndoLog().setDiscardLimit(height);
+    try {
+      task.run();
+    } finally {
+      state.getUndoLog().setDiscardLimit(Long.MAX_VALUE);
+    }
+  }
+
   /** Returns the lowest height to which {@link #undo} can go. */
   public long getUndoLimit() {
     return Math.max(lowestHeight, state.getUndoLog().getDiscardedHeight());

@@ -46,8 +46,13 @@ final class DisplacedBranchVerifier {
    * Verifies the branches that fork at the height of {@code ledger}, and returns to that height.
    */
   void verifyBranches(Ledger ledger) {
+    List<EpochBranch> branches = branchesByForkHeight.getOrDefault(ledger.getHeight(), List.of());
+    ledger.runWithoutUndoLimit(() -> verifyBranches(ledger, branches));
+  }
+
+  private void verifyBranches(Ledger ledger, List<EpochBranch> branches) {
     List<BlockId> executedIds = new ArrayList<>();
-    for (EpochBranch branch : branchesByForkHeight.getOrDefault(ledger.getHeight(), List.of())) {
+    for (EpochBranch branch : branches) {
       undoBlocks(ledger, executedIds, Set.copyOf(branch.blockIds()));
       chain.beginEpochs(ledger, branch.epoch());
       executeBlocks(ledger, executedIds, branch.blockIds());

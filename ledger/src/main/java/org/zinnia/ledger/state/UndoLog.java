@@ -22,6 +22,7 @@ public final class UndoLog {
   private final ArrayDeque<BlockActions> blocks = new ArrayDeque<>();
   private int actionCount;
   private long discardedHeight;
+  private long discardLimitHeight = Long.MAX_VALUE;
   private long height;
   private int position;
 
@@ -39,9 +40,16 @@ public final class UndoLog {
     position = entryPosition;
   }
 
+  /** Keeps all actions of the blocks above {@code blockHeight}, whatever their number. */
+  public void setDiscardLimit(long blockHeight) {
+    discardLimitHeight = blockHeight;
+  }
+
   public void addAction(Runnable restoration) {
     if (blocks.isEmpty() || blocks.getLast().height != height) {
-      while (actionCount > RETAINED_ACTION_COUNT && blocks.size() > RETAINED_BLOCK_COUNT) {
+      while (actionCount > RETAINED_ACTION_COUNT
+          && blocks.size() > RETAINED_BLOCK_COUNT
+          && blocks.getFirst().height <= discardLimitHeight) {
         BlockActions oldest = blocks.removeFirst();
         actionCount -= oldest.actions.size();
         discardedHeight = oldest.height;

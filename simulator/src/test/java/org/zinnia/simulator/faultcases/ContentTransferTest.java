@@ -15,10 +15,12 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.Consumer;
 import java.util.function.UnaryOperator;
+import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -44,6 +46,7 @@ import org.zinnia.history.feed.FeedFilter;
 import org.zinnia.history.feed.FeedReader;
 import org.zinnia.history.receipt.ResultReader;
 import org.zinnia.ledger.api.DataUnavailableException;
+import org.zinnia.ledger.state.UndoLog;
 import org.zinnia.protocol.block.Block;
 import org.zinnia.protocol.block.CompactBlock;
 import org.zinnia.protocol.block.FullBlock;
@@ -55,7 +58,9 @@ import org.zinnia.protocol.codec.InvalidDataException;
 import org.zinnia.protocol.committee.BankSet;
 import org.zinnia.protocol.entry.Batch;
 import org.zinnia.protocol.entry.Entry;
+import org.zinnia.protocol.entry.EntryContent;
 import org.zinnia.protocol.entry.Ids;
+import org.zinnia.protocol.entry.Operation;
 import org.zinnia.protocol.epoch.EpochHistory;
 import org.zinnia.protocol.receipt.Receipt;
 import org.zinnia.simulator.invariant.StoredBlocks;
@@ -181,6 +186,38 @@ class ContentTransferTest {
       assertThatThrownBy(() -> LogVerifier.verifyLog(forged, _ -> {}))
           .isInstanceOf(InvalidDataException.class)
           .hasMessageContaining("the displaced block at height");
+    }
+  }
+
+  @Test
+  void verifiesALogWhoseDisplacedBranchExceedsTheUndoLog(@TempDir Path directory)
+      throws IOException {
+    var host = script.getHost(TwinFork.DISPLACED);
+    int gatewayId = Ids.createGatewayId(1, 2);
+    int batchEntryCount = UndoLog.RETAINED_ACTION_COUNT / UndoLog.RETAINED_BLOCK_COUNT + 1;
+    for (long index = 0; index < UndoLog.RETAINED_BLOCK_COUNT + 2; index++) {
+      long endSequence = (index + 1) * batchEntryCount;
+      Entries.submitEntries(
+          host,
+          LongStream.range(index * batchEntryCount, endSequence)
+              .mapToObj(
+                  sequence ->
+                      new EntryContent(
+                          gatewayId,
+                          sequence,
+                          new Operation.Reservation(
+                              new UUID(1, sequence),
+                              new UUID(2, sequence),
+                              Operation.Reservation.ONLY_ATTEMPT)))
+              .map(content -> Entries.signEntry(host, 0, content))
+              .toList());
+      script.runUntil(() -> host.getDisk().findEntryHeight(gatewayId, endSequence - 1) >= 0);
+    }
+    fork.recoverCluster();
+    script.runUntilAll(HONEST, ContentTransferTest::hasAllSignatures);
+
+    try (StoredChain chain = copyChain(directory)) {
+      assertThat(LogVerifier.verifyLog(chain, _ -> {}).epoch()).isOne();
     }
   }
 
