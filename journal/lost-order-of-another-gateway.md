@@ -24,6 +24,6 @@ The check needs neither the other gateway's key nor its relay, so a retired or r
 
 **Rejected.** Reading only `lost_sequence` misses the time before the other relay notices. Waiting for the other relay's claim lets a gateway without a relay stop all others. One comparison at the session's start misses a pool that reconnects silently.
 
-**Cost.** One more query in each poll. With several gateways, also a transaction in each poll, and new orders wait for a quorum's survey of each other gateway, and for its sent orders' receipts, 16 at a time, unless those become final first.
+**Cost.** One more query in each poll. With several gateways, also a transaction in each poll, and new orders wait for a quorum's survey of each other gateway, and for its sent orders' receipts, 64 at a time, unless those become final first.
 
 **Tests.** In `OrderRelayTest`, from `stopsWhileAnotherGatewayHasARecordedLoss` to `paysWhileAnotherGatewayHasNoRelay`. `repeatsNoLostOrderInFlightOfAnotherGatewayThatNoRunningHostHasSeen` is expected to fail.

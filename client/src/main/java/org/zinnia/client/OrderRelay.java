@@ -32,6 +32,7 @@ public final class OrderRelay implements AutoCloseable {
   private final Handler handler;
   private final RelayLoop loop = new RelayLoop();
   private final TakeoverPolicy policy = new TakeoverPolicy();
+  private final VerifiedOrderCache verifiedOrders = new VerifiedOrderCache();
   private final LastOrderFile lastOrder;
   private @Nullable OrderSession session;
 
@@ -79,7 +80,9 @@ public final class OrderRelay implements AutoCloseable {
   /** One step of {@link #run}. It does not wait for the log. */
   long pollDatabase() throws SQLException {
     if (session == null) {
-      session = new OrderSession(runtime, credentials, database, handler, lastOrder, policy);
+      session =
+          new OrderSession(
+              runtime, credentials, database, handler, lastOrder, verifiedOrders, policy);
     }
     if (!session.pollDatabase()) {
       closeSession();

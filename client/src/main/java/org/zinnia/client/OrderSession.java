@@ -55,6 +55,7 @@ final class OrderSession implements AutoCloseable {
   private final OrderRelay.Handler handler;
   private final OrderTable table;
   private final LastOrderFile lastOrder;
+  private final VerifiedOrderCache verifiedOrders;
   private final GatewayClient client;
   private final Caller caller;
   private final Credentials credentials;
@@ -119,8 +120,10 @@ final class OrderSession implements AutoCloseable {
       DataSource database,
       OrderRelay.Handler handler,
       LastOrderFile lastOrder,
+      VerifiedOrderCache verifiedOrders,
       TakeoverPolicy policy) {
     this.lastOrder = lastOrder;
+    this.verifiedOrders = verifiedOrders;
     this.policy = policy;
     this.credentials = credentials;
     int gatewayId = credentials.gatewayId();
@@ -212,7 +215,11 @@ final class OrderSession implements AutoCloseable {
       return false;
     }
     if (!isSending) {
-      pollTakeover(used);
+      pollTakeover(
+          used,
+          otherLoss == null
+              && !checksByGatewayId.values().stream()
+                  .allMatch(OtherGatewayCheck::hasCompletedComparison));
     }
     if (otherLoss != null) {
       // A loss of this gateway takes precedence, because only its own relay can fence it.
@@ -274,7 +281,10 @@ final class OrderSession implements AutoCloseable {
     checksByGatewayId.keySet().retainAll(gatewayIds);
     for (int gatewayId : gatewayIds) {
       checksByGatewayId.computeIfAbsent(
-          gatewayId, id -> new OtherGatewayCheck(caller, credentials.gatewayId(), id, lastOrder));
+          gatewayId,
+          id ->
+              new OtherGatewayCheck(
+                  caller, credentials.gatewayId(), id, lastOrder, verifiedOrders));
     }
   }
 
@@ -406,8 +416,13 @@ final class OrderSession implements AutoCloseable {
             && policy.pollTimeout(used, waitingSequence, runtime.getNowMillis()));
   }
 
-  /** Compares the database with {@code used}. Then it claims, or begins to send, if that is due. */
-  private void pollTakeover(SequenceSurvey.Result used) throws SQLException {
+  /**
+   * Compares the database with {@code used}. Then it claims, or begins to send, if that is due.
+   *
+   * @param awaitsOtherGateways the session cannot send yet, so it must not fence a host that can
+   */
+  private void pollTakeover(SequenceSurvey.Result used, boolean awaitsOtherGateways)
+      throws SQLException {
     if (pendingClaim != null && pendingClaim.isDone()) {
       claimSequence = pendingClaim.resultNow();
       claimMillis = runtime.getNowMillis();
@@ -419,7 +434,8 @@ final class OrderSession implements AutoCloseable {
       return;
     }
     submitOpenOrders(used, used.nextSequence());
-    if (cursor < used.nextSequence()
+    if (awaitsOtherGateways
+        || cursor < used.nextSequence()
         || !sentOrders.values().stream().allMatch(this::hasOwnReceipt)) {
       return;
     }

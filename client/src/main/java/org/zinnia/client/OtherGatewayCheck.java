@@ -26,7 +26,7 @@ import org.zinnia.protocol.receipt.Receipt;
  */
 final class OtherGatewayCheck {
   private static final Logger LOGGER = LoggerFactory.getLogger(OtherGatewayCheck.class);
-  private static final int LOOKUP_WINDOW_SIZE = 16;
+  private static final int LOOKUP_WINDOW_SIZE = 64;
   private static final long SURVEY_INTERVAL_MILLIS = 1_000;
   private static final long WARNING_INTERVAL_MILLIS = 30_000;
   private static final long NO_COMPARISON = -1;
@@ -38,8 +38,11 @@ final class OtherGatewayCheck {
   private final boolean isSameBank;
   private final OrderTable table;
   private final LastOrderFile lastOrder;
+  private final VerifiedOrderCache verifiedOrders;
 
-  /** The used numbers that need no lookup in {@link #epoch}. */
+  /**
+   * The used numbers whose rows were compared in {@link #epoch}. A new session reads them again.
+   */
   private final RangeSet<Long> verifiedSequences = TreeRangeSet.create();
 
   /** The remaining numbers of the running comparison, or null before its first survey. */
@@ -62,10 +65,16 @@ final class OtherGatewayCheck {
   /**
    * @param lastOrder that of the session's gateway
    */
-  OtherGatewayCheck(Caller caller, int sessionGatewayId, int gatewayId, LastOrderFile lastOrder) {
+  OtherGatewayCheck(
+      Caller caller,
+      int sessionGatewayId,
+      int gatewayId,
+      LastOrderFile lastOrder,
+      VerifiedOrderCache verifiedOrders) {
     this.caller = caller;
     this.gatewayId = gatewayId;
     this.lastOrder = lastOrder;
+    this.verifiedOrders = verifiedOrders;
     isSameBank = Ids.getGatewayBank(sessionGatewayId) == Ids.getGatewayBank(gatewayId);
     table = new OrderTable(caller.getRuntime().getHistory().getChainId(), gatewayId);
     preferredSeatIndex = Math.max(0, listBanks().indexOf(Ids.getGatewayBank(gatewayId)));
@@ -74,6 +83,10 @@ final class OtherGatewayCheck {
   /** Returns the number below which the session may send its own orders. */
   long getApprovedEndSequence() {
     return approvedEndSequence;
+  }
+
+  boolean hasCompletedComparison() {
+    return approvedEndSequence != NO_COMPARISON;
   }
 
   /**
@@ -91,6 +104,7 @@ final class OtherGatewayCheck {
     }
     long nowMillis = caller.getRuntime().getNowMillis();
     int currentEpoch = caller.getRuntime().getHistory().getEpoch();
+    verifiedOrders.setEpoch(currentEpoch);
     if (epoch != currentEpoch) {
       epoch = currentEpoch;
       verifiedSequences.clear();
@@ -144,6 +158,7 @@ final class OtherGatewayCheck {
         return table.recordLoss(connection, used.nextSequence());
       }
       if (unverified.isEmpty()) {
+        evictFinalOrders(connection);
         approvedEndSequence = comparisonEndSequence;
         comparisonEndSequence = NO_COMPARISON;
         survey = null;
@@ -151,6 +166,14 @@ final class OtherGatewayCheck {
     }
     startSurveyIfDue(counter.nextSequence());
     return counter;
+  }
+
+  private void evictFinalOrders(Connection connection) throws SQLException {
+    if (verifiedOrders.hasOrders(gatewayId)) {
+      List<Order> oldest = table.listOpenOrders(connection, 0, 1);
+      verifiedOrders.removeOrdersBelow(
+          gatewayId, oldest.isEmpty() ? Long.MAX_VALUE : oldest.getFirst().sequence());
+    }
   }
 
   /** A comparison's later surveys only remove the numbers of blocks that did not commit. */
@@ -183,9 +206,20 @@ final class OtherGatewayCheck {
    */
   private boolean pollLookups(Connection connection, RangeSet<Long> unverified)
       throws SQLException {
-    if (unverified.isEmpty()) {
-      return true;
+    while (!unverified.isEmpty()) {
+      if (!pollLookupWindow(connection, unverified)) {
+        return false;
+      }
+      if (!lookups.isEmpty()) {
+        break;
+      }
     }
+    return true;
+  }
+
+  /** Like {@link #pollLookups}, for the last {@link #LOOKUP_WINDOW_SIZE} open orders. */
+  private boolean pollLookupWindow(Connection connection, RangeSet<Long> unverified)
+      throws SQLException {
     Range<Long> span = unverified.span();
     List<Order> orders =
         table.listLastOpenOrders(
@@ -196,7 +230,7 @@ final class OtherGatewayCheck {
     Map<Long, Lookup> pendingLookups = new HashMap<>();
     for (Order order : orders) {
       long sequence = order.sequence();
-      if (!unverified.contains(sequence)) {
+      if (!unverified.contains(sequence) || verifiedOrders.containsOrder(order)) {
         continue;
       }
       Lookup lookup = lookups.get(sequence);
@@ -208,6 +242,7 @@ final class OtherGatewayCheck {
         verified.remove(Range.closedOpen(sequence, sequence + 1));
       } else if (order.isOwnReceipt(lookup.receipt.resultNow(), caller.getRuntime().getClock())) {
         preferredSeatIndex = lookup.seatIndex;
+        verifiedOrders.addOrder(order);
       } else {
         return false;
       }

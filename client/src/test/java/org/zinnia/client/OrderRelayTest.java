@@ -811,6 +811,49 @@ class OrderRelayTest {
     assertPaidOnce(1);
   }
 
+  @Test
+  void fetchesNoReceiptOfAnotherGatewayAgainInANewSession() throws Exception {
+    Host host = verifyOtherOpenOrders(300);
+    cluster.replicas.forEach(replica -> replica.withheldGatewayId = MockChain.OTHER_GATEWAY_ID);
+    addOrders(1);
+
+    finishOrders(host);
+
+    assertPaidOnce(7, 1);
+  }
+
+  /** The application has deleted the newest row, so its nonce cannot show the restore. */
+  @Test
+  void stopsIfARestoreHasReplacedAVerifiedOrderOfAnotherGateway() throws Exception {
+    Host host = verifyOtherOpenOrders(2);
+    String condition = " WHERE gateway_id = " + MockChain.OTHER_GATEWAY_ID;
+    database.executeUpdate("DELETE FROM zinnia_orders" + condition);
+    database.executeUpdate("DELETE FROM zinnia_gateways" + condition);
+    OrderTable other = addOtherGateway();
+    LongStream.of(50, 51).forEach(amount -> addOrder(other, amount));
+    database.executeUpdate("DELETE FROM zinnia_orders" + condition + " AND sequence_number = 1");
+    addOrders(100);
+
+    assertOtherLoss(host, 2);
+    assertPaidOnce(7);
+  }
+
+  @Test
+  void claimsOnlyAfterItsFirstComparisonOfAnotherGateway() throws Exception {
+    addOrder(addOtherGateway(), 100);
+    executeOtherTransfer(0, 100);
+    cluster.replicas.forEach(replica -> replica.withheldGatewayId = MockChain.OTHER_GATEWAY_ID);
+    addOrders(1);
+    var host = new Host();
+
+    runHosts(5_000, host);
+    assertThat(cluster.chain.listAppliedClaims()).isEmpty();
+
+    cluster.replicas.forEach(replica -> replica.withheldGatewayId = -1);
+    finishOrders(host);
+    assertPaidOnce(1);
+  }
+
   /** Only the other gateway's key can fence that order, and nothing shows it to this host. */
   @Test
   @ExpectedFailure("repeats of the other gateway's order")
@@ -1273,6 +1316,20 @@ class OrderRelayTest {
             new EntryContent(MockChain.OTHER_GATEWAY_ID, sequence, createTransfer(amount)),
             MockChain.createKey("other gateway")),
         Outcome.APPLIED);
+  }
+
+  /** Returns a host without a session, which has paid the amount 7 after the comparison. */
+  private Host verifyOtherOpenOrders(int orderCount) throws Exception {
+    OrderTable other = addOtherGateway();
+    for (int sequence = 0; sequence < orderCount; sequence++) {
+      addOrder(other, 100 + sequence);
+      executeOtherTransfer(sequence, 100 + sequence);
+    }
+    var host = new Host();
+    addOrders(7);
+    finishOrders(host);
+    host.relay.closeSession();
+    return host;
   }
 
   private void assertOtherLoss(Host host, long expectedLostSequence) {
