@@ -135,9 +135,8 @@ public final class FileScrubber {
       throw exception;
     } catch (ArchiveUnavailableException exception) {
       if (exception.isObjectLost()) {
-        // With wrong credentials every object appears lost, and a rebuild could not read the log.
-        new Archiver(directory, segments, sequences).requireArchivedSegments();
-        tree.requestRebuild(table);
+        requireReadableLog(table);
+        tree.requestOptionalRebuild(table);
       }
       throw exception;
     } catch (FileNotFoundException exception) {
@@ -149,6 +148,35 @@ public final class FileScrubber {
         throw exception;
       }
     }
+  }
+
+  /**
+   * Throws unless the object store supplies segments, or the committed blocks of {@code table} are
+   * stored again. With wrong credentials every object appears lost, and a rebuild would index none.
+   */
+  private void requireReadableLog(IndexTable table) throws IOException {
+    try {
+      new Archiver(directory, segments, sequences).requireArchivedSegments();
+    } catch (IOException exception) {
+      IndexTable.SegmentRange range = table.getSegmentRange();
+      try (IndexTable file = new IndexTable(segments.disk(), table.getPath())) {
+        for (int segment = range.first(); segment <= range.last(); segment++) {
+          if (segments.isInObjectStore(segment)
+              && hasUnfetchedBlocks(segment, BlockIndex.listBlocks(file, segment))) {
+            throw exception;
+          }
+        }
+      }
+    }
+  }
+
+  private boolean hasUnfetchedBlocks(int lostSegment, List<BlockId> ids) {
+    boolean isObject = segments.isInObjectStore(lostSegment);
+    return ids.stream()
+        .filter(
+            id ->
+                blocks.isLocatedIn(id, lostSegment) && id.equals(store.getCommittedId(id.height())))
+        .anyMatch(id -> !isObject || store.getBlock(id) == null);
   }
 
   private void checkSegment(int segment) throws IOException {
@@ -202,18 +230,14 @@ public final class FileScrubber {
    */
   private void replaceLostSegment(int segment, List<BlockId> ids) throws IOException {
     Path path = segments.findPath(segment);
-    boolean isObject = segments.isInObjectStore(segment);
-    if (ids.stream()
-        .filter(
-            id -> blocks.isLocatedIn(id, segment) && id.equals(store.getCommittedId(id.height())))
-        .anyMatch(id -> !isObject || store.getBlock(id) == null)) {
+    if (hasUnfetchedBlocks(segment, ids)) {
       throw new IOException(path + " is lost, and its blocks are not fetched yet");
     }
     boolean isLocal =
         segment >= segments.listLocalSegments().first()
             || segments.archive().getDirectory() == null;
     Path target = isLocal ? segments.getLocalPath(segment) : path;
-    if (isObject) {
+    if (segments.isInObjectStore(segment)) {
       return;
     }
     try {

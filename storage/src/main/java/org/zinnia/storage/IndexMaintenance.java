@@ -82,10 +82,19 @@ final class IndexMaintenance implements Closeable {
     for (IndexTable table = tree.findCorruptTable();
         table != null;
         table = tree.findCorruptTable()) {
-      if (!rebuildTable(table)) {
+      try {
+        if (!rebuildTable(table)) {
+          return;
+        }
+      } catch (ArchiveUnavailableException exception) {
+        LOGGER.warn("postponing the rebuild of {}: {}", table.getPath(), exception.getMessage());
+        scheduleRetry();
         return;
       }
     }
+    tree.listTables().stream()
+        .filter(IndexTable::isOptionalRebuildRequested)
+        .forEach(this::runOptionalRebuild);
     try {
       tree.mergeTables();
       tree.splitTables();
@@ -97,7 +106,20 @@ final class IndexMaintenance implements Closeable {
     }
   }
 
-  /** Returns false if the store is closing, or the archive is unavailable. */
+  private void runOptionalRebuild(IndexTable table) {
+    try {
+      rebuildTable(table);
+    } catch (IOException exception) {
+      LOGGER.warn(
+          "postponing the rebuild of {} until the next scrub: {}",
+          table.getPath(),
+          exception.getMessage());
+    } finally {
+      table.setOptionalRebuildRequested(false);
+    }
+  }
+
+  /** Returns false if the store is closing. */
   private boolean rebuildTable(IndexTable table) throws IOException {
     LOGGER.error("index table {} is corrupt or unreadable; rebuilding it", table.getPath());
     Disk disk = segments.disk();
@@ -110,10 +132,6 @@ final class IndexMaintenance implements Closeable {
       tree.replaceTable(table, scratchTree);
       LOGGER.info("index table {} is rebuilt", table.getPath());
       return true;
-    } catch (ArchiveUnavailableException exception) {
-      LOGGER.warn("postponing the rebuild of {}: {}", table.getPath(), exception.getMessage());
-      scheduleRetry();
-      return false;
     } finally {
       directory.deleteRebuildDirectory();
     }

@@ -152,6 +152,36 @@ class ObjectScrubTest {
     }
   }
 
+  @Test
+  void startsAfterAScrubStopsBetweenTwoDamagedObjects() throws Exception {
+    archiveSequenceFile();
+    getVersions(SEQUENCE_FILE_NAME).clear();
+    damageObject(Damage.FIRST_CHUNK);
+    try (var store = openStore()) {
+      var check = store.createScrubber().listChecks().get("index/" + SEQUENCE_FILE_NAME);
+      assertThatThrownBy(check::run).isInstanceOf(IOException.class);
+    }
+
+    try (var store = openStore()) {
+      scrubUntilRepaired(store);
+      assertChain(store, 69);
+    }
+  }
+
+  @Test
+  void rebuildsASequenceFileAfterTheLossOfEveryObject() throws Exception {
+    archiveSequenceFile();
+    objects.versionsByName.clear();
+
+    try (var store = openStore()) {
+      scrubUntilRepaired(store);
+    }
+
+    try (var store = restoreWithoutIndex()) {
+      assertChain(store, 69);
+    }
+  }
+
   /** A start would need the store for that rebuild. */
   @Test
   void keepsTheIndexWhileTheStoreSuppliesNoObject() throws IOException {
@@ -236,6 +266,12 @@ class ObjectScrubTest {
     store.listDamagedBlocks(100).forEach(id -> store.putBlock(id, createBlock(id.height())));
     store.sync();
     return failedFiles;
+  }
+
+  private static void scrubUntilRepaired(FileChainStore store) throws Exception {
+    while (!runScrub(store).isEmpty()) {
+      Thread.sleep(10);
+    }
   }
 
   private FileChainStore openStore() throws IOException {

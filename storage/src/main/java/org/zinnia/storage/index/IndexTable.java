@@ -10,6 +10,7 @@ import java.util.Arrays;
 import java.util.Deque;
 import java.util.List;
 import java.util.Locale;
+import java.util.concurrent.atomic.AtomicBoolean;
 import org.jspecify.annotations.Nullable;
 import org.zinnia.protocol.cache.BoundedCache;
 import org.zinnia.protocol.codec.ByteReader;
@@ -123,6 +124,7 @@ public final class IndexTable implements Closeable {
   private final BoundedCache<Long, CachedPage> pageCache =
       new BoundedCache<>(CACHE_BYTES, page -> page.bytes.length);
   private volatile boolean isCorrupt;
+  private final AtomicBoolean isOptionalRebuildRequested = new AtomicBoolean();
   private boolean isClosed;
 
   public IndexTable(Disk disk, Path path) throws IOException {
@@ -152,6 +154,15 @@ public final class IndexTable implements Closeable {
   /** Has the table rebuilt, because one of its {@link SequenceFiles} is damaged. */
   void markCorrupt() {
     isCorrupt = true;
+  }
+
+  public boolean isOptionalRebuildRequested() {
+    return isOptionalRebuildRequested.get();
+  }
+
+  /** Returns the previous value. */
+  public boolean setOptionalRebuildRequested(boolean isRequested) {
+    return isOptionalRebuildRequested.getAndSet(isRequested);
   }
 
   boolean hasSequenceBuckets() {

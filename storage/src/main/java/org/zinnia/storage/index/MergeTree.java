@@ -267,6 +267,16 @@ public final class MergeTree implements Closeable {
     }
   }
 
+  /**
+   * Requests one attempt to rebuild an intact table whose sequence file the object store has lost.
+   * The table stays if the attempt fails or the tree closes, so a start does not need that store.
+   */
+  public void requestOptionalRebuild(IndexTable table) {
+    if (!table.setOptionalRebuildRequested(true)) {
+      reportCorruptTable();
+    }
+  }
+
   /** Deletes the tables in which corruption was detected, so that the next open rebuilds them. */
   public void deleteCorruptTables() throws IOException {
     for (IndexTable table : getVersion().tables()) {
