@@ -1,6 +1,7 @@
 package org.zinnia.storage;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatCode;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.zinnia.storage.TestData.CHAIN_ID;
 import static org.zinnia.storage.TestData.assertChain;
@@ -25,6 +26,7 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
 import org.zinnia.protocol.block.FullBlock;
 import org.zinnia.storage.archive.ArchiveLocation;
+import org.zinnia.testing.ExpectedFailure;
 
 /** Scrubs and backups of a log with a damaged object. */
 @Timeout(300)
@@ -179,6 +181,20 @@ class ObjectScrubTest {
 
     try (var store = restoreWithoutIndex()) {
       assertChain(store, 69);
+    }
+  }
+
+  @Test
+  @ExpectedFailure("does not supply the segments that were moved")
+  void archivesSegmentsAfterTheRepairOfEveryObject() throws Exception {
+    archiveSegments(1);
+    objects.versionsByName.clear();
+
+    try (var store = openStore()) {
+      scrubUntilRepaired(store);
+
+      assertThatCode(() -> assertThat(store.archiveSegments(1)).isPositive())
+          .doesNotThrowAnyException();
     }
   }
 
