@@ -226,6 +226,16 @@ public final class OrderTable {
         .toList();
   }
 
+  boolean hasGatewayRow(Connection connection) throws SQLException {
+    return !Sql.queryRows(
+            connection,
+            1,
+            row -> row.getInt(1),
+            "SELECT gateway_id FROM zinnia_gateways WHERE gateway_id = ?",
+            gatewayId)
+        .isEmpty();
+  }
+
   @Nullable RowId findRowId(Connection connection, long sequence) throws SQLException {
     List<RowId> ids =
         Sql.queryRows(

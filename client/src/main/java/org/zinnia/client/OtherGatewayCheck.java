@@ -13,6 +13,7 @@ import java.util.concurrent.Future;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
+import org.zinnia.protocol.codec.InvalidDataException;
 import org.zinnia.protocol.entry.Ids;
 import org.zinnia.protocol.receipt.Receipt;
 
@@ -139,6 +140,20 @@ final class OtherGatewayCheck {
 
   /** Returns the other gateway's row, in which it has recorded any loss. */
   OrderTable.Counter pollDatabase(Connection connection) throws SQLException {
+    try {
+      return compareOrders(connection);
+    } catch (InvalidDataException exception) {
+      if (table.hasGatewayRow(connection)) {
+        throw exception;
+      }
+      // The relay's next session lists the gateways again.
+      throw new SQLException(
+          "zinnia_gateways no longer has a row for gateway " + Ids.formatGatewayId(gatewayId),
+          exception);
+    }
+  }
+
+  private OrderTable.Counter compareOrders(Connection connection) throws SQLException {
     if (fileRow != null) {
       table.readCounter(connection, fileRow);
     }

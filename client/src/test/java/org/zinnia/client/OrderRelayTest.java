@@ -854,6 +854,30 @@ class OrderRelayTest {
     assertPaidOnce(1);
   }
 
+  /** A session lists the gateways in an earlier transaction, and retries after an SQLException. */
+  @Test
+  void reportsADeletedRowOfAnotherGatewayAsRetryable() throws Exception {
+    addOtherGateway();
+    Digest chainId = cluster.chain.getHistory().getChainId();
+    var check =
+        new OtherGatewayCheck(
+            new Caller(new Host().process.runtime, MockChain.createCredentials()),
+            MockChain.GATEWAY_ID,
+            MockChain.OTHER_GATEWAY_ID,
+            new LastOrderFile(directory.resolve("epochs0"), chainId, MockChain.GATEWAY_ID),
+            new VerifiedOrderCache());
+    check.collectEvidence(1);
+    database.executeUpdate(
+        "DELETE FROM zinnia_gateways WHERE gateway_id = " + MockChain.OTHER_GATEWAY_ID);
+
+    try (var connection = database.pool.getConnection()) {
+      assertThatThrownBy(() -> check.pollDatabase(connection))
+          .isInstanceOf(SQLException.class)
+          .hasMessageContaining("gateway 0:9");
+    }
+    assertThat(check.hasCompletedComparison()).isFalse();
+  }
+
   /** Only the other gateway's key can fence that order, and nothing shows it to this host. */
   @Test
   @ExpectedFailure("repeats of the other gateway's order")
