@@ -197,11 +197,12 @@ record KeyResolver(ClientJournal journal, int gatewayId) {
         : resolution;
   }
 
-  private static Refused refuseMissingReference(String key, long sequence) {
+  /** Only the derived reference stops another journal that has {@code key} pending. */
+  private Refused refuseMissingReference(String key, long sequence) {
     return new Refused(
         new AmbiguousTransferException(
-            "idempotencyKey \"%s\" was not sent: it has no reference, like the transfer that another journal paid with sequence number %d; if that or a later such transfer is this order, do not submit it again, and otherwise give the order a reference"
-                .formatted(key, sequence)));
+            "idempotencyKey \"%s\" was not sent: it has no reference, like the transfer that another journal paid with sequence number %d; if that or a later such transfer is this order, do not submit it again, and otherwise repeat the key with the reference %s"
+                .formatted(key, sequence, GatewayClient.deriveReference(gatewayId, key))));
   }
 
   private static Refused refuseUnknownKey(String key, String result, long sequence) {

@@ -1,0 +1,100 @@
+package org.zinnia.client;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.zinnia.client.MockChain.createJournalEntry;
+
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.UUID;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.extension.RegisterExtension;
+import org.junit.jupiter.api.io.TempDir;
+import org.zinnia.client.journal.ClientJournal;
+import org.zinnia.client.journal.JournalEntry;
+import org.zinnia.client.journal.Retention;
+import org.zinnia.protocol.entry.Operation;
+import org.zinnia.testing.ExpectedFailure;
+
+/** Orders without a reference, after another journal has paid one under sequence number 0. */
+class NilReferenceTest {
+  private static final UUID NIL = new UUID(0, 0);
+  private static final Operation.Transfer PAID = createTransfer(1, NIL);
+  private static final Operation.Transfer PENDING = createTransfer(2, NIL);
+
+  @RegisterExtension final MockCluster cluster = new MockCluster();
+  @TempDir Path directory;
+
+  @BeforeEach
+  void executePayment() {
+    cluster.chain.executeEntry(cluster.chain.signEntry(0, PAID));
+    cluster.chain.certifyCheckpoint();
+  }
+
+  @Test
+  void paysOnceIfAStandbyUsesTheAdvisedReference(@TempDir Path standbyDirectory) {
+    cluster.writeJournal(
+        directory,
+        createJournalEntry("paid", 0, PAID, true),
+        createJournalEntry("pending", 1, PENDING, false));
+    UUID reference = GatewayClient.deriveReference(MockChain.GATEWAY_ID, "pending");
+    try (var process = new SimulatedProcess(cluster)) {
+      var standby = process.openClient(standbyDirectory);
+      assertThatThrownBy(() -> process.awaitFinal(standby.submit("pending", PENDING)))
+          .hasMessageContaining(reference.toString());
+      process.awaitFinal(standby.submit("pending", createTransfer(2, reference)));
+    }
+
+    try (var process = new SimulatedProcess(cluster)) {
+      process.openClient(directory);
+      process.runFor(30_000);
+    }
+
+    assertThat(cluster.chain.listPayments()).containsExactly(PAID, createTransfer(2, reference));
+  }
+
+  @Test
+  @ExpectedFailure("payments after a cancel request")
+  void keepsTheCancelRequestOfAnAmbiguousKey() {
+    cluster.writeJournal(
+        directory,
+        createJournalEntry("pending", 0, PENDING, false)
+            .withFlag(JournalEntry.CANCEL_REQUESTED_FLAG));
+
+    try (var process = new SimulatedProcess(cluster)) {
+      var client = process.openClient(directory);
+      process.awaitFinal(client.submit("paid", PAID));
+      process.awaitFinal(client.submit("pending", PENDING));
+    }
+
+    assertThat(cluster.chain.listPayments())
+        .as("payments after a cancel request")
+        .containsExactly(PAID);
+  }
+
+  @Test
+  @ExpectedFailure("entries that a new order reads")
+  void readsNoAnsweredTransferWithOtherValues() throws IOException {
+    try (var process = new SimulatedProcess(cluster)) {
+      process.awaitFinal(process.openClient(directory).submit("paid", PAID));
+    }
+
+    try (var journal =
+        ClientJournal.open(
+            directory,
+            cluster.chain.getHistory().getChainId(),
+            MockChain.GATEWAY_ID,
+            Retention.DEFAULT)) {
+      assertThat(journal.findImportedEntries(PENDING))
+          .as("entries that a new order reads")
+          .isEmpty();
+    }
+  }
+
+  private static Operation.Transfer createTransfer(long amount, UUID reference) {
+    var transfer = MockChain.createTransfer(amount);
+    return new Operation.Transfer(
+        transfer.debitAccount(), transfer.creditAccount(), amount, reference);
+  }
+}
