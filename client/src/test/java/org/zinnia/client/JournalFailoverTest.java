@@ -10,6 +10,7 @@ import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.UUID;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.extension.RegisterExtension;
@@ -22,6 +23,7 @@ import org.zinnia.protocol.entry.Entry;
 import org.zinnia.protocol.entry.Operation;
 import org.zinnia.protocol.entry.Outcome;
 import org.zinnia.protocol.receipt.Receipt;
+import org.zinnia.testing.ExpectedFailure;
 
 /** An idempotency key has one outcome in all journals of its gateway. */
 class JournalFailoverTest {
@@ -58,6 +60,34 @@ class JournalFailoverTest {
           .isEqualTo(Kind.CANCELLED);
     }
     assertThat(cluster.chain.listPayments()).isEmpty();
+  }
+
+  @Test
+  @ExpectedFailure("payments of the cancelled key")
+  void answersAKeyCancelledBelowTheStandbysFirstSequence() {
+    try (var process = new SimulatedProcess(cluster)) {
+      var client = openStandbyWithSequenceGap(process);
+      cancelOrder(active);
+
+      process.awaitFinal(client.submit("order", ORDER));
+    }
+    assertThat(cluster.chain.listPayments()).as("payments of the cancelled key").isEmpty();
+  }
+
+  @Test
+  @ExpectedFailure("payments of the transfer without a reference")
+  void paysATransferWithoutAReferenceOnceBelowTheStandbysFirstSequence() {
+    var transfer =
+        new Operation.Transfer(ORDER.debitAccount(), ORDER.creditAccount(), 1, new UUID(0, 0));
+    try (var process = new SimulatedProcess(cluster)) {
+      var client = openStandbyWithSequenceGap(process);
+      assertThat(submitOrder(active, "order", transfer)).isEqualTo(Kind.APPLIED);
+
+      process.awaitFinal(client.submit("order", transfer));
+    }
+    assertThat(cluster.chain.listPayments())
+        .as("payments of the transfer without a reference")
+        .containsExactly(transfer);
   }
 
   @Test
@@ -347,6 +377,12 @@ class JournalFailoverTest {
     cluster.shaper = (_, bank, _) -> bank < 2 ? 0 : LinkShaper.CUT;
 
     assertThat(submitOrder(active, "order", ORDER)).isEqualTo(Kind.APPLIED);
+  }
+
+  /** {@code firstSequence} exceeds every sequence number that the active host uses. */
+  private GatewayClient openStandbyWithSequenceGap(SimulatedProcess process) {
+    return process.openClient(
+        builder -> builder.setJournalDirectory(standby).setFirstSequence(100));
   }
 
   private void assertOrderIsPaidOnce() {

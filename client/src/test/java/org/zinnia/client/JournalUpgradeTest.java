@@ -68,6 +68,22 @@ class JournalUpgradeTest {
         .containsExactly(createTransfer(1), createTransfer(2));
   }
 
+  @Test
+  @ExpectedFailure("SequenceConflictException")
+  void returnsThePaymentOfAConflictingKeyRepeatedBeforeTheComparison() throws IOException {
+    executeTransfers(1, 2);
+    convertJournal(1, createEntry(0, 3, 0), createEntry(1, 1, 0));
+
+    try (var process = new SimulatedProcess(cluster)) {
+      cluster.replicas.forEach(replica -> replica.isSyncing = true);
+      var submission = process.openClient(directory).submit("order-1", createTransfer(1));
+      cluster.replicas.forEach(replica -> replica.isSyncing = false);
+
+      assertThatCode(() -> process.awaitFinal(submission)).doesNotThrowAnyException();
+      assertThat(process.awaitFinal(submission).receipt().content().sequence()).isZero();
+    }
+  }
+
   @ParameterizedTest
   @ValueSource(ints = {1, 2})
   void neitherReleasesNorImportsOwnEntries(int formatVersion) throws IOException {
