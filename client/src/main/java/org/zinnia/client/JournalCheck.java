@@ -609,7 +609,8 @@ final class JournalCheck {
 
   /**
    * Returns the sequence numbers of the imported cancels that no abort names. Omits possibly own
-   * ones that only a comparison with a higher retention has imported.
+   * ones that only a comparison with a higher retention has imported, unless {@code firstSequence}
+   * acknowledges them: an acknowledged cancel must still hold the unfinished keys.
    */
   private LongStream streamUnexplainedCancels() {
     long oldestRetained = journal.getNextSequence() - options.maximumImportCount;
@@ -617,6 +618,7 @@ final class JournalCheck {
         .filter(
             cancel ->
                 cancel.content().sequence() >= oldestRetained
+                    || cancel.content().sequence() < options.firstSequence
                     || !cancel.hasFlag(JournalEntry.UNKNOWN_SENDER_FLAG))
         .mapToLong(cancel -> cancel.content().sequence())
         .filter(sequence -> !journal.isAborted(sequence));

@@ -145,6 +145,65 @@ class JournalUpgradeImportTest {
     assertThat(cluster.chain.listPayments().contains(createTransfer(4))).isEqualTo(isIgnored);
   }
 
+  @Test
+  void holdsAnUnfinishedKeyAfterAnAcknowledgedCancelOutsideTheRetention() throws IOException {
+    executeOperations(CANCEL, createTransfer(2));
+    convertJournal(
+        1,
+        2,
+        createJournalEntry("paid", 1, createTransfer(2), true),
+        createJournalEntry("open", 2, createTransfer(1), false));
+    try (var process = new SimulatedProcess(cluster)) {
+      var client = openClient(process, 0);
+      process.runFor(10_000);
+      assertThatThrownBy(() -> client.awaitJournalCheck(Duration.ZERO))
+          .isInstanceOf(JournalBehindException.class);
+    }
+
+    try (var process = new SimulatedProcess(cluster)) {
+      var client =
+          process.openClient(
+              builder ->
+                  builder
+                      .setJournalDirectory(directory)
+                      .setFirstSequence(2)
+                      .setRetention(new Retention(Duration.ofDays(1), 2)));
+      process.awaitFinal(client.submit("new", createTransfer(4)));
+      process.runFor(10_000);
+      assertThat(cluster.chain.listPayments())
+          .containsExactly(createTransfer(2), createTransfer(4));
+
+      process.awaitFinal(client.submit("open", createTransfer(1)));
+    }
+    assertThat(cluster.chain.listPayments()).containsOnlyOnce(createTransfer(1));
+  }
+
+  @Test
+  @ExpectedFailure("payments after a repeat with a deadline")
+  void sendsNoRepeatWithADeadlineOfASkippedTransferWithoutAReference() throws IOException {
+    Operation.Transfer paid = createNilTransfer(1);
+    var repeated =
+        new Operation.Transfer(
+            paid.debitAccount(), paid.creditAccount(), paid.amount(), paid.reference(), 1L << 47);
+    executeOperations(paid, createTransfer(2));
+    convertJournal(1, 0, createJournalEntry("paid", 1, createTransfer(2), true));
+
+    assertThat(submitAndListPayments(repeated))
+        .as("payments after a repeat with a deadline")
+        .doesNotContain(repeated);
+  }
+
+  @Test
+  @ExpectedFailure("payments of the order that another journal cancelled")
+  void sendsNoOrderThatWasCancelledInAGapOfAnUncompactedSecondFormat() throws IOException {
+    executeOperations(CANCEL, createTransfer(2));
+    convertJournal(2, 0, createJournalEntry("paid", 1, createTransfer(2), true));
+
+    assertThat(submitAndListPayments(createTransfer(1)))
+        .as("payments of the order that another journal cancelled")
+        .doesNotContain(createTransfer(1));
+  }
+
   @ParameterizedTest
   @ValueSource(booleans = {false, true})
   void importsAMissingPaymentIntoAnUncompactedSecondFormat(boolean hasCancel) throws IOException {
@@ -348,10 +407,13 @@ class JournalUpgradeImportTest {
   private List<Operation.Transfer> submitAfterAnUnrecordedCancel() throws IOException {
     executeOperations(CANCEL, createTransfer(2));
     convertJournal(2, 2, createJournalEntry("paid", 1, createTransfer(2), true));
+    return submitAndListPayments(createTransfer(1));
+  }
 
+  private List<Operation.Transfer> submitAndListPayments(Operation.Transfer transfer) {
     try (var process = new SimulatedProcess(cluster)) {
       var client = openClient(process, 0);
-      var _ = catchThrowable(() -> submitOrder(process, client, "order", createTransfer(1)));
+      var _ = catchThrowable(() -> submitOrder(process, client, "order", transfer));
     }
     return cluster.chain.listPayments();
   }
