@@ -1272,6 +1272,86 @@ class PaymentFileTest {
   }
 
   @Test
+  @ExpectedFailure("statuses of the second transaction: [RJCT, ACSC]")
+  void paysNoTransactionThatWasRejectedBeforeItsUetrWasReserved() throws IOException {
+    // "gateway limit" reads a checkpoint, which this final payment guarantees.
+    writeCsv("a,1,BANKDEF1,0,1,EUR\n");
+    consortium.runJson(0, SUBMIT_CSV);
+    setGatewayRole("read-only");
+    writeTransactionsWithOneUetr("FIRST", "SECOND");
+    consortium.runJson(3, SUBMIT_XML + CALLER);
+    String firstStatus = readStatuses().getLast().getTxSts();
+    setGatewayRole("funding");
+    writeTransactionsWithOneUetr("SECOND");
+
+    CommandRun.execute(directory, SUBMIT_XML + CALLER);
+
+    List<String> statuses = List.of(firstStatus, readStatuses().getLast().getTxSts());
+    assertBalance(statuses.contains("ACSC") ? 750 : 1000);
+    assertThat(statuses)
+        .as("statuses of the second transaction: %s", statuses)
+        .isIn(List.of("PDNG", "ACSC"), List.of("RJCT", "RJCT"));
+  }
+
+  @Test
+  @ExpectedFailure("exit codes of the cancels: [3, 3, 0]")
+  void reportsAnAmbiguousTransferAsNotCancelledAfterACancelByKey() throws IOException {
+    writeAmbiguousPendingReturn();
+    String cancelByKey = CANCEL + " --idempotency-key " + RETURN_KEY;
+
+    List<Integer> exitCodes = new ArrayList<>();
+    for (String command : List.of(cancelByKey, cancelByKey, CANCEL + " --all")) {
+      exitCodes.add(CommandRun.execute(directory, command).exitCode());
+    }
+
+    assertBalance(750);
+    assertThat(exitCodes).as("exit codes of the cancels: %s", exitCodes).contains(1);
+  }
+
+  @Test
+  @ExpectedFailure("error for the changed amount")
+  void refusesARejectedIdWithAnotherAmountAfterACancelOnAStandby() {
+    String submit = SUBMIT_REFERENCE + "first";
+    String journalOption = " --journal @standby";
+    JsonNode rejection = consortium.runJson(1, submit.replace("--amount 250", "--amount 9900"));
+    assertThat(rejection.get("outcome").asString()).isEqualTo("REJECTED");
+    CommandRun.execute(directory, CANCEL + " --idempotency-key first" + journalOption);
+
+    CommandRun run = CommandRun.execute(directory, submit + journalOption);
+
+    assertBalance(1000);
+    assertThat(run.exitCode()).as(run.errorOutput()).isOne();
+    assertThat(run.errorOutput())
+        .as("error for the changed amount")
+        .contains("was used for a different");
+  }
+
+  @Test
+  @ExpectedFailure("status of the duplicate transaction: PDNG")
+  void rejectsADuplicateUetrAgainIfThePreviousReleaseLeftItsFirstRowPending() throws IOException {
+    writeTransactionsWithOneUetr("FIRST", "SECOND");
+    String keyText = "\0INSTRUCTION-1\0FIRST\0\0" + REFERENCE;
+    writePendingTransfer(
+        "pacs.008:" + Digest.compute(keyText.getBytes(StandardCharsets.UTF_8)).toHex(),
+        new Operation.Transfer(
+            RETURN_TRANSFER.debitAccount(),
+            RETURN_TRANSFER.creditAccount(),
+            250,
+            UUID.fromString(REFERENCE)));
+
+    CommandRun.execute(directory, SUBMIT_XML.replace("120", "5") + CALLER);
+
+    String duplicateStatus = readStatuses().getLast().getTxSts();
+    // The first row may still be pending after --timeout 5, so it is completed separately.
+    writeTransactionsWithOneUetr("FIRST");
+    assertThat(consortium.runJson(0, SUBMIT_XML + CALLER).get("repeated_count").asInt()).isOne();
+    assertBalance(750);
+    assertThat(duplicateStatus)
+        .as("status of the duplicate transaction: %s", duplicateStatus)
+        .isEqualTo("RJCT");
+  }
+
+  @Test
   void reportsTheCauseWhenAStoppedClientRefusesASubmission() throws IOException {
     try (ClientRuntime runtime = createRuntime()) {
       GatewayClient client = openClient(runtime, 1, "bank0/gateway.key", "journal");
@@ -1389,8 +1469,12 @@ class PaymentFileTest {
   }
 
   private void writePendingTransfer(String key) throws IOException {
+    writePendingTransfer(key, RETURN_TRANSFER);
+  }
+
+  private void writePendingTransfer(String key, Operation.Transfer transfer) throws IOException {
     try (ClientJournal journal = openJournal("bank0/gateway.key.journal", Retention.DEFAULT)) {
-      EntryContent content = new EntryContent(GATEWAY_ID, 0, RETURN_TRANSFER);
+      EntryContent content = new EntryContent(GATEWAY_ID, 0, transfer);
       journal.appendEntry(
           new JournalEntry(key, content, false, null, null, null, JournalEntry.NOT_FINAL),
           () -> {});
@@ -1442,6 +1526,35 @@ class PaymentFileTest {
             .replace("75.25", "2.50")
             .replace("RETURNS-0001", messageId)
             .replace("<RtrId>RETURN-1</RtrId>", ""));
+  }
+
+  /** Writes a pacs.008 with 2.50 EUR and the UETR {@link #REFERENCE} for each EndToEndId. */
+  private void writeTransactionsWithOneUetr(String... endToEndIds) throws IOException {
+    Files.writeString(
+        directory.resolve("accounts.csv"), "bic,currency,index\nBANKDEF0,EUR,0\nBANKDEF1,EUR,0\n");
+    String example =
+        Files.readString(Path.of("../examples/payment-files/pacs.008.xml"))
+            .replace("TESTZZZ000", "BANKDEF")
+            .replace("USD", "EUR")
+            .replace("1250.50", "2.50")
+            .replace("<NbOfTxs>2", "<NbOfTxs>" + endToEndIds.length)
+            .replaceFirst("<TtlIntrBkSttlmAmt.*", "")
+            .replaceFirst("<UETR>[^<]*", "<UETR>" + REFERENCE);
+    int start = example.indexOf("<CdtTrfTxInf>");
+    String transaction = example.substring(start, example.lastIndexOf("<CdtTrfTxInf>"));
+    StringBuilder message = new StringBuilder(example.substring(0, start));
+    for (String endToEndId : endToEndIds) {
+      message.append(transaction.replace("INVOICE-17", endToEndId));
+    }
+    Files.writeString(directory.resolve("file.xml"), message + "</FIToFICstmrCdtTrf></Document>");
+  }
+
+  private void setGatewayRole(String role) {
+    consortium.runJson(
+        0,
+        "gateway limit 0:1 --admin-key @bank0/admin.key --wait final --timeout 120 --role "
+            + role
+            + TestConsortium.GENESIS);
   }
 
   private void prepareEpochChange() {
