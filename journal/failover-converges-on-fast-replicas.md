@@ -13,6 +13,6 @@ Any receipt counted as a successful failover, also from a replica that omitted t
 **Cost.** Such a failover can choose a far replica, until the client probes nearer ones about 10 s later.
 
 **Result.** It did not end the late receipts. In three alternating runs of each, 35b7ec0f left 58, 3 and 15 of 520,411 transfers without a receipt 8 s after the load, and 7d9273e0 left 24, 38 and 11. The slowest receipt fell from 23 to 25 s to 15 to 18 s.
-An attempt to show the rest with mock replicas failed: 240 gateways all had their receipt within 8 s. So the cause is not known, and no test shows it.
+An attempt to show the rest with mock replicas failed: 240 gateways all had their receipt within 8 s. A later one, with slow or idle correct replicas, found [a second cause](failover-alternates-between-faulty-sites.md).
 
 **Tests.** `SlowClusterTest`, `OmittingNeighborsTest`.

@@ -116,7 +116,8 @@ final class ReplicaSelector {
   /** How many replicas the client has left for a fault since its oldest entry advanced. */
   private int consecutiveFaultCount;
 
-  private int lastFaultyBank = -1;
+  /** The banks of those faults, each once, with the latest fault last. */
+  private final List<Integer> faultyBanks = new ArrayList<>();
 
   /**
    * {@code order} has each bank once; the first is the home. The first {@code preferredCount} keep
@@ -181,7 +182,7 @@ final class ReplicaSelector {
     }
     List<Integer> others = listOthers(currentBank, nowMillis);
     List<Integer> banks =
-        new ArrayList<>(consecutiveFaultCount > 1 ? rankSiteLast(others, lastFaultyBank) : others);
+        new ArrayList<>(consecutiveFaultCount > 1 ? rankByFaults(others, -1) : others);
     searchStartMillis = Math.min(searchStartMillis, nowMillis);
     if (nowMillis - searchStartMillis
         >= (isStandby ? STANDBY_SUSPENDED_SEARCH_DELAY_MILLIS : SUSPENDED_SEARCH_DELAY_MILLIS)) {
@@ -298,7 +299,7 @@ final class ReplicaSelector {
     if (isOverdue || consecutiveFaultCount > 0) {
       Collections.shuffle(banks, caller.getLoop().getRandom());
     }
-    startRound(consecutiveFaultCount > 0 ? rankSiteLast(banks, currentBank) : banks, selectFaster)
+    startRound(consecutiveFaultCount > 0 ? rankByFaults(banks, currentBank) : banks, selectFaster)
         .probeBest(COMPARISON_PROBE_COUNT);
   }
 
@@ -332,6 +333,7 @@ final class ReplicaSelector {
 
   void recordProgress() {
     consecutiveFaultCount = 0;
+    faultyBanks.clear();
     backoffMillis = MINIMUM_BACKOFF_MILLIS;
   }
 
@@ -343,7 +345,8 @@ final class ReplicaSelector {
   /** Records a timeout, a permanent refusal or invalid data. */
   void recordFault(int bank, long nowMillis) {
     consecutiveFaultCount++;
-    lastFaultyBank = bank;
+    faultyBanks.remove(Integer.valueOf(bank));
+    faultyBanks.add(bank);
     suspendReplica(bank, nowMillis);
   }
 
@@ -362,6 +365,7 @@ final class ReplicaSelector {
     Arrays.fill(suspendedUntilMillis, 0);
     Arrays.fill(faultCounts, (byte) 0);
     consecutiveFaultCount = 0;
+    faultyBanks.clear();
     nextSearchMillis = 0;
     nextSpreadMillis = 0;
     backoffMillis = MINIMUM_BACKOFF_MILLIS;
@@ -406,17 +410,21 @@ final class ReplicaSelector {
   }
 
   /**
-   * Moves the distance group of {@code faultyBank} to the end of {@code banks}. After a failover
-   * that did not help, the client would otherwise time out at each replica of a faulty site.
+   * Sorts {@code banks} by the fault count of their distance group, in which {@code slowBank}
+   * counts too, and puts {@link #faultyBanks} last. After failovers that did not help, the client
+   * would otherwise alternate between the nearest faulty sites.
    */
-  private List<Integer> rankSiteLast(List<Integer> banks, int faultyBank) {
-    List<Integer> site =
-        caller.getRuntime().getDistances().groupByDistance(caller, order).stream()
-            .filter(group -> group.contains(faultyBank))
-            .flatMap(List::stream)
-            .toList();
+  private List<Integer> rankByFaults(List<Integer> banks, int slowBank) {
+    long[] siteFaultCounts = new long[order.size()];
+    for (List<Integer> site : caller.getRuntime().getDistances().groupByDistance(caller, order)) {
+      long count =
+          site.stream().filter(bank -> bank == slowBank || faultyBanks.contains(bank)).count();
+      site.forEach(bank -> siteFaultCounts[bank] = isPreferred(bank) ? 0 : count);
+    }
     return banks.stream()
-        .sorted(Comparator.comparing(bank -> site.contains(bank) && !isPreferred(bank)))
+        .sorted(
+            Comparator.<Integer>comparingInt(faultyBanks::indexOf)
+                .thenComparingLong(bank -> siteFaultCounts[bank]))
         .toList();
   }
 
