@@ -106,6 +106,9 @@ final class OrderSession implements AutoCloseable {
   private long nextProgressPollMillis;
   private boolean isSending;
 
+  /** Whether a restore has given a number that the session has read to another order. */
+  private boolean hasReplacedOrder;
+
   /** That of the first poll, or -1. */
   private long startSkippedSequence = -1;
 
@@ -158,6 +161,9 @@ final class OrderSession implements AutoCloseable {
       return false;
     }
     if (fence == null) {
+      if (hasReplacedOrder) {
+        return false;
+      }
       try {
         boolean isValid = pollOrders(counter, done);
         if (otherGatewayLoss == null) {
@@ -267,9 +273,29 @@ final class OrderSession implements AutoCloseable {
   private OrderTable.Counter recordLastOrder(Connection connection) throws SQLException {
     OrderTable.Counter counter = table.readCounter(connection, lastOrder.getRow());
     if (!counter.hasLostOrders() && counter.nextSequence() > lastOrder.getNextSequence()) {
+      detectReplacedOrder(connection);
       lastOrder.storeRow(table.readLastRowId(connection, counter));
     }
     return counter;
+  }
+
+  /**
+   * Updates {@link #hasReplacedOrder}. The nonce of {@link #lastOrder} shows a restore only while
+   * its row exists, so without that row the open orders are compared with {@link #sentOrders}.
+   */
+  private void detectReplacedOrder(Connection connection) throws SQLException {
+    if (table.isRowDeleted(connection, lastOrder.getRow())) {
+      hasReplacedOrder |=
+          table.listOpenOrders(connection, 0, WINDOW_SIZE).stream().anyMatch(this::isReplacement);
+    }
+  }
+
+  private boolean isReplacement(Order openOrder) {
+    SentOrder sent = sentOrders.get(openOrder.sequence());
+    return sent == null
+        ? isSending && openOrder.sequence() < cursor
+        : !sent.order.idempotencyKey().equals(openOrder.idempotencyKey())
+            || !sent.order.operation().equals(openOrder.operation());
   }
 
   /** An admin identity pays nothing, so it needs no check. */
@@ -496,7 +522,10 @@ final class OrderSession implements AutoCloseable {
   /** Returns those of {@code orders} that {@link #lastOrder} covers, and none after a loss. */
   private List<Order> filterRecordedOrders(Connection connection, List<Order> orders)
       throws SQLException {
-    return hasLostOrders(connection)
+    if (!orders.isEmpty()) {
+      detectReplacedOrder(connection);
+    }
+    return hasLostOrders(connection) || hasReplacedOrder
         ? List.of()
         : orders.stream().filter(order -> order.sequence() < lastOrder.getNextSequence()).toList();
   }

@@ -206,6 +206,11 @@ public final class OrderTable {
     return recordLoss(connection, lastSeen.sequence + 1);
   }
 
+  /** Returns whether no order has the number of {@code row}; false if {@code row} is null. */
+  boolean isRowDeleted(Connection connection, @Nullable RowId row) throws SQLException {
+    return row != null && findRowId(connection, row.sequence) == null;
+  }
+
   /** Returns the row with the highest number that {@code counter} has assigned. */
   RowId readLastRowId(Connection connection, Counter counter) throws SQLException {
     long sequence = counter.nextSequence - 1;

@@ -162,6 +162,10 @@ final class OtherGatewayCheck {
     if (counter.hasLostOrders()) {
       return counter;
     }
+    // Only the nonce of seenRow shows that no restore has replaced the verified rows.
+    if (!verifiedSequences.isEmpty() && table.isRowDeleted(connection, seenRow)) {
+      verifiedSequences.clear();
+    }
     if (counter.nextSequence() > (seenRow == null ? 0 : seenRow.sequence() + 1)) {
       lastOrder.setOtherRow(gatewayId, table.readLastRowId(connection, counter));
     }

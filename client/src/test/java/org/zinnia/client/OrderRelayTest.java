@@ -823,9 +823,14 @@ class OrderRelayTest {
   }
 
   /** The application has deleted the newest row, so its nonce cannot show the restore. */
-  @Test
-  void stopsIfARestoreHasReplacedAVerifiedOrderOfAnotherGateway() throws Exception {
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void stopsIfARestoreHasReplacedAVerifiedOrderOfAnotherGateway(boolean hasSession)
+      throws Exception {
     Host host = verifyOtherOpenOrders(2);
+    if (hasSession) {
+      runHosts(2_000, host);
+    }
     String condition = " WHERE gateway_id = " + MockChain.OTHER_GATEWAY_ID;
     database.executeUpdate("DELETE FROM zinnia_orders" + condition);
     database.executeUpdate("DELETE FROM zinnia_gateways" + condition);
@@ -836,6 +841,26 @@ class OrderRelayTest {
 
     assertOtherLoss(host, 2);
     assertPaidOnce(7);
+  }
+
+  /** The session outlasts the restore, and the application has deleted the newest row. */
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void stopsIfARestoreHasReplacedAnOwnOrderBelowTheCursor(boolean isSender) throws Exception {
+    var sender = new Host();
+    addOrders(1, 2);
+    runHosts(2_000, sender);
+    Host host = isSender ? sender : new Host();
+    runHosts(2_000, host);
+    assertPaidOnce(1, 2);
+    loseAllOrders();
+    addOrders(50, 2, 1);
+    database.executeUpdate("DELETE FROM zinnia_orders WHERE sequence_number = 1");
+
+    runHosts(6_000, host);
+
+    assertPaidOnce(1, 2);
+    assertThat(awaitLoss(host).getNextSequence()).isEqualTo(2);
   }
 
   @Test
