@@ -19,11 +19,11 @@ The check needs neither the other gateway's key nor its relay, so a retired or r
 **What remains.** Adding a key always through the same gateway avoids each of these:
 
 - A lost order that is in flight, or on the other side of a fork, and that no running host has seen. Its gateway looks idle, and only its own key can fence it.
-- A gateway whose row is lost too. Nothing then says that it belongs to this database.
-- Replicas do not serve another bank's gateway, so only the first and last rows cover one.
+- A gateway whose row is lost too. Nothing then says that it belongs to this database. A new host has the same database, files and log if that gateway has paid an equal transfer from a journal, under another key: a transfer does not carry its key. It must pay in that history, so it pays in both. A host that has seen the row cannot tell its loss from the deletion of a retired gateway, which [must stop no relay](deleted-row-of-another-gateway.md), and a `LastOrderFile` without a row can be another database's.
+- Replicas do not serve another bank's gateway, so only the first and last rows cover one. Until that gateway's relay records the loss, a new host has the same input as with an idle gateway. Serving it would disclose one bank's entries to another, and refusing two banks in one database would stop programs that work with 0.2.0.
 
 **Rejected.** Reading only `lost_sequence` misses the time before the other relay notices. Waiting for the other relay's claim lets a gateway without a relay stop all others. One comparison at the session's start misses a pool that reconnects silently.
 
 **Cost.** One more query in each poll. With several gateways, also a transaction in each poll, and new orders wait for a quorum's survey of each other gateway, and for its sent orders' receipts, 64 at a time, unless those become final first.
 
-**Tests.** In `OrderRelayTest`, from `stopsWhileAnotherGatewayHasARecordedLoss` to `paysWhileAnotherGatewayHasNoRelay`. `repeatsNoLostOrderInFlightOfAnotherGatewayThatNoRunningHostHasSeen` is expected to fail.
+**Tests.** In `OrderRelayTest`, from `stopsWhileAnotherGatewayHasARecordedLoss` to `paysWhileAnotherGatewayHasNoRelay`. `repeatsNoLostOrderInFlightOfAnotherGatewayThatNoRunningHostHasSeen`, `repeatsNoPaidOrderOfAGatewayWhoseRowIsLost` and `repeatsNoPaidOrderThatAGatewayOfAnotherBankHasLost` are expected to fail.

@@ -7,6 +7,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.HashMap;
 import java.util.Map;
+import java.util.zip.CRC32C;
 import org.jspecify.annotations.Nullable;
 import org.zinnia.protocol.codec.InvalidDataException;
 import org.zinnia.protocol.file.DurableFiles;
@@ -16,11 +17,13 @@ import org.zinnia.protocol.hash.Digest;
  * The newest order of a gateway that this host has seen. It is kept outside the database, so that
  * it shows a lost commit also after a restart.
  *
- * <p>The file has a version byte, the order's sequence number and its nonce, in big-endian order.
+ * <p>The file has a version byte, the order's sequence number, its nonce and the CRC-32C of those,
+ * in big-endian order.
  */
 final class LastOrderFile {
   private static final byte FORMAT_VERSION = 1;
-  private static final int FILE_LENGTH = 1 + 2 * Long.BYTES;
+  private static final int CHECKSUM_OFFSET = 1 + 2 * Long.BYTES;
+  private static final int FILE_LENGTH = CHECKSUM_OFFSET + Integer.BYTES;
 
   private final String pathPrefix;
   private final Path file;
@@ -36,11 +39,17 @@ final class LastOrderFile {
     row = readRow(file);
   }
 
-  /** Returns the order that the relay of {@code gatewayId} has stored for the same epochs file. */
+  /**
+   * Returns the order that the relay of {@code gatewayId} has stored for the same epochs file.
+   * Throws {@link UnavailableException} if that file is unreadable or damaged, so that this relay
+   * retries.
+   */
   OrderTable.@Nullable RowId readOtherFile(int gatewayId) {
     Path otherFile = Path.of(pathPrefix + gatewayId);
     try {
       return readRow(otherFile);
+    } catch (InvalidDataException exception) {
+      throw new UnavailableException(Caller.describeFailure(exception));
     } catch (IOException exception) {
       throw new UnavailableException("cannot read " + otherFile + ": " + exception);
     }
@@ -67,6 +76,7 @@ final class LastOrderFile {
   void storeRow(OrderTable.RowId newRow) {
     ByteBuffer content = ByteBuffer.allocate(FILE_LENGTH);
     content.put(FORMAT_VERSION).putLong(newRow.sequence()).putLong(newRow.nonce());
+    content.putInt(computeChecksum(content));
     try {
       DurableFiles.replaceFile(file, content.array());
     } catch (IOException exception) {
@@ -81,10 +91,18 @@ final class LastOrderFile {
     }
     ByteBuffer content = ByteBuffer.wrap(Files.readAllBytes(file));
     InvalidDataException.require(
-        content.remaining() == FILE_LENGTH && content.get() == FORMAT_VERSION,
+        content.remaining() == FILE_LENGTH
+            && content.get() == FORMAT_VERSION
+            && content.getInt(CHECKSUM_OFFSET) == computeChecksum(content),
         "%s is damaged or not of format version %d; delete it if the database has lost no commit",
         file,
         FORMAT_VERSION);
     return new OrderTable.RowId(content.getLong(), content.getLong());
+  }
+
+  private static int computeChecksum(ByteBuffer content) {
+    CRC32C checksum = new CRC32C();
+    checksum.update(content.array(), 0, CHECKSUM_OFFSET);
+    return (int) checksum.getValue();
   }
 }

@@ -184,7 +184,16 @@ public final class OrderTable {
 
   /** Stops the relays of all hosts until a skip to {@code nextSequence}, and permits that skip. */
   Counter recordLoss(Connection connection, long nextSequence) throws SQLException {
-    raiseColumn(connection, "lost_sequence", nextSequence);
+    try {
+      raiseColumn(connection, "lost_sequence", nextSequence);
+    } catch (SQLException exception) {
+      throw new SQLException(
+          "the database lacks orders of gateway %s, and cannot store lost_sequence=%d: %s"
+              .formatted(Ids.formatGatewayId(gatewayId), nextSequence, exception.getMessage()),
+          exception.getSQLState(),
+          exception.getErrorCode(),
+          exception);
+    }
     return readCounter(connection);
   }
 

@@ -47,8 +47,11 @@ final class MockChain {
   static final int SIZE = 4;
   static final int GATEWAY_ID = Ids.createGatewayId(0, 1);
 
-  /** The only gateway with separate sequence numbers. {@link #appendBlock} adds its entries. */
+  /** A gateway with separate sequence numbers. {@link #appendBlock} adds its entries. */
   static final int OTHER_GATEWAY_ID = Ids.createGatewayId(0, 9);
+
+  /** Like {@link #OTHER_GATEWAY_ID}, but of another bank. */
+  static final int OTHER_BANK_GATEWAY_ID = Ids.createGatewayId(2, 1);
 
   /** A transfer of more than this is rejected. */
   static final long BALANCE = 1_000;
@@ -151,9 +154,15 @@ final class MockChain {
   }
 
   private Stream<Execution> streamExecutions(int gatewayId) {
-    boolean isOther = gatewayId == OTHER_GATEWAY_ID;
+    int normalizedId = normalizeGatewayId(gatewayId);
     return executions.stream()
-        .filter(next -> (next.entry.content().gatewayId() == OTHER_GATEWAY_ID) == isOther);
+        .filter(next -> normalizeGatewayId(next.entry.content().gatewayId()) == normalizedId);
+  }
+
+  private static int normalizeGatewayId(int gatewayId) {
+    return gatewayId == OTHER_GATEWAY_ID || gatewayId == OTHER_BANK_GATEWAY_ID
+        ? gatewayId
+        : GATEWAY_ID;
   }
 
   static boolean isClaim(Entry entry) {

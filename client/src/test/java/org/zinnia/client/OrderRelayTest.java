@@ -5,7 +5,9 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.junit.jupiter.api.Assertions.assertThrows;
 import static org.zinnia.client.MockChain.createTransfer;
 
+import com.google.common.io.MoreFiles;
 import java.io.IOException;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.sql.Connection;
 import java.sql.SQLException;
@@ -33,6 +35,7 @@ import org.zinnia.protocol.crypto.Signature;
 import org.zinnia.protocol.crypto.SigningKey;
 import org.zinnia.protocol.entry.Entry;
 import org.zinnia.protocol.entry.EntryContent;
+import org.zinnia.protocol.entry.Ids;
 import org.zinnia.protocol.entry.Operation;
 import org.zinnia.protocol.entry.Outcome;
 import org.zinnia.protocol.hash.Digest;
@@ -785,6 +788,52 @@ class OrderRelayTest {
     assertPaidOnce();
   }
 
+  /** The offsets are in the version, the sequence number and the nonce. */
+  @ParameterizedTest
+  @ValueSource(ints = {0, 3, 12})
+  void recordsNoLossFromADamagedLastOrderFileOfAnotherGateway(int byteOffset) throws Exception {
+    OrderTable other = addOtherGateway();
+    addOrder(other, 100);
+    Digest chainId = cluster.chain.getHistory().getChainId();
+    Path epochsFile = directory.resolve("epochs0");
+    new LastOrderFile(epochsFile, chainId, MockChain.OTHER_GATEWAY_ID)
+        .storeRow(database.runTransaction(next -> other.findRowId(next, 0)));
+    Path file = MoreFiles.listFiles(directory).getFirst();
+    byte[] content = Files.readAllBytes(file);
+    content[byteOffset] ^= 1;
+    Files.write(file, content);
+    addOrders(1);
+    var host = new Host();
+
+    assertThatThrownBy(() -> runHosts(2_000, host))
+        .isInstanceOf(UnavailableException.class)
+        .hasMessageContaining(file + " is damaged");
+    assertThatThrownBy(() -> new LastOrderFile(epochsFile, chainId, MockChain.OTHER_GATEWAY_ID))
+        .isInstanceOf(InvalidDataException.class);
+    assertPaidOnce();
+
+    host.relay.closeSession();
+    Files.delete(file);
+    finishOrders(host);
+    assertPaidOnce(1);
+  }
+
+  /** The constraint refuses the update, as a read-only database does. */
+  @Test
+  void reportsALossThatTheDatabaseRefusesToRecord() throws Exception {
+    Host host = loseOrdersInFlight();
+    database.executeUpdate(
+        "ALTER TABLE zinnia_gateways ADD CONSTRAINT no_loss CHECK (lost_sequence = 0)");
+
+    assertThatThrownBy(() -> runHosts(2_000, host))
+        .isInstanceOf(SQLException.class)
+        .hasMessageContaining("lacks orders of gateway 0:1, and cannot store lost_sequence=2");
+
+    host.relay.closeSession();
+    database.executeUpdate("ALTER TABLE zinnia_gateways DROP CONSTRAINT no_loss");
+    assertThat(awaitLoss(host).getNextSequence()).isEqualTo(2);
+  }
+
   @Test
   void reportsItsOwnLossBeforeThatOfAnotherGateway() throws Exception {
     OrderTable other = addOtherGateway();
@@ -915,6 +964,42 @@ class OrderRelayTest {
     executeOtherTransfer(0, 1);
 
     assertThat(cluster.chain.listPayments()).as("repeats of the other gateway's order").isEmpty();
+  }
+
+  /** The relay has the same input if that gateway has paid an equal transfer from a journal. */
+  @Test
+  @ExpectedFailure("repeats of the lost gateway's order")
+  void repeatsNoPaidOrderOfAGatewayWhoseRowIsLost() throws Exception {
+    addOrder(addOtherGateway(), 1);
+    executeOtherTransfer(0, 1);
+    loseAllOrders();
+    database.executeUpdate(
+        "DELETE FROM zinnia_gateways WHERE gateway_id = " + MockChain.OTHER_GATEWAY_ID);
+    addOrders(1);
+
+    runHosts(5_000, new Host());
+
+    assertThat(cluster.chain.listPayments()).as("repeats of the lost gateway's order").isEmpty();
+  }
+
+  /** A gateway debits only its own bank, so the two payments of the key differ in that account. */
+  @Test
+  @ExpectedFailure("repeats of the other bank's order")
+  void repeatsNoPaidOrderThatAGatewayOfAnotherBankHasLost() throws Exception {
+    int gatewayId = MockChain.OTHER_BANK_GATEWAY_ID;
+    Operation.Transfer repeat = createTransfer(1);
+    var transfer =
+        new Operation.Transfer(
+            Ids.createAccountId(2, 1), repeat.creditAccount(), repeat.amount(), repeat.reference());
+    OrderTable other = addOtherGateway(gatewayId);
+    database.runTransaction(next -> other.addOrder(next, "1", transfer));
+    executeOtherEntry(new EntryContent(gatewayId, 0, transfer));
+    loseAllOrders();
+    addOrders(1);
+
+    runHosts(5_000, new Host());
+
+    assertThat(cluster.chain.listPayments()).as("repeats of the other bank's order").isEmpty();
   }
 
   @Test
@@ -1349,7 +1434,11 @@ class OrderRelayTest {
   }
 
   private OrderTable addOtherGateway() {
-    var other = new OrderTable(cluster.chain.getHistory().getChainId(), MockChain.OTHER_GATEWAY_ID);
+    return addOtherGateway(MockChain.OTHER_GATEWAY_ID);
+  }
+
+  private OrderTable addOtherGateway(int gatewayId) {
+    var other = new OrderTable(cluster.chain.getHistory().getChainId(), gatewayId);
     return database.runTransaction(
         connection -> {
           other.addGateway(connection);
@@ -1358,11 +1447,16 @@ class OrderRelayTest {
   }
 
   private void executeOtherTransfer(long sequence, long amount) {
+    executeOtherEntry(
+        new EntryContent(MockChain.OTHER_GATEWAY_ID, sequence, createTransfer(amount)));
+  }
+
+  private void executeOtherEntry(EntryContent content) {
     cluster.chain.appendBlock(
         Entry.sign(
             cluster.chain.getHistory().getChainId(),
             0,
-            new EntryContent(MockChain.OTHER_GATEWAY_ID, sequence, createTransfer(amount)),
+            content,
             MockChain.createKey("other gateway")),
         Outcome.APPLIED);
   }
