@@ -1,10 +1,20 @@
-# A standby with a first sequence above the log pays a cancelled key
+# A standby with a first sequence above the log paid a cancelled key
 
-**Found by** an independent test of the journal's upgrade. A standby opened with `setFirstSequence(100)` on an unused gateway. The active host then paid a transfer without a reference and finally cancelled a key, both below number 100.
-The standby repeated both: it paid the cancelled key, and the transfer a second time. It recognized a transfer with a reference. A journal of 0.2.0 with that gap does the same if it is converted before the other host sends.
+**Found by** an independent test of the journal's upgrade. The second and third causes were found during the fix.
 
-**Cause.** `JournalCheck.finishCheck` counts the numbers below `firstSequence` as known, so the other host's claim causes only a reimport. On a reimport, `importWindow` keeps only transfers with a reference, and drops cancels, aborts, reservations and other transfers.
+**How it showed.** A standby opened with `setFirstSequence(100)` on an unused gateway. The active host then paid a transfer without a reference and finally cancelled a key, both below number 100.
+The standby repeated both: it paid the cancelled key, and the transfer a second time. A converted journal of 0.2.0 with that gap did the same.
 
-**Not fixed.** Proposed and untried: a reimport drops only what the journal has itself submitted (`ClientJournal.isOwnTransfer`, `SubmittedSequences`).
+| Cause | Fix |
+|---|---|
+| The other host's claim causes a reimport of known numbers, which kept only transfers with a reference. | It also keeps aborts, reservations, and the transfers and cancels of other journals. |
+| The gap counted as known at once. A host that had claimed before could use it unnoticed, so even a transfer with a reference was paid twice. | The gap counts as known only after the journal has a claim that covers it. That claim fails if the gap is used. |
+| A journal without a claim read only the gateway's last claim, and missed the numbers of earlier ones. | Only a journal without known numbers does that. |
 
-**Tests.** `answersAKeyCancelledBelowTheStandbysFirstSequence` and `paysATransferWithoutAReferenceOnceBelowTheStandbysFirstSequence` in `JournalFailoverTest`, both with `@ExpectedFailure`.
+**Failed attempt.** The reimport first stopped again at a cancel that `setFirstSequence` had acknowledged. The journal now keeps a record of each accepted cancel.
+
+**Cost.** 96 bytes for each cancel without a key hash. A journal that is interrupted in its first import reads all of the gateway's claims once. A first sequence above the log is stored only with the first order.
+
+**Not covered.** A use of the gap that no claim covers, as by a client without a journal or a host of 0.2.0. Nor are entries more than the retention's count below the first sequence.
+
+**Tests.** In `JournalFailoverTest`, the three with `BelowTheStandbysFirstSequence` in their names, and `JournalUpgradeImportTest.importsTheEntriesOfEveryClaimInAGap`.

@@ -36,6 +36,7 @@ final class ClaimTracker implements ReceiptAuditor.Handler {
   }
 
   private final Caller caller;
+  private final ClientJournal journal;
   private final int gatewayId;
   private final ClaimChain chain;
   private final Outbox outbox;
@@ -58,6 +59,9 @@ final class ClaimTracker implements ReceiptAuditor.Handler {
   /** The epoch in which the anchor was last audited. */
   private int auditedEpoch;
 
+  /** If true, the journal has processed the claims before a displaced anchor. */
+  private boolean wasChainReset;
+
   private int unsyncedCount;
   private boolean isActive;
 
@@ -69,6 +73,7 @@ final class ClaimTracker implements ReceiptAuditor.Handler {
       SubmissionTracker.Options options,
       Handler handler) {
     this.caller = caller;
+    this.journal = journal;
     this.outbox = outbox;
     this.sender = sender;
     this.handler = handler;
@@ -81,6 +86,11 @@ final class ClaimTracker implements ReceiptAuditor.Handler {
   /** Returns whether the claim of this process is applied, so that it may send orders. */
   boolean isActive() {
     return isActive;
+  }
+
+  /** Returns whether this process has journaled a claim that is open or applied. */
+  boolean hasOwnClaim() {
+    return ownClaim != null;
   }
 
   /** Only while {@link #isActive}. */
@@ -129,7 +139,8 @@ final class ClaimTracker implements ReceiptAuditor.Handler {
    * Replicas say that the last applied claim has {@code appliedSequence}. Only receipts prove it.
    */
   void acceptSurvey(long appliedSequence) {
-    if (chain.isEmpty()) {
+    // An earlier claim can cover numbers that the journal counts as known.
+    if (chain.isEmpty() && (wasChainReset || journal.getKnownSequence() == 0)) {
       nextSequence = Math.max(Claims.FIRST_SEQUENCE, appliedSequence);
     }
     if (appliedSequence >= nextSequence + chain.getOpenCount()) {
@@ -214,6 +225,7 @@ final class ClaimTracker implements ReceiptAuditor.Handler {
     }
     requests.clear();
     chain.dropAllClaims();
+    wasChainReset = true;
     nextSequence = Claims.FIRST_SEQUENCE;
     lookupEnd = 0;
     ownClaim = null;

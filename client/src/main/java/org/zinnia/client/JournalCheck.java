@@ -1,5 +1,6 @@
 package org.zinnia.client;
 
+import com.google.common.base.Suppliers;
 import com.google.common.collect.ImmutableRangeSet;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -13,6 +14,7 @@ import java.util.concurrent.ExecutionException;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.TimeoutException;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.Supplier;
 import java.util.stream.Collectors;
 import java.util.stream.LongStream;
 import org.jspecify.annotations.Nullable;
@@ -20,6 +22,7 @@ import org.zinnia.client.journal.ClientJournal;
 import org.zinnia.client.journal.JournalEntry;
 import org.zinnia.client.journal.SubmittedSequences;
 import org.zinnia.protocol.codec.InvalidDataException;
+import org.zinnia.protocol.entry.Abort;
 import org.zinnia.protocol.entry.EntryContent;
 import org.zinnia.protocol.entry.Operation;
 import org.zinnia.protocol.receipt.Receipt;
@@ -212,6 +215,17 @@ final class JournalCheck {
   void restartCheck() {
     markIncomplete();
     runTasks();
+  }
+
+  /**
+   * Counts the unused numbers below {@code firstSequence} as known, if an own claim covers them.
+   * Another journal's later use of one then shows as a failed or a foreign claim. The journal must
+   * have every used number of the last survey.
+   */
+  void skipToFirstSequence() {
+    if (claims == null || claims.hasOwnClaim()) {
+      journal.skipSequences(options.firstSequence);
+    }
   }
 
   /** A recovery has displaced the use of a number that the check waits for. */
@@ -526,14 +540,8 @@ final class JournalCheck {
 
   private void importWindow() {
     if (!window.isEmpty()) {
-      // Without a reference, an entry answers only one key, and a finished one has done so.
-      importer.importReceipts(
-          window.stream()
-              .map(ReceiptImporter::getReceipt)
-              .filter(
-                  receipt ->
-                      !isReimporting || KeyResolver.hasReference(receipt.content().operation()))
-              .toList());
+      List<Receipt> receipts = window.stream().map(ReceiptImporter::getReceipt).toList();
+      importer.importReceipts(isReimporting ? filterReimportedReceipts(receipts) : receipts);
     }
     isReimporting = false;
     window.clear();
@@ -541,11 +549,45 @@ final class JournalCheck {
   }
 
   /**
+   * Omits the transfers without a reference and the cancels without a key hash that belong to this
+   * journal's finished submissions, because each answers only one key, and the accepted cancels.
+   * {@code receipts} ascend by sequence number.
+   */
+  private List<Receipt> filterReimportedReceipts(List<Receipt> receipts) {
+    Supplier<SubmittedSequences> submitted =
+        Suppliers.memoize(
+            () ->
+                journal.readSubmittedSequences(
+                    receipts.getFirst().content().sequence(),
+                    receipts.getLast().content().sequence() + 1));
+    return receipts.stream()
+        .filter(receipt -> needsReimport(receipt.content(), submitted))
+        .toList();
+  }
+
+  private boolean needsReimport(EntryContent content, Supplier<SubmittedSequences> submitted) {
+    Operation operation = content.operation();
+    if (operation instanceof Operation.Transfer) {
+      return KeyResolver.hasReference(operation) || !journal.isOwnTransfer(content);
+    }
+    return isAbortOrReservation(content)
+        || (operation instanceof Operation.Cancel
+            && !journal.hasAcceptedCancel(content.sequence())
+            && !submitted.get().hasCancelRequest(content.sequence()));
+  }
+
+  /** Includes a cancel with a key hash. Such an entry has the same effect in every journal. */
+  private static boolean isAbortOrReservation(EntryContent content) {
+    return Abort.fromContent(content) != null
+        || content.operation() instanceof Operation.Reservation;
+  }
+
+  /**
    * A gap below an own submission has numbers that a survey before a restart counted as used. Their
    * block can be on a branch that the last survey did not see, so they are settled first.
    */
   private void finishCheck() {
-    journal.skipSequences(options.firstSequence);
+    skipToFirstSequence();
     long knownSequence = journal.getKnownSequence();
     long gapEnd =
         registry.listSubmissions().stream()
@@ -636,7 +678,7 @@ final class JournalCheck {
                       .formatted(sequence));
               handler.holdResumedKeys();
             });
-    journal.listImportedCancels().forEach(cancel -> journal.removeEntry(cancel.id()));
+    journal.acceptImportedCancels();
   }
 
   private void requireAcknowledged(long sequence, String cause) {

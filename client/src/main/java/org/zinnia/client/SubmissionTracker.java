@@ -823,6 +823,9 @@ final class SubmissionTracker
           && submission.getContent().sequence() >= journal.getNextSequence()) {
         claims.addClaimIfAbsent();
       }
+      if (check != null && check.isComplete()) {
+        check.skipToFirstSequence();
+      }
       journal.appendEntry(submission.createOpenEntry(), () -> caller.getLoop().execute(onDurable));
     }
   }

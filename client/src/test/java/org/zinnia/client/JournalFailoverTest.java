@@ -23,7 +23,6 @@ import org.zinnia.protocol.entry.Entry;
 import org.zinnia.protocol.entry.Operation;
 import org.zinnia.protocol.entry.Outcome;
 import org.zinnia.protocol.receipt.Receipt;
-import org.zinnia.testing.ExpectedFailure;
 
 /** An idempotency key has one outcome in all journals of its gateway. */
 class JournalFailoverTest {
@@ -63,7 +62,6 @@ class JournalFailoverTest {
   }
 
   @Test
-  @ExpectedFailure("payments of the cancelled key")
   void answersAKeyCancelledBelowTheStandbysFirstSequence() {
     try (var process = new SimulatedProcess(cluster)) {
       var client = openStandbyWithSequenceGap(process);
@@ -75,7 +73,6 @@ class JournalFailoverTest {
   }
 
   @Test
-  @ExpectedFailure("payments of the transfer without a reference")
   void paysATransferWithoutAReferenceOnceBelowTheStandbysFirstSequence() {
     var transfer =
         new Operation.Transfer(ORDER.debitAccount(), ORDER.creditAccount(), 1, new UUID(0, 0));
@@ -88,6 +85,33 @@ class JournalFailoverTest {
     assertThat(cluster.chain.listPayments())
         .as("payments of the transfer without a reference")
         .containsExactly(transfer);
+  }
+
+  @Test
+  void paysOnceBelowTheStandbysFirstSequenceWithoutANewClaim() {
+    try (var process = new SimulatedProcess(cluster)) {
+      var activeClient = process.openClient(active);
+      process.awaitFinal(activeClient.submit("other", createTransfer(2)));
+      var standbyClient = openStandbyWithSequenceGap(process);
+      process.runFor(1_000);
+      process.awaitFinal(activeClient.submit("order", ORDER));
+
+      process.awaitFinal(standbyClient.submit("order", ORDER));
+    }
+    assertOrderIsPaidOnce();
+  }
+
+  @Test
+  void keepsTheSequenceGapOfASingleJournalAcrossARestart() {
+    try (var process = new SimulatedProcess(cluster)) {
+      process.awaitFinal(openStandbyWithSequenceGap(process).submit("order", ORDER));
+    }
+
+    try (var process = new SimulatedProcess(cluster)) {
+      var submission = process.openClient(standby).submit("other", createTransfer(2));
+      assertThat(process.awaitFinal(submission).receipt().content().sequence()).isEqualTo(101);
+    }
+    assertThat(cluster.chain.listOperations()).containsExactly(ORDER, createTransfer(2));
   }
 
   @Test

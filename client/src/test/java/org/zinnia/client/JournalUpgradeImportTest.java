@@ -206,6 +206,37 @@ class JournalUpgradeImportTest {
 
   @ParameterizedTest
   @ValueSource(booleans = {false, true})
+  void importsTheEntriesOfEveryClaimInAGap(boolean isComparedFirst, @TempDir Path otherDirectory)
+      throws IOException {
+    convertJournal(2, 0, createJournalEntry("open", 100, createTransfer(9), false));
+    if (isComparedFirst) {
+      try (var process = new SimulatedProcess(cluster)) {
+        process.openClient(
+            builder -> builder.setJournalDirectory(directory).setResumePending(false));
+        process.runFor(1_000);
+      }
+    }
+    try (var process = new SimulatedProcess(cluster)) {
+      var client = process.openClient(otherDirectory);
+      submitOrder(process, client, "paid", createTransfer(1));
+      process.awaitFinal(client.cancel(client.submit("cancelled", createTransfer(2))));
+    }
+    try (var process = new SimulatedProcess(cluster)) {
+      submitOrder(process, process.openClient(otherDirectory), "later", createTransfer(3));
+    }
+
+    try (var process = new SimulatedProcess(cluster)) {
+      var client = openClient(process, 0);
+      assertThat(submitOrder(process, client, "paid", createTransfer(1))).isZero();
+      assertThat(submitOrder(process, client, "cancelled", createTransfer(2))).isOne();
+      submitOrder(process, client, "open", createTransfer(9));
+    }
+    assertThat(cluster.chain.listPayments())
+        .containsExactly(createTransfer(1), createTransfer(3), createTransfer(9));
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
   void importsAMissingPaymentIntoAnUncompactedSecondFormat(boolean hasCancel) throws IOException {
     executeOperations(createTransfer(1), createTransfer(2));
     JournalEntry paid = createJournalEntry("paid", 1, createTransfer(2), true);

@@ -489,6 +489,18 @@ public final class ClientJournal implements AutoCloseable {
     return openEntries.values().stream().filter(entry -> entry.importedOutcome() != null).toList();
   }
 
+  /** Makes each of {@link #listImportedCancels} final. */
+  public void acceptImportedCancels() {
+    long nowMillis = options.clock.millis();
+    listImportedCancels()
+        .forEach(cancel -> appendEntry(cancel.withFinalMillis(nowMillis), () -> {}));
+  }
+
+  /** Returns whether {@code sequence} has a final cancel without a key hash, own or imported. */
+  public boolean hasAcceptedCancel(long sequence) {
+    return !finalEntries.findRecords(FinalRecord.Key.forCancelledSequence(sequence)).isEmpty();
+  }
+
   /** Ends the open entry with {@code id}, and retains nothing of it. */
   public void removeEntry(long id) {
     EntryContent content = new EntryContent(0, JournalEntry.NO_SEQUENCE, new Operation.Cancel());

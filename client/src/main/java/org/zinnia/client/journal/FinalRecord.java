@@ -84,6 +84,10 @@ record FinalRecord(Key key, JournalEntry entry, boolean isClaimed) {
       return computeKey(new ByteWriter().writeByte(7).writeString(keyHash.toString()), sequence);
     }
 
+    static Key forCancelledSequence(long sequence) {
+      return computeKey(new ByteWriter().writeByte(8).writeLong(sequence), sequence);
+    }
+
     Key withSequence(long newSequence) {
       return new Key(hashHigh, hashLow, newSequence);
     }
@@ -127,6 +131,22 @@ record FinalRecord(Key key, JournalEntry entry, boolean isClaimed) {
       records.add(new FinalRecord(key, stored, false));
       return records;
     }
+    if (entry.content().operation() instanceof Operation.Cancel) {
+      // It has no flags, because a cancel of a bare number is no order's cancel request.
+      JournalEntry cancel =
+          new JournalEntry(
+              JournalEntry.NO_ID,
+              null,
+              entry.content(),
+              0,
+              null,
+              null,
+              null,
+              entry.finalMillis(),
+              entry.importedOutcome());
+      records.add(new FinalRecord(Key.forCancelledSequence(sequence), cancel, true));
+      return records;
+    }
     if (entry.content().operation() instanceof Operation.Reservation reservation) {
       records.add(new FinalRecord(Key.forOperation(reservation, sequence), stored, false));
       if (entry.importedOutcome() == Outcome.APPLIED) {
@@ -138,8 +158,7 @@ record FinalRecord(Key key, JournalEntry entry, boolean isClaimed) {
     if (entry.content().operation() instanceof Operation.Transfer transfer) {
       records.add(new FinalRecord(Key.forReference(transfer.reference(), sequence), stored, true));
     }
-    if (entry.importedOutcome() != null
-        && !(entry.content().operation() instanceof Operation.Cancel)) {
+    if (entry.importedOutcome() != null) {
       Operation operation = entry.content().operation();
       boolean matchesAnyValues =
           hasNilReference(operation) && !entry.hasFlag(JournalEntry.UNKNOWN_SENDER_FLAG);

@@ -216,6 +216,19 @@ public record JournalEntry(
         importedOutcome);
   }
 
+  JournalEntry withFinalMillis(long newFinalMillis) {
+    return new JournalEntry(
+        id,
+        idempotencyKey,
+        content,
+        flags,
+        receipt,
+        disposition,
+        previousOutcome,
+        newFinalMillis,
+        importedOutcome);
+  }
+
   public JournalEntry withId(long newId) {
     return new JournalEntry(
         newId,
