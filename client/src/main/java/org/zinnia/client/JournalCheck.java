@@ -480,12 +480,23 @@ final class JournalCheck {
 
   /** An admin identity cannot pay, and the journal has no record of its entries without a key. */
   private boolean needsImport(EntryContent content) {
+    if (isAbortOrReservation(content)) {
+      return true;
+    }
     if (content.operation() instanceof Operation.Cancel) {
-      return claims != null
-          && journal.isFromFirstFormat()
-          && !getSubmittedSequences().hasCancelRequest(content.sequence());
+      return claims != null && isForeignCancel(content);
     }
     return content.operation() instanceof Operation.Transfer && !journal.isImported(content);
+  }
+
+  /** Format 2 has its own and its accepted cancels only since its last compaction. */
+  private boolean isForeignCancel(EntryContent cancel) {
+    long sequence = cancel.sequence();
+    return journal.isFromFirstFormat()
+        ? !getSubmittedSequences().hasCancelRequest(sequence)
+        : !journal.mayHaveExpired(cancel)
+            && !journal.hasAcceptedCancel(sequence)
+            && !getSubmittedSequences().hasSubmission(sequence);
   }
 
   private SubmittedSequences getSubmittedSequences() {

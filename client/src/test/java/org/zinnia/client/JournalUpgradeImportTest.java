@@ -21,7 +21,9 @@ import org.zinnia.client.journal.ClientJournal;
 import org.zinnia.client.journal.JournalEntry;
 import org.zinnia.client.journal.LegacyJournalWriter;
 import org.zinnia.client.journal.Retention;
+import org.zinnia.protocol.entry.EntryContent;
 import org.zinnia.protocol.entry.Operation;
+import org.zinnia.protocol.entry.Outcome;
 import org.zinnia.testing.ExpectedFailure;
 
 /** Other journals' entries below the highest number of a converted journal. */
@@ -194,7 +196,6 @@ class JournalUpgradeImportTest {
   }
 
   @Test
-  @ExpectedFailure("payments of the order that another journal cancelled")
   void sendsNoOrderThatWasCancelledInAGapOfAnUncompactedSecondFormat() throws IOException {
     executeOperations(CANCEL, createTransfer(2));
     convertJournal(2, 0, createJournalEntry("paid", 1, createTransfer(2), true));
@@ -202,6 +203,43 @@ class JournalUpgradeImportTest {
     assertThat(submitAndListPayments(createTransfer(1)))
         .as("payments of the order that another journal cancelled")
         .doesNotContain(createTransfer(1));
+  }
+
+  @Test
+  void stopsAtACancelInAGapOfTheSecondFormatUntilItIsAcknowledged() throws IOException {
+    executeOperations(CANCEL, createTransfer(2));
+    convertJournal(2, 0, createJournalEntry("paid", 1, createTransfer(2), true));
+
+    assertStopUntilAcknowledged();
+  }
+
+  @Test
+  void continuesAfterTheRecordedCancelsOfASecondFormatWithAGap() throws IOException {
+    executeOperations(createTransfer(5), CANCEL, CANCEL, CANCEL);
+    var importedContent = new EntryContent(MockChain.GATEWAY_ID, 1, CANCEL);
+    convertJournal(
+        2,
+        0,
+        new JournalEntry(
+            JournalEntry.NO_ID, null, importedContent, 0, null, null, null, 0, Outcome.CANCELLED),
+        createJournalEntry(null, 2, CANCEL, true),
+        createJournalEntry("cancelled", 3, createTransfer(2), true)
+            .withFlag(JournalEntry.CANCEL_REQUESTED_FLAG));
+
+    assertThat(submitAndListPayments(createTransfer(1)))
+        .containsExactly(createTransfer(5), createTransfer(1));
+  }
+
+  @ParameterizedTest
+  @ValueSource(longs = {0, 2})
+  void answersAKeyThatACancelInAGapNames(long compactionSequence) throws IOException {
+    executeOperations(ClientJournal.createCancel("order"), createTransfer(2));
+    convertJournal(2, compactionSequence, createJournalEntry("paid", 1, createTransfer(2), true));
+
+    try (var process = new SimulatedProcess(cluster)) {
+      assertThat(submitOrder(process, openClient(process, 0), "order", createTransfer(1))).isZero();
+    }
+    assertThat(cluster.chain.listPayments()).containsExactly(createTransfer(2));
   }
 
   @ParameterizedTest

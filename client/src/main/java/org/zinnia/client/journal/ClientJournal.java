@@ -168,7 +168,8 @@ public final class ClientJournal implements AutoCloseable {
 
   /**
    * Returns whether the unverified numbers come directly from format 1. Only format 2 has cancelled
-   * unused numbers and accepted other journals' cancels, and it keeps no record of either.
+   * unused numbers and accepted other journals' cancels, and its compaction keeps no record of
+   * either.
    */
   public boolean isFromFirstFormat() {
     return isFromFirstFormat;
