@@ -6,7 +6,7 @@
 
 **Cause.** The comparison imported the skipped transfer like a standby's, which answers the first equal key.
 
-**Fix.** Each transfer without a reference that the comparison imports refuses equal keys with `AmbiguousTransferException`, and affects no other values. Limiting that to numbers below `setFirstSequence` was rejected, because an application need not set it twice.
+**Fix.** Each transfer without a reference that the comparison imports refuses equal keys with `AmbiguousTransferException`. Other values have [their own rule](upgrade-pays-a-changed-repeat-without-a-reference.md). Limiting the refusal to numbers below `setFirstSequence` was rejected, because an application need not set it twice.
 
 **Cost.** A true repeat gets the payment's sequence number and no receipt. An equal new order needs a reference while the transfer is retained.
 

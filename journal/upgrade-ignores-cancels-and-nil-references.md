@@ -6,7 +6,7 @@
 
 **Cause.** Both kinds can be the journal's own expired entries, so neither was imported.
 
-**Fix.** A transfer without a reference is imported like any other. It [refuses keys with equal values](upgrade-answers-a-new-order-without-a-reference.md) and no others, so the index has it under the hash of all its values.
+**Fix.** A transfer without a reference is imported like any other. It [refuses keys with equal values](upgrade-answers-a-new-order-without-a-reference.md), and [in some cases others](upgrade-pays-a-changed-repeat-without-a-reference.md).
 Format 1 records every cancel request, and 0.1.0 never cancelled by itself. So a cancel without a retained request is imported, and stops the journal with `JournalBehindException` like any cancel that names no key.
 
 **Cost.** One byte in the header until the comparison ends. If the upgrade of a 0.1.0 journal raises its retention, an expired own cancel stops it once too.

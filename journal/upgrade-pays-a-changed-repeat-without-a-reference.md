@@ -1,13 +1,17 @@
-# An upgraded journal pays a changed repeat without a reference twice
+# An upgraded journal paid a changed repeat without a reference twice
 
 **Found by** an independent test of the upgrade fixes.
 
-**How it showed.** Under 0.1.0, one journal paid a key with the nil reference, and another continued with `setFirstSequence`. After the upgrade, the second repeated the key with a deadline and paid it again. So does an uncompacted journal of 0.2.0 with a gap.
+**How it showed.** Under 0.1.0, one journal paid a key with the nil reference, and another continued with `setFirstSequence`. After the upgrade, the second repeated the key with a deadline and paid it again. So did an uncompacted journal of 0.2.0 with a gap.
 
-**Cause.** Since [the fix of a false receipt](upgrade-answers-a-new-order-without-a-reference.md), `ClientJournal.mayHaveExpired` treats each such transfer as possibly the journal's own, so it matches only equal values. For a journal of 0.1.0 this is a regression.
+**Cause.** Since [the fix of a false receipt](upgrade-answers-a-new-order-without-a-reference.md), each such transfer counted as possibly the journal's own, and matched only equal values. For a journal of 0.1.0 that was a regression.
 
-**Fix.** None yet. Proposed, and not attempted: from `expiredEndSequence` on, also keep the transfer in the `NIL_TRANSFER` index, with a second flag.
+**Fix.** A skipped payment that cannot be an expired own one gets a second record, which every order without a reference finds. It refuses other values, also of an open key, and still answers no key. The header's bounds select these payments, so no flag is needed.
+A possibly own payment, or one below `setFirstSequence`, matches its accounts and amount with any deadline.
 
-**Cost.** With that fix, every new key would need a reference until the transfer expires.
+**Cost.** After such a payment, every new key needs a reference until `setFirstSequence` acknowledges it or it expires. The record takes 96 bytes. A new order that differs from a possibly own payment only in its deadline needs a reference too.
 
-**Test.** The expected failure `JournalUpgradeImportTest.sendsNoRepeatWithADeadlineOfASkippedTransferWithoutAReference`.
+**Not covered.** A repeat with another amount or account of a payment from before the old journal's last compaction. Refusing it would stop a gateway for its own expired transfers.
+
+**Tests.** `sendsNoRepeatWithADeadlineOfASkippedTransferWithoutAReference` and `refusesOtherValuesUntilASkippedTransferWithoutAReferenceIsAcknowledged` in `JournalUpgradeImportTest`.
+`refusesOnlyTheValuesOfASkippedTransferWithoutAReference` and `paysAnOpenKeyWithoutAReferenceAndWithOtherValues` required the second payment from the same journal and log. They keep their assertions, and now acknowledge the skipped number.

@@ -150,6 +150,7 @@ final class JournalCheck {
     this.registry = registry;
     this.handler = handler;
     this.options = options;
+    journal.acknowledgeSequences(options.firstSequence);
     importer = new ReceiptImporter(journal, caller.getRuntime().getClock());
   }
 
@@ -468,7 +469,7 @@ final class JournalCheck {
             .collect(Collectors.toMap(EntryContent::sequence, EntryContent::operation)));
     List<Receipt> missingReceipts =
         receipts.stream().filter(receipt -> needsImport(receipt.content())).toList();
-    if (hasOpenOrder(missingReceipts)) {
+    if (hasOpenOrder(missingReceipts) || hasAmbiguousOpenKey(missingReceipts)) {
       releaseOpenSequences();
       needsSurvey = true;
     }
@@ -522,9 +523,22 @@ final class JournalCheck {
             .anyMatch(identities::contains);
   }
 
+  /** Returns whether an open key without a reference can repeat a payment in {@code receipts}. */
+  private boolean hasAmbiguousOpenKey(List<Receipt> receipts) {
+    return receipts.stream()
+            .filter(receipt -> receipt.content().sequence() >= options.firstSequence)
+            .anyMatch(receipt -> journal.isSkippedPayment(receipt.content(), receipt.outcome()))
+        && registry.listSubmissions().stream()
+            .filter(
+                submission -> !submission.isHistorical && submission.getIdempotencyKey() != null)
+            .map(submission -> submission.getContent().operation())
+            .filter(Operation.Transfer.class::isInstance)
+            .anyMatch(operation -> !KeyResolver.hasReference(operation));
+  }
+
   private static Object getOrderIdentity(Operation operation) {
-    return KeyResolver.hasReference(operation)
-        ? ((Operation.Transfer) operation).reference()
+    return operation instanceof Operation.Transfer transfer
+        ? ClientJournal.getTransferIdentity(transfer)
         : operation;
   }
 

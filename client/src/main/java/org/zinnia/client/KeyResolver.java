@@ -159,7 +159,7 @@ record KeyResolver(ClientJournal journal, int gatewayId) {
           resolution =
               hasUnknownKey ? refuseUnknownKey(key, "rejected", sequence) : new Rejected(sequence);
         }
-      } else if (hasUnknownKey) {
+      } else if (hasUnknownKey && (isEqual || hasReference(operation))) {
         return refuseUnknownKey(key, "paid", sequence);
       } else if (isFree || hasReference(operation)) {
         if (isEqual && !isPaymentOfOtherKey(key, entry)) {

@@ -180,17 +180,19 @@ class JournalUpgradeImportTest {
     assertThat(cluster.chain.listPayments()).containsOnlyOnce(createTransfer(1));
   }
 
-  @Test
-  @ExpectedFailure("payments after a repeat with a deadline")
-  void sendsNoRepeatWithADeadlineOfASkippedTransferWithoutAReference() throws IOException {
+  @ParameterizedTest
+  @CsvSource({"1, 0, 0", "2, 0, 0", "2, 2, 0", "1, 0, 1"})
+  void sendsNoRepeatWithADeadlineOfASkippedTransferWithoutAReference(
+      int formatVersion, long compactionSequence, long firstSequence) throws IOException {
     Operation.Transfer paid = createNilTransfer(1);
     var repeated =
         new Operation.Transfer(
             paid.debitAccount(), paid.creditAccount(), paid.amount(), paid.reference(), 1L << 47);
     executeOperations(paid, createTransfer(2));
-    convertJournal(1, 0, createJournalEntry("paid", 1, createTransfer(2), true));
+    convertJournal(
+        formatVersion, compactionSequence, createJournalEntry("paid", 1, createTransfer(2), true));
 
-    assertThat(submitAndListPayments(repeated))
+    assertThat(submitAndListPayments(repeated, firstSequence))
         .as("payments after a repeat with a deadline")
         .doesNotContain(repeated);
   }
@@ -291,7 +293,33 @@ class JournalUpgradeImportTest {
   }
 
   @ParameterizedTest
-  @ValueSource(longs = {0, 2})
+  @ValueSource(booleans = {false, true})
+  void refusesOtherValuesUntilASkippedTransferWithoutAReferenceIsAcknowledged(boolean isOpen)
+      throws IOException {
+    executeOperations(createNilTransfer(1), createTransfer(2));
+    JournalEntry paid = createJournalEntry("paid", 1, createTransfer(2), true);
+    if (isOpen) {
+      convertJournal(1, 0, paid, createJournalEntry("order", 2, createNilTransfer(3), false));
+    } else {
+      convertJournal(1, 0, paid);
+    }
+
+    for (int round = 0; round < 2; round++) {
+      try (var process = new SimulatedProcess(cluster)) {
+        var client = openClient(process, 0);
+        process.runFor(1_000);
+        assertThatThrownBy(() -> submitOrder(process, client, "order", createNilTransfer(3)))
+            .hasMessageContainingAll("was not sent", "paid with sequence number 0");
+        submitOrder(process, client, "with a reference", createTransfer(4));
+      }
+    }
+    assertThat(cluster.chain.listPayments()).doesNotContain(createNilTransfer(3));
+    assertThat(submitAndListPayments(createNilTransfer(3), 1))
+        .containsOnlyOnce(createNilTransfer(3));
+  }
+
+  @ParameterizedTest
+  @ValueSource(longs = {1, 2})
   void refusesOnlyTheValuesOfASkippedTransferWithoutAReference(long firstSequence)
       throws IOException {
     executeOperations(createNilTransfer(1), createTransfer(2));
@@ -313,7 +341,7 @@ class JournalUpgradeImportTest {
     convertJournal(1, 0, createJournalEntry("open", 1, createNilTransfer(2), false));
 
     try (var process = new SimulatedProcess(cluster)) {
-      assertThat(submitOrder(process, openClient(process, 0), "open", createNilTransfer(2)))
+      assertThat(submitOrder(process, openClient(process, 1), "open", createNilTransfer(2)))
           .isOne();
     }
     assertThat(cluster.chain.listPayments()).containsOnlyOnce(createNilTransfer(2));
@@ -480,8 +508,13 @@ class JournalUpgradeImportTest {
   }
 
   private List<Operation.Transfer> submitAndListPayments(Operation.Transfer transfer) {
+    return submitAndListPayments(transfer, 0);
+  }
+
+  private List<Operation.Transfer> submitAndListPayments(
+      Operation.Transfer transfer, long firstSequence) {
     try (var process = new SimulatedProcess(cluster)) {
-      var client = openClient(process, 0);
+      var client = openClient(process, firstSequence);
       var _ = catchThrowable(() -> submitOrder(process, client, "order", transfer));
     }
     return cluster.chain.listPayments();

@@ -72,6 +72,7 @@ public final class ClientJournal implements AutoCloseable {
   private long knownSequence;
   private long unverifiedEndSequence;
   private long expiredEndSequence;
+  private volatile long acknowledgedEndSequence;
   private volatile boolean isFromFirstFormat;
   private volatile boolean isCompactionRequested;
   private boolean isWriteScheduled;
@@ -164,6 +165,35 @@ public final class ClientJournal implements AutoCloseable {
     return content.sequence() < unverifiedEndSequence
         && (content.sequence() < expiredEndSequence
             || FinalRecord.hasNilReference(content.operation()));
+  }
+
+  /**
+   * The user answers for the orders below {@code endSequence}, so their skipped payments match only
+   * their own accounts and amount. It is not stored.
+   */
+  public void acknowledgeSequences(long endSequence) {
+    acknowledgedEndSequence = endSequence;
+  }
+
+  /**
+   * Returns whether the unverified {@code content} is an applied transfer without a reference that
+   * cannot be an expired own one. Any order without a reference can repeat it.
+   */
+  public synchronized boolean isSkippedPayment(EntryContent content, @Nullable Outcome outcome) {
+    return outcome == Outcome.APPLIED
+        && content.sequence() >= expiredEndSequence
+        && mayHaveExpired(content);
+  }
+
+  /** Returns the values that every attempt of the order of {@code transfer} has. */
+  public static Operation.Transfer getTransferIdentity(Operation.Transfer transfer) {
+    return FinalRecord.hasNilReference(transfer)
+        ? new Operation.Transfer(
+            transfer.debitAccount(),
+            transfer.creditAccount(),
+            transfer.amount(),
+            transfer.reference())
+        : new Operation.Transfer(0, 0, 0, transfer.reference());
   }
 
   /**
@@ -273,7 +303,8 @@ public final class ClientJournal implements AutoCloseable {
 
   /**
    * Returns the imported entries with {@code operation}, or with its reference if it is a transfer,
-   * by ascending sequence number. A possibly own transfer without a reference must be equal.
+   * by ascending sequence number. A possibly own transfer without a reference must have equal
+   * accounts and an equal amount.
    */
   public List<ImportedEntry> findImportedEntries(Operation operation) {
     return findImportedRecords(operation, 0, Long.MAX_VALUE).stream()
@@ -468,6 +499,13 @@ public final class ClientJournal implements AutoCloseable {
         records.put(record.key().sequence(), record);
       }
     }
+    long firstUnacknowledged = Math.max(firstSequence, acknowledgedEndSequence);
+    if (hasNilReference && firstUnacknowledged <= lastSequence) {
+      FinalRecord.Key first = FinalRecord.Key.forSkippedPayment(firstUnacknowledged);
+      for (FinalRecord record : finalEntries.findRecords(first, first.withSequence(lastSequence))) {
+        records.putIfAbsent(record.key().sequence(), record);
+      }
+    }
     return records.values();
   }
 
@@ -557,6 +595,15 @@ public final class ClientJournal implements AutoCloseable {
       }
       if (sequence != JournalEntry.NO_SEQUENCE) {
         finalEntries.addEntry(retained);
+      }
+      // The compaction that ends the comparison moves this record to a table.
+      if (entry.hasFlag(JournalEntry.UNKNOWN_SENDER_FLAG)
+          && isSkippedPayment(entry.content(), entry.importedOutcome())) {
+        finalEntries.addRecord(
+            new FinalRecord(
+                FinalRecord.Key.forSkippedPayment(sequence),
+                entry.withIdempotencyKey(null),
+                entry.idempotencyKey() != null));
       }
     }
     nextSequence = Math.max(nextSequence, sequence + 1);

@@ -62,7 +62,11 @@ final class FinalIndex implements AutoCloseable {
   }
 
   synchronized void addEntry(JournalEntry entry) {
-    FinalRecord.createRecords(entry).forEach(record -> buffered.put(record.key(), record));
+    FinalRecord.createRecords(entry).forEach(this::addRecord);
+  }
+
+  synchronized void addRecord(FinalRecord record) {
+    buffered.put(record.key(), record);
   }
 
   /** Passes the entry of each record to {@code visitor}, also of one that a newer one replaces. */

@@ -43,12 +43,13 @@ record FinalRecord(Key key, JournalEntry entry, boolean isClaimed) {
 
     /**
      * For an imported entry or any reservation. Transfers with one reference have one hash, and
-     * reservations another. A transfer without a reference has the hash of all its values.
+     * reservations another. A transfer without a reference has the hash of its accounts and amount,
+     * because a repeat can have another deadline.
      */
     static Key forOperation(Operation operation, long sequence) {
       Operation identity =
-          operation instanceof Operation.Transfer transfer && !hasNilReference(transfer)
-              ? new Operation.Transfer(0, 0, 0, transfer.reference())
+          operation instanceof Operation.Transfer transfer
+              ? ClientJournal.getTransferIdentity(transfer)
               : operation instanceof Operation.Reservation reservation
                   ? new Operation.Reservation(reservation.reference(), new UUID(0, 0), 0)
                   : operation;
@@ -86,6 +87,11 @@ record FinalRecord(Key key, JournalEntry entry, boolean isClaimed) {
 
     static Key forCancelledSequence(long sequence) {
       return computeKey(new ByteWriter().writeByte(8).writeLong(sequence), sequence);
+    }
+
+    /** All transfers that {@link ClientJournal#isSkippedPayment} selects have one hash. */
+    static Key forSkippedPayment(long sequence) {
+      return computeKey(new ByteWriter().writeByte(9), sequence);
     }
 
     Key withSequence(long newSequence) {
