@@ -347,6 +347,20 @@ class JournalUpgradeImportTest {
     assertThat(cluster.chain.listPayments()).containsOnlyOnce(createNilTransfer(2));
   }
 
+  @Test
+  void resumesNoOpenKeyWithoutAReferenceAndWithEqualValues() throws IOException {
+    executeOperations(createNilTransfer(1));
+    convertJournal(1, 0, createJournalEntry("open", 1, createNilTransfer(1), false));
+
+    try (var process = new SimulatedProcess(cluster)) {
+      var client = openClient(process, 0);
+      process.runFor(10_000);
+      assertThatThrownBy(() -> submitOrder(process, client, "open", createNilTransfer(1)))
+          .hasMessageContaining("paid with sequence number 0");
+    }
+    assertThat(cluster.chain.listPayments()).containsExactly(createNilTransfer(1));
+  }
+
   @ParameterizedTest
   @ValueSource(longs = {0, 1})
   void keepsAHeldAmbiguousKeyOpenUntilItIsRepeated(long compactionSequence) throws IOException {

@@ -228,10 +228,13 @@ class JournalUpgradeTest {
     }
   }
 
-  @Test
-  void resumesAnInterruptedComparison() throws IOException {
+  @ParameterizedTest
+  @ValueSource(ints = {1, 2})
+  void resumesAnInterruptedComparison(int formatVersion) throws IOException {
     executeTransfers(1, 2, 3);
-    convertJournal(1, createEntry(2, 3, 0));
+    var chainId = cluster.chain.getHistory().getChainId();
+    LegacyJournalWriter.writeJournal(
+        directory, chainId, formatVersion, 0, List.of(createEntry(2, 3, 0)));
     try (var journal = openJournal()) {
       journal.markSequencesVerified(2);
     }
@@ -249,14 +252,16 @@ class JournalUpgradeTest {
 
   @Test
   void paysATransferWithoutAReferenceOnceWithAnEmptyJournal() throws IOException {
-    assertSinglePaymentWithoutReference(/* isAmbiguous= */ false);
+    assertSinglePaymentWithoutReference(/* isAmbiguous= */ false, /* isDuringComparison= */ false);
   }
 
-  @Test
-  void paysATransferWithoutAReferenceOnceWithAConvertedJournal() throws IOException {
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void paysATransferWithoutAReferenceOnceWithAConvertedJournal(boolean isDuringComparison)
+      throws IOException {
     convertJournal(1, createEntry(1, 2, 0));
 
-    assertSinglePaymentWithoutReference(/* isAmbiguous= */ true);
+    assertSinglePaymentWithoutReference(/* isAmbiguous= */ true, isDuringComparison);
   }
 
   @Test
@@ -300,7 +305,8 @@ class JournalUpgradeTest {
   }
 
   /** Another journal has paid the transfer under sequence number 0. */
-  private void assertSinglePaymentWithoutReference(boolean isAmbiguous) throws IOException {
+  private void assertSinglePaymentWithoutReference(boolean isAmbiguous, boolean isDuringComparison)
+      throws IOException {
     var template = createTransfer(1);
     var transfer =
         new Operation.Transfer(
@@ -310,8 +316,14 @@ class JournalUpgradeTest {
     cluster.chain.certifyCheckpoint();
 
     try (var process = new SimulatedProcess(cluster)) {
+      cluster.replicas.forEach(replica -> replica.isSyncing = isDuringComparison);
       var client = process.openClient(directory);
-      if (isAmbiguous) {
+      if (isDuringComparison) {
+        var submission = client.submit("order-1", transfer);
+        cluster.replicas.forEach(replica -> replica.isSyncing = false);
+        assertThatThrownBy(() -> process.awaitFinal(submission))
+            .hasCauseInstanceOf(AmbiguousTransferException.class);
+      } else if (isAmbiguous) {
         submitOrder(process, client, 4);
         assertThatThrownBy(() -> client.submit("order-1", transfer))
             .isInstanceOf(AmbiguousTransferException.class);
