@@ -26,8 +26,17 @@ record Archiver(DataDirectory directory, SegmentFiles segments, SequenceFiles se
   /** Names the archive directory that has been given a marker file. */
   private static final String ARCHIVE_PATH_FILE_NAME = "ARCHIVE";
 
+  /** Names the object store that has last passed {@link #requireArchivedSegments}. */
+  private static final String BUCKET_FILE_NAME = "BUCKET";
+
   private static final String RESERVE_FILE_NAME = "reference-reserve";
   private static final int RESERVE_BYTES = 256 << 10;
+
+  @FunctionalInterface
+  interface RepairCheck {
+    /** Returns whether a scrub has replaced what the log needs of the segment's lost chunks. */
+    boolean isSegmentRepaired(int segment) throws IOException;
+  }
 
   /** Reserves space for one object reference, which is written before its segment is deleted. */
   void prepareReferenceReserve() throws IOException {
@@ -79,18 +88,22 @@ record Archiver(DataDirectory directory, SegmentFiles segments, SequenceFiles se
   /**
    * Throws if the object store supplies neither the oldest nor the newest non-empty segment that
    * has moved. After a change of its address, further moves would split the log between two stores.
+   *
+   * @param repairs the search for the newest skips a lost segment that is repaired, provided that
+   *     the store is the one of {@link #recordBucket}
    */
-  void requireArchivedSegments() throws IOException {
+  void requireArchivedSegments(RepairCheck repairs) throws IOException {
     if (!Files.isDirectory(segments.logDirectory().resolve(Archive.REFERENCE_DIRECTORY_NAME))) {
       return;
     }
     NavigableSet<Integer> local = segments.listLocalSegments();
     int endSegment = local.isEmpty() ? 1 : local.last();
     try {
-      probeFirstObject(IntStream.range(0, endSegment));
+      probeFirstObject(IntStream.range(0, endSegment), _ -> false);
     } catch (ArchiveUnavailableException | NoSuchFileException _) {
       try {
-        probeFirstObject(IntStream.range(0, endSegment).map(index -> endSegment - 1 - index));
+        probeFirstObject(
+            IntStream.range(0, endSegment).map(index -> endSegment - 1 - index), repairs);
       } catch (ArchiveUnavailableException exception) {
         throw new IOException(
             "archive_url does not supply the segments that were moved: " + exception.getMessage(),
@@ -99,13 +112,50 @@ record Archiver(DataDirectory directory, SegmentFiles segments, SequenceFiles se
     }
   }
 
-  /** Probes the first of {@code candidates} that has moved and is not empty. */
-  private void probeFirstObject(IntStream candidates) throws IOException {
+  /** Probes the first of {@code candidates} that has moved, and is neither empty nor repaired. */
+  private void probeFirstObject(IntStream candidates, RepairCheck repairs) throws IOException {
     PrimitiveIterator.OfInt moved = candidates.filter(segments::isInObjectStore).iterator();
+    boolean hasSkippedObject = false;
     while (moved.hasNext()) {
-      if (segments.archive().probeObject(segments.getLocalPath(moved.nextInt())) > 0) {
-        return;
+      int segment = moved.nextInt();
+      try {
+        if (segments.archive().probeObject(segments.getLocalPath(segment)) > 0) {
+          return;
+        }
+      } catch (ArchiveUnavailableException exception) {
+        if (!exception.isObjectLost() || !repairs.isSegmentRepaired(segment)) {
+          throw exception;
+        }
+        requireRecordedBucket();
+        hasSkippedObject = true;
       }
+    }
+    // Credentials that cannot read look the same, and each retry would upload a whole segment.
+    if (hasSkippedObject) {
+      uploadFormatFile();
+    }
+  }
+
+  /** Throws unless the object store accepts a small file and supplies it. */
+  void uploadFormatFile() throws IOException {
+    var _ = segments.archive().prepareMove(directory.getFormatFile());
+  }
+
+  /** A scrub also repairs the objects that a wrong address lacks, so only this file shows one. */
+  private void requireRecordedBucket() throws IOException {
+    String line = formatLine(segments.archive().getLocation());
+    if (!hasLine(BUCKET_FILE_NAME, line)) {
+      throw new ArchiveUnavailableException(
+          "%s does not name this bucket; correct archive_url, or if the objects are lost, write the line '%s' to that file"
+              .formatted(directory.root().resolve(BUCKET_FILE_NAME), line.strip()));
+    }
+  }
+
+  /** Records the address of an object store that has passed {@link #requireArchivedSegments}. */
+  void recordBucket() throws IOException {
+    String line = formatLine(segments.archive().getLocation());
+    if (segments.archive().isObjectStore() && !hasLine(BUCKET_FILE_NAME, line)) {
+      writeLine(BUCKET_FILE_NAME, line);
     }
   }
 
@@ -119,11 +169,7 @@ record Archiver(DataDirectory directory, SegmentFiles segments, SequenceFiles se
       segments.disk().createDirectory(archive);
       Files.write(archive.resolve(Archive.MARKER_FILE_NAME), new byte[0]);
       segments.disk().syncPath(archive);
-      segments
-          .disk()
-          .replaceFile(
-              directory.root().resolve(ARCHIVE_PATH_FILE_NAME),
-              output -> output.write(encodePath(archive)));
+      writeLine(ARCHIVE_PATH_FILE_NAME, formatLine(archive.toAbsolutePath().normalize()));
     }
   }
 
@@ -140,13 +186,25 @@ record Archiver(DataDirectory directory, SegmentFiles segments, SequenceFiles se
   }
 
   private boolean isMarked(Path archive) throws IOException {
-    Path file = directory.root().resolve(ARCHIVE_PATH_FILE_NAME);
-    return Files.exists(file) && Arrays.equals(Files.readAllBytes(file), encodePath(archive));
+    return hasLine(ARCHIVE_PATH_FILE_NAME, formatLine(archive.toAbsolutePath().normalize()));
   }
 
-  private static byte[] encodePath(Path archive) {
-    return ("zinnia-archive 1 " + archive.toAbsolutePath().normalize() + "\n")
-        .getBytes(StandardCharsets.UTF_8);
+  private boolean hasLine(String fileName, String line) throws IOException {
+    Path file = directory.root().resolve(fileName);
+    return Files.exists(file)
+        && Arrays.equals(Files.readAllBytes(file), line.getBytes(StandardCharsets.UTF_8));
+  }
+
+  private void writeLine(String fileName, String line) throws IOException {
+    segments
+        .disk()
+        .replaceFile(
+            directory.root().resolve(fileName),
+            output -> output.write(line.getBytes(StandardCharsets.UTF_8)));
+  }
+
+  private static String formatLine(@Nullable Object address) {
+    return "zinnia-archive 1 " + address + "\n";
   }
 
   /**

@@ -498,8 +498,9 @@ public final class FileChainStore implements ChainStore, Closeable {
   public void checkObjectStore() throws IOException {
     if (segments.archive().isObjectStore()) {
       try {
-        archiver.requireArchivedSegments();
-        var _ = segments.archive().prepareMove(directory.getFormatFile());
+        requireArchivedSegments();
+        archiver.uploadFormatFile();
+        recordBucket();
       } catch (IOException exception) {
         getMetrics().archiveFailureCount.increment();
         throw exception;
@@ -596,7 +597,7 @@ public final class FileChainStore implements ChainStore, Closeable {
       if (path == null) {
         return false;
       }
-      archiver.requireArchivedSegments();
+      requireArchivedSegments();
       FailureLatch.FileTask move = segments.archive().prepareMove(path);
       synchronized (this) {
         if (isClosed) {
@@ -607,6 +608,7 @@ public final class FileChainStore implements ChainStore, Closeable {
           archiver.releaseReferenceReserve();
         }
         move.run();
+        recordBucket();
       }
       return true;
     } catch (IOException exception) {
@@ -615,6 +617,21 @@ public final class FileChainStore implements ChainStore, Closeable {
       }
       getMetrics().archiveFailureCount.increment();
       throw exception;
+    }
+  }
+
+  private void requireArchivedSegments() throws IOException {
+    // While the store opens, no index shows a repair.
+    archiver.requireArchivedSegments(
+        segment -> maintenance != null && createScrubber().isSegmentRepaired(segment));
+  }
+
+  /** A full disk must not stop the moves, so a failure is only logged. */
+  private void recordBucket() {
+    try {
+      changeFiles(archiver::recordBucket);
+    } catch (IOException exception) {
+      LOGGER.warn("cannot record the address of the object store: {}", exception.toString());
     }
   }
 

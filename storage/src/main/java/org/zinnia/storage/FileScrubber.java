@@ -156,7 +156,7 @@ public final class FileScrubber {
    */
   private void requireReadableLog(IndexTable table) throws IOException {
     try {
-      new Archiver(directory, segments, sequences).requireArchivedSegments();
+      new Archiver(directory, segments, sequences).requireArchivedSegments(_ -> false);
     } catch (IOException exception) {
       IndexTable.SegmentRange range = table.getSegmentRange();
       try (IndexTable file = new IndexTable(segments.disk(), table.getPath())) {
@@ -167,6 +167,18 @@ public final class FileScrubber {
           }
         }
       }
+    }
+  }
+
+  /** Returns whether a summary covers {@code segment}, and its committed blocks are readable. */
+  boolean isSegmentRepaired(int segment) throws IOException {
+    if (!summaries.coversSegment(segment)) {
+      return false;
+    }
+    try (IndexTable table = new IndexTable(segments.disk(), findTable(segment).getPath())) {
+      List<BlockId> ids = BlockIndex.listBlocks(table, segment);
+      ids.forEach(blocks::evictBlock);
+      return !hasUnfetchedBlocks(segment, ids);
     }
   }
 

@@ -14,6 +14,7 @@ import static org.zinnia.storage.TestData.deleteDirectory;
 import static org.zinnia.storage.TestData.getTipHeight;
 
 import java.io.IOException;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -26,7 +27,6 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
 import org.zinnia.protocol.block.FullBlock;
 import org.zinnia.storage.archive.ArchiveLocation;
-import org.zinnia.testing.ExpectedFailure;
 
 /** Scrubs and backups of a log with a damaged object. */
 @Timeout(300)
@@ -185,7 +185,6 @@ class ObjectScrubTest {
   }
 
   @Test
-  @ExpectedFailure("does not supply the segments that were moved")
   void archivesSegmentsAfterTheRepairOfEveryObject() throws Exception {
     archiveSegments(1);
     objects.versionsByName.clear();
@@ -196,6 +195,72 @@ class ObjectScrubTest {
       assertThatCode(() -> assertThat(store.archiveSegments(1)).isPositive())
           .doesNotThrowAnyException();
     }
+  }
+
+  @Test
+  void archivesSegmentsOnlyAfterTheRepairOfTheOldestAndNewestObjects() throws Exception {
+    archiveSegments(1);
+    for (int checkpointIndex = 2; checkpointIndex <= 3; checkpointIndex++) {
+      try (var store = openStore()) {
+        commitBlocks(store, 1);
+        store.sealSegment();
+        store.saveSnapshot(createCertificate(checkpointIndex), createSnapshot(10));
+      }
+    }
+    try (var store = openStore()) {
+      assertThat(store.archiveSegments(4)).isEqualTo(1);
+    }
+    getVersions("0000000000.log").clear();
+    getVersions("0000000002.log").clear();
+
+    try (var store = openStore()) {
+      // The check saves a summary, and fetches no block.
+      var check = store.createScrubber().listChecks().get("log/0000000002.log");
+      assertThatThrownBy(check::run).hasMessageContaining("not fetched yet");
+      assertThatThrownBy(() -> store.archiveSegments(1)).hasMessageContaining("does not supply");
+      scrubUntilRepaired(store);
+    }
+    try (var store = openStore()) {
+      store.checkObjectStore();
+      assertThat(store.archiveSegments(1)).isPositive();
+    }
+
+    try (var store = restoreWithoutIndex()) {
+      assertChain(store, TIP_HEIGHT + 2);
+    }
+  }
+
+  @Test
+  void archivesToAnotherBucketAfterAScrubOnlyIfTheBucketFileNamesIt() throws Exception {
+    archiveSegments(1);
+    var otherObjects = new MemoryObjectStore();
+    var otherOptions = options.withArchive(new ArchiveLocation.Bucket(otherObjects));
+    String expectedLine = "zinnia-archive 1 " + otherOptions.archive();
+
+    try (var store = FileChainStore.open(data, CHAIN_ID, otherOptions)) {
+      scrubUntilRepaired(store);
+      assertThatThrownBy(store::checkObjectStore).hasMessageContaining("does not supply");
+      assertThatThrownBy(() -> store.archiveSegments(1)).hasMessageContaining(expectedLine);
+      Files.delete(data.resolve("BUCKET"));
+      assertThatThrownBy(() -> store.archiveSegments(1)).hasMessageContaining(expectedLine);
+      assertThat(otherObjects.versionsByName).isEmpty();
+
+      Files.writeString(data.resolve("BUCKET"), expectedLine + "\n");
+      assertThat(store.archiveSegments(1)).isPositive();
+    }
+  }
+
+  @Test
+  void uploadsNoSegmentAfterAScrubWhileEveryReadIsWrong() throws Exception {
+    archiveSegments(1);
+    objects.falsifier = bytes -> bytes[0] ^= 1;
+
+    try (var store = openStore()) {
+      scrubUntilRepaired(store);
+      assertThatThrownBy(() -> store.archiveSegments(1)).hasMessageContaining("wrong content");
+    }
+
+    assertThat(objects.versionsByName.keySet()).noneMatch(name -> name.startsWith("0000000002"));
   }
 
   /** A start would need the store for that rebuild. */

@@ -4,7 +4,8 @@ import java.io.IOException;
 
 /**
  * Named, immutable objects. No answer is trusted, nothing is listed or deleted, and every call ends
- * within a time that is proportional to its length. Any thread may call it.
+ * within a time that is proportional to its length. Any thread may call it. {@code toString}
+ * returns its address.
  */
 public interface ObjectStore {
   /** The version of a store without versions, and the request for an object's newest version. */
