@@ -15,6 +15,7 @@ The standby repeated both: it paid the cancelled key, and the transfer a second 
 
 **Cost.** 96 bytes for each cancel without a key hash. A journal that is interrupted in its first import reads all of the gateway's claims once. A first sequence above the log is stored only with the first order.
 
-**Not covered.** A use of the gap that no claim covers, as by a client without a journal or a host of 0.2.0. Nor are entries more than the retention's count below the first sequence.
+**Not covered.** A use of the gap without a claim, after the gap counts as known: by a client without a journal, a host of 0.2.0, or an order that 0.2.0 left pending (`JournalFailoverTest.paysOnceAfterAnUnfencedPaymentInASequenceGap`, an expected failure). Consuming every gap at once would end that, but the first order would wait for finality, and a mistyped first sequence would fill the log with aborts.
+Also not covered are entries more than the retention's count below the first sequence.
 
 **Tests.** In `JournalFailoverTest`, the three with `BelowTheStandbysFirstSequence` in their names, and `JournalUpgradeImportTest.importsTheEntriesOfEveryClaimInAGap`.

@@ -11,7 +11,7 @@ A possibly own payment, or one below `setFirstSequence`, matches its accounts an
 
 **Cost.** After such a payment, every new key needs a reference until `setFirstSequence` acknowledges it or it expires. The record takes 96 bytes. A new order that differs from a possibly own payment only in its deadline needs a reference too.
 
-**Not covered.** A repeat with another amount or account of a payment from before the old journal's last compaction. Refusing it would stop a gateway for its own expired transfers.
+**Not covered.** A repeat with another amount or account of a payment from before the old journal's last compaction. Refusing it would stop a gateway for its own expired transfers (`sendsNoRepeatWithAnotherAmountOfAPossiblyExpiredTransfer`, an expected failure).
 
 **Tests.** `sendsNoRepeatWithADeadlineOfASkippedTransferWithoutAReference` and `refusesOtherValuesUntilASkippedTransferWithoutAReferenceIsAcknowledged` in `JournalUpgradeImportTest`.
 `refusesOnlyTheValuesOfASkippedTransferWithoutAReference` and `paysAnOpenKeyWithoutAReferenceAndWithOtherValues` required the second payment from the same journal and log. They keep their assertions, and now acknowledge the skipped number.

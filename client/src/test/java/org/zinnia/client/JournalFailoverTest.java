@@ -23,6 +23,7 @@ import org.zinnia.protocol.entry.Entry;
 import org.zinnia.protocol.entry.Operation;
 import org.zinnia.protocol.entry.Outcome;
 import org.zinnia.protocol.receipt.Receipt;
+import org.zinnia.testing.ExpectedFailure;
 
 /** An idempotency key has one outcome in all journals of its gateway. */
 class JournalFailoverTest {
@@ -98,6 +99,21 @@ class JournalFailoverTest {
 
       process.awaitFinal(standbyClient.submit("order", ORDER));
     }
+    assertOrderIsPaidOnce();
+  }
+
+  /** A client without a journal sends no claim, and the standby's claim does not fence it. */
+  @Test
+  @ExpectedFailure("payments of the order")
+  void paysOnceAfterAnUnfencedPaymentInASequenceGap() {
+    try (var process = new SimulatedProcess(cluster)) {
+      process.awaitFinal(openStandbyWithSequenceGap(process).submit("other", createTransfer(2)));
+    }
+    cluster.chain.executeEntry(cluster.chain.signEntry(0, ORDER));
+    cluster.chain.certifyCheckpoint();
+
+    submitOrder(standby, "order", ORDER);
+
     assertOrderIsPaidOnce();
   }
 

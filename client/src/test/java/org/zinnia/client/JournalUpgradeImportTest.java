@@ -197,6 +197,18 @@ class JournalUpgradeImportTest {
         .doesNotContain(repeated);
   }
 
+  /** A new order after an expired own transfer has the same log, journal and call. */
+  @Test
+  @ExpectedFailure("payments after a repeat with another amount")
+  void sendsNoRepeatWithAnotherAmountOfAPossiblyExpiredTransfer() throws IOException {
+    executeOperations(createNilTransfer(1), createTransfer(2));
+    convertJournal(2, 2, createJournalEntry("paid", 1, createTransfer(2), true));
+
+    assertThat(submitAndListPayments(createNilTransfer(3)))
+        .as("payments after a repeat with another amount")
+        .doesNotContain(createNilTransfer(3));
+  }
+
   @Test
   void sendsNoOrderThatWasCancelledInAGapOfAnUncompactedSecondFormat() throws IOException {
     executeOperations(CANCEL, createTransfer(2));
