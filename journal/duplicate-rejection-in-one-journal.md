@@ -14,6 +14,8 @@
 | Otherwise, a pending transfer | `PDNG`, and nothing is sent |
 | Only cancelled transfers | The row's key is cancelled in the log, and then gets `AM05` |
 
+A cancelled or rejected transfer later also got [a tombstone](duplicate-paid-through-another-gateway.md), for the bank's other gateways.
+
 A cancel in the pending state was considered and not built: a standby would report `DS02`, which invites a new UETR while the first transfer can still execute.
 
 **Cost.** The pending state waits for one `--timeout` and exits with 3. The cancelled state takes two sequence numbers, and a standby reports `DS02`.

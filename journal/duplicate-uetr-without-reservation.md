@@ -1,9 +1,19 @@
-# A transaction is rejected as a duplicate, and paid later
+# A transaction was rejected as a duplicate, and paid later
 
-**Found by** an independent test of payment files, on real processes. A file has two transactions with one UETR. The first one's reservation does not apply, because the gateway is read-only or the replicas crash. They get `PDNG` and `RJCT AM05`. A message with only the second then gets `ACSC`, although `RJCT` is final. The UETR is paid once.
+**Found by** an independent test of payment files, on real processes. A file had two transactions with one UETR. The first one's reservation did not apply, because the gateway was read-only or the replicas crashed. They got `PDNG` and `RJCT AM05`. A message with only the second then got `ACSC`, although `RJCT` is final. The UETR was paid once.
 
-**Cause.** `PaymentRun.reserveUetrs` sets `DUPLICATE_UETR` from the file alone, before the reservation has a result.
+**Cause.** `PaymentRun.reserveUetrs` set `DUPLICATE_UETR` from the file alone, before the reservation had a result.
 
-**Proposed fix**, not attempted. After `reserveReferences`, make such a row `UNCHECKED_UETR`, unless the final log has another holder or an executed transfer for its UETR, or the first row's reservation was finally refused as reserved.
+**Fix.** `confirmDuplicates` runs last, for every refusal that is based on the file or the journal alone.
 
-**Test.** `PaymentFileTest.paysNoTransactionThatWasRejectedBeforeItsUetrWasReserved`, an expected failure. It uses the read-only gateway.
+| The UETR has | Result |
+|---|---|
+| A final reservation for another key or gateway, or a final payment | `AM05` |
+| Otherwise, a pending row or transfer | `PDNG`, and nothing is sent |
+| Only failed transfers, or a reservation for the duplicate's own key | A [tombstone](duplicate-paid-through-another-gateway.md) and a cancel, then `AM05` |
+
+**Rejected, by reasoning.** Taking the refusal of the first row's reservation as proof: it can have lost to the second row's own key, which an interrupted message had reserved.
+
+**Cost.** The second row is `PDNG` as long as the first has no final reservation. With `--wait saved`, such a file waits for finality.
+
+**Tests.** In `PaymentFileTest`: `paysNoTransactionThatWasRejectedBeforeItsUetrWasReserved` and `paysNoRejectedDuplicateThatHasReservedItsUetr`.

@@ -1,9 +1,11 @@
-# A payment file waits for its own held row
+# A payment file waited for its own held row
 
-**Found by** an independent test of the upgrade from 0.2.0, on real processes. Under 0.2.0, two transactions with one UETR got `PDNG` and `RJCT AM05`. After the upgrade the same file waits for the timeout and reports `ACSC` and `PDNG`, so a final status returns to pending. The next run is right. This is a regression of 7fc01f14.
+**Found by** an independent test of the upgrade from 0.2.0, on real processes. Under 0.2.0, two transactions with one UETR got `PDNG` and `RJCT AM05`. After the upgrade the same file waited for the timeout and reported `ACSC` and `PDNG`, so a final status returned to pending. The next run was right. This was a regression of 7fc01f14.
 
-**Cause.** `PaymentRun.confirmDuplicates` waits for the first row's transfer, which the run releases only afterwards.
+**Cause.** `PaymentRun.confirmDuplicates` waited for the first row's transfer, which the run released only afterwards.
 
-**Proposed fix**, not attempted. Decide such rows after the file's transfers. That would also serve [the duplicate without a reservation](duplicate-uetr-without-reservation.md).
+**Fix.** [Duplicates are confirmed](duplicate-uetr-without-reservation.md) after the file's reservations and transfers are sent. The first row's final reservation then decides, without a wait.
 
-**Test.** `PaymentFileTest.rejectsADuplicateUetrAgainIfThePreviousReleaseLeftItsFirstRowPending`, an expected failure. Its `--timeout 5` only shortens the wait that the bug causes.
+**Cost.** None.
+
+**Test.** `PaymentFileTest.rejectsADuplicateUetrAgainIfThePreviousReleaseLeftItsFirstRowPending`. As an expected failure it had `--timeout 5`, to shorten the wait. It now has the class's usual timeout, because it needs a final receipt, and also checks the exit code and the first row.

@@ -1272,7 +1272,6 @@ class PaymentFileTest {
   }
 
   @Test
-  @ExpectedFailure("statuses of the second transaction: [RJCT, ACSC]")
   void paysNoTransactionThatWasRejectedBeforeItsUetrWasReserved() throws IOException {
     // "gateway limit" reads a checkpoint, which this final payment guarantees.
     writeCsv("a,1,BANKDEF1,0,1,EUR\n");
@@ -1327,28 +1326,76 @@ class PaymentFileTest {
   }
 
   @Test
-  @ExpectedFailure("status of the duplicate transaction: PDNG")
   void rejectsADuplicateUetrAgainIfThePreviousReleaseLeftItsFirstRowPending() throws IOException {
     writeTransactionsWithOneUetr("FIRST", "SECOND");
-    String keyText = "\0INSTRUCTION-1\0FIRST\0\0" + REFERENCE;
-    writePendingTransfer(
-        "pacs.008:" + Digest.compute(keyText.getBytes(StandardCharsets.UTF_8)).toHex(),
-        new Operation.Transfer(
-            RETURN_TRANSFER.debitAccount(),
-            RETURN_TRANSFER.creditAccount(),
-            250,
-            UUID.fromString(REFERENCE)));
+    writePendingTransfer(computeTransactionKey("FIRST"), createUetrTransfer(250));
 
-    CommandRun.execute(directory, SUBMIT_XML.replace("120", "5") + CALLER);
+    consortium.runJson(1, SUBMIT_XML + CALLER);
 
+    assertThat(readStatuses().getFirst().getTxSts()).isEqualTo("ACSC");
     String duplicateStatus = readStatuses().getLast().getTxSts();
-    // The first row may still be pending after --timeout 5, so it is completed separately.
     writeTransactionsWithOneUetr("FIRST");
     assertThat(consortium.runJson(0, SUBMIT_XML + CALLER).get("repeated_count").asInt()).isOne();
     assertBalance(750);
     assertThat(duplicateStatus)
         .as("status of the duplicate transaction: %s", duplicateStatus)
         .isEqualTo("RJCT");
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {true, false})
+  void paysNoDuplicateOfAFailedTransferThroughAnotherGateway(boolean isCancelled)
+      throws IOException {
+    String secondCaller = addSecondGateway();
+    if (isCancelled) {
+      writePendingTransfer("library", createUetrTransfer(100));
+      consortium.runJson(0, CANCEL + " --idempotency-key library");
+    } else {
+      assertThat(submitLibraryTransfer("library", 9900)).isEqualTo(SubmissionResult.Kind.REJECTED);
+    }
+    writeTransactionsWithOneUetr("FIRST");
+
+    for (String caller : List.of(CALLER, secondCaller, CALLER)) {
+      consortium.runJson(1, SUBMIT_XML + caller);
+      assertReasonCodes("AM05");
+    }
+
+    assertThat(submitLibraryTransfer("retry", 100)).isEqualTo(SubmissionResult.Kind.APPLIED);
+    assertBalance(900);
+  }
+
+  @Test
+  void paysNoRejectedDuplicateThatHasReservedItsUetr() throws IOException {
+    submitReservation(
+        1, "bank0/gateway.key", computeTransactionKey("SECOND"), UUID.fromString(REFERENCE));
+    writeTransactionsWithOneUetr("FIRST", "SECOND");
+    consortium.runJson(1, SUBMIT_XML + CALLER);
+    assertReasonCodes("AM05", "AM05");
+    writeTransactionsWithOneUetr("SECOND");
+
+    consortium.runJson(1, SUBMIT_XML + CALLER);
+
+    assertBalance(1000);
+  }
+
+  @Test
+  void cancelsTheTombstoneOfAnInterruptedRun() throws IOException {
+    assertThat(submitLibraryTransfer("library", 9900)).isEqualTo(SubmissionResult.Kind.REJECTED);
+    try (ClientRuntime runtime = createRuntime();
+        GatewayClient standby = openClient(runtime, 1, "bank0/gateway.key", "standby")) {
+      standby
+          .submit(
+              standby.createReservation(
+                  "tombstone:" + REFERENCE, UUID.fromString(REFERENCE), false))
+          .getFinal()
+          .join();
+    }
+    writeTransactionsWithOneUetr("FIRST");
+
+    consortium.runJson(1, SUBMIT_XML + CALLER);
+
+    assertReasonCodes("AM05");
+    assertThat(submitLibraryTransfer("retry", 100)).isEqualTo(SubmissionResult.Kind.APPLIED);
   }
 
   @Test
@@ -1547,6 +1594,40 @@ class PaymentFileTest {
       message.append(transaction.replace("INVOICE-17", endToEndId));
     }
     Files.writeString(directory.resolve("file.xml"), message + "</FIToFICstmrCdtTrf></Document>");
+  }
+
+  /** Returns the key of a transaction of {@link #writeTransactionsWithOneUetr}. */
+  private static String computeTransactionKey(String endToEndId) {
+    String keyText = "\0INSTRUCTION-1\0" + endToEndId + "\0\0" + REFERENCE;
+    return "pacs.008:" + Digest.compute(keyText.getBytes(StandardCharsets.UTF_8)).toHex();
+  }
+
+  private static Operation.Transfer createUetrTransfer(long amount) {
+    return new Operation.Transfer(
+        RETURN_TRANSFER.debitAccount(),
+        RETURN_TRANSFER.creditAccount(),
+        amount,
+        UUID.fromString(REFERENCE));
+  }
+
+  /** Submits a transfer with {@link #REFERENCE} and no reservation. */
+  private SubmissionResult.Kind submitLibraryTransfer(String idempotencyKey, long amount)
+      throws IOException {
+    try (ClientRuntime runtime = createRuntime();
+        GatewayClient client =
+            openClient(runtime, 1, "bank0/gateway.key", "bank0/gateway.key.journal")) {
+      return client
+          .submit(idempotencyKey, createUetrTransfer(amount))
+          .getFinal()
+          .join()
+          .getOutcome();
+    }
+  }
+
+  private void assertReasonCodes(String... expectedCodes) throws IOException {
+    assertThat(readStatuses())
+        .extracting(status -> status.getStsRsnInf().getFirst().getRsn().getCd())
+        .containsExactly(expectedCodes);
   }
 
   private void setGatewayRole(String role) {

@@ -2,6 +2,7 @@ package org.zinnia.cli.payment;
 
 import com.google.common.collect.ListMultimap;
 import com.google.common.collect.Multimaps;
+import com.google.common.collect.Sets;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Comparator;
@@ -60,8 +61,11 @@ public final class PaymentRun {
      */
     boolean isOnlyFollowed;
 
-    /** Whether only a cancel of the new key can make {@link #refusal} hold in other journals. */
-    boolean needsCancel;
+    /** Whether {@link #refusal} is based on the file or the journal alone, and not on the log. */
+    boolean isLocalDuplicate;
+
+    /** Makes {@link #refusal} of a new key hold in the gateway's other journals. */
+    @Nullable Submission cancel;
 
     /** Set if the log has a transfer that may be this row's. */
     @Nullable AmbiguousTransferException ambiguity;
@@ -90,6 +94,10 @@ public final class PaymentRun {
 
     UUID getReference() {
       return payment.transfer().reference();
+    }
+
+    boolean hasOtherHolder(GatewayClient client) {
+      return client.hasOtherHolder(payment.idempotencyKey(), getReference());
     }
 
     boolean isCancelRequested() {
@@ -130,7 +138,7 @@ public final class PaymentRun {
           .filter(row -> row.previous == null)
           .forEach(row -> row.refusal = PaymentResult.Cause.UNCHECKED_UETR);
     }
-    checkUetrs(client, unpaidRows, logSearch, lookupTimeout, progress);
+    checkUetrs(client, unpaidRows, logSearch, lookupTimeout);
     reserveUetrs(client, rows, unpaidRows, reservations);
     restoreDuplicateRefusals(client, unpaidRows, lookupTimeout);
     Set<EntryContent> previousContents = new HashSet<>();
@@ -141,8 +149,8 @@ public final class PaymentRun {
       if (row.ambiguity != null) {
         reportFailure(payment, row.ambiguity);
       }
-      if (previous == null && refusal != null && !row.needsCancel) {
-        results.add(() -> new PaymentResult.Unsent(payment, refusal));
+      if (previous == null && refusal != null) {
+        results.add(() -> createRefusalResult(row));
       } else if (previous == null
           ? client.isPaidUnderOtherKey(payment.idempotencyKey(), payment.transfer())
           : previous.getSequence() != Submission.NO_SEQUENCE
@@ -159,6 +167,7 @@ public final class PaymentRun {
         results.add(() -> createResult(row, submission));
       }
     }
+    confirmDuplicates(client, rows, reservations, lookupTimeout);
   }
 
   /** Throws if the journal has one of the idempotency keys for another transfer. Sends nothing. */
@@ -262,11 +271,7 @@ public final class PaymentRun {
 
   /** Refuses the {@code rows} whose UETR the bank has, or may have, sent before. */
   private static void checkUetrs(
-      GatewayClient client,
-      List<Row> rows,
-      LogSearch logSearch,
-      Duration timeout,
-      Consumer<String> progress)
+      GatewayClient client, List<Row> rows, LogSearch logSearch, Duration timeout)
       throws InterruptedException {
     awaitLookups(
         rows.stream().filter(row -> row.previous == null).toList(),
@@ -291,7 +296,7 @@ public final class PaymentRun {
           timeout,
           (row, submission) -> row.previous = submission);
     }
-    confirmDuplicates(client, selectNewDuplicateRows(journalRows), timeout, progress);
+    selectNewDuplicateRows(journalRows).forEach(row -> row.isLocalDuplicate = true);
   }
 
   private static List<Row> selectNewDuplicateRows(List<Row> rows) {
@@ -300,35 +305,116 @@ public final class PaymentRun {
         .toList();
   }
 
-  /** The journal has the UETRs of {@code rows}, but another journal refuses only by the log. */
-  private static void confirmDuplicates(
-      GatewayClient client, List<Row> rows, Duration timeout, Consumer<String> progress)
+  /**
+   * Keeps the refusal of a {@link Row#isLocalDuplicate} only if the final log makes it hold for
+   * every journal and gateway. It can depend on the file's own transfers, so those are sent first.
+   */
+  private void confirmDuplicates(
+      GatewayClient client, List<Row> rows, Reservations reservations, Duration timeout)
       throws InterruptedException {
-    if (rows.isEmpty()) {
-      return;
+    UetrTombstones tombstones = new UetrTombstones(reservations);
+    List<Row> unreservedRows = selectUnreservedDuplicates(client, rows);
+    if (!unreservedRows.isEmpty()) {
+      reservations.waitOptions().awaitSubmissions(submissions, progress);
+      List<Row> payableRows =
+          selectPayableDuplicates(
+              client,
+              unreservedRows,
+              collectReferences(rows, PaymentResult.Cause.UNCHECKED_UETR),
+              timeout);
+      Set<UUID> reservedUetrs =
+          tombstones.reserveUetrs(
+              collectReferences(payableRows, PaymentResult.Cause.DUPLICATE_UETR));
+      for (Row row : payableRows) {
+        if (reservedUetrs.contains(row.getReference())) {
+          // The row's own key can be the holder, and the ledger can drop a reservation.
+          row.cancel = client.cancelKey(row.payment.idempotencyKey(), row.payment.transfer());
+          submissions.add(row.cancel);
+        } else {
+          row.refusal = PaymentResult.Cause.UNCHECKED_UETR;
+        }
+      }
     }
+    submissions.addAll(
+        tombstones.cancelHolders(
+            Sets.union(
+                collectReferences(rows, PaymentResult.Cause.DUPLICATE_UETR),
+                collectReferences(rows, PaymentResult.Cause.RESERVED_UETR))));
+  }
+
+  private static Set<UUID> collectReferences(List<Row> rows, PaymentResult.Cause refusal) {
+    return rows.stream()
+        .filter(row -> row.refusal == refusal)
+        .map(Row::getReference)
+        .collect(Collectors.toSet());
+  }
+
+  /** Returns the local duplicates whose own reservation the ledger might still apply. */
+  private static List<Row> selectUnreservedDuplicates(GatewayClient client, List<Row> rows) {
+    List<Row> duplicateRows =
+        rows.stream()
+            .filter(
+                row ->
+                    row.isLocalDuplicate
+                        && !row.getReference().equals(Reservations.NIL_UUID)
+                        && !row.hasOtherHolder(client))
+            .toList();
+    if (duplicateRows.isEmpty()) {
+      return duplicateRows;
+    }
+    // Another row's reservation can have lost to the duplicate's own key.
+    Set<UUID> refusedUetrs = collectReferences(rows, PaymentResult.Cause.RESERVED_UETR);
+    Map<String, UUID> reservedReferences =
+        client.findReservedReferences(
+            duplicateRows.stream().map(row -> row.payment.idempotencyKey()).toList());
+    return duplicateRows.stream()
+        .filter(
+            row ->
+                !refusedUetrs.contains(row.getReference())
+                    || reservedReferences.containsKey(row.payment.idempotencyKey()))
+        .toList();
+  }
+
+  /**
+   * Returns the {@code rows} whose UETR has neither another holder nor a payment once its transfers
+   * are final. Marks a row as unchecked if that is unknown.
+   *
+   * @param uncheckedUetrs those of the rows that this run leaves pending and unsent
+   */
+  private List<Row> selectPayableDuplicates(
+      GatewayClient client, List<Row> rows, Set<UUID> uncheckedUetrs, Duration timeout)
+      throws InterruptedException {
     ReferenceHistory history = new ReferenceHistory(client);
     List<Row> sortedRows = new ArrayList<>(rows);
     // A held transfer exhausts the timeout, so the rows that depend on none come first.
     sortedRows.sort(
         Comparator.comparingInt(row -> history.listOpenTransfers(row.getReference()).size()));
+    List<Row> payableRows = new ArrayList<>();
     Duration rowTimeout = timeout;
     for (Row row : sortedRows) {
       try {
-        row.needsCancel =
-            !client.hasOtherHolder(row.payment.idempotencyKey(), row.getReference())
-                && !history.hasExecutedTransfer(row.getReference(), rowTimeout);
+        if (uncheckedUetrs.contains(row.getReference())) {
+          markUnconfirmed(row);
+        } else if (!history.hasPayment(row.getReference(), rowTimeout)
+            && !row.hasOtherHolder(client)) {
+          payableRows.add(row);
+        }
       } catch (ExecutionException | TimeoutException exception) {
-        row.refusal = PaymentResult.Cause.UNCHECKED_UETR;
+        markUnconfirmed(row);
         rowTimeout = Duration.ZERO;
-        progress.accept(
-            "transfer \"%s\" was not sent: the final result of another transfer with the reference %s is unknown; repeat or cancel that one if 'zinnia transfer pending' lists it"
-                .formatted(row.payment.id(), row.getReference()));
       }
     }
+    return payableRows;
   }
 
-  /** Gives the rows that an earlier run cancelled for {@link Row#needsCancel} the same reason. */
+  private void markUnconfirmed(Row row) {
+    row.refusal = PaymentResult.Cause.UNCHECKED_UETR;
+    progress.accept(
+        "transfer \"%s\" was not sent: the final result of another transfer with the reference %s is unknown; repeat or cancel that one if 'zinnia transfer pending' lists it"
+            .formatted(row.payment.id(), row.getReference()));
+  }
+
+  /** Gives the rows that an earlier run refused with {@link Row#cancel} the same reason. */
   private static void restoreDuplicateRefusals(
       GatewayClient client, List<Row> rows, Duration timeout) throws InterruptedException {
     List<Row> cancelledRows =
@@ -386,6 +472,7 @@ public final class PaymentRun {
           && row.previous == null
           && row.refusal == null) {
         row.refusal = PaymentResult.Cause.DUPLICATE_UETR;
+        row.isLocalDuplicate = true;
       }
     }
     Map<UUID, Row> rowsByUetr = new LinkedHashMap<>();
@@ -435,9 +522,6 @@ public final class PaymentRun {
     if (previous != null && (previous.isFinalResultDone() || row.isOnlyFollowed)) {
       return previous;
     }
-    if (row.needsCancel) {
-      return client.cancelKey(row.payment.idempotencyKey(), row.payment.transfer());
-    }
     if (row.payment.isFormerKeyAborted(client)) {
       // The return has failed finally under its former key, so its new key must not pay it.
       return previous == null
@@ -453,6 +537,12 @@ public final class PaymentRun {
 
   private void reportFailure(Payment payment, Throwable failure) {
     progress.accept("transfer \"" + payment.id() + "\": " + failure.getMessage());
+  }
+
+  private PaymentResult createRefusalResult(Row row) {
+    return row.cancel == null
+        ? new PaymentResult.Unsent(row.payment, Objects.requireNonNull(row.refusal))
+        : createResult(row, row.cancel);
   }
 
   private PaymentResult createResult(Row row, Submission submission) {

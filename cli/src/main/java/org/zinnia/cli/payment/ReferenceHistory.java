@@ -11,6 +11,7 @@ import java.util.concurrent.TimeoutException;
 import org.zinnia.client.GatewayClient;
 import org.zinnia.client.Submission;
 import org.zinnia.protocol.entry.Operation;
+import org.zinnia.protocol.entry.Outcome;
 import org.zinnia.protocol.receipt.Receipt;
 
 /**
@@ -35,10 +36,10 @@ final class ReferenceHistory {
   }
 
   /**
-   * Returns whether the final log has a transfer with {@code reference}, applied or rejected. A
-   * cancelled one is only in the journal. Otherwise it waits for each open one.
+   * Returns whether a transfer with {@code reference} is applied and final. Waits for the open ones
+   * unless a final one is.
    */
-  boolean hasExecutedTransfer(UUID reference, Duration timeout)
+  boolean hasPayment(UUID reference, Duration timeout)
       throws ExecutionException, InterruptedException, TimeoutException {
     long sequenceLimit = Long.MAX_VALUE;
     while (true) {
@@ -49,23 +50,24 @@ final class ReferenceHistory {
       if (finished == null) {
         break;
       }
-      if (!finished.isCancelRequested() || isExecuted(finished, reference, timeout)) {
+      if (isPayment(finished, reference, timeout)) {
         return true;
       }
       sequenceLimit = finished.getContent().sequence();
     }
     for (Submission open : listOpenTransfers(reference)) {
-      if (isExecuted(open, reference, timeout)) {
+      if (isPayment(open, reference, timeout)) {
         return true;
       }
     }
     return false;
   }
 
-  private static boolean isExecuted(Submission submission, UUID reference, Duration timeout)
+  private static boolean isPayment(Submission submission, UUID reference, Duration timeout)
       throws ExecutionException, InterruptedException, TimeoutException {
     Receipt receipt = submission.getFinal().get(timeout.toNanos(), TimeUnit.NANOSECONDS).receipt();
     return receipt != null
+        && receipt.outcome() == Outcome.APPLIED
         && receipt.content().operation() instanceof Operation.Transfer transfer
         && transfer.reference().equals(reference);
   }
