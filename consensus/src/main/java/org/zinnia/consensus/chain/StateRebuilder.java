@@ -58,7 +58,7 @@ public final class StateRebuilder {
 
   /**
    * Starts a step toward the committed block at {@code height}, unless one is running. The block
-   * must be of a closed epoch, and above {@code base}, which is null for the genesis state.
+   * must be above {@code base}, which is null for the genesis state.
    */
   public void advanceToHeight(long height, @Nullable CertifiedSnapshot base) {
     if (isBusy || (base != null && !Branch.isCommitted(fetcher, base.checkpoint().getBlockId()))) {

@@ -20,8 +20,8 @@ import org.zinnia.protocol.chain.Statement;
 import org.zinnia.protocol.chain.StatementKind;
 
 /**
- * Decides a closed epoch's checkpoint certificate that no quorum confirms, by computing the state
- * of its block again.
+ * Computes the state of a certified checkpoint again: to decide a closed epoch's certificate that
+ * no quorum confirms, or because the certificate has arrived after that state has left the memory.
  */
 final class CheckpointValidator {
   /** An evicted statement is computed again. */
@@ -47,6 +47,11 @@ final class CheckpointValidator {
   boolean isRefuted(Statement confirmation) {
     Statement expected = trueStatements.get(confirmation.getBlockId());
     return expected != null && !expected.equals(confirmation);
+  }
+
+  /** The ledger's copy may have executed a displaced block. */
+  void onRolledBack() {
+    rebuilder.discardLedger();
   }
 
   /**
@@ -88,7 +93,13 @@ final class CheckpointValidator {
             .withKind(StatementKind.CONFIRM);
     trueStatements.put(id, expected);
     undecided.stream()
-        .filter(certificate -> certificate.statement().equals(expected))
+        .filter(
+            certificate ->
+                header.epoch() == context.getEpoch()
+                    // The receiver takes another root in the current epoch for a divergence.
+                    ? certificate.statement().epoch() == header.epoch()
+                        && certificate.getBlockId().equals(id)
+                    : certificate.statement().equals(expected))
         .findFirst()
         .ifPresent(certificate -> onValidated.accept(new CertifiedSnapshot(certificate, snapshot)));
   }

@@ -5,6 +5,7 @@ import java.util.Map;
 import java.util.NavigableMap;
 import java.util.Objects;
 import java.util.TreeMap;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.zinnia.consensus.api.Branch;
 import org.zinnia.consensus.api.CertifiedSnapshot;
@@ -178,14 +179,14 @@ public final class Checkpointer {
   public void runTimers() {
     hasher.runTimers();
     attestCandidate();
-    validator.runTimers(
+    Stream<Certificate> undecided =
         closedCheckpoints
             .streamCertificates()
             .filter(
                 certificate ->
-                    isUndecided(certificate.statement()) && canRecompute(certificate.statement()))
-            .toList(),
-        checkpoint);
+                    isUndecided(certificate.statement()) && canRecompute(certificate.statement()));
+    Stream<Certificate> highest = Stream.ofNullable(highestCertificate).filter(this::lacksState);
+    validator.runTimers(Stream.concat(undecided, highest).toList(), checkpoint);
   }
 
   public void onBlockCommitted(ExecutedBlock block) {
@@ -197,6 +198,7 @@ public final class Checkpointer {
   /** Too many faulty replicas can revert a checkpoint. No receipt can then be proven by it. */
   public void onRolledBack(long height) {
     candidates.tailMap(height, false).clear();
+    validator.onRolledBack();
     unattestedCandidate = null;
     if (checkpoint != null && checkpoint.snapshot().getHeight() > height) {
       if (highestCertificate != null
@@ -261,8 +263,21 @@ public final class Checkpointer {
         && confirmation.getHeight() > (checkpoint == null ? 0 : checkpoint.snapshot().getHeight());
   }
 
+  /** A restart keeps no candidate, and later checkpoint blocks evict one. */
+  private boolean lacksState(Certificate certificate) {
+    Statement confirmation = certificate.statement();
+    return confirmation.epoch() == context.getEpoch()
+        && canRecompute(confirmation)
+        && !candidates.containsKey(confirmation.getHeight())
+        && !hasher.hasBlock(confirmation.getBlockId())
+        && executor.getDivergence() == null
+        && !isRefuted(confirmation);
+  }
+
   private void publishIfHighest(CertifiedSnapshot state) {
-    if (isAboveHighest(state.checkpoint().statement())) {
+    Certificate certificate = state.checkpoint();
+    if ((isAboveHighest(certificate.statement()) || certificate.equals(highestCertificate))
+        && checkStateRoot(state)) {
       publishCheckpoint(state);
     }
   }

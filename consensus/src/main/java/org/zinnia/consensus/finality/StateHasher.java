@@ -24,7 +24,7 @@ final class StateHasher {
   private final Consumer<ExecutedBlock> onHashed;
   private @Nullable ExecutedBlock nextBlock;
   private @Nullable Runnable nextSlice;
-  private boolean isHashing;
+  private @Nullable BlockId currentId;
 
   /**
    * @param isRequired whether a waiting block must not be skipped in favor of a later one
@@ -45,6 +45,11 @@ final class StateHasher {
     }
   }
 
+  /** Returns whether the state of block {@code id} is being hashed, or waits for that. */
+  boolean hasBlock(BlockId id) {
+    return id.equals(currentId) || (nextBlock != null && nextBlock.id().equals(id));
+  }
+
   /** Call this periodically. */
   void runTimers() {
     Runnable slice = nextSlice;
@@ -56,9 +61,9 @@ final class StateHasher {
 
   private void hashNextBlock() {
     ExecutedBlock block = nextBlock;
-    if (!isHashing && block != null) {
+    if (currentId == null && block != null) {
       nextBlock = null;
-      isHashing = true;
+      currentId = block.id();
       hashSlice(block, 0);
     }
   }
@@ -75,7 +80,7 @@ final class StateHasher {
             nextSlice = () -> hashSlice(block, firstPage + PAGES_PER_TICK);
             return;
           }
-          isHashing = false;
+          currentId = null;
           onHashed.accept(block);
           hashNextBlock();
         });

@@ -6,6 +6,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 import org.zinnia.consensus.api.RestartSnapshot;
+import org.zinnia.consensus.api.StoredDocument;
 import org.zinnia.protocol.committee.BankSet;
 import org.zinnia.simulator.world.MemoryDisk;
 
@@ -32,6 +33,33 @@ class RestartSnapshotTest {
         .isLessThanOrEqualTo(height);
     assertThat(script.getStatus(0).checkpointHeight()).isEqualTo(checkpointHeight);
     script.assertNothingIsDisplaced();
+  }
+
+  /** A kill can lose the certificate, which is written without a sync. */
+  @Test
+  void regainsTheLastCheckpointWhoseCertificateItLost() {
+    var script = new ScriptedCluster(4, BankSet.EMPTY);
+    script.cluster.setTransferRate(2);
+    script.runUntilAll(script.getBanks(), status -> status.checkpointHeight() > 20);
+    MemoryDisk disk = script.getHost(1).getDisk();
+    var olderCertificate = StoredDocument.CHECKPOINT_CERTIFICATE.loadValue(disk);
+    var olderState = disk.loadSnapshot();
+    long olderHeight = script.getStatus(1).checkpointHeight();
+    script.runUntilAll(script.getBanks(), status -> status.checkpointHeight() > olderHeight);
+    script.getHost(3).crashReplica();
+    script.simulation.runFor(5_000);
+    long checkpointHeight = script.getStatus(0).checkpointHeight();
+    script.getHost(1).crashReplica();
+    StoredDocument.CHECKPOINT_CERTIFICATE.saveValue(disk, olderCertificate);
+    disk.offerSnapshot(olderState.checkpoint(), olderState.snapshot());
+    script.getHost(1).startReplica();
+    assertThat(script.getStatus(1).checkpointHeight()).isLessThan(checkpointHeight);
+
+    script.simulation.runFor(10_000);
+
+    assertThat(script.getStatus(1).checkpointHeight()).isEqualTo(checkpointHeight);
+    script.getHost(3).startReplica();
+    script.simulation.finishRun();
   }
 
   /** A replica that takes part in the epoch change has executed the winner on a copy already. */
