@@ -15,5 +15,4 @@
 **Test.** `JournalUpgradeImportTest.refusesOtherValuesWithoutAReferenceUntilTheImportedTransferHasAKey`. It replaces a test of matching only equal values, and `answersOneKeyWithATransferWithoutAReference` now expects the refusal first.
 `NilReferenceTest.paysOnceIfAStandbyUsesTheAdvisedReference` covers the advice.
 
-**Still open.** The refusal removes a pending key with its cancel request, so a later repeat pays it (`NilReferenceTest.keepsTheCancelRequestOfAnAmbiguousKey`, an expected failure). The key should stay open until the ambiguity ends.
-Each such key also reads all imported transfers without a reference, so 20,000 repeats take over a minute, as in 0.2.0 (`readsNoAnsweredTransferWithOtherValues`). An index under both hashes and a count of the unanswered ones would end that.
+**Still open.** Each such key reads all imported transfers without a reference, so 20,000 repeats take over a minute, as in 0.2.0 (`readsNoAnsweredTransferWithOtherValues`). An index under both hashes and a count of the unanswered ones would end that.

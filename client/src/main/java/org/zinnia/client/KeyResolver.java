@@ -28,8 +28,15 @@ record KeyResolver(ClientJournal journal, int gatewayId) {
   /**
    * The key or its reference is paid with other values, the reference is another key's, or a
    * transfer is {@link AmbiguousTransferException ambiguous}.
+   *
+   * @param unclaimedSequence the number of a payment without a reference, if the refusal can end
+   *     once that answers another key; otherwise {@link Submission#NO_SEQUENCE}
    */
-  record Refused(IllegalArgumentException exception) implements Resolution {}
+  record Refused(IllegalArgumentException exception, long unclaimedSequence) implements Resolution {
+    Refused(IllegalArgumentException exception) {
+      this(exception, Submission.NO_SEQUENCE);
+    }
+  }
 
   /** An equal operation was rejected, and no abort says for which key. It needs one. */
   record Rejected(long sequence) implements Resolution {}
@@ -202,7 +209,8 @@ record KeyResolver(ClientJournal journal, int gatewayId) {
     return new Refused(
         new AmbiguousTransferException(
             "idempotencyKey \"%s\" was not sent: it has no reference, like the transfer that another journal paid with sequence number %d; if that or a later such transfer is this order, do not submit it again, and otherwise repeat the key with the reference %s"
-                .formatted(key, sequence, GatewayClient.deriveReference(gatewayId, key))));
+                .formatted(key, sequence, GatewayClient.deriveReference(gatewayId, key))),
+        sequence);
   }
 
   private static Refused refuseUnknownKey(String key, String result, long sequence) {

@@ -83,6 +83,12 @@ final class SubmissionRegistry {
 
   private final Set<Operation> openAborts = new HashSet<>();
 
+  /**
+   * The id of each open journal entry whose submission was refused with a cancel request, by key.
+   * The key's next submission inherits the id and the request.
+   */
+  private final Map<String, Long> refusedCancelIds = new HashMap<>();
+
   /** The {@link #checkGeneration} at which each undecided submission was requested. */
   private final Map<Submission, Long> requestGenerations = new HashMap<>();
 
@@ -191,9 +197,9 @@ final class SubmissionRegistry {
     }
     Operation operation = retained.content().operation();
     KeyResolver.Resolution resolution = retained.isSuperseded() ? resolveKey(key, operation) : null;
-    if (resolution instanceof KeyResolver.Refused(IllegalArgumentException exception)) {
+    if (resolution instanceof KeyResolver.Refused refused) {
       // The key's sequence conflict would permit another payment.
-      return createRefusedSubmission(key, operation, exception);
+      return createRefusedSubmission(key, operation, refused.exception());
     }
     if (!KeyResolver.hasReference(operation)) {
       // Binding the transfer to this key could take it from the key that it has paid.
@@ -378,15 +384,12 @@ final class SubmissionRegistry {
           break;
         }
       }
-      if (resolution instanceof KeyResolver.Refused(IllegalArgumentException exception)) {
-        if (!submission.isHeld || !(exception instanceof AmbiguousTransferException)) {
-          Objects.requireNonNull(journal).removeEntry(submission.id);
-          removeSubmission(submission);
-          refusals.put(submission, exception);
+      if (resolution instanceof KeyResolver.Refused refused) {
+        if (!submission.isHeld || !(refused.exception() instanceof AmbiguousTransferException)) {
+          refusals.put(submission, refuseSubmission(submission, refused));
         } else if (!submission.needsRepeat) {
-          // It stays open until a caller gets the refusal, and must not resume if that expires.
-          submission.needsRepeat = true;
-          Objects.requireNonNull(journal).appendEntry(submission.createOpenEntry(), () -> {});
+          // It stays open until a caller gets the refusal.
+          keepRefusedEntry(submission);
         }
       } else if ((resolution != null || !submission.isHeld)
           && !applyResolution(submission, resolution)) {
@@ -396,6 +399,28 @@ final class SubmissionRegistry {
     }
     assignCancelSequences();
     return refusals;
+  }
+
+  /** Removes {@code submission}, and returns the exception for its futures. */
+  private IllegalArgumentException refuseSubmission(
+      Submission submission, KeyResolver.Refused refused) {
+    removeSubmission(submission);
+    if (!submission.isCancelRequested || refused.unclaimedSequence() == Submission.NO_SEQUENCE) {
+      Objects.requireNonNull(journal).removeEntry(submission.id);
+      return refused.exception();
+    }
+    String key = Objects.requireNonNull(submission.getIdempotencyKey());
+    keepRefusedEntry(submission);
+    refusedCancelIds.put(key, submission.id);
+    return new AmbiguousTransferException(
+        "idempotencyKey \"%s\" was neither sent nor cancelled: it has no reference, like the transfer that another journal paid with sequence number %d; if that or a later such transfer is this order, do not submit it again, and otherwise repeat the orders of those transfers and then this key, whose cancel request stays in the journal"
+            .formatted(key, refused.unclaimedSequence()));
+  }
+
+  /** The entry must not resume if the cause of the refusal leaves the retention. */
+  private void keepRefusedEntry(Submission submission) {
+    submission.needsRepeat = true;
+    Objects.requireNonNull(journal).appendEntry(submission.createOpenEntry(), () -> {});
   }
 
   /** Removes and returns the late transfers that the full window leaves without a number. */
@@ -615,8 +640,8 @@ final class SubmissionRegistry {
   private KeyResolver.@Nullable Resolution resolveNewKey(
       @Nullable String key, Operation operation) {
     KeyResolver.Resolution resolution = resolveKey(key, operation);
-    if (resolution instanceof KeyResolver.Refused(IllegalArgumentException exception)) {
-      throw exception;
+    if (resolution instanceof KeyResolver.Refused refused) {
+      throw refused.exception();
     }
     return resolution;
   }
@@ -695,7 +720,11 @@ final class SubmissionRegistry {
         new Submission(key, new EntryContent(gatewayId, Submission.NO_SEQUENCE, operation), false);
     submission.isHeld = isHeld;
     submission.isRequested = !isHeld;
-    submission.isCancelRequested = isCancelRequested;
+    Long refusedCancelId = key == null ? null : refusedCancelIds.remove(key);
+    if (refusedCancelId != null) {
+      submission.id = refusedCancelId;
+    }
+    submission.isCancelRequested = isCancelRequested || refusedCancelId != null;
     indexSubmission(submission);
     if (!isJournalComplete
         || (resolution == null

@@ -11,6 +11,8 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.extension.RegisterExtension;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.EnumSource;
 import org.zinnia.client.journal.ClientJournal;
 import org.zinnia.client.journal.JournalEntry;
 import org.zinnia.client.journal.Retention;
@@ -55,7 +57,6 @@ class NilReferenceTest {
   }
 
   @Test
-  @ExpectedFailure("payments after a cancel request")
   void keepsTheCancelRequestOfAnAmbiguousKey() {
     cluster.writeJournal(
         directory,
@@ -71,6 +72,59 @@ class NilReferenceTest {
     assertThat(cluster.chain.listPayments())
         .as("payments after a cancel request")
         .containsExactly(PAID);
+  }
+
+  @Test
+  void refusesACancelInEveryProcessUntilTheImportedTransferHasAKey() {
+    cluster.writeJournal(directory, createJournalEntry("pending", 0, PENDING, false));
+    for (int round = 0; round < 2; round++) {
+      try (var process = new SimulatedProcess(cluster)) {
+        var client =
+            process.openClient(
+                builder -> builder.setJournalDirectory(directory).setResumePending(false));
+        assertThat(client.listSubmissionsHeldAtOpen()).hasSize(1);
+        var submission = client.cancel(client.findSubmission("pending"));
+        assertThatThrownBy(() -> process.awaitFinal(submission))
+            .hasCauseInstanceOf(AmbiguousTransferException.class)
+            .hasMessageContaining("sequence number 0");
+        assertThatThrownBy(() -> client.submit("pending", PENDING))
+            .isInstanceOf(AmbiguousTransferException.class);
+        process.runFor(1_000);
+      }
+    }
+
+    try (var process = new SimulatedProcess(cluster)) {
+      var client = process.openClient(directory);
+      process.awaitFinal(client.submit("paid", PAID));
+      assertThat(process.awaitFinal(client.submit("pending", PENDING)).getOutcome())
+          .isEqualTo(SubmissionResult.Kind.CANCELLED);
+    }
+    assertThat(cluster.chain.listPayments()).containsExactly(PAID);
+  }
+
+  @ParameterizedTest
+  @EnumSource(names = {"APPLIED", "CANCELLED"})
+  void finishesARefusedCancelThatIsRepeatedWithOtherValues(SubmissionResult.Kind expectedOutcome) {
+    cluster.writeJournal(
+        directory,
+        createJournalEntry("pending", 0, PENDING, false)
+            .withFlag(JournalEntry.CANCEL_REQUESTED_FLAG));
+    var repeated =
+        expectedOutcome == SubmissionResult.Kind.APPLIED
+            ? PAID
+            : createTransfer(2, GatewayClient.deriveReference(MockChain.GATEWAY_ID, "pending"));
+
+    for (int round = 0; round < 2; round++) {
+      try (var process = new SimulatedProcess(cluster)) {
+        var client = process.openClient(directory);
+        process.runFor(10_000);
+        assertThat(client.listOpenSubmissions()).isEmpty();
+        assertThat(process.awaitFinal(client.submit("pending", repeated)).getOutcome())
+            .isEqualTo(expectedOutcome);
+        process.runFor(1_000);
+      }
+    }
+    assertThat(cluster.chain.listPayments()).containsExactly(PAID);
   }
 
   @Test
