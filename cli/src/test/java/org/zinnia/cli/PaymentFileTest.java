@@ -952,6 +952,35 @@ class PaymentFileTest {
   }
 
   @Test
+  void reportsAPaidTransferAgainAfterACancelWithAnUnknownOutcome() throws IOException {
+    writePendingReturn();
+    consortium.runJson(0, CANCEL + " 0");
+    String newKey = reserveReturnOnStandby();
+    var transfer =
+        new Operation.Transfer(
+            RETURN_TRANSFER.debitAccount(), RETURN_TRANSFER.creditAccount(), 1, new UUID(1, 1));
+    try (ClientRuntime runtime = createRuntime();
+        GatewayClient standby = openClient(runtime, 1, "bank0/gateway.key", "standby");
+        ClientJournal journal = openJournal("bank0/gateway.key.journal", Retention.DEFAULT)) {
+      EntryContent content = standby.submit("paid", transfer).getFinal().join().receipt().content();
+      journal.appendEntry(
+          new JournalEntry("paid", content, false, null, null, null, JournalEntry.NOT_FINAL)
+              .withId(journal.allocateId()),
+          () -> {});
+    }
+    consortium.runJson(3, CANCEL + " --all");
+    consortium.runJson(3, CANCEL + " --all");
+    consortium.runJson(0, CANCEL + " --journal @standby --idempotency-key " + newKey);
+
+    assertThat(consortium.runJson(1, CANCEL + " --all").findValuesAsString("outcome"))
+        .containsOnlyOnce("APPLIED");
+    assertThat(consortium.runJson(0, CANCEL + " --all").get("transfers")).isEmpty();
+
+    Files.writeString(directory.resolve("bank0/gateway.key.journal/uncancelled-transfers"), "[1]");
+    consortium.assertError(3, CANCEL + " --all", "uncancelled-transfers is corrupt");
+  }
+
+  @Test
   void reportsAnAmbiguousPendingReturnAsPending() throws IOException {
     writeAmbiguousPendingReturn();
     writeReturn("FIRST");
@@ -1293,7 +1322,6 @@ class PaymentFileTest {
   }
 
   @Test
-  @ExpectedFailure("exit codes of the cancels: [3, 3, 0]")
   void reportsAnAmbiguousTransferAsNotCancelledAfterACancelByKey() throws IOException {
     writeAmbiguousPendingReturn();
     String cancelByKey = CANCEL + " --idempotency-key " + RETURN_KEY;

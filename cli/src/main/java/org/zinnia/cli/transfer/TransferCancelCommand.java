@@ -1,12 +1,16 @@
 package org.zinnia.cli.transfer;
 
 import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Set;
+import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.zinnia.cli.base.CommandException;
@@ -97,23 +101,38 @@ final class TransferCancelCommand extends SubmissionCommand {
       List<Submission> submissions =
           Stream.concat(numbered.stream(), named.stream()).distinct().toList();
       if (count != 1) {
-        return awaitResults(client, submissions);
+        return reportRows(client, awaitResults(client, submissions));
       }
       checkReturnHolder(client, submissions.getFirst());
-      return awaitResult(runtime, client, submissions.getFirst(), SubmissionResult.Kind.CANCELLED);
+      try {
+        return awaitResult(
+            runtime, client, submissions.getFirst(), SubmissionResult.Kind.CANCELLED);
+      } catch (AmbiguousTransferException exception) {
+        throw new CommandException(ExitCodes.INVALID, describeAmbiguity(exception));
+      }
     }
   }
 
   private int cancelAllTransfers(GatewayClient client, UndecidedReturns undecidedReturns)
       throws IOException, InterruptedException {
+    // A paid or refused transfer is no longer pending when exit code 3 makes the user repeat this.
+    Path rowFile = journal.getDirectory(caller).resolve("uncancelled-transfers");
+    List<CancelRow> rows = new ArrayList<>(CancelRow.readUncancelledRows(rowFile));
     List<Submission> submissions = new ArrayList<>();
     for (Submission submission : Reservations.selectOrders(client.listSubmissionsHeldAtOpen())) {
       submissions.add(cancelSubmission(client, submission));
     }
     submissions.addAll(undecidedReturns.cancelReturns());
-    int exitCode = awaitResults(client, submissions);
+    List<CancelRow> currentRows = awaitResults(client, submissions);
+    Set<String> currentOrders =
+        currentRows.stream().map(CancelRow::getOrderIdentity).collect(Collectors.toSet());
+    rows.removeIf(row -> currentOrders.contains(row.getOrderIdentity()));
+    rows.addAll(currentRows);
+    CancelRow.writeUncancelledRows(rowFile, rows);
+    int exitCode = reportRows(client, rows);
     if (exitCode != ExitCodes.UNAVAILABLE) {
       undecidedReturns.removeDecidedKeys(undecidedReturns.readKeys());
+      Files.deleteIfExists(rowFile);
     }
     return exitCode;
   }
@@ -154,8 +173,7 @@ final class TransferCancelCommand extends SubmissionCommand {
       // The submission's current result reports the conflict.
       return null;
     } catch (AmbiguousTransferException exception) {
-      // The key has left the journal, so a repeated command could not report it.
-      return "May be paid, and not cancelled: " + exception.getMessage();
+      return describeAmbiguity(exception);
     } catch (IllegalArgumentException exception) {
       // Without a key, the exception says that the number has an abort and no known order.
       return submission.getIdempotencyKey() == null
@@ -165,38 +183,47 @@ final class TransferCancelCommand extends SubmissionCommand {
     }
   }
 
-  private int awaitResults(GatewayClient client, List<Submission> submissions)
+  /** Its exit code is 1, because a repeated command cannot determine the outcome. */
+  private static String describeAmbiguity(AmbiguousTransferException exception) {
+    return "May be paid, and not cancelled: " + exception.getMessage();
+  }
+
+  private List<CancelRow> awaitResults(GatewayClient client, List<Submission> submissions)
       throws InterruptedException {
     awaitSubmissions(
         client,
         submissions.stream()
             .filter(submission -> !Reservations.isReturnHeldByOtherKey(client, submission))
             .toList());
-    ObjectNode json = createObject();
-    ArrayNode transfers = json.putArray("transfers");
-    List<String> lines = new ArrayList<>();
-    int exitCode = ExitCodes.SUCCESS;
+    List<CancelRow> rows = new ArrayList<>();
     for (Submission submission : submissions) {
       SubmissionResult result = submission.getCurrentResult();
       String unrelatedResult = describeUnrelatedResult(submission, result);
       boolean isHeldReturn = Reservations.isReturnHeldByOtherKey(client, submission);
       result = unrelatedResult != null || isHeldReturn ? SubmissionResult.UNKNOWN : result;
       ObjectNode transfer = formatResult(createFields(submission, result), result);
-      transfers.add(transfer);
+      String line = TransferPendingCommand.formatLine(submission, result);
       String refusal = findRefusal(submission);
       if (unrelatedResult != null || isHeldReturn) {
-        lines.add(TransferPendingCommand.formatLine(submission, result));
         printProgress(unrelatedResult != null ? unrelatedResult : describeHeldReturn(submission));
-        exitCode = ExitCodes.UNAVAILABLE;
+        rows.add(new CancelRow(transfer, line, ExitCodes.UNAVAILABLE));
       } else if (refusal == null) {
-        lines.add(TransferPendingCommand.formatLine(submission, result));
-        exitCode = Math.max(exitCode, wait.selectExitCode(result, SubmissionResult.Kind.CANCELLED));
+        int exitCode = wait.selectExitCode(result, SubmissionResult.Kind.CANCELLED);
+        rows.add(new CancelRow(transfer, line, exitCode));
       } else {
-        transfer.put("error", refusal);
-        lines.add(refusal);
-        exitCode = Math.max(exitCode, ExitCodes.INVALID);
+        rows.add(new CancelRow(transfer.put("error", refusal), refusal, ExitCodes.INVALID));
       }
     }
+    return rows;
+  }
+
+  /** Prints {@code rows} and returns their highest exit code. */
+  private int reportRows(GatewayClient client, List<CancelRow> rows) {
+    ObjectNode json = createObject();
+    ArrayNode transfers = json.putArray("transfers");
+    rows.forEach(row -> transfers.add(row.json()));
+    List<String> lines = rows.stream().map(CancelRow::line).toList();
+    int exitCode = rows.stream().mapToInt(CancelRow::exitCode).max().orElse(ExitCodes.SUCCESS);
     printResult(json, lines.isEmpty() ? List.of("No transfer is pending.") : lines);
     if (exitCode == ExitCodes.UNAVAILABLE) {
       printProgress(
