@@ -70,6 +70,12 @@ final class SubmissionRegistry {
   /** The undecided submissions with a cancel request, by id. */
   private final NavigableMap<Long, Submission> undecidedCancels = new TreeMap<>();
 
+  /**
+   * The repeats of final keys that have, or can have, a sequence conflict. They wait for the
+   * complete journal, which can have another journal's payment of the order.
+   */
+  private final Queue<Submission> deferredRepeats = new ArrayDeque<>();
+
   private final DeadlineQueue undecidedDeadlines = new DeadlineQueue(submission -> submission.id);
 
   /** The open submissions that have a number and no receipt, if there is a journal. */
@@ -95,6 +101,9 @@ final class SubmissionRegistry {
   /** Counts the restarts of the journal check. */
   private long checkGeneration;
 
+  /** {@link ClientJournal#getUnverifiedEndSequence} at open, and 0 once the journal is complete. */
+  private long unverifiedEndSequence;
+
   private @Nullable Runnable journalCheckScheduler;
   private boolean isJournalCheckScheduled;
   private boolean isJournalComplete;
@@ -114,6 +123,7 @@ final class SubmissionRegistry {
     this.gatewayId = gatewayId;
     this.journal = journal;
     this.onAdded = onAdded;
+    unverifiedEndSequence = journal == null ? 0 : journal.getUnverifiedEndSequence();
     nextSequence =
         journal == null ? firstSequence : Math.max(firstSequence, journal.getNextSequence());
   }
@@ -197,28 +207,68 @@ final class SubmissionRegistry {
     }
     Operation operation = retained.content().operation();
     KeyResolver.Resolution resolution = retained.isSuperseded() ? resolveKey(key, operation) : null;
-    if (resolution instanceof KeyResolver.Refused refused) {
-      // The key's sequence conflict would permit another payment.
-      return createRefusedSubmission(key, operation, refused.exception());
-    }
-    if (!KeyResolver.hasReference(operation)) {
-      // Binding the transfer to this key could take it from the key that it has paid.
-      return resolution instanceof KeyResolver.Answered(JournalEntry entry)
-              && entry.importedOutcome() == Outcome.APPLIED
-              && operation instanceof Operation.Transfer
-          ? createRefusedSubmission(
-              key,
-              operation,
-              new AmbiguousTransferException(
-                  "idempotencyKey \"%s\" had a sequence conflict, and another journal paid an equal transfer without a reference with sequence number %d; if that transfer is this order, do not submit it again, and otherwise use a new key and a reference"
-                      .formatted(key, entry.content().sequence())))
-          : restoreEntry(retained, false);
+    IllegalArgumentException refusal = findConflictRefusal(key, operation, resolution);
+    if (refusal != null) {
+      return createRefusedSubmission(key, operation, refusal);
     }
     // In format 2 a key has another journal's rejection, although a later attempt may have paid.
     Outcome imported = retained.importedOutcome();
-    return (imported != null && imported.isRejected()) || resolution instanceof KeyResolver.Answered
-        ? addOperation(key, operation, true)
-        : restoreEntry(retained, false);
+    if (KeyResolver.hasReference(operation)
+        && ((imported != null && imported.isRejected())
+            || resolution instanceof KeyResolver.Answered)) {
+      return addOperation(key, operation, true);
+    }
+    if (isJournalComplete
+        || (!retained.isSuperseded() && retained.content().sequence() >= unverifiedEndSequence)) {
+      return restoreEntry(retained, false);
+    }
+    requireCapacity();
+    Submission deferred = Submission.restoreEntry(retained);
+    byKey.put(key, deferred);
+    deferredRepeats.add(deferred);
+    return deferred;
+  }
+
+  /**
+   * Returns the exception that replaces the sequence conflict of {@code key}, which would permit
+   * another payment, or null.
+   */
+  private static @Nullable IllegalArgumentException findConflictRefusal(
+      String key, Operation operation, KeyResolver.@Nullable Resolution resolution) {
+    if (resolution instanceof KeyResolver.Refused refused) {
+      return refused.exception();
+    }
+    // Binding the transfer to this key could take it from the key that it has paid.
+    return resolution instanceof KeyResolver.Answered(JournalEntry entry)
+            && entry.importedOutcome() == Outcome.APPLIED
+            && operation instanceof Operation.Transfer
+            && !KeyResolver.hasReference(operation)
+        ? new AmbiguousTransferException(
+            "idempotencyKey \"%s\" had a sequence conflict, and another journal paid an equal transfer without a reference with sequence number %d; if that transfer is this order, do not submit it again, and otherwise use a new key and a reference"
+                .formatted(key, entry.content().sequence()))
+        : null;
+  }
+
+  /** Starts one of {@link #deferredRepeats}, or removes it and returns its refusal. */
+  private @Nullable IllegalArgumentException decideDeferredRepeat(Submission submission) {
+    String key = Objects.requireNonNull(submission.getIdempotencyKey());
+    Operation operation = submission.getContent().operation();
+    JournalEntry retained = Objects.requireNonNull(journal).findFinalEntry(key);
+    KeyResolver.Resolution resolution =
+        retained == null || retained.isSuperseded() ? resolveKey(key, operation) : null;
+    IllegalArgumentException refusal = findConflictRefusal(key, operation, resolution);
+    if (refusal != null) {
+      removeSubmission(submission);
+      return refusal;
+    }
+    if (KeyResolver.hasReference(operation) && resolution instanceof KeyResolver.Answered) {
+      applyResolution(submission, resolution);
+    } else {
+      recordAmbiguity(submission);
+      startSubmission(submission);
+    }
+    indexSubmission(submission);
+    return null;
   }
 
   synchronized @Nullable Submission findByReference(UUID reference) {
@@ -368,9 +418,18 @@ final class SubmissionRegistry {
   synchronized Map<Submission, IllegalArgumentException> decideUnnumbered() {
     if (!isJournalComplete) {
       isJournalComplete = true;
+      unverifiedEndSequence = 0;
       unnumbered.values().forEach(this::addUndecided);
     }
     Map<Submission, IllegalArgumentException> refusals = new LinkedHashMap<>();
+    while (closeCause == null && !deferredRepeats.isEmpty()) {
+      // It stays queued if reading the journal throws, so that close() returns it.
+      IllegalArgumentException refusal = decideDeferredRepeat(deferredRepeats.element());
+      Submission submission = deferredRepeats.remove();
+      if (refusal != null) {
+        refusals.put(submission, refusal);
+      }
+    }
     while (closeCause == null && !undecided.isEmpty()) {
       Submission submission = undecided.firstEntry().getValue();
       KeyResolver.Resolution resolution = resolveSubmission(submission);
@@ -566,12 +625,13 @@ final class SubmissionRegistry {
   }
 
   synchronized int getSubmissionCount() {
-    return bySequence.size() + unnumbered.size();
+    return bySequence.size() + deferredRepeats.size() + unnumbered.size();
   }
 
   /** Returns those that have a sequence number, then the others in the order of submission. */
   synchronized List<Submission> listAllSubmissions() {
     List<Submission> all = new ArrayList<>(listSubmissions());
+    all.addAll(deferredRepeats);
     all.addAll(unnumbered.values());
     return all;
   }

@@ -69,7 +69,6 @@ class JournalUpgradeTest {
   }
 
   @Test
-  @ExpectedFailure("SequenceConflictException")
   void returnsThePaymentOfAConflictingKeyRepeatedBeforeTheComparison() throws IOException {
     executeTransfers(1, 2);
     convertJournal(1, createEntry(0, 3, 0), createEntry(1, 1, 0));
@@ -82,6 +81,30 @@ class JournalUpgradeTest {
       assertThatCode(() -> process.awaitFinal(submission)).doesNotThrowAnyException();
       assertThat(process.awaitFinal(submission).receipt().content().sequence()).isZero();
     }
+  }
+
+  @Test
+  void decidesRetainedKeysThatAreRepeatedBeforeTheComparison() throws IOException {
+    executeTransfers(1, 2, 3, 4);
+    convertCompactedJournal(2, createEntry(1, 1, 0), createEntry(2, 3, 0), createEntry(3, 5, 0));
+
+    try (var process = new SimulatedProcess(cluster)) {
+      cluster.replicas.forEach(replica -> replica.isSyncing = true);
+      var client = process.openClient(directory);
+      var ambiguous = client.submit("order-1", createTransfer(1));
+      var paid = client.submit("order-3", createTransfer(3));
+      var unpaid = client.submit("order-5", createTransfer(5));
+      assertThat(client.submit("order-1", createTransfer(1))).isSameAs(ambiguous);
+      assertThat(client.listOpenSubmissions()).containsExactly(ambiguous, paid, unpaid);
+      cluster.replicas.forEach(replica -> replica.isSyncing = false);
+
+      assertThatThrownBy(() -> process.awaitFinal(ambiguous))
+          .hasCauseInstanceOf(AmbiguousTransferException.class);
+      assertThat(process.awaitFinal(paid).receipt().content().sequence()).isEqualTo(2);
+      assertThatThrownBy(() -> process.awaitFinal(unpaid))
+          .hasCauseInstanceOf(SequenceConflictException.class);
+    }
+    assertThat(cluster.chain.listPayments()).hasSize(4);
   }
 
   @ParameterizedTest
