@@ -1336,7 +1336,6 @@ class PaymentFileTest {
   }
 
   @Test
-  @ExpectedFailure("error for the changed amount")
   void refusesARejectedIdWithAnotherAmountAfterACancelOnAStandby() {
     String submit = SUBMIT_REFERENCE + "first";
     String journalOption = " --journal @standby";

@@ -333,8 +333,8 @@ public final class GatewayClient implements AutoCloseable {
 
   /**
    * Returns another journal's rejected transfer for {@code idempotencyKey}, unless this journal has
-   * finished that key. Finds it only under {@code reference}, or a reference that is reserved for
-   * the key or derived from it.
+   * finished that key with its values. Finds it only under {@code reference}, or a reference that
+   * is reserved for the key or derived from it.
    *
    * @throws IllegalStateException if the client has no journal
    */

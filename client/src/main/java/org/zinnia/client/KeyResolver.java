@@ -47,6 +47,19 @@ record KeyResolver(ClientJournal journal, int gatewayId) {
   }
 
   /**
+   * Stands for the unknown transfer of a reserved key. {@link #resolveKey} refuses its cancel if
+   * another journal pays {@code reference} or the key first.
+   */
+  static Operation createPlaceholder(UUID reference) {
+    return new Operation.Transfer(0, 0, 0, reference);
+  }
+
+  static boolean isPlaceholder(Operation operation) {
+    return operation instanceof Operation.Transfer transfer
+        && transfer.equals(createPlaceholder(transfer.reference()));
+  }
+
+  /**
    * Returns whether {@code entry} is an applied transfer that a reservation gives to another key.
    */
   boolean isPaymentOfOtherKey(String key, JournalEntry entry) {
@@ -70,7 +83,11 @@ record KeyResolver(ClientJournal journal, int gatewayId) {
   /** See {@link GatewayClient#findRejectedAttempt}. */
   @Nullable EntryContent findRejectedAttempt(String key, UUID reference) {
     JournalEntry aborted = journal.findAbortedEntry(key, new Operation.Cancel());
-    if (aborted == null || journal.findFinalEntry(key) != null) {
+    if (aborted == null) {
+      return null;
+    }
+    JournalEntry retained = journal.findFinalEntry(key);
+    if (retained != null && !isPlaceholder(retained.content().operation())) {
       return null;
     }
     return streamImportedTransfers(key, reference)

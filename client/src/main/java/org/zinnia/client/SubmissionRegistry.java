@@ -333,7 +333,7 @@ final class SubmissionRegistry {
     if (existing != null) {
       return existing;
     }
-    Operation placeholder = createPlaceholder(reference);
+    Operation placeholder = KeyResolver.createPlaceholder(reference);
     ClientJournal keyJournal = Objects.requireNonNull(journal);
     if (keyJournal.findAbortedEntry(key, placeholder) == null) {
       List<JournalEntry> entries = new ArrayList<>();
@@ -656,18 +656,9 @@ final class SubmissionRegistry {
     return submission.hasSequence() ? submission.getContent().sequence() : Long.MAX_VALUE;
   }
 
-  /**
-   * Stands for the unknown transfer of a reserved key. {@link KeyResolver} refuses its cancel if
-   * another journal pays {@code reference} or the key first.
-   */
-  private static Operation createPlaceholder(UUID reference) {
-    return new Operation.Transfer(0, 0, 0, reference);
-  }
-
   private static boolean hasPlaceholder(Submission submission) {
     return submission.isCancelRequested
-        && submission.getContent().operation() instanceof Operation.Transfer transfer
-        && transfer.equals(createPlaceholder(transfer.reference()));
+        && KeyResolver.isPlaceholder(submission.getContent().operation());
   }
 
   private @Nullable Submission findHolder(long sequence) {
