@@ -6,10 +6,10 @@
 
 **Cause.** `SubmissionRegistry.decideUnnumbered` removed every refused key. This refusal ends once the imported transfer answers another key, and the repeat was then a new order.
 
-**Fix.** The futures still fail, but the journal keeps the entry with its cancel request. The key's next submission inherits both. After a restart the key is held until it is repeated or cancelled.
+**Fix.** The futures still fail, but the journal keeps the entry with its cancel request. The key's next submission inherits both. After a restart the key is held until it is repeated or cancelled. A key whose refusal cannot end within the retention still leaves the journal.
 
 **Not attempted.** Sending the cancel at once could report `CANCELLED` for an order that the standby paid with a recomputed deadline.
 
 **Cost.** The key stays pending, and each `cancel --all` exits with 1, until every imported payment without a reference has answered a key or left the retention. In the second case a repeat sends the cancel, although the expired payment can be this order. After a restart the key accepts only its stored values.
 
-**Tests.** In `NilReferenceTest`: `keepsTheCancelRequestOfAnAmbiguousKey`, `refusesACancelInEveryProcessUntilTheImportedTransferHasAKey` and `finishesARefusedCancelThatIsRepeatedWithOtherValues`.
+**Tests.** In `NilReferenceTest`: `keepsTheCancelRequestOfAnAmbiguousKey`, `refusesACancelInEveryProcessUntilTheImportedTransferHasAKey` and `finishesARefusedCancelThatIsRepeatedWithOtherValues`. `JournalUpgradeImportTest.keepsARefusedCancelOnlyIfAFirstSequenceCanEndTheRefusal` covers a payment that an old journal skipped.

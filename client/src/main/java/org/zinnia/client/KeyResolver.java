@@ -30,7 +30,7 @@ record KeyResolver(ClientJournal journal, int gatewayId) {
    * transfer is {@link AmbiguousTransferException ambiguous}.
    *
    * @param unclaimedSequence the number of a payment without a reference, if the refusal can end
-   *     once that answers another key; otherwise {@link Submission#NO_SEQUENCE}
+   *     within the retention; otherwise {@link Submission#NO_SEQUENCE}
    */
   record Refused(IllegalArgumentException exception, long unclaimedSequence) implements Resolution {
     Refused(IllegalArgumentException exception) {
@@ -192,7 +192,7 @@ record KeyResolver(ClientJournal journal, int gatewayId) {
         if (!(resolution instanceof Refused)) {
           resolution =
               !isEqual && !hasReference(operation)
-                  ? refuseMissingReference(key, sequence)
+                  ? refuseMissingReference(key, operation, entry)
                   : new Refused(
                       new IllegalArgumentException(
                           "the reference of idempotencyKey \"%s\" was %s, with sequence number %d, by another journal"
@@ -222,12 +222,20 @@ record KeyResolver(ClientJournal journal, int gatewayId) {
   }
 
   /** Only the derived reference stops another journal that has {@code key} pending. */
-  private Refused refuseMissingReference(String key, long sequence) {
+  private Refused refuseMissingReference(String key, Operation operation, JournalEntry payment) {
+    long sequence = payment.content().sequence();
+    // No key can claim such a payment, and setFirstSequence does not acknowledge it.
+    boolean isPermanent =
+        payment.hasFlag(JournalEntry.UNKNOWN_SENDER_FLAG)
+            && operation instanceof Operation.Transfer transfer
+            && payment.content().operation() instanceof Operation.Transfer paid
+            && ClientJournal.getTransferIdentity(transfer)
+                .equals(ClientJournal.getTransferIdentity(paid));
     return new Refused(
         new AmbiguousTransferException(
             "idempotencyKey \"%s\" was not sent: it has no reference, like the transfer that another journal paid with sequence number %d; if that or a later such transfer is this order, do not submit it again, and otherwise repeat the key with the reference %s"
                 .formatted(key, sequence, GatewayClient.deriveReference(gatewayId, key))),
-        sequence);
+        isPermanent ? Submission.NO_SEQUENCE : sequence);
   }
 
   private static Refused refuseUnknownKey(String key, String result, long sequence) {

@@ -472,7 +472,7 @@ final class SubmissionRegistry {
     keepRefusedEntry(submission);
     refusedCancelIds.put(key, submission.id);
     return new AmbiguousTransferException(
-        "idempotencyKey \"%s\" was neither sent nor cancelled: it has no reference, like the transfer that another journal paid with sequence number %d; if that or a later such transfer is this order, do not submit it again, and otherwise repeat the orders of those transfers and then this key, whose cancel request stays in the journal"
+        "idempotencyKey \"%s\" was neither sent nor cancelled: it has no reference, like the transfer that another journal paid with sequence number %d; if that or a later such transfer is this order, do not submit it again, and otherwise repeat the orders of those transfers, or set a first sequence number above those that precede the journal's upgrade, and then repeat this key, whose cancel request stays in the journal"
             .formatted(key, refused.unclaimedSequence()));
   }
 

@@ -420,6 +420,48 @@ class JournalUpgradeImportTest {
         .hasSize(4);
   }
 
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void keepsARefusedCancelOnlyIfAFirstSequenceCanEndTheRefusal(boolean hasEqualAmount)
+      throws IOException {
+    Operation.Transfer paid = createNilTransfer(1);
+    var pending =
+        new Operation.Transfer(
+            paid.debitAccount(),
+            paid.creditAccount(),
+            hasEqualAmount ? 1 : 2,
+            paid.reference(),
+            4_000_000_000_000L);
+    executeOperations(paid, createTransfer(3));
+    convertJournal(
+        2,
+        0,
+        createJournalEntry("other", 1, createTransfer(3), true),
+        createJournalEntry("open", 2, pending, false).withFlag(JournalEntry.CANCEL_REQUESTED_FLAG));
+    try (var process = new SimulatedProcess(cluster)) {
+      var client = openClient(process, 0);
+      process.runUntil(
+          () -> {
+            cluster.chain.certifyCheckpoint();
+            return client.listOpenSubmissions().isEmpty();
+          });
+      process.runFor(1_000);
+    }
+
+    try (var process = new SimulatedProcess(cluster)) {
+      var client = openClient(process, 1);
+      assertThat(client.listOpenSubmissions()).hasSize(hasEqualAmount ? 0 : 1);
+      if (hasEqualAmount) {
+        assertThatThrownBy(() -> client.submit("open", pending))
+            .isInstanceOf(AmbiguousTransferException.class);
+      } else {
+        assertThat(process.awaitFinal(client.submit("open", pending)).getOutcome())
+            .isEqualTo(SubmissionResult.Kind.CANCELLED);
+      }
+    }
+    assertThat(cluster.chain.listPayments()).containsExactly(paid, createTransfer(3));
+  }
+
   @Test
   void refusesAConflictingKeyWithoutAReferenceThatMayBePaid() throws IOException {
     executeOperations(createTransfer(2), createNilTransfer(1));
