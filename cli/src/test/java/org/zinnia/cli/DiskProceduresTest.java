@@ -326,7 +326,6 @@ class DiskProceduresTest {
     }
   }
 
-  /** After this, a start reads no block of the first segment. */
   private void corruptRecord(byte[] block) throws IOException {
     Path segment = directory.resolve("bank3/data/log/0000000000.log");
     byte[] content = Files.readAllBytes(segment);
@@ -364,6 +363,7 @@ class DiskProceduresTest {
     return sibling;
   }
 
+  /** After this, a start reads no block of the first segment. */
   private void sealSegment() {
     ReplicaHost host = banks.getHost(NODE);
     host.runOnCore(
