@@ -6,6 +6,7 @@ import java.nio.ByteBuffer;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.zip.CRC32C;
 import org.jspecify.annotations.Nullable;
@@ -57,6 +58,11 @@ final class LastOrderFile {
 
   OrderTable.@Nullable RowId getOtherRow(int gatewayId) {
     return otherRows.get(gatewayId);
+  }
+
+  /** Returns the gateways that have a {@link #getOtherRow}, by ascending id. */
+  List<Integer> listUsedGatewayIds() {
+    return otherRows.keySet().stream().sorted().toList();
   }
 
   void setOtherRow(int gatewayId, OrderTable.RowId newRow) {

@@ -316,6 +316,19 @@ final class OrderSession implements AutoCloseable {
 
   /** Returns the loss of another gateway, or null. */
   private @Nullable JournalBehindException pollOtherGateways(long endSequence) throws SQLException {
+    // Another relay's file is no evidence here, because it can belong to another database.
+    List<String> missingGateways =
+        lastOrder.listUsedGatewayIds().stream()
+            .filter(id -> !checksByGatewayId.containsKey(id))
+            .map(id -> "gateway " + Ids.formatGatewayId(id))
+            .toList();
+    if (!missingGateways.isEmpty()) {
+      return new JournalBehindException(
+          "zinnia_gateways has no row for %s, whose orders this relay has seen and an order of gateway %s can repeat; call addGateway for each such gateway and run this OrderRelay again, which then reports the lost orders. If the row was deleted deliberately and no order is lost, create a new OrderRelay"
+              .formatted(
+                  String.join(", ", missingGateways), Ids.formatGatewayId(credentials.gatewayId())),
+          0);
+    }
     if (checksByGatewayId.isEmpty()) {
       return null;
     }

@@ -952,6 +952,63 @@ class OrderRelayTest {
     assertThat(check.hasCompletedComparison()).isFalse();
   }
 
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void stopsIfItHasSeenAnOrderOfAGatewayWhoseRowIsLost(boolean hasSession) throws Exception {
+    Host host = verifyOtherOpenOrders(1);
+    if (hasSession) {
+      addOrders(8);
+      finishOrders(host);
+    }
+    var expectedPayments = List.copyOf(cluster.chain.listPayments());
+    deleteOtherGateway();
+    addOrders(100, 2);
+
+    JournalBehindException loss = awaitLoss(host);
+    assertThat(loss).hasMessageContainingAll("no row for gateway 0:9", "addGateway");
+    assertThat(loss.getNextSequence()).isZero();
+    assertThat(awaitLoss(host)).hasMessage(loss.getMessage());
+
+    OrderTable other = addOtherGateway();
+    assertOtherLoss(host, 1);
+    assertThat(cluster.chain.listPayments()).isEqualTo(expectedPayments);
+
+    database.runTransaction(
+        connection -> {
+          other.skipSequences(connection, 1);
+          return table.requestCancel(connection, "100");
+        });
+    finishOrders(host);
+    assertThat(database.listBookings()).contains("100 CANCELLED", "2 APPLIED");
+    assertThat(cluster.chain.listPayments()).hasSize(expectedPayments.size() + 1);
+  }
+
+  @Test
+  void paysThroughANewRelayAfterARetiredGatewayIsDeleted() throws Exception {
+    Host host = verifyOtherOpenOrders(1);
+    deleteOtherGateway();
+    addOrders(1);
+    awaitLoss(host);
+
+    finishOrders(new Host());
+
+    assertPaidOnce(7, 1);
+  }
+
+  @Test
+  void paysAfterAnUnusedGatewayIsDeleted() throws Exception {
+    addOtherGateway();
+    var host = new Host();
+    addOrders(1);
+    finishOrders(host);
+    deleteOtherGateway();
+    addOrders(2);
+
+    finishOrders(host);
+
+    assertPaidOnce(1, 2);
+  }
+
   /** Only the other gateway's key can fence that order, and nothing shows it to this host. */
   @Test
   @ExpectedFailure("repeats of the other gateway's order")
@@ -1444,6 +1501,12 @@ class OrderRelayTest {
           other.addGateway(connection);
           return other;
         });
+  }
+
+  private void deleteOtherGateway() {
+    String condition = " WHERE gateway_id = " + MockChain.OTHER_GATEWAY_ID;
+    database.executeUpdate("DELETE FROM zinnia_orders" + condition);
+    database.executeUpdate("DELETE FROM zinnia_gateways" + condition);
   }
 
   private void executeOtherTransfer(long sequence, long amount) {
