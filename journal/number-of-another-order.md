@@ -7,7 +7,7 @@ On the standby, `transfer cancel 0` and `transfer get 0` reported a final `CANCE
 
 **Fix.** The advice names the idempotency key. Each command records the numbers that it finds pending, in `pending-sequences`. `cancel` exits with 3 for an order's cancel under any other number.
 
-**What remains.** `transfer get` has only the number, and the log does not show that two orders had it. It prints a warning with each final failure, and so does `cancel` of one number for a transfer whose key it lacks.
+**What remains.** `transfer get` [needs the journal that printed the number](get-shows-another-order.md), because the log does not show that two orders had it. It prints a warning with each final failure, and so does `cancel` of one number for a transfer whose key it lacks.
 If both journals have had an order pending under the number, `cancel` means that of its own journal.
 
 **Rejected.** Refusing only imported numbers misses this case, where the standby had assigned the number itself. Refusing every finished number makes a repeat of `cancel 3 4` exit with 3 for ever once one is final.
@@ -15,4 +15,4 @@ Exit code 3 for every cancel in `get` would make the programs of version 0.2.0 p
 
 **Cost.** One file replacement in a command that finds new pending numbers. A cancel by number exits with 3 instead of 0 for an order that was cancelled within its own `submit`.
 
-**Tests.** In `JournalCommandsTest`: `reportsNoCancelOfAnotherOrderThatHasTheSameSequence` and `repeatsACancelBySequenceAfterItIsFinal`. `getsNoFinalFailureForTheFormerSequenceOfAPaidOrder` is expected to fail.
+**Tests.** In `JournalCommandsTest`: `reportsNoCancelOfAnotherOrderThatHasTheSameSequence` and `repeatsACancelBySequenceAfterItIsFinal`.

@@ -111,15 +111,49 @@ class JournalCommandsTest {
         .contains("can be another order");
   }
 
-  /** The command has only the number, and the log does not show that two orders had it. */
   @Test
-  @ExpectedFailure("exit code for the former number of a paid order")
   void getsNoFinalFailureForTheFormerSequenceOfAPaidOrder() throws IOException {
     payOnStandbyAfterALateOrder();
 
     assertThat(CommandRun.execute(directory, "transfer get 0" + CALLER).exitCode())
         .as("exit code for the former number of a paid order")
         .isNotEqualTo(1);
+  }
+
+  /** The command has only the number, and the log does not show that two orders had it. */
+  @Test
+  @ExpectedFailure("exit code without the first journal")
+  void getsNoFinalFailureForTheFormerSequenceOfAPaidOrderWithoutItsJournal() throws IOException {
+    payOnStandbyAfterALateOrder();
+    Files.move(directory.resolve("bank0/gateway.key.journal"), directory.resolve("first"));
+
+    assertThat(CommandRun.execute(directory, "transfer get 0" + CALLER).exitCode())
+        .as("exit code without the first journal")
+        .isNotEqualTo(1);
+  }
+
+  @Test
+  void getsNoSuccessForTheFormerSequenceOfAnUnpaidOrder() throws IOException {
+    writePendingTransfer(directory, "bank0/gateway.key", "a", 1);
+    banks.runJson(0, SUBMIT_ONE + "other --journal @standby");
+
+    JsonNode result = banks.runJson(3, "transfer get 0 --receipt @receipt.json" + CALLER);
+    assertThat(result.findValuesAsString("outcome")).containsExactly("UNKNOWN", "APPLIED");
+    assertThat(result.get("idempotency_key").asString()).isEqualTo("a");
+    assertThat(directory.resolve("receipt.json")).exists();
+    banks.runJson(0, "transfer get 0 --journal @standby" + CALLER);
+
+    // This command records that "a" has lost its sequence number.
+    String sequence = banks.runJson(0, SUBMIT_ONE + "next").get("sequence").asString();
+    banks.runJson(3, "transfer get 0" + CALLER);
+    banks.runJson(0, "transfer get " + sequence + CALLER);
+
+    banks.assertError(3, "transfer get 0 --journal @absent" + CALLER, "cannot read the journal");
+    assertThat(directory.resolve("absent")).doesNotExist();
+    Files.writeString(directory.resolve("bank0/gateway.key.journal/journal"), "corrupt");
+    CommandRun run = CommandRun.execute(directory, "transfer get " + sequence + CALLER);
+    assertThat(run.exitCode()).isZero();
+    assertThat(run.toString()).contains("the header is corrupt");
   }
 
   @Test

@@ -63,16 +63,20 @@ abstract class ResultCommand extends BaseCommand {
       SubmissionResult result,
       SubmissionResult.Kind successKind) {
     printResult(json, FieldTable.formatFields(json));
-    Receipt receipt = result.receipt();
-    if (receipt != null && receiptFile != null) {
-      writeReceipt(receiptFile, ReceiptDocument.of(receipt, runtime.getHistory()));
-    }
+    writeRequestedReceipt(runtime, result);
     int exitCode = wait.selectExitCode(result, successKind);
     if (exitCode == ExitCodes.INVALID && !json.hasNonNull("idempotency_key")) {
       printProgress(
           "If the gateway has had another journal, this can be another order with the same number. Before you pay again, repeat 'submit' with the same idempotency key.");
     }
     return exitCode;
+  }
+
+  final void writeRequestedReceipt(ClientRuntime runtime, SubmissionResult result) {
+    Receipt receipt = result.receipt();
+    if (receipt != null && receiptFile != null) {
+      writeReceipt(receiptFile, ReceiptDocument.of(receipt, runtime.getHistory()));
+    }
   }
 
   /** Describes the replicas' refusal of the caller's credentials. */

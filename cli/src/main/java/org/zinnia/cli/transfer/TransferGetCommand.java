@@ -1,17 +1,24 @@
 package org.zinnia.cli.transfer;
 
 import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.Objects;
 import org.jspecify.annotations.Nullable;
+import org.zinnia.cli.base.CommandException;
 import org.zinnia.cli.base.ExitCodes;
 import org.zinnia.cli.base.FieldTable;
 import org.zinnia.client.ClientRuntime;
 import org.zinnia.client.QueryClient;
 import org.zinnia.client.SubmissionResult;
 import org.zinnia.client.grpc.Wire;
+import org.zinnia.client.journal.JournalEntry;
+import org.zinnia.client.journal.SequenceAssignments;
 import org.zinnia.protocol.chain.Statement;
 import org.zinnia.protocol.codec.InvalidDataException;
 import org.zinnia.protocol.document.IdParser;
 import org.zinnia.protocol.entry.Abort;
+import org.zinnia.protocol.entry.EntryContent;
 import org.zinnia.protocol.entry.Operation;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Option;
@@ -22,7 +29,7 @@ import tools.jackson.databind.node.ObjectNode;
     name = "get",
     description = {
       "Show the verified outcome of one of the gateway's sequence numbers.",
-      "Exit code 0: applied. 1: rejected or cancelled, and final. 3: the outcome is unknown or not final."
+      "Exit code 0: applied. 1: rejected or cancelled, and final. 3: the outcome is unknown or not final, or the journal gave the number to another order."
     },
     footer = "  zinnia transfer get 0 --genesis genesis.json --gateway 0:1 --key gateway.key")
 final class TransferGetCommand extends ResultCommand {
@@ -37,6 +44,13 @@ final class TransferGetCommand extends ResultCommand {
       description =
           "The gateway that sent it, such as a revoked one of the caller's bank. Default: the caller.")
   private @Nullable String sender;
+
+  @Option(
+      names = "--journal",
+      paramLabel = "DIR",
+      description =
+          "The journal that assigned the number. It is only read, and may be in use. Default: the key file's name with .journal, if that exists and the caller is the sender.")
+  private @Nullable Path journalDirectory;
 
   @Override
   public Integer call() throws IOException, InterruptedException {
@@ -94,6 +108,11 @@ final class TransferGetCommand extends ResultCommand {
     if (reading != null) {
       json.put("stale", response.getView().getStale());
     }
+    JournalEntry order =
+        result.receipt() == null ? null : findConflictingOrder(runtime, result.receipt().content());
+    if (order != null) {
+      return reportConflict(runtime, order, json, result);
+    }
     int exitCode = reportResult(runtime, json, result, SubmissionResult.Kind.APPLIED);
     if (exitCode == ExitCodes.UNAVAILABLE && result.receipt() != null) {
       printProgress(NOT_FINAL_ADVICE);
@@ -106,6 +125,47 @@ final class TransferGetCommand extends ResultCommand {
       return ExitCodes.UNAVAILABLE;
     }
     return exitCode;
+  }
+
+  private Path getJournalDirectory() {
+    return Objects.requireNonNullElseGet(journalDirectory, caller::getDefaultJournal);
+  }
+
+  /** The command needs no journal, so only an unreadable --journal is an error. */
+  private @Nullable JournalEntry findConflictingOrder(
+      ClientRuntime runtime, EntryContent executed) {
+    if (journalDirectory == null
+        && (executed.gatewayId() != caller.getGatewayId()
+            || Files.notExists(getJournalDirectory()))) {
+      return null;
+    }
+    try {
+      return SequenceAssignments.findConflictingOrder(
+          getJournalDirectory(), runtime.getHistory().getChainId(), executed);
+    } catch (IOException exception) {
+      String message =
+          exception.getMessage() + ". The log's entry was not compared with the journal's order";
+      if (journalDirectory != null) {
+        throw new CommandException(ExitCodes.UNAVAILABLE, message);
+      }
+      printProgress("Warning: " + message + ".");
+      return null;
+    }
+  }
+
+  /** The outcome of {@code order} is unknown, so {@code logEntry} is printed as a nested object. */
+  private int reportConflict(
+      ClientRuntime runtime, JournalEntry order, ObjectNode logEntry, SubmissionResult result) {
+    EntryFields fields =
+        new EntryFields(order.content().gatewayId(), sequence, order.idempotencyKey(), null, null);
+    ObjectNode json = formatResult(fields, SubmissionResult.UNKNOWN);
+    json.set("log_entry", logEntry);
+    printResult(json, FieldTable.formatFields(json));
+    writeRequestedReceipt(runtime, result);
+    printProgress(
+        "The journal in %s gave sequence number %d to an order whose outcome log_entry does not show: that entry can be another order. Do not pay again; repeat 'submit' with the same idempotency key."
+            .formatted(getJournalDirectory(), sequence));
+    return ExitCodes.UNAVAILABLE;
   }
 
   /** There is no receipt, since nothing executed. */

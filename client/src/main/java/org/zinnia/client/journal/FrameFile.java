@@ -19,6 +19,8 @@ final class FrameFile {
     void accept(ByteBuffer payload) throws IOException;
   }
 
+  private record FrameRange(long startOffset, long endOffset) {}
+
   private FrameFile() {}
 
   static void writeFrame(FileChannel file, ByteBuffer payload) throws IOException {
@@ -42,26 +44,41 @@ final class FrameFile {
    */
   static long recoverFrames(FileChannel file, PayloadConsumer consumer) throws IOException {
     try (MappedFile bytes = new MappedFile(file)) {
-      long offset = 0;
-      long lastOffset = 0;
-      for (ByteBuffer payload = findPayload(bytes, 0);
-          payload != null;
-          payload = findPayload(bytes, offset)) {
-        lastOffset = offset;
-        offset += HEADER_LENGTH + payload.remaining();
-        consumer.accept(payload);
-      }
-      for (long later = offset + 1; later < bytes.getLength(); later++) {
-        if (findPayload(bytes, later) != null) {
-          throw new InvalidDataException("the frame at offset " + offset + " is corrupt");
-        }
-      }
-      ByteBuffer lastFrame = bytes.copySlice(lastOffset, Math.toIntExact(offset - lastOffset));
+      FrameRange last = scanFrames(bytes, consumer);
+      ByteBuffer lastFrame =
+          bytes.copySlice(last.startOffset, Math.toIntExact(last.endOffset - last.startOffset));
       while (lastFrame.hasRemaining()) {
-        file.write(lastFrame, lastOffset + lastFrame.position());
+        file.write(lastFrame, last.startOffset + lastFrame.position());
       }
-      return offset;
+      return last.endOffset;
     }
+  }
+
+  /** Like {@link #recoverFrames}, and writes nothing. */
+  static void readFrames(FileChannel file, PayloadConsumer consumer) throws IOException {
+    try (MappedFile bytes = new MappedFile(file)) {
+      scanFrames(bytes, consumer);
+    }
+  }
+
+  /** Returns the range of the last intact frame, which is empty if there is none. */
+  private static FrameRange scanFrames(MappedFile bytes, PayloadConsumer consumer)
+      throws IOException {
+    long offset = 0;
+    long lastOffset = 0;
+    for (ByteBuffer payload = findPayload(bytes, 0);
+        payload != null;
+        payload = findPayload(bytes, offset)) {
+      lastOffset = offset;
+      offset += HEADER_LENGTH + payload.remaining();
+      consumer.accept(payload);
+    }
+    for (long later = offset + 1; later < bytes.getLength(); later++) {
+      if (findPayload(bytes, later) != null) {
+        throw new InvalidDataException("the frame at offset " + offset + " is corrupt");
+      }
+    }
+    return new FrameRange(lastOffset, offset);
   }
 
   private static @Nullable ByteBuffer findPayload(MappedFile bytes, long offset) {

@@ -36,6 +36,7 @@ final class JournalFile implements Closeable {
    */
   static final int FORMAT_VERSION = 3;
 
+  private static final String FILE_NAME = "journal";
   private static final int MAXIMUM_TABLE_COUNT = 1 << 20;
 
   /**
@@ -70,14 +71,11 @@ final class JournalFile implements Closeable {
   private @Nullable FileChannel file;
   private long compactedLength;
 
-  /** 0 until the header is read. */
-  private int storedVersion;
-
   private JournalFile(Path directory, Digest chainId, int gatewayId) throws IOException {
     lockPath = directory.resolve("lock");
     lock = JournalLock.acquireLock(lockPath);
     this.directory = directory;
-    this.path = directory.resolve("journal");
+    this.path = directory.resolve(FILE_NAME);
     this.chainId = chainId;
     this.gatewayId = gatewayId;
   }
@@ -100,14 +98,26 @@ final class JournalFile implements Closeable {
     FileChannel existing =
         FileChannel.open(path, StandardOpenOption.READ, StandardOpenOption.WRITE);
     file = existing;
-    long intactLength = FrameFile.recoverFrames(existing, payload -> readFrame(payload, visitor));
-    InvalidDataException.require(storedVersion > 0, "the header is corrupt");
+    FrameDecoder decoder = new FrameDecoder(chainId, gatewayId);
+    long intactLength =
+        FrameFile.recoverFrames(existing, payload -> decoder.readFrame(payload, visitor));
+    decoder.requireHeader();
     existing.truncate(intactLength).position(intactLength);
     // The previous process may have ended between a write or a rename and its sync.
     existing.force(false);
     DurableFiles.syncParentDirectory(path);
     markInitialized();
-    return storedVersion == FORMAT_VERSION;
+    return decoder.storedVersion == FORMAT_VERSION;
+  }
+
+  /** Passes the stored content to {@code visitor}, without a lock or a write. */
+  static void readEntries(Path directory, Digest chainId, int gatewayId, Visitor visitor)
+      throws IOException {
+    FrameDecoder decoder = new FrameDecoder(chainId, gatewayId);
+    try (FileChannel existing = FileChannel.open(directory.resolve(FILE_NAME))) {
+      FrameFile.readFrames(existing, payload -> decoder.readFrame(payload, visitor));
+    }
+    decoder.requireHeader();
   }
 
   /**
@@ -195,54 +205,72 @@ final class JournalFile implements Closeable {
     }
   }
 
-  private void readFrame(ByteBuffer payload, Visitor visitor) throws IOException {
-    ByteReader reader = new ByteReader(payload);
-    if (storedVersion == 0) {
-      visitor.visitHeader(readHeader(reader));
-      return;
+  /** Decodes the frames of one file, in their order. */
+  private static final class FrameDecoder {
+    private final Digest chainId;
+    private final int gatewayId;
+
+    /** 0 until the header is read. */
+    private int storedVersion;
+
+    FrameDecoder(Digest chainId, int gatewayId) {
+      this.chainId = chainId;
+      this.gatewayId = gatewayId;
     }
-    List<JournalEntry> entries =
-        reader.readList("entries", MAXIMUM_FRAME_ENTRY_COUNT, this::readEntry);
-    // The numbers that version 1 skipped are below ClientJournal.getUnverifiedEndSequence().
-    long knownSequence =
-        storedVersion == 1
-            ? entries.stream().mapToLong(entry -> entry.content().sequence() + 1).max().orElse(0)
-            : reader.readCounter("knownSequence");
-    visitor.visitFrame(entries, knownSequence);
-  }
 
-  private JournalEntry readEntry(ByteReader reader) {
-    JournalEntry entry = JournalEntry.read(reader, storedVersion);
-    return storedVersion < 3 ? entry : entry.withId(reader.readLong());
-  }
+    void requireHeader() {
+      InvalidDataException.require(storedVersion > 0, "the header is corrupt");
+    }
 
-  private Header readHeader(ByteReader reader) {
-    storedVersion = reader.readByte();
-    InvalidDataException.require(
-        storedVersion >= 1 && storedVersion <= FORMAT_VERSION,
-        "its format version is %d, expected 1 to %d",
-        storedVersion,
-        FORMAT_VERSION);
-    Digest storedChainId = Digest.read(reader);
-    int storedGatewayId = reader.readInt();
-    InvalidDataException.require(
-        storedChainId.equals(chainId) && storedGatewayId == gatewayId,
-        "it belongs to gateway %s of chain %s",
-        Ids.formatGatewayId(storedGatewayId),
-        storedChainId.toHex());
-    long nextSequence = reader.readCounter("nextSequence");
-    return storedVersion == 1
-        ? new Header(nextSequence, nextSequence, List.of(), null, 0, nextSequence, true)
-        : new Header(
-            nextSequence,
-            reader.readCounter("knownSequence"),
-            reader.readList("tables", MAXIMUM_TABLE_COUNT, RecordTable.Descriptor::read),
-            storedVersion == 2
-                ? null
-                : new Retention(Duration.ofMillis(reader.readLong()), reader.readInt()),
-            reader.hasRemaining() ? reader.readCounter("unverifiedEndSequence") : 0,
-            reader.hasRemaining() ? reader.readCounter("expiredEndSequence") : nextSequence,
-            reader.hasRemaining() && reader.readBoolean());
+    void readFrame(ByteBuffer payload, Visitor visitor) throws IOException {
+      ByteReader reader = new ByteReader(payload);
+      if (storedVersion == 0) {
+        visitor.visitHeader(readHeader(reader));
+        return;
+      }
+      List<JournalEntry> entries =
+          reader.readList("entries", MAXIMUM_FRAME_ENTRY_COUNT, this::readEntry);
+      // The numbers that version 1 skipped are below ClientJournal.getUnverifiedEndSequence().
+      long knownSequence =
+          storedVersion == 1
+              ? entries.stream().mapToLong(entry -> entry.content().sequence() + 1).max().orElse(0)
+              : reader.readCounter("knownSequence");
+      visitor.visitFrame(entries, knownSequence);
+    }
+
+    private JournalEntry readEntry(ByteReader reader) {
+      JournalEntry entry = JournalEntry.read(reader, storedVersion);
+      return storedVersion < 3 ? entry : entry.withId(reader.readLong());
+    }
+
+    private Header readHeader(ByteReader reader) {
+      storedVersion = reader.readByte();
+      InvalidDataException.require(
+          storedVersion >= 1 && storedVersion <= FORMAT_VERSION,
+          "its format version is %d, expected 1 to %d",
+          storedVersion,
+          FORMAT_VERSION);
+      Digest storedChainId = Digest.read(reader);
+      int storedGatewayId = reader.readInt();
+      InvalidDataException.require(
+          storedChainId.equals(chainId) && storedGatewayId == gatewayId,
+          "it belongs to gateway %s of chain %s",
+          Ids.formatGatewayId(storedGatewayId),
+          storedChainId.toHex());
+      long nextSequence = reader.readCounter("nextSequence");
+      return storedVersion == 1
+          ? new Header(nextSequence, nextSequence, List.of(), null, 0, nextSequence, true)
+          : new Header(
+              nextSequence,
+              reader.readCounter("knownSequence"),
+              reader.readList("tables", MAXIMUM_TABLE_COUNT, RecordTable.Descriptor::read),
+              storedVersion == 2
+                  ? null
+                  : new Retention(Duration.ofMillis(reader.readLong()), reader.readInt()),
+              reader.hasRemaining() ? reader.readCounter("unverifiedEndSequence") : 0,
+              reader.hasRemaining() ? reader.readCounter("expiredEndSequence") : nextSequence,
+              reader.hasRemaining() && reader.readBoolean());
+    }
   }
 
   private static void writeEntries(
