@@ -353,13 +353,8 @@ public final class Committer {
     } else if (id.height() < store.getLowestHeight()) {
       listener.onCertificateReleased(committed.certificate());
       return true;
-    } else if (id.height() > executor.getCommittedId().height()) {
-      BranchDownload download = fetcher.getDownload(committed.certificate());
-      Branch branch = download.pollHeaders();
-      if (branch == null
-          || (branch.contains(executor.getCommittedId()) && !commitBranch(download, branch))) {
-        return false;
-      }
+    } else if (!commitWindows(committed.certificate())) {
+      return false;
     }
     if (!Branch.isCommitted(store, id)) {
       listener.onConflict(committed.certificate());
@@ -367,6 +362,24 @@ public final class Committer {
       certificate = committed;
       StoredDocument.COMMIT_CERTIFICATE.saveValue(context.getStore(), committed.certificate());
       listener.onCommitCertified();
+    }
+    return true;
+  }
+
+  /** Returns true when the chain has the height of {@code committed}, or is not on its branch. */
+  private boolean commitWindows(Certificate committed) {
+    while (committed.getRank().height() > executor.getCommittedId().height()) {
+      BranchDownload download = fetcher.pollNextWindow(committed);
+      Branch branch = download == null ? null : download.pollHeaders();
+      if (download == null || branch == null) {
+        return false;
+      }
+      if (!branch.contains(executor.getCommittedId())) {
+        return true;
+      }
+      if (!commitBranch(download, branch)) {
+        return false;
+      }
     }
     return true;
   }

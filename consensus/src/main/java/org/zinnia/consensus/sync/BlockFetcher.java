@@ -34,7 +34,7 @@ import org.zinnia.protocol.hash.Digest;
 public final class BlockFetcher implements BlockSource {
   private static final int MAXIMUM_HEADER_REQUESTS = 8;
 
-  /** About 400 MB. A replica that is further behind takes a checkpoint's state instead. */
+  /** About 400 MB. Only an epoch change needs more than one catch-up window of them. */
   static final int MAXIMUM_HEADER_COUNT = 1 << 20;
 
   private record DownloadKey(BlockId tip, int maximumEpoch) {}
@@ -56,6 +56,7 @@ public final class BlockFetcher implements BlockSource {
   private final HeldProposals proposals = new HeldProposals();
   final LateFetchBudget lateBudget = new LateFetchBudget();
   private @Nullable HeaderRanges ranges;
+  private @Nullable CatchUpWindows windows;
   private Predicate<BlockId> deriver = _ -> false;
   private long fetchedBytes;
   private long changeCount;
@@ -112,6 +113,22 @@ public final class BlockFetcher implements BlockSource {
         certificate.getBlockId(), certificate.statement().epoch(), certificate.signers());
   }
 
+  /**
+   * Returns the download of the next window toward a commit certificate of the current epoch, or
+   * null while the end of that window is unknown.
+   */
+  public @Nullable BranchDownload pollNextWindow(Certificate target) {
+    if (!CatchUpWindows.isBeyondWindow(context, target.getBlockId())) {
+      windows = null;
+      return getDownload(target);
+    }
+    if (windows == null || !windows.getTargetId().equals(target.getBlockId())) {
+      windows = new CatchUpWindows(context, this, target);
+    }
+    BlockId end = windows.pollWindowEnd();
+    return end == null ? null : getDownload(end, target.signers());
+  }
+
   /** Lets the download of a closed epoch's certificate use the budget of {@code presenter}. */
   public void setPresentedCertificate(int presenter, Certificate certificate) {
     lateBudget.setPresentedTip(presenter, certificate.getBlockId());
@@ -155,6 +172,7 @@ public final class BlockFetcher implements BlockSource {
   /** The main chain of this epoch validates no further block, so content is enough for it too. */
   public void beginEpochChange() {
     isFrozen = true;
+    windows = null;
   }
 
   /** Call this with true from a freeze until the replay is committed. */
@@ -173,6 +191,7 @@ public final class BlockFetcher implements BlockSource {
   public void beginEpoch() {
     isFrozen = false;
     ranges = null;
+    windows = null;
     entryHeights.beginEpoch();
     proposals.clearProposals();
     lateBudget.renewBudget();
@@ -347,6 +366,14 @@ public final class BlockFetcher implements BlockSource {
 
   boolean hasFetchedHeader(BlockId id) {
     return headers.containsKey(id);
+  }
+
+  void releaseHeader(BlockId id) {
+    headers.remove(id);
+  }
+
+  boolean defersDownload(BlockId tip) {
+    return windows != null && windows.defersDownload(tip);
   }
 
   boolean hasLateHeader(BlockId id) {

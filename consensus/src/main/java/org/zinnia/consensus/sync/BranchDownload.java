@@ -61,7 +61,7 @@ public final class BranchDownload {
   /** Returns the branch once its headers meet the committed chain, and requests them until then. */
   public @Nullable Branch pollHeaders() {
     lastPollMillis = context.getTimeMillis();
-    if (branch != null || isRefuted) {
+    if (branch != null || isRefuted || fetcher.defersDownload(tipId)) {
       return branch;
     }
     walkAncestors();
