@@ -2,6 +2,7 @@ package org.zinnia.client;
 
 import com.google.common.base.Suppliers;
 import com.google.common.collect.ImmutableRangeSet;
+import com.google.common.collect.Range;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.LinkedHashSet;
@@ -37,7 +38,8 @@ import org.zinnia.protocol.receipt.Receipt;
  * the client's loop.
  *
  * <p>If too few replicas answer a survey, a client with orders sends a claim in its place. That
- * applies only if the journal lacks no higher number and no claim.
+ * applies only if the journal lacks no higher number and no claim. It says nothing about {@link
+ * ClientJournal#getGapSequences}, so a journal with a gap needs the survey.
  */
 final class JournalCheck {
   private static final int WINDOW_SIZE = 16_384;
@@ -107,6 +109,7 @@ final class JournalCheck {
   private long verifiedSequence = Long.MAX_VALUE;
 
   private final List<Submission> verificationWindow = new ArrayList<>();
+  private final List<Submission> gapWindow = new ArrayList<>();
 
   /** Of the unverified numbers. It is read once, on demand. */
   private @Nullable SubmittedSequences submittedSequences;
@@ -220,11 +223,14 @@ final class JournalCheck {
 
   /**
    * Counts the unused numbers below {@code firstSequence} as known, if an own claim covers them.
-   * Another journal's later use of one then shows as a failed or a foreign claim. The journal must
-   * have every used number of the last survey.
+   * They stay a gap, which each check compares with its survey. The journal must have every used
+   * number of the last survey.
    */
   void skipToFirstSequence() {
-    if (claims == null || claims.hasOwnClaim()) {
+    long knownSequence = journal.getKnownSequence();
+    if (knownSequence < options.firstSequence && (claims == null || claims.hasOwnClaim())) {
+      journal.addGapSequences(
+          ImmutableRangeSet.of(Range.closedOpen(knownSequence, options.firstSequence)));
       journal.skipSequences(options.firstSequence);
     }
   }
@@ -283,6 +289,7 @@ final class JournalCheck {
     try {
       importWindow();
       importVerificationWindow();
+      importGapWindow();
       if (reimportSequence >= journal.getKnownSequence()) {
         reimportSequence = Long.MAX_VALUE;
       }
@@ -293,13 +300,16 @@ final class JournalCheck {
       } else if (!needsSurvey && journal.getUnverifiedEndSequence() > 0) {
         openVerificationWindow();
       } else if (!needsSurvey) {
-        finishCheck();
+        openGapWindow();
+        if (gapWindow.isEmpty()) {
+          finishCheck();
+        }
       } else if (claims != null && isClaimRequested && claims.isActive()) {
         acceptSurvey(
             new SequenceSurvey.Result(
                 claims.getFirstSequence(), ImmutableRangeSet.of(), List.of(), 0, 0),
             /* isClaim= */ true);
-      } else if (claims != null && hasSurveyFailed && !isClaimRequested && hasOrders()) {
+      } else if (claims != null && hasSurveyFailed && !isClaimRequested && hasOrders() && journal.getGapSequences().isEmpty()) {
         isClaimRequested = true;
         claims.addClaim();
       } else if (nowMillis >= nextSurveyMillis) {
@@ -446,6 +456,9 @@ final class JournalCheck {
     long end = journal.getUnverifiedEndSequence();
     long start = Math.max(oldestRetained, end - WINDOW_SIZE);
     verifiedSequence = start == oldestRetained ? 0 : start;
+    if (start < end && !isSurveyReplaced) {
+      journal.addGapSequences(survey.used().complement().subRangeSet(Range.closedOpen(start, end)));
+    }
     for (long sequence = start; sequence < end; sequence++) {
       if (isSurveyReplaced || survey.isUsed(sequence)) {
         lookUpSequence(sequence, verificationWindow);
@@ -477,6 +490,30 @@ final class JournalCheck {
     if (verifiedSequence < journal.getUnverifiedEndSequence()) {
       journal.markSequencesVerified(verifiedSequence);
     }
+  }
+
+  /** Looks up the gap's numbers that the last survey counts as used. The others stay unused. */
+  private void openGapWindow() {
+    for (Range<Long> range : journal.getGapSequences().intersection(survey.used()).asRanges()) {
+      for (long sequence = range.lowerEndpoint();
+          sequence < range.upperEndpoint() && gapWindow.size() < WINDOW_SIZE;
+          sequence++) {
+        lookUpSequence(sequence, gapWindow);
+      }
+    }
+  }
+
+  /** A gap abort, which {@link GapFiller} sends too, decides no order and so releases none. */
+  private void importGapWindow() {
+    List<Receipt> receipts = gapWindow.stream().map(ReceiptImporter::getReceipt).toList();
+    gapWindow.clear();
+    List<Receipt> missingReceipts = filterReimportedReceipts(receipts);
+    if (missingReceipts.stream().anyMatch(receipt -> !Abort.isGap(receipt.content()))) {
+      releaseOpenSequences();
+      needsSurvey = true;
+    }
+    importer.importReceipts(missingReceipts);
+    receipts.forEach(receipt -> journal.removeGapSequence(receipt.content().sequence()));
   }
 
   /** An admin identity cannot pay, and the journal has no record of its entries without a key. */

@@ -19,6 +19,7 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 import org.zinnia.client.SubmissionResult.Kind;
 import org.zinnia.client.journal.JournalEntry;
+import org.zinnia.client.journal.Retention;
 import org.zinnia.protocol.entry.Entry;
 import org.zinnia.protocol.entry.Operation;
 import org.zinnia.protocol.entry.Outcome;
@@ -104,7 +105,6 @@ class JournalFailoverTest {
 
   /** A client without a journal sends no claim, and the standby's claim does not fence it. */
   @Test
-  @ExpectedFailure("payments of the order")
   void paysOnceAfterAnUnfencedPaymentInASequenceGap() {
     try (var process = new SimulatedProcess(cluster)) {
       process.awaitFinal(openStandbyWithSequenceGap(process).submit("other", createTransfer(2)));
@@ -114,6 +114,67 @@ class JournalFailoverTest {
 
     submitOrder(standby, "order", ORDER);
 
+    assertOrderIsPaidOnce();
+  }
+
+  /** A changed retention compacts the journal. Its count is below the size of the gap. */
+  @Test
+  void importsEachUnfencedPaymentInASequenceGapAfterACompaction() {
+    payAboveSequenceGap();
+    for (int sequence = 0; sequence < 2; sequence++) {
+      var retention = new Retention(Duration.ofDays(1), 10 + sequence);
+      try (var process = new SimulatedProcess(cluster)) {
+        process.openClient(builder -> builder.setJournalDirectory(standby).setRetention(retention));
+      }
+      var transfer = createTransfer(10 + sequence);
+      executeUnfencedEntry(sequence, transfer);
+
+      assertThat(submitOrder(standby, "order-" + sequence, transfer)).isEqualTo(Kind.APPLIED);
+      assertThat(cluster.chain.listPayments()).containsOnlyOnce(transfer);
+    }
+  }
+
+  @Test
+  void resumesNoOrderThatAnUnfencedSenderHasPaidInASequenceGap() {
+    payAboveSequenceGap();
+    cluster.replicas.forEach(replica -> replica.omittedSequence = 101);
+    try (var process = new SimulatedProcess(cluster)) {
+      assertThat(process.openClient(standby).submit("order", ORDER).getSequence()).isEqualTo(101);
+      process.runFor(1_000);
+    }
+    cluster.replicas.forEach(replica -> replica.omittedSequence = -1);
+    executeUnfencedEntry(0, ORDER);
+
+    assertThat(submitOrder(standby, "order", ORDER)).isEqualTo(Kind.APPLIED);
+    assertOrderIsPaidOnce();
+  }
+
+  @Test
+  void replacesNoSurveyOfASequenceGapWithAClaim() {
+    payAboveSequenceGap();
+    executeUnfencedEntry(0, ORDER);
+    cluster.replicas.stream().skip(1).forEach(replica -> replica.isSyncing = true);
+    try (var process = new SimulatedProcess(cluster)) {
+      var submission = process.openClient(standby).submit("order", ORDER);
+      process.runFor(10_000);
+      cluster.replicas.forEach(replica -> replica.isSyncing = false);
+
+      assertThat(process.awaitFinal(submission).receipt().content().sequence()).isZero();
+    }
+    assertOrderIsPaidOnce();
+  }
+
+  @Test
+  @ExpectedFailure("payments of the order")
+  void paysOnceOnAnIdleClientAfterAnUnfencedPaymentInASequenceGap() {
+    payAboveSequenceGap();
+    try (var process = new SimulatedProcess(cluster)) {
+      var client = process.openClient(standby);
+      executeUnfencedEntry(0, ORDER);
+      process.runFor(30_000);
+
+      process.awaitFinal(client.submit("order", ORDER));
+    }
     assertOrderIsPaidOnce();
   }
 
@@ -423,6 +484,17 @@ class JournalFailoverTest {
   private GatewayClient openStandbyWithSequenceGap(SimulatedProcess process) {
     return process.openClient(
         builder -> builder.setJournalDirectory(standby).setFirstSequence(100));
+  }
+
+  private void payAboveSequenceGap() {
+    try (var process = new SimulatedProcess(cluster)) {
+      process.awaitFinal(openStandbyWithSequenceGap(process).submit("other", createTransfer(2)));
+    }
+  }
+
+  private void executeUnfencedEntry(long sequence, Operation operation) {
+    cluster.chain.executeEntry(cluster.chain.signEntry(sequence, operation));
+    cluster.chain.certifyCheckpoint();
   }
 
   private void assertOrderIsPaidOnce() {

@@ -228,6 +228,18 @@ class JournalUpgradeImportTest {
   }
 
   @Test
+  void importsAnUnfencedPaymentInAGapAfterTheComparison() throws IOException {
+    cluster.chain.executeEntry(cluster.chain.signEntry(100, createTransfer(2)));
+    convertJournal(2, 0, createJournalEntry("paid", 100, createTransfer(2), true));
+    try (var process = new SimulatedProcess(cluster)) {
+      submitOrder(process, openClient(process, 0), "new", createTransfer(4));
+    }
+    executeOperations(createTransfer(1));
+
+    assertThat(submitAndListPayments(createTransfer(1))).containsOnlyOnce(createTransfer(1));
+  }
+
+  @Test
   void continuesAfterTheRecordedCancelsOfASecondFormatWithAGap() throws IOException {
     executeOperations(createTransfer(5), CANCEL, CANCEL, CANCEL);
     var importedContent = new EntryContent(MockChain.GATEWAY_ID, 1, CANCEL);

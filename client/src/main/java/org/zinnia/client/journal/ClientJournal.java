@@ -1,5 +1,6 @@
 package org.zinnia.client.journal;
 
+import com.google.common.collect.ImmutableRangeSet;
 import com.google.common.collect.Range;
 import com.google.common.collect.RangeSet;
 import com.google.common.collect.TreeRangeSet;
@@ -66,6 +67,7 @@ public final class ClientJournal implements AutoCloseable {
   private final FinalIndex finalEntries;
   private final ReceiptStore receiptStore;
   private final JournalFile file;
+  private final SequenceGaps gaps;
   private volatile @Nullable Retention storedRetention;
   private long nextId;
   private long nextSequence;
@@ -82,6 +84,7 @@ public final class ClientJournal implements AutoCloseable {
       throws IOException {
     this.options = options;
     this.slackBytes = slackBytes;
+    gaps = new SequenceGaps(gatewayId);
     file = JournalFile.lock(directory, chainId, gatewayId);
     finalEntries = new FinalIndex(directory);
     receiptStore = new ReceiptStore(directory);
@@ -145,6 +148,25 @@ public final class ClientJournal implements AutoCloseable {
       knownSequence = Math.max(knownSequence, laterSequences.removeFirst() + 1);
     }
     nextSequence = Math.max(nextSequence, knownSequence);
+  }
+
+  /** Returns the skipped numbers that a sender without a claim can use unnoticed. */
+  public synchronized ImmutableRangeSet<Long> getGapSequences() {
+    return gaps.getSequences();
+  }
+
+  /**
+   * Adds those of {@code unused} that no open entry has to {@link #getGapSequences}. The next entry
+   * makes that durable.
+   */
+  public synchronized void addGapSequences(RangeSet<Long> unused) {
+    gaps.addSequences(unused);
+    openEntries.values().forEach(entry -> gaps.removeSequence(entry.content().sequence()));
+  }
+
+  /** The journal accounts for the final entry with {@code sequence}. */
+  public synchronized void removeGapSequence(long sequence) {
+    gaps.removeSequence(sequence);
   }
 
   /**
@@ -552,6 +574,8 @@ public final class ClientJournal implements AutoCloseable {
       if (isClosed) {
         return;
       }
+      // A frame that ends with a gap must not store a known sequence number above later gaps.
+      gaps.takeUnwrittenEntries().forEach(gap -> writes.add(new Write(gap, 0, () -> {})));
       indexEntry(entry);
       writes.add(new Write(entry, knownSequence, onDurable));
     }
@@ -573,6 +597,7 @@ public final class ClientJournal implements AutoCloseable {
         entry.hasFlag(JournalEntry.CLAIM_FLAG)
             ? JournalEntry.NO_SEQUENCE
             : entry.content().sequence();
+    gaps.removeSequence(sequence);
     if (!entry.isFinal()) {
       openEntries.put(entry.id(), entry);
       nextId = Math.max(nextId, entry.id() + 1);
@@ -669,7 +694,8 @@ public final class ClientJournal implements AutoCloseable {
     long expiredEnd;
     long abortCount;
     synchronized (this) {
-      entries = List.copyOf(openEntries.values());
+      entries = new ArrayList<>(gaps.createEntries());
+      entries.addAll(openEntries.values());
       records = finalEntries.listBufferedRecords();
       covered = List.copyOf(writes);
       writes.clear();
@@ -749,7 +775,9 @@ public final class ClientJournal implements AutoCloseable {
     @Override
     public void visitFrame(List<JournalEntry> entries, long frameKnownSequence) throws IOException {
       for (JournalEntry entry : entries) {
-        indexEntry(entry);
+        if (!gaps.loadEntry(entry)) {
+          indexEntry(entry);
+        }
         if (storedRetention == null
             && (entry.importedOutcome() != null
                 || !(entry.content().operation() instanceof Operation.Cancel))) {
