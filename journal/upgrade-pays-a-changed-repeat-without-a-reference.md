@@ -6,12 +6,13 @@
 
 **Cause.** Since [the fix of a false receipt](upgrade-answers-a-new-order-without-a-reference.md), each such transfer counted as possibly the journal's own, and matched only equal values. For a journal of 0.1.0 that was a regression.
 
-**Fix.** A skipped payment that cannot be an expired own one gets a second record, which every order without a reference finds. It refuses other values, also of an open key, and still answers no key. The header's bounds select these payments, so no flag is needed.
-A possibly own payment, or one below `setFirstSequence`, matches its accounts and amount with any deadline.
+**Fix.** A skipped payment gets a second record, which every order without a reference finds. It refuses other values, also of an open key, and still answers no key.
+One from before the old journal's last compaction can be an expired own one. Its record counts only within the retention's count, where an own transfer is missing only if the upgrade has raised the retention.
+Outside that count, or below `setFirstSequence`, it matches its accounts and amount with any deadline.
 
-**Cost.** After such a payment, every new key needs a reference until `setFirstSequence` acknowledges it or it expires. The record takes 96 bytes. A new order that differs from a possibly own payment only in its deadline needs a reference too.
+**Cost.** After such a payment, every new key needs a reference until `setFirstSequence` acknowledges it or it expires. That includes a journal's own expired payment if the upgrade raises its retention. The record takes 96 bytes. A new order that differs from a possibly own payment only in its deadline needs a reference too.
 
-**Not covered.** A repeat with another amount or account of a payment from before the old journal's last compaction. Refusing it would stop a gateway for its own expired transfers (`sendsNoRepeatWithAnotherAmountOfAPossiblyExpiredTransfer`, an expected failure).
+**Failed attempt.** The first fix exempted every payment from before the last compaction, and so paid a repeat with another amount or account.
 
-**Tests.** `sendsNoRepeatWithADeadlineOfASkippedTransferWithoutAReference` and `refusesOtherValuesUntilASkippedTransferWithoutAReferenceIsAcknowledged` in `JournalUpgradeImportTest`.
-`refusesOnlyTheValuesOfASkippedTransferWithoutAReference` and `paysAnOpenKeyWithoutAReferenceAndWithOtherValues` required the second payment from the same journal and log. They keep their assertions, and now acknowledge the skipped number.
+**Tests.** `sendsNoRepeatWithAnotherAmountOfAPossiblyExpiredTransfer`, `paysOtherValuesOnlyIfAPossiblyExpiredTransferIsOutsideTheRetention`, `sendsNoRepeatWithADeadlineOfASkippedTransferWithoutAReference` and `refusesOtherValuesUntilASkippedTransferWithoutAReferenceIsAcknowledged` in `JournalUpgradeImportTest`.
+`refusesOnlyTheValuesOfASkippedTransferWithoutAReference`, `refusesOnlyTheValuesOfAPossiblyExpiredTransferWithoutAReference` and `paysAnOpenKeyWithoutAReferenceAndWithOtherValues` required the second payment from the same journal and log. They keep their assertions, and now acknowledge the skipped number.

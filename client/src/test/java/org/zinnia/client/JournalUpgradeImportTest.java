@@ -199,7 +199,6 @@ class JournalUpgradeImportTest {
 
   /** A new order after an expired own transfer has the same log, journal and call. */
   @Test
-  @ExpectedFailure("payments after a repeat with another amount")
   void sendsNoRepeatWithAnotherAmountOfAPossiblyExpiredTransfer() throws IOException {
     executeOperations(createNilTransfer(1), createTransfer(2));
     convertJournal(2, 2, createJournalEntry("paid", 1, createTransfer(2), true));
@@ -207,6 +206,24 @@ class JournalUpgradeImportTest {
     assertThat(submitAndListPayments(createNilTransfer(3)))
         .as("payments after a repeat with another amount")
         .doesNotContain(createNilTransfer(3));
+  }
+
+  @ParameterizedTest
+  @CsvSource({"1, 1, true", "2, 1, true", "1, 2, false", "2, 2, false"})
+  void paysOtherValuesOnlyIfAPossiblyExpiredTransferIsOutsideTheRetention(
+      int formatVersion, int retentionCount, boolean isPaid) throws IOException {
+    executeOperations(createNilTransfer(1), createTransfer(2));
+    convertJournal(formatVersion, 2, createJournalEntry("paid", 1, createTransfer(2), true));
+    try (var process = new SimulatedProcess(cluster)) {
+      openClient(process, 0);
+      process.runFor(10_000);
+    }
+    var chainId = cluster.chain.getHistory().getChainId();
+    var retention = new Retention(Duration.ofDays(200 * 365), retentionCount);
+    ClientJournal.open(directory, chainId, MockChain.GATEWAY_ID, retention).close();
+
+    assertThat(submitAndListPayments(createNilTransfer(3)).contains(createNilTransfer(3)))
+        .isEqualTo(isPaid);
   }
 
   @Test
@@ -496,7 +513,7 @@ class JournalUpgradeImportTest {
     convertJournal(formatVersion, 2, createJournalEntry("paid", 1, createNilTransfer(2), true));
 
     try (var process = new SimulatedProcess(cluster)) {
-      var client = openClient(process, 0);
+      var client = openClient(process, 1);
       assertThat(submitOrder(process, client, "recurring", createNilTransfer(2))).isEqualTo(2);
       assertThatThrownBy(() -> client.submit("repeated", createNilTransfer(1)))
           .hasMessageContaining("paid with sequence number 0");

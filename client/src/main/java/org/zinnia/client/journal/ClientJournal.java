@@ -198,12 +198,12 @@ public final class ClientJournal implements AutoCloseable {
   }
 
   /**
-   * Returns whether the unverified {@code content} is an applied transfer without a reference that
-   * cannot be an expired own one. Any order without a reference can repeat it.
+   * Returns whether the unverified {@code content}, which the journal lacks, is an applied transfer
+   * without a reference. Any order without a reference can repeat it.
    */
-  public synchronized boolean isSkippedPayment(EntryContent content, @Nullable Outcome outcome) {
+  public boolean isSkippedPayment(EntryContent content, @Nullable Outcome outcome) {
     return outcome == Outcome.APPLIED
-        && content.sequence() >= expiredEndSequence
+        && FinalRecord.hasNilReference(content.operation())
         && mayHaveExpired(content);
   }
 
@@ -325,8 +325,8 @@ public final class ClientJournal implements AutoCloseable {
 
   /**
    * Returns the imported entries with {@code operation}, or with its reference if it is a transfer,
-   * by ascending sequence number. A possibly own transfer without a reference must have equal
-   * accounts and an equal amount.
+   * by ascending sequence number. An acknowledged {@link #isSkippedPayment skipped payment}, or a
+   * possibly own one outside the retention's count, must have equal accounts and an equal amount.
    */
   public List<ImportedEntry> findImportedEntries(Operation operation) {
     return findImportedRecords(operation, 0, Long.MAX_VALUE).stream()
@@ -521,11 +521,19 @@ public final class ClientJournal implements AutoCloseable {
         records.put(record.key().sequence(), record);
       }
     }
-    long firstUnacknowledged = Math.max(firstSequence, acknowledgedEndSequence);
-    if (hasNilReference && firstUnacknowledged <= lastSequence) {
-      FinalRecord.Key first = FinalRecord.Key.forSkippedPayment(firstUnacknowledged);
-      for (FinalRecord record : finalEntries.findRecords(first, first.withSequence(lastSequence))) {
-        records.putIfAbsent(record.key().sequence(), record);
+    if (hasNilReference) {
+      long firstUnacknowledged = Math.max(firstSequence, acknowledgedEndSequence);
+      // A comparison with a higher retention has imported own expired payments below this number.
+      long oldestRetained = getNextSequence() - getRetention().entryCount();
+      for (FinalRecord.Key first :
+          List.of(
+              FinalRecord.Key.forSkippedPayment(firstUnacknowledged),
+              FinalRecord.Key.forPossiblyExpiredPayment(Math.max(firstUnacknowledged, oldestRetained)))) {
+        if (first.sequence() <= lastSequence) {
+          finalEntries
+              .findRecords(first, first.withSequence(lastSequence))
+              .forEach(record -> records.putIfAbsent(record.key().sequence(), record));
+        }
       }
     }
     return records.values();
@@ -626,7 +634,9 @@ public final class ClientJournal implements AutoCloseable {
           && isSkippedPayment(entry.content(), entry.importedOutcome())) {
         finalEntries.addRecord(
             new FinalRecord(
-                FinalRecord.Key.forSkippedPayment(sequence),
+                sequence < expiredEndSequence
+                    ? FinalRecord.Key.forPossiblyExpiredPayment(sequence)
+                    : FinalRecord.Key.forSkippedPayment(sequence),
                 entry.withIdempotencyKey(null),
                 entry.idempotencyKey() != null));
       }

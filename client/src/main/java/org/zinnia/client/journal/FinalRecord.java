@@ -89,9 +89,14 @@ record FinalRecord(Key key, JournalEntry entry, boolean isClaimed) {
       return computeKey(new ByteWriter().writeByte(8).writeLong(sequence), sequence);
     }
 
-    /** All transfers that {@link ClientJournal#isSkippedPayment} selects have one hash. */
+    /** One hash for each {@link ClientJournal#isSkippedPayment} that cannot be an own one. */
     static Key forSkippedPayment(long sequence) {
       return computeKey(new ByteWriter().writeByte(9), sequence);
+    }
+
+    /** One hash for each {@link ClientJournal#isSkippedPayment} that a compaction can have dropped. */
+    static Key forPossiblyExpiredPayment(long sequence) {
+      return computeKey(new ByteWriter().writeByte(10), sequence);
     }
 
     Key withSequence(long newSequence) {
