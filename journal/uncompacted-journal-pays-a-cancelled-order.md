@@ -6,10 +6,8 @@
 
 **Cause.** `JournalCheck.needsImport` imported cancels only into a journal of format 1, and no aborts or reservations.
 
-**Fix.** Aborts, reservations and cancels with a key hash are always imported. A file of format 2 has its own and its accepted cancels since its last compaction, and the conversion keeps a record of each. So a later cancel whose number it lacks is imported too.
+**Fix.** Aborts, reservations and cancels with a key hash are always imported. A file of format 2 has its own and its accepted cancels since its last compaction, and the conversion keeps a record of each. So a later cancel whose number it lacks is imported too, as is [an earlier one](upgrade-ignores-cancels-and-nil-references.md).
 
 **Cost.** Such a journal stops until `setFirstSequence` acknowledges the cancel. That includes its own cancel of a skipped number, which 0.2.0 did not record.
-
-**Not covered.** A cancel without a key hash from before the last compaction, which [cannot be told from an own one](upgrade-ignores-cancels-and-nil-references.md).
 
 **Tests.** `sendsNoOrderThatWasCancelledInAGapOfAnUncompactedSecondFormat`, `stopsAtACancelInAGapOfTheSecondFormatUntilItIsAcknowledged` and `answersAKeyThatACancelInAGapNames` in `JournalUpgradeImportTest`.

@@ -8,19 +8,16 @@
 
 **Fix.** A transfer without a reference is imported like any other. It [refuses keys with equal values](upgrade-answers-a-new-order-without-a-reference.md), and [in some cases others](upgrade-pays-a-changed-repeat-without-a-reference.md).
 Format 1 records every cancel request, and 0.1.0 never cancelled by itself. So a cancel without a retained request is imported, and stops the journal with `JournalBehindException` like any cancel that names no key.
+Format 2 follows that rule too, because its header does not say whether 0.2.0 converted it from format 1. Only a cancel that it has recorded since its last compaction is exempt.
 
-**Cost.** One byte in the header until the comparison ends. If the upgrade of a 0.1.0 journal raises its retention, an expired own cancel stops it once too.
+**Failed attempt.** The first fix exempted each cancel of format 2 from before the last compaction, and each one under the number of an own order without a cancel request. A journal that 0.2.0 had converted paid the cancelled order in both cases.
 
-**What cannot be fixed.** A cancel of 0.1.0 or 0.2.0 has only a gateway id and a number, and the log lacks the transfer that it replaced. Any unknown key can be the cancelled one, so the only safe refusal stops the whole journal. In each pair below, the log, journal B and the next call, `submit(K, T)`, are the same. History 1 follows the documentation and must pay. History 2 must not.
+**Cost.** One byte in the header until the comparison ends. If the upgrade raises the retention, an expired own cancel stops the journal once too.
+A compacted journal of 0.2.0 also stops once at a cancel within the retention that it had accepted, or had sent for an unused number.
 
-| The log and journal B | History 1: K is new | History 2: K was cancelled |
-|---|---|---|
-| Number 0 is a cancel. B has format 2, has paid 1 to n, was compacted after n, and has no record of 0. | Under 0.2.0, A cancelled an order as number 0. B stopped at it, and the operator confirmed with `setFirstSequence(1)`. Or B started at 1, and itself cancelled the unused 0. Either cancel has no key and no reference, so the compaction kept no record. | Under 0.1.0, A cancelled K as number 0, and B skipped to 1. Version 0.2.0 converted B, and its header does not say so. |
-| Number 0 is a cancel. B has its own order with a cancel request under 0, in either format. | B is the only journal, and its cancel executed. | A cancelled K as number 0. B then sent the identical cancel for its own order, and got that receipt. |
-
-If B is small, only a conversion can have compacted it, but 0 can then be its own cancel that a lower retention dropped there. Neither format stores the retention.
-Stopping in the first row would end the payments of ordinary 0.2.0 gateways at their upgrade, and stopping in the second those of every gateway that has cancelled.
+**Rejected trade-off.** A cancel of 0.1.0 or 0.2.0 has only a gateway id and a number, so the only safe refusal stops the whole journal. Suppose that journal A cancelled K as number 0, and B then sent the identical cancel for its own order and got that receipt. B pays a repeat of K.
+The log and B are the same as if B were the only journal, so stopping there would stop every gateway that has a retained cancel.
 
 Admin entries are still not imported. They pay nothing, and the tables have no record of one without a key, so an own one would answer a later key without executing it.
 
-**Test.** `JournalUpgradeImportTest`, with an expected failure for the first row, and `JournalUpgradeTest.paysATransferWithoutAReferenceOnceWithAConvertedJournal`.
+**Test.** `JournalUpgradeImportTest`, with an expected failure for the rejected trade-off, and `JournalUpgradeTest.paysATransferWithoutAReferenceOnceWithAConvertedJournal`.

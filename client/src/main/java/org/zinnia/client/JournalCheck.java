@@ -309,7 +309,11 @@ final class JournalCheck {
             new SequenceSurvey.Result(
                 claims.getFirstSequence(), ImmutableRangeSet.of(), List.of(), 0, 0),
             /* isClaim= */ true);
-      } else if (claims != null && hasSurveyFailed && !isClaimRequested && hasOrders() && journal.getGapSequences().isEmpty()) {
+      } else if (claims != null
+          && hasSurveyFailed
+          && !isClaimRequested
+          && hasOrders()
+          && journal.getGapSequences().isEmpty()) {
         isClaimRequested = true;
         claims.addClaim();
       } else if (nowMillis >= nextSurveyMillis) {
@@ -527,14 +531,11 @@ final class JournalCheck {
     return content.operation() instanceof Operation.Transfer && !journal.isImported(content);
   }
 
-  /** Format 2 has its own and its accepted cancels only since its last compaction. */
+  /** Includes the own and the accepted cancels whose records a compaction of format 2 dropped. */
   private boolean isForeignCancel(EntryContent cancel) {
     long sequence = cancel.sequence();
-    return journal.isFromFirstFormat()
-        ? !getSubmittedSequences().hasCancelRequest(sequence)
-        : !journal.mayHaveExpired(cancel)
-            && !journal.hasAcceptedCancel(sequence)
-            && !getSubmittedSequences().hasSubmission(sequence);
+    return !getSubmittedSequences().hasCancelRequest(sequence)
+        && (journal.isFromFirstFormat() || !journal.hasAcceptedCancel(sequence));
   }
 
   private SubmittedSequences getSubmittedSequences() {

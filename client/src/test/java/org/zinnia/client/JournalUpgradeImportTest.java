@@ -55,6 +55,18 @@ class JournalUpgradeImportTest {
   }
 
   @Test
+  void stopsAtAnUnrequestedCancelOfAnOwnSequenceAfterTwoConversions() throws IOException {
+    executeOperations(CANCEL, createTransfer(2));
+    convertJournal(
+        2,
+        2,
+        createJournalEntry("conflict", 0, createTransfer(3), true),
+        createJournalEntry("paid", 1, createTransfer(2), true));
+
+    assertStopUntilAcknowledged();
+  }
+
+  @Test
   void holdsAnUnfinishedKeyAfterAnAcknowledgedCancel() throws IOException {
     executeOperations(CANCEL);
     convertJournal(1, 0, createJournalEntry("open", 1, createTransfer(1), false));
@@ -91,15 +103,33 @@ class JournalUpgradeImportTest {
 
   /** Version 0.2.0 cancelled the unused number 0 while it completed this journal. */
   @Test
-  void continuesAfterAGapCancelOfTheSecondFormat() throws IOException {
-    assertThat(submitAfterAnUnrecordedCancel()).contains(createTransfer(1));
+  void stopsOnceAtAGapCancelOfTheSecondFormat() throws IOException {
+    executeOperations(CANCEL, createTransfer(2));
+    convertJournal(2, 2, createJournalEntry("paid", 1, createTransfer(2), true));
+
+    assertStopUntilAcknowledged();
   }
 
   /** The log, the journal and the call equal those of the previous test. */
   @Test
-  @ExpectedFailure("payments of the cancelled order")
   void sendsNoOrderThatWasCancelledBeforeAConversionToTheSecondFormat() throws IOException {
     assertThat(submitAfterAnUnrecordedCancel())
+        .as("payments of the cancelled order")
+        .doesNotContain(createTransfer(1));
+  }
+
+  /** Another journal cancelled the order as number 0 before this one sent an equal cancel. */
+  @Test
+  @ExpectedFailure("payments of the cancelled order")
+  void sendsNoOrderWhoseSequenceBothJournalsCancelled() throws IOException {
+    executeOperations(CANCEL);
+    convertJournal(
+        1,
+        0,
+        createJournalEntry("cancelled", 0, createTransfer(2), true)
+            .withFlag(JournalEntry.CANCEL_REQUESTED_FLAG));
+
+    assertThat(submitAndListPayments(createTransfer(1)))
         .as("payments of the cancelled order")
         .doesNotContain(createTransfer(1));
   }

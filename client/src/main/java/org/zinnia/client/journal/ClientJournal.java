@@ -528,7 +528,8 @@ public final class ClientJournal implements AutoCloseable {
       for (FinalRecord.Key first :
           List.of(
               FinalRecord.Key.forSkippedPayment(firstUnacknowledged),
-              FinalRecord.Key.forPossiblyExpiredPayment(Math.max(firstUnacknowledged, oldestRetained)))) {
+              FinalRecord.Key.forPossiblyExpiredPayment(
+                  Math.max(firstUnacknowledged, oldestRetained)))) {
         if (first.sequence() <= lastSequence) {
           finalEntries
               .findRecords(first, first.withSequence(lastSequence))

@@ -94,7 +94,9 @@ record FinalRecord(Key key, JournalEntry entry, boolean isClaimed) {
       return computeKey(new ByteWriter().writeByte(9), sequence);
     }
 
-    /** One hash for each {@link ClientJournal#isSkippedPayment} that a compaction can have dropped. */
+    /**
+     * One hash for each {@link ClientJournal#isSkippedPayment} that a compaction can have dropped.
+     */
     static Key forPossiblyExpiredPayment(long sequence) {
       return computeKey(new ByteWriter().writeByte(10), sequence);
     }

@@ -66,6 +66,14 @@ final class SequenceGaps {
     Operation claim = new Operation.Claim(Claims.NO_TOKEN, Claims.NO_TOKEN, range.upperEndpoint());
     EntryContent content = new EntryContent(gatewayId, range.lowerEndpoint(), claim);
     return new JournalEntry(
-        JournalEntry.NO_ID, null, content, GAP_FLAGS, null, null, null, JournalEntry.NOT_FINAL, null);
+        JournalEntry.NO_ID,
+        null,
+        content,
+        GAP_FLAGS,
+        null,
+        null,
+        null,
+        JournalEntry.NOT_FINAL,
+        null);
   }
 }
