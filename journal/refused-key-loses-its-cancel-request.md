@@ -10,6 +10,6 @@
 
 **Not attempted.** Sending the cancel at once could report `CANCELLED` for an order that the standby paid with a recomputed deadline.
 
-**Cost.** The key stays pending, and each `cancel --all` exits with 1, until every imported payment without a reference has answered a key or left the retention. In the second case a repeat sends the cancel, although the expired payment can be this order. After a restart the key accepts only its stored values.
+**Cost.** The key stays pending, and each `cancel --all` exits with 1, until every imported payment without a reference has answered a key or left the retention. In the second case a repeat sends the cancel, although the expired payment can be this order (`refusesACancelAfterTheImportedTransferHasExpired`, an expected failure). Keeping the refusal would leave the key pending for good; that was not built. After a restart the key accepts only its stored values.
 
 **Tests.** In `NilReferenceTest`: `keepsTheCancelRequestOfAnAmbiguousKey`, `refusesACancelInEveryProcessUntilTheImportedTransferHasAKey` and `finishesARefusedCancelThatIsRepeatedWithOtherValues`. `JournalUpgradeImportTest.keepsARefusedCancelOnlyIfAFirstSequenceCanEndTheRefusal` covers a payment that an old journal skipped.

@@ -2,10 +2,12 @@ package org.zinnia.client;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.assertj.core.api.Assertions.catchThrowable;
 import static org.zinnia.client.MockChain.createJournalEntry;
 
 import java.io.IOException;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.UUID;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -125,6 +127,33 @@ class NilReferenceTest {
       }
     }
     assertThat(cluster.chain.listPayments()).containsExactly(PAID);
+  }
+
+  /** The payment can be this order with other values, and nothing has shown that it is not. */
+  @Test
+  @ExpectedFailure("cancel after the payment has expired")
+  void refusesACancelAfterTheImportedTransferHasExpired() {
+    cluster.writeJournal(
+        directory,
+        createJournalEntry("pending", 0, PENDING, false)
+            .withFlag(JournalEntry.CANCEL_REQUESTED_FLAG));
+    try (var process = new SimulatedProcess(cluster)) {
+      var client = process.openClient(directory);
+      for (int amount = 3; amount < 6; amount++) {
+        process.awaitFinal(client.submit("key" + amount, MockChain.createTransfer(amount)));
+      }
+    }
+
+    try (var process = new SimulatedProcess(cluster)) {
+      process.runFor(60_000);
+      var client =
+          process.openClient(
+              builder ->
+                  builder.setJournalDirectory(directory).setRetention(new Retention(Duration.ZERO, 1)));
+      assertThat(catchThrowable(() -> process.awaitFinal(client.submit("pending", PENDING))))
+          .as("cancel after the payment has expired")
+          .isNotNull();
+    }
   }
 
   @Test
