@@ -25,6 +25,7 @@ import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Function;
 import java.util.function.Supplier;
 import java.util.function.ToLongFunction;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.zinnia.client.grpc.GatewayServiceGrpc;
 import org.zinnia.client.grpc.Wire;
@@ -80,6 +81,12 @@ public final class QueryClient {
   /** Exactly one component is set: the receipt with a newer block proof, or its reversal proof. */
   public record ReceiptStatus(@Nullable Receipt inHistory, @Nullable ReversalProof reversal) {}
 
+  /**
+   * @param isCurrent whether it is at least the claim of an active replica that is not stale
+   * @param supporterCount how many replicas that are not syncing claim no more
+   */
+  private record FinalHeight(long height, boolean isCurrent, long supporterCount) {}
+
   private final ClientRuntime runtime;
   private final @Nullable Credentials credentials;
   private final Caller caller;
@@ -88,6 +95,9 @@ public final class QueryClient {
 
   /** The final height at the last {@link #awaitCheckpoint}. A checkpoint below it is stale. */
   private final AtomicLong requiredHeight = new AtomicLong();
+
+  /** How many calls of {@link #awaitCheckpoint} have yet to learn a current final height. */
+  private final AtomicLong unresolvedWaitCount = new AtomicLong();
 
   /** Without {@code credentials}, transfers, gateways, accounts and events cannot be read. */
   public QueryClient(ClientRuntime runtime, @Nullable Credentials credentials) {
@@ -116,14 +126,28 @@ public final class QueryClient {
   /**
    * Returns the highest final height that the caller's own replica or any of a quorum reports. It
    * counts with a proof, or if more replicas report it than may be faulty.
+   *
+   * @throws UnavailableException if no replica is current, and too few others have caught up
    */
   public long findFinalHeight() {
-    long firstClaim = getStatus().getFinalHeight();
-    if (onlyBank != null) {
-      return firstClaim;
+    FinalHeight result = fetchFinalHeight();
+    if (!result.isCurrent && result.supporterCount <= getFaultBound()) {
+      throw new UnavailableException(
+          "the final height is unknown: no reachable replica is current, and %d that are not syncing report at most height %d"
+              .formatted(result.supporterCount, result.height));
     }
+    return result.height;
+  }
+
+  private FinalHeight fetchFinalHeight() {
+    Wire.GetStatusResponse first = getStatus();
+    long firstClaim = first.getFinalHeight();
+    if (onlyBank != null) {
+      return new FinalHeight(firstClaim, true, 1);
+    }
+    List<Wire.GetStatusResponse> statuses = collectStatuses();
     List<Long> claims =
-        collectStatuses().stream()
+        statuses.stream()
             .map(Wire.GetStatusResponse::getFinalHeight)
             .sorted(Comparator.reverseOrder())
             .toList();
@@ -140,7 +164,16 @@ public final class QueryClient {
         unproven = unproven.subList(0, index);
       }
     }
-    return finalHeight;
+    long height = finalHeight;
+    return new FinalHeight(
+        height,
+        Stream.concat(Stream.of(first), statuses.stream())
+            .anyMatch(status -> status.getFinalHeight() <= height && isActive(status.getView())),
+        statuses.stream()
+            .filter(status -> status.getFinalHeight() <= height)
+            .filter(
+                status -> status.getView().getState() != Wire.ReplicaState.REPLICA_STATE_SYNCING)
+            .count());
   }
 
   /**
@@ -149,11 +182,13 @@ public final class QueryClient {
    * expected. From then on, this client's proven balances include those blocks or are marked stale.
    */
   public void awaitCheckpoint() {
-    long finalHeight = findFinalHeight();
-    requiredHeight.accumulateAndGet(finalHeight, Math::max);
+    FinalHeight finalHeight = updateRequiredHeight();
+    if (!finalHeight.isCurrent) {
+      unresolvedWaitCount.incrementAndGet();
+    }
     long deadlineMillis = runtime.getNowMillis() + CHECKPOINT_TIMEOUT_MILLIS;
     // A replica without a checkpoint reports checkpoint height 0.
-    long height = Math.max(finalHeight, 1);
+    long height = Math.max(finalHeight.height, 1);
     while (isCheckpointPending(height) && runtime.getNowMillis() < deadlineMillis) {
       Uninterruptibles.sleepUninterruptibly(CHECKPOINT_POLL_INTERVAL);
     }
@@ -630,20 +665,42 @@ public final class QueryClient {
         && !status.getView().getFinalityDelayed();
   }
 
+  private boolean isActive(Wire.ReplicaView view) {
+    return view.getState() == Wire.ReplicaState.REPLICA_STATE_ACTIVE
+        && !view.getStale()
+        && view.getEpoch() >= router.getEpoch();
+  }
+
+  private FinalHeight updateRequiredHeight() {
+    long waitCount = unresolvedWaitCount.get();
+    FinalHeight finalHeight = fetchFinalHeight();
+    requiredHeight.accumulateAndGet(finalHeight.height, Math::max);
+    if (finalHeight.isCurrent) {
+      unresolvedWaitCount.compareAndSet(waitCount, 0);
+    }
+    return finalHeight;
+  }
+
+  /** If {@link #awaitCheckpoint} could not learn the final height, a later one replaces it. */
+  private boolean isBelowRequiredHeight(long height) {
+    return (unresolvedWaitCount.get() > 0 && !updateRequiredHeight().isCurrent)
+        || height < requiredHeight.get();
+  }
+
   /** Returns false if another replica may have a better answer. */
   private boolean isCurrent(Wire.ReplicaView view, long height) {
     return onlyBank != null || (!WireCodec.isBehind(view) && height >= requiredHeight.get());
   }
 
   private ProvenAccount markOutdated(ProvenAccount account) {
-    return account.checkpoint.statement().getHeight() < requiredHeight.get()
+    return !account.isStale && isBelowRequiredHeight(account.checkpoint.statement().getHeight())
         ? new ProvenAccount(account.proof, account.checkpoint, true)
         : account;
   }
 
   /** A replica that has missed an epoch change does not know that it is stale. */
   private boolean isStale(Wire.ReplicaView view, long height) {
-    return view.getStale() || view.getEpoch() < router.getEpoch() || height < requiredHeight.get();
+    return view.getStale() || view.getEpoch() < router.getEpoch() || isBelowRequiredHeight(height);
   }
 
   /**
@@ -703,7 +760,7 @@ public final class QueryClient {
             Wire.ListAccountsResponse::getView,
             response -> listingFactory.get().addResponse(response, runtime.getHistory()),
             AccountListing::getHeight);
-    if (listing.getHeight() < requiredHeight.get()) {
+    if (!listing.isStale() && isBelowRequiredHeight(listing.getHeight())) {
       listing.markStale();
     }
     return listing;

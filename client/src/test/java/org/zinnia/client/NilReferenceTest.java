@@ -149,7 +149,9 @@ class NilReferenceTest {
       var client =
           process.openClient(
               builder ->
-                  builder.setJournalDirectory(directory).setRetention(new Retention(Duration.ZERO, 1)));
+                  builder
+                      .setJournalDirectory(directory)
+                      .setRetention(new Retention(Duration.ZERO, 1)));
       assertThat(catchThrowable(() -> process.awaitFinal(client.submit("pending", PENDING))))
           .as("cancel after the payment has expired")
           .isNotNull();
