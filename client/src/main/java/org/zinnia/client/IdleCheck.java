@@ -75,7 +75,12 @@ final class IdleCheck {
   }
 
   private void askReplicas() {
-    isUnusedFrom(caller, gatewayId, unusedSequence)
+    long sequence = unusedSequence;
+    SequenceSurvey.surveyQuorum(caller, gatewayId, sequence)
+        .thenApply(
+            survey ->
+                survey.nextSequence() <= sequence
+                    && journalCheck.findUsedGapSequences(survey).isEmpty())
         .whenCompleteAsync(
             (isCurrent, failure) -> {
               List<Submission> cleared = List.copyOf(deferred);

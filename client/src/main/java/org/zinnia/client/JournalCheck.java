@@ -496,9 +496,13 @@ final class JournalCheck {
     }
   }
 
+  ImmutableRangeSet<Long> findUsedGapSequences(SequenceSurvey.Result result) {
+    return journal.getGapSequences().intersection(result.used());
+  }
+
   /** Looks up the gap's numbers that the last survey counts as used. The others stay unused. */
   private void openGapWindow() {
-    for (Range<Long> range : journal.getGapSequences().intersection(survey.used()).asRanges()) {
+    for (Range<Long> range : findUsedGapSequences(survey).asRanges()) {
       for (long sequence = range.lowerEndpoint();
           sequence < range.upperEndpoint() && gapWindow.size() < WINDOW_SIZE;
           sequence++) {

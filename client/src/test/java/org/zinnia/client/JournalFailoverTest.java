@@ -24,7 +24,6 @@ import org.zinnia.protocol.entry.Entry;
 import org.zinnia.protocol.entry.Operation;
 import org.zinnia.protocol.entry.Outcome;
 import org.zinnia.protocol.receipt.Receipt;
-import org.zinnia.testing.ExpectedFailure;
 
 /** An idempotency key has one outcome in all journals of its gateway. */
 class JournalFailoverTest {
@@ -165,7 +164,6 @@ class JournalFailoverTest {
   }
 
   @Test
-  @ExpectedFailure("payments of the order")
   void paysOnceOnAnIdleClientAfterAnUnfencedPaymentInASequenceGap() {
     payAboveSequenceGap();
     try (var process = new SimulatedProcess(cluster)) {
