@@ -20,7 +20,7 @@ A claim cannot replace the survey of a journal with a gap, so each of its starts
 
 **Rejected.** Consuming every gap at once: the first order would wait for finality, and a mistyped first sequence would fill the log with aborts.
 
-**Not covered.** A running client compares its gaps only when it sends after 2 s without a receipt, so an unfenced sender must still stop before another host pays.
-A first sequence that is set at every start also acknowledges a later cancel without a key hash in the gap.
+**Not covered.** A running client compares its gaps only when it sends after 2 s without a receipt, so a busy one pays a repeat again, even 35 s later. An unfenced sender must still stop before another host pays.
+A first sequence that is set at every start also acknowledges a later cancel without a key hash in the gap. `UnfencedSenderTest` has an expected failure and a control for each.
 
 **Tests.** In `JournalFailoverTest`, those with `BelowTheStandbysFirstSequence` or `SequenceGap` in their names. In `JournalUpgradeImportTest`, `importsTheEntriesOfEveryClaimInAGap` and `importsAnUnfencedPaymentInAGapAfterTheComparison`.
