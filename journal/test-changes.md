@@ -293,7 +293,7 @@ With seed 9159128, `FINAL_REVOCATION_HOLDS` failed because a replay applied a cl
 ## Independent check of every change since 0.2.0
 
 A reader who wrote none of them compared each test, fixture and checker at `608978f0` with `35b7ec0f`. No scenario changed, and no test file was deleted.
-The verdicts are by reading, unless a run is named. The restored cases pass.
+The verdicts are by reading, unless a run is named. The restored cases pass. This does not cover later commits, which [lost three cases](#independent-check-of-the-last-fixes).
 
 | Change | Verdict |
 |---|---|
@@ -316,3 +316,18 @@ The verdicts are by reading, unless a run is named. The restored cases pass.
 | `BlockTimesTest`, `ForkTest`, `IncidentTest` | As exact, for changed rules: [overlapping times](overlapping-block-times.md), and `NOT_EXECUTED`. |
 | `DocumentMutationTest`, `GovernanceDriver` | Weaker by exactly the cases described above. |
 | `BlockTimeTest`, `PaymentReadersTest`, `ReplayCaseTest`, `FeedRelayTest`, `RecoveredCluster`, `ContinuedCulpritTest`, `UnusedSequences` and all others | As strict: extracted helpers, new signatures or preconditions, or exact counts that now include claims. |
+
+## Independent check of the last fixes
+
+Fixes after `608978f0` dropped three cases of upgraded journals, and `ae5cc240` restored them: an interrupted comparison of format 2, a resuming key without a reference, and a submit during the comparison. They pass.
+
+A reader who wrote none of the changes compared each test and mock at `be3a28a8` with `d6e42586`. None hides a fault. The verdicts are by reading, and by a run of both upgrade classes.
+
+| Change | Verdict |
+|---|---|
+| `refusesOnlyTheValuesOfASkippedTransferWithoutAReference`, `paysAnOpenKeyWithoutAReferenceAndWithOtherValues`: first sequence 1 instead of 0 | As exact, for a [changed rule](upgrade-pays-a-changed-repeat-without-a-reference.md). With 0 they required a payment that can be an order's second. `refusesOtherValuesUntilASkippedTransferWithoutAReferenceIsAcknowledged` has that input. |
+| `refusesOnlyTheValuesOfAPossiblyExpiredTransferWithoutAReference`: the same | **Lost a case; restored** as `refusesTheValuesOfAPossiblyExpiredTransferWithoutAFirstSequence`: a new key with equal values, and no first sequence. |
+| `continuesAfterAGapCancelOfTheSecondFormat` became `stopsOnceAtAGapCancelOfTheSecondFormat`. | **Reversed**, for a [changed rule](upgrade-ignores-cancels-and-nil-references.md). It required the payment that an expected failure forbade for the same input. A single journal of 0.2.0 can now stop once. |
+| `rejectsADuplicateUetrAgainIfThePreviousReleaseLeftItsFirstRowPending`: `--timeout 120` instead of 5 | Stricter. The run waited for a row that it held itself, so no timeout hides the bug. The test now also requires exit code 1 and `ACSC`. |
+| `MockChain`, `MockReplica` | As strict. The new gateway and `finalHeight` change no default. |
+| All others | As strict or stricter: more parameters, extracted helpers, or a removed `@ExpectedFailure`. |

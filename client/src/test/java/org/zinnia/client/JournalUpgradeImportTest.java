@@ -551,6 +551,27 @@ class JournalUpgradeImportTest {
     assertThat(cluster.chain.listPayments()).containsOnlyOnce(createNilTransfer(1));
   }
 
+  @ParameterizedTest
+  @CsvSource({"1, 1", "2, 1", "1, 100", "2, 100"})
+  void refusesTheValuesOfAPossiblyExpiredTransferWithoutAFirstSequence(
+      int formatVersion, int retentionCount) throws IOException {
+    executeOperations(createNilTransfer(1), createNilTransfer(2));
+    convertJournal(formatVersion, 2, createJournalEntry("paid", 1, createNilTransfer(2), true));
+    try (var process = new SimulatedProcess(cluster)) {
+      submitOrder(process, openClient(process, 0), "new", createTransfer(4));
+    }
+
+    var retention = new Retention(Duration.ofDays(200 * 365), retentionCount);
+    try (var process = new SimulatedProcess(cluster)) {
+      var client =
+          process.openClient(
+              builder -> builder.setJournalDirectory(directory).setRetention(retention));
+      assertThatThrownBy(() -> submitOrder(process, client, "repeated", createNilTransfer(1)))
+          .hasMessageContaining("paid with sequence number 0");
+    }
+    assertThat(cluster.chain.listPayments()).containsOnlyOnce(createNilTransfer(1));
+  }
+
   @Test
   void refusesOtherValuesWithoutAReferenceUntilTheImportedTransferHasAKey() {
     executeOperations(createNilTransfer(1));
