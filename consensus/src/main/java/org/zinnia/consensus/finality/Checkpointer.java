@@ -185,7 +185,10 @@ public final class Checkpointer {
             .filter(
                 certificate ->
                     isUndecided(certificate.statement()) && canRecompute(certificate.statement()));
-    Stream<Certificate> highest = Stream.ofNullable(highestCertificate).filter(this::lacksState);
+    Stream<Certificate> highest =
+        highestCertificate != null && lacksState(highestCertificate)
+            ? Stream.of(highestCertificate)
+            : Stream.empty();
     validator.runTimers(Stream.concat(undecided, highest).toList(), checkpoint);
   }
 
