@@ -1406,23 +1406,94 @@ class PaymentFileTest {
   }
 
   @Test
-  void cancelsTheTombstoneOfAnInterruptedRun() throws IOException {
+  void completesTheTombstoneOfAnInterruptedRun() throws IOException {
+    String secondCaller = addSecondGateway();
     assertThat(submitLibraryTransfer("library", 9900)).isEqualTo(SubmissionResult.Kind.REJECTED);
     try (ClientRuntime runtime = createRuntime();
         GatewayClient standby = openClient(runtime, 1, "bank0/gateway.key", "standby")) {
-      standby
-          .submit(
-              standby.createReservation(
-                  "tombstone:" + REFERENCE, UUID.fromString(REFERENCE), false))
-          .getFinal()
-          .join();
+      standby.cancelKey("tombstone:" + REFERENCE, RETURN_TRANSFER).getFinal().join();
     }
     writeTransactionsWithOneUetr("FIRST");
 
-    consortium.runJson(1, SUBMIT_XML + CALLER);
+    for (String caller : List.of(CALLER, secondCaller)) {
+      consortium.runJson(1, SUBMIT_XML + caller);
+      assertReasonCodes("AM05");
+    }
 
-    assertReasonCodes("AM05");
     assertThat(submitLibraryTransfer("retry", 100)).isEqualTo(SubmissionResult.Kind.APPLIED);
+  }
+
+  @Test
+  void attributesNoConcurrentPaymentToATombstone() throws IOException, InterruptedException {
+    assertThat(submitLibraryTransfer("library", 9900)).isEqualTo(SubmissionResult.Kind.REJECTED);
+    submitReservation(1, "bank0/gateway.key", "holder", RETURN_TRANSFER.reference());
+    List<Payment> payments =
+        List.of(
+            createUetrPayment("duplicate", createUetrTransfer(250)),
+            createUetrPayment("reserved", RETURN_TRANSFER));
+    WaitOptions wait = CommandLine.populateCommand(new WaitOptions(), "--timeout", "120");
+    try (ClientRuntime runtime = createRuntime();
+        GatewayClient application = openClient(runtime, 1, "bank0/gateway.key", "application");
+        GatewayClient client = openClient(runtime, 1, "bank0/gateway.key", "files")) {
+      // The second row's refusal is reported after the journal check, and before the tombstone.
+      Reservations reservations =
+          new Reservations(
+              client,
+              wait,
+              message -> {
+                if (message.contains("reserved for another")) {
+                  application.submit("retry", createUetrTransfer(100)).getFinal().join();
+                }
+              });
+      PaymentRun run =
+          new PaymentRun(client, payments, _ -> Map.of(), reservations, wait.getTimeout(), _ -> {});
+      wait.awaitSubmissions(run.listSubmissions(), _ -> {});
+
+      assertThat(run.listResults().getFirst())
+          .isEqualTo(
+              new PaymentResult.Unsent(payments.getFirst(), PaymentResult.Cause.DUPLICATE_UETR));
+      assertBalance(900);
+    }
+
+    assertThat(submitLibraryTransfer("retry", 100)).isEqualTo(SubmissionResult.Kind.APPLIED);
+    assertBalance(900);
+  }
+
+  @Test
+  void rejectsOnAStandbyAUetrThatWasPaidWithoutAReservation() throws IOException {
+    assertThat(submitLibraryTransfer("library", 100)).isEqualTo(SubmissionResult.Kind.APPLIED);
+    writeTransactionsWithOneUetr("FIRST");
+
+    for (String options : List.of("", " --journal @standby", " --journal @standby")) {
+      consortium.runJson(1, SUBMIT_XML + CALLER + options);
+      assertReasonCodes("AM05");
+      Files.delete(directory.resolve("file.xml.pacs002.xml"));
+    }
+
+    assertBalance(900);
+  }
+
+  @Test
+  void refusesOnAStandbyAChangedAmountOfAReservedTransaction() throws IOException {
+    writeTransactionsWithOneUetr("FIRST");
+    consortium.runJson(0, SUBMIT_XML + CALLER);
+    Path file = directory.resolve("file.xml");
+    Files.writeString(file, Files.readString(file).replace("2.50", "2.60"));
+
+    consortium.assertError(
+        1, SUBMIT_XML + CALLER + " --journal @standby", "was used for a different transfer");
+  }
+
+  @Test
+  void repeatsTheReasonOfADuplicateThatHasReservedItsUetr() throws IOException {
+    submitReservation(
+        1, "bank0/gateway.key", computeTransactionKey("SECOND"), UUID.fromString(REFERENCE));
+    writeTransactionsWithOneUetr("FIRST", "SECOND");
+
+    for (String caller : List.of(CALLER, CALLER, CALLER + " --journal @standby")) {
+      consortium.runJson(1, SUBMIT_XML + caller);
+      assertReasonCodes("AM05", "AM05");
+    }
   }
 
   @Test
@@ -1627,6 +1698,16 @@ class PaymentFileTest {
   private static String computeTransactionKey(String endToEndId) {
     String keyText = "\0INSTRUCTION-1\0" + endToEndId + "\0\0" + REFERENCE;
     return "pacs.008:" + Digest.compute(keyText.getBytes(StandardCharsets.UTF_8)).toHex();
+  }
+
+  private static Payment createUetrPayment(String id, Operation.Transfer transfer) {
+    return new Payment(
+        id,
+        id,
+        null,
+        transfer,
+        Currency.getInstance("EUR"),
+        new Payment.Identification(null, id, null, transfer.reference().toString()));
   }
 
   private static Operation.Transfer createUetrTransfer(long amount) {

@@ -3,6 +3,7 @@ package org.zinnia.cli.payment;
 import java.nio.charset.StandardCharsets;
 import java.time.Instant;
 import java.util.Currency;
+import java.util.List;
 import java.util.UUID;
 import org.jspecify.annotations.Nullable;
 import org.zinnia.cli.base.Inputs;
@@ -73,6 +74,15 @@ public record Payment(
 
   private UUID deriveAliasReference() {
     return UUID.nameUUIDFromBytes((ALIAS_PREFIX + formerKey).getBytes(StandardCharsets.UTF_8));
+  }
+
+  /** Returns whether the journal has a submission, an abort or a reservation of either key. */
+  boolean hasKnownKey(GatewayClient client) {
+    List<String> keys =
+        formerKey == null ? List.of(idempotencyKey) : List.of(idempotencyKey, formerKey);
+    return keys.stream()
+            .anyMatch(key -> client.isKeyAborted(key) || client.findSubmission(key) != null)
+        || !client.findReservedReferences(keys).isEmpty();
   }
 
   boolean isFormerKeyAborted(GatewayClient client) {

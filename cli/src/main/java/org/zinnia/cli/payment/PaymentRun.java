@@ -1,8 +1,8 @@
 package org.zinnia.cli.payment;
 
 import com.google.common.collect.ListMultimap;
+import com.google.common.collect.Lists;
 import com.google.common.collect.Multimaps;
-import com.google.common.collect.Sets;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Comparator;
@@ -64,7 +64,7 @@ public final class PaymentRun {
     /** Whether {@link #refusal} is based on the file or the journal alone, and not on the log. */
     boolean isLocalDuplicate;
 
-    /** Makes {@link #refusal} of a new key hold in the gateway's other journals. */
+    /** Makes {@link #refusal} of a new key hold in other journals. Null again once final. */
     @Nullable Submission cancel;
 
     /** Set if the log has a transfer that may be this row's. */
@@ -78,18 +78,29 @@ public final class PaymentRun {
         selectedPayment = isAliasUndecided ? parsedPayment : parsedPayment.selectKey(client);
         previous = findPreviousSubmission(client, selectedPayment);
       } catch (IllegalArgumentException exception) {
-        applyKeyRefusal(exception);
+        applyKeyRefusal(client, exception);
       }
       payment = selectedPayment;
     }
 
     /** Throws unless {@code exception} leaves the other rows of the file valid. */
-    void applyKeyRefusal(IllegalArgumentException exception) {
+    void applyKeyRefusal(GatewayClient client, IllegalArgumentException exception) {
+      if (isPaidUetrRefusal(client, exception)) {
+        refusal = PaymentResult.Cause.DUPLICATE_UETR;
+        return;
+      }
       if (!(exception instanceof AmbiguousTransferException ambiguous)) {
         throw ReferenceCheck.describeUsedId(parsedPayment.id(), exception.getMessage());
       }
       ambiguity = ambiguous;
       refusal = PaymentResult.Cause.UNCHECKED_UETR;
+    }
+
+    /** The client refuses an unknown key only if another journal has paid its reference. */
+    boolean isPaidUetrRefusal(GatewayClient client, IllegalArgumentException exception) {
+      return parsedPayment.hasUetr()
+          && !(exception instanceof AmbiguousTransferException)
+          && !parsedPayment.hasKnownKey(client);
     }
 
     UUID getReference() {
@@ -109,6 +120,9 @@ public final class PaymentRun {
 
   /** A payment with the longest identifiers, its submission and its receipt. */
   private static final long PAYMENT_HEAP_BYTES = 4 << 10;
+
+  /** Bounds the receipts and cancels in memory that {@link #PAYMENT_HEAP_BYTES} omits. */
+  private static final int DUPLICATE_BATCH_ROW_COUNT = 2048;
 
   private final List<Submission> submissions = new ArrayList<>();
   private final List<Supplier<PaymentResult>> results = new ArrayList<>();
@@ -274,6 +288,7 @@ public final class PaymentRun {
       GatewayClient client, List<Row> rows, LogSearch logSearch, Duration timeout)
       throws InterruptedException {
     awaitLookups(
+        client,
         rows.stream().filter(row -> row.previous == null).toList(),
         row -> client.findSubmissionByReference(row.getReference()),
         timeout,
@@ -291,6 +306,7 @@ public final class PaymentRun {
       // The payment can be the row's own, from another host since the journal was completed.
       client.restartJournalCheck();
       awaitLookups(
+          client,
           duplicateRows,
           row -> client.findSubmissionByKey(row.payment.idempotencyKey(), row.payment.transfer()),
           timeout,
@@ -312,7 +328,6 @@ public final class PaymentRun {
   private void confirmDuplicates(
       GatewayClient client, List<Row> rows, Reservations reservations, Duration timeout)
       throws InterruptedException {
-    UetrTombstones tombstones = new UetrTombstones(reservations);
     List<Row> unreservedRows = selectUnreservedDuplicates(client, rows);
     if (!unreservedRows.isEmpty()) {
       reservations.waitOptions().awaitSubmissions(submissions, progress);
@@ -322,24 +337,59 @@ public final class PaymentRun {
               unreservedRows,
               collectReferences(rows, PaymentResult.Cause.UNCHECKED_UETR),
               timeout);
-      Set<UUID> reservedUetrs =
-          tombstones.reserveUetrs(
-              collectReferences(payableRows, PaymentResult.Cause.DUPLICATE_UETR));
-      for (Row row : payableRows) {
+      cancelDuplicates(client, payableRows, reservations);
+    }
+  }
+
+  /** Gives each of {@code rows} a tombstone and a cancel, or marks it as unchecked. */
+  private void cancelDuplicates(GatewayClient client, List<Row> rows, Reservations reservations)
+      throws InterruptedException {
+    UetrTombstones tombstones = new UetrTombstones(reservations);
+    boolean canReserve = true;
+    for (List<Row> batch : Lists.partition(rows, DUPLICATE_BATCH_ROW_COUNT)) {
+      Set<UUID> uetrs = collectReferences(batch, PaymentResult.Cause.DUPLICATE_UETR);
+      Set<UUID> reservedUetrs = canReserve ? tombstones.reserveUetrs(uetrs) : Set.of();
+      canReserve = !reservedUetrs.isEmpty();
+      for (Row row : batch) {
         if (reservedUetrs.contains(row.getReference())) {
-          // The row's own key can be the holder, and the ledger can drop a reservation.
-          row.cancel = client.cancelKey(row.payment.idempotencyKey(), row.payment.transfer());
-          submissions.add(row.cancel);
+          cancelDuplicate(client, row);
         } else {
           row.refusal = PaymentResult.Cause.UNCHECKED_UETR;
         }
       }
+      List<Submission> cancels = new ArrayList<>();
+      for (Row row : batch) {
+        if (row.cancel != null) {
+          cancels.add(row.cancel);
+        }
+      }
+      reservations.waitOptions().awaitSubmissions(cancels, progress);
+      for (Row row : batch) {
+        if (row.cancel != null && isFinallyCancelled(row.cancel.getCurrentResult())) {
+          row.cancel = null;
+        } else if (row.cancel != null) {
+          submissions.add(row.cancel);
+        }
+      }
     }
-    submissions.addAll(
-        tombstones.cancelHolders(
-            Sets.union(
-                collectReferences(rows, PaymentResult.Cause.DUPLICATE_UETR),
-                collectReferences(rows, PaymentResult.Cause.RESERVED_UETR))));
+  }
+
+  private static boolean isFinallyCancelled(SubmissionResult result) {
+    return result.getOutcome() == SubmissionResult.Kind.CANCELLED
+        && result.getFinality() == SubmissionResult.Finality.FINAL;
+  }
+
+  /** The row's own key can be the holder, and the ledger can drop a reservation. */
+  private void cancelDuplicate(GatewayClient client, Row row) {
+    try {
+      row.cancel = client.cancelKey(row.payment.idempotencyKey(), row.payment.transfer());
+    } catch (IllegalArgumentException exception) {
+      // The file's transfers are sent, so a refusal must not prevent their report.
+      if (!row.isPaidUetrRefusal(client, exception)) {
+        row.refusal = PaymentResult.Cause.UNCHECKED_UETR;
+        reportFailure(row.payment, exception);
+      }
+    }
   }
 
   private static Set<UUID> collectReferences(List<Row> rows, PaymentResult.Cause refusal) {
@@ -391,17 +441,25 @@ public final class PaymentRun {
         Comparator.comparingInt(row -> history.listOpenTransfers(row.getReference()).size()));
     List<Row> payableRows = new ArrayList<>();
     Duration rowTimeout = timeout;
-    for (Row row : sortedRows) {
-      try {
-        if (uncheckedUetrs.contains(row.getReference())) {
+    for (List<Row> batch : Lists.partition(sortedRows, DUPLICATE_BATCH_ROW_COUNT)) {
+      Map<Row, Future<List<Submission>>> lookups = new LinkedHashMap<>();
+      batch.forEach(
+          row -> lookups.put(row, history.findFinalTransfers(row.getReference(), Long.MAX_VALUE)));
+      for (Map.Entry<Row, Future<List<Submission>>> lookup : lookups.entrySet()) {
+        Row row = lookup.getKey();
+        try {
+          List<Submission> finalTransfers =
+              lookup.getValue().get(rowTimeout.toNanos(), TimeUnit.NANOSECONDS);
+          if (uncheckedUetrs.contains(row.getReference())) {
+            markUnconfirmed(row);
+          } else if (!history.hasPayment(row.getReference(), finalTransfers, rowTimeout)
+              && !row.hasOtherHolder(client)) {
+            payableRows.add(row);
+          }
+        } catch (ExecutionException | TimeoutException exception) {
           markUnconfirmed(row);
-        } else if (!history.hasPayment(row.getReference(), rowTimeout)
-            && !row.hasOtherHolder(client)) {
-          payableRows.add(row);
+          rowTimeout = Duration.ZERO;
         }
-      } catch (ExecutionException | TimeoutException exception) {
-        markUnconfirmed(row);
-        rowTimeout = Duration.ZERO;
       }
     }
     return payableRows;
@@ -423,6 +481,7 @@ public final class PaymentRun {
         client.findReservedReferences(
             cancelledRows.stream().map(row -> row.payment.idempotencyKey()).toList());
     awaitLookups(
+        client,
         cancelledRows.stream()
             .filter(row -> !reservedReferences.containsKey(row.payment.idempotencyKey()))
             .toList(),
@@ -435,6 +494,7 @@ public final class PaymentRun {
 
   /** Calls {@code onFound} for each result other than null, and refuses each row without one. */
   private static void awaitLookups(
+      GatewayClient client,
       List<Row> rows,
       Function<Row, Future<@Nullable Submission>> startLookup,
       Duration timeout,
@@ -451,7 +511,7 @@ public final class PaymentRun {
         }
       } catch (ExecutionException | TimeoutException exception) {
         if (exception.getCause() instanceof IllegalArgumentException refusal) {
-          row.applyKeyRefusal(refusal);
+          row.applyKeyRefusal(client, refusal);
         } else {
           row.refusal = PaymentResult.Cause.UNCHECKED_UETR;
           timeoutNanos = 0;
@@ -466,13 +526,14 @@ public final class PaymentRun {
       throws InterruptedException {
     // Also after a rejection: otherwise a second run of a file could pay what the first refused.
     Set<UUID> uetrs = new HashSet<>();
+    Set<Row> repeatedUetrRows = new HashSet<>();
     for (Row row : rows) {
-      if (row.payment.hasUetr()
-          && !uetrs.add(row.getReference())
-          && row.previous == null
-          && row.refusal == null) {
-        row.refusal = PaymentResult.Cause.DUPLICATE_UETR;
-        row.isLocalDuplicate = true;
+      if (row.payment.hasUetr() && !uetrs.add(row.getReference())) {
+        repeatedUetrRows.add(row);
+        if (row.previous == null && row.refusal == null) {
+          row.refusal = PaymentResult.Cause.DUPLICATE_UETR;
+          row.isLocalDuplicate = true;
+        }
       }
     }
     Map<UUID, Row> rowsByUetr = new LinkedHashMap<>();
@@ -483,6 +544,9 @@ public final class PaymentRun {
                 || Reservations.isReturnHeldByOtherKey(
                     client, Objects.requireNonNull(row.previous)))) {
           row.refusal = PaymentResult.Cause.RESERVED_UETR;
+        } else if (row.refusal == null && repeatedUetrRows.contains(row)) {
+          // An earlier run has cancelled a duplicate, even if its own key is the holder.
+          row.refusal = PaymentResult.Cause.DUPLICATE_UETR;
         }
       } else if (row.refusal == null && rowsByUetr.putIfAbsent(row.getReference(), row) != null) {
         row.refusal = PaymentResult.Cause.DUPLICATE_UETR;
@@ -555,8 +619,7 @@ public final class PaymentRun {
     // DS02 would invite another attempt under a new UETR.
     if (row.refusal != null
         && row.refusal != PaymentResult.Cause.UNCHECKED_UETR
-        && result.getOutcome() == SubmissionResult.Kind.CANCELLED
-        && result.getFinality() == SubmissionResult.Finality.FINAL) {
+        && isFinallyCancelled(result)) {
       return new PaymentResult.Unsent(payment, row.refusal);
     }
     Receipt receipt = result.receipt();

@@ -1,10 +1,13 @@
 package org.zinnia.cli.payment;
 
 import com.google.common.collect.ArrayListMultimap;
+import com.google.common.collect.Iterables;
 import com.google.common.collect.ListMultimap;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.UUID;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.TimeoutException;
@@ -36,27 +39,34 @@ final class ReferenceHistory {
   }
 
   /**
-   * Returns whether a transfer with {@code reference} is applied and final. Waits for the open ones
-   * unless a final one is.
+   * Completes with the final transfers below {@code sequenceLimit}, newest first. The client
+   * fetches their receipts concurrently.
    */
-  boolean hasPayment(UUID reference, Duration timeout)
+  CompletableFuture<List<Submission>> findFinalTransfers(UUID reference, long sequenceLimit) {
+    return client
+        .findFinalSubmission(reference, sequenceLimit)
+        .thenCompose(
+            newest -> {
+              if (newest == null) {
+                return CompletableFuture.completedFuture(new ArrayList<>());
+              }
+              return findFinalTransfers(reference, newest.getContent().sequence())
+                  .thenApply(
+                      transfers -> {
+                        transfers.addFirst(newest);
+                        return transfers;
+                      });
+            });
+  }
+
+  /**
+   * Returns whether a transfer with {@code reference} is applied and final. Waits for the open ones
+   * unless one of {@code finalTransfers} is.
+   */
+  boolean hasPayment(UUID reference, List<Submission> finalTransfers, Duration timeout)
       throws ExecutionException, InterruptedException, TimeoutException {
-    long sequenceLimit = Long.MAX_VALUE;
-    while (true) {
-      Submission finished =
-          client
-              .findFinalSubmission(reference, sequenceLimit)
-              .get(timeout.toNanos(), TimeUnit.NANOSECONDS);
-      if (finished == null) {
-        break;
-      }
-      if (isPayment(finished, reference, timeout)) {
-        return true;
-      }
-      sequenceLimit = finished.getContent().sequence();
-    }
-    for (Submission open : listOpenTransfers(reference)) {
-      if (isPayment(open, reference, timeout)) {
+    for (Submission transfer : Iterables.concat(finalTransfers, listOpenTransfers(reference))) {
+      if (isPayment(transfer, reference, timeout)) {
         return true;
       }
     }

@@ -1,5 +1,6 @@
 package org.zinnia.cli.payment;
 
+import java.nio.charset.StandardCharsets;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -13,6 +14,9 @@ import org.zinnia.protocol.entry.Operation;
  * Records in the ledger that a UETR is used, if its transfers have failed without a reservation. A
  * tombstone is a reservation for a key that has no transfer. The ledger then refuses the UETR to
  * every message, through any gateway of the bank.
+ *
+ * <p>The key is cancelled before it reserves. A journal attributes no payment to a failed holder,
+ * and lets the library make another attempt with its reference.
  */
 final class UetrTombstones {
   private static final String KEY_PREFIX = "tombstone:";
@@ -27,39 +31,40 @@ final class UetrTombstones {
             client, reservations.waitOptions().createFinalOptions(), reservations.progress());
   }
 
-  /**
-   * Returns those of {@code uetrs} that have a final holder afterwards. None of them may be paid,
-   * because a journal would attribute the payment to the tombstone.
-   */
+  /** Returns those of {@code uetrs} that have a final holder afterwards. */
   Set<UUID> reserveUetrs(Set<UUID> uetrs) throws InterruptedException {
+    cancelKeys(uetrs);
+    List<UUID> cancelledUetrs =
+        uetrs.stream().filter(uetr -> client.isKeyAborted(deriveKey(uetr))).toList();
     Map<UUID, Reservations.Refusal> refusals =
         finalReservations.reserveReferences(
-            uetrs.stream()
-                .map(
-                    uetr ->
-                        client.createReservation(deriveKey(uetr), uetr, /* isOnlyAttempt= */ false))
-                .toList());
-    return uetrs.stream()
+            cancelledUetrs.stream().map(this::createReservation).toList());
+    return cancelledUetrs.stream()
         .filter(uetr -> refusals.get(uetr) != Reservations.Refusal.UNKNOWN)
         .collect(Collectors.toSet());
   }
 
-  /**
-   * Cancels the key of each tombstone that holds one of {@code uetrs}, also of an interrupted run.
-   * The reservation stays, and the library can make another attempt with that reference.
-   */
-  List<Submission> cancelHolders(Set<UUID> uetrs) {
-    return uetrs.stream()
-        .filter(this::isHeldByTombstone)
-        .map(uetr -> client.cancelKey(deriveKey(uetr), new Operation.Transfer(0, 0, 0, uetr)))
-        .toList();
+  private void cancelKeys(Set<UUID> uetrs) throws InterruptedException {
+    List<Submission> cancels =
+        uetrs.stream()
+            .map(UetrTombstones::deriveKey)
+            .filter(key -> !client.isKeyAborted(key))
+            .map(key -> client.cancelKey(key, createPlaceholder(key)))
+            .toList();
+    finalReservations.waitOptions().awaitSubmissions(cancels, finalReservations.progress());
   }
 
-  /** Returns whether the final holder of {@code uetr} is its tombstone, and is not cancelled. */
-  private boolean isHeldByTombstone(UUID uetr) {
-    // KEY_PREFIX alone has no reservation, so every holder is another key.
-    return client.isHeldByOtherKey(KEY_PREFIX, uetr)
-        && !client.hasOtherHolder(deriveKey(uetr), uetr);
+  /** Its reference is not the UETR, because the client refuses a cancel with a paid reference. */
+  private static Operation createPlaceholder(String key) {
+    return new Operation.Transfer(
+        0, 0, 0, UUID.nameUUIDFromBytes(key.getBytes(StandardCharsets.UTF_8)));
+  }
+
+  /** A first attempt replaces no holder, and any later attempt of the gateway replaces it. */
+  private Operation.Reservation createReservation(UUID uetr) {
+    UUID keyHash =
+        client.createReservation(deriveKey(uetr), uetr, /* isOnlyAttempt= */ false).keyHash();
+    return new Operation.Reservation(uetr, keyHash, Operation.Reservation.FIRST_ATTEMPT);
   }
 
   private static String deriveKey(UUID uetr) {
