@@ -61,9 +61,10 @@ public final class OrderRelay implements AutoCloseable {
    * Runs until {@link #close}. It retries after an {@link SQLException} and through an outage of
    * the log. An unchecked exception of the handler ends it.
    *
-   * @throws JournalBehindException if the database lacks an order that a relay has seen. It first
-   *     fences all hosts, unless that makes no progress for 10 s. A lost order of another gateway
-   *     of the database also ends it, without a fence.
+   * @throws JournalBehindException if the database lacks an order that a relay has seen, or has a
+   *     row that a relay has seen as deleted. It first fences all hosts, unless that makes no
+   *     progress for 10 s. A lost order of another gateway of the database also ends it, without a
+   *     fence.
    * @throws InvalidDataException if the database is of another chain, or the key is refused
    * @throws UnavailableException if an epoch has two successors
    */

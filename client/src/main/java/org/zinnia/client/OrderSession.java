@@ -263,9 +263,14 @@ final class OrderSession implements AutoCloseable {
   private static void verifyCounter(OrderTable.Counter counter, long logSequence) {
     if (counter.nextSequence() < logSequence || counter.hasLostOrders()) {
       long nextSequence = Math.max(logSequence, counter.lostSequence());
+      // A restored row that a relay did not see before its deletion also sets lost_sequence.
+      String loss =
+          counter.nextSequence() < nextSequence
+              ? "and has lost orders"
+              : "has lost commits, and may have lost orders";
       throw new JournalBehindException(
-          "the database has next_sequence=%d, and has lost orders up to sequence number %d"
-              .formatted(counter.nextSequence(), nextSequence - 1),
+          "the database has next_sequence=%d, %s up to sequence number %d"
+              .formatted(counter.nextSequence(), loss, nextSequence - 1),
           nextSequence);
     }
   }
@@ -337,7 +342,7 @@ final class OrderSession implements AutoCloseable {
     return losses.isEmpty()
         ? null
         : new JournalBehindException(
-            "the database has lost orders of %s, which an order of gateway %s can repeat; run the relay of each such gateway and handle its exception, or once its revocation is final, call skipSequences on its OrderTable with lost_sequence"
+            "the database has lost commits, and may have lost orders of %s, which an order of gateway %s can repeat; run the relay of each such gateway and handle its exception, or once its revocation is final, call skipSequences on its OrderTable with lost_sequence"
                 .formatted(String.join(", ", losses), Ids.formatGatewayId(credentials.gatewayId())),
             0);
   }

@@ -188,7 +188,7 @@ public final class OrderTable {
       raiseColumn(connection, "lost_sequence", nextSequence);
     } catch (SQLException exception) {
       throw new SQLException(
-          "the database lacks orders of gateway %s, and cannot store lost_sequence=%d: %s"
+          "the database possibly lacks orders of gateway %s, and cannot store lost_sequence=%d: %s"
               .formatted(Ids.formatGatewayId(gatewayId), nextSequence, exception.getMessage()),
           exception.getSQLState(),
           exception.getErrorCode(),

@@ -282,6 +282,22 @@ class OrderRelayTest {
         .endsWith("4 SUPERSEDED", "5 SUPERSEDED", "2 CANCELLED", "6 APPLIED");
   }
 
+  /** The second host never saw the row, so it cannot distinguish it from a replacement. */
+  @Test
+  void reportsAPossibleLossIfARestoreRevertsTheDeletionOfAnOrder() throws Exception {
+    addOrders(1);
+    finishOrders(new Host());
+    database.executeUpdate("CREATE TABLE saved_orders AS SELECT * FROM zinnia_orders");
+    database.executeUpdate("DELETE FROM zinnia_orders");
+    var host = new Host();
+    runHosts(2_000, host);
+    database.executeUpdate("INSERT INTO zinnia_orders SELECT * FROM saved_orders");
+
+    assertThat(awaitLoss(host))
+        .hasMessageContaining("has lost commits, and may have lost orders up to sequence number 0");
+    assertPaidOnce(1);
+  }
+
   /** Order 2 is in flight as number 1, and is added again as number 0. */
   @Test
   void stopsEveryHostIfAFailoverOfTheDatabaseLosesOrdersInFlight() throws Exception {
