@@ -4,17 +4,17 @@
 
 **Cause.** The check against a changed `archive_url` reads those two objects, and a repair stores blocks in new segments, not in the lost objects.
 
-**Fix.** The search for the newest object skips a lost one if a summary covers it and its committed blocks are readable. That needs the file `BUCKET` to name the store. The node writes it whenever a store has passed the check. If every object is skipped, the store must accept and supply a small file first.
+**Fix.** The check also passes if a summary covers one of the two segments and its committed blocks are readable. That needs the file `BUCKET` to name the store. The node writes it whenever a store has passed the check. The store must also accept and supply a small file first.
 
 | History | Moves |
 |---|---|
-| Lost objects, no complete scrub | Refused |
+| Lost objects, neither segment repaired | Refused |
 | Lost objects, scrubbed | Continue |
-| Another address, scrubbed or not | Refused, until a scrub is complete and the operator writes it to `BUCKET` |
+| Another address, scrubbed or not | Refused, until one of the two is repaired and the operator writes it to `BUCKET` |
 | Credentials that cannot read, scrubbed | Refused before a segment is uploaded |
 
 **Rejected.** Skipping repaired objects at any address. A scrub under a wrong `archive_url` fetches every block too, and would then approve that address.
 
-**Cost.** One small file. Until the first move after the repair, each check reads the index table once for each skipped segment. A start on a full disk has no index yet, so it skips nothing. If the objects were lost before this version first ran, the operator must write `BUCKET`; the log has the line.
+**Cost.** One small file. Until the first move after the repair, each check reads the index table once or twice. A start on a full disk has no index yet, so it recognizes no repair. If the objects were lost before this version first ran, the operator must write `BUCKET`; the log has the line.
 
 **Tests.** In `ObjectScrubTest`, from `archivesSegmentsAfterTheRepairOfEveryObject` to `uploadsNoSegmentAfterAScrubWhileEveryReadIsWrong`.

@@ -5,7 +5,6 @@ import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
-import java.util.Arrays;
 import java.util.List;
 import java.util.NavigableSet;
 import java.util.PrimitiveIterator;
@@ -27,7 +26,7 @@ record Archiver(DataDirectory directory, SegmentFiles segments, SequenceFiles se
   private static final String ARCHIVE_PATH_FILE_NAME = "ARCHIVE";
 
   /** Names the object store that has last passed {@link #requireArchivedSegments}. */
-  private static final String BUCKET_FILE_NAME = "BUCKET";
+  static final String BUCKET_FILE_NAME = "BUCKET";
 
   private static final String RESERVE_FILE_NAME = "reference-reserve";
   private static final int RESERVE_BYTES = 256 << 10;
@@ -37,6 +36,8 @@ record Archiver(DataDirectory directory, SegmentFiles segments, SequenceFiles se
     /** Returns whether a scrub has replaced what the log needs of the segment's lost chunks. */
     boolean isSegmentRepaired(int segment) throws IOException;
   }
+
+  private record ProbeFailure(int segment, IOException exception) {}
 
   /** Reserves space for one object reference, which is written before its segment is deleted. */
   void prepareReferenceReserve() throws IOException {
@@ -89,8 +90,8 @@ record Archiver(DataDirectory directory, SegmentFiles segments, SequenceFiles se
    * Throws if the object store supplies neither the oldest nor the newest non-empty segment that
    * has moved. After a change of its address, further moves would split the log between two stores.
    *
-   * @param repairs the search for the newest skips a lost segment that is repaired, provided that
-   *     the store is the one of {@link #recordBucket}
+   * @param repairs if the store of {@link #recordBucket} has lost both, the repair of either
+   *     suffices, because the repair of the rest needs the space that moves free
    */
   void requireArchivedSegments(RepairCheck repairs) throws IOException {
     if (!Files.isDirectory(segments.logDirectory().resolve(Archive.REFERENCE_DIRECTORY_NAME))) {
@@ -98,42 +99,51 @@ record Archiver(DataDirectory directory, SegmentFiles segments, SequenceFiles se
     }
     NavigableSet<Integer> local = segments.listLocalSegments();
     int endSegment = local.isEmpty() ? 1 : local.last();
+    ProbeFailure oldest = probeFirstObject(IntStream.range(0, endSegment));
+    if (oldest == null) {
+      return;
+    }
+    ProbeFailure newest =
+        probeFirstObject(IntStream.range(0, endSegment).map(index -> endSegment - 1 - index));
+    if (newest == null) {
+      return;
+    }
     try {
-      probeFirstObject(IntStream.range(0, endSegment), _ -> false);
-    } catch (ArchiveUnavailableException | NoSuchFileException _) {
-      try {
-        probeFirstObject(
-            IntStream.range(0, endSegment).map(index -> endSegment - 1 - index), repairs);
-      } catch (ArchiveUnavailableException exception) {
-        throw new IOException(
-            "archive_url does not supply the segments that were moved: " + exception.getMessage(),
-            exception);
+      if (newest.exception instanceof ArchiveUnavailableException cause
+          && cause.isObjectLost()
+          && (repairs.isSegmentRepaired(oldest.segment)
+              || repairs.isSegmentRepaired(newest.segment))) {
+        requireUsableBucket();
+      } else {
+        throw newest.exception;
       }
+    } catch (ArchiveUnavailableException exception) {
+      throw new IOException(
+          "archive_url does not supply the segments that were moved: " + exception.getMessage(),
+          exception);
     }
   }
 
-  /** Probes the first of {@code candidates} that has moved, and is neither empty nor repaired. */
-  private void probeFirstObject(IntStream candidates, RepairCheck repairs) throws IOException {
+  /** Probes the first of {@code candidates} that has moved and is not empty; null if it passes. */
+  private @Nullable ProbeFailure probeFirstObject(IntStream candidates) throws IOException {
     PrimitiveIterator.OfInt moved = candidates.filter(segments::isInObjectStore).iterator();
-    boolean hasSkippedObject = false;
     while (moved.hasNext()) {
       int segment = moved.nextInt();
       try {
         if (segments.archive().probeObject(segments.getLocalPath(segment)) > 0) {
-          return;
+          return null;
         }
-      } catch (ArchiveUnavailableException exception) {
-        if (!exception.isObjectLost() || !repairs.isSegmentRepaired(segment)) {
-          throw exception;
-        }
-        requireRecordedBucket();
-        hasSkippedObject = true;
+      } catch (ArchiveUnavailableException | NoSuchFileException exception) {
+        return new ProbeFailure(segment, exception);
       }
     }
-    // Credentials that cannot read look the same, and each retry would upload a whole segment.
-    if (hasSkippedObject) {
-      uploadFormatFile();
-    }
+    return null;
+  }
+
+  /** Throws for a wrong address or unusable credentials, with which every object appears lost. */
+  void requireUsableBucket() throws IOException {
+    requireRecordedBucket();
+    uploadFormatFile();
   }
 
   /** Throws unless the object store accepts a small file and supplies it. */
@@ -146,7 +156,7 @@ record Archiver(DataDirectory directory, SegmentFiles segments, SequenceFiles se
     String line = formatLine(segments.archive().getLocation());
     if (!hasLine(BUCKET_FILE_NAME, line)) {
       throw new ArchiveUnavailableException(
-          "%s does not name this bucket; correct archive_url, or if the objects are lost, write the line '%s' to that file"
+          "%s does not name this bucket; correct archive_url, or if the objects are lost, write the line '%s' to that file in UTF-8"
               .formatted(directory.root().resolve(BUCKET_FILE_NAME), line.strip()));
     }
   }
@@ -189,10 +199,14 @@ record Archiver(DataDirectory directory, SegmentFiles segments, SequenceFiles se
     return hasLine(ARCHIVE_PATH_FILE_NAME, formatLine(archive.toAbsolutePath().normalize()));
   }
 
+  /** Ignores a byte order mark and surrounding whitespace, which depend on the editor. */
   private boolean hasLine(String fileName, String line) throws IOException {
     Path file = directory.root().resolve(fileName);
     return Files.exists(file)
-        && Arrays.equals(Files.readAllBytes(file), line.getBytes(StandardCharsets.UTF_8));
+        && new String(Files.readAllBytes(file), StandardCharsets.UTF_8)
+            .replace("\uFEFF", "")
+            .strip()
+            .equals(line.strip());
   }
 
   private void writeLine(String fileName, String line) throws IOException {

@@ -11,6 +11,7 @@ import java.util.Map;
 import java.util.NavigableMap;
 import java.util.TreeMap;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -78,6 +79,10 @@ public final class FileScrubber {
         .forEach(
             segment -> checks.put(segments.getLocalPath(segment), () -> checkSegment(segment)));
     checks.put(directory.getFormatFile(), () -> store.changeFiles(this::checkFormatFile));
+    if (segments.archive().isObjectStore()) {
+      // This name sorts first, so the other checks use the renewed budget.
+      checks.put(directory.root().resolve(Archiver.BUCKET_FILE_NAME), this::renewRepairBudget);
+    }
     checks.put(directory.getSnapshotDirectory(), store::replaceCorruptSnapshots);
     NavigableMap<String, FailureLatch.FileTask> checksByName = new TreeMap<>();
     checks.forEach(
@@ -94,6 +99,14 @@ public final class FileScrubber {
           "{} segments are missing, starting with {}; run 'zinnia node scrub'",
           missing.size(),
           segments.findPath(missing.getFirst()));
+    }
+  }
+
+  /** A move renews the budget too, but none may be due before the repair is complete. */
+  private void renewRepairBudget() throws IOException {
+    if (blocks.isArchiveRepairBudgetExhausted()) {
+      new Archiver(directory, segments, sequences).requireUsableBucket();
+      blocks.renewArchiveRepairBudget();
     }
   }
 
@@ -183,12 +196,17 @@ public final class FileScrubber {
   }
 
   private boolean hasUnfetchedBlocks(int lostSegment, List<BlockId> ids) {
+    return streamUnfetchedBlocks(lostSegment, ids).findAny().isPresent();
+  }
+
+  /** Reads the blocks of an object lazily. A failed read requests the block's repair. */
+  private Stream<BlockId> streamUnfetchedBlocks(int lostSegment, List<BlockId> ids) {
     boolean isObject = segments.isInObjectStore(lostSegment);
     return ids.stream()
         .filter(
             id ->
                 blocks.isLocatedIn(id, lostSegment) && id.equals(store.getCommittedId(id.height())))
-        .anyMatch(id -> !isObject || store.getBlock(id) == null);
+        .filter(id -> !isObject || store.getBlock(id) == null);
   }
 
   private void checkSegment(int segment) throws IOException {
@@ -242,7 +260,9 @@ public final class FileScrubber {
    */
   private void replaceLostSegment(int segment, List<BlockId> ids) throws IOException {
     Path path = segments.findPath(segment);
-    if (hasUnfetchedBlocks(segment, ids)) {
+    // Reads every block, so that the budget completes the oldest segment, which moves wait for.
+    List<BlockId> unfetchedIds = streamUnfetchedBlocks(segment, ids).toList();
+    if (!unfetchedIds.isEmpty()) {
       throw new IOException(path + " is lost, and its blocks are not fetched yet");
     }
     boolean isLocal =

@@ -25,6 +25,7 @@ import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
+import org.junit.jupiter.params.provider.ValueSource;
 import org.zinnia.protocol.block.FullBlock;
 import org.zinnia.storage.archive.ArchiveLocation;
 
@@ -246,6 +247,19 @@ class ObjectScrubTest {
       assertThat(otherObjects.versionsByName).isEmpty();
 
       Files.writeString(data.resolve("BUCKET"), expectedLine + "\n");
+      assertThat(store.archiveSegments(1)).isPositive();
+    }
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"%s", "%s\r\n", "\uFEFF%s\r\n", " %s \n\n"})
+  void acceptsAManuallyWrittenBucketFile(String format) throws Exception {
+    archiveSegments(1);
+    objects.versionsByName.clear();
+    Files.writeString(data.resolve("BUCKET"), format.formatted("zinnia-archive 1 " + bucket));
+
+    try (var store = openStore()) {
+      scrubUntilRepaired(store);
       assertThat(store.archiveSegments(1)).isPositive();
     }
   }

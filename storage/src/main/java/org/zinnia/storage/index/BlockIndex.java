@@ -222,7 +222,11 @@ public final class BlockIndex implements Closeable {
         : readAndCacheBlock(id, location);
   }
 
-  /** Lets more blocks of an unavailable archive be fetched again, because space has been freed. */
+  public boolean isArchiveRepairBudgetExhausted() {
+    return damagedBlocks.isArchiveRepairBudgetExhausted();
+  }
+
+  /** Lets more archived blocks be fetched again. Call it only if the archive accepts files. */
   public void renewArchiveRepairBudget() {
     damagedBlocks.renewArchiveRepairBudget();
   }

@@ -19,8 +19,8 @@ final class DamagedBlocks {
   /** The position of a block that the index lacks. */
   static final long NO_POSITION = -1;
 
-  /** {@code position} is that of the unreadable record. */
-  record Damage(long position, StoreRead.Cause cause) {}
+  /** {@code position} and {@code length} are those of the unreadable record. */
+  record Damage(long position, int length, StoreRead.Cause cause) {}
 
   private final Map<BlockId, Damage> damages = new LinkedHashMap<>();
   private long archiveRepairBytes;
@@ -46,16 +46,23 @@ final class DamagedBlocks {
         cause != StoreRead.Cause.ARCHIVE_MISSING
             || archiveRepairBytes <= MAXIMUM_ARCHIVE_REPAIR_BYTES;
     if (isFetched) {
-      damages.put(id, new Damage(position, cause));
+      damages.put(id, new Damage(position, length, cause));
       isEmpty = false;
     }
     return isFetched;
   }
 
+  synchronized boolean isArchiveRepairBudgetExhausted() {
+    return archiveRepairBytes > MAXIMUM_ARCHIVE_REPAIR_BYTES;
+  }
+
+  /** The blocks that are not fetched yet count against the new budget. */
   synchronized void renewArchiveRepairBudget() {
-    if (isEmpty) {
-      archiveRepairBytes = 0;
-    }
+    archiveRepairBytes =
+        damages.values().stream()
+            .filter(damage -> damage.cause == StoreRead.Cause.ARCHIVE_MISSING)
+            .mapToLong(Damage::length)
+            .sum();
   }
 
   synchronized void removeBlock(BlockId id) {
