@@ -12,4 +12,4 @@
 
 **Test.** None in CI, which has no timed tests. On real processes the 9,000 paid UETRs now take 18 s.
 
-**Still open.** The 9,000 rejected UETRs still exhaust 88 MiB, also with batches of 512 rows.
+**Failed attempt.** Batches alone, also of 512 rows, still exhausted 88 MiB, because finished submissions stay in memory. Rows that need a tombstone therefore count another 8 KiB each. Without that heap they stay `PDNG`, and the command prints the size and writes its report.

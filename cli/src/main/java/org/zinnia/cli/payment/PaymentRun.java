@@ -121,7 +121,10 @@ public final class PaymentRun {
   /** A payment with the longest identifiers, its submission and its receipt. */
   private static final long PAYMENT_HEAP_BYTES = 4 << 10;
 
-  /** Bounds the receipts and cancels in memory that {@link #PAYMENT_HEAP_BYTES} omits. */
+  /** A tombstone and a duplicate's cancel, which the client keeps after they are final. */
+  private static final long TOMBSTONE_HEAP_BYTES = 8 << 10;
+
+  /** Bounds the lookups and cancels that are in flight at once. */
   private static final int DUPLICATE_BATCH_ROW_COUNT = 2048;
 
   private final List<Submission> submissions = new ArrayList<>();
@@ -191,7 +194,7 @@ public final class PaymentRun {
 
   /** Detects a heap that would run out before the results are written, while nothing is paid. */
   public static void checkHeapSize(int paymentCount) {
-    long requiredBytes = BASE_HEAP_BYTES + paymentCount * PAYMENT_HEAP_BYTES;
+    long requiredBytes = computeHeapBytes(paymentCount);
     long heapBytes = Runtime.getRuntime().maxMemory();
     if (heapBytes < requiredBytes) {
       throw new CommandException(
@@ -199,6 +202,10 @@ public final class PaymentRun {
           "%d transfers need a heap of %d MiB, and it has %d MiB, so this run sent no transfer; raise -Xmx in ZINNIA_JAVA_OPTS"
               .formatted(paymentCount, requiredBytes >> 20, heapBytes >> 20));
     }
+  }
+
+  private static long computeHeapBytes(int paymentCount) {
+    return BASE_HEAP_BYTES + paymentCount * PAYMENT_HEAP_BYTES;
   }
 
   public List<Submission> listSubmissions() {
@@ -345,7 +352,13 @@ public final class PaymentRun {
   private void cancelDuplicates(GatewayClient client, List<Row> rows, Reservations reservations)
       throws InterruptedException {
     UetrTombstones tombstones = new UetrTombstones(reservations);
-    boolean canReserve = true;
+    long requiredBytes = computeHeapBytes(results.size()) + rows.size() * TOMBSTONE_HEAP_BYTES;
+    boolean canReserve = Runtime.getRuntime().maxMemory() >= requiredBytes;
+    if (!canReserve) {
+      progress.accept(
+          "%d transfers with the UETR of a failed transfer were not sent: their rejection needs a heap of %d MiB; raise -Xmx in ZINNIA_JAVA_OPTS"
+              .formatted(rows.size(), Math.ceilDiv(requiredBytes, 1 << 20)));
+    }
     for (List<Row> batch : Lists.partition(rows, DUPLICATE_BATCH_ROW_COUNT)) {
       Set<UUID> uetrs = collectReferences(batch, PaymentResult.Cause.DUPLICATE_UETR);
       Set<UUID> reservedUetrs = canReserve ? tombstones.reserveUetrs(uetrs) : Set.of();
