@@ -8,6 +8,8 @@
 
 **Fix.** A cancelled row that follows another row with its UETR gets `AM05`.
 
-**Cost.** That also holds if an operator cancelled it. Alone in a message, the transaction still gets `DS02`.
+**Cost.** That also holds if an operator cancelled it.
+
+**Still open.** Alone in a message, the transaction gets `DS02`, because a cancel has no reason in the log. `repeatsTheReasonOfACancelledDuplicateInAnotherMessage` is an expected failure. The independent test also saw `DS02` after a kill during the cancel and a repeat on a standby.
 
 **Test.** `PaymentFileTest.repeatsTheReasonOfADuplicateThatHasReservedItsUetr`.

@@ -1497,6 +1497,20 @@ class PaymentFileTest {
   }
 
   @Test
+  @ExpectedFailure("DS02")
+  void repeatsTheReasonOfACancelledDuplicateInAnotherMessage() throws IOException {
+    submitReservation(
+        1, "bank0/gateway.key", computeTransactionKey("SECOND"), UUID.fromString(REFERENCE));
+    writeTransactionsWithOneUetr("FIRST", "SECOND");
+    consortium.runJson(1, SUBMIT_XML + CALLER);
+    writeTransactionsWithOneUetr("SECOND");
+
+    consortium.runJson(1, SUBMIT_XML + CALLER);
+
+    assertReasonCodes("AM05");
+  }
+
+  @Test
   void reportsTheCauseWhenAStoppedClientRefusesASubmission() throws IOException {
     try (ClientRuntime runtime = createRuntime()) {
       GatewayClient client = openClient(runtime, 1, "bank0/gateway.key", "journal");
