@@ -21,6 +21,8 @@ import java.util.function.BinaryOperator;
 import java.util.function.Consumer;
 import java.util.function.LongPredicate;
 import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 import org.zinnia.client.journal.ClientJournal;
 import org.zinnia.client.journal.JournalEntry;
 import org.zinnia.protocol.entry.EntryContent;
@@ -42,6 +44,8 @@ final class SubmissionRegistry {
 
   /** The same distance for a cancel, which a suspended bank can send beyond its refused orders. */
   private static final long CANCEL_ASSIGNMENT_WINDOW = (ASSIGNMENT_WINDOW + Outbox.GAP_BOUND) / 2;
+
+  private static final Logger LOGGER = LoggerFactory.getLogger(SubmissionRegistry.class);
 
   private final int gatewayId;
   private final @Nullable ClientJournal journal;
@@ -444,7 +448,12 @@ final class SubmissionRegistry {
         }
       }
       if (resolution instanceof KeyResolver.Refused refused) {
-        if (!submission.isHeld || !(refused.exception() instanceof AmbiguousTransferException)) {
+        boolean isAmbiguous = refused.exception() instanceof AmbiguousTransferException;
+        if (!submission.isRequested && !submission.isHeld) {
+          LOGGER.warn("a resumed submission was refused: {}", refused.exception().getMessage());
+          submission.isHeld = isAmbiguous && !submission.isCancelRequested;
+        }
+        if (!submission.isHeld || !isAmbiguous) {
           refusals.put(submission, refuseSubmission(submission, refused));
         } else if (!submission.needsRepeat) {
           // It stays open until a caller gets the refusal.
