@@ -327,7 +327,7 @@ final class JournalCheck {
   }
 
   private boolean hasOrders() {
-    return registry.listAllSubmissions().stream()
+    return registry.hasRequestedRepeat() || registry.listAllSubmissions().stream()
         .anyMatch(submission -> !submission.isHeld && !submission.isHistorical);
   }
 

@@ -228,6 +228,7 @@ final class SubmissionRegistry {
     }
     requireCapacity();
     Submission deferred = Submission.restoreEntry(retained);
+    deferred.isRequested = false;
     byKey.put(key, deferred);
     deferredRepeats.add(deferred);
     return deferred;
@@ -498,6 +499,11 @@ final class SubmissionRegistry {
             .filter(submission -> !submission.isHeld)
             .toList()
         : List.of();
+  }
+
+  /** Returns whether one of {@link #deferredRepeats} was submitted or cancelled in this process. */
+  synchronized boolean hasRequestedRepeat() {
+    return deferredRepeats.stream().anyMatch(submission -> submission.isRequested);
   }
 
   synchronized boolean hasUndecided() {

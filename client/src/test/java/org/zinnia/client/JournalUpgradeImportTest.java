@@ -522,6 +522,18 @@ class JournalUpgradeImportTest {
   }
 
   @Test
+  void answersARepeatedKeyWithoutAQuorum() throws IOException {
+    executeOperations(createTransfer(1));
+    convertJournal(1, 0, createJournalEntry("paid", 0, createTransfer(1), true));
+    cluster.shaper = (_, bank, _) -> bank < 2 ? 0 : LinkShaper.CUT;
+
+    try (var process = new SimulatedProcess(cluster)) {
+      assertThat(submitOrder(process, openClient(process, 0), "paid", createTransfer(1))).isZero();
+    }
+    assertThat(cluster.chain.listPayments()).containsExactly(createTransfer(1));
+  }
+
+  @Test
   void refusesAConflictingKeyWithoutAReferenceThatMayBePaid() throws IOException {
     executeOperations(createTransfer(2), createNilTransfer(1));
     convertJournal(1, 0, createJournalEntry("conflict", 0, createNilTransfer(1), true));
