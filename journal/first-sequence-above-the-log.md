@@ -4,6 +4,7 @@
 
 **How it showed.** A standby opened with `setFirstSequence(100)` on an unused gateway. The active host then paid a transfer without a reference and finally cancelled a key, both below number 100.
 The standby repeated both: it paid the cancelled key, and the transfer a second time. A converted journal of 0.2.0 with that gap did the same.
+In a later independent test, a standby whose gap and unsent orders together exceeded the retention paid an order with a reference twice.
 
 | Cause | Fix |
 |---|---|

@@ -89,6 +89,25 @@ class JournalFailoverTest {
   }
 
   @Test
+  void paysOnceIfASequenceGapAndItsBacklogExceedTheRetention() {
+    try (var process = new SimulatedProcess(cluster)) {
+      var retention = new Retention(Duration.ofDays(1), 10);
+      var client =
+          process.openClient(
+              builder ->
+                  builder.setJournalDirectory(standby).setFirstSequence(5).setRetention(retention));
+      submitOrder(active, "order", ORDER);
+
+      var submission = client.submit("order", ORDER);
+      for (int amount = 2; amount < 8; amount++) {
+        client.submit("backlog-" + amount, createTransfer(amount));
+      }
+      process.awaitFinal(submission);
+    }
+    assertOrderIsPaidOnce();
+  }
+
+  @Test
   void paysOnceBelowTheStandbysFirstSequenceWithoutANewClaim() {
     try (var process = new SimulatedProcess(cluster)) {
       var activeClient = process.openClient(active);

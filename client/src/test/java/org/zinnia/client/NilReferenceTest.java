@@ -61,13 +61,16 @@ class NilReferenceTest {
   @Test
   void keepsAResumedAmbiguousKeyOpenUntilItIsRepeated() {
     cluster.writeJournal(directory, createJournalEntry("pending", 0, PENDING, false));
-    var referenced = createTransfer(2, GatewayClient.deriveReference(MockChain.GATEWAY_ID, "pending"));
+    var referenced =
+        createTransfer(2, GatewayClient.deriveReference(MockChain.GATEWAY_ID, "pending"));
 
     for (boolean isRepeated : new boolean[] {false, true}) {
       try (var process = new SimulatedProcess(cluster)) {
         var client = process.openClient(directory);
         process.runFor(10_000);
-        assertThat(client.listOpenSubmissions()).map(Submission::getIdempotencyKey).containsExactly("pending");
+        assertThat(client.listOpenSubmissions())
+            .map(Submission::getIdempotencyKey)
+            .containsExactly("pending");
         if (isRepeated) {
           assertThatThrownBy(() -> process.awaitFinal(client.submit("pending", PENDING)))
               .hasCauseInstanceOf(AmbiguousTransferException.class);
