@@ -94,6 +94,42 @@ class JournalCommandsTest {
     assertBalance(1000 - 8);
   }
 
+  /** The corrupt file aborts the first run after its client has finished the paid transfer. */
+  @Test
+  void reportsAPaidTransferAfterAnAbortedCancel() throws IOException {
+    writePendingTransfer(directory, "bank0/gateway.key", "a", 8);
+    banks.runJson(0, SUBMIT_ONE + "a --journal @standby");
+    Path keyFile =
+        Files.writeString(directory.resolve("bank0/gateway.key.journal/return-keys"), "corrupt");
+    banks.assertError(3, "transfer cancel --all" + CALLER, "remove that line");
+    Files.delete(keyFile);
+
+    assertThat(banks.runJson(1, "transfer cancel --all" + CALLER).findValuesAsString("outcome"))
+        .containsExactly("APPLIED");
+    assertThat(banks.runJson(0, "transfer cancel --all" + CALLER).get("transfers")).isEmpty();
+  }
+
+  @Test
+  void reportsTheStandbysPaymentsInPendingAndInTheNextCancel() throws IOException {
+    writePendingTransfer(directory, "bank0/gateway.key", "changed", 1);
+    writePendingTransfer(directory, "bank0/gateway.key", "equal", 8);
+    banks.runJson(0, SUBMIT_ONE + "equal --journal @standby");
+    banks.runJson(0, SUBMIT_ONE + "changed --journal @standby");
+
+    var errorOutput = new StringBuilder();
+    TestConsortium.waitUntil(
+        () -> {
+          CommandRun run = CommandRun.execute(directory, "transfer pending" + CALLER);
+          errorOutput.append(run.errorOutput());
+          return run.output().contains("No transfer is pending");
+        });
+
+    JsonNode result = banks.runJson(1, "transfer cancel --all" + CALLER);
+    assertThat(result.findValuesAsString("outcome")).containsExactly("UNKNOWN", "APPLIED");
+    assertThat(result.at("/transfers/0/error").asString()).contains("different operation");
+    assertThat(errorOutput).contains("different operation");
+  }
+
   @Test
   void reportsNoCancelOfAnotherOrderThatHasTheSameSequence() throws IOException {
     payOnStandbyAfterALateOrder();

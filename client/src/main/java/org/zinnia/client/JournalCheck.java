@@ -327,8 +327,9 @@ final class JournalCheck {
   }
 
   private boolean hasOrders() {
-    return registry.hasRequestedRepeat() || registry.listAllSubmissions().stream()
-        .anyMatch(submission -> !submission.isHeld && !submission.isHistorical);
+    return registry.hasRequestedRepeat()
+        || registry.listAllSubmissions().stream()
+            .anyMatch(submission -> !submission.isHeld && !submission.isHistorical);
   }
 
   private void markIncomplete() {

@@ -181,6 +181,11 @@ public final class Submission {
     return finalResult.isDone();
   }
 
+  /** Returns whether it only looks up the receipt of an earlier entry. */
+  public boolean isHistorical() {
+    return isHistorical;
+  }
+
   /** Returns whether repeating it sends a cancel, or nothing, in place of its operation. */
   public boolean isCancelRequested() {
     return isCancelRequested;

@@ -6,8 +6,14 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Objects;
+import java.util.Set;
+import java.util.stream.Collectors;
+import org.jspecify.annotations.Nullable;
 import org.zinnia.cli.base.CommandException;
 import org.zinnia.cli.base.ExitCodes;
+import org.zinnia.client.Submission;
+import org.zinnia.client.SubmissionResult;
 import org.zinnia.protocol.codec.InvalidDataException;
 import org.zinnia.protocol.document.Documents;
 import org.zinnia.protocol.file.DurableFiles;
@@ -15,8 +21,49 @@ import tools.jackson.databind.JsonNode;
 import tools.jackson.databind.node.JsonNodeFactory;
 import tools.jackson.databind.node.ObjectNode;
 
-/** One transfer in the output of {@code transfer cancel}, as JSON and as a line of text. */
-record CancelRow(JsonNode json, String line, int exitCode) {
+/**
+ * One transfer in the output of {@code transfer cancel}, as JSON and as a line of text.
+ *
+ * @param isProvisional whether it was stored without a result, which the next run must look up
+ */
+record CancelRow(JsonNode json, String line, int exitCode, boolean isProvisional) {
+  /** The file of {@link #writeUncancelledRows} in the journal's directory. */
+  static final String FILE_NAME = "uncancelled-transfers";
+
+  CancelRow(JsonNode json, String line, int exitCode) {
+    this(json, line, exitCode, /* isProvisional= */ false);
+  }
+
+  /** Returns the row to report if the journal has no result for {@code submission} later. */
+  static CancelRow createProvisionalRow(int gatewayId, Submission submission)
+      throws InterruptedException {
+    var fields =
+        new ResultCommand.EntryFields(
+            gatewayId, submission.getSequence(), submission.getIdempotencyKey(), null, null);
+    String error =
+        Objects.requireNonNullElse(
+            TransferCancelCommand.findRefusal(submission),
+            "May be paid: an earlier command ended before it reported this transfer: "
+                + TransferPendingCommand.formatLine(submission, SubmissionResult.UNKNOWN));
+    ObjectNode json = ResultCommand.formatResult(fields, SubmissionResult.UNKNOWN);
+    return new CancelRow(
+        json.put("error", error), error, ExitCodes.INVALID, /* isProvisional= */ true);
+  }
+
+  /** Returns those of {@code oldRows} whose orders {@code newRows} lacks, then {@code newRows}. */
+  static List<CancelRow> mergeRows(List<CancelRow> oldRows, List<CancelRow> newRows) {
+    Set<String> newOrders =
+        newRows.stream().map(CancelRow::getOrderIdentity).collect(Collectors.toSet());
+    List<CancelRow> rows = new ArrayList<>(oldRows);
+    rows.removeIf(row -> newOrders.contains(row.getOrderIdentity()));
+    rows.addAll(newRows);
+    return rows;
+  }
+
+  @Nullable String getIdempotencyKey() {
+    return json.hasNonNull("idempotency_key") ? json.get("idempotency_key").asString() : null;
+  }
+
   /** Returns a value that is equal for all rows of one order. */
   String getOrderIdentity() {
     return json.hasNonNull("idempotency_key")
@@ -36,7 +83,12 @@ record CancelRow(JsonNode json, String line, int exitCode) {
         InvalidDataException.require(
             row.path("json").isObject() && row.path("line").isString(),
             "a row lacks the field json or line");
-        rows.add(new CancelRow(row.get("json"), row.get("line").asString(), ExitCodes.INVALID));
+        rows.add(
+            new CancelRow(
+                row.get("json"),
+                row.get("line").asString(),
+                ExitCodes.INVALID,
+                row.path("provisional").asBoolean(false)));
       }
     } catch (InvalidDataException exception) {
       throw new CommandException(
@@ -59,7 +111,11 @@ record CancelRow(JsonNode json, String line, int exitCode) {
         file,
         writer -> {
           for (CancelRow row : uncancelledRows) {
-            ObjectNode record = JsonNodeFactory.instance.objectNode().put("line", row.line);
+            ObjectNode record =
+                JsonNodeFactory.instance
+                    .objectNode()
+                    .put("line", row.line)
+                    .put("provisional", row.isProvisional);
             writer.write(record.set("json", row.json) + "\n");
           }
         });

@@ -116,25 +116,78 @@ final class TransferCancelCommand extends SubmissionCommand {
   private int cancelAllTransfers(GatewayClient client, UndecidedReturns undecidedReturns)
       throws IOException, InterruptedException {
     // A paid or refused transfer is no longer pending when exit code 3 makes the user repeat this.
-    Path rowFile = journal.getDirectory(caller).resolve("uncancelled-transfers");
-    List<CancelRow> rows = new ArrayList<>(CancelRow.readUncancelledRows(rowFile));
-    List<Submission> submissions = new ArrayList<>();
-    for (Submission submission : Reservations.selectOrders(client.listSubmissionsHeldAtOpen())) {
-      submissions.add(cancelSubmission(client, submission));
+    Path rowFile = journal.getDirectory(caller).resolve(CancelRow.FILE_NAME);
+    List<CancelRow> storedRows = CancelRow.readUncancelledRows(rowFile);
+    List<Submission> orders = Reservations.selectOrders(client.listSubmissionsHeldAtOpen());
+    List<CancelRow> provisionalRows = new ArrayList<>();
+    for (Submission order : orders) {
+      provisionalRows.add(CancelRow.createProvisionalRow(caller.getGatewayId(), order));
     }
+    // The journal finishes transfers during the wait, and the process can be terminated in it.
+    CancelRow.writeUncancelledRows(rowFile, CancelRow.mergeRows(storedRows, provisionalRows));
+    List<Submission> submissions = new ArrayList<>();
+    orders.forEach(order -> submissions.add(cancelSubmission(client, order)));
     submissions.addAll(undecidedReturns.cancelReturns());
     List<CancelRow> currentRows = awaitResults(client, submissions);
-    Set<String> currentOrders =
-        currentRows.stream().map(CancelRow::getOrderIdentity).collect(Collectors.toSet());
-    rows.removeIf(row -> currentOrders.contains(row.getOrderIdentity()));
-    rows.addAll(currentRows);
-    CancelRow.writeUncancelledRows(rowFile, rows);
+    List<CancelRow> rows =
+        resolveProvisionalRows(client, CancelRow.mergeRows(storedRows, currentRows));
+    Set<String> undecidedOrders =
+        rows.stream()
+            .filter(row -> row.exitCode() == ExitCodes.UNAVAILABLE)
+            .map(CancelRow::getOrderIdentity)
+            .collect(Collectors.toSet());
+    // Only a key can be looked up, and the transfer can finish before the client has closed.
+    List<CancelRow> undecidedRows =
+        CancelRow.mergeRows(storedRows, provisionalRows).stream()
+            .filter(
+                row ->
+                    row.getIdempotencyKey() != null
+                        && undecidedOrders.contains(row.getOrderIdentity()))
+            .toList();
+    CancelRow.writeUncancelledRows(rowFile, CancelRow.mergeRows(rows, undecidedRows));
     int exitCode = reportRows(client, rows);
     if (exitCode != ExitCodes.UNAVAILABLE) {
       undecidedReturns.removeDecidedKeys(undecidedReturns.readKeys());
       Files.deleteIfExists(rowFile);
     }
     return exitCode;
+  }
+
+  /**
+   * Replaces each provisional row whose key the journal retains with its result. Omits the
+   * cancelled ones, and the returns that {@link UndecidedReturns} reports.
+   */
+  private List<CancelRow> resolveProvisionalRows(GatewayClient client, List<CancelRow> rows)
+      throws InterruptedException {
+    List<CancelRow> resolvedRows = new ArrayList<>();
+    List<Submission> lookups = new ArrayList<>();
+    for (CancelRow row : rows) {
+      String key = row.getIdempotencyKey();
+      Submission lookup =
+          row.isProvisional() && key != null ? findRetainedSubmission(client, key) : null;
+      if (lookup == null) {
+        resolvedRows.add(row);
+      } else {
+        lookups.add(lookup);
+      }
+    }
+    awaitSubmissions(client, lookups);
+    lookups.removeIf(
+        lookup ->
+            lookup.isFinalResultDone() && Reservations.isReturnHeldByOtherKey(client, lookup));
+    createRows(client, lookups).stream()
+        .filter(row -> row.exitCode() != ExitCodes.SUCCESS)
+        .forEach(resolvedRows::add);
+    return resolvedRows;
+  }
+
+  /** Returns null if the journal lacks or refuses {@code key}. */
+  private static @Nullable Submission findRetainedSubmission(GatewayClient client, String key) {
+    try {
+      return client.findSubmission(key);
+    } catch (IllegalArgumentException exception) {
+      return null;
+    }
   }
 
   private Submission cancelKey(GatewayClient client, String idempotencyKey) {
@@ -165,7 +218,7 @@ final class TransferCancelCommand extends SubmissionCommand {
    * Returns a message if another journal has, or may have, paid the reference of {@code
    * submission}.
    */
-  private @Nullable String findRefusal(Submission submission) throws InterruptedException {
+  static @Nullable String findRefusal(Submission submission) throws InterruptedException {
     try {
       submission.awaitFinal(Duration.ZERO);
       return null;
@@ -195,6 +248,11 @@ final class TransferCancelCommand extends SubmissionCommand {
         submissions.stream()
             .filter(submission -> !Reservations.isReturnHeldByOtherKey(client, submission))
             .toList());
+    return createRows(client, submissions);
+  }
+
+  private List<CancelRow> createRows(GatewayClient client, List<Submission> submissions)
+      throws InterruptedException {
     List<CancelRow> rows = new ArrayList<>();
     for (Submission submission : submissions) {
       SubmissionResult result = submission.getCurrentResult();

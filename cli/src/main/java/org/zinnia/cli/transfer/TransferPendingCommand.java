@@ -1,10 +1,12 @@
 package org.zinnia.cli.transfer;
 
 import java.io.IOException;
+import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
+import java.util.concurrent.Future;
 import org.zinnia.cli.base.BaseCommand;
 import org.zinnia.cli.base.ExitCodes;
 import org.zinnia.cli.option.CallerOptions;
@@ -58,6 +60,7 @@ final class TransferPendingCommand extends BaseCommand {
   public Integer call() throws IOException, InterruptedException {
     try (ClientRuntime runtime = caller.createRuntime();
         GatewayClient client = journal.openClient(runtime, caller)) {
+      storeForeignResults(client);
       awaitSavedTransfers(client);
       ObjectNode json = createObject();
       ArrayNode transfers = json.putArray("transfers");
@@ -73,22 +76,54 @@ final class TransferPendingCommand extends BaseCommand {
             .set("operation", RecordMapper.toJson(submission.getContent().operation()));
         lines.add(formatLine(submission, result));
       }
-      for (Submission submission : Reservations.selectOrders(client.listSubmissionsHeldAtOpen())) {
-        if (submission.getFinal().isDone()) {
-          printProgress(
-              "Finished since the last command: "
-                  + formatLine(submission, submission.getCurrentResult()));
-        }
-      }
+      reportFinishedTransfers(client);
       printResult(json, lines.isEmpty() ? List.of("No transfer is pending.") : lines);
     }
     return ExitCodes.SUCCESS;
   }
 
+  private void reportFinishedTransfers(GatewayClient client)
+      throws IOException, InterruptedException {
+    for (Submission submission : Reservations.selectOrders(client.listSubmissionsHeldAtOpen())) {
+      if (submission.getFinal().isDone()) {
+        printProgress(
+            "Finished since the last command: "
+                + formatLine(submission, submission.getCurrentResult())
+                + (isRefused(submission)
+                    ? ": " + submission.getFinal().exceptionNow().getMessage()
+                    : ""));
+      }
+    }
+    storeForeignResults(client);
+  }
+
+  /** Stores the transfers that another journal's entries have finished, for 'cancel --all'. */
+  private void storeForeignResults(GatewayClient client) throws IOException, InterruptedException {
+    List<CancelRow> rows = new ArrayList<>();
+    for (Submission submission : Reservations.selectOrders(client.listSubmissionsHeldAtOpen())) {
+      if (submission.getIdempotencyKey() != null
+          && (submission.isHistorical() || isRefused(submission))) {
+        rows.add(CancelRow.createProvisionalRow(caller.getGatewayId(), submission));
+      }
+    }
+    if (!rows.isEmpty()) {
+      Path rowFile = journal.getDirectory(caller).resolve(CancelRow.FILE_NAME);
+      CancelRow.writeUncancelledRows(
+          rowFile, CancelRow.mergeRows(CancelRow.readUncancelledRows(rowFile), rows));
+    }
+  }
+
+  private static boolean isRefused(Submission submission) {
+    Future<SubmissionResult> result = submission.getFinal();
+    return result.state() == Future.State.FAILED
+        && result.exceptionNow() instanceof IllegalArgumentException;
+  }
+
   private static void awaitSavedTransfers(GatewayClient client) throws InterruptedException {
     long deadlineNanos = System.nanoTime() + FINALITY_TIMEOUT.toNanos();
     for (Submission submission : client.listOpenSubmissions()) {
-      if (submission.getSaved().isDone() && !submission.getFinal().isDone()) {
+      if ((submission.getSaved().isDone() || submission.isHistorical())
+          && !submission.getFinal().isDone()) {
         submission.awaitFinal(Duration.ofNanos(deadlineNanos - System.nanoTime()));
       }
     }
