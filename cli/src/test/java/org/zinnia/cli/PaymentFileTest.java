@@ -362,6 +362,35 @@ class PaymentFileTest {
   }
 
   @Test
+  void findsAPaidUetrThatBecomesFinalWithTheReservation() throws IOException {
+    String secondCaller = addSecondGateway();
+    payUetrWithoutFinality();
+    CompletableFuture<CommandRun> run =
+        CompletableFuture.supplyAsync(
+            () -> CommandRun.execute(directory, SUBMIT_XML + secondCaller));
+    TestConsortium.waitUntil(() -> run.isDone() || isFirstEntrySaved(secondCaller));
+
+    consortium.startNode("bank3");
+    run.join();
+
+    assertReasonCodes("AM05");
+    assertBalance(900);
+  }
+
+  @Test
+  @ExpectedFailure("balance after a repeated UETR")
+  void findsAPaidUetrWithoutFinality() throws IOException {
+    String secondCaller = addSecondGateway();
+    payUetrWithoutFinality();
+
+    CommandRun.execute(directory, SUBMIT_XML + " --wait saved" + secondCaller);
+
+    assertThat(consortium.runJson(0, "account get 0:0" + CALLER).get("balance").asLong())
+        .as("balance after a repeated UETR")
+        .isEqualTo(900);
+  }
+
+  @Test
   void findsAPaidUetrIfNoReplicaNamesTheFirstBlockOfTheSearch() throws IOException {
     String secondCaller = addSecondGateway();
     writeReturn("FIRST");
@@ -447,14 +476,7 @@ class PaymentFileTest {
             () ->
                 CommandRun.execute(directory, SUBMIT_XML + " --wait saved --json" + secondCaller));
     // The command waits for finality if the second gateway's first entry is rejected.
-    TestConsortium.waitUntil(
-        () ->
-            run.isDone()
-                || CommandRun.execute(directory, "transfer get 0 --timeout 1 --json" + secondCaller)
-                    .parseOutput()
-                    .path("finality")
-                    .asString("")
-                    .equals("SAVED"));
+    TestConsortium.waitUntil(() -> run.isDone() || isFirstEntrySaved(secondCaller));
     consortium.startNode("bank3");
     JsonNode second = run.join().parseOutput();
 
@@ -1657,6 +1679,24 @@ class PaymentFileTest {
           .join();
     }
     return newKey;
+  }
+
+  private boolean isFirstEntrySaved(String caller) {
+    return CommandRun.execute(directory, "transfer get 0 --timeout 1 --json" + caller)
+        .parseOutput()
+        .path("finality")
+        .asString("")
+        .equals("SAVED");
+  }
+
+  /** The replicas are in the same state if a crash has lost the payment's final certificate. */
+  private void payUetrWithoutFinality() throws IOException {
+    consortium.stopNode("bank3");
+    try (ClientRuntime runtime = createRuntime();
+        GatewayClient client = openClient(runtime, 1, "bank0/gateway.key", "standby")) {
+      client.submit("library", createUetrTransfer(100)).getSaved().join();
+    }
+    writeTransactionsWithOneUetr("FIRST");
   }
 
   private void assertBalance(long expectedBalance) {

@@ -82,10 +82,13 @@ public final class QueryClient {
   public record ReceiptStatus(@Nullable Receipt inHistory, @Nullable ReversalProof reversal) {}
 
   /**
+   * @param upperBound the committed height. A crash can lose the certificate of a final receipt, so
+   *     any block up to it can have been final.
    * @param isCurrent whether it is at least the claim of an active replica that is not stale
    * @param supporterCount how many replicas that are not syncing claim no more
    */
-  private record FinalHeight(long height, boolean isCurrent, long supporterCount) {}
+  private record FinalHeight(
+      long height, long upperBound, boolean isCurrent, long supporterCount) {}
 
   private final ClientRuntime runtime;
   private final @Nullable Credentials credentials;
@@ -93,7 +96,7 @@ public final class QueryClient {
   private final QueryRouter router;
   private final @Nullable Integer onlyBank;
 
-  /** The final height at the last {@link #awaitCheckpoint}. A checkpoint below it is stale. */
+  /** The committed height at the last {@link #awaitCheckpoint}. A checkpoint below it is stale. */
   private final AtomicLong requiredHeight = new AtomicLong();
 
   /** How many calls of {@link #awaitCheckpoint} have yet to learn a current final height. */
@@ -143,7 +146,7 @@ public final class QueryClient {
     Wire.GetStatusResponse first = getStatus();
     long firstClaim = first.getFinalHeight();
     if (onlyBank != null) {
-      return new FinalHeight(firstClaim, true, 1);
+      return new FinalHeight(firstClaim, firstClaim, true, 1);
     }
     List<Wire.GetStatusResponse> statuses = collectStatuses();
     List<Long> claims =
@@ -167,6 +170,7 @@ public final class QueryClient {
     long height = finalHeight;
     return new FinalHeight(
         height,
+        findUpperBound(statuses, height),
         Stream.concat(Stream.of(first), statuses.stream())
             .anyMatch(status -> status.getFinalHeight() <= height && isActive(status.getView())),
         statuses.stream()
@@ -177,7 +181,7 @@ public final class QueryClient {
   }
 
   /**
-   * Waits until a checkpoint covers the blocks that are final now. That can take 5 s, and longer
+   * Waits until a checkpoint covers the blocks that can be final now. That can take 5 s, and longer
    * under a faulty leader. It stops waiting after 10 s, and at once if checkpoints cannot be
    * expected. From then on, this client's proven balances include those blocks or are marked stale.
    */
@@ -188,7 +192,7 @@ public final class QueryClient {
     }
     long deadlineMillis = runtime.getNowMillis() + CHECKPOINT_TIMEOUT_MILLIS;
     // A replica without a checkpoint reports checkpoint height 0.
-    long height = Math.max(finalHeight.height, 1);
+    long height = Math.max(finalHeight.upperBound, 1);
     while (isCheckpointPending(height) && runtime.getNowMillis() < deadlineMillis) {
       Uninterruptibles.sleepUninterruptibly(CHECKPOINT_POLL_INTERVAL);
     }
@@ -671,10 +675,27 @@ public final class QueryClient {
         && view.getEpoch() >= router.getEpoch();
   }
 
+  /** The claim of at most f replicas can be false, so it requires only one more final block. */
+  private long findUpperBound(List<Wire.GetStatusResponse> statuses, long finalHeight) {
+    List<Long> heights =
+        statuses.stream()
+            .map(Wire.GetStatusResponse::getView)
+            .filter(this::isActive)
+            .map(Wire.ReplicaView::getHeight)
+            .sorted(Comparator.reverseOrder())
+            .toList();
+    if (heights.size() > getFaultBound()) {
+      return Math.max(finalHeight, heights.get(getFaultBound()));
+    }
+    return heights.stream().anyMatch(height -> height > finalHeight)
+        ? finalHeight + 1
+        : finalHeight;
+  }
+
   private FinalHeight updateRequiredHeight() {
     long waitCount = unresolvedWaitCount.get();
     FinalHeight finalHeight = fetchFinalHeight();
-    requiredHeight.accumulateAndGet(finalHeight.height, Math::max);
+    requiredHeight.accumulateAndGet(finalHeight.upperBound, Math::max);
     if (finalHeight.isCurrent) {
       unresolvedWaitCount.compareAndSet(waitCount, 0);
     }

@@ -39,4 +39,16 @@ class UnknownFinalHeightTest {
 
     assertThat(queries.listGateways().getView().getStale()).isEqualTo(isStale);
   }
+
+  /** The crash can have lost the final certificate of the committed block. */
+  @Test
+  void requiresTheCommittedBlocksThatAreNotKnownToBeFinal() {
+    cluster.chain.executeEntry(cluster.chain.signEntry(0, MockChain.createTransfer(1)));
+    cluster.replicas.forEach(replica -> replica.state = Wire.ReplicaState.REPLICA_STATE_ACTIVE);
+
+    queries.awaitCheckpoint();
+    cluster.replicas.forEach(replica -> replica.lagBlockCount = 1);
+
+    assertThat(queries.listGateways().getView().getStale()).isTrue();
+  }
 }

@@ -38,7 +38,10 @@ import org.zinnia.protocol.receipt.Receipt;
 
 /** Submits the payments of one file and collects their results. */
 public final class PaymentRun {
-  /** Covers the payments that the journal cannot know, such as those of another gateway. */
+  /**
+   * Covers the payments that the journal cannot know, such as those of another gateway. A later
+   * call may omit the blocks that an earlier one has searched.
+   */
   public interface LogSearch {
     Map<UUID, PaymentResult.Cause> findRefusedUetrs(Set<UUID> uetrs) throws InterruptedException;
   }
@@ -157,6 +160,12 @@ public final class PaymentRun {
     }
     checkUetrs(client, unpaidRows, logSearch, lookupTimeout);
     reserveUetrs(client, rows, unpaidRows, reservations);
+    // Only a final reservation shows that every earlier block is final, and so can be searched.
+    checkUetrs(
+        client,
+        unpaidRows.stream().filter(row -> row.refusal == null && !row.isCancelRequested()).toList(),
+        logSearch,
+        lookupTimeout);
     restoreDuplicateRefusals(client, unpaidRows, lookupTimeout);
     Set<EntryContent> previousContents = new HashSet<>();
     for (Row row : rows) {

@@ -7,6 +7,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.UUID;
+import java.util.concurrent.atomic.AtomicLong;
 import org.jspecify.annotations.Nullable;
 import org.zinnia.cli.base.CommandException;
 import org.zinnia.cli.base.ExitCodes;
@@ -249,6 +250,7 @@ final class TransferSubmitCommand extends SubmissionCommand {
                       caller.withAllReplicas().createQueryClient(runtime),
                       caller.withAllReplicas(),
                       message.creationTime(),
+                      new AtomicLong(-1),
                       this::printProgress),
               createReservations(client),
               getLookupTimeout(),

@@ -5,9 +5,11 @@ import com.google.common.collect.Maps;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.UUID;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Consumer;
 import org.zinnia.cli.base.CommandException;
 import org.zinnia.cli.option.CallerOptions;
@@ -27,12 +29,15 @@ import org.zinnia.protocol.receipt.Receipt;
  * Finds the UETRs of a message that any gateway of the bank has paid. Not every payment has a
  * reservation, and the log has no index of references, so the search covers only the blocks since
  * the message's {@code creationTime}.
+ *
+ * @param searchedHeight the final height of the last complete search, or -1
  */
 record UetrSearch(
     ClientRuntime runtime,
     QueryClient client,
     CallerOptions caller,
     Instant creationTime,
+    AtomicLong searchedHeight,
     Consumer<String> printProgress)
     implements PaymentRun.LogSearch {
   /** Covers the difference between the clock of the message's author and block time. */
@@ -64,18 +69,26 @@ record UetrSearch(
   /** {@code visitor} can see a transfer twice. */
   private void visitTransfers(Consumer<Receipt> visitor) throws InterruptedException {
     long finalHeight = client.findFinalHeight();
-    Instant start = Comparators.min(creationTime, Instant.now()).minus(CLOCK_TOLERANCE);
-    BlockHeader first = client.findFinalHeader(start);
-    TimeOverlap overlap = TimeOverlap.create(runtime, client, start.toEpochMilli(), Long.MAX_VALUE);
-    // The answer that there is no such block has no proof, so proven headers decide then.
-    for (HeightRange heights :
-        first == null
-            ? overlap.listEpochRanges(finalHeight)
-            : overlap.listCoveringRanges(
-                new HeightRange(first.height() - 1, finalHeight), finalHeight)) {
+    for (HeightRange heights : listUnsearchedRanges(finalHeight)) {
       new ComparedScan(client, heights.startHeight(), heights.endHeight(), printProgress)
           .visitTransfers(
               caller.listReplicas(runtime), caller.countRequiredReplicas(runtime), () -> visitor);
     }
+    searchedHeight.set(finalHeight);
+  }
+
+  private List<HeightRange> listUnsearchedRanges(long finalHeight) {
+    if (searchedHeight.get() >= 0) {
+      return finalHeight > searchedHeight.get()
+          ? List.of(new HeightRange(searchedHeight.get(), finalHeight))
+          : List.of();
+    }
+    Instant start = Comparators.min(creationTime, Instant.now()).minus(CLOCK_TOLERANCE);
+    BlockHeader first = client.findFinalHeader(start);
+    TimeOverlap overlap = TimeOverlap.create(runtime, client, start.toEpochMilli(), Long.MAX_VALUE);
+    // The answer that there is no such block has no proof, so proven headers decide then.
+    return first == null
+        ? overlap.listEpochRanges(finalHeight)
+        : overlap.listCoveringRanges(new HeightRange(first.height() - 1, finalHeight), finalHeight);
   }
 }
