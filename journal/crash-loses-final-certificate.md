@@ -15,5 +15,6 @@ Syncing the certificate would not suffice, since its only holder can be the repl
 **Cost.** While finality is stalled, every proven read after `awaitCheckpoint` is marked stale. A message with UETRs opens `f + 1` more feeds for a few blocks.
 
 **Still open.** With `--wait saved` the reservation need not be final, so the search misses that payment (`PaymentFileTest.findsAPaidUetrWithoutFinality`, an expected failure). It would have to read saved blocks too. `transfer find` exits with 3 for it, and names "pending" among the causes.
+The search also misses a payment without a reservation from before its start (`findsAPaidUetrBeforeTheCreationTime`). Covering that needs an index of references, or a scan of the whole log for each message.
 
 **Tests.** `UnknownFinalHeightTest.requiresTheCommittedBlocksThatAreNotKnownToBeFinal` and `PaymentFileTest.findsAPaidUetrThatBecomesFinalWithTheReservation`.

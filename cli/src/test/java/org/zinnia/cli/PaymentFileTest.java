@@ -391,6 +391,23 @@ class PaymentFileTest {
   }
 
   @Test
+  @ExpectedFailure("payments of a repeated UETR")
+  void findsAPaidUetrBeforeTheCreationTime() throws IOException {
+    String secondCaller = addSecondGateway();
+    prepareEpochChange();
+    lowerBlockTime(Instant.now().minus(Duration.ofHours(1)));
+    assertThat(submitLibraryTransfer("library", 100)).isEqualTo(SubmissionResult.Kind.APPLIED);
+    FallenBlockTimeTest.advanceClocks(consortium, Instant.now());
+    writeTransactionsWithOneUetr("FIRST");
+    setCreationTime(Instant.now());
+
+    JsonNode summary =
+        CommandRun.execute(directory, SUBMIT_XML + " --json" + secondCaller).parseOutput();
+
+    assertThat(summary.get("applied_count").asInt()).as("payments of a repeated UETR").isZero();
+  }
+
+  @Test
   void findsAPaidUetrIfNoReplicaNamesTheFirstBlockOfTheSearch() throws IOException {
     String secondCaller = addSecondGateway();
     writeReturn("FIRST");
