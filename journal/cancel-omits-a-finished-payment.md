@@ -13,6 +13,6 @@ The next `cancel --all` looks up the key of each provisional row. If the journal
 
 **Cost.** One more file write and sync in `cancel --all`. After a terminated run, a cancelled transfer without a key can be reported as possibly paid.
 
-**Not covered.** The rows are stored when the client has opened, which can already finish an order. A termination between the two loses that report. A repeat of the key still has its result.
+**Not covered.** The rows are stored when the client has opened, which can already finish an order. A termination between the two loses that report. A `submit` of another key also finishes the order, and stores no row. In both cases the next `cancel --all` exits with 0, and a repeat of the key still has its result. The expected failures are `reportsAPaidTransferAfterACancelThatStoredNoRow` and `reportsAPaidTransferAfterASubmitOfAnotherKey`.
 
 **Tests.** In `JournalCommandsTest`: `reportsTheStandbysPaymentsInPendingAndInTheNextCancel` and `reportsAPaidTransferAfterAnAbortedCancel`.

@@ -12,4 +12,6 @@
 
 **Cost.** The key stays pending, and each `cancel --all` exits with 1, until every imported payment without a reference has answered a key or left the retention. In the second case a repeat sends the cancel, although the expired payment can be this order (`refusesACancelAfterTheImportedTransferHasExpired`, an expected failure). Keeping the refusal would leave the key pending for good; that was not built. After a restart the key accepts only its stored values.
 
+**Not covered.** A key that equals a payment without a reference, which an upgraded journal had skipped, leaves the journal with its cancel request. The error advises a new reference, and a repeat with one pays. An independent test found this on real processes. `RefusedResumedKeyTest.retainsACancelRequestIfASkippedPaymentIsEqual` is the expected failure.
+
 **Tests.** In `NilReferenceTest`: `keepsTheCancelRequestOfAnAmbiguousKey`, `refusesACancelInEveryProcessUntilTheImportedTransferHasAKey` and `finishesARefusedCancelThatIsRepeatedWithOtherValues`. `JournalUpgradeImportTest.keepsARefusedCancelOnlyIfAFirstSequenceCanEndTheRefusal` covers a payment that an old journal skipped.

@@ -10,6 +10,6 @@
 
 **Cost.** The key's futures fail only after that repeat or cancel. Until then it refuses other values, also the derived reference.
 
-**Not covered.** A resumed key that is refused for its reference or a reservation still leaves the journal, with the warning.
+**Not covered.** A resumed key that is refused for its reference or a reservation still leaves the journal, with the warning. The expected failures are in `RefusedResumedKeyTest`: `retainsAKeyWhoseReferenceIsPaidWithAnotherAmount` and `retainsAKeyWhoseReferenceIsReservedForAnotherKey`.
 
 **Test.** `NilReferenceTest.keepsAResumedAmbiguousKeyOpenUntilItIsRepeated`.

@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.zinnia.cli.TestConsortium.GENESIS;
 
 import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
@@ -107,6 +108,36 @@ class JournalCommandsTest {
     assertThat(banks.runJson(1, "transfer cancel --all" + CALLER).findValuesAsString("outcome"))
         .containsExactly("APPLIED");
     assertThat(banks.runJson(0, "transfer cancel --all" + CALLER).get("transfers")).isEmpty();
+  }
+
+  /** The corrupt file aborts the first run between opening its client and storing its rows. */
+  @Test
+  @ExpectedFailure("outcomes of cancel --all with exit code 0")
+  void reportsAPaidTransferAfterACancelThatStoredNoRow() throws IOException {
+    writePendingTransfer(directory, "bank0/gateway.key", "a", 8);
+    banks.runJson(0, SUBMIT_ONE + "a --journal @standby");
+    Path sequenceFile =
+        Files.writeString(
+            directory.resolve("bank0/gateway.key.journal/pending-sequences"), "corrupt");
+    // If the replicas time out, the client opens before its journal check has finished the key.
+    TestConsortium.waitUntil(
+        () -> {
+          banks.assertError(3, "transfer cancel --all" + CALLER, "remove that line");
+          return hasFinalEntry("a");
+        });
+    Files.delete(sequenceFile);
+
+    assertCancelReportsPayment();
+  }
+
+  @Test
+  @ExpectedFailure("outcomes of cancel --all with exit code 0")
+  void reportsAPaidTransferAfterASubmitOfAnotherKey() throws IOException {
+    writePendingTransfer(directory, "bank0/gateway.key", "a", 8);
+    banks.runJson(0, SUBMIT_ONE + "a --journal @standby");
+    banks.runJson(0, SUBMIT_ONE + "other");
+
+    assertCancelReportsPayment();
   }
 
   @Test
@@ -328,6 +359,27 @@ class JournalCommandsTest {
           new JournalEntry(key, content, false, null, null, null, JournalEntry.NOT_FINAL),
           () -> {});
     }
+  }
+
+  private boolean hasFinalEntry(String key) {
+    try (var journal =
+        ClientJournal.open(
+            directory.resolve("bank0/gateway.key.journal"),
+            Documents.readAnchor(directory.resolve("genesis.json")).getChainId(),
+            Ids.createGatewayId(0, 1),
+            Retention.DEFAULT)) {
+      return journal.findFinalEntry(key) != null;
+    } catch (IOException exception) {
+      throw new UncheckedIOException(exception);
+    }
+  }
+
+  private void assertCancelReportsPayment() {
+    CommandRun run = CommandRun.execute(directory, "transfer cancel --all --json" + CALLER);
+    assertThat(run.parseOutput().findValuesAsString("outcome"))
+        .as("outcomes of cancel --all with exit code %d", run.exitCode())
+        .containsExactly("APPLIED");
+    assertThat(run.exitCode()).isOne();
   }
 
   private void leaveFilePending() throws IOException {
