@@ -13,4 +13,6 @@ Meanwhile the downloads of other certificates wait until their block is within o
 
 **Cost.** A catch-up of more than one window fetches its headers twice. An epoch change still holds the headers of whole branches, within the limit in `docs/limits.md`; no run has combined one with such an outage.
 
-**Test.** `LongCatchUpTest`, which holds 4,096 of 5,000 headers and fails without the fix. Random simulations with a snapshot distance of 4 use windows of 32 blocks.
+**Test.** `LongCatchUpTest`, which holds 4,096 of 5,000 headers and fails without the fix. Random simulations with a snapshot distance of 4 use windows of 128 blocks.
+
+**Regression.** An independent test of this fix found a seat that never caught up with `snapshot_sync_distance = 1`: each window of 8 blocks waited one gossip interval, as a download near the tip does. A window now has at least 128 blocks (`catchesUpWithTheLowestSnapshotDistance`).

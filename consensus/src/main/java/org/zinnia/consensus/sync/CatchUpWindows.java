@@ -15,6 +15,9 @@ import org.zinnia.protocol.chain.Certificate;
  * pass follows the headers down from the certified tip, and keeps the id of each window's end.
  */
 final class CatchUpWindows {
+  /** Each window takes round trips, and a download near the tip delays its first request. */
+  private static final long MINIMUM_WINDOW_BLOCK_COUNT = 128;
+
   private static final long MAXIMUM_WINDOW_BLOCK_COUNT = 32_768;
 
   /** A replica is this many snapshot distances behind only if no recent state is available. */
@@ -99,7 +102,7 @@ final class CatchUpWindows {
     return SNAPSHOT_DISTANCE_FACTOR
         * Math.clamp(
             context.getConfig().snapshotSyncDistance(),
-            1,
+            MINIMUM_WINDOW_BLOCK_COUNT / SNAPSHOT_DISTANCE_FACTOR,
             MAXIMUM_WINDOW_BLOCK_COUNT / SNAPSHOT_DISTANCE_FACTOR);
   }
 }

@@ -36,4 +36,20 @@ class LongCatchUpTest {
 
     script.assertNothingIsDisplaced();
   }
+
+  @Test
+  void catchesUpWithTheLowestSnapshotDistance() {
+    var config = new ReplicaConfig(50, 50, 10_000, 300, 5_000, 500, 1, 16 << 20);
+    var script =
+        new ScriptedCluster(ScriptedCluster.createOptions(4, BankSet.EMPTY).withConfig(config));
+    script.runUntilAll(script.getBanks(), status -> status.checkpointHeight() > 20);
+    script.getHost(3).crashReplica();
+    script.simulation.runFor(30_000);
+    long endHeight = script.getHeight(0);
+
+    script.getHost(3).startReplica();
+    script.simulation.runFor(10_000);
+
+    assertThat(script.getHeight(3)).isGreaterThan(endHeight);
+  }
 }
