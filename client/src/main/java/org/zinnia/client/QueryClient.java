@@ -86,9 +86,10 @@ public final class QueryClient {
    *     any block up to it can have been final.
    * @param isCurrent whether it is at least the claim of an active replica that is not stale
    * @param supporterCount how many replicas that are not syncing claim no more
+   * @param hasQuorum whether a quorum of the replicas is active
    */
   private record FinalHeight(
-      long height, long upperBound, boolean isCurrent, long supporterCount) {}
+      long height, long upperBound, boolean isCurrent, long supporterCount, boolean hasQuorum) {}
 
   private final ClientRuntime runtime;
   private final @Nullable Credentials credentials;
@@ -146,7 +147,7 @@ public final class QueryClient {
     Wire.GetStatusResponse first = getStatus();
     long firstClaim = first.getFinalHeight();
     if (onlyBank != null) {
-      return new FinalHeight(firstClaim, firstClaim, true, 1);
+      return new FinalHeight(firstClaim, firstClaim, true, 1, true);
     }
     List<Wire.GetStatusResponse> statuses = collectStatuses();
     List<Long> claims =
@@ -177,7 +178,9 @@ public final class QueryClient {
             .filter(status -> status.getFinalHeight() <= height)
             .filter(
                 status -> status.getView().getState() != Wire.ReplicaState.REPLICA_STATE_SYNCING)
-            .count());
+            .count(),
+        statuses.stream().filter(status -> isActive(status.getView())).count()
+            >= runtime.getHistory().getCommittee().getQuorum());
   }
 
   /**
@@ -187,12 +190,15 @@ public final class QueryClient {
    */
   public void awaitCheckpoint() {
     FinalHeight finalHeight = updateRequiredHeight();
-    if (!finalHeight.isCurrent) {
+    // A replica stays active for a moment after a partition, but cannot confirm a read then.
+    if (!finalHeight.isCurrent
+        || !(finalHeight.hasQuorum
+            || (isReadConfirmed(finalHeight.height) && updateRequiredHeight().isCurrent))) {
       unresolvedWaitCount.incrementAndGet();
     }
     long deadlineMillis = runtime.getNowMillis() + CHECKPOINT_TIMEOUT_MILLIS;
     // A replica without a checkpoint reports checkpoint height 0.
-    long height = Math.max(finalHeight.upperBound, 1);
+    long height = Math.max(requiredHeight.get(), 1);
     while (isCheckpointPending(height) && runtime.getNowMillis() < deadlineMillis) {
       Uninterruptibles.sleepUninterruptibly(CHECKPOINT_POLL_INTERVAL);
     }
@@ -644,6 +650,18 @@ public final class QueryClient {
   private boolean isProvenFinal(long height) {
     try {
       return getFinalHeader(height) != null;
+    } catch (UnavailableException | InvalidDataException exception) {
+      return false;
+    }
+  }
+
+  private boolean isReadConfirmed(long height) {
+    try {
+      return router
+              .createBlockFanOut(
+                  Wire.GetBlockProofRequest.newBuilder().setHeight(Math.max(height, 1)))
+              .findAnswer(response -> isActive(response.getView()) ? response : null)
+          != null;
     } catch (UnavailableException | InvalidDataException exception) {
       return false;
     }

@@ -51,4 +51,17 @@ class UnknownFinalHeightTest {
 
     assertThat(queries.listGateways().getView().getStale()).isTrue();
   }
+
+  /** The one active replica confirms no read of a block, as if it had just been partitioned. */
+  @Test
+  void takesTheHeightAgainIfOnlyOneReplicaWasActive() {
+    cluster.replicas.getFirst().state = Wire.ReplicaState.REPLICA_STATE_ACTIVE;
+    queries.awaitCheckpoint();
+    for (MockReplica replica : cluster.replicas) {
+      replica.finalHeight = 1_000;
+      replica.state = Wire.ReplicaState.REPLICA_STATE_ACTIVE;
+    }
+
+    assertThat(queries.listGateways().getView().getStale()).isTrue();
+  }
 }
