@@ -209,6 +209,13 @@ class JournalCommandsTest {
     assertThat(result.get("idempotency_key").asString()).isEqualTo("a");
     assertThat(directory.resolve("receipt.json")).exists();
     banks.runJson(0, "transfer get 0 --journal @standby" + CALLER);
+    String getAsAdmin =
+        "transfer get 0 --sender 0:1 --gateway 0:0 --key @bank0/admin.key" + GENESIS;
+    assertThat(CommandRun.execute(directory, getAsAdmin).toString()).contains("--journal");
+    CommandRun compared =
+        CommandRun.execute(directory, getAsAdmin + " --journal @bank0/gateway.key.journal");
+    assertThat(compared.exitCode()).isEqualTo(3);
+    assertThat(compared.toString()).contains("zinnia transfer find").doesNotContain("'submit'");
 
     // This command records that "a" has lost its sequence number.
     String sequence = banks.runJson(0, SUBMIT_ONE + "next").get("sequence").asString();

@@ -83,7 +83,7 @@ abstract class ResultCommand extends BaseCommand {
   static CommandException describeRefusal(int exitCode, InvalidDataException refusal) {
     return new CommandException(
         exitCode,
-        "%s. Nothing was sent now, and an earlier attempt may have executed. If the gateway is revoked, 'zinnia transfer pending' lists its numbers, and 'zinnia transfer get --sender' with another key of the bank proves their outcomes"
+        "%s. Nothing was sent now, and an earlier attempt may have executed. If the gateway is revoked, 'zinnia transfer pending' lists its numbers, and 'zinnia transfer get --sender' with this --journal and another key of the bank proves their outcomes"
             .formatted(refusal.getMessage()));
   }
 

@@ -19,6 +19,7 @@ import org.zinnia.protocol.codec.InvalidDataException;
 import org.zinnia.protocol.document.IdParser;
 import org.zinnia.protocol.entry.Abort;
 import org.zinnia.protocol.entry.EntryContent;
+import org.zinnia.protocol.entry.Ids;
 import org.zinnia.protocol.entry.Operation;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Option;
@@ -134,9 +135,14 @@ final class TransferGetCommand extends ResultCommand {
   /** The command needs no journal, so only an unreadable --journal is an error. */
   private @Nullable JournalEntry findConflictingOrder(
       ClientRuntime runtime, EntryContent executed) {
-    if (journalDirectory == null
-        && (executed.gatewayId() != caller.getGatewayId()
-            || Files.notExists(getJournalDirectory()))) {
+    if (journalDirectory == null && executed.gatewayId() != caller.getGatewayId()) {
+      if (Ids.getGatewayIndex(executed.gatewayId()) != 0) {
+        printProgress(
+            "Warning: after a failover, this entry can be another order than the one that had the number. Pass the sender's --journal to compare them.");
+      }
+      return null;
+    }
+    if (journalDirectory == null && Files.notExists(getJournalDirectory())) {
       return null;
     }
     try {
@@ -163,8 +169,16 @@ final class TransferGetCommand extends ResultCommand {
     printResult(json, FieldTable.formatFields(json));
     writeRequestedReceipt(runtime, result);
     printProgress(
-        "The journal in %s gave sequence number %d to an order whose outcome log_entry does not show: that entry can be another order. Do not pay again; repeat 'submit' with the same idempotency key."
-            .formatted(getJournalDirectory(), sequence));
+        "The journal in %s gave sequence number %d to an order whose outcome log_entry does not show: that entry can be another order. Do not pay again; %s."
+            .formatted(
+                getJournalDirectory(),
+                sequence,
+                order.content().gatewayId() != caller.getGatewayId()
+                        && order.content().operation() instanceof Operation.Transfer transfer
+                    ? "another gateway does not know its key, so search with 'zinnia transfer find "
+                        + transfer.reference()
+                        + "'"
+                    : "repeat 'submit' with the same gateway and idempotency key"));
     return ExitCodes.UNAVAILABLE;
   }
 
