@@ -242,6 +242,13 @@ final class SubmissionTracker
       recordEntry(submission);
     }
     if (submission.hasSequence()) {
+      // IdleCheck.clearSubmission accepts every sequence number below one that was sent.
+      if (submission.needsReceipt()
+          && isJournalComplete()
+          && idleCheck != null
+          && idleCheck.isIdle()) {
+        restartJournalCheck();
+      }
       queueIfPermitted(submission);
     } else {
       registry.requestDecision(submission);
