@@ -9,10 +9,12 @@ import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 import org.zinnia.client.journal.ClientJournal;
+import org.zinnia.client.journal.JournalEntry;
 import org.zinnia.protocol.chain.BlockProof;
 import org.zinnia.protocol.entry.Claims;
 import org.zinnia.protocol.entry.Disposition;
 import org.zinnia.protocol.entry.Ids;
+import org.zinnia.protocol.entry.Operation;
 import org.zinnia.protocol.entry.Outcome;
 import org.zinnia.protocol.receipt.Receipt;
 import org.zinnia.protocol.receipt.ReversalProof;
@@ -812,6 +814,13 @@ final class SubmissionTracker
     }
     if (journal != null && !submission.isHistorical) {
       journal.appendEntry(submission.createFinalEntry(getWallClockMillis()), () -> {});
+    } else if (journal != null
+        && submission.wasSent
+        && submission.getContent().operation().equals(new Operation.Cancel())
+        && receipt.content().equals(submission.getContent())
+        && journal.getGapSequences().contains(receipt.content().sequence())) {
+      // Otherwise the journal check would import this cancel(sequence) as another sender's.
+      journal.appendEntry(JournalEntry.importReceipt(receipt, getWallClockMillis()), () -> {});
     }
     if (predecessorCheck != null) {
       predecessorCheck.removeSubmission(submission);
