@@ -461,8 +461,9 @@ final class JournalCheck {
     long end = journal.getUnverifiedEndSequence();
     long start = Math.max(oldestRetained, end - WINDOW_SIZE);
     verifiedSequence = start == oldestRetained ? 0 : start;
-    if (start < end && !isSurveyReplaced) {
-      journal.addGapSequences(survey.used().complement().subRangeSet(Range.closedOpen(start, end)));
+    if (!isSurveyReplaced) {
+      journal.addGapSequences(
+          survey.used().complement().subRangeSet(Range.closedOpen(verifiedSequence, end)));
     }
     for (long sequence = start; sequence < end; sequence++) {
       if (isSurveyReplaced || survey.isUsed(sequence)) {
