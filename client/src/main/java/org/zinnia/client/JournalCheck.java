@@ -117,6 +117,9 @@ final class JournalCheck {
   /** The lowest imported cancel that lacked an abort when the import last ended. */
   private long unexplainedCancelSequence = Submission.NO_SEQUENCE;
 
+  /** Whether {@code firstSequence} acknowledges cancels only if it is above every used number. */
+  private boolean isFirstSequenceStale;
+
   private long abortDeadlineMillis;
   private long surveyStartMillis;
   private boolean isReimporting;
@@ -155,6 +158,7 @@ final class JournalCheck {
     this.options = options;
     journal.acknowledgeSequences(options.firstSequence);
     importer = new ReceiptImporter(journal, caller.getRuntime().getClock());
+    isFirstSequenceStale = hasPassedFirstSequence();
   }
 
   boolean isComplete() {
@@ -332,7 +336,19 @@ final class JournalCheck {
             .anyMatch(submission -> !submission.isHeld && !submission.isHistorical);
   }
 
+  /** If so, a cancel that a check finds can be newer than the choice of {@code firstSequence}. */
+  private boolean hasPassedFirstSequence() {
+    return journal.getNextSequence() > options.firstSequence
+        && journal.getUnverifiedEndSequence() == 0;
+  }
+
+  private boolean isCancelAcknowledged(long sequence) {
+    return sequence < options.firstSequence
+        && (!isFirstSequenceStale || survey.nextSequence() <= options.firstSequence);
+  }
+
   private void markIncomplete() {
+    isFirstSequenceStale |= isComplete && hasPassedFirstSequence();
     needsSurvey = true;
     isComplete = false;
     registry.suspendDecisions();
@@ -697,7 +713,7 @@ final class JournalCheck {
   private boolean scheduleAbortSurvey() {
     long sequence =
         streamUnexplainedCancels()
-            .filter(cancelled -> cancelled >= options.firstSequence)
+            .filter(cancelled -> !isCancelAcknowledged(cancelled))
             .min()
             .orElse(Submission.NO_SEQUENCE);
     if (sequence == Submission.NO_SEQUENCE) {
@@ -741,10 +757,12 @@ final class JournalCheck {
         .max()
         .ifPresent(
             sequence -> {
-              requireAcknowledged(
-                  sequence,
-                  "sequence number %d was cancelled, and the log does not say for which order"
-                      .formatted(sequence));
+              if (!isCancelAcknowledged(sequence)) {
+                throw createBehindException(
+                    sequence,
+                    "sequence number %d was cancelled, and the log does not say for which order"
+                        .formatted(sequence));
+              }
               handler.holdResumedKeys();
             });
     journal.acceptImportedCancels();
@@ -752,8 +770,12 @@ final class JournalCheck {
 
   private void requireAcknowledged(long sequence, String cause) {
     if (sequence >= options.firstSequence) {
-      throw new JournalBehindException(cause, Math.max(survey.nextSequence(), sequence + 1));
+      throw createBehindException(sequence, cause);
     }
+  }
+
+  private JournalBehindException createBehindException(long sequence, String cause) {
+    return new JournalBehindException(cause, Math.max(survey.nextSequence(), sequence + 1));
   }
 
   /** Another journal's entry is imported only with a final receipt. */

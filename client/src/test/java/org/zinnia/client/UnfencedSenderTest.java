@@ -40,7 +40,6 @@ class UnfencedSenderTest {
   }
 
   @Test
-  @ExpectedFailure("payments of the cancelled order")
   void stopsAtALaterCancelWithAnUnchangedFirstSequence() {
     var _ = catchThrowable(() -> repeatCancelledOrder(FIRST_SEQUENCE));
 
