@@ -17,11 +17,11 @@ In a later independent test, a standby whose gap and unsent orders together exce
 
 **Cost.** 96 bytes for each cancel without a key hash. A journal that is interrupted in its first import reads all of the gateway's claims once. A first sequence above the log is stored only with the first order.
 
-A claim cannot replace the survey of a journal with a gap, so each of its starts needs a quorum. After the client has filled a gap at the ledger's gap bound, its next check reads the receipts of those aborts once.
+A claim cannot replace the survey of a journal with a gap, so it [needs a quorum](sequence-gap-needs-a-quorum.md) at each start, and to send after 2 s without a receipt. After the client has filled a gap at the ledger's gap bound, its next check reads the receipts of those aborts once.
 
 **Rejected.** Consuming every gap at once: the first order would wait for finality, and a mistyped first sequence would fill the log with aborts.
 
 **Not covered.** A running client compares its gaps only when it sends after 2 s without a receipt, so a busy one pays a repeat again, even 35 s later. An unfenced sender must still stop before another host pays.
-A first sequence that is set at every start also acknowledges a later cancel without a key hash in the gap. `UnfencedSenderTest` has an expected failure and a control for each.
+`UnfencedSenderTest` has an expected failure and a control.
 
 **Tests.** In `JournalFailoverTest`, those with `BelowTheStandbysFirstSequence` or `SequenceGap` in their names. In `JournalUpgradeImportTest`, `importsTheEntriesOfEveryClaimInAGap` and `importsAnUnfencedPaymentInAGapAfterTheComparison`.
