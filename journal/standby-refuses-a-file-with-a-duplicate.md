@@ -6,8 +6,10 @@
 
 **Cause.** The client refuses a key whose reference another journal has paid with other values. The command took every such refusal for a changed repeat.
 
-**Fix.** A row with a UETR gets `AM05` if the journal has no submission, abort or reservation of its key. The payment is final, so that answer is too. `PDNG` was rejected, because it would replace the first run's final status.
+**Fix.** A row with a UETR stays `PDNG` and unsent if the journal has no submission, abort or reservation of its key. The command prints the payment's sequence number and reports the other rows.
 
-**Cost.** On a standby, a changed repeat of a transaction that 0.2.0 paid also gets `AM05`, and the file's other rows are sent. The log does not have its key.
+**Failed attempt.** f7f75300 reported `AM05` for that row. An independent test repeated a message that 0.2.0 had paid, on a standby with other settlement accounts, and `RJCT` replaced its `ACSC`. The log has no key for a payment without a reservation, so it can be the row's own.
 
-**Tests.** In `PaymentFileTest`: `rejectsOnAStandbyAUetrThatWasPaidWithoutAReservation`, and `refusesOnAStandbyAChangedAmountOfAReservedTransaction` for the other side of the rule.
+**Cost.** On a standby, a true duplicate of such a payment is `PDNG` in every run, also after the paying journal has reported `AM05`. The other rows of a changed repeat are sent.
+
+**Tests.** In `PaymentFileTest`: `reportsOnAStandbyAChangedRepeatWithoutAReservationAsPending`, and `refusesOnAStandbyAChangedAmountOfAReservedTransaction` for the other side of the rule. `rejectsOnAStandbyAUetrThatWasPaidWithoutAReservation` is an expected failure that shows the cost.

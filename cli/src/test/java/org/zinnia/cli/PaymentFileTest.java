@@ -1499,6 +1499,34 @@ class PaymentFileTest {
   }
 
   @Test
+  void reportsOnAStandbyAChangedRepeatWithoutAReservationAsPending() throws IOException {
+    assertThat(submitLibraryTransfer(computeTransactionKey("FIRST"), 100))
+        .isEqualTo(SubmissionResult.Kind.APPLIED);
+    writeTransactionsWithOneUetr("DUPLICATE");
+    consortium.runJson(1, SUBMIT_XML + CALLER);
+    assertReasonCodes("AM05");
+    writeTransactionsWithOneUetr("OTHER", "FIRST");
+    Path file = directory.resolve("file.xml");
+    Files.writeString(
+        file,
+        Files.readString(file).replaceFirst(REFERENCE, "11111111-1111-4111-8111-111111111111"));
+
+    for (int runIndex = 0; runIndex < 2; runIndex++) {
+      Files.delete(directory.resolve("file.xml.pacs002.xml"));
+      CommandRun run = CommandRun.execute(directory, SUBMIT_XML + CALLER + " --journal @standby");
+
+      assertThat(readStatuses())
+          .extracting(PaymentTransaction110::getTxSts)
+          .containsExactly("ACSC", "PDNG");
+      assertThat(run.exitCode()).isEqualTo(3);
+      assertThat(run.errorOutput()).contains("with sequence number 0");
+      assertBalance(650);
+    }
+  }
+
+  /** The log has no key for the payment, so a standby cannot exclude a changed repeat. */
+  @Test
+  @ExpectedFailure("expected: 1\n but was: 3")
   void rejectsOnAStandbyAUetrThatWasPaidWithoutAReservation() throws IOException {
     assertThat(submitLibraryTransfer("library", 100)).isEqualTo(SubmissionResult.Kind.APPLIED);
     writeTransactionsWithOneUetr("FIRST");

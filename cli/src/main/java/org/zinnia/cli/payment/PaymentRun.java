@@ -71,7 +71,7 @@ public final class PaymentRun {
     @Nullable Submission cancel;
 
     /** Set if the log has a transfer that may be this row's. */
-    @Nullable AmbiguousTransferException ambiguity;
+    @Nullable IllegalArgumentException ambiguity;
 
     Row(GatewayClient client, Payment parsedPayment, boolean isAliasUndecided) {
       this.parsedPayment = parsedPayment;
@@ -88,14 +88,12 @@ public final class PaymentRun {
 
     /** Throws unless {@code exception} leaves the other rows of the file valid. */
     void applyKeyRefusal(GatewayClient client, IllegalArgumentException exception) {
-      if (isPaidUetrRefusal(client, exception)) {
-        refusal = PaymentResult.Cause.DUPLICATE_UETR;
-        return;
-      }
-      if (!(exception instanceof AmbiguousTransferException ambiguous)) {
+      // The log has no key for a payment without a reservation, so it can be this row's own.
+      if (!(exception instanceof AmbiguousTransferException)
+          && !isPaidUetrRefusal(client, exception)) {
         throw ReferenceCheck.describeUsedId(parsedPayment.id(), exception.getMessage());
       }
-      ambiguity = ambiguous;
+      ambiguity = exception;
       refusal = PaymentResult.Cause.UNCHECKED_UETR;
     }
 
