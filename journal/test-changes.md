@@ -332,4 +332,4 @@ A reader who wrote none of the changes compared each test and mock at `be3a28a8`
 | `MockChain`, `MockReplica` | As strict. The new gateway and `finalHeight` change no default. |
 | All others | As strict or stricter: more parameters, extracted helpers, or a removed `@ExpectedFailure`. |
 
-`f7f75300` replaced `cancelsTheTombstoneOfAnInterruptedRun` with `completesTheTombstoneOfAnInterruptedRun`. A second reader found it as strict, for a [changed rule](tombstone-for-a-paid-uetr.md). It keeps every assertion, and adds `AM05` through a second gateway, which requires the reservation. The interrupted run now leaves a cancel without a reservation. No release and no current command writes the former input, a tombstone's reservation without its cancel. Only the retention leads to that state, and `TombstoneRetentionTest` has it as an expected failure.
+`f7f75300` replaced `cancelsTheTombstoneOfAnInterruptedRun` with `completesTheTombstoneOfAnInterruptedRun`. A second reader found it as strict, for a [changed rule](tombstone-for-a-paid-uetr.md). It keeps every assertion, and adds `AM05` through a second gateway, which requires the reservation. The interrupted run now leaves a cancel without a reservation. No release and no current command writes the former input, a tombstone's reservation without its cancel. Only the retention leads to that state, and `TombstoneRetentionTest` covers it.

@@ -13,6 +13,6 @@
 | Check for a payment again before the reservation | The race remains. |
 | No tombstones, and `PDNG` | The row would stay pending in every run, also after 0.2.0 had reported `AM05`. |
 
-**Cost.** One more finality. A row is `PDNG` if the payment overtakes its cancel. A compaction can drop the cancel from the journal and retain the reservation. The library then refuses the reference until the reservation expires too (`TombstoneRetentionTest.paysARetryAfterOnlyTheCancelHasExpired`, an expected failure).
+**Cost.** One more finality. A row is `PDNG` if the payment overtakes its cancel. A compaction can [drop the cancel](tombstone-refuses-the-next-attempt.md) from the journal and retain the reservation.
 
 **Test.** `PaymentFileTest.attributesNoConcurrentPaymentToATombstone`.

@@ -142,7 +142,11 @@ record KeyResolver(ClientJournal journal, int gatewayId) {
             && (journal.isReservedForOtherKey(key, transfer.reference(), Long.MAX_VALUE)
                 || (!mayBeHolder && journal.hasOnlyAttemptReservation(transfer.reference()))
                 || (reservedReferences.isEmpty()
-                    && !listOpenReservations.apply(transfer.reference()).isEmpty()))
+                    && listOpenReservations.apply(transfer.reference()).stream()
+                        .anyMatch(
+                            open ->
+                                !ClientJournal.isTombstoneKeyHash(
+                                    open.keyHash(), open.reference()))))
         ? new Refused(
             new IllegalArgumentException(
                 "the reference %s of idempotencyKey \"%s\" is reserved for another key, so its transfer was not sent"

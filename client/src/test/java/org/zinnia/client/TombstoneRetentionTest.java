@@ -12,7 +12,6 @@ import org.junit.jupiter.api.extension.RegisterExtension;
 import org.junit.jupiter.api.io.TempDir;
 import org.zinnia.client.journal.Retention;
 import org.zinnia.protocol.entry.Operation;
-import org.zinnia.testing.ExpectedFailure;
 
 /** The library retries a rejected order whose reference has a payment file's tombstone. */
 class TombstoneRetentionTest {
@@ -52,7 +51,6 @@ class TombstoneRetentionTest {
   }
 
   @Test
-  @ExpectedFailure("is reserved for another key")
   void paysARetryAfterOnlyTheCancelHasExpired() {
     assertRetryIsPaid(/* retainedEntryCount= */ 3, /* isCancelRetained= */ false);
   }
@@ -60,6 +58,25 @@ class TombstoneRetentionTest {
   @Test
   void paysARetryAfterBothEntriesHaveExpired() {
     assertRetryIsPaid(/* retainedEntryCount= */ 2, /* isCancelRetained= */ false);
+  }
+
+  @Test
+  void paysAnOrderWhileItsTombstoneReservationIsOpen() {
+    Operation.Transfer order = createTransfer(7);
+    String tombstoneKey = "tombstone:" + order.reference();
+    try (var process = new SimulatedProcess(cluster)) {
+      var client = process.openClient(directory);
+      process.awaitFinal(
+          client.cancelKey(tombstoneKey, KeyResolver.createPlaceholder(new UUID(8, 8))));
+      Submission reservation =
+          client.submit(
+              client.createReservation(
+                  tombstoneKey, order.reference(), /* isOnlyAttempt= */ false));
+
+      process.awaitFinal(client.submit("retry", order));
+      process.awaitFinal(reservation);
+    }
+    assertThat(cluster.chain.listPayments()).containsOnlyOnce(order);
   }
 
   /** The changed retention makes the client compact the journal when it opens. */

@@ -8,6 +8,7 @@ import java.util.UUID;
 import java.util.stream.Collectors;
 import org.zinnia.client.GatewayClient;
 import org.zinnia.client.Submission;
+import org.zinnia.client.journal.ClientJournal;
 import org.zinnia.protocol.entry.Operation;
 
 /**
@@ -19,8 +20,6 @@ import org.zinnia.protocol.entry.Operation;
  * and lets the library make another attempt with its reference.
  */
 final class UetrTombstones {
-  private static final String KEY_PREFIX = "tombstone:";
-
   private final GatewayClient client;
   private final Reservations finalReservations;
 
@@ -68,6 +67,6 @@ final class UetrTombstones {
   }
 
   private static String deriveKey(UUID uetr) {
-    return KEY_PREFIX + uetr;
+    return ClientJournal.deriveTombstoneKey(uetr);
   }
 }

@@ -406,7 +406,18 @@ public final class ClientJournal implements AutoCloseable {
     UUID holder = findHolderKeyHash(reference, sequence);
     return holder != null
         && !holder.equals(computeKeyHash(idempotencyKey))
+        && !isTombstoneKeyHash(holder, reference)
         && findFailedSequence(holder) == JournalEntry.NO_SEQUENCE;
+  }
+
+  /** Returns the key that reserves {@code reference} without a transfer, after its final cancel. */
+  public static String deriveTombstoneKey(UUID reference) {
+    return "tombstone:" + reference;
+  }
+
+  /** Such a key has failed, even if its cancel has left the retention. */
+  public static boolean isTombstoneKeyHash(UUID keyHash, UUID reference) {
+    return keyHash.equals(computeKeyHash(deriveTombstoneKey(reference)));
   }
 
   /** Returns whether another key, failed or not, has the last final, applied reservation. */
