@@ -16,4 +16,4 @@
 
 **Not covered.** A journal that has stored no number from its first sequence on still accepts every cancel below it. It cannot tell which ones the user knew.
 
-**Tests.** `UnfencedSenderTest.stopsAtALaterCancelWithAnUnchangedFirstSequence` and `SequenceGapTest.stopsAtEachCancelInTheGapUntilItIsAcknowledged`.
+**Tests.** `UnfencedSenderTest.stopsAtALaterCancelWithAnUnchangedFirstSequence` and `SequenceGapTest.stopsAtEachCancelInTheGapUntilItIsAcknowledged`. `SequenceGapTest.stopsAtALaterCancelBelowAnUnusedFirstSequence` is expected to fail: the cancel executes between two starts of a client that has sent nothing, and the repeat is paid.

@@ -12,4 +12,4 @@
 
 **Not covered.** A number below the retention's count that was used before the comparison is not imported. If a claim replaces the comparison's survey, no gap below that count is stored.
 
-**Test.** `SequenceGapTest.importsAPaymentInAnUpgradedGapBelowTheRetention`.
+**Tests.** In `SequenceGapTest`: `importsAPaymentInAnUpgradedGapBelowTheRetention`. `importsAPaymentFromBeforeTheUpgradeBelowTheRetention` and `importsAPaymentInTheGapAfterAnUpgradeWithoutAQuorum` are expected to fail: both uncovered cases pay twice.

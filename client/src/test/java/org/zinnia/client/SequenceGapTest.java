@@ -145,6 +145,106 @@ class SequenceGapTest {
     assertThat(cluster.chain.listPayments()).as("payments without a quorum").contains(ORDER);
   }
 
+  @Test
+  void importsAPaymentFromBeforeTheUpgradeWithinTheRetention() throws IOException {
+    executeUnfencedEntry(FIRST_SEQUENCE - 1, ORDER);
+    upgradeJournal(/* hasQuorum= */ true);
+
+    assertRepeatIsNotPaid();
+  }
+
+  @Test
+  @ExpectedFailure("payments of the repeated order")
+  void importsAPaymentFromBeforeTheUpgradeBelowTheRetention() throws IOException {
+    executeUnfencedEntry(0, ORDER);
+    upgradeJournal(/* hasQuorum= */ true);
+
+    assertRepeatIsNotPaid();
+  }
+
+  @Test
+  void importsAPaymentInTheGapAfterAnUpgradeWithAQuorum() throws IOException {
+    upgradeJournal(/* hasQuorum= */ true);
+    executeUnfencedEntry(0, ORDER);
+
+    assertRepeatIsNotPaid();
+  }
+
+  @Test
+  @ExpectedFailure("payments of the repeated order")
+  void importsAPaymentInTheGapAfterAnUpgradeWithoutAQuorum() throws IOException {
+    upgradeJournal(/* hasQuorum= */ false);
+    executeUnfencedEntry(0, ORDER);
+
+    assertRepeatIsNotPaid();
+  }
+
+  @Test
+  void stopsAtALaterCancelBelowAUsedFirstSequence() {
+    payOrder("other", OTHER_ORDER, FIRST_SEQUENCE);
+
+    assertLaterCancelPreventsPayment();
+  }
+
+  @Test
+  @ExpectedFailure("payments of the cancelled order")
+  void stopsAtALaterCancelBelowAnUnusedFirstSequence() throws InterruptedException {
+    try (var process = new SimulatedProcess(cluster)) {
+      assertThat(openClient(process, FIRST_SEQUENCE).awaitJournalCheck(Duration.ZERO)).isTrue();
+    }
+
+    assertLaterCancelPreventsPayment();
+  }
+
+  /** Retains 10 orders. Unless {@code hasQuorum}, a claim replaces the comparison's survey. */
+  private void upgradeJournal(boolean hasQuorum) throws IOException {
+    executeUnfencedEntry(FIRST_SEQUENCE, OTHER_ORDER);
+    LegacyJournalWriter.writeJournal(
+        directory,
+        cluster.chain.getHistory().getChainId(),
+        2,
+        0,
+        List.of(createJournalEntry("other", FIRST_SEQUENCE, OTHER_ORDER, true)));
+    cluster.shaper = (_, bank, _) -> !hasQuorum && bank >= 2 ? LinkShaper.CUT : 0;
+    try (var process = new SimulatedProcess(cluster)) {
+      var client =
+          process.openClient(
+              builder ->
+                  builder
+                      .setJournalDirectory(directory)
+                      .setRetention(new Retention(Duration.ofDays(1), 10)));
+      process.awaitFinal(client.submit("upgraded", createTransfer(3)));
+    }
+    cluster.shaper = LinkShaper.NONE;
+  }
+
+  private void assertRepeatIsNotPaid() {
+    assertThat(cluster.chain.listPayments()).containsOnlyOnce(ORDER);
+
+    payOrder("order", ORDER, 0);
+
+    assertThat(cluster.chain.listPayments())
+        .as("payments of the repeated order")
+        .containsOnlyOnce(ORDER);
+  }
+
+  private void assertLaterCancelPreventsPayment() {
+    executeUnfencedEntry(0, new Operation.Cancel());
+    try (var process = new SimulatedProcess(cluster)) {
+      var client = openClient(process, FIRST_SEQUENCE);
+      process.runFor(35_000);
+
+      var failure =
+          catchThrowableOfType(
+              RuntimeException.class, () -> process.awaitFinal(client.submit("order", ORDER)));
+
+      assertThat(cluster.chain.listPayments())
+          .as("payments of the cancelled order")
+          .doesNotContain(ORDER);
+      assertThat(failure).hasStackTraceContaining("sequence number 0 was cancelled");
+    }
+  }
+
   private void payOrder(String key, Operation.Transfer order, long firstSequence) {
     try (var process = new SimulatedProcess(cluster)) {
       process.awaitFinal(openClient(process, firstSequence).submit(key, order));

@@ -18,7 +18,9 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 import org.zinnia.protocol.entry.EntryContent;
 import org.zinnia.protocol.entry.Operation;
+import org.zinnia.protocol.entry.Outcome;
 import org.zinnia.protocol.hash.Digest;
+import org.zinnia.testing.ExpectedFailure;
 
 class SequenceAssignmentsTest {
   private static final int GATEWAY_ID = 1;
@@ -62,6 +64,31 @@ class SequenceAssignmentsTest {
         .extracting(JournalEntry::content)
         .isEqualTo(OPEN_ORDER.content());
     assertThat(findConflict(1, OTHER_TRANSFER)).isNull();
+  }
+
+  /** The records are those of a standby whose pending key another journal has cancelled. */
+  @Test
+  @ExpectedFailure("conflict with the cancel of the same key")
+  void findsNoConflictWithAnotherJournalsCancelOfTheSameKey() throws IOException {
+    Operation cancel = ClientJournal.createCancel("own");
+    var content = new EntryContent(GATEWAY_ID, 0, cancel);
+    var importedCancel =
+        new JournalEntry(
+            JournalEntry.NO_ID, null, content, 0, null, null, null, 0, Outcome.CANCELLED);
+    try (var journal = openJournal()) {
+      journal.appendEntry(OPEN_ORDER, () -> {});
+      journal.appendEntry(importedCancel, () -> {});
+      assertThat(findConflict(0, cancel)).isNull();
+
+      journal.appendEntry(JournalEntry.supersedeContent(OPEN_ORDER.content(), 0), () -> {});
+      journal.appendEntry(
+          createEntry(OWN_TRANSFER, 0)
+              .withFlag(JournalEntry.CANCEL_REQUESTED_FLAG)
+              .withFlag(JournalEntry.ABORTED_FLAG),
+          () -> {});
+    }
+
+    assertThat(findConflict(0, cancel)).as("conflict with the cancel of the same key").isNull();
   }
 
   @Test
