@@ -9,4 +9,6 @@ With `--journal` it advised repeating the key, which another gateway does not kn
 
 **Fix.** Both now name `--journal`, and the advice for another sender is `transfer find` with the order's reference. Without that option the command warns, and the known issue of an absent journal applies.
 
+**Regression.** The next independent test found that advice for the nil UUID too, whose search shows unrelated payments. Such an order now gets none (`advisesNoSearchForAnOrderWithoutAReference`).
+
 **Test.** `JournalCommandsTest.getsNoSuccessForTheFormerSequenceOfAnUnpaidOrder`.

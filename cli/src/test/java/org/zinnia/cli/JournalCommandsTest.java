@@ -8,6 +8,7 @@ import java.io.UncheckedIOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.UUID;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -231,6 +232,21 @@ class JournalCommandsTest {
   }
 
   @Test
+  void advisesNoSearchForAnOrderWithoutAReference() throws IOException {
+    writePendingTransfer(directory, "bank0/gateway.key", "a", 1, new UUID(0, 0));
+    banks.runJson(0, SUBMIT_ONE + "other --journal @standby");
+
+    CommandRun run =
+        CommandRun.execute(
+            directory,
+            "transfer get 0 --sender 0:1 --journal @bank0/gateway.key.journal --gateway 0:0 --key @bank0/admin.key"
+                + GENESIS);
+
+    assertThat(run.exitCode()).isEqualTo(3);
+    assertThat(run.toString()).contains("it has no reference").doesNotContain("transfer find");
+  }
+
+  @Test
   void repeatsACancelBySequenceAfterItIsFinal() throws IOException {
     writeNumberedRows();
     banks.runJson(0, "transfer cancel 0" + CALLER);
@@ -347,6 +363,12 @@ class JournalCommandsTest {
   /** Stores a transfer from 0:0 to 1:0 under the next number of the default journal of 0:1. */
   static void writePendingTransfer(Path directory, String keyFile, String key, long amount)
       throws IOException {
+    writePendingTransfer(
+        directory, keyFile, key, amount, Payment.deriveReference(Ids.createGatewayId(0, 1), key));
+  }
+
+  static void writePendingTransfer(
+      Path directory, String keyFile, String key, long amount, UUID reference) throws IOException {
     int gatewayId = Ids.createGatewayId(0, 1);
     try (var runtime = new ClientRuntime(Documents.readAnchor(directory.resolve("genesis.json")));
         var journal =
@@ -357,10 +379,7 @@ class JournalCommandsTest {
                 Retention.DEFAULT)) {
       var transfer =
           new Operation.Transfer(
-              Ids.createAccountId(0, 0),
-              Ids.createAccountId(1, 0),
-              amount,
-              Payment.deriveReference(gatewayId, key));
+              Ids.createAccountId(0, 0), Ids.createAccountId(1, 0), amount, reference);
       var content = new EntryContent(gatewayId, journal.getNextSequence(), transfer);
       journal.appendEntry(
           new JournalEntry(key, content, false, null, null, null, JournalEntry.NOT_FINAL),

@@ -21,7 +21,7 @@ import org.zinnia.protocol.receipt.Receipt;
 public record Reservations(
     GatewayClient client, WaitOptions waitOptions, Consumer<String> progress) {
   /** A journal reads it as no reference, so its reservation would not tell two ids apart. */
-  static final UUID NIL_UUID = new UUID(0, 0);
+  public static final UUID NIL_UUID = new UUID(0, 0);
 
   static final String RETURN_KEY_PREFIX = "pacs.004:";
 

@@ -8,6 +8,7 @@ import org.jspecify.annotations.Nullable;
 import org.zinnia.cli.base.CommandException;
 import org.zinnia.cli.base.ExitCodes;
 import org.zinnia.cli.base.FieldTable;
+import org.zinnia.cli.payment.Reservations;
 import org.zinnia.client.ClientRuntime;
 import org.zinnia.client.QueryClient;
 import org.zinnia.client.SubmissionResult;
@@ -170,16 +171,19 @@ final class TransferGetCommand extends ResultCommand {
     writeRequestedReceipt(runtime, result);
     printProgress(
         "The journal in %s gave sequence number %d to an order whose outcome log_entry does not show: that entry can be another order. Do not pay again; %s."
-            .formatted(
-                getJournalDirectory(),
-                sequence,
-                order.content().gatewayId() != caller.getGatewayId()
-                        && order.content().operation() instanceof Operation.Transfer transfer
-                    ? "another gateway does not know its key, so search with 'zinnia transfer find "
-                        + transfer.reference()
-                        + "'"
-                    : "repeat 'submit' with the same gateway and idempotency key"));
+            .formatted(getJournalDirectory(), sequence, describeNextStep(order.content())));
     return ExitCodes.UNAVAILABLE;
+  }
+
+  private String describeNextStep(EntryContent order) {
+    if (order.gatewayId() == caller.getGatewayId()
+        || !(order.operation() instanceof Operation.Transfer transfer)) {
+      return "repeat 'submit' with the same gateway and idempotency key";
+    }
+    return transfer.reference().equals(Reservations.NIL_UUID)
+        ? "it has no reference, so only the journals of that gateway's other hosts can show whether it is paid"
+        : "another gateway does not know its key, so search with 'zinnia transfer find %s'"
+            .formatted(transfer.reference());
   }
 
   /** There is no receipt, since nothing executed. */
