@@ -4,8 +4,12 @@
 
 **How it showed.** A client without a journal cancelled an order as number 1, in a running journal's gap. 4 s later that journal called `cancel(1)`, and then paid a repeat of the order instead of stopping.
 
-**Cause.** Cancels of one number without a key hash have equal content, so `SubmissionTracker.finishSubmission` stores the earlier receipt as the journal's own. `IdleCheck` clears every number below one that was sent, without a survey.
+**Cause.** Cancels of one number without a key hash have equal content, so `SubmissionTracker.finishSubmission` stores the earlier receipt as the journal's own. `IdleCheck` cleared every number below one that was sent, without a survey.
 
-**Status.** Open.
+**Fix.** An idle client surveys the replicas before it sends a cancel into its gap. If the gap has a used number, the journal check imports it.
 
-**Tests.** In `CancelAcknowledgementTest`, the expected failures `stopsAtAForeignCancelThatAnIdleClientRepeats` and `stopsAtAForeignCancelThatAnActiveClientRepeats`.
+**Cost.** That cancel takes one more round trip, and needs answers from a quorum.
+
+**Not covered.** A client with a receipt or a survey in the last 2 s sends the cancel at once, and still stores the other sender's as its own.
+
+**Tests.** In `CancelAcknowledgementTest`: `stopsAtAForeignCancelThatAnIdleClientRepeats`, and the expected failure `stopsAtAForeignCancelThatAnActiveClientRepeats`.

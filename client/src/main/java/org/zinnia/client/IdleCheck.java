@@ -54,7 +54,13 @@ final class IdleCheck {
 
   /** Returns whether {@code submission} may be sent now. Otherwise it asks the replicas first. */
   boolean clearSubmission(Submission submission) {
-    if (submission.getContent().sequence() < unusedSequence) {
+    // Another sender's cancel of that number has equal content, so only a survey can detect it.
+    boolean isIdleGapCancel =
+        submission.isHistorical
+            && !submission.wasSent
+            && isIdle()
+            && journalCheck.isGapSequence(submission.getContent().sequence());
+    if (submission.getContent().sequence() < unusedSequence && !isIdleGapCancel) {
       return true;
     }
     if (deferred.isEmpty() && !isIdle()) {

@@ -514,6 +514,10 @@ final class JournalCheck {
     }
   }
 
+  boolean isGapSequence(long sequence) {
+    return journal.getGapSequences().contains(sequence);
+  }
+
   ImmutableRangeSet<Long> findUsedGapSequences(SequenceSurvey.Result result) {
     return journal.getGapSequences().intersection(result.used());
   }

@@ -28,7 +28,6 @@ class CancelAcknowledgementTest {
   @TempDir Path directory;
 
   @Test
-  @ExpectedFailure("payments of the cancelled order")
   void stopsAtAForeignCancelThatAnIdleClientRepeats() {
     assertForeignCancelPreventsPayment(IdleCheck.IDLE_MILLIS + 1);
   }
