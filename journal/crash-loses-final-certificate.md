@@ -12,6 +12,9 @@ Syncing the certificate would not suffice, since its only holder can be the repl
 
 **Failed attempt.** Waiting for finality before the search stopped `--wait saved` during a finality stall, which the manual permits.
 
+**Corrections,** after an independent test of this fix. A height of a displaced branch kept later reads stale; it now falls to the new epoch's start (`requiresNoHeightOfADisplacedBranch`). A client of one replica still used the final height.
+The continued search reported `AM05` for a payment that the repeat's search could omit; it now reports `PDNG`.
+
 **Cost.** While finality is stalled, every proven read after `awaitCheckpoint` is marked stale. A message with UETRs opens `f + 1` more feeds for a few blocks.
 
 **Still open.** With `--wait saved` the reservation need not be final, so the search misses that payment (`PaymentFileTest.findsAPaidUetrWithoutFinality`, an expected failure). It would have to read saved blocks too. `transfer find` exits with 3 for it, and names "pending" among the causes.

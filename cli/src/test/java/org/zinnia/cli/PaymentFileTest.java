@@ -371,8 +371,9 @@ class PaymentFileTest {
     TestConsortium.waitUntil(() -> run.isDone() || isFirstEntrySaved(secondCaller));
 
     consortium.startNode("bank3");
-    run.join();
+    assertThat(run.join().exitCode()).isEqualTo(3);
 
+    consortium.runJson(1, SUBMIT_XML + secondCaller);
     assertReasonCodes("AM05");
     assertBalance(900);
   }

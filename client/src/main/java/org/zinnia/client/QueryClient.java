@@ -98,7 +98,9 @@ public final class QueryClient {
   private final @Nullable Integer onlyBank;
 
   /** The committed height at the last {@link #awaitCheckpoint}. A checkpoint below it is stale. */
-  private final AtomicLong requiredHeight = new AtomicLong();
+  private long requiredHeight;
+
+  private int requiredEpoch;
 
   /** How many calls of {@link #awaitCheckpoint} have yet to learn a current final height. */
   private final AtomicLong unresolvedWaitCount = new AtomicLong();
@@ -147,7 +149,8 @@ public final class QueryClient {
     Wire.GetStatusResponse first = getStatus();
     long firstClaim = first.getFinalHeight();
     if (onlyBank != null) {
-      return new FinalHeight(firstClaim, firstClaim, true, 1, true);
+      return new FinalHeight(
+          firstClaim, Math.max(firstClaim, first.getView().getHeight()), true, 1, true);
     }
     List<Wire.GetStatusResponse> statuses = collectStatuses();
     List<Long> claims =
@@ -198,7 +201,7 @@ public final class QueryClient {
     }
     long deadlineMillis = runtime.getNowMillis() + CHECKPOINT_TIMEOUT_MILLIS;
     // A replica without a checkpoint reports checkpoint height 0.
-    long height = Math.max(requiredHeight.get(), 1);
+    long height = Math.max(getRequiredHeight(), 1);
     while (isCheckpointPending(height) && runtime.getNowMillis() < deadlineMillis) {
       Uninterruptibles.sleepUninterruptibly(CHECKPOINT_POLL_INTERVAL);
     }
@@ -710,10 +713,24 @@ public final class QueryClient {
         : finalHeight;
   }
 
+  /** A recovery can displace the blocks above its winner, and their heights with them. */
+  private synchronized long getRequiredHeight() {
+    EpochHistory history = runtime.getHistory();
+    if (requiredEpoch < history.getEpoch()) {
+      requiredEpoch = history.getEpoch();
+      requiredHeight = Math.min(requiredHeight, history.getStartHeader(requiredEpoch).height());
+    }
+    return requiredHeight;
+  }
+
+  private synchronized void raiseRequiredHeight(long height) {
+    requiredHeight = Math.max(getRequiredHeight(), height);
+  }
+
   private FinalHeight updateRequiredHeight() {
     long waitCount = unresolvedWaitCount.get();
     FinalHeight finalHeight = fetchFinalHeight();
-    requiredHeight.accumulateAndGet(finalHeight.upperBound, Math::max);
+    raiseRequiredHeight(finalHeight.upperBound);
     if (finalHeight.isCurrent) {
       unresolvedWaitCount.compareAndSet(waitCount, 0);
     }
@@ -723,12 +740,12 @@ public final class QueryClient {
   /** If {@link #awaitCheckpoint} could not learn the final height, a later one replaces it. */
   private boolean isBelowRequiredHeight(long height) {
     return (unresolvedWaitCount.get() > 0 && !updateRequiredHeight().isCurrent)
-        || height < requiredHeight.get();
+        || height < getRequiredHeight();
   }
 
   /** Returns false if another replica may have a better answer. */
   private boolean isCurrent(Wire.ReplicaView view, long height) {
-    return onlyBank != null || (!WireCodec.isBehind(view) && height >= requiredHeight.get());
+    return onlyBank != null || (!WireCodec.isBehind(view) && height >= getRequiredHeight());
   }
 
   private ProvenAccount markOutdated(ProvenAccount account) {

@@ -41,8 +41,10 @@ class UnknownFinalHeightTest {
   }
 
   /** The crash can have lost the final certificate of the committed block. */
-  @Test
-  void requiresTheCommittedBlocksThatAreNotKnownToBeFinal() {
+  @ParameterizedTest
+  @CsvSource({"false", "true"})
+  void requiresTheCommittedBlocksThatAreNotKnownToBeFinal(boolean usesOneReplica) {
+    queries = usesOneReplica ? queries.atBank(0) : queries;
     cluster.chain.executeEntry(cluster.chain.signEntry(0, MockChain.createTransfer(1)));
     cluster.replicas.forEach(replica -> replica.state = Wire.ReplicaState.REPLICA_STATE_ACTIVE);
 
@@ -63,5 +65,19 @@ class UnknownFinalHeightTest {
     }
 
     assertThat(queries.listGateways().getView().getStale()).isTrue();
+  }
+
+  @Test
+  void requiresNoHeightOfADisplacedBranch() {
+    for (int sequence = 0; sequence < 5; sequence++) {
+      cluster.chain.executeEntry(cluster.chain.signEntry(sequence, MockChain.createTransfer(1)));
+    }
+    cluster.replicas.forEach(replica -> replica.state = Wire.ReplicaState.REPLICA_STATE_ACTIVE);
+    queries.awaitCheckpoint();
+
+    cluster.chain.recoverFromFork(0);
+    queries.listEpochs();
+
+    assertThat(queries.listGateways().getView().getStale()).isFalse();
   }
 }

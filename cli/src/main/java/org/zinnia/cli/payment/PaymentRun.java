@@ -158,12 +158,7 @@ public final class PaymentRun {
     }
     checkUetrs(client, unpaidRows, logSearch, lookupTimeout);
     reserveUetrs(client, rows, unpaidRows, reservations);
-    // Only a final reservation shows that every earlier block is final, and so can be searched.
-    checkUetrs(
-        client,
-        unpaidRows.stream().filter(row -> row.refusal == null && !row.isCancelRequested()).toList(),
-        logSearch,
-        lookupTimeout);
+    checkReservedUetrs(client, unpaidRows, logSearch, lookupTimeout);
     restoreDuplicateRefusals(client, unpaidRows, lookupTimeout);
     Set<EntryContent> previousContents = new HashSet<>();
     for (Row row : rows) {
@@ -327,6 +322,23 @@ public final class PaymentRun {
           (row, submission) -> row.previous = submission);
     }
     selectNewDuplicateRows(journalRows).forEach(row -> row.isLocalDuplicate = true);
+  }
+
+  /** Only a final reservation shows that every earlier block is final, and so can be searched. */
+  private void checkReservedUetrs(
+      GatewayClient client, List<Row> rows, LogSearch logSearch, Duration timeout)
+      throws InterruptedException {
+    List<Row> reservedRows =
+        rows.stream().filter(row -> row.refusal == null && !row.isCancelRequested()).toList();
+    checkUetrs(client, reservedRows, logSearch, timeout);
+    for (Row row : selectNewDuplicateRows(reservedRows)) {
+      // The payment can precede the start of the next run's search, which would revoke AM05.
+      row.refusal = PaymentResult.Cause.UNCHECKED_UETR;
+      row.isLocalDuplicate = false;
+      progress.accept(
+          "transfer \"%s\" was not sent: UETR %s has just been used by another transfer"
+              .formatted(row.payment.id(), row.getReference()));
+    }
   }
 
   private static List<Row> selectNewDuplicateRows(List<Row> rows) {
