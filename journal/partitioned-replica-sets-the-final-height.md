@@ -8,6 +8,6 @@
 
 **Fix.** Without a quorum of active statuses, `awaitCheckpoint` reads a block, which a quorum must confirm, and then takes the height again. Otherwise the height stays unresolved.
 
-**Cost.** A client that reaches fewer than a quorum makes one more read and asks for the statuses twice.
+**Cost.** A client that reaches fewer than a quorum makes one more read and asks for the statuses twice. With two of four replicas hanging, an independent test measured 20 s instead of 10 s.
 
 **Test.** `UnknownFinalHeightTest.takesTheHeightAgainIfOnlyOneReplicaWasActive`.
