@@ -21,8 +21,11 @@ import org.zinnia.protocol.crypto.PublicKey;
  * first side, and {@link SecondSideSigner} impersonates it on the second.
  *
  * <p>First the replica withholds its votes but still gossips, until {@link ForkAgreement} has fixed
- * the start of the fork. Then it separates the sides. The only bound on delays is that the second
- * side must enter a shared view within the first side's view limit.
+ * the start of the fork. Then it separates the sides.
+ *
+ * <p>A replica stops voting in a view at its view limit, so neither side waits for the other in a
+ * shared view. The first side enters it once the second is in the preceding view, and the second
+ * side follows.
  */
 final class ForkAttack {
   private final AdversaryCommand.Fork plan;
@@ -130,7 +133,12 @@ final class ForkAttack {
           new Split(
               views,
               new SecondSideSigner(
-                  plan, context, views, agreement.getCommonPrepare(), List.copyOf(earlyTimeouts)));
+                  plan,
+                  context,
+                  views,
+                  firstSideView,
+                  agreement.getCommonPrepare(),
+                  List.copyOf(earlyTimeouts)));
     }
   }
 
@@ -162,17 +170,26 @@ final class ForkAttack {
   }
 
   /**
-   * Lets the shared view's leader propose once the second side is in that view too. No lock on
-   * either side can rise any more, so the proposal extends them all.
+   * Lets the shared view's leader propose once the second side has left the views with malicious
+   * votes. No lock on either side can rise any more, so the proposal extends them all.
    */
   private void releaseNewView(Split current) {
     long view = current.views.getStartView();
-    if (withheldViewEntry != null && current.secondSide.getView() >= view) {
+    if (withheldViewEntry != null && isSecondSideReady(current)) {
       context.sendToBanks(
           BankSet.of(context.getLeader(view)),
           new OrderingMessage.NewView(withheldViewEntry, context.getHighestPrepare()));
       withheldViewEntry = null;
     }
+  }
+
+  private boolean isSecondSideReady(Split current) {
+    return context.getSuccessorView(current.secondSide.getView()) >= current.views.getStartView();
+  }
+
+  /** Returns whether a timeout of {@code view} would start the shared view too early. */
+  private boolean isTimeoutDeferred(Split current, long view) {
+    return isDoubleSigner && current.views.precedesSharedView(view) && !isSecondSideReady(current);
   }
 
   private boolean isActive() {
@@ -190,6 +207,9 @@ final class ForkAttack {
   /** Returns whether the first side may see this vote or timeout of the wrapped replica. */
   private boolean releaseVote(Split current, Statement statement, Message message) {
     if (statement.kind() == StatementKind.TIMEOUT) {
+      if (isTimeoutDeferred(current, statement.getView())) {
+        return false;
+      }
       return !current.views.isSharedView(statement.getView())
           || context.getCommittee().isSufficient(sharedViewCommitters.union(plan.malicious()));
     }
@@ -225,7 +245,7 @@ final class ForkAttack {
     boolean isDue =
         view > timeoutView
             || nowMillis >= timeoutMillis + context.getConfig().gossipIntervalMillis();
-    if (isDue && !current.views.isVotingOnFirstSide(view)) {
+    if (isDue && !current.views.isVotingOnFirstSide(view) && !isTimeoutDeferred(current, view)) {
       timeoutView = view;
       timeoutMillis = nowMillis;
       Vote vote =

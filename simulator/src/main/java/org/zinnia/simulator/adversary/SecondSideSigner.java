@@ -29,6 +29,7 @@ final class SecondSideSigner {
   private final AttackContext context;
   private final ViewAssignment views;
   private final ViewTracker tracker;
+  private final ViewTracker firstSideView;
 
   /**
    * The side must extend this block, or the malicious commit votes from before the fork would show
@@ -59,11 +60,13 @@ final class SecondSideSigner {
       AdversaryCommand.Fork plan,
       AttackContext context,
       ViewAssignment views,
+      ViewTracker firstSideView,
       @Nullable Certificate commonPrepare,
       List<Vote> earlyTimeouts) {
     this.plan = plan;
     this.context = context;
     this.views = views;
+    this.firstSideView = firstSideView;
     tracker = new ViewTracker(context.getCommittee());
     this.commonPrepare = commonPrepare;
     this.earlyTimeouts = earlyTimeouts;
@@ -250,7 +253,7 @@ final class SecondSideSigner {
     if (hiddenCollector != null) {
       return view < views.getStartView();
     }
-    if (isHeldOpen(view)) {
+    if (isHeldOpen(view) || (views.precedesSharedView(view) && firstSideView.getView() <= view)) {
       return false;
     }
     VoteSet votes = timeouts.get(view);

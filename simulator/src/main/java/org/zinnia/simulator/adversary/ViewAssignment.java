@@ -47,6 +47,11 @@ final class ViewAssignment {
     return plan.mode() == ForkMode.SAME_VIEW && view == startView;
   }
 
+  /** Returns whether a timeout certificate of {@code view} starts the shared view. */
+  boolean precedesSharedView(long view) {
+    return isSharedView(context.getSuccessorView(view));
+  }
+
   boolean isVotingOnFirstSide(long view) {
     return view >= startView && !plan.secondSide().contains(context.getLeader(view));
   }

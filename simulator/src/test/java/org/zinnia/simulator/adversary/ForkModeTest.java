@@ -16,6 +16,7 @@ import java.util.function.BooleanSupplier;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.EnumSource;
 import org.junit.jupiter.params.provider.ValueSource;
 import org.zinnia.consensus.api.ReplicaConfig;
@@ -33,7 +34,6 @@ import org.zinnia.simulator.world.Host;
 import org.zinnia.simulator.world.MessageFilter;
 import org.zinnia.simulator.world.SimulatedConsortium;
 import org.zinnia.simulator.world.SimulatedGateway;
-import org.zinnia.testing.ExpectedFailure;
 
 /** The forks of the example scenarios, at 31 replicas. */
 class ForkModeTest {
@@ -204,27 +204,30 @@ class ForkModeTest {
     }
   }
 
-  /** The first side reaches its view limit in the shared view, and then refuses the proposal. */
-  @Test
-  @ExpectedFailure("the condition is false after timeoutMillis=60000")
-  void commitsOneViewOnBothSidesEvenIfTheSecondIsDelayedBeyondTheViewLimit() {
+  /** A side that reached its view limit in the shared view would refuse the proposal. */
+  @ParameterizedTest
+  @CsvSource({"5, 6, 0", "5, 6, 1500", "3, 4, 0", "3, 4, 1500"})
+  void commitsOneViewOnBothSidesEvenIfOneIsDelayedBeyondTheViewLimit(
+      int firstDelayedBank, int secondDelayedBank, int startMillis) {
     var malicious = BankSet.of(0, 1, 2);
-    var secondSide = BankSet.of(5, 6);
+    var delayed = BankSet.of(firstDelayedBank, secondDelayedBank);
     var simulation =
         Clusters.startCluster(new ClusterOptions(1, 7, malicious, ReplicaConfig.DEFAULT, 1, true));
     long commonView = simulation.getStatus(3).view();
     simulation.startFork(
         new AdversaryCommand.Fork(
-            ForkMode.SAME_VIEW, malicious, BankSet.of(3, 4), secondSide, BankSet.EMPTY));
+            ForkMode.SAME_VIEW, malicious, BankSet.of(3, 4), BankSet.of(5, 6), BankSet.EMPTY));
+    simulation.runFor(startMillis);
     var network = simulation.getNetwork();
     network.addFilter(
         (_, receiver, _) ->
-            secondSide.contains(receiver.getBank())
+            delayed.contains(receiver.getBank())
                 ? MessageFilter.Verdict.HOLD
                 : MessageFilter.Verdict.DELIVER);
     simulation.runFor(25_000);
     network.removeFilters();
     network.releaseHeldMessages();
+
     simulation.runUntil(simulation.getMonitor()::hasForked, 60_000);
 
     assertFirstNewViewsAreEqual(simulation, 3, 5, commonView);

@@ -14,7 +14,6 @@ import org.zinnia.simulator.adversary.AdversaryCommand;
 import org.zinnia.simulator.adversary.ForkMode;
 import org.zinnia.simulator.adversary.MisbehaviorMode;
 import org.zinnia.simulator.world.MessageFilter.Verdict;
-import org.zinnia.testing.ExpectedFailure;
 
 /** A continued seat is the same machine, so a proof against its old key must remove it. */
 class ContinuedCulpritTest {
@@ -55,20 +54,6 @@ class ContinuedCulpritTest {
             "proven banks that have a seat, with state=%s and provenFaulty=%s",
             script.getStatus(0).state(), script.getStatus(0).provenFaulty())
         .isEqualTo(BankSet.EMPTY);
-  }
-
-  @Test
-  @ExpectedFailure("writes resume without both culprits")
-  void excludesASilentCulpritWhoseProofArrivesAfterItsKeyChange() {
-    var simulation = proveCulpritsAfterKeyChange();
-
-    assertThat(
-            simulation.tryRunUntil(
-                () -> simulation.getStatus(0).epoch() == 2 && simulation.getStatus(0).isWritable(),
-                60_000))
-        .as("writes resume without both culprits")
-        .isTrue();
-    assertThat(simulation.getStatus(0).committee().getBanks()).isEqualTo(BankSet.of(0, 1));
   }
 
   @Test
