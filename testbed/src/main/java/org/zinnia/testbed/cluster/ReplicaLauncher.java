@@ -6,6 +6,7 @@ import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import java.util.regex.Pattern;
 import org.zinnia.protocol.codec.InvalidDataException;
 import org.zinnia.testbed.layout.ClusterDirectory;
 import org.zinnia.testbed.layout.ClusterSpecification;
@@ -19,6 +20,12 @@ import org.zinnia.testbed.replica.ReplicaMain;
 public record ReplicaLauncher(ClusterDirectory cluster, ClusterSpecification specification) {
   /** Options separated by spaces. They come last, so they replace the defaults. */
   private static final String OPTIONS_VARIABLE = "ZINNIA_REPLICA_JAVA_OPTS";
+
+  /** The JVM refuses to start if two options of a group disagree: heap sizes, and collectors. */
+  private static final List<Pattern> DEPENDENT_OPTIONS =
+      List.of(
+          Pattern.compile("-Xm[sx].*|-XX:(Max|Initial|Min)HeapSize=.*"),
+          Pattern.compile("-XX:\\+Use[A-Za-z0-9]+GC"));
 
   private static final String VECTOR_MODULE_OPTION = "--add-modules=jdk.incubator.vector";
   private static final long MEBIBYTE = 1 << 20;
@@ -55,16 +62,7 @@ public record ReplicaLauncher(ClusterDirectory cluster, ClusterSpecification spe
     List<String> command = new ArrayList<>();
     command.add(Path.of(System.getProperty("java.home"), "bin", "java").toString());
     command.add("-XX:ErrorFile=" + cluster.getLogFile(replica) + ".crash");
-    int colocatedCount = specification.countColocatedReplicas(replica);
-    if (colocatedCount == 1) {
-      command.addAll(readLauncherOptions("ZINNIA_NODE_JAVA_OPTIONS"));
-    } else {
-      command.addAll(readLauncherOptions("ZINNIA_PLAIN_JAVA_OPTIONS"));
-      command.addAll(createSizingOptions(colocatedCount));
-    }
-    Arrays.stream(System.getenv().getOrDefault(OPTIONS_VARIABLE, "").split("\\s+"))
-        .filter(option -> !option.isEmpty())
-        .forEach(command::add);
+    command.addAll(createJavaOptions(replica, System.getenv().getOrDefault(OPTIONS_VARIABLE, "")));
     command.addAll(
         List.of(
             "-cp",
@@ -77,6 +75,32 @@ public record ReplicaLauncher(ClusterDirectory cluster, ClusterSpecification spe
         .redirectErrorStream(true)
         .redirectOutput(ProcessBuilder.Redirect.appendTo(cluster.getLogFile(replica).toFile()))
         .start();
+  }
+
+  private List<String> createJavaOptions(int replica, String userOptions) {
+    int colocatedCount = specification.countColocatedReplicas(replica);
+    List<String> defaults = new ArrayList<>();
+    if (colocatedCount == 1) {
+      defaults.addAll(readLauncherOptions("ZINNIA_NODE_JAVA_OPTIONS"));
+    } else {
+      defaults.addAll(readLauncherOptions("ZINNIA_PLAIN_JAVA_OPTIONS"));
+      defaults.addAll(createSizingOptions(colocatedCount));
+    }
+    return mergeOptions(defaults, userOptions);
+  }
+
+  /** Appends {@code userOptions}, and omits each default that could contradict one of them. */
+  static List<String> mergeOptions(List<String> defaults, String userOptions) {
+    List<String> additions =
+        Arrays.stream(userOptions.split("\\s+")).filter(option -> !option.isEmpty()).toList();
+    List<String> options = new ArrayList<>(defaults);
+    for (Pattern group : DEPENDENT_OPTIONS) {
+      if (additions.stream().anyMatch(group.asMatchPredicate())) {
+        options.removeIf(group.asMatchPredicate());
+      }
+    }
+    options.addAll(additions);
+    return options;
   }
 
   /** Returns the options that bin/zinnia-testbed has exported, or a minimal set in a unit test. */
@@ -96,7 +120,7 @@ public record ReplicaLauncher(ClusterDirectory cluster, ClusterSpecification spe
             List.of(
                 "-Xmx" + heapMebibytes + "m",
                 "-Xms" + heapMebibytes + "m",
-                "-Xmn" + heapMebibytes / 4 + "m",
+                "-XX:NewRatio=3",
                 "-XX:+UseParallelGC",
                 "-XX:-UseAdaptiveSizePolicy",
                 "-XX:MaxTenuringThreshold=1",
