@@ -169,8 +169,8 @@ class GenesisCeremonyTest {
         BANKDEF0;7;EUR;9223372036854775807;0;\r
         """);
 
-    banks.assertError(1, CREATE, "--delimiter");
-    banks.runJson(0, CREATE + " --delimiter ;");
+    banks.assertError(1, CREATE + " --delimiter ,", "--delimiter");
+    banks.runJson(0, CREATE);
 
     assertThat(Documents.readGenesis(directory.resolve("genesis.json")).accounts())
         .containsExactly(

@@ -9,7 +9,9 @@ import java.time.format.DateTimeFormatter;
 import java.time.format.DateTimeFormatterBuilder;
 import java.time.format.DateTimeParseException;
 import java.time.format.ResolverStyle;
+import java.util.HexFormat;
 import java.util.Locale;
+import java.util.UUID;
 import java.util.regex.Pattern;
 import org.zinnia.protocol.codec.InvalidDataException;
 import org.zinnia.protocol.crypto.LibraryVerifier;
@@ -20,6 +22,9 @@ import org.zinnia.protocol.entry.Currency;
 /** Parses what people type. Each method throws {@link InvalidDataException} with the cause. */
 public final class Inputs {
   private static final Pattern PUBLIC_KEY = Pattern.compile("[0-9a-fA-F]{64}");
+  private static final Pattern HYPHENATED_UUID =
+      Pattern.compile("\\p{XDigit}{8}(-\\p{XDigit}{4}){3}-\\p{XDigit}{12}");
+  private static final Pattern PLAIN_UUID = Pattern.compile("\\p{XDigit}{32}");
   private static final DateTimeFormatter TIME_FORMAT =
       new DateTimeFormatterBuilder()
           .append(DateTimeFormatter.ISO_LOCAL_DATE_TIME)
@@ -59,6 +64,30 @@ public final class Inputs {
           "%s \"%s\" is not a time with an offset, such as 2027-01-07T18:00+01:00 or 2027-01-07T17:00:00Z"
               .formatted(name, text));
     }
+  }
+
+  /** Also accepts a UUID without hyphens, which is how it fits a camt message's TxId. */
+  public static UUID parseReference(String name, String text) {
+    if (PLAIN_UUID.matcher(text).matches()) {
+      return new UUID(
+          HexFormat.fromHexDigitsToLong(text, 0, 16), HexFormat.fromHexDigitsToLong(text, 16, 32));
+    }
+    // UUID.fromString alone would accept and pad a truncated value.
+    InvalidDataException.require(
+        HYPHENATED_UUID.matcher(text).matches(),
+        "%s \"%s\" is not a UUID of 32 or 8-4-4-4-12 hexadecimal digits",
+        name,
+        text);
+    return UUID.fromString(text);
+  }
+
+  /** ISO 20022 requires the hyphens, and an idempotency key is derived from the text. */
+  public static UUID parseUetr(String text) {
+    InvalidDataException.require(
+        HYPHENATED_UUID.matcher(text).matches(),
+        "UETR \"%s\" is not a UUID of 8-4-4-4-12 hexadecimal digits",
+        text);
+    return UUID.fromString(text);
   }
 
   /** Returns the name of the encoding in which the JVM has decoded the arguments. */

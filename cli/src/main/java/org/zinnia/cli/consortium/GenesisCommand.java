@@ -117,8 +117,8 @@ public final class GenesisCommand extends BaseCommand {
         names = "--delimiter",
         converter = DelimiterConverter.class,
         paramLabel = "CHARACTER",
-        description = "What separates the CSV columns.")
-    private char delimiter = ',';
+        description = "Separates the CSV columns. Default: the header's comma, semicolon or tab.")
+    private @Nullable Character delimiter;
 
     @Mixin private OutputOption output;
 

@@ -10,6 +10,7 @@ import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
 import org.zinnia.cli.base.Inputs;
 import org.zinnia.cli.csv.CsvTable;
 import org.zinnia.protocol.codec.InvalidDataException;
@@ -21,7 +22,7 @@ import org.zinnia.protocol.entry.Ids;
  * Reads the accounts and gateways of a genesis. Rows name their bank by BIC, because a spreadsheet
  * turns "0:7" into a time of day, and because bank ids depend on the order of the member files.
  */
-public record GenesisTables(List<Member> members, char delimiter) {
+public record GenesisTables(List<Member> members, @Nullable Character delimiter) {
   private static final long ACCOUNT_INDEX_COUNT = 1L << Integer.SIZE;
 
   /** One group without a leading zero, as in "100,500", is also an ordinary balance and count. */
@@ -103,7 +104,7 @@ public record GenesisTables(List<Member> members, char delimiter) {
           row.cells().entrySet().stream()
               .dropWhile(cell -> !cell.getKey().equals(column))
               .map(Map.Entry::getValue)
-              .collect(Collectors.joining(String.valueOf(delimiter)));
+              .collect(Collectors.joining(String.valueOf(row.delimiter())));
       Matcher number = GROUPED_NUMBER.matcher(cells);
       if (number.lookingAt()) {
         throw new InvalidDataException(

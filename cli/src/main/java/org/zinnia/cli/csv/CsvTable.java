@@ -1,5 +1,8 @@
 package org.zinnia.cli.csv;
 
+import com.google.common.base.CharMatcher;
+import com.google.common.collect.Lists;
+import java.io.BufferedReader;
 import java.io.IOException;
 import java.io.InputStreamReader;
 import java.io.Reader;
@@ -9,6 +12,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.Arrays;
 import java.util.Collections;
+import java.util.Comparator;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Locale;
@@ -17,6 +21,7 @@ import java.util.Objects;
 import java.util.function.Consumer;
 import org.apache.commons.io.ByteOrderMark;
 import org.apache.commons.io.input.BOMInputStream;
+import org.jspecify.annotations.Nullable;
 import org.zinnia.protocol.codec.InvalidDataException;
 import tools.jackson.core.JacksonException;
 import tools.jackson.databind.MappingIterator;
@@ -27,13 +32,21 @@ import tools.jackson.dataformat.csv.CsvSchema;
 /**
  * Reads a CSV file whose first row names its columns. An unknown column is an error, because it can
  * be a misspelled optional one.
+ *
+ * @param statedDelimiter null selects the one of {@link #DELIMITERS} that the header uses
  */
-public record CsvTable(List<String> requiredColumns, List<String> optionalColumns, char delimiter) {
+public record CsvTable(
+    List<String> requiredColumns,
+    List<String> optionalColumns,
+    @Nullable Character statedDelimiter) {
+  /** No column name contains any of them. The first wins a tie, as in a comma and then a tab. */
+  private static final String DELIMITERS = ",;\t";
+
   private static final CsvMapper MAPPER =
       CsvMapper.builder().enable(CsvReadFeature.WRAP_AS_ARRAY).build();
 
   /** The cells of one row in the order of the columns, without surrounding white space. */
-  public record Row(Map<String, String> cells) {
+  public record Row(Map<String, String> cells, char delimiter) {
     public String getText(String column) {
       String text = cells.getOrDefault(column, "");
       InvalidDataException.require(!text.isEmpty(), "%s is empty", column);
@@ -70,6 +83,7 @@ public record CsvTable(List<String> requiredColumns, List<String> optionalColumn
 
   /** Skips rows without any value. Errors name the row as a spreadsheet numbers it. */
   public void visitRows(Path file, Consumer<Row> visitor) throws IOException {
+    char delimiter = statedDelimiter == null ? detectDelimiter(file) : statedDelimiter;
     int rowNumber = 1;
     boolean hasDataRow = false;
     List<String> header = List.of();
@@ -87,8 +101,8 @@ public record CsvTable(List<String> requiredColumns, List<String> optionalColumn
         if (header.isEmpty()) {
           header = parseHeader(cells);
         } else {
-          checkEnclosedRows(cells);
-          visitor.accept(parseRow(header, cells));
+          checkEnclosedRows(cells, delimiter);
+          visitor.accept(parseRow(header, cells, delimiter));
           hasDataRow = true;
         }
       }
@@ -100,6 +114,20 @@ public record CsvTable(List<String> requiredColumns, List<String> optionalColumn
     }
     InvalidDataException.require(
         hasDataRow, "%s has no data row; expected the columns %s", file, requiredColumns);
+  }
+
+  private static char detectDelimiter(Path file) throws IOException {
+    try (BufferedReader input = new BufferedReader(openReader(file))) {
+      String header =
+          input
+              .lines()
+              .filter(line -> line.chars().anyMatch(Character::isLetter))
+              .findFirst()
+              .orElse("");
+      return Collections.max(
+          Lists.charactersOf(DELIMITERS),
+          Comparator.comparingInt(candidate -> CharMatcher.is(candidate).countIn(header)));
+    }
   }
 
   /**
@@ -117,7 +145,7 @@ public record CsvTable(List<String> requiredColumns, List<String> optionalColumn
   }
 
   /** Two stray quotation marks make one cell of all the rows between them. */
-  private void checkEnclosedRows(List<String> cells) {
+  private void checkEnclosedRows(List<String> cells, char delimiter) {
     for (String cell : cells) {
       InvalidDataException.require(
           cell.lines()
@@ -138,10 +166,9 @@ public record CsvTable(List<String> requiredColumns, List<String> optionalColumn
         cells.stream().map(name -> name.toLowerCase(Locale.ROOT).replace(' ', '_')).toList();
     InvalidDataException.require(
         header.containsAll(requiredColumns),
-        "the header is %s; expected the columns %s in the first row, separated by '%c' (see --delimiter)",
+        "the header is %s; expected the columns %s in the first row, separated by commas, semicolons, tabs or the --delimiter",
         cells,
-        requiredColumns,
-        delimiter);
+        requiredColumns);
     for (String name : header) {
       InvalidDataException.require(
           name.isEmpty() || requiredColumns.contains(name) || optionalColumns.contains(name),
@@ -159,7 +186,7 @@ public record CsvTable(List<String> requiredColumns, List<String> optionalColumn
   /**
    * Spreadsheets add empty columns without a name. A value in one means that cells have shifted.
    */
-  private static Row parseRow(List<String> header, List<String> cells) {
+  private static Row parseRow(List<String> header, List<String> cells, char delimiter) {
     InvalidDataException.require(
         cells.size() == header.size(),
         "%d cells, but the header has %d",
@@ -173,6 +200,6 @@ public record CsvTable(List<String> requiredColumns, List<String> optionalColumn
           cells.get(index));
       values.put(header.get(index), cells.get(index));
     }
-    return new Row(values);
+    return new Row(values, delimiter);
   }
 }

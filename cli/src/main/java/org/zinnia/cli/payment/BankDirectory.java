@@ -18,11 +18,23 @@ import org.zinnia.protocol.entry.Ids;
 public final class BankDirectory {
   static final long MAXIMUM_ACCOUNT_INDEX = (1L << Integer.SIZE) - 1;
 
+  /**
+   * A ClrSysMmbId. Its MmbId is unique only within the clearing system.
+   *
+   * @param clearingSystem the Cd or Prtry of ClrSysId, or empty without that element
+   */
+  record MemberId(String clearingSystem, String id) {
+    @Override
+    public String toString() {
+      return "member_id \"%s\" with clearing_system \"%s\"".formatted(id, clearingSystem);
+    }
+  }
+
   private record AccountKey(int bank, Currency currency) {}
 
   private final Map<String, List<Integer>> banksByBic;
   private final Map<AccountKey, Long> settlementAccounts = new HashMap<>();
-  private final Map<String, String> bicsByMemberId = new HashMap<>();
+  private final Map<MemberId, String> bicsByMemberId = new HashMap<>();
 
   public BankDirectory(List<Member> members) {
     banksByBic =
@@ -32,8 +44,9 @@ public final class BankDirectory {
   }
 
   /** Reads a CSV file with at most one account for each bank and currency. */
-  public void readSettlementAccounts(Path file, char delimiter) throws IOException {
-    new CsvTable(List.of("bic", "currency", "index"), List.of("member_id"), delimiter)
+  public void readSettlementAccounts(Path file, @Nullable Character delimiter) throws IOException {
+    new CsvTable(
+            List.of("bic", "currency", "index"), List.of("member_id", "clearing_system"), delimiter)
         .visitRows(
             file,
             row -> {
@@ -45,12 +58,15 @@ public final class BankDirectory {
                   "%s has a second account in %s",
                   row.getText("bic"),
                   key.currency);
-              String memberId = row.cells().getOrDefault("member_id", "");
+              MemberId memberId =
+                  new MemberId(
+                      row.cells().getOrDefault("clearing_system", ""),
+                      row.cells().getOrDefault("member_id", ""));
               InvalidDataException.require(
-                  memberId.isEmpty()
+                  memberId.id.isEmpty()
                       || findBank(bicsByMemberId.computeIfAbsent(memberId, _ -> row.getText("bic")))
                           == key.bank,
-                  "member_id %s belongs to two banks",
+                  "%s belongs to two banks",
                   memberId);
             });
   }
@@ -64,7 +80,7 @@ public final class BankDirectory {
   }
 
   /** Returns null unless the settlement accounts list this clearing system member id. */
-  @Nullable String findBic(String memberId) {
+  @Nullable String findBic(MemberId memberId) {
     return bicsByMemberId.get(memberId);
   }
 

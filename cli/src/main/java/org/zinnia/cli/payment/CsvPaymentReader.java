@@ -5,6 +5,8 @@ import java.nio.file.Path;
 import java.util.Currency;
 import java.util.List;
 import java.util.regex.Pattern;
+import org.jspecify.annotations.Nullable;
+import org.zinnia.cli.base.Inputs;
 import org.zinnia.cli.csv.CsvTable;
 import org.zinnia.protocol.codec.InvalidDataException;
 import org.zinnia.protocol.entry.Ids;
@@ -15,7 +17,7 @@ import org.zinnia.protocol.entry.Operation;
  * "0:75" into the time of day "1:15".
  */
 public record CsvPaymentReader(
-    BankDirectory banks, int gatewayId, char delimiter, boolean hasDecimalComma) {
+    BankDirectory banks, int gatewayId, @Nullable Character delimiter, boolean hasDecimalComma) {
   private static final Pattern SCIENTIFIC_NOTATION =
       Pattern.compile("[0-9]([.,][0-9]+)?[Ee]\\+[0-9]+");
 
@@ -42,7 +44,7 @@ public record CsvPaymentReader(
             Amounts.parseCell(row.getText("amount"), hasDecimalComma, currency),
             reference.isEmpty()
                 ? Payment.deriveReference(gatewayId, id)
-                : Payment.parseReference("reference", reference));
+                : Inputs.parseReference("reference", reference));
     String notAfter = row.cells().getOrDefault("not_after", "");
     return new Payment(
         id,

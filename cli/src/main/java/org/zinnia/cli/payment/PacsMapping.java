@@ -20,6 +20,7 @@ import java.util.Objects;
 import java.util.UUID;
 import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
+import org.zinnia.cli.base.Inputs;
 import org.zinnia.protocol.codec.InvalidDataException;
 import org.zinnia.protocol.document.IdParser;
 import org.zinnia.protocol.entry.Ids;
@@ -112,7 +113,7 @@ record PacsMapping(BankDirectory banks, int gatewayId, PacsKind kind, XmlFields 
     if (identification.uetr() == null) {
       return Payment.deriveReference(gatewayId, key);
     }
-    UUID uetr = Payment.parseReference("UETR", identification.uetr());
+    UUID uetr = Inputs.parseUetr(identification.uetr());
     return kind.isReturn() ? Payment.deriveReturnReference(uetr) : uetr;
   }
 
@@ -250,17 +251,32 @@ record PacsMapping(BankDirectory banks, int gatewayId, PacsKind kind, XmlFields 
 
   private String getBic(XmlFields fields, String agent) {
     String bic = findBic(fields, agent);
-    if (bic == null) {
-      throw new InvalidDataException(
-          agent
-              + " has neither a FinInstnId/BICFI nor a ClrSysMmbId/MmbId that is in the column member_id of --settlement-accounts");
+    if (bic != null) {
+      return bic;
     }
-    return bic;
+    BankDirectory.MemberId memberId = findMemberId(fields, agent);
+    throw new InvalidDataException(
+        memberId == null
+            ? agent + " has neither a FinInstnId/BICFI nor a ClrSysMmbId/MmbId"
+            : "%s has no FinInstnId/BICFI, and no row of --settlement-accounts has the column %s"
+                .formatted(agent, memberId));
   }
 
   private @Nullable String findBic(XmlFields fields, String agent) {
     String bic = fields.findText(agent + "/FinInstnId/BICFI");
-    String memberId = fields.findText(agent + "/FinInstnId/ClrSysMmbId/MmbId");
+    BankDirectory.MemberId memberId = findMemberId(fields, agent);
     return bic != null || memberId == null ? bic : banks.findBic(memberId);
+  }
+
+  private static BankDirectory.@Nullable MemberId findMemberId(XmlFields fields, String agent) {
+    String path = agent + "/FinInstnId/ClrSysMmbId/";
+    String id = fields.findText(path + "MmbId");
+    if (id == null) {
+      return null;
+    }
+    String systemPath =
+        path + (fields.hasElement(path + "ClrSysId/Prtry") ? "ClrSysId/Prtry" : "ClrSysId/Cd");
+    return new BankDirectory.MemberId(
+        fields.hasElement(path + "ClrSysId") ? fields.getText(systemPath) : "", id);
   }
 }

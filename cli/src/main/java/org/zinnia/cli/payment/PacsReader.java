@@ -24,8 +24,10 @@ import org.zinnia.protocol.codec.InvalidDataException;
 public record PacsReader(BankDirectory banks, int gatewayId) {
   private static final long MAXIMUM_FILE_BYTES = 1L << 30;
   private static final int MINIMUM_VERSION = 7;
+
+  /** A clearing house can put its own text around the message name, as in "xsd:sct:pacs.008". */
   private static final Pattern NAMESPACE =
-      Pattern.compile(".*:xsd:((pacs\\.00[489])\\.001\\.([0-9]{2}))");
+      Pattern.compile(".*[:/]((pacs\\.00[489])\\.001\\.([0-9]{2}))(?![0-9]).*");
 
   public PacsMessage readMessage(Path file) throws IOException {
     InvalidDataException.require(

@@ -116,14 +116,4 @@ public record Payment(
       throw new InvalidDataException("%s \"%s\": %s".formatted(name, text, exception.getMessage()));
     }
   }
-
-  /** {@link UUID#fromString} alone would accept and pad a truncated value. */
-  public static UUID parseReference(String name, String text) {
-    InvalidDataException.require(
-        text.matches("\\p{XDigit}{8}(-\\p{XDigit}{4}){3}-\\p{XDigit}{12}"),
-        "%s \"%s\" is not a UUID of 8-4-4-4-12 hexadecimal digits",
-        name,
-        text);
-    return UUID.fromString(text);
-  }
 }

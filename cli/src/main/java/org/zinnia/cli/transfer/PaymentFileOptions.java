@@ -49,7 +49,8 @@ final class PaymentFileOptions {
       names = "--delimiter",
       converter = DelimiterConverter.class,
       paramLabel = "CHARACTER",
-      description = "Separates the columns of CSV input. Default: a comma.")
+      description =
+          "Separates the columns of CSV input. Default: the header's comma, semicolon or tab.")
   private @Nullable Character delimiter;
 
   @Option(names = "--decimal-comma", description = "CSV amounts are written as 12,50.")
@@ -73,7 +74,6 @@ final class PaymentFileOptions {
   boolean isDryRun;
 
   Content readContent(List<Member> members, int gatewayId) throws IOException {
-    char separator = Objects.requireNonNullElse(delimiter, ',');
     BankDirectory banks = new BankDirectory(members);
     if (!isXml()) {
       if (settlementAccountsFile != null || statusReportFile != null) {
@@ -82,11 +82,11 @@ final class PaymentFileOptions {
             "--settlement-accounts and --status-report need a FILE that ends in .xml");
       }
       return new Content(
-          new CsvPaymentReader(banks, gatewayId, separator, hasDecimalComma).readPayments(file),
+          new CsvPaymentReader(banks, gatewayId, delimiter, hasDecimalComma).readPayments(file),
           null);
     }
     if (settlementAccountsFile != null) {
-      banks.readSettlementAccounts(settlementAccountsFile, separator);
+      banks.readSettlementAccounts(settlementAccountsFile, delimiter);
     }
     PacsMessage message = new PacsReader(banks, gatewayId).readMessage(file);
     return new Content(message.payments(), message);

@@ -15,6 +15,7 @@ import org.zinnia.cli.base.BaseCommand;
 import org.zinnia.cli.base.CommandException;
 import org.zinnia.cli.base.ExitCodes;
 import org.zinnia.cli.base.FieldTable;
+import org.zinnia.cli.base.Inputs;
 import org.zinnia.cli.option.CallerOptions;
 import org.zinnia.cli.payment.Payment;
 import org.zinnia.cli.transfer.TimeOverlap.HeightRange;
@@ -69,7 +70,7 @@ final class TransferFindCommand extends BaseCommand {
 
   @Override
   public Integer call() throws IOException, InterruptedException {
-    UUID statedReference = Payment.parseReference("reference", reference);
+    UUID statedReference = Inputs.parseReference("reference", reference);
     UUID expectedReference =
         isReturn ? Payment.deriveReturnReference(statedReference) : statedReference;
     range.checkOrder();

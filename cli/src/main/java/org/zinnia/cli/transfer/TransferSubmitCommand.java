@@ -128,7 +128,7 @@ final class TransferSubmitCommand extends SubmissionCommand {
             options.amount,
             options.reference == null
                 ? Payment.deriveReference(caller.getGatewayId(), key)
-                : Payment.parseReference("--reference", options.reference));
+                : Inputs.parseReference("--reference", options.reference));
     if (options.notAfter != null) {
       transfer = Payment.addDeadline(transfer, "--not-after", options.notAfter);
     }

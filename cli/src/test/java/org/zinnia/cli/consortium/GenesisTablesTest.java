@@ -57,7 +57,7 @@ class GenesisTablesTest {
     char delimiter = new DelimiterConverter().convert(delimiterName);
     var key = PublicKey.fromHex("00".repeat(32));
     var member = new Member("Bank", "BANKDEFF", key, new ReplicaIdentity(key, key, "", ""));
-    return new GenesisTables(List.of(member), delimiter)
+    return new GenesisTables(List.of(member), null)
         .readAccounts(
             Files.writeString(
                 directory.resolve("accounts.csv"),

@@ -11,6 +11,7 @@ import java.nio.file.Path;
 import java.time.Instant;
 import java.util.List;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -40,7 +41,7 @@ class PaymentReadersTest {
             Stream.of("TESTZZZ0000", "TESTZZZ0001", "TESTZZZ0002", "TESTZZZ0003", "BANKDEFF")
                 .map(bic -> new Member(bic, bic, key, new ReplicaIdentity(key, key, "", "")))
                 .toList());
-    banks.readSettlementAccounts(EXAMPLES.resolve("settlement-accounts.csv"), ',');
+    banks.readSettlementAccounts(EXAMPLES.resolve("settlement-accounts.csv"), null);
   }
 
   @ParameterizedTest
@@ -53,7 +54,7 @@ class PaymentReadersTest {
     "92233720368547758.07, USD, 9223372036854775807"
   })
   void convertsAnAmountExactly(String amount, String currency, long expected) throws IOException {
-    assertThat(readCsv(HEADER + "a,1,BANKDEFFXXX,2," + amount + "," + currency, ',', false))
+    assertThat(readCsv(HEADER + "a,1,BANKDEFFXXX,2," + amount + "," + currency, false))
         .extracting(PaymentReadersTest::describeTransfer)
         .containsExactly("0:1 4:2 " + expected);
   }
@@ -80,7 +81,7 @@ class PaymentReadersTest {
   }
 
   private long readDeadline(String text) throws IOException {
-    return readCsv("not_after," + HEADER + text + ",a,1,BANKDEFF,2,1,EUR", ',', false)
+    return readCsv("not_after," + HEADER + text + ",a,1,BANKDEFF,2,1,EUR", false)
         .getFirst()
         .transfer()
         .notAfterMillis();
@@ -91,9 +92,8 @@ class PaymentReadersTest {
     String export =
         "\ufeffAmount;ID;Debit Index;Credit BIC;Credit Index;Currency;\r\n;;;;;;\r\n\"12,50\"; a ;1;bankdeff;2;EUR;\r\n";
 
-    assertThat(readCsv(export, ';', true))
-        .isEqualTo(readCsv(HEADER + "a,1,BANKDEFF,2,12.5,EUR", ',', false));
-    assertThatThrownBy(() -> readCsv(export.replace("12,50", "1.25"), ';', true))
+    assertThat(readCsv(export, true)).isEqualTo(readCsv(HEADER + "a,1,BANKDEFF,2,12.5,EUR", false));
+    assertThatThrownBy(() -> readCsv(export.replace("12,50", "1.25"), true))
         .hasMessageContaining("row 3: amount is \"1.25\"");
   }
 
@@ -120,7 +120,7 @@ class PaymentReadersTest {
           Müller,1,BANKDEFF,2,1,EUR               | ASCII
           """)
   void refusesAnInvalidRow(String row, String expectedMessage) {
-    assertThatThrownBy(() -> readCsv(HEADER + "a,1,BANKDEFF,2,1,EUR\n" + row, ',', false))
+    assertThatThrownBy(() -> readCsv(HEADER + "a,1,BANKDEFF,2,1,EUR\n" + row, false))
         .isInstanceOf(InvalidDataException.class)
         .hasMessageContainingAll("row 3", expectedMessage);
   }
@@ -263,13 +263,85 @@ class PaymentReadersTest {
         Files.writeString(
             directory.resolve("accounts.csv"),
             "bic,currency,index,member_id\nBANKDEFF,USD,9,000000004"),
-        ',');
+        null);
 
     assertThat(
             readMessage(
                 readExample("pacs.008.xml").replace("<BICFI>TESTZZZ0001</BICFI>", identifier)))
         .extracting(PaymentReadersTest::describeTransfer)
         .containsExactly("0:0 4:9 125050", "0:0 2:7 1999");
+  }
+
+  @ParameterizedTest
+  @CsvSource({
+    "<Cd>GBDSC</Cd>, 4:9",
+    "<Cd>AUBSB</Cd>, 1:5",
+    "<Prtry>GBDSC</Prtry>, 4:9",
+    "<Cd>ATBLZ</Cd>, ",
+    ", "
+  })
+  void findsAMemberIdOnlyInItsClearingSystem(
+      @Nullable String system, @Nullable String expectedAccount) throws IOException {
+    banks.readSettlementAccounts(
+        Files.writeString(
+            directory.resolve("accounts.csv"),
+            """
+            bic;currency;index;clearing_system;member_id
+            BANKDEFF;EUR;9;GBDSC;123456
+            TESTZZZ0001;EUR;5;AUBSB;123456
+            """),
+        null);
+    String message =
+        readExample("pacs.009.xml")
+            .replace("USD", "EUR")
+            .replaceFirst("<CdtrAcct>.*", "")
+            .replace(
+                "<BICFI>TESTZZZ0003</BICFI>",
+                "<ClrSysMmbId>%s<MmbId>123456</MmbId></ClrSysMmbId>"
+                    .formatted(system == null ? "" : "<ClrSysId>" + system + "</ClrSysId>"));
+
+    if (expectedAccount == null) {
+      assertThatThrownBy(() -> readMessage(message)).hasMessageContaining("clearing_system");
+    } else {
+      assertThat(readMessage(message))
+          .extracting(PaymentReadersTest::describeTransfer)
+          .containsExactly("0:1 " + expectedAccount + " 50000");
+    }
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "urn:iso:std:iso:20022:tech:xsd:sct:pacs.008.001.08",
+        "urn:swift:xsd:pacs.008.001.08",
+        "http://clearing.example/de/pacs.008.001.08.ch.02"
+      })
+  void readsTheNamespaceOfAClearingHouse(String namespace) throws IOException {
+    String message = readExample("pacs.008.xml");
+
+    assertThat(
+            readMessage(
+                message.replace("urn:iso:std:iso:20022:tech:xsd:pacs.008.001.08", namespace)))
+        .isEqualTo(readMessage(message));
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {";", "\t", ",\t", "; "})
+  void takesTheDelimiterFromTheHeader(String delimiter) throws IOException {
+    String rows = "\"a;b\",1,BANKDEFF,2,12.5,EUR";
+
+    assertThat(readCsv("\t\n" + (HEADER + rows).replace(",", delimiter), false))
+        .isEqualTo(readCsv(HEADER + rows, false));
+  }
+
+  @Test
+  void readsAReferenceWithoutHyphens() throws IOException {
+    String text = "reference," + HEADER + "%s,a,1,BANKDEFF,2,1,EUR";
+
+    assertThat(readCsv(text.formatted("EB6305C91F7F49DEAED016487C27B42D"), false))
+        .isEqualTo(readCsv(text.formatted("eb6305c9-1f7f-49de-aed0-16487c27b42d"), false));
+    assertThatThrownBy(() -> readCsv(text.formatted("eb6305c91f7f49deaed016487c27b42"), false))
+        .hasMessageContaining("not a UUID");
   }
 
   @ParameterizedTest
@@ -351,7 +423,7 @@ class PaymentReadersTest {
 
   @Test
   void namesTheCauseIfAMessageIsReadAsCsv() {
-    assertThatThrownBy(() -> readCsv(readExample("pacs.008.xml"), ',', false))
+    assertThatThrownBy(() -> readCsv(readExample("pacs.008.xml"), false))
         .hasMessageContaining("must end in .xml");
   }
 
@@ -390,9 +462,8 @@ class PaymentReadersTest {
     return Files.readString(EXAMPLES.resolve(name));
   }
 
-  private List<Payment> readCsv(String text, char delimiter, boolean hasDecimalComma)
-      throws IOException {
-    return new CsvPaymentReader(banks, 1, delimiter, hasDecimalComma)
+  private List<Payment> readCsv(String text, boolean hasDecimalComma) throws IOException {
+    return new CsvPaymentReader(banks, 1, null, hasDecimalComma)
         .readPayments(Files.writeString(directory.resolve("file.csv"), text));
   }
 
