@@ -280,7 +280,8 @@ public final class Backup {
   private static SegmentFiles createSegmentFiles(
       DataDirectory directory, @Nullable ArchiveLocation archive) {
     return new SegmentFiles(
-        new Archive(DISK, ArchiveLocation.addRetries(archive)), directory.getLogDirectory());
+        new Archive(DISK, ArchiveLocation.addRetries(archive), directory.getFormatFile()),
+        directory.getLogDirectory());
   }
 
   private static @Nullable String findManifestMismatch(DataDirectory backup) throws IOException {

@@ -149,7 +149,10 @@ public final class FileChainStore implements ChainStore, Closeable {
     this.chainId = chainId;
     this.resources = resources;
     disk = new Disk(options.faultInjector());
-    segments = new SegmentFiles(new Archive(disk, options.archive()), directory.getLogDirectory());
+    segments =
+        new SegmentFiles(
+            new Archive(disk, options.archive(), directory.getFormatFile()),
+            directory.getLogDirectory());
     SequenceFiles sequences = new SequenceFiles(directory.getIndexDirectory(), segments);
     archiver = new Archiver(directory, segments, sequences);
     segmentBytes = options.segmentBytes();

@@ -2,6 +2,7 @@ package org.zinnia.storage;
 
 import java.io.FileNotFoundException;
 import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.nio.file.Files;
 import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
@@ -81,7 +82,7 @@ public final class FileScrubber {
     checks.put(directory.getFormatFile(), () -> store.changeFiles(this::checkFormatFile));
     if (segments.archive().isObjectStore()) {
       // This name sorts first, so the other checks use the renewed budget.
-      checks.put(directory.root().resolve(Archiver.BUCKET_FILE_NAME), this::renewRepairBudget);
+      checks.put(directory.root().resolve(Archiver.BUCKET_FILE_NAME), this::checkBucket);
     }
     checks.put(directory.getSnapshotDirectory(), store::replaceCorruptSnapshots);
     NavigableMap<String, FailureLatch.FileTask> checksByName = new TreeMap<>();
@@ -102,9 +103,34 @@ public final class FileScrubber {
     }
   }
 
-  /** A move renews the budget too, but none may be due before the repair is complete. */
-  private void renewRepairBudget() throws IOException {
-    if (blocks.isArchiveRepairBudgetExhausted()) {
+  /**
+   * Returns whether the block is readable, and has it fetched again if it is lost. Unlike a read,
+   * it fetches nothing for an outage of the archive.
+   */
+  public boolean checkBlock(BlockId id) {
+    try {
+      return blocks.checkBlock(id);
+    } catch (UncheckedIOException _) {
+      return false;
+    }
+  }
+
+  /** Like {@link #checkBlock}, but true if no block is committed at {@code height}. */
+  public boolean checkCommittedBlock(long height) {
+    try {
+      BlockId id = store.getCommittedId(height);
+      return id == null ? height >= store.getLowestHeight() : checkBlock(id);
+    } catch (UncheckedIOException _) {
+      return false;
+    }
+  }
+
+  /**
+   * Stores a lost probe object again, and renews the repair budget. A move does that too, but none
+   * may be due before the repair is complete.
+   */
+  private void checkBucket() throws IOException {
+    if (blocks.isArchiveRepairBudgetExhausted() || segments.archive().isProbeRefused()) {
       new Archiver(directory, segments, sequences).requireUsableBucket();
       blocks.renewArchiveRepairBudget();
     }

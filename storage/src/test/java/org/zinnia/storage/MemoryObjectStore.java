@@ -16,6 +16,9 @@ final class MemoryObjectStore implements ObjectStore {
   final AtomicInteger requestCount = new AtomicInteger();
   volatile FailureLatch.FileTask beforeRequest = () -> {};
 
+  /** S3 does this unless the caller may list the bucket. */
+  volatile boolean deniesMissingObjects;
+
   /** Changes the answer to a read. */
   volatile Consumer<byte[]> falsifier = _ -> {};
 
@@ -32,7 +35,9 @@ final class MemoryObjectStore implements ObjectStore {
     List<byte[]> versions = versionsByName.getOrDefault(name, List.of());
     int index = version.isEmpty() ? versions.size() - 1 : Integer.parseInt(version);
     if (versions.isEmpty() || offset + bytes.length > versions.get(index).length) {
-      throw new MissingObjectException(name + " is missing");
+      throw deniesMissingObjects
+          ? new AmbiguousRefusalException(name + " is denied")
+          : new MissingObjectException(name + " is missing");
     }
     System.arraycopy(versions.get(index), (int) offset, bytes, 0, bytes.length);
     falsifier.accept(bytes);

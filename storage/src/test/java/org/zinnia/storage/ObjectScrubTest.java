@@ -28,6 +28,7 @@ import org.junit.jupiter.params.provider.EnumSource;
 import org.junit.jupiter.params.provider.ValueSource;
 import org.zinnia.protocol.block.FullBlock;
 import org.zinnia.storage.archive.ArchiveLocation;
+import org.zinnia.storage.archive.ObjectStore;
 
 /** Scrubs and backups of a log with a damaged object. */
 @Timeout(300)
@@ -277,6 +278,51 @@ class ObjectScrubTest {
     assertThat(objects.versionsByName.keySet()).noneMatch(name -> name.startsWith("0000000002"));
   }
 
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void repairsNothingWhileTheStoreRefusesTheCredentials(boolean isAmbiguous) throws IOException {
+    archiveSegments(1);
+    try (var store = openStore()) {
+      store.checkObjectStore();
+    }
+    objects.beforeRequest =
+        () -> {
+          throw isAmbiguous
+              ? new ObjectStore.AmbiguousRefusalException("AccessDenied")
+              : new IOException("InvalidAccessKeyId");
+        };
+
+    try (var store = openStore()) {
+      long logBytes = store.getMetrics().getLogBytes();
+      assertThat(runScrub(store)).contains("log/" + SEGMENT_NAME);
+      assertThat(runScrub(store)).contains("log/" + SEGMENT_NAME);
+
+      assertThat(store.createScrubber().checkCommittedBlock(1)).isFalse();
+      assertThat(store.getMetrics().getCorruptionCount()).isZero();
+      assertThat(store.getMetrics().getLogBytes()).isEqualTo(logBytes);
+    }
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void repairsALostObjectThatTheStoreDenies(boolean isProbeLost) throws Exception {
+    archiveSegments(1);
+    try (var store = openStore()) {
+      store.checkObjectStore();
+    }
+    objects.deniesMissingObjects = true;
+    objects.versionsByName.keySet().removeIf(name -> isProbeLost || name.startsWith(SEGMENT_NAME));
+
+    try (var store = openStore()) {
+      scrubUntilRepaired(store);
+      assertThat(store.getMetrics().getCorruptionCount()).isPositive();
+    }
+
+    try (var store = restoreWithoutIndex()) {
+      assertChain(store, TIP_HEIGHT);
+    }
+  }
+
   /** A start would need the store for that rebuild. */
   @Test
   void keepsTheIndexWhileTheStoreSuppliesNoObject() throws IOException {
@@ -356,7 +402,7 @@ class ObjectScrubTest {
       }
     }
     for (long height = 0; height <= getTipHeight(store); height++) {
-      var _ = store.readCommittedBlock(height);
+      var _ = store.createScrubber().checkCommittedBlock(height);
     }
     store.listDamagedBlocks(100).forEach(id -> store.putBlock(id, createBlock(id.height())));
     store.sync();

@@ -10,7 +10,6 @@ import org.zinnia.consensus.api.Branch;
 import org.zinnia.consensus.api.ChainStore;
 import org.zinnia.consensus.api.LateCertificates;
 import org.zinnia.io.MonotonicClock;
-import org.zinnia.ledger.api.StoreRead;
 import org.zinnia.node.host.ReplicaHost;
 import org.zinnia.protocol.chain.BlockId;
 import org.zinnia.protocol.document.Documents;
@@ -18,6 +17,7 @@ import org.zinnia.protocol.document.RecordMapper;
 import org.zinnia.protocol.epoch.DisplacedSegment;
 import org.zinnia.protocol.epoch.EpochRecord;
 import org.zinnia.storage.FileChainStore;
+import org.zinnia.storage.FileScrubber;
 import tools.jackson.databind.JsonNode;
 
 /**
@@ -81,13 +81,14 @@ public final class ScrubRoute {
   }
 
   private static Progress readBlocks(ReplicaHost host, long fromHeight) {
-    ChainStore store = host.getStore();
+    FileChainStore store = (FileChainStore) host.getStore();
+    FileScrubber scrubber = store.createScrubber();
     long tipHeight = host.getStatus().committedTip().height();
     long endMillis = MonotonicClock.getMillis() + STEP_MILLIS;
     long unavailableCount = 0;
     long height = Math.max(fromHeight, store.getLowestHeight());
     for (; height <= tipHeight && MonotonicClock.getMillis() < endMillis; height++) {
-      unavailableCount += store.readCommittedBlock(height) instanceof StoreRead.Unavailable ? 1 : 0;
+      unavailableCount += scrubber.checkCommittedBlock(height) ? 0 : 1;
     }
     long endHeight = height > tipHeight ? Long.MAX_VALUE : height;
     Set<BlockId> displacedIds = new HashSet<>();
@@ -107,7 +108,7 @@ public final class ScrubRoute {
     for (BlockId tip : LateCertificates.listTips(store)) {
       addBranch(store, tip, fromHeight, endHeight, displacedIds);
     }
-    unavailableCount += displacedIds.stream().filter(id -> store.getBlock(id) == null).count();
+    unavailableCount += displacedIds.stream().filter(id -> !scrubber.checkBlock(id)).count();
     return new Progress(height, tipHeight, unavailableCount);
   }
 

@@ -40,11 +40,19 @@ public final class Archive implements Closeable {
   private final @Nullable VerifiedObjects objects;
 
   public Archive(Disk disk, @Nullable ArchiveLocation location) {
+    this(disk, location, null);
+  }
+
+  /**
+   * @param probeFile a file that the node uploads at its start. Without it, an {@link
+   *     ObjectStore.AmbiguousRefusalException} is always an outage.
+   */
+  public Archive(Disk disk, @Nullable ArchiveLocation location, @Nullable Path probeFile) {
     this.disk = disk;
     this.location = location;
     objects =
         location instanceof ArchiveLocation.Bucket(ObjectStore store)
-            ? new VerifiedObjects(store, disk.getMetrics())
+            ? new VerifiedObjects(store, disk.getMetrics(), probeFile)
             : null;
   }
 
@@ -63,6 +71,11 @@ public final class Archive implements Closeable {
 
   public boolean isObjectStore() {
     return objects != null;
+  }
+
+  /** Returns whether the object store has refused the last read of the probe file's object. */
+  public boolean isProbeRefused() {
+    return objects != null && objects.isProbeRefused();
   }
 
   public boolean isInObjectStore(Path localPath) {

@@ -20,6 +20,15 @@ public interface ObjectStore {
     }
   }
 
+  /** An answer that the store also gives for an intact object, if it refuses every request. */
+  final class AmbiguousRefusalException extends MissingObjectException {
+    private static final long serialVersionUID = 1;
+
+    public AmbiguousRefusalException(String message) {
+      super(message);
+    }
+  }
+
   void putObject(String name, byte[] content) throws IOException;
 
   /** Fills {@code bytes} from {@code offset} of an object, and returns the version that it read. */

@@ -2,21 +2,14 @@ package org.zinnia.storage.archive;
 
 import java.io.ByteArrayInputStream;
 import java.io.IOException;
-import java.io.Reader;
-import java.nio.charset.StandardCharsets;
-import java.nio.file.Files;
 import java.security.MessageDigest;
 import java.security.NoSuchAlgorithmException;
 import java.time.Duration;
 import java.util.Base64;
 import java.util.Objects;
 import java.util.Optional;
-import java.util.Properties;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
-import software.amazon.awssdk.auth.credentials.AwsBasicCredentials;
-import software.amazon.awssdk.auth.credentials.AwsCredentials;
-import software.amazon.awssdk.auth.credentials.AwsSessionCredentials;
 import software.amazon.awssdk.auth.credentials.StaticCredentialsProvider;
 import software.amazon.awssdk.awscore.AwsRequestOverrideConfiguration;
 import software.amazon.awssdk.awscore.exception.AwsServiceException;
@@ -36,11 +29,7 @@ public final class S3ObjectStore implements ObjectStore {
 
   private static final int MINIMUM_BYTES_PER_MILLI = 1000;
 
-  /**
-   * S3 answers a missing key with 403 unless the caller may list the bucket. 405 is a deletion as
-   * the requested version, and 416 a range beyond the end.
-   */
-  private static final Set<Integer> MISSING_STATUSES = Set.of(403, 404, 405, 416);
+  private static final Set<String> MISSING_OBJECT_CODES = Set.of("NoSuchKey", "NoSuchVersion");
 
   private final S3Bucket bucket;
 
@@ -115,29 +104,6 @@ public final class S3ObjectStore implements ObjectStore {
     return bucket.toString();
   }
 
-  /** Reads the file for each call, so that credentials can be replaced without a restart. */
-  private AwsCredentials readCredentials() throws IOException {
-    Properties values = new Properties();
-    try (Reader reader =
-        Files.newBufferedReader(bucket.credentialsFile(), StandardCharsets.ISO_8859_1)) {
-      values.load(reader);
-    } catch (IOException | IllegalArgumentException exception) {
-      throw new IOException(
-          "cannot read the credentials file %s: %s"
-              .formatted(bucket.credentialsFile(), exception.getClass().getSimpleName()));
-    }
-    String keyId = values.getProperty("aws_access_key_id", "").strip();
-    String secret = values.getProperty("aws_secret_access_key", "").strip();
-    String token = values.getProperty("aws_session_token", "").strip();
-    if (keyId.isEmpty() || secret.isEmpty()) {
-      throw new IOException(
-          bucket.credentialsFile() + " lacks aws_access_key_id or aws_secret_access_key");
-    }
-    return token.isEmpty()
-        ? AwsBasicCredentials.create(keyId, secret)
-        : AwsSessionCredentials.create(keyId, secret, token);
-  }
-
   private synchronized S3Client getClient() {
     if (client == null) {
       client = S3Clients.createClient(bucket);
@@ -145,9 +111,12 @@ public final class S3ObjectStore implements ObjectStore {
     return client;
   }
 
+  /** Reads the file for each call, so that credentials can be replaced without a restart. */
   private AwsRequestOverrideConfiguration createCallOptions(int byteCount) throws IOException {
     return AwsRequestOverrideConfiguration.builder()
-        .credentialsProvider(StaticCredentialsProvider.create(readCredentials()))
+        .credentialsProvider(
+            StaticCredentialsProvider.create(
+                CredentialsFile.readCredentials(bucket.credentialsFile())))
         .apiCallTimeout(BASE_TIMEOUT.plusMillis(byteCount / MINIMUM_BYTES_PER_MILLI))
         .build();
   }
@@ -166,9 +135,21 @@ public final class S3ObjectStore implements ObjectStore {
     boolean isErrorCode = code != null && code.matches("([A-Z][a-z]{1,15}){1,8}(Id|MD5)?");
     String message =
         prefix + "HTTP status " + refusal.statusCode() + (isErrorCode ? " " + code : "");
-    return MISSING_STATUSES.contains(refusal.statusCode())
-        ? new MissingObjectException(message)
-        : new IOException(message);
+    return switch (refusal.statusCode()) {
+      // S3 denies a missing key unless the caller may list the bucket. Other codes name a fault of
+      // the credentials, the clock or the storage class.
+      case 403 ->
+          !isErrorCode || "AccessDenied".equals(code)
+              ? new AmbiguousRefusalException(message)
+              : new IOException(message);
+      case 404 ->
+          isErrorCode && MISSING_OBJECT_CODES.contains(code)
+              ? new MissingObjectException(message)
+              : new AmbiguousRefusalException(message);
+      // A deletion as the requested version, or a range beyond the end.
+      case 405, 416 -> new MissingObjectException(message);
+      default -> new IOException(message);
+    };
   }
 
   private static String computeMd5(byte[] content) {

@@ -2,7 +2,10 @@ package org.zinnia.storage.archive;
 
 import java.io.IOException;
 import java.nio.charset.StandardCharsets;
+import java.nio.file.Files;
+import java.nio.file.Path;
 import java.util.Arrays;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 import org.zinnia.protocol.cache.BoundedCache;
@@ -34,13 +37,16 @@ final class VerifiedObjects {
 
   private final ObjectStore store;
   private final StorageMetrics metrics;
+  private final @Nullable Path probeFile;
   private final BoundedCache<ChunkId, byte[]> chunks =
       new BoundedCache<>(CACHE_BYTES, chunk -> chunk.length);
   private volatile long pauseEndNanos = System.nanoTime();
   private volatile long nextLogNanos = System.nanoTime();
+  private volatile boolean isProbeRefused;
   private volatile boolean isClosed;
 
-  VerifiedObjects(ObjectStore store, StorageMetrics metrics) {
+  VerifiedObjects(ObjectStore store, StorageMetrics metrics, @Nullable Path probeFile) {
+    this.probeFile = probeFile;
     this.store = store;
     this.metrics = metrics;
   }
@@ -48,6 +54,10 @@ final class VerifiedObjects {
   /** Ends the reads and uploads in progress after their current request. */
   void close() {
     isClosed = true;
+  }
+
+  boolean isProbeRefused() {
+    return isProbeRefused;
   }
 
   /** Returns once all of {@code content} has been read back from the store. */
@@ -153,6 +163,8 @@ final class VerifiedObjects {
     long startNanos = System.nanoTime();
     try {
       readAnyVersion(reference, start, range);
+    } catch (ObjectStore.AmbiguousRefusalException refusal) {
+      throw recordFailure(classifyRefusal(refusal));
     } catch (IOException exception) {
       throw recordFailure(exception);
     } finally {
@@ -161,6 +173,22 @@ final class VerifiedObjects {
     cacheChunk(reference, start, range, 0);
     cacheChunk(reference, start, range, (range.length - 1) / ObjectReference.CHUNK_BYTES);
     return range;
+  }
+
+  /** An object is lost only if the store supplies the probe file's object to the same caller. */
+  private IOException classifyRefusal(ObjectStore.AmbiguousRefusalException refusal) {
+    try {
+      if (probeFile != null) {
+        verifyObject(
+            ObjectReference.create(
+                probeFile.getFileName().toString(), Files.readAllBytes(probeFile)));
+        isProbeRefused = false;
+        return refusal;
+      }
+    } catch (IOException exception) {
+      isProbeRefused = exception instanceof ObjectStore.MissingObjectException;
+    }
+    return new IOException(refusal.getMessage() + "; check archive_url and the credentials");
   }
 
   /**

@@ -38,6 +38,12 @@ public final class BlockIndex implements Closeable {
   /** An estimate of the heap for a block's header and certificate. */
   private static final int BLOCK_OVERHEAD_BYTES = 4096;
 
+  /** What a read does with a block that is in an unavailable archive, and may be intact there. */
+  private enum OutagePolicy {
+    FETCH_AGAIN,
+    IGNORE
+  }
+
   /** Only the location of a content-only block has a byte after the header. */
   private record Location(long position, int length, BlockHeader header, boolean isContentOnly)
       implements Encodable {
@@ -197,6 +203,15 @@ public final class BlockIndex implements Closeable {
 
   /** Returns null if the block is not stored or is unreadable. */
   public @Nullable FullBlock findBlock(BlockId id) {
+    return findBlock(id, OutagePolicy.FETCH_AGAIN);
+  }
+
+  /** Like {@link #findBlock(BlockId)}, but an outage of the archive lists no block as damaged. */
+  public boolean checkBlock(BlockId id) {
+    return findBlock(id, OutagePolicy.IGNORE) != null;
+  }
+
+  private @Nullable FullBlock findBlock(BlockId id, OutagePolicy policy) {
     FullBlock block = findWrittenBlock(id);
     if (block == null) {
       block = readBlocks.getValue(id);
@@ -219,7 +234,7 @@ public final class BlockIndex implements Closeable {
     // A defective sector can take seconds to fail again, but an archive can come back.
     return damage != null && damage.cause() == StoreRead.Cause.DAMAGED
         ? null
-        : readAndCacheBlock(id, location);
+        : readAndCacheBlock(id, location, policy);
   }
 
   public boolean isArchiveRepairBudgetExhausted() {
@@ -238,7 +253,7 @@ public final class BlockIndex implements Closeable {
       prefetcher.startRead(
           id,
           Math.max(location.length(), location.header().resultCount() * Entry.LENGTH),
-          () -> readBlock(id, location));
+          () -> readBlock(id, location, OutagePolicy.FETCH_AGAIN));
     }
   }
 
@@ -263,15 +278,16 @@ public final class BlockIndex implements Closeable {
     return value == null ? null : Location.decode(value);
   }
 
-  private @Nullable FullBlock readAndCacheBlock(BlockId id, Location location) {
-    FullBlock block = readBlock(id, location);
+  private @Nullable FullBlock readAndCacheBlock(
+      BlockId id, Location location, OutagePolicy policy) {
+    FullBlock block = readBlock(id, location, policy);
     if (block != null) {
       readBlocks.putValue(id, block);
     }
     return block;
   }
 
-  private @Nullable FullBlock readBlock(BlockId id, Location location) {
+  private @Nullable FullBlock readBlock(BlockId id, Location location, OutagePolicy policy) {
     try {
       LogRecord queued = queuedRecords.apply(location.position());
       LogRecord record =
@@ -283,13 +299,18 @@ public final class BlockIndex implements Closeable {
           return record.readBlock(reader);
         }
       }
-      recordDamage(id, location, findCause(location));
+      StoreRead.Cause cause = findCause(location);
+      if (cause == StoreRead.Cause.DAMAGED || policy == OutagePolicy.FETCH_AGAIN) {
+        recordDamage(id, location, cause);
+      }
       return null;
     } catch (ArchiveUnavailableException.WaitForbiddenException _) {
-      prefetcher.startArchiveRead(id, () -> readAndCacheBlock(id, location));
+      prefetcher.startArchiveRead(id, () -> readAndCacheBlock(id, location, policy));
       return null;
-    } catch (ArchiveUnavailableException _) {
-      recordDamage(id, location, StoreRead.Cause.ARCHIVE_MISSING);
+    } catch (ArchiveUnavailableException exception) {
+      if (exception.isObjectLost() || policy == OutagePolicy.FETCH_AGAIN) {
+        recordDamage(id, location, StoreRead.Cause.ARCHIVE_MISSING);
+      }
       return null;
     } catch (IOException exception) {
       throw new UncheckedIOException("cannot read the block at height " + id.height(), exception);
@@ -329,7 +350,7 @@ public final class BlockIndex implements Closeable {
     BlockId id = chain.findCommittedId(height);
     Location location = id == null ? null : findLocation(id);
     if (id != null && location != null && damagedBlocks.findDamage(id) == null) {
-      readBlock(id, location);
+      readBlock(id, location, OutagePolicy.FETCH_AGAIN);
     }
   }
 

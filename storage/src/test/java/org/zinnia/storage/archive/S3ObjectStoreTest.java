@@ -91,12 +91,16 @@ class S3ObjectStoreTest {
 
   @ParameterizedTest
   @CsvSource({
-    "400, ExpiredToken, false",
-    "403, AccessDenied, true",
-    "404, NoSuchKey, true",
-    "307, " + KEY_ID + ", false"
+    "400, ExpiredToken, IOException",
+    "403, InvalidAccessKeyId, IOException",
+    "403, SignatureDoesNotMatch, IOException",
+    "403, InvalidObjectState, IOException",
+    "403, AccessDenied, AmbiguousRefusalException",
+    "404, NoSuchBucket, AmbiguousRefusalException",
+    "404, NoSuchKey, MissingObjectException",
+    "307, " + KEY_ID + ", IOException"
   })
-  void reportsAnErrorWithoutTheServersText(int status, String code, boolean isMissing) {
+  void reportsAnErrorWithoutTheServersText(int status, String code, String exceptionName) {
     handler =
         exchange -> {
           exchange.getResponseHeaders().add("Location", "/elsewhere");
@@ -109,7 +113,7 @@ class S3ObjectStoreTest {
     assertThatThrownBy(this::readRange)
         .hasMessageEndingWith("status " + status + (code.equals(KEY_ID) ? "" : " " + code))
         .hasNoCause()
-        .matches(error -> error instanceof ObjectStore.MissingObjectException == isMissing);
+        .matches(error -> error.getClass().getSimpleName().equals(exceptionName));
     assertThat(requests).as("no redirect is followed").hasSize(1);
   }
 
