@@ -20,6 +20,7 @@ const POLL_INTERVAL_MILLIS = 1000;
 /** The console stores nothing, so it cannot know when the runbook's steps are done. */
 const FOLLOW_UP_MILLIS = 7 * 24 * 3600 * 1000;
 const LOADING_ERROR = "the replica is loading";
+const BANK_LIST_PATTERN = /(?<=\b(?:[Bb]anks|seats) )\[(\d+(?:, \d+)*)\]/;
 const SEVERITY_BY_STATE = {
   SYNCING: "neutral",
   ACTIVE: "healthy",
@@ -30,15 +31,33 @@ const SEVERITY_BY_STATE = {
   EXCLUDED: "critical",
 };
 
+let memberNames = [];
 let lastAnswerMillis = null;
 let recentForkId = null;
 /** The start of the open incident, which the node keeps across a restart, unlike `status.since`. */
 let freezeTime = null;
 let isScrollPending = location.hash.startsWith("#incident-");
 
+/** The status lists banks by number, as in "banks [2, 5]". */
+function formatBankNames(text) {
+  return text.split(BANK_LIST_PATTERN).flatMap((part, index) =>
+    index % 2 === 0
+      ? part
+      : part.split(", ").flatMap((bank, position) => {
+          const name = memberNames[Number(bank)];
+          const label = name === undefined ? [] : [" (", createElement("bdi", {}, name), ")"];
+          return [position > 0 ? ", " : "", bank, ...label];
+        }),
+  );
+}
+
 /** The status puts commands between backticks. */
-function formatCommands(text) {
-  return text.split("`").map((part, index) => (index % 2 ? createElement("code", {}, part) : part));
+function formatStatusText(text) {
+  return text
+    .split("`")
+    .flatMap((part, index) =>
+      index % 2 ? createElement("code", {}, part) : formatBankNames(part),
+    );
 }
 
 function renderBanner(severity, state, duration, reason, nextAction, forkId = null) {
@@ -46,8 +65,8 @@ function renderBanner(severity, state, duration, reason, nextAction, forkId = nu
   document.title = `${state} · Zinnia`;
   renderText("state", state);
   renderText("duration", duration);
-  renderContent("diagnosis", [reason, nextAction, forkId], () => [
-    createElement("p", {}, reason),
+  renderContent("diagnosis", [reason, nextAction, forkId, memberNames], () => [
+    createElement("p", {}, formatStatusText(reason)),
     createElement(
       "p",
       {},
@@ -56,12 +75,13 @@ function renderBanner(severity, state, duration, reason, nextAction, forkId = nu
         createElement("a", { href: `#incident-${forkId}` }, `Incident ${forkId} was a fork`),
         ": follow the runbook's steps after an incident. ",
       ],
-      forkId !== null && nextAction === "None." ? null : formatCommands(nextAction),
+      forkId !== null && nextAction === "None." ? null : formatStatusText(nextAction),
     ),
   ]);
 }
 
 function renderStatus(status, members, nowMillis) {
+  memberNames = members.map(({ name }) => name);
   const hasSeat = status.bank !== null;
   const isImpaired = hasSeat && !(status.writable && status.signing);
   const isDegraded = status.state === "ACTIVE" && (isImpaired || status.finality.delayed);

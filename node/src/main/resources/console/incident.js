@@ -237,7 +237,7 @@ function createNetChanges({ summary, minor_digits: minorDigits }, ownBank, membe
 }
 
 function createEffect(incident, ownBank, members) {
-  const { summary } = incident;
+  const { id, summary } = incident;
   if (!summary) {
     return createPanel(
       "Displaced entries",
@@ -270,7 +270,11 @@ function createEffect(incident, ownBank, members) {
     summary.net_changes.length > 0 && createNetChanges(incident, ownBank, members),
     createNote(
       "A net change is the difference from what the displaced receipts stated. A transfer between two banks counts for both. For the auditor: ",
-      createElement("code", {}, `zinnia incident export ${incident.id} FILE --config node.toml`),
+      createElement(
+        "code",
+        {},
+        `zinnia incident export ${id} incident-${id}.bundle --config node.toml`,
+      ),
     ),
   );
 }

@@ -7,6 +7,7 @@ const STATUSES = {
   UNREACHABLE: { symbol: "○", label: "Unreachable", note: "unreachable (no accusation)" },
   PROVEN_FAULTY: { symbol: "✕", label: "Proven faulty", note: "proven faulty (signed proof)" },
   NO_SEAT: { symbol: "–", label: "No seat", note: "without a seat" },
+  UNKNOWN: { symbol: "?", label: "Unknown", note: "unknown (this replica is excluded)" },
 };
 
 function createSymbol(status) {
@@ -46,11 +47,13 @@ export function renderMembers(members, status) {
     [members, status.bank, status.leader, status.recovery?.waiting_for],
     () => members.map((member) => createMember(member, status)),
   );
-  renderContent("member-legend", members, () =>
+  const permanentNames =
+    status.state === "EXCLUDED" ? [] : ["REACHABLE", "UNREACHABLE", "PROVEN_FAULTY"];
+  renderContent("member-legend", [members, permanentNames], () =>
     Object.entries(STATUSES).map(([name, { note }]) => {
       const count = members.filter((member) => member.status === name).length;
       return (
-        (count > 0 || name !== "NO_SEAT") &&
+        (count > 0 || permanentNames.includes(name)) &&
         createElement(
           "span",
           { class: getClassName(name) },

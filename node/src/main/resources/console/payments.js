@@ -118,9 +118,18 @@ function createList(id, table) {
 function createSteps(id) {
   const steps = [
     ["Give the changed payments to payment operations."],
-    ["Present any receipt that is neither in the log nor listed: ", "zinnia evidence submit"],
-    ["Give the node and the gateways a new trust anchor: ", "zinnia trust export"],
-    ["Export the bundle for the auditor: ", `zinnia incident export ${id}`],
+    [
+      "Present any receipt that is neither in the log nor listed: ",
+      "zinnia evidence submit receipt.json --config node.toml",
+    ],
+    [
+      "Give the node and the gateways a new trust anchor: ",
+      "zinnia trust export anchor.json --config node.toml",
+    ],
+    [
+      "Export the bundle for the auditor: ",
+      `zinnia incident export ${id} incident-${id}.bundle --config node.toml`,
+    ],
     ["Start the readmission of the excluded banks."],
   ];
   return createPanel(

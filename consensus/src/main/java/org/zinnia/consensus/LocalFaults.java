@@ -205,7 +205,7 @@ final class LocalFaults {
             "A certificate names a block at height "
                 + unavailable.getRank().height()
                 + " that no reachable replica has supplied. The log may have forked.",
-            "Release no funds on receipts that are not final. Restore the links to all replicas, and compare them with `zinnia status --all`.");
+            "Release no funds on receipts that are not final. Restore the links to all replicas, and compare them with `zinnia status --all --config node.toml`.");
   }
 
   private BankSet findSeatsOfOtherTransportKey() {

@@ -266,7 +266,7 @@ final class StatusTracker {
         ReplicaState.ACTIVE,
         alarm == null ? diagnosis.reason() : diagnosis.reason() + " " + alarm,
         diagnosis.nextAction().equals(NO_ACTION) && trust.getAnchorEpoch() < context.getEpoch()
-            ? "Run `zinnia trust export`, and give the new trust anchor to this node and to every gateway. Until then the keys of closed epochs can stop them."
+            ? "Run `zinnia trust export anchor.json --config node.toml`, and give the new trust anchor to this node and to every gateway. Until then the keys of closed epochs can stop them."
             : diagnosis.nextAction());
   }
 
@@ -336,7 +336,7 @@ final class StatusTracker {
                 + recovery.required()
                 + " seats have reported or are proven. Still awaited: banks "
                 + recovery.waitingFor()
-                + ". Call them. If they cannot return, propose fresh seats or a waiver."
+                + ". Call them. If they cannot return, propose fresh seats for them."
             : "The replicas are deciding the next epoch.";
     ReportShortage shortage = Objects.requireNonNull(epochs.getChange()).getShortage();
     if (shortage != null) {
@@ -406,13 +406,13 @@ final class StatusTracker {
           "Not signing commit votes for another branch: "
               + SignerState.MAXIMUM_ABANDONED_COUNT
               + " abandoned blocks have entries that are not in the log, and a report can cite no more.",
-          "If this lasts, start a new epoch with `zinnia proposal create committee-change --keep-seats`.");
+          "If this lasts, start a new epoch with `zinnia proposal create committee-change --keep-seats --genesis genesis.json --output change.json`.");
     }
     if (isStalled()) {
       return new Diagnosis(
           ReplicaState.NO_QUORUM,
           "Enough replicas are reachable, but too few vote in time. Nobody is accused.",
-          "Run `zinnia status --all` to find the replicas that are not signing; writes resume by themselves.");
+          "Run `zinnia status --all --config node.toml` to find the replicas that are not signing; writes resume by themselves.");
     }
     return diagnoseSigning(unreachable);
   }
@@ -476,7 +476,8 @@ final class StatusTracker {
               + " is final: fewer than "
               + committee.getSupermajority()
               + " replicas confirm them. Nobody is accused.",
-          HOLD_FUNDS_ACTION + " Run `zinnia status --all` to compare the replicas.");
+          HOLD_FUNDS_ACTION
+              + " Run `zinnia status --all --config node.toml` to compare the replicas.");
     }
     if (epochs.getMain().isLeaderSlow()) {
       return new Diagnosis(

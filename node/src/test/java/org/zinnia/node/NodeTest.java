@@ -275,6 +275,13 @@ class NodeTest {
         .isEqualTo("PROVEN_FAULTY");
     waitUntil(
         "the exclusion", () -> cluster.getHost(3).getStatus().state() == ReplicaState.EXCLUDED);
+    waitUntil("silent peers", () -> !cluster.getHost(3).getStatus().unreachable().isEmpty());
+    assertThat(cluster.getJson(3, "/v1/members").findValuesAsString("status"))
+        .containsExactly("UNKNOWN", "UNKNOWN", "UNKNOWN", "PROVEN_FAULTY");
+    assertThat(cluster.getJson(3, "/v1/status").at("/committee/unreachable")).isEmpty();
+    assertThat(cluster.getJson(3, "/v1/status").get("recovery").isNull()).isTrue();
+    assertThat(cluster.sendRequest(3, "/metrics", null).body())
+        .contains("zinnia_unreachable_replicas 0.0");
   }
 
   @Test

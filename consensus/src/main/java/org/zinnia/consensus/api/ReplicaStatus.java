@@ -74,6 +74,16 @@ public record ReplicaStatus(
     return state == ReplicaState.ACTIVE;
   }
 
+  /** The other replicas send an excluded one nothing, so their silence shows nothing about them. */
+  public boolean isObservingPeers() {
+    return state != ReplicaState.EXCLUDED;
+  }
+
+  /** Returns {@code unreachable} for a report to an operator or a gateway. */
+  public BankSet getObservedUnreachable() {
+    return isObservingPeers() ? unreachable : BankSet.EMPTY;
+  }
+
   /**
    * Returns whether the ledger has executed the whole replay, which is not committed yet. The
    * replica then takes batches, so that the leader can propose them directly after the replay.

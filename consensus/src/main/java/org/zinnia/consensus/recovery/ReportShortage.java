@@ -87,9 +87,9 @@ public record ReportShortage(
     String choice =
         freshCount == 0 || alternatives.isEmpty()
             ? ""
-            : "Any %d of banks %s suffice, so replace only those that cannot return. "
+            : " Any %d of banks %s suffice for that, so choose those that cannot return."
                 .formatted(freshCount, alternatives.union(freshSeats));
-    return choice + "If that is not possible, " + String.join(", and ", steps) + ".";
+    return "If that is not possible, " + String.join(", and ", steps) + "." + choice;
   }
 
   private BankSet getCountedSeats() {

@@ -157,7 +157,7 @@ public final class NodeMetrics implements ReplicaListener {
     addGauge(
         "unreachable_replicas",
         "Seats that this replica cannot reach.",
-        status -> status.unreachable().size());
+        status -> status.getObservedUnreachable().size());
     addGauge(
         "proven_faulty_replicas",
         "Banks whose replica key is proven faulty.",

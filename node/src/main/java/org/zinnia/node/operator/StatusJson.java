@@ -53,11 +53,13 @@ final class StatusJson {
     json.putObject("committee")
         .put("size", status.committee().getSize())
         .put("quorum", status.committee().getQuorum())
-        .set("unreachable", listBanks(status.unreachable()))
+        .set("unreachable", listBanks(status.getObservedUnreachable()))
         .set("proven_faulty", listBanks(status.provenFaulty()));
     json.set(
         "recovery",
-        status.recovery() == null ? NODES.nullNode() : describeRecovery(status.recovery()));
+        status.recovery() == null || !status.isObservingPeers()
+            ? NODES.nullNode()
+            : describeRecovery(status.recovery()));
     NetworkJson.addNetworkStatus(json, host.getTransport(), status.isWritable());
     return json.put("disk_free_bytes", host.getDiskFreeBytes())
         .put("chain_id", host.getHead().history().getChainId().toHex())
@@ -112,6 +114,9 @@ final class StatusJson {
     }
     if (!status.committee().getBanks().contains(bank)) {
       return "NO_SEAT";
+    }
+    if (!status.isObservingPeers()) {
+      return "UNKNOWN";
     }
     return status.unreachable().contains(bank) ? "UNREACHABLE" : "REACHABLE";
   }

@@ -69,7 +69,8 @@ public final class StateQueries {
         .setCheckpointHeight(status.checkpointHeight())
         // The status is refreshed by a timer, so it can be below a final receipt that was sent.
         .setFinalHeight(chain.createReader(head).getFinalHeight())
-        .addAllUnreachableBanks(Arrays.stream(status.unreachable().toArray()).boxed().toList())
+        .addAllUnreachableBanks(
+            Arrays.stream(status.getObservedUnreachable().toArray()).boxed().toList())
         .addAllProvenFaultyBanks(Arrays.stream(status.provenFaulty().toArray()).boxed().toList())
         .build();
   }
