@@ -43,6 +43,9 @@ public abstract class SingleStreamConnection<InboundT> extends ByteToMessageDeco
   /** Pings that come early, with nothing sent in between. gRPC's own server allows as many. */
   private static final int MAXIMUM_EARLY_PING_COUNT = 2;
 
+  /** A caller opens further streams only until it has read the settings. */
+  private static final int MAXIMUM_REFUSED_STREAM_COUNT = 1_024;
+
   private final DefaultHttp2FrameReader frameReader = new DefaultHttp2FrameReader();
   private final DefaultHttp2FrameWriter frameWriter = new DefaultHttp2FrameWriter();
   private final FrameListener frameListener = new FrameListener();
@@ -53,6 +56,11 @@ public abstract class SingleStreamConnection<InboundT> extends ByteToMessageDeco
 
   /** 0 until the first HEADERS frame is sent or received. */
   private int streamId;
+
+  /** The highest id of a stream that the peer has opened beyond the first, or 0. */
+  private int lastRefusedStreamId;
+
+  private int refusedStreamCount;
 
   private long nextPingNanos = System.nanoTime();
   private int earlyPingCount;
@@ -259,6 +267,10 @@ public abstract class SingleStreamConnection<InboundT> extends ByteToMessageDeco
     public int onDataRead(
         ChannelHandlerContext context, int id, ByteBuf data, int padding, boolean endsStream)
         throws Http2Exception {
+      if (isRefusedStream(id)) {
+        discardData(context, data.readableBytes() + padding);
+        return 0;
+      }
       requireStream(id);
       if (!isInputEnded) {
         try {
@@ -280,6 +292,13 @@ public abstract class SingleStreamConnection<InboundT> extends ByteToMessageDeco
         boolean endsStream)
         throws Http2Exception {
       streamId = streamId == 0 ? id : streamId;
+      // Only a client opens streams, and their ids are odd.
+      if (id > Math.max(streamId, lastRefusedStreamId) && id % 2 == 1) {
+        refuseStream(context, id);
+      }
+      if (isRefusedStream(id)) {
+        return;
+      }
       requireStream(id);
       if (!isInputEnded) {
         onHeaders(headers, endsStream);
@@ -303,7 +322,9 @@ public abstract class SingleStreamConnection<InboundT> extends ByteToMessageDeco
 
     @Override
     public void onRstStreamRead(ChannelHandlerContext context, int id, long errorCode) {
-      closeConnection(Status.CANCELLED.withDescription("stream reset, errorCode=" + errorCode));
+      if (!isRefusedStream(id)) {
+        closeConnection(Status.CANCELLED.withDescription("stream reset, errorCode=" + errorCode));
+      }
     }
 
     @Override
@@ -337,8 +358,10 @@ public abstract class SingleStreamConnection<InboundT> extends ByteToMessageDeco
 
     @Override
     public void onWindowUpdateRead(ChannelHandlerContext context, int id, int increment) {
-      writer.incrementWindow(id, increment);
-      resumeWriting();
+      if (!isRefusedStream(id)) {
+        writer.incrementWindow(id, increment);
+        resumeWriting();
+      }
     }
 
     private void resumeWriting() {
@@ -352,6 +375,33 @@ public abstract class SingleStreamConnection<InboundT> extends ByteToMessageDeco
       isEndPending = endsStream && !isInputEnded;
       isInputEnded |= endsStream;
       finishRead();
+    }
+
+    private boolean isRefusedStream(int id) {
+      return id > streamId && id <= lastRefusedStreamId;
+    }
+
+    /** By RFC 9113, section 5.1.2, a stream beyond the limit is no error of the connection. */
+    private void refuseStream(ChannelHandlerContext context, int id) throws Http2Exception {
+      if (++refusedStreamCount > MAXIMUM_REFUSED_STREAM_COUNT) {
+        throw Http2Exception.connectionError(
+            Http2Error.ENHANCE_YOUR_CALM,
+            "more than %d refused streams",
+            MAXIMUM_REFUSED_STREAM_COUNT);
+      }
+      lastRefusedStreamId = id;
+      frameWriter.writeRstStream(
+          context, id, Http2Error.REFUSED_STREAM.code(), context.newPromise());
+      context.flush();
+    }
+
+    /** The data of a refused stream has used the connection's window, which the call needs. */
+    private void discardData(ChannelHandlerContext context, int byteCount) throws Http2Exception {
+      if (byteCount > 0) {
+        countAcknowledgement(context);
+        writeWindowUpdate(Http2CodecUtil.CONNECTION_STREAM_ID, byteCount);
+        context.flush();
+      }
     }
 
     private void requireStream(int id) throws Http2Exception {

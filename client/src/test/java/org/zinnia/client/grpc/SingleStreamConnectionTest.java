@@ -1,12 +1,19 @@
 package org.zinnia.client.grpc;
 
+import org.zinnia.client.grpc.Wire;
+import org.zinnia.client.grpc.GatewayServiceGrpc;
+
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.google.common.primitives.Ints;
+import com.google.protobuf.ByteString;
 import io.grpc.Status;
+import io.netty.buffer.ByteBuf;
 import io.netty.buffer.Unpooled;
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.embedded.EmbeddedChannel;
 import io.netty.handler.codec.http2.DefaultHttp2Headers;
+import io.netty.handler.codec.http2.Http2Flags;
 import io.netty.handler.codec.http2.Http2FrameTypes;
 import io.netty.handler.codec.http2.Http2Headers;
 import io.netty.handler.codec.http2.Http2Settings;
@@ -15,6 +22,8 @@ import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 
 class SingleStreamConnectionTest {
+  private static final byte[] EMPTY_MESSAGE = new byte[5];
+
   private final TestConnection connection = new TestConnection();
   private final EmbeddedChannel channel = new EmbeddedChannel(connection);
 
@@ -44,17 +53,80 @@ class SingleStreamConnectionTest {
     assertThat(channel.isOpen()).isTrue();
   }
 
+  @Test
+  void refusesFurtherStreamsAndContinuesTheFirst() {
+    connection.requestMessages(2);
+    channel.releaseOutbound();
+    receiveFrame(Http2FrameTypes.HEADERS, 3, new byte[0]);
+    assertThat(readOutput())
+        .isEqualTo(encodeFrame(Http2FrameTypes.RST_STREAM, 3, Ints.toByteArray(7)));
+    receiveFrame(Http2FrameTypes.DATA, 3, EMPTY_MESSAGE);
+    assertThat(readOutput())
+        .isEqualTo(
+            encodeFrame(Http2FrameTypes.WINDOW_UPDATE, 0, Ints.toByteArray(EMPTY_MESSAGE.length)));
+    receiveFrame(Http2FrameTypes.HEADERS, 3, new byte[0]);
+    receiveFrame(Http2FrameTypes.RST_STREAM, 3, Ints.toByteArray(8));
+    assertThat(connection.messageCount).isZero();
+    receiveFrame(Http2FrameTypes.DATA, 1, EMPTY_MESSAGE);
+    assertThat(connection.messageCount).isOne();
+    assertThat(channel.isOpen()).isTrue();
+  }
+
+  @Test
+  void addsNoWindowOfARefusedStreamToTheFirst() {
+    var message =
+        Wire.SubmitResponse.newBuilder().addFinalProofs(ByteString.copyFrom(new byte[1 << 17]));
+    connection.sendMessage(message.build());
+    receiveFrame(Http2FrameTypes.HEADERS, 3, new byte[0]);
+    receiveFrame(Http2FrameTypes.WINDOW_UPDATE, 0, Ints.toByteArray(1 << 20));
+    receiveFrame(Http2FrameTypes.WINDOW_UPDATE, 3, Ints.toByteArray(1 << 20));
+    assertThat(connection.hasUnsent()).isTrue();
+    receiveFrame(Http2FrameTypes.WINDOW_UPDATE, 1, Ints.toByteArray(1 << 20));
+    assertThat(connection.hasUnsent()).isFalse();
+  }
+
+  @Test
+  void closesAConnectionThatKeepsOpeningStreams() {
+    IntStream.rangeClosed(1, 1_024)
+        .forEach(index -> receiveFrame(Http2FrameTypes.HEADERS, 2 * index + 1, new byte[0]));
+    assertThat(channel.isOpen()).isTrue();
+    receiveFrame(Http2FrameTypes.HEADERS, 2_051, new byte[0]);
+    assertThat(channel.isOpen()).isFalse();
+  }
+
+  @Test
+  void closesAConnectionWithDataOfAStreamThatWasNeverOpened() {
+    receiveFrame(Http2FrameTypes.DATA, 3, EMPTY_MESSAGE);
+    assertThat(channel.isOpen()).isFalse();
+  }
+
   private void receivePing() {
-    channel.writeInbound(
-        Unpooled.buffer()
-            .writeMedium(8)
-            .writeByte(Http2FrameTypes.PING)
-            .writeByte(0)
-            .writeInt(0)
-            .writeLong(1));
+    receiveFrame(Http2FrameTypes.PING, 0, new byte[8]);
+  }
+
+  private void receiveFrame(byte type, int streamId, byte[] payload) {
+    channel.writeInbound(encodeFrame(type, streamId, payload));
+  }
+
+  private static ByteBuf encodeFrame(byte type, int streamId, byte[] payload) {
+    return Unpooled.buffer()
+        .writeMedium(payload.length)
+        .writeByte(type)
+        .writeByte(type == Http2FrameTypes.HEADERS ? Http2Flags.END_HEADERS : 0)
+        .writeInt(streamId)
+        .writeBytes(payload);
+  }
+
+  private ByteBuf readOutput() {
+    ByteBuf output = Unpooled.buffer();
+    channel.outboundMessages().forEach(message -> output.writeBytes((ByteBuf) message));
+    channel.releaseOutbound();
+    return output;
   }
 
   private static final class TestConnection extends SingleStreamConnection<Wire.SubmitRequest> {
+    int messageCount;
+
     TestConnection() {
       super(
           BoundedParser.createRequestParser(GatewayServiceGrpc.getSubmitTransfersMethod()),
@@ -72,7 +144,9 @@ class SingleStreamConnectionTest {
     protected void onHeaders(Http2Headers headers, boolean endsStream) {}
 
     @Override
-    protected void onMessage(Wire.SubmitRequest message) {}
+    protected void onMessage(Wire.SubmitRequest message) {
+      messageCount++;
+    }
 
     @Override
     protected void onEndOfStream() {}
