@@ -12,7 +12,8 @@ import org.zinnia.transport.api.LinkLoad;
  * Sends a share of the gateways to other replicas while this replica's links cannot carry its
  * batches: its uplink is too small for a large bank, or its UDP is blocked. Every entry is sent to
  * all peers, so a near replica with spare capacity serves those gateways better. The share rises
- * quickly under overload, and falls slowly while redirected gateways ask again. Intake thread only.
+ * quickly under overload. It falls slowly while redirected gateways ask again, and quickly once the
+ * load has fallen. Intake thread only.
  */
 final class GatewayRedirector {
   static final long UPDATE_INTERVAL_MILLIS = 250;
@@ -26,6 +27,12 @@ final class GatewayRedirector {
   private static final double QUEUED_FACTOR = 0.8;
   private static final double BACKLOGGED_FACTOR = 0.6;
   private static final double MINIMUM_GROWTH = 0.02;
+
+  /** The growth while the replica takes at most half of the rate that overloaded it last. */
+  private static final double LOW_LOAD_GROWTH = 0.1;
+
+  private static final int MINIMUM_ABSENCE_MILLIS = 30_000;
+  private static final int MAXIMUM_ABSENCE_MILLIS = 60_000;
   private static final double MINIMUM_ADMITTED_SHARE = 0.02;
 
   /** Below this rate, or near the average replica's, own batches are not the cause of a queue. */
@@ -47,6 +54,11 @@ final class GatewayRedirector {
   private int overloadedUpdateCount;
   private int admittedEntryCount;
   private boolean hasRedirected;
+
+  /** The time since a gateway was last redirected or the share was lowered. */
+  private long quietMillis;
+
+  private double overloadEntriesPerSecond;
   private boolean isFallbackSlow;
   private long lastTotalEntryCount = -1;
   private double ownEntriesPerSecond;
@@ -59,7 +71,7 @@ final class GatewayRedirector {
 
   /** Returns 30 to 60 s, so that the gateways of one redirection do not all return at once. */
   static int computeAbsenceMillis(int gatewayId) {
-    return new SplittableRandom(gatewayId).nextInt(30_000, 60_000);
+    return new SplittableRandom(gatewayId).nextInt(MINIMUM_ABSENCE_MILLIS, MAXIMUM_ABSENCE_MILLIS);
   }
 
   /** Returns whether to take a new entry of {@code gatewayId} instead of redirecting it. */
@@ -98,13 +110,11 @@ final class GatewayRedirector {
       LOG.atWarn().log("the links are on TCP and too slow; redirecting gateways to other replicas");
     } else if (!isBacklogged && !isQueued) {
       overloadedUpdateCount = 0;
-      if (hasRedirected) {
-        // Few gateways ask rarely, so each of them counts for more.
-        double growth = Math.max(MINIMUM_GROWTH, 1.0 / redirects.size());
-        admittedShare = Math.min(1, admittedShare * (1 + growth));
-      }
+      raiseShare();
     } else if (++overloadedUpdateCount == OVERLOAD_UPDATE_COUNT) {
       overloadedUpdateCount = 0;
+      quietMillis = 0;
+      overloadEntriesPerSecond = ownEntriesPerSecond;
       double factor = isBacklogged ? BACKLOGGED_FACTOR : QUEUED_FACTOR;
       admittedShare = Math.max(MINIMUM_ADMITTED_SHARE, admittedShare * factor);
       LOG.atWarn()
@@ -115,6 +125,18 @@ final class GatewayRedirector {
     if (admittedShare == 1 && !isFallbackSlow) {
       redirects.clear();
     }
+  }
+
+  private void raiseShare() {
+    quietMillis = hasRedirected ? 0 : quietMillis + UPDATE_INTERVAL_MILLIS;
+    // Few gateways ask rarely, so each of them counts for more.
+    double growth = hasRedirected ? Math.max(MINIMUM_GROWTH, 1.0 / redirects.size()) : 0;
+    if (ownEntriesPerSecond <= overloadEntriesPerSecond / 2) {
+      growth = Math.max(growth, LOW_LOAD_GROWTH);
+    }
+    // After the longest absence, no redirected gateway is left to return.
+    admittedShare =
+        quietMillis >= MAXIMUM_ABSENCE_MILLIS ? 1 : Math.min(1, admittedShare * (1 + growth));
   }
 
   private void updateRates(long totalEntryCount) {

@@ -2,8 +2,10 @@ package org.zinnia.node.gateway.submit;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.util.Arrays;
 import java.util.Collections;
 import java.util.function.IntUnaryOperator;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.zinnia.transport.api.LinkLoad;
 
@@ -50,6 +52,24 @@ class GatewayRedirectorTest {
   void admitsAllGatewaysAgainAfterTheOverload() {
     assertThat(runFor(2, 20, LinkLoad.BACKLOGGED, _ -> 30)).isLessThan(2_000);
     assertThat(runFor(300, 20, LinkLoad.BACKLOGGED, _ -> 0)).isEqualTo(2_000);
+  }
+
+  @Test
+  void redirectsNobodyAfterAnIdleInterval() {
+    canMove = false;
+    assertThat(runFor(8, 200, LinkLoad.BACKLOGGED, _ -> 30)).isLessThan(2_000);
+    runFor(15, 0, LinkLoad.BACKLOGGED, _ -> 0);
+    assertThat(IntStream.range(0, 200))
+        .allMatch(gateway -> redirector.admitEntry(gateway, nowMillis));
+  }
+
+  @Test
+  void redirectsNobodyOnceTheRedirectedGatewaysHaveStayedAway() {
+    assertThat(runFor(5, 200, LinkLoad.QUEUED, rate -> rate > 7_000 ? 30 : 0)).isLessThan(7_000);
+    Arrays.setAll(returnMillis, gateway -> returnMillis[gateway] > 0 ? Long.MAX_VALUE : 0);
+    runFor(61, 200, LinkLoad.QUEUED, _ -> 0);
+    assertThat(IntStream.range(0, 200))
+        .allMatch(gateway -> redirector.admitEntry(gateway, nowMillis));
   }
 
   @Test
