@@ -367,7 +367,8 @@ class ExportAccountsTest {
             /* entryCount= */ height,
             0,
             flags,
-            0);
+            0,
+            null);
     Certificate certificate =
         signCertificate(
             Statement.forBlock(StatementKind.COMMIT, header), BankSet.of(0, 1, 2), history);

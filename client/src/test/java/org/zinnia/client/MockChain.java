@@ -451,7 +451,8 @@ final class MockChain {
         height,
         0,
         0,
-        0);
+        0,
+        null);
   }
 
   Certificate certifyStatement(Statement statement) {

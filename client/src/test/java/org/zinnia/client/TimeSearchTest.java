@@ -60,6 +60,7 @@ class TimeSearchTest {
         0,
         0,
         0,
-        TIMES[(int) height]);
+        TIMES[(int) height],
+        null);
   }
 }

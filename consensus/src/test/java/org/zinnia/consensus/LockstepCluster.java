@@ -109,7 +109,7 @@ final class LockstepCluster {
             epoch,
             new EntryContent(GATEWAY_ID, sequence, transfer),
             createKey("gateway", 0));
-    Batch batch = Batch.of(epoch, host.bank, List.of(entry));
+    Batch batch = Batch.ofLegacyEntries(epoch, host.bank, List.of(entry));
     host.replica.getGatewayKeys().checkSignatures(batch);
     assertThat(host.replica.submitBatch(batch)).isTrue();
   }

@@ -69,7 +69,9 @@ class ConsortiumDecisionTest {
                 createEntry(GATEWAY, 2, CANCEL),
                 createEntry(ADMIN, 9, new Operation.OpenAccount(UNOPENED, EUR))))
         .containsExactly(SKIPPED_BANK_SUSPENDED, APPLIED, CANCELLED, APPLIED);
-    assertThat(chain.ledger.checkAdmission(Batch.of(0, 0, List.of(createPayment(1, 1))), 0))
+    assertThat(
+            chain.ledger.checkAdmission(
+                Batch.ofLegacyEntries(0, 0, List.of(createPayment(1, 1))), 0))
         .isEqualTo(SKIPPED_BANK_SUSPENDED);
 
     chain.executeEntries(decideSuspension(false, 2));

@@ -132,7 +132,7 @@ class ExecutionTest {
             SKIPPED_SEQUENCE_GAP,
             SKIPPED_SEQUENCE_GAP,
             SKIPPED_INVALID_SIGNATURE);
-    var batch = Batch.of(0, 0, entries);
+    var batch = Batch.ofLegacyEntries(0, 0, entries);
     assertThat(
             IntStream.range(0, entries.size())
                 .mapToObj(index -> chain.ledger.checkAdmission(batch, index)))
@@ -183,7 +183,7 @@ class ExecutionTest {
 
   @Test
   void ignoresAVerdictUnderTheKeyOfAnUndoneRegistration() {
-    var batch = Batch.of(0, 0, List.of(createEntry(NEW_GATEWAY, 0, CANCEL)));
+    var batch = Batch.ofLegacyEntries(0, 0, List.of(createEntry(NEW_GATEWAY, 0, CANCEL)));
     chain.executeEntries(createRegistration(0, NEW_GATEWAY, getDefaultKey(NEW_GATEWAY)));
     chain.ledger.getGatewayKeys().checkSignatures(batch);
     assertThat(batch.getSignatureChecks().results()).containsExactly(true);

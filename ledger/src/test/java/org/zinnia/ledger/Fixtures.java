@@ -135,7 +135,8 @@ public final class Fixtures {
     var batches = new ArrayList<Batch>();
     for (int start = 0; start < entries.size(); start += batchSize) {
       batches.add(
-          Batch.of(0, 0, entries.subList(start, Math.min(entries.size(), start + batchSize))));
+          Batch.ofLegacyEntries(
+              0, 0, entries.subList(start, Math.min(entries.size(), start + batchSize))));
     }
     return batches;
   }

@@ -150,7 +150,8 @@ final class TestChain implements BlockSource {
               case VERSION_2 -> BlockHeader.RULES_V2;
               case CURRENT -> BlockHeader.CURRENT_RULES;
             },
-            timeMillis);
+            timeMillis,
+            null);
     var block =
         new FullBlock(
             new Block(

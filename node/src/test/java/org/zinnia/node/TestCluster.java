@@ -105,7 +105,7 @@ public final class TestCluster implements AutoCloseable {
     ReplicaHost host = getHost(bank);
     int epoch = host.getStatus().epoch();
     var entry = Entry.sign(network.genesis().computeChainId(), epoch, content, key);
-    var batch = Batch.of(epoch, bank, List.of(entry));
+    var batch = Batch.ofLegacyEntries(epoch, bank, List.of(entry));
     TestNetwork.waitUntil(
         "the batch to be accepted",
         () -> host.callReplica(replica -> replica.submitBatch(batch)).join());

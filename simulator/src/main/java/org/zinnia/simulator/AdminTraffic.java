@@ -201,7 +201,8 @@ final class AdminTraffic {
   private static void submitEntries(Host host, List<Entry> entries) {
     host.callReplica(
         replica -> {
-          Batch batch = Batch.of(replica.getStatus().epoch(), replica.getBank(), entries);
+          Batch batch =
+              Batch.ofLegacyEntries(replica.getStatus().epoch(), replica.getBank(), entries);
           replica.getGatewayKeys().checkSignatures(batch);
           replica.submitBatch(batch);
         });

@@ -54,7 +54,8 @@ public final class BlockForger {
             previous.entryCount() + outcomes.length,
             previous.checkpointHeight(),
             BlockHeader.CURRENT_RULES,
-            previous.timestampMillis());
+            previous.timestampMillis(),
+            previous.horizon());
     return new FullBlock(
         new Block(header, payload, isSameEpoch ? parent.justify() : null), batches);
   }
@@ -95,7 +96,8 @@ public final class BlockForger {
             parent.entryCount(),
             parent.checkpointHeight(),
             BlockHeader.CURRENT_RULES | (isLastInView ? BlockHeader.LAST_IN_VIEW : 0),
-            parent.timestampMillis() + delayMillis);
+            parent.timestampMillis() + delayMillis,
+            null);
     return new Block(header, EntryPayload.EMPTY, justify);
   }
 }

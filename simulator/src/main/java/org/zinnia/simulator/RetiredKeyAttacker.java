@@ -206,7 +206,8 @@ public final class RetiredKeyAttacker {
             0,
             0,
             BlockHeader.CURRENT_RULES,
-            0);
+            0,
+            null);
     Certificate certificate =
         simulation.signCertificate(allBanks, Statement.forBlock(StatementKind.COMMIT, header));
     return new EpochRecord(
@@ -283,7 +284,7 @@ public final class RetiredKeyAttacker {
             777,
             new Operation.Transfer(
                 Ids.createAccountId(0, 0), Ids.createAccountId(1, 0), 1, new UUID(0, 1)));
-    return Batch.of(
+    return Batch.ofLegacyEntries(
         epoch,
         senderBank,
         List.of(new Entry(epoch, content, Signature.of(new byte[Signature.LENGTH]))));

@@ -71,9 +71,10 @@ final class BatchBandwidthModel implements MessageFilter {
               BYTES_PER_STEP
                   / Math.max(outboundCounts.get(link.sender), inboundCounts.get(link.receiver));
           while (!queue.messages.isEmpty()
-              && queue.creditBytes >= queue.messages.element().batch().getEntryBytes().length) {
+              && queue.creditBytes
+                  >= queue.messages.element().batch().getLegacyEntryBytes().length) {
             BatchMessage message = queue.messages.remove();
-            queue.creditBytes -= message.batch().getEntryBytes().length;
+            queue.creditBytes -= message.batch().getLegacyEntryBytes().length;
             deliverBatch(link, message);
             // A server holds requests while its link is full, and acknowledgements cancel them.
             queue.messages.removeIf(next -> next.isRequested() && isDelivered(link, next));
@@ -91,7 +92,8 @@ final class BatchBandwidthModel implements MessageFilter {
     Batch batch = message.batch();
     deliveries.add(new Delivery(link.receiver, batch.getDigest()));
     copiedEntryCount += message.isRequested() ? batch.getEntryCount() : 0;
-    Batch copy = new Batch(batch.getEpoch(), batch.getOrigin(), batch.getEntryBytes());
+    Batch copy =
+        Batch.decodeLegacyEntries(batch.getEpoch(), batch.getOrigin(), batch.getLegacyEntryBytes());
     isInjecting = true;
     simulation.injectMessage(
         link.sender,

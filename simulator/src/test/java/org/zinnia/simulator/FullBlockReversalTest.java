@@ -85,7 +85,7 @@ class FullBlockReversalTest {
         MerkleFrontier.load(disk::getHistoryNodeOrZero, 3),
         0,
         Lists.partition(entries, Batch.MAXIMUM_ENTRY_COUNT).stream()
-            .map(part -> Batch.of(0, 2, part))
+            .map(part -> Batch.ofLegacyEntries(0, 2, part))
             .toList());
   }
 }

@@ -56,7 +56,8 @@ class HostileMessageCaseTest {
             valid.entryCount(),
             valid.checkpointHeight(),
             valid.flags(),
-            valid.timestampMillis());
+            valid.timestampMillis(),
+            valid.horizon());
 
     assertThat(collectVotesFor(new Block(header, block.payload(), block.justify()))).isEmpty();
     assertThat(simulation.finishRun()).isEmpty();

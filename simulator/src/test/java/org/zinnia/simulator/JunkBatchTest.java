@@ -140,7 +140,7 @@ class JunkBatchTest {
     for (int index = 0; index < entryCount; index++) {
       entries.putInt(index * Entry.LENGTH, 7).putInt(index * Entry.LENGTH + 8, nonce);
     }
-    return new Batch(0, origin, entries.array());
+    return Batch.decodeLegacyEntries(0, origin, entries.array());
   }
 
   private static Block replacePayload(Block block, EntryPayload payload) {
@@ -162,7 +162,8 @@ class JunkBatchTest {
             header.entryCount(),
             header.checkpointHeight(),
             header.flags(),
-            header.timestampMillis()),
+            header.timestampMillis(),
+            header.horizon()),
         payload,
         block.justify());
   }

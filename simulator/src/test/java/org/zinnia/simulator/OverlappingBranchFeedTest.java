@@ -148,7 +148,8 @@ class OverlappingBranchFeedTest {
             .toList();
     List<Batch> batches =
         Lists.transform(
-            Lists.partition(entries, Batch.MAXIMUM_ENTRY_COUNT), part -> Batch.of(0, 2, part));
+            Lists.partition(entries, Batch.MAXIMUM_ENTRY_COUNT),
+            part -> Batch.ofLegacyEntries(0, 2, part));
     FullBlock block = BlockForger.createChild(parentBlock, history, 0, List.copyOf(batches));
     host.getDisk().putBlock(block.getHeader().computeId(), block);
     return block;

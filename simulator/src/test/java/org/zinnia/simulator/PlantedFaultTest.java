@@ -86,7 +86,8 @@ class PlantedFaultTest {
             0,
             0,
             0,
-            0);
+            0,
+            null);
 
     assertViolation(
         Invariant.SAVED_TRANSFER_IS_NEVER_REVERTED,

@@ -191,7 +191,9 @@ class ReplayCaseTest {
             SimulatedConsortium.getGatewayKey(gatewayId));
     var host = simulation.getHost(bank);
     host.callReplica(
-        replica -> assertThat(replica.submitBatch(Batch.of(0, bank, List.of(entry)))).isTrue());
+        replica ->
+            assertThat(replica.submitBatch(Batch.ofLegacyEntries(0, bank, List.of(entry))))
+                .isTrue());
     var disk = host.getDisk();
     simulation.runUntil(() -> disk.findEntryHeight(gatewayId, sequence) >= 0, 30_000);
     return disk.getCommittedId(disk.findEntryHeight(gatewayId, sequence));

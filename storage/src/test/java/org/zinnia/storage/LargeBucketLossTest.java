@@ -124,7 +124,7 @@ class LargeBucketLossTest {
   }
 
   private static FullBlock createLargeBlock(long height) {
-    Batch batch = new Batch(0, 0, new byte[ENTRIES_PER_BATCH * Entry.LENGTH]);
+    Batch batch = Batch.decodeLegacyEntries(0, 0, new byte[ENTRIES_PER_BATCH * Entry.LENGTH]);
     int batchCount = Math.ceilDiv(BLOCK_BYTES, ENTRIES_PER_BATCH * Entry.LENGTH);
     byte[] outcomes = new byte[batchCount * ENTRIES_PER_BATCH];
     return TestData.createBlock(height, 1, Collections.nCopies(batchCount, batch), outcomes, null);

@@ -206,13 +206,14 @@ public final class RecoveryBenchmark {
             0,
             0,
             BlockHeader.CURRENT_RULES,
-            0);
+            0,
+            null);
     ids.add(header.computeId());
     holder.putBlock(ids.getLast(), new FullBlock(new Block(header, payload, null), batches));
   }
 
   private Batch generateBatch(int bank) {
-    return Batch.of(
+    return Batch.ofLegacyEntries(
         0, bank, IntStream.range(0, BATCH_SIZE).mapToObj(_ -> generateEntry(bank)).toList());
   }
 

@@ -55,7 +55,7 @@ public final class StorageBenchmark {
             .putInt(offset + 4, (int) (entry % GATEWAY_COUNT))
             .putLong(offset + 8, entry / GATEWAY_COUNT);
       }
-      batches.add(new Batch(0, batch, entries.array()));
+      batches.add(Batch.decodeLegacyEntries(0, batch, entries.array()));
     }
     return createBlock(height, 1, batches, new byte[ENTRY_COUNT], JUSTIFY);
   }

@@ -66,7 +66,7 @@ public final class TestData {
     return createBlock(
         height,
         view,
-        entryIds.isEmpty() ? List.of() : List.of(new Batch(0, 0, entries.array())),
+        entryIds.isEmpty() ? List.of() : List.of(Batch.decodeLegacyEntries(0, 0, entries.array())),
         outcomes,
         null);
   }
@@ -91,7 +91,8 @@ public final class TestData {
             0,
             0,
             0,
-            1);
+            1,
+            null);
     return new FullBlock(new Block(header, payload, justify), batches);
   }
 

@@ -119,7 +119,7 @@ public final class LogCommand extends BaseCommand {
                 || (batch.isTransfer(index)
                     && outcome == Outcome.APPLIED
                     && bank == Ids.getAccountBank(batch.getCreditAccount(index)))) {
-              List<Object> cells = EntryColumns.listCells(batch.getEntry(index).content());
+              List<Object> cells = EntryColumns.listCells(batch.getContent(index));
               cells.addAll(0, List.of(header.height(), header.epoch(), time, outcome.name()));
               cells.add(finality.name());
               output.writeRow(cells);

@@ -6,6 +6,7 @@ import java.util.function.Function;
 import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
 import org.zinnia.ledger.api.BlockSource;
+import org.zinnia.ledger.api.PaymentIndex;
 import org.zinnia.ledger.api.StoreRead;
 import org.zinnia.ledger.snapshot.LedgerSnapshot;
 import org.zinnia.protocol.block.CompactBlock;
@@ -138,6 +139,11 @@ public interface ChainStore extends BlockSource {
         : new StoreRead.Unavailable<>(
             StoreRead.Cause.NOT_BACKFILLED,
             "the blocks below height " + lowestHeight + " are not fetched yet");
+  }
+
+  /** Returns the index of the committed chain, which follows every write of this store. */
+  default PaymentIndex getPaymentIndex() {
+    throw new UnsupportedOperationException("this store has no payment index");
   }
 
   /** Replaces the document. There are few names; one is rewritten on every commit. */

@@ -92,7 +92,7 @@ public final class AbandonedBlockPruner {
               if (store.findEntryHeightOrPending(
                       batch.getGatewayId(index), batch.getSequence(index))
                   < 0) {
-                missingResults.add(batch.getEntry(index).content().hashResult(outcome));
+                missingResults.add(batch.getContent(index).hashResult(outcome));
               }
             });
     if (isReadable && !missingResults.isEmpty()) {
@@ -109,7 +109,7 @@ public final class AbandonedBlockPruner {
             store,
             tip,
             (batch, index, outcome, _) -> {
-              missingResults.add(batch.getEntry(index).content().hashResult(outcome));
+              missingResults.add(batch.getContent(index).hashResult(outcome));
               heights.add(
                   store.findEntryHeightOrPending(
                       batch.getGatewayId(index), batch.getSequence(index)));
@@ -146,6 +146,6 @@ public final class AbandonedBlockPruner {
 
   private static FullBlock.ResultVisitor createRemover(Set<Digest> results) {
     return (batch, index, outcome, _) ->
-        results.remove(batch.getEntry(index).content().hashResult(outcome));
+        results.remove(batch.getContent(index).hashResult(outcome));
   }
 }

@@ -27,7 +27,7 @@ public final class AccountReader {
                       if (outcome == Outcome.APPLIED
                           && (batch.getDebitAccount(index) == accountId
                               || batch.getCreditAccount(index) == accountId)) {
-                        applied.add(batch.getEntry(index).content().operation());
+                        applied.add(batch.getOperation(index));
                       }
                     }));
     for (Operation operation : applied) {

@@ -98,7 +98,8 @@ public record BlockSlot(
             content.flags
                 | BlockHeader.CURRENT_RULES
                 | (isLastInView ? BlockHeader.LAST_IN_VIEW : 0),
-            getHeaderTimeMillis(parent));
+            getHeaderTimeMillis(parent),
+            null);
     return new Block(header, content.payload, justify);
   }
 

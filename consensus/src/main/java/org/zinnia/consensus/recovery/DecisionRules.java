@@ -267,8 +267,7 @@ final class DecisionRules {
     block.visitResults(
         (batch, index, outcome, _) -> {
           if (outcome == Outcome.APPLIED
-              && batch.getEntry(index).content().operation()
-                  instanceof Operation.RotateAdminKey rotation) {
+              && batch.getOperation(index) instanceof Operation.RotateAdminKey rotation) {
             adminKeys.set(Ids.getGatewayBank(batch.getGatewayId(index)), rotation.key());
           }
         });

@@ -40,7 +40,8 @@ final class MessageSamples {
     BlockId id = header.computeId();
     List<Digest> digests = List.of(id.hash(), header.parentHash());
     Batch batch =
-        Batch.of(3, 1, List.of(new Entry(3, document.receipt().content(), vote.signature())));
+        Batch.ofLegacyEntries(
+            3, 1, List.of(new Entry(3, document.receipt().content(), vote.signature())));
     var block =
         new FullBlock(
             new Block(header, new EntryPayload(digests, new byte[] {2}), certificate),

@@ -83,7 +83,8 @@ final class BlockTree implements Ancestry {
             0,
             0,
             flags,
-            parents.size());
+            parents.size(),
+            null);
     parents.put(header.computeId(), parent.computeId());
     justifyBlocks.put(header.computeId(), justify);
     return header;

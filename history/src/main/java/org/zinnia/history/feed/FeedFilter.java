@@ -42,8 +42,7 @@ public record FeedFilter(
   boolean isOpeningCandidate(Batch batch, int index) {
     return includesOpenings
         && !batch.isTransfer(index)
-        && AccountOpening.isOfBank(
-            batch.getEntry(index).content().operation(), Outcome.APPLIED, bank);
+        && AccountOpening.isOfBank(batch.getOperation(index), Outcome.APPLIED, bank);
   }
 
   boolean isReportedOpening(DisplacedEntry entry) {

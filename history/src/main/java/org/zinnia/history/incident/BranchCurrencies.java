@@ -26,7 +26,7 @@ final class BranchCurrencies {
           AccountOpening opening =
               batch.isTransfer(index)
                   ? null
-                  : AccountOpening.fromResult(batch.getEntry(index).content().operation(), outcome);
+                  : AccountOpening.fromResult(batch.getOperation(index), outcome);
           if (opening != null) {
             openedAccounts.put(opening.accountId(), opening.currency());
           }

@@ -158,7 +158,7 @@ class DisplacedBranchTest implements BlockSource {
       BlockHeader parent, int epoch, long sequence, long amount, Outcome outcome) {
     var content =
         new EntryContent(1, sequence, new Operation.Transfer(0, 1, amount, new UUID(0, 0)));
-    var batch = Batch.of(0, 0, List.of(new Entry(0, content, SIGNATURE)));
+    var batch = Batch.ofLegacyEntries(0, 0, List.of(new Entry(0, content, SIGNATURE)));
     var payload = new EntryPayload(List.of(batch.getDigest()), new byte[] {outcome.getCode()});
     BlockHeader header = createHeader(parent, epoch, payload);
     blocks.put(header.computeId(), new FullBlock(new Block(header, payload, null), List.of(batch)));
@@ -182,7 +182,8 @@ class DisplacedBranchTest implements BlockSource {
         0,
         0,
         0,
-        0);
+        0,
+        null);
   }
 
   private static Certificate certifyBlock(BlockHeader header) {

@@ -45,10 +45,27 @@ class FeedFilterTest {
             new Operation.Transfer(0, 1, 1, new UUID(0, 0), notAfterMillis));
     Digest zero = Digest.ZERO;
     Batch batch =
-        Batch.of(0, 0, List.of(Entry.sign(zero, 0, content, SoftwareSigningKey.generate())));
+        Batch.ofLegacyEntries(
+            0, 0, List.of(Entry.sign(zero, 0, content, SoftwareSigningKey.generate())));
     var header =
         new BlockHeader(
-            zero, 0, Instance.MAIN, 1, 1, zero, Rank.ZERO, zero, zero, zero, 1, zero, 1, 0, 0, 0);
+            zero,
+            0,
+            Instance.MAIN,
+            1,
+            1,
+            zero,
+            Rank.ZERO,
+            zero,
+            zero,
+            zero,
+            1,
+            zero,
+            1,
+            0,
+            0,
+            0,
+            null);
     var payload = new EntryPayload(List.of(batch.getDigest()), new byte[] {outcome.getCode()});
     var block = new FullBlock(new Block(header, payload, null), List.of(batch));
     return new DisplacedEntry(0, new ResultReader.Result(new BlockResults(block), 0), null);

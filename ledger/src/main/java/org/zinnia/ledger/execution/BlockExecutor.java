@@ -255,8 +255,7 @@ public final class BlockExecutor {
                   && batch.getOperationKind(index) > Operation.LAST_ORIGINAL_CODE);
       return isUnknown
           ? Outcome.REJECTED_MALFORMED
-          : applyDecodedOperation(
-              gateway, batch.getSequence(index), batch.getEntry(index).content().operation());
+          : applyDecodedOperation(gateway, batch.getSequence(index), batch.getOperation(index));
     }
     long debitAccount = batch.getDebitAccount(index);
     long amount = batch.getAmount(index);
@@ -333,7 +332,11 @@ public final class BlockExecutor {
               : Outcome.REJECTED_MALFORMED;
       case Operation.Claim claim -> applyClaim(gateway, claim, null);
       case Operation.Reservation reservation -> applyReservation(gateway, reservation);
-      case Operation.Malformed _ -> Outcome.REJECTED_MALFORMED;
+      case Operation.Malformed _,
+          Operation.Import _,
+          Operation.CompleteImport _,
+          Operation.ApproveRetention _ ->
+          Outcome.REJECTED_MALFORMED;
       default ->
           gateway.isAdmin()
               ? adminExecutor.applyOperation(gateway, sequence, operation)
@@ -375,7 +378,7 @@ public final class BlockExecutor {
         && batch.getOperationKind(index) != Operation.RESERVATION) {
       // The actions can refer to a gateway that the entry registered.
       undoLog.runActions(resultIndex);
-      adminExecutor.undoOperation(gateway, batch.getEntry(index).content().operation());
+      adminExecutor.undoOperation(gateway, batch.getOperation(index));
     }
   }
 }

@@ -93,7 +93,7 @@ final class AttestedControls {
         (batch, index, outcome, _) -> {
           if (outcome == Outcome.APPLIED
               && batch.getOperationKind(index) == Operation.LIMIT_GATEWAY
-              && batch.getEntry(index).content().operation()
+              && batch.getOperation(index)
                   instanceof Operation.LimitGateway(int gatewayId, GatewayLimits limits)
               && unresolvedIds.contains(gatewayId)) {
             changes.put(gatewayId, new Change(height, limits));

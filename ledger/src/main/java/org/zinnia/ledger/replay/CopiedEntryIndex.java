@@ -148,7 +148,7 @@ final class CopiedEntryIndex {
               && state.isUsed(gatewayId, sequence)) {
             pendingResults
                 .computeIfAbsent(new EntryId(gatewayId, sequence), _ -> new ArrayList<>(1))
-                .add(new Result(scope, batch.getEntry(index).content().operation(), outcome));
+                .add(new Result(scope, batch.getOperation(index), outcome));
           }
         });
   }
@@ -159,8 +159,7 @@ final class CopiedEntryIndex {
           EntryId id = new EntryId(batch.getGatewayId(index), batch.getSequence(index));
           List<Result> results = pendingResults.remove(id);
           for (Result result : results == null ? List.<Result>of() : results) {
-            if (result.outcome == outcome
-                && result.operation.equals(batch.getEntry(index).content().operation())) {
+            if (result.outcome == outcome && result.operation.equals(batch.getOperation(index))) {
               addCopy(result.scope, id.sequence);
             }
           }

@@ -241,7 +241,7 @@ final class Replay {
     if (!BlockExecutor.isNextClaim(gateway, batch, index)) {
       return Outcome.SKIPPED_SEQUENCE_GAP;
     }
-    if (!(batch.getEntry(index).content().operation() instanceof Operation.Claim claim)) {
+    if (!(batch.getOperation(index) instanceof Operation.Claim claim)) {
       gateway.consumeClaimSequence();
       return original == Outcome.APPLIED ? Outcome.REJECTED_MALFORMED : original;
     }
@@ -276,8 +276,7 @@ final class Replay {
             : authority.checkTransfer(gateway, batch, index, address, cursor.pass == 0);
     Outcome outcome = refusal != null ? refusal : executor.applyOperation(gateway, batch, index);
     if (authority != null && gateway.isAdmin() && !outcome.isSkipped()) {
-      authority.restrictGrant(
-          gateway, batch.getEntry(index).content().operation(), outcome, address);
+      authority.restrictGrant(gateway, batch.getOperation(index), outcome, address);
     }
     return outcome == Outcome.REJECTED_INSUFFICIENT_FUNDS && !cursor.isFinalPass
         ? Outcome.SKIPPED_DEFERRED

@@ -94,8 +94,7 @@ final class ReplayAuthority {
         (batch, index, outcome, _) -> {
           if (outcome == Outcome.APPLIED
               && batch.getOperationKind(index) == Operation.REVOKE_GATEWAY
-              && batch.getEntry(index).content().operation()
-                  instanceof Operation.RevokeGateway(int gatewayId)) {
+              && batch.getOperation(index) instanceof Operation.RevokeGateway(int gatewayId)) {
             attestedRevocations.remove(gatewayId);
           }
         });

@@ -15,6 +15,7 @@ import org.zinnia.protocol.codec.ByteWriter;
 import org.zinnia.protocol.crypto.PublicKey;
 import org.zinnia.protocol.entry.Batch;
 import org.zinnia.protocol.entry.Outcome;
+import org.zinnia.protocol.entry.UnsignedBatchBuilder;
 
 /**
  * The next entries of a replay pass, with the address and the original outcome of each. An address
@@ -25,7 +26,7 @@ public final class ReplayBlock {
   private final DisplacedBlocks blocks;
   private final LedgerState state;
   private final List<Batch> batches = new ArrayList<>();
-  private final Batch.Builder unsignedBatches;
+  private final UnsignedBatchBuilder unsignedBatches;
   private final LongArrayList addresses = new LongArrayList();
   private final List<Outcome> originalOutcomes = new ArrayList<>();
 
@@ -44,7 +45,11 @@ public final class ReplayBlock {
     this.blocks = blocks;
     this.state = state;
     unsignedBatches =
-        new Batch.Builder(epoch, Batch.REPLAY_ORIGIN, LedgerLimits.MAXIMUM_REPLAY_BLOCK_ENTRIES);
+        new UnsignedBatchBuilder(
+            epoch,
+            Batch.REPLAY_ORIGIN,
+            LedgerLimits.MAXIMUM_REPLAY_BLOCK_ENTRIES,
+            /* isLegacy= */ true);
   }
 
   /** Collects the entries from {@code startAddress} on. */
@@ -181,7 +186,7 @@ public final class ReplayBlock {
 
   private void closeBatch() {
     if (openBatch.getLength() > 0) {
-      batches.add(new Batch(epoch, Batch.REPLAY_ORIGIN, openBatch.toBytes()));
+      batches.add(Batch.decodeLegacyEntries(epoch, Batch.REPLAY_ORIGIN, openBatch.toBytes()));
       openBatch.clear();
     }
   }

@@ -166,10 +166,10 @@ public final class ReplayIndex {
               new KeyChange(
                   ReplayBlock.createAddress(blockIndex, position),
                   gatewayId,
-                  batch.getEntry(index).content().operation()));
+                  batch.getOperation(index)));
         } else if (Claims.isClaimSequence(gatewayId, sequence)
             && plan.rules() == RuleVersion.CURRENT
-            && batch.getEntry(index).content().operation() instanceof Operation.Claim claim) {
+            && batch.getOperation(index) instanceof Operation.Claim claim) {
           claims.add(
               new DisplacedClaim(
                   ReplayBlock.createAddress(blockIndex, position), gatewayId, sequence, claim));

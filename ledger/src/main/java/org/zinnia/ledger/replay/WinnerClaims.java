@@ -113,7 +113,7 @@ final class WinnerClaims {
           if (outcome == Outcome.APPLIED
               && batch.getOperationKind(index) == Operation.CLAIM
               && firstUnusedSequences.containsKey(batch.getGatewayId(index))
-              && batch.getEntry(index).content().operation() instanceof Operation.Claim claim) {
+              && batch.getOperation(index) instanceof Operation.Claim claim) {
             applied.add(new AppliedClaim(batch.getGatewayId(index), height, claim));
           }
         });

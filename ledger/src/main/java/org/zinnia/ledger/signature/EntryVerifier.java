@@ -157,7 +157,7 @@ final class EntryVerifier {
     }
 
     void addEntry(Batch batch, int index, PublicKey key) {
-      byte[] entries = batch.getEntryBytes();
+      byte[] entries = batch.getLegacyEntryBytes();
       int entryOffset = index * Entry.LENGTH;
       int messageOffset = count * messageLength;
       System.arraycopy(signingPrefix, 0, messages, messageOffset, signingPrefix.length);

@@ -352,7 +352,8 @@ class ForgedBundleTest {
         parent.entryCount(),
         parent.checkpointHeight(),
         0,
-        parent.timestampMillis());
+        parent.timestampMillis(),
+        parent.horizon());
   }
 
   private static BlockHeader getHeader(long height) {

@@ -205,7 +205,8 @@ class MissedBranchTest {
             1,
             0,
             0,
-            0);
+            0,
+            null);
     Statement statement =
         kind == StatementKind.COMMIT
             ? Statement.forBlock(kind, header)

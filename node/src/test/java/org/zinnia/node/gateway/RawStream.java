@@ -71,7 +71,8 @@ final class RawStream implements AutoCloseable {
   void sendEntries(List<Entry> entries) throws InterruptedException, StatusException {
     call.write(
         Wire.SubmitRequest.newBuilder()
-            .setEntries(ByteString.copyFrom(Batch.of(0, 0, entries).getEntryBytes()))
+            .setEntries(
+                ByteString.copyFrom(Batch.ofLegacyEntries(0, 0, entries).getLegacyEntryBytes()))
             .build());
   }
 

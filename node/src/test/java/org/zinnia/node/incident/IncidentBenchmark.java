@@ -87,7 +87,7 @@ public final class IncidentBenchmark {
     for (int start = 0; start < entryCount; start += blockSize) {
       int end = Math.min(entryCount, start + blockSize);
       Batch batch =
-          Batch.of(
+          Batch.ofLegacyEntries(
               0, 0, IntStream.range(start, end).mapToObj(IncidentBenchmark::createEntry).toList());
       byte[] outcomes = new byte[end - start];
       for (int index = start; isReplay && index < end; index++) {
@@ -112,7 +112,8 @@ public final class IncidentBenchmark {
               end,
               0,
               0,
-              0);
+              0,
+              null);
       var block = new FullBlock(new Block(header, payload, null), List.of(batch));
       parent = header.computeId();
       store.putBlock(parent, block);

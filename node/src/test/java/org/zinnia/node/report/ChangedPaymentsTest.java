@@ -225,6 +225,7 @@ class ChangedPaymentsTest {
         1,
         0,
         flags,
-        0);
+        0,
+        null);
   }
 }

@@ -8,8 +8,9 @@ import org.zinnia.protocol.codec.ByteReader;
 import org.zinnia.protocol.codec.ByteWriter;
 import org.zinnia.protocol.codec.Encodable;
 import org.zinnia.protocol.codec.InvalidDataException;
+import org.zinnia.protocol.crypto.Signature;
 import org.zinnia.protocol.entry.Batch;
-import org.zinnia.protocol.entry.Entry;
+import org.zinnia.protocol.entry.Group;
 
 /**
  * A block in the form in which a recovery transfers and stores it: as {@link ContentRows}, or with
@@ -17,7 +18,8 @@ import org.zinnia.protocol.entry.Entry;
  */
 public final class CompactBlock implements Encodable {
   private static final int MAXIMUM_BODY_LENGTH =
-      EntryPayload.MAXIMUM_ENTRY_COUNT * Entry.LENGTH + EntryPayload.MAXIMUM_BATCH_COUNT * 16;
+      EntryPayload.MAXIMUM_ENTRY_COUNT * (Group.SIGNED_FIELDS_LENGTH + Signature.LENGTH)
+          + EntryPayload.MAXIMUM_BATCH_COUNT * 16;
 
   private enum Form {
     BATCHES,
@@ -95,7 +97,8 @@ public final class CompactBlock implements Encodable {
                   body,
                   block.getEntryPayload().outcomes().length,
                   header.epoch(),
-                  header.hasFlag(BlockHeader.REPLAY) ? Batch.REPLAY_ORIGIN : Batch.UNKNOWN_ORIGIN);
+                  header.hasFlag(BlockHeader.REPLAY) ? Batch.REPLAY_ORIGIN : Batch.UNKNOWN_ORIGIN,
+                  header.isLegacy());
         };
     FullBlock decoded = new FullBlock(block, batches);
     InvalidDataException.require(
@@ -112,6 +115,7 @@ public final class CompactBlock implements Encodable {
             .allMatch(
                 batch ->
                     batch.getEpoch() == block.getHeader().epoch()
+                        && batch.isLegacy() == block.getHeader().isLegacy()
                         && batch.getOrigin() == Batch.REPLAY_ORIGIN)
         && batches.reversed().stream()
             .skip(1)

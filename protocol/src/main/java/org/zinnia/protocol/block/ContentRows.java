@@ -7,21 +7,23 @@ import java.util.Arrays;
 import java.util.List;
 import org.zinnia.protocol.codec.InvalidDataException;
 import org.zinnia.protocol.entry.Batch;
-import org.zinnia.protocol.entry.EntryContent;
+import org.zinnia.protocol.entry.Group;
+import org.zinnia.protocol.entry.Operation;
+import org.zinnia.protocol.entry.UnsignedBatchBuilder;
 
 /**
- * The content of entries, without epochs and signatures, in about 28 bytes for a transfer instead
- * of 121. docs/formats.md has the encoding. An instance is the position in one array of rows.
+ * The content of entries, without epochs and signatures, in about 42 bytes for a transfer instead
+ * of up to 138. docs/formats.md has the encoding. An instance is the position in one array of rows.
  */
 final class ContentRows {
-  /** A deadline with its tag, five varints of 32 bits, two of 64 bits, and the reference. */
-  private static final int MAXIMUM_ROW_LENGTH = 8 + 5 * 5 + 2 * 10 + 2 * Long.BYTES;
+  /** A deadline with its tag, five varints of 32 bits, one of 64 bits, the id and the reference. */
+  private static final int MAXIMUM_ROW_LENGTH = 8 + 5 * 5 + 10 + 4 * Long.BYTES;
 
   private static final int CONTENT_TAG = 0;
   private static final int DEADLINE_TAG = 1;
   private static final int FIRST_TRANSFER_TAG = 2;
 
-  private static final int EXPECTED_ROW_LENGTH = 32;
+  private static final int EXPECTED_ROW_LENGTH = 46;
   private static final VarHandle INT_VIEW =
       MethodHandles.byteArrayViewVarHandle(int[].class, ByteOrder.BIG_ENDIAN);
   private static final VarHandle LONG_VIEW =
@@ -52,12 +54,13 @@ final class ContentRows {
   }
 
   /** Returns full batches of {@code entryCount} entries with {@code epoch} and zero signatures. */
-  static List<Batch> decodeRows(byte[] rows, int entryCount, int epoch, int origin) {
+  static List<Batch> decodeRows(
+      byte[] rows, int entryCount, int epoch, int origin, boolean isLegacy) {
     ContentRows input = new ContentRows(rows);
-    Batch.Builder batches = new Batch.Builder(epoch, origin, entryCount);
+    UnsignedBatchBuilder batches = new UnsignedBatchBuilder(epoch, origin, entryCount, isLegacy);
     try {
       for (int index = 0; index < entryCount; index++) {
-        input.decodeRow(batches);
+        input.decodeRow(batches, isLegacy);
       }
     } catch (IndexOutOfBoundsException unused) {
       throw new InvalidDataException(
@@ -78,8 +81,7 @@ final class ContentRows {
     previousGatewayId += difference;
     if (!batch.isTransfer(index)) {
       writeVarint(CONTENT_TAG);
-      batch.copyContent(index, rows, position);
-      position += EntryContent.LENGTH;
+      writeContent(batch, index);
       return;
     }
     if (batch.hasDeadline(index)) {
@@ -89,7 +91,12 @@ final class ContentRows {
       writeVarint(differenceMillis << 1 ^ differenceMillis >> 63);
     }
     writeVarint(FIRST_TRANSFER_TAG + Integer.toUnsignedLong(difference << 1 ^ difference >> 31));
-    writeVarint(batch.getSequence(index));
+    if (batch.isLegacy()) {
+      writeVarint(batch.getSequence(index));
+    } else {
+      writeLong(batch.getIdHigh(index));
+      writeLong(batch.getIdLow(index));
+    }
     writeAccount(batch.getDebitAccount(index));
     writeAccount(batch.getCreditAccount(index));
     writeVarint(batch.getAmount(index));
@@ -97,12 +104,13 @@ final class ContentRows {
     writeLong(batch.getReferenceLow(index));
   }
 
-  private void decodeRow(Batch.Builder batches) {
+  private void decodeRow(UnsignedBatchBuilder batches, boolean isLegacy) {
     long tag = readVarint();
     if (tag == CONTENT_TAG) {
       previousGatewayId = (int) INT_VIEW.get(rows, position);
-      batches.addContent(rows, position);
-      position += EntryContent.LENGTH;
+      position += Integer.BYTES;
+      batches.addContent(previousGatewayId, isLegacy ? 0 : readLong(), readLong(), rows, position);
+      position += Operation.LENGTH;
       return;
     }
     boolean hasDeadline = tag == DEADLINE_TAG;
@@ -115,7 +123,8 @@ final class ContentRows {
     previousGatewayId += zigzag >>> 1 ^ -(zigzag & 1);
     batches.addTransfer(
         previousGatewayId,
-        readVarint(),
+        isLegacy ? 0 : readLong(),
+        isLegacy ? readVarint() : readLong(),
         readAccount(),
         readAccount(),
         readVarint(),
@@ -124,6 +133,16 @@ final class ContentRows {
     if (hasDeadline) {
       batches.addDeadline(previousDeadlineMillis);
     }
+  }
+
+  private void writeContent(Batch batch, int index) {
+    if (batch.isLegacy()) {
+      position += batch.copyContent(index, rows, position);
+      return;
+    }
+    INT_VIEW.set(rows, position, batch.getGatewayId(index));
+    batch.copyItem(index, rows, position + Integer.BYTES);
+    position += Integer.BYTES + Group.Item.LENGTH;
   }
 
   private void writeAccount(long accountId) {

@@ -11,6 +11,7 @@ import org.zinnia.protocol.codec.InvalidDataException;
 import org.zinnia.protocol.entry.Batch;
 import org.zinnia.protocol.entry.Outcome;
 import org.zinnia.protocol.entry.ResultsTree;
+import org.zinnia.protocol.entry.UnsignedBatchBuilder;
 import org.zinnia.protocol.hash.Digest;
 import org.zinnia.protocol.hash.MerkleTree;
 
@@ -112,6 +113,10 @@ public record FullBlock(Block block, List<Batch> batches) implements Encodable {
   public void verifyStructure() {
     block.verifyStructure();
     InvalidDataException.require(
+        batches.stream().allMatch(batch -> batch.isLegacy() == getHeader().isLegacy()),
+        "a batch at height %d is not of its block's version",
+        getHeader().height());
+    InvalidDataException.require(
         batches.stream()
                 .map(Batch::getDigest)
                 .toList()
@@ -122,8 +127,10 @@ public record FullBlock(Block block, List<Batch> batches) implements Encodable {
   }
 
   private List<Batch> copyResults(ByteWriter outcomes) {
-    Batch.Builder results =
-        new Batch.Builder(getHeader().epoch(), Batch.UNKNOWN_ORIGIN, getOutcomes().length);
+    BlockHeader header = getHeader();
+    UnsignedBatchBuilder results =
+        new UnsignedBatchBuilder(
+            header.epoch(), Batch.UNKNOWN_ORIGIN, getOutcomes().length, header.isLegacy());
     visitResults(
         (batch, index, outcome, unused) -> {
           results.addContent(batch, index);

@@ -1,11 +1,13 @@
 package org.zinnia.protocol.chain;
 
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 import org.zinnia.protocol.codec.ByteReader;
 import org.zinnia.protocol.codec.ByteWriter;
 import org.zinnia.protocol.codec.Domain;
 import org.zinnia.protocol.codec.Encodable;
 import org.zinnia.protocol.codec.InvalidDataException;
+import org.zinnia.protocol.codec.OmittedIfNull;
 import org.zinnia.protocol.hash.Digest;
 import org.zinnia.protocol.hash.Merkle;
 
@@ -19,6 +21,7 @@ import org.zinnia.protocol.hash.Merkle;
  * @param checkpointHeight the height of the latest checkpoint block, possibly this one
  * @param timestampMillis the time of the committee's clocks; under {@link #RULES_V2} it never falls
  *     within an epoch
+ * @param horizon the ledger's horizon after this block; present exactly with {@link #RULES_V4}
  */
 public record BlockHeader(
     Digest chainId,
@@ -36,7 +39,8 @@ public record BlockHeader(
     long entryCount,
     long checkpointHeight,
     int flags,
-    long timestampMillis)
+    long timestampMillis,
+    @OmittedIfNull @Nullable Horizon horizon)
     implements Encodable {
   /** The prepare certificate of this block ends its view. */
   public static final int LAST_IN_VIEW = 1;
@@ -56,10 +60,20 @@ public record BlockHeader(
   /** The block was built under version 3 of those rules. It also has {@link #RULES_V2}. */
   public static final int RULES_V3 = 16;
 
+  /** The block was built under version 4, and has a horizon. It also has the earlier two flags. */
+  public static final int RULES_V4 = 32;
+
   /** The flags that every proposal must have. */
   public static final int CURRENT_RULES = RULES_V2 | RULES_V3;
 
   private static final Digest EMPTY_PAYLOAD_DIGEST = EntryPayload.EMPTY.computeDigest();
+
+  /** Throws {@link InvalidDataException} if {@code horizon} contradicts {@code flags}. */
+  public BlockHeader {
+    if ((horizon != null) != ((flags & RULES_V4) != 0)) {
+      throw new InvalidDataException("flags=" + flags + " contradicts horizon=" + horizon);
+    }
+  }
 
   /** Returns the block at height 0: of the main chain for epoch 0, or of any epoch's change. */
   public static BlockHeader createRoot(Digest chainId, int epoch, Instance instance) {
@@ -79,10 +93,12 @@ public record BlockHeader(
         0,
         0,
         0,
-        0);
+        0,
+        null);
   }
 
   public static BlockHeader read(ByteReader reader) {
+    int flags;
     return new BlockHeader(
         Digest.read(reader),
         reader.readEpoch(),
@@ -98,8 +114,9 @@ public record BlockHeader(
         Digest.read(reader),
         reader.readCounter("entryCount"),
         reader.readCounter("checkpointHeight"),
-        reader.readByte(),
-        reader.readLong());
+        flags = reader.readByte(),
+        reader.readLong(),
+        (flags & RULES_V4) == 0 ? null : Horizon.read(reader));
   }
 
   @Override
@@ -121,6 +138,9 @@ public record BlockHeader(
         .writeLong(checkpointHeight)
         .writeByte(flags)
         .writeLong(timestampMillis);
+    if (horizon != null) {
+      writer.write(horizon);
+    }
   }
 
   public BlockId computeId() {
@@ -138,6 +158,16 @@ public record BlockHeader(
   /** Returns the rank within {@code currentEpoch}, where that epoch's starting block has view 0. */
   public Rank getRank(int currentEpoch) {
     return new Rank(epoch == currentEpoch ? view : 0, height);
+  }
+
+  /** Returns {@link Horizon#ZERO} for a block of versions 1 to 3. */
+  public Horizon getHorizon() {
+    return horizon == null ? Horizon.ZERO : horizon;
+  }
+
+  /** Returns whether the block is of versions 1 to 3, and so has legacy batches. */
+  public boolean isLegacy() {
+    return horizon == null;
   }
 
   public boolean hasFlag(int flag) {

@@ -42,6 +42,11 @@ public final class ByteReader {
     return requireBytes(1).get() & 0xff;
   }
 
+  /** Returns the next byte without consuming it. */
+  public int peekByte() {
+    return requireBytes(1).get(buffer.position()) & 0xff;
+  }
+
   public void readVersion(String formatName, int expectedVersion) {
     int version = readByte();
     InvalidDataException.require(

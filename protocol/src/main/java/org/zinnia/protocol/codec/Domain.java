@@ -24,7 +24,10 @@ public enum Domain {
   ADMIN_KEY_RESET,
   FREEZE_NOTICE,
   ADMIN_KEY_POSSESSION,
-  CITATION_NOTICE;
+  CITATION_NOTICE,
+  GROUP,
+  GROUP_ITEMS,
+  GROUP_BATCH;
 
   public static final int FORMAT_VERSION = 1;
 

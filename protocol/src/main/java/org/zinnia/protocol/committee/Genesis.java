@@ -3,20 +3,35 @@ package org.zinnia.protocol.committee;
 import java.util.List;
 import java.util.NavigableMap;
 import java.util.TreeMap;
+import org.jspecify.annotations.Nullable;
 import org.zinnia.protocol.codec.ByteReader;
 import org.zinnia.protocol.codec.ByteWriter;
 import org.zinnia.protocol.codec.Domain;
 import org.zinnia.protocol.codec.Encodable;
+import org.zinnia.protocol.codec.InvalidDataException;
+import org.zinnia.protocol.codec.OmittedIfNull;
 import org.zinnia.protocol.crypto.PublicKey;
 import org.zinnia.protocol.entry.Ids;
+import org.zinnia.protocol.entry.Retention;
 import org.zinnia.protocol.hash.Digest;
 
-/** The initial members and ledger state. The hash of its encoding is the chain id. */
+/**
+ * The initial members and ledger state. The hash of its encoding is the chain id.
+ *
+ * @param retention null for the default
+ */
 public record Genesis(
-    String name, List<Member> members, List<Gateway> gateways, List<AccountRange> accounts)
+    String name,
+    List<Member> members,
+    List<Gateway> gateways,
+    List<AccountRange> accounts,
+    @OmittedIfNull @Nullable Retention retention)
     implements Encodable {
   public static final int MAXIMUM_GATEWAY_COUNT = 1 << 17;
   public static final int MAXIMUM_RANGE_COUNT = 1 << 22;
+
+  /** Added to the encoded count of members if a retention follows the accounts. */
+  private static final int RETENTION_MARK = 256;
 
   public record Gateway(int gatewayId, PublicKey key) implements Encodable {
     static Gateway read(ByteReader reader) {
@@ -53,17 +68,49 @@ public record Genesis(
     }
   }
 
+  /** Throws {@link InvalidDataException} for an invalid retention. */
+  public Genesis {
+    InvalidDataException.require(
+        retention == null || retention.isValid(),
+        "%s has a value outside 1..%d",
+        retention,
+        Retention.MAXIMUM_VALUE);
+  }
+
+  public Genesis(
+      String name, List<Member> members, List<Gateway> gateways, List<AccountRange> accounts) {
+    this(name, members, gateways, accounts, null);
+  }
+
   public static Genesis read(ByteReader reader) {
+    String name = reader.readString("name", Member.MAXIMUM_NAME_LENGTH);
+    int markedCount = reader.readInt("members", RETENTION_MARK + Ids.MAXIMUM_BANK_COUNT);
+    int memberCount = markedCount % RETENTION_MARK;
+    InvalidDataException.require(
+        memberCount <= Ids.MAXIMUM_BANK_COUNT,
+        "members=%d is outside 0..%d",
+        memberCount,
+        Ids.MAXIMUM_BANK_COUNT);
     return new Genesis(
-        reader.readString("name", Member.MAXIMUM_NAME_LENGTH),
-        reader.readList("members", Ids.MAXIMUM_BANK_COUNT, Member::read),
+        name,
+        reader.readElements(memberCount, Member::read),
         reader.readList("gateways", MAXIMUM_GATEWAY_COUNT, Gateway::read),
-        reader.readList("accounts", MAXIMUM_RANGE_COUNT, AccountRange::read));
+        reader.readList("accounts", MAXIMUM_RANGE_COUNT, AccountRange::read),
+        markedCount < RETENTION_MARK ? null : Retention.read(reader));
   }
 
   @Override
   public void write(ByteWriter writer) {
-    writer.writeString(name).writeList(members).writeList(gateways).writeList(accounts);
+    writer.writeString(name).writeInt(members.size() + (retention == null ? 0 : RETENTION_MARK));
+    members.forEach(writer::write);
+    writer.writeList(gateways).writeList(accounts);
+    if (retention != null) {
+      writer.write(retention);
+    }
+  }
+
+  public Retention getRetention() {
+    return retention == null ? Retention.DEFAULT : retention;
   }
 
   public Digest computeChainId() {

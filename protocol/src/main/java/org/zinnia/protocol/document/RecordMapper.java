@@ -22,6 +22,7 @@ import org.zinnia.protocol.codec.Encodable;
 import org.zinnia.protocol.codec.InvalidDataException;
 import org.zinnia.protocol.codec.OmittedIfNull;
 import org.zinnia.protocol.committee.BankSet;
+import org.zinnia.protocol.entry.EntryContent;
 import org.zinnia.protocol.entry.Ids;
 import org.zinnia.protocol.entry.Operation;
 import tools.jackson.databind.JsonNode;
@@ -52,6 +53,9 @@ public final class RecordMapper {
   }
 
   private static ObjectNode writeRecord(Object value, boolean isStreaming) {
+    if (value instanceof EntryContent content) {
+      return writeRecord(ContentFields.of(content), isStreaming);
+    }
     ObjectNode node = NODES.objectNode();
     if (hasKindField(value.getClass())) {
       node.put(KIND_FIELD, toSnakeCase(value.getClass().getSimpleName()));
@@ -156,6 +160,11 @@ public final class RecordMapper {
   private static Object readRecord(
       JsonNode node, Class<?> declaredType, String path, boolean isOutermost) {
     InvalidDataException.require(node.isObject(), "%s must be an object", path);
+    if (declaredType == EntryContent.class) {
+      ContentFields fields = (ContentFields) readRecord(node, ContentFields.class, path, false);
+      Method decoder = isOutermost ? findDecoder(declaredType) : null;
+      return addPathToErrors(path, () -> checkEncoding(fields.toContent(), decoder));
+    }
     Set<String> unknownNames = new TreeSet<>(node.propertyNames());
     Class<?> type =
         declaredType.isSealed() ? findImplementation(node, declaredType, path) : declaredType;

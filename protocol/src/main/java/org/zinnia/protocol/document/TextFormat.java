@@ -10,6 +10,7 @@ import org.zinnia.protocol.codec.InvalidDataException;
 import org.zinnia.protocol.crypto.PublicKey;
 import org.zinnia.protocol.crypto.Signature;
 import org.zinnia.protocol.entry.Currency;
+import org.zinnia.protocol.entry.EntryId;
 import org.zinnia.protocol.entry.Ids;
 import org.zinnia.protocol.hash.Digest;
 
@@ -39,6 +40,8 @@ record TextFormat(Function<Object, String> formatter, Function<String, Object> p
           of(byte[].class, HexFormat.of()::formatHex, HexFormat.of()::parseHex),
           UUID.class,
           of(UUID.class, UUID::toString, UUID::fromString),
+          EntryId.class,
+          of(EntryId.class, EntryId::toHex, EntryId::fromHex),
           Digest.class,
           of(Digest.class, Digest::toHex, Digest::fromHex),
           PublicKey.class,
@@ -53,7 +56,7 @@ record TextFormat(Function<Object, String> formatter, Function<String, Object> p
     }
     if (type == int.class) {
       return switch (componentName) {
-        case "gatewayId" -> GATEWAY_ID;
+        case "gatewayId", "oldGatewayId" -> GATEWAY_ID;
         case "currency" -> CURRENCY;
         default -> null;
       };

@@ -1,10 +1,7 @@
 package org.zinnia.protocol.entry;
 
-import java.lang.invoke.MethodHandles;
-import java.lang.invoke.VarHandle;
-import java.nio.ByteOrder;
+import java.nio.ByteBuffer;
 import java.security.MessageDigest;
-import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.UUID;
@@ -15,14 +12,16 @@ import org.zinnia.protocol.codec.Domain;
 import org.zinnia.protocol.codec.Encodable;
 import org.zinnia.protocol.codec.InvalidDataException;
 import org.zinnia.protocol.crypto.PublicKey;
+import org.zinnia.protocol.crypto.Signature;
 import org.zinnia.protocol.hash.Digest;
 
 /**
- * An immutable run of fixed-length entries in one array, read in place. Every byte pattern is a
- * well-formed entry, so decoding checks only the length.
+ * An immutable list of groups, whose entries are read in place. A parameter {@code index} selects
+ * an entry, and {@code group} a group.
  *
- * <p>The array of an {@link Builder unsigned batch} omits the signatures, which are zero. That
- * halves the memory traffic of a recovery, and changes neither the encoding nor the digest.
+ * <p>In an {@link UnsignedBatchBuilder unsigned batch}, each entry is a group with the batch's
+ * epoch, horizon 0 and a zero signature. In a <i>legacy</i> batch, which has the encoding of
+ * versions 1 to 3, each entry is a group too, and has a sequence number.
  */
 public final class Batch implements Encodable {
   public static final int MAXIMUM_ENTRY_COUNT = 8192;
@@ -33,21 +32,15 @@ public final class Batch implements Encodable {
   /** The origin of a batch that holds the results of a content-only block. */
   public static final int UNKNOWN_ORIGIN = 254;
 
-  private static final int CONTENT_OFFSET = 4;
-  private static final int HASH_STEP_ENTRY_COUNT = 64;
-  private static final byte[] ZERO_SIGNATURE = new byte[Entry.LENGTH - Entry.UNSIGNED_LENGTH];
-  private static final int OPERATION_OFFSET = CONTENT_OFFSET + 12;
-  private static final VarHandle INT_VIEW =
-      MethodHandles.byteArrayViewVarHandle(int[].class, ByteOrder.BIG_ENDIAN);
-  private static final VarHandle LONG_VIEW =
-      MethodHandles.byteArrayViewVarHandle(long[].class, ByteOrder.BIG_ENDIAN);
+  private static final int ITEM_LENGTH = Group.Item.LENGTH;
+  private static final byte[] ZERO_SIGNATURE = new byte[Signature.LENGTH];
 
   private final int epoch;
   private final int origin;
-  private final byte[] entries;
-  private final int entryLength;
-  private final int entryCount;
-  private volatile byte @Nullable [] expandedEntries;
+  private final boolean isLegacy;
+  private final byte[] items;
+  private final int[] gatewayIds;
+  private final @Nullable GroupTable groups;
   private @Nullable Digest digest;
   private volatile @Nullable SignatureChecks signatureChecks;
 
@@ -62,132 +55,88 @@ public final class Batch implements Encodable {
     }
   }
 
-  /** Collects contents into full batches whose entries have one epoch and a zero signature. */
-  public static final class Builder {
-    private final int epoch;
-    private final int origin;
-    private final List<Batch> batches = new ArrayList<>();
-    private int remainingCount;
-    private byte[] entries = {};
-    private int length;
-
-    /** At most {@code maximumCount} entries may be added. */
-    public Builder(int epoch, int origin, int maximumCount) {
-      this.epoch = epoch;
-      this.origin = origin;
-      remainingCount = maximumCount;
-    }
-
-    public void addContent(byte[] source, int offset) {
-      int target = addEntry();
-      System.arraycopy(source, offset, entries, target, EntryContent.LENGTH);
-    }
-
-    public void addContent(Batch source, int index) {
-      addContent(source.entries, index * source.entryLength + CONTENT_OFFSET);
-    }
-
-    public void addTransfer(
-        int gatewayId,
-        long sequence,
-        long debitAccount,
-        long creditAccount,
-        long amount,
-        long referenceHigh,
-        long referenceLow) {
-      int offset = addEntry() - CONTENT_OFFSET;
-      INT_VIEW.set(entries, offset + CONTENT_OFFSET, gatewayId);
-      LONG_VIEW.set(entries, offset + CONTENT_OFFSET + 4, sequence);
-      entries[offset + OPERATION_OFFSET] = Operation.TRANSFER;
-      LONG_VIEW.set(entries, offset + OPERATION_OFFSET + 1, debitAccount);
-      LONG_VIEW.set(entries, offset + OPERATION_OFFSET + 9, creditAccount);
-      LONG_VIEW.set(entries, offset + OPERATION_OFFSET + 17, amount);
-      LONG_VIEW.set(entries, offset + OPERATION_OFFSET + 25, referenceHigh);
-      LONG_VIEW.set(entries, offset + OPERATION_OFFSET + 33, referenceLow);
-    }
-
-    /** Gives the transfer that was just added a deadline. Its bank ids must be below 256. */
-    public void addDeadline(long notAfterMillis) {
-      int offset = length - Operation.LENGTH;
-      long debitAccount = (long) LONG_VIEW.get(entries, offset + 1);
-      long creditAccount = (long) LONG_VIEW.get(entries, offset + 9);
-      entries[offset] = Operation.TRANSFER_WITH_DEADLINE;
-      LONG_VIEW.set(
-          entries, offset + 1, Operation.Transfer.packFirstWord(notAfterMillis, debitAccount));
-      LONG_VIEW.set(
-          entries, offset + 9, Operation.Transfer.packSecondWord(debitAccount, creditAccount));
-    }
-
-    /** Call this once. */
-    public List<Batch> buildBatches() {
-      closeBatch();
-      return batches;
-    }
-
-    /** Returns the offset of the new entry's content. */
-    private int addEntry() {
-      if (length == entries.length) {
-        closeBatch();
-        entries = new byte[Math.min(remainingCount, MAXIMUM_ENTRY_COUNT) * Entry.UNSIGNED_LENGTH];
-      }
-      INT_VIEW.set(entries, length, epoch);
-      remainingCount--;
-      length += Entry.UNSIGNED_LENGTH;
-      return length - EntryContent.LENGTH;
-    }
-
-    private void closeBatch() {
-      if (length > 0) {
-        byte[] used = length == entries.length ? entries : Arrays.copyOf(entries, length);
-        batches.add(new Batch(epoch, origin, used, Entry.UNSIGNED_LENGTH));
-        length = 0;
-      }
-    }
-  }
-
-  /** Takes ownership of {@code entries}. {@code origin} is the bank that formed the batch. */
-  public Batch(int epoch, int origin, byte[] entries) {
-    this(epoch, origin, entries, Entry.LENGTH);
-  }
-
-  private Batch(int epoch, int origin, byte[] entries, int entryLength) {
-    entryCount = entries.length / entryLength;
-    if (entries.length % entryLength != 0 || entryCount < 1 || entryCount > MAXIMUM_ENTRY_COUNT) {
+  /** Takes ownership of the arrays. */
+  Batch(
+      int epoch,
+      int origin,
+      boolean isLegacy,
+      byte[] items,
+      int[] gatewayIds,
+      @Nullable GroupTable groups) {
+    int entryCount = gatewayIds.length;
+    if (items.length != entryCount * ITEM_LENGTH
+        || entryCount < 1
+        || entryCount > MAXIMUM_ENTRY_COUNT) {
       throw new InvalidDataException(
-          "batch of " + entries.length + " bytes is not 1.." + MAXIMUM_ENTRY_COUNT + " entries");
+          "batch of " + items.length + " bytes is not 1.." + MAXIMUM_ENTRY_COUNT + " entries");
     }
     this.epoch = epoch;
     this.origin = origin;
-    this.entries = entries;
-    this.entryLength = entryLength;
+    this.isLegacy = isLegacy;
+    this.items = items;
+    this.gatewayIds = gatewayIds;
+    this.groups = groups;
   }
 
-  public static Batch of(int epoch, int origin, List<Entry> entries) {
+  static Batch createSigned(int epoch, int origin, boolean isLegacy, byte[] items, byte[] rows) {
+    int[] gatewayIds = new int[items.length / ITEM_LENGTH];
+    GroupTable groups = new GroupTable(rows, gatewayIds.length);
+    for (int index = 0; index < gatewayIds.length; index++) {
+      int group = groups.getGroupIndex(index);
+      gatewayIds[index] = groups.getGatewayId(group);
+      if (BigEndian.getLong(items, index * ITEM_LENGTH) == 0) {
+        Group.checkSequenceGroup(groups.getSize(group), groups.getHorizonHeight(group));
+      }
+    }
+    return new Batch(epoch, origin, isLegacy, items, gatewayIds, groups);
+  }
+
+  /** {@code origin} is the bank that formed the batch. */
+  public static Batch of(int epoch, int origin, List<Group> groups) {
+    ByteWriter writer = new ByteWriter();
+    groups.forEach(writer::write);
+    return decodeGroups(epoch, origin, writer.toBuffer());
+  }
+
+  /** Returns the batch of the concatenated groups that remain in {@code encodedGroups}. */
+  public static Batch decodeGroups(int epoch, int origin, ByteBuffer encodedGroups) {
+    SignedBatchBuilder builder = new SignedBatchBuilder();
+    ByteReader reader = new ByteReader(encodedGroups);
+    while (reader.hasRemaining()) {
+      builder.readGroup(reader);
+    }
+    return builder.buildBatch(epoch, origin);
+  }
+
+  public static Batch ofLegacyEntries(int epoch, int origin, List<Entry> entries) {
     ByteWriter writer = new ByteWriter(entries.size() * Entry.LENGTH);
     entries.forEach(writer::write);
-    return new Batch(epoch, origin, writer.toBytes());
+    return decodeLegacyEntries(epoch, origin, writer.toBytes());
+  }
+
+  /** Returns the legacy batch of the concatenated {@code entries}. */
+  public static Batch decodeLegacyEntries(int epoch, int origin, byte[] entries) {
+    return BatchCodec.decodeLegacyEntries(epoch, origin, entries);
   }
 
   public static Batch read(ByteReader reader) {
-    return new Batch(
-        reader.readEpoch(),
-        reader.readByte(),
-        reader.readSizedBytes("batch length", MAXIMUM_ENTRY_COUNT * Entry.LENGTH));
+    return BatchCodec.readBatch(reader);
   }
 
   @Override
   public void write(ByteWriter writer) {
-    writer.writeInt(epoch).writeByte(origin).writeSizedBytes(getEntryBytes());
+    BatchCodec.writeBatch(this, writer);
+  }
+
+  public int getEncodedLength() {
+    return BatchCodec.computeLength(this);
   }
 
   public Digest getDigest() {
     // A race only repeats the computation: Digest is immutable.
     Digest result = digest;
     if (result == null) {
-      MessageDigest hasher = Digest.getHasher();
-      hasher.update(Domain.BATCH.createWriter().writeInt(epoch).writeByte(origin).toBuffer());
-      hashEntries(hasher);
-      result = Digest.fromBytes(hasher.digest(), 0);
+      result = computeDigest();
       digest = result;
     }
     return result;
@@ -201,55 +150,185 @@ public final class Batch implements Encodable {
     return origin;
   }
 
+  public boolean isLegacy() {
+    return isLegacy;
+  }
+
   public int getEntryCount() {
-    return entryCount;
+    return gatewayIds.length;
   }
 
-  /** Returns the entries, with entry {@code i} at {@code i * Entry.LENGTH}. Do not modify. */
-  public byte[] getEntryBytes() {
-    if (entryLength == Entry.LENGTH) {
-      return entries;
-    }
-    byte[] expanded = expandedEntries;
-    if (expanded == null) {
-      expanded = expandEntries(0, entryCount, new byte[entryCount * Entry.LENGTH]);
-      expandedEntries = expanded;
-    }
-    return expanded;
+  public int getGroupCount() {
+    return groups == null ? getEntryCount() : groups.getGroupCount();
   }
 
+  public int getGroupIndex(int index) {
+    return groups == null ? index : groups.getGroupIndex(index);
+  }
+
+  /** Returns the index of the group's first entry. */
+  public int getGroupStart(int group) {
+    return groups == null ? group : groups.getStart(group);
+  }
+
+  public int getGroupSize(int group) {
+    return groups == null ? 1 : groups.getSize(group);
+  }
+
+  public Group getGroup(int group) {
+    int start = getGroupStart(group);
+    int size = getGroupSize(group);
+    byte[] signature = new byte[Signature.LENGTH];
+    copySignature(group, signature, 0);
+    return new Group(
+        getEntryEpoch(start),
+        getGatewayId(start),
+        getHorizonHeight(start),
+        createItemReader(start, size).readElements(size, Group.Item::read),
+        Signature.of(signature));
+  }
+
+  /**
+   * Writes what the group's signature covers after the signing prefix. That is {@link
+   * Entry#UNSIGNED_LENGTH} bytes after that of {@link Entry} if the group has a sequence number,
+   * and otherwise {@link Group#SIGNED_FIELDS_LENGTH} bytes after that of {@link Group}.
+   */
+  public void copySignedFields(int group, byte[] target, int offset) {
+    int start = getGroupStart(group);
+    if (hasSequence(start)) {
+      copyEntryFields(start, target, offset);
+      return;
+    }
+    copyGroupHeader(group, target, offset);
+    Group.copySignedItems(
+        items, start * ITEM_LENGTH, getGroupSize(group), target, offset + Group.HEADER_LENGTH);
+  }
+
+  public void copySignature(int group, byte[] target, int offset) {
+    if (groups == null) {
+      System.arraycopy(ZERO_SIGNATURE, 0, target, offset, Signature.LENGTH);
+    } else {
+      groups.copySignature(group, target, offset);
+    }
+  }
+
+  /** Returns all entries as concatenated {@link Entry} values. They must have sequence numbers. */
+  public byte[] getLegacyEntryBytes() {
+    return BatchCodec.encodeLegacyEntries(this, 0, getEntryCount());
+  }
+
+  /** The entry must have a sequence number. */
   public Entry getEntry(int index) {
-    return ByteReader.decode(expandEntries(index, 1, new byte[Entry.LENGTH]), Entry::read);
+    return ByteReader.decode(BatchCodec.encodeLegacyEntries(this, index, 1), Entry::read);
   }
 
-  /** Returns a batch of that one entry. */
+  /** Returns a batch of that one entry. It keeps its signature only in a legacy batch. */
   public Batch copyEntry(int index) {
-    int offset = index * entryLength;
-    return new Batch(
-        epoch, origin, Arrays.copyOfRange(entries, offset, offset + entryLength), entryLength);
+    if (isLegacy && groups != null) {
+      return decodeLegacyEntries(epoch, origin, BatchCodec.encodeLegacyEntries(this, index, 1));
+    }
+    byte[] item = Arrays.copyOfRange(items, index * ITEM_LENGTH, (index + 1) * ITEM_LENGTH);
+    return new Batch(epoch, origin, isLegacy, item, new int[] {gatewayIds[index]}, null);
   }
 
+  /** Compares the encodings, apart from the epoch and the origin of the batches themselves. */
   public boolean hasSameEntries(Batch other) {
-    return entryLength == other.entryLength
-        ? Arrays.equals(entries, other.entries)
-        : Arrays.equals(getEntryBytes(), other.getEntryBytes());
+    if (isLegacy || other.isLegacy) {
+      return isLegacy == other.isLegacy
+          && Arrays.equals(getLegacyEntryBytes(), other.getLegacyEntryBytes());
+    }
+    return Arrays.equals(items, other.items)
+        && (groups == null || other.groups == null
+            ? groups == other.groups && Arrays.equals(gatewayIds, other.gatewayIds)
+            : Arrays.equals(groups.getRows(), other.groups.getRows()));
+  }
+
+  /** Returns whether an {@link UnsignedBatchBuilder} gives this batch for its contents. */
+  public boolean isUnsigned() {
+    if (groups == null || !isLegacy) {
+      return groups == null;
+    }
+    byte[] signature = new byte[Signature.LENGTH];
+    for (int group = 0; group < groups.getGroupCount(); group++) {
+      groups.copySignature(group, signature, 0);
+      if (groups.getEpoch(group) != epoch || !Arrays.equals(signature, ZERO_SIGNATURE)) {
+        return false;
+      }
+    }
+    return true;
   }
 
   public int getEntryEpoch(int index) {
-    return (int) INT_VIEW.get(entries, index * entryLength);
+    return groups == null ? epoch : groups.getEpoch(groups.getGroupIndex(index));
+  }
+
+  /** Returns the horizon that the entry's group names. */
+  public long getHorizonHeight(int index) {
+    return groups == null ? 0 : groups.getHorizonHeight(groups.getGroupIndex(index));
   }
 
   public int getGatewayId(int index) {
-    return (int) INT_VIEW.get(entries, index * entryLength + CONTENT_OFFSET);
+    return gatewayIds[index];
   }
 
+  public long getIdHigh(int index) {
+    return BigEndian.getLong(items, index * ITEM_LENGTH);
+  }
+
+  public long getIdLow(int index) {
+    return BigEndian.getLong(items, index * ITEM_LENGTH + Long.BYTES);
+  }
+
+  public EntryId getId(int index) {
+    return new EntryId(getIdHigh(index), getIdLow(index));
+  }
+
+  public EntryKey getKey(int index) {
+    return EntryKey.of(getGatewayId(index), getId(index));
+  }
+
+  /** Returns whether the entry has a sequence number instead of a payment id. */
+  public boolean hasSequence(int index) {
+    return getIdHigh(index) == 0;
+  }
+
+  /** Throws {@link IllegalStateException} if the entry has a payment id. */
   public long getSequence(int index) {
-    return (long) LONG_VIEW.get(entries, index * entryLength + CONTENT_OFFSET + 4);
+    return hasSequence(index) ? getIdLow(index) : getId(index).getSequence();
+  }
+
+  public Operation getOperation(int index) {
+    int offset = index * ITEM_LENGTH + EntryId.LENGTH;
+    return Operation.read(new ByteReader(ByteBuffer.wrap(items, offset, Operation.LENGTH)));
+  }
+
+  public EntryContent getContent(int index) {
+    return new EntryContent(getGatewayId(index), getId(index), getOperation(index));
+  }
+
+  /** Writes the encoded {@link EntryContent}, and returns its length. */
+  public int copyContent(int index, byte[] target, int offset) {
+    boolean hasSequence = hasSequence(index);
+    int omittedLength = hasSequence ? Long.BYTES : 0;
+    int mark = hasSequence ? 0 : EntryContent.PAYMENT_MARK;
+    BigEndian.setInt(target, offset, gatewayIds[index] | mark);
+    System.arraycopy(
+        items,
+        index * ITEM_LENGTH + omittedLength,
+        target,
+        offset + Integer.BYTES,
+        ITEM_LENGTH - omittedLength);
+    return EntryContent.PAYMENT_LENGTH - omittedLength;
+  }
+
+  /** Writes the entry's id and operation, as an encoded {@link Group.Item}. */
+  public void copyItem(int index, byte[] target, int offset) {
+    System.arraycopy(items, index * ITEM_LENGTH, target, offset, ITEM_LENGTH);
   }
 
   /** Returns one of the kind constants of {@link Operation}, or any other byte if malformed. */
   public int getOperationKind(int index) {
-    return entries[index * entryLength + OPERATION_OFFSET] & 0xff;
+    return items[index * ITEM_LENGTH + EntryId.LENGTH] & 0xff;
   }
 
   /** Returns whether the entry is a transfer, with or without a deadline. */
@@ -281,40 +360,21 @@ public final class Batch implements Encodable {
     return getOperationWord(index, 17);
   }
 
+  /** Returns whether the entry is a transfer whose reference is not the nil UUID. */
+  public boolean hasReference(int index) {
+    return isTransfer(index) && (getReferenceHigh(index) | getReferenceLow(index)) != 0;
+  }
+
   public UUID getReference(int index) {
     return new UUID(getReferenceHigh(index), getReferenceLow(index));
   }
 
   public long getReferenceHigh(int index) {
-    return (long) LONG_VIEW.get(entries, index * entryLength + OPERATION_OFFSET + 25);
+    return getOperationWord(index, 25);
   }
 
   public long getReferenceLow(int index) {
-    return (long) LONG_VIEW.get(entries, index * entryLength + OPERATION_OFFSET + 33);
-  }
-
-  public void copyContent(int index, byte[] target, int offset) {
-    int contentOffset = index * entryLength + CONTENT_OFFSET;
-    System.arraycopy(entries, contentOffset, target, offset, EntryContent.LENGTH);
-  }
-
-  /** Returns whether every entry has this batch's epoch and a zero signature. */
-  public boolean isUnsigned() {
-    // Only a builder omits the signatures.
-    for (int index = 0; entryLength == Entry.LENGTH && index < entryCount; index++) {
-      int offset = index * Entry.LENGTH;
-      if (getEntryEpoch(index) != epoch
-          || !Arrays.equals(
-              entries,
-              offset + Entry.UNSIGNED_LENGTH,
-              offset + Entry.LENGTH,
-              ZERO_SIGNATURE,
-              0,
-              ZERO_SIGNATURE.length)) {
-        return false;
-      }
-    }
-    return true;
+    return getOperationWord(index, 33);
   }
 
   public @Nullable SignatureChecks getSignatureChecks() {
@@ -325,28 +385,51 @@ public final class Batch implements Encodable {
     signatureChecks = checks;
   }
 
-  private void hashEntries(MessageDigest hasher) {
-    if (entryLength == Entry.LENGTH) {
-      hasher.update(entries);
-      return;
-    }
-    byte[] buffer = new byte[HASH_STEP_ENTRY_COUNT * Entry.LENGTH];
-    for (int start = 0; start < entryCount; start += HASH_STEP_ENTRY_COUNT) {
-      int count = Math.min(HASH_STEP_ENTRY_COUNT, entryCount - start);
-      hasher.update(expandEntries(start, count, buffer), 0, count * Entry.LENGTH);
-    }
+  /** Do not modify the result. */
+  byte[] getItems() {
+    return items;
   }
 
-  /** Copies entries to {@code target}, whose signatures must be zero, and returns it. */
-  private byte[] expandEntries(int start, int count, byte[] target) {
-    for (int index = 0; index < count; index++) {
-      System.arraycopy(
-          entries, (start + index) * entryLength, target, index * Entry.LENGTH, entryLength);
+  @Nullable GroupTable getGroupTable() {
+    return groups;
+  }
+
+  void copyGroupHeader(int group, byte[] target, int offset) {
+    if (groups != null) {
+      groups.copyHeader(group, target, offset);
+      return;
     }
-    return target;
+    Arrays.fill(target, offset, offset + Group.HEADER_LENGTH, (byte) 0);
+    BigEndian.setInt(target, offset, epoch);
+    BigEndian.setInt(target, offset + GroupTable.GATEWAY_OFFSET, gatewayIds[group]);
+  }
+
+  /** Writes an {@link Entry} without its signature. */
+  void copyEntryFields(int index, byte[] target, int offset) {
+    if (!hasSequence(index)) {
+      throw new IllegalStateException("the entry at index=" + index + " has no sequence number");
+    }
+    BigEndian.setInt(target, offset, getEntryEpoch(index));
+    copyContent(index, target, offset + Integer.BYTES);
+  }
+
+  private Digest computeDigest() {
+    MessageDigest hasher = Digest.getHasher();
+    if (isLegacy) {
+      hasher.update(Domain.BATCH.createWriter().writeInt(epoch).writeByte(origin).toBuffer());
+      hasher.update(getLegacyEntryBytes());
+    } else {
+      hasher.update(Domain.GROUP_BATCH.createWriter().toBuffer());
+      hasher.update(new ByteWriter(getEncodedLength()).write(this).toBuffer());
+    }
+    return Digest.fromBytes(hasher.digest(), 0);
+  }
+
+  private ByteReader createItemReader(int start, int count) {
+    return new ByteReader(ByteBuffer.wrap(items, start * ITEM_LENGTH, count * ITEM_LENGTH));
   }
 
   private long getOperationWord(int index, int offset) {
-    return (long) LONG_VIEW.get(entries, index * entryLength + OPERATION_OFFSET + offset);
+    return BigEndian.getLong(items, index * ITEM_LENGTH + EntryId.LENGTH + offset);
   }
 }

@@ -4,12 +4,14 @@ import org.zinnia.protocol.codec.ByteReader;
 import org.zinnia.protocol.codec.ByteWriter;
 import org.zinnia.protocol.codec.Domain;
 import org.zinnia.protocol.codec.Encodable;
+import org.zinnia.protocol.codec.InvalidDataException;
 import org.zinnia.protocol.crypto.Signature;
 import org.zinnia.protocol.crypto.SigningKey;
 import org.zinnia.protocol.hash.Digest;
 
 /**
- * A signed log entry. It first executes only in its own epoch.
+ * A signed entry with a sequence number: of an admin identity, or of a gateway in versions 1 to 3.
+ * It first executes only in its own epoch. Payment ids are signed in a {@link Group}.
  *
  * @param epoch see {@link Claims#computeEpochField}
  */
@@ -18,6 +20,12 @@ public record Entry(int epoch, EntryContent content, Signature signature) implem
   public static final int UNSIGNED_LENGTH = 4 + EntryContent.LENGTH;
 
   public static final int LENGTH = UNSIGNED_LENGTH + Signature.LENGTH;
+
+  /** Throws {@link InvalidDataException} if {@code content} has a payment id. */
+  public Entry {
+    InvalidDataException.require(
+        content.id().isSequence(), "an entry outside a group needs a sequence number");
+  }
 
   public static Entry sign(Digest chainId, int epoch, EntryContent content, SigningKey key) {
     return new Entry(epoch, content, key.sign(createSignedBytes(chainId, epoch, content)));
@@ -33,7 +41,10 @@ public record Entry(int epoch, EntryContent content, Signature signature) implem
   }
 
   public static Entry read(ByteReader reader) {
-    return new Entry(reader.readInt(), EntryContent.read(reader), reader.readSignature());
+    int epoch = reader.readInt();
+    EntryContent content =
+        new EntryContent(reader.readInt(), reader.readLong(), Operation.read(reader));
+    return new Entry(epoch, content, reader.readSignature());
   }
 
   @Override

@@ -37,6 +37,9 @@ public sealed interface Operation extends Encodable {
   int CLAIM = 13;
   int RESERVATION = 14;
   int PROVE_ADMIN_KEY = 15;
+  int IMPORT = 16;
+  int COMPLETE_IMPORT = 17;
+  int APPROVE_RETENTION = 18;
 
   /**
    * Moves {@code amount} minor units. A repayment reuses the {@code reference}.
@@ -118,10 +121,9 @@ public sealed interface Operation extends Encodable {
   }
 
   /**
-   * Consumes a sequence number, which turns an unknown outcome into a known one.
+   * Consumes its id, which turns an unknown outcome into a known one.
    *
-   * @param keyHash the hash of the cancelled order's idempotency key, as in an {@link Abort}. A
-   *     cancel that has one is malformed before version 3 of the rules.
+   * @param keyHash only in version 3: the payment id of the cancelled order's idempotency key
    */
   record Cancel(@OmittedIfNull @Nullable UUID keyHash) implements Operation {
     private static final UUID NO_KEY_HASH = new UUID(0, 0);
@@ -220,6 +222,18 @@ public sealed interface Operation extends Encodable {
     public static final long FIRST_ATTEMPT = 1;
   }
 
+  /**
+   * Gives its payment id to an entry of versions 1 to 3, whose receipt then stands for that id. It
+   * is a cancel unless {@code oldGatewayId} is of the same bank and has used {@code oldSequence}.
+   */
+  record Import(int oldGatewayId, long oldSequence) implements Operation {}
+
+  /** Ends the bank's imports, and admits its transfers and cancels. */
+  record CompleteImport() implements Operation {}
+
+  /** One bank's approval of a new retention, versioned like a suspension. */
+  record ApproveRetention(Retention retention, long versionMillis) implements Operation {}
+
   /** Bytes that are no operation. Such an entry is rejected, so it can still have a receipt. */
   record Malformed(String hex) implements Operation {
     /** Returns the operation that these bytes are now, if version 0.1.0 could not decode them. */
@@ -272,6 +286,9 @@ public sealed interface Operation extends Encodable {
                   body.readLong());
           case CLAIM -> new Claim(body.readInt(), body.readInt(), body.readLong());
           case PROVE_ADMIN_KEY -> new ProveAdminKey(body.readByte() != 0, Digest.read(body));
+          case IMPORT -> new Import(body.readInt(), body.readLong());
+          case COMPLETE_IMPORT -> new CompleteImport();
+          case APPROVE_RETENTION -> new ApproveRetention(Retention.read(body), body.readLong());
           default -> null;
         };
     boolean isCanonical =
@@ -327,6 +344,11 @@ public sealed interface Operation extends Encodable {
           writer.writeByte(CLAIM).writeInt(previousToken).writeInt(token).writeLong(firstSequence);
       case ProveAdminKey(boolean isSecondPart, Digest part) ->
           writer.writeByte(PROVE_ADMIN_KEY).writeBoolean(isSecondPart).write(part);
+      case Import(int oldGatewayId, long oldSequence) ->
+          writer.writeByte(IMPORT).writeInt(oldGatewayId).writeLong(oldSequence);
+      case CompleteImport unused -> writer.writeByte(COMPLETE_IMPORT);
+      case ApproveRetention(Retention retention, long versionMillis) ->
+          writer.writeByte(APPROVE_RETENTION).write(retention).writeLong(versionMillis);
       case Malformed(String hex) -> writer.writeBytes(HexFormat.of().parseHex(hex));
     }
     while (writer.getLength() < end) {

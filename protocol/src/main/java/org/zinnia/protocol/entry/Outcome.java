@@ -6,7 +6,7 @@ import org.zinnia.protocol.codec.Encodable;
 
 /**
  * The result of executing one entry. Ordinals are part of the format. A skipped entry consumes no
- * sequence number and has no receipt; every other outcome consumes its number.
+ * id and has no receipt; every other outcome consumes its id.
  */
 public enum Outcome implements Encodable {
   APPLIED,
@@ -21,7 +21,7 @@ public enum Outcome implements Encodable {
   REJECTED_ALREADY_EXISTS,
   REJECTED_UNKNOWN_GATEWAY,
   REJECTED_LIMIT_EXCEEDED,
-  /** Replay only: the payment that this one repeats is applied in the surviving history. */
+  /** The bank has already paid this reference. */
   REJECTED_DUPLICATE_REPAYMENT,
   /** Replay only: a revocation in the surviving history takes precedence over the entry. */
   REJECTED_GATEWAY_REVOKED,
@@ -36,7 +36,17 @@ public enum Outcome implements Encodable {
    */
   SKIPPED_DEFERRED,
   SKIPPED_BANK_SUSPENDED,
-  SKIPPED_DEADLINE_PASSED;
+  SKIPPED_DEADLINE_PASSED,
+  /** The bank has used the payment id. The sender gets that entry's receipt. */
+  SKIPPED_ID_USED,
+  /** The group's horizon is above the current one, or below the previous one. */
+  SKIPPED_WRONG_HORIZON,
+  /** The gateway is read-only, or the kind of the id is not that of the sender. */
+  SKIPPED_NOT_AUTHORIZED,
+  /** A transfer or cancel before the bank has completed its import, or an import after that. */
+  SKIPPED_WRONG_IMPORT_PHASE,
+  /** Replay only: the entry was a duplicate, and its reference is no longer paid. */
+  SKIPPED_REFERENCE_UNPAID;
 
   private static final Outcome[] CONSTANTS = values();
 

@@ -10,13 +10,14 @@ public final class ResultsTree {
   /** {@code outcomes} has one code for each entry of {@code batches}, in order. */
   public static MerkleTree build(List<Batch> batches, byte[] outcomes) {
     MerkleTree.Builder builder = new MerkleTree.Builder(outcomes.length);
-    // With its prefix a leaf is 55 bytes, the most that SHA-256 hashes in one compression.
-    byte[] leaf = new byte[1 + EntryContent.LENGTH + 1];
+    byte[] sequenceLeaf = new byte[1 + EntryContent.LENGTH + 1];
+    byte[] paymentLeaf = new byte[1 + EntryContent.PAYMENT_LENGTH + 1];
     int position = 0;
     for (Batch batch : batches) {
       for (int index = 0; index < batch.getEntryCount(); index++) {
         byte code = outcomes[position++];
         if (!Outcome.fromCode(code).isSkipped()) {
+          byte[] leaf = batch.hasSequence(index) ? sequenceLeaf : paymentLeaf;
           batch.copyContent(index, leaf, 1);
           leaf[leaf.length - 1] = code;
           builder.addPrefixedLeaf(leaf);

@@ -23,8 +23,8 @@ final class VectorSha256 {
   private static final VectorSpecies<Integer> SPECIES = IntVector.SPECIES_PREFERRED;
   static final int LANES = SPECIES.length();
 
-  /** The longest input that takes one compression. */
-  static final int LEAF_LENGTH = 55;
+  /** A payment's leaf with its prefix. With the first padding byte it fills one block. */
+  static final int LEAF_LENGTH = 63;
 
   private static final int NODE_LENGTH = 1 + 2 * Digest.LENGTH;
   private static final int BLOCK_WORDS = 16;
@@ -51,7 +51,9 @@ final class VectorSha256 {
   /** Writes the hashes of the first {@code count} loaded leaves from {@code firstIndex} on. */
   void hashLeaves(int count, byte[] hashes, int firstIndex) {
     resetState();
-    finishInputs(BLOCK_WORDS - 2, LEAF_LENGTH);
+    expandSchedule(schedule);
+    compressBlock(state, schedule);
+    finishInputs(0, LEAF_LENGTH);
     storeHashes(count, hashes, firstIndex);
   }
 

@@ -13,7 +13,6 @@ import org.zinnia.protocol.committee.BankSet;
 import org.zinnia.protocol.committee.Committee;
 import org.zinnia.protocol.committee.Thresholds;
 import org.zinnia.protocol.entry.Disposition;
-import org.zinnia.protocol.entry.EntryContent;
 import org.zinnia.protocol.epoch.BlockVerdict;
 import org.zinnia.protocol.epoch.EpochHistory;
 import org.zinnia.protocol.evidence.Proof;
@@ -25,7 +24,7 @@ import org.zinnia.protocol.hash.Merkle;
  *
  * @param displacement shows the surviving block at the displaced block's height, as an ancestor of
  *     the winner of its epoch; null if the winner is not higher than the displaced block
- * @param current the receipt for the same sequence number in the surviving history, if any
+ * @param current the receipt for the same key in the surviving history, if any
  */
 public record ReversalProof(
     Receipt displacedReceipt,
@@ -67,11 +66,11 @@ public record ReversalProof(
 
   /**
    * Without a current receipt the entry has no effect, so it is {@code REVERTED}. That is the claim
-   * of the proof's supplier, and an entry whose number is still unused can be submitted again.
+   * of the proof's supplier, and an entry whose id is still unused can be submitted again.
    */
   public Disposition getDisposition() {
     if (current == null
-        || !current.content().equals(displacedReceipt.content())
+        || !current.content().isSamePayment(displacedReceipt.content())
         || current.outcome() != displacedReceipt.outcome()) {
       return Disposition.REVERTED;
     }
@@ -140,11 +139,9 @@ public record ReversalProof(
     }
     int displacedEpoch = displacedReceipt.getEpoch();
     BlockVerdict verdict = current.verify(history);
-    EntryContent content = displacedReceipt.content();
     InvalidDataException.require(
-        current.content().gatewayId() == content.gatewayId()
-            && current.content().sequence() == content.sequence(),
-        "the current receipt is for another sequence number");
+        current.content().getKey().equals(displacedReceipt.content().getKey()),
+        "the current receipt is for another sequence number or id");
     // A commit certificate of the forked epoch can be of the displaced branch itself.
     InvalidDataException.require(
         current.getEpoch() > displacedEpoch

@@ -24,6 +24,7 @@ import org.zinnia.protocol.entry.Entry;
 import org.zinnia.protocol.entry.EntryContent;
 import org.zinnia.protocol.entry.Operation;
 import org.zinnia.protocol.entry.Outcome;
+import org.zinnia.protocol.entry.UnsignedBatchBuilder;
 import org.zinnia.protocol.fixture.ChainBlock;
 import org.zinnia.protocol.hash.Digest;
 
@@ -54,7 +55,7 @@ class CompactBlockTest {
   @ParameterizedTest
   @CsvSource({"0, 255, 1", "1, 255, 1", "0, 3, 1", "0, 255, 2"})
   void keepsTheBatchesOfAnyReplayBlock(int batchEpoch, int origin, int batchCount) {
-    var builder = new Batch.Builder(batchEpoch, origin, 1);
+    var builder = new UnsignedBatchBuilder(batchEpoch, origin, 1, /* isLegacy= */ true);
     builder.addContent(FIRST.block().batches().getFirst(), 0);
     List<Batch> batches = Collections.nCopies(batchCount, builder.buildBatches().getFirst());
     var payload =
@@ -77,7 +78,8 @@ class CompactBlockTest {
             plain.entryCount(),
             plain.checkpointHeight(),
             BlockHeader.REPLAY,
-            plain.timestampMillis());
+            plain.timestampMillis(),
+            plain.horizon());
 
     transferContent(new FullBlock(new Block(header, payload, null), batches)).verifyStructure();
   }
@@ -85,14 +87,14 @@ class CompactBlockTest {
   @Test
   void givesAnUnsignedBatchTheDigestAndEncodingOfZeroSignatures() {
     Batch signed = createRandomBlock(1, 150).batches().getFirst();
-    var builder = new Batch.Builder(3, 7, 200);
+    var builder = new UnsignedBatchBuilder(3, 7, 200, /* isLegacy= */ true);
     List<Entry> expectedEntries = new ArrayList<>();
     for (int index = 0; index < signed.getEntryCount(); index++) {
       builder.addContent(signed, index);
       expectedEntries.add(
           new Entry(3, signed.getEntry(index).content(), Signature.of(new byte[Signature.LENGTH])));
     }
-    Batch expected = Batch.of(3, 7, expectedEntries);
+    Batch expected = Batch.ofLegacyEntries(3, 7, expectedEntries);
 
     Batch unsigned = builder.buildBatches().getFirst();
 
@@ -156,7 +158,7 @@ class CompactBlockTest {
       for (int index = 0; index < entriesPerBatch; index += 2) {
         entries[index * Entry.LENGTH + KIND_OFFSET] = Operation.TRANSFER;
       }
-      batches.add(new Batch(0, origin, entries));
+      batches.add(Batch.decodeLegacyEntries(0, origin, entries));
     }
     byte[] outcomes = new byte[batchCount * entriesPerBatch];
     for (int index = 0; index < outcomes.length; index++) {

@@ -32,7 +32,8 @@ class ContentRowsTest {
     Batch batch = createBatch(operations);
 
     Batch decoded =
-        ContentRows.decodeRows(ContentRows.encodeRows(List.of(batch)), operations.size(), 0, 0)
+        ContentRows.decodeRows(
+                ContentRows.encodeRows(List.of(batch)), operations.size(), 0, 0, true)
             .getFirst();
 
     assertThat(decoded.getDigest()).isEqualTo(batch.getDigest());
@@ -54,7 +55,7 @@ class ContentRowsTest {
   }
 
   private static Batch createBatch(List<Operation> operations) {
-    return Batch.of(
+    return Batch.ofLegacyEntries(
         0,
         0,
         operations.stream()

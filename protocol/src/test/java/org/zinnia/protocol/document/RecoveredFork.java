@@ -108,7 +108,8 @@ final class RecoveredFork {
             2,
             0,
             0,
-            0);
+            0,
+            null);
     var statement = Statement.forBlock(StatementKind.COMMIT, header);
     return new BlockProof(
         header,

@@ -31,7 +31,7 @@ class EntryTest {
       @ForAll @IntRange(max = Operation.LENGTH - 1) int paddingLength) {
     bytes[Entry.UNSIGNED_LENGTH - Operation.LENGTH] = (byte) kind;
     Arrays.fill(bytes, Entry.UNSIGNED_LENGTH - paddingLength, Entry.UNSIGNED_LENGTH, (byte) 0);
-    Batch batch = new Batch(0, 0, bytes);
+    Batch batch = Batch.decodeLegacyEntries(0, 0, bytes);
     Entry entry = batch.getEntry(0);
 
     assertThat(entry.encode()).isEqualTo(bytes);
@@ -56,7 +56,8 @@ class EntryTest {
   @ParameterizedTest
   @ValueSource(ints = {0, Entry.LENGTH + 1, (Batch.MAXIMUM_ENTRY_COUNT + 1) * Entry.LENGTH})
   void rejectsABatchOfInvalidLength(int length) {
-    assertRejected(() -> new Batch(0, 0, new byte[length]), "is not 1..8192 entries");
+    assertRejected(
+        () -> Batch.decodeLegacyEntries(0, 0, new byte[length]), "is not 1..8192 entries");
   }
 
   @Test
@@ -67,7 +68,8 @@ class EntryTest {
     byte[] outcomes = {Outcome.SKIPPED_WRONG_EPOCH.getCode(), Outcome.APPLIED.getCode()};
 
     MerkleTree tree =
-        ResultsTree.build(List.of(Batch.of(1, 0, List.of(entry, signedAgain))), outcomes);
+        ResultsTree.build(
+            List.of(Batch.ofLegacyEntries(1, 0, List.of(entry, signedAgain))), outcomes);
 
     assertThat(signedAgain.signature()).isNotEqualTo(entry.signature());
     assertThat(tree.getRoot()).isEqualTo(entry.content().hashResult(Outcome.APPLIED));
@@ -84,7 +86,7 @@ class EntryTest {
             (1L << 48) - 5);
     var entry =
         new Entry(0, new EntryContent(1, 2, transfer), Signature.of(new byte[Signature.LENGTH]));
-    Batch batch = Batch.of(0, 0, List.of(entry));
+    Batch batch = Batch.ofLegacyEntries(0, 0, List.of(entry));
 
     assertThat(batch.getEntry(0)).isEqualTo(entry);
     assertThat(

@@ -143,7 +143,8 @@ class ProofTest {
             header.entryCount(),
             header.checkpointHeight(),
             header.flags(),
-            header.timestampMillis());
+            header.timestampMillis(),
+            header.horizon());
     var divergence =
         new Proof.Divergence(forged, DISPLACED.getId().hash(), DISPLACED_TIP.getHistoryPath(3));
 

@@ -52,6 +52,7 @@ final class CostlyEntries extends Misbehavior {
       entries.add(Entry.sign(history.getChainId(), history.getEpoch(), content, key));
     }
     sendAltered(
-        context.getAllPeers(), new BatchMessage(Batch.of(history.getEpoch(), bank, entries)));
+        context.getAllPeers(),
+        new BatchMessage(Batch.ofLegacyEntries(history.getEpoch(), bank, entries)));
   }
 }

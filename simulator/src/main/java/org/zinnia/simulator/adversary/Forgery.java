@@ -31,7 +31,8 @@ public final class Forgery {
         header.entryCount(),
         header.checkpointHeight(),
         header.flags(),
-        header.timestampMillis() + 1);
+        header.timestampMillis() + 1,
+        header.horizon());
   }
 
   /**
@@ -62,6 +63,6 @@ public final class Forgery {
     for (int offset = 0; offset < entries.capacity(); offset += Entry.LENGTH) {
       entries.putInt(offset, epoch + 1).putLong(offset + 2 * Integer.BYTES, nonce);
     }
-    return new Batch(epoch, origin, entries.array());
+    return Batch.decodeLegacyEntries(epoch, origin, entries.array());
   }
 }

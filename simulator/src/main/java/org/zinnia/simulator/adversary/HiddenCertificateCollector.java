@@ -114,7 +114,7 @@ final class HiddenCertificateCollector {
           if (leafIndex == 0) {
             context.reportEvent(
                 new AdversaryEvent.HiddenReceipt(
-                    new Receipt(batch.getEntry(index).content(), outcome, 0, path, proof)));
+                    new Receipt(batch.getContent(index), outcome, 0, path, proof)));
           }
         });
   }

@@ -117,7 +117,7 @@ final class JunkBatches extends LeaderMisbehavior {
             .limit(entryCount)
             .map(content -> new Entry(signed.epoch(), content, signed.signature()))
             .toList();
-    return Batch.of(history.getEpoch(), context.getBank(), entries);
+    return Batch.ofLegacyEntries(history.getEpoch(), context.getBank(), entries);
   }
 
   private void sendBatch(Batch batch) {

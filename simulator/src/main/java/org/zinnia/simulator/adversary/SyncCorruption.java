@@ -136,10 +136,10 @@ final class SyncCorruption extends Misbehavior {
         changeLast(
             original.batches(),
             batch ->
-                new Batch(
+                Batch.decodeLegacyEntries(
                     batch.getEpoch(),
                     batch.getOrigin(),
-                    Forgery.flipLastBit(batch.getEntryBytes()))));
+                    Forgery.flipLastBit(batch.getLegacyEntryBytes()))));
   }
 
   private static <T> List<T> changeLast(List<T> elements, UnaryOperator<T> change) {

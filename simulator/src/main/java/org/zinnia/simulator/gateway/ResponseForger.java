@@ -103,7 +103,8 @@ final class ResponseForger {
             1,
             0,
             0,
-            0);
+            0,
+            null);
     Statement statement =
         Statement.forAttestation(0, header.computeId(), Digest.ZERO)
             .withKind(StatementKind.CONFIRM);

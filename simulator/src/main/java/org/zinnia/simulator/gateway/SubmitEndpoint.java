@@ -52,7 +52,7 @@ final class SubmitEndpoint {
       return;
     }
     ReplicaStatus status = api.host.getStatus();
-    Batch batch = new Batch(status.epoch(), 0, request.getEntries().toByteArray());
+    Batch batch = Batch.decodeLegacyEntries(status.epoch(), 0, request.getEntries().toByteArray());
     api.host.getGatewayKeys().checkSignatures(batch);
     Admission admission =
         api.views.isWritable(status)

@@ -41,7 +41,7 @@ public final class ClientAudit {
         BlockId id = block.getHeader().computeId();
         block.visitResults(
             (batch, index, outcome, _) ->
-                executions.add(new Execution(batch.getEntry(index).content(), outcome, id)));
+                executions.add(new Execution(batch.getContent(index), outcome, id)));
       }
     }
   }

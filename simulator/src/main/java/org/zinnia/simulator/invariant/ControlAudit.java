@@ -60,7 +60,7 @@ final class ControlAudit {
       block.visitResults(
           (batch, index, outcome, _) -> {
             if (outcome == Outcome.APPLIED) {
-              applyEntry(batch.getEntry(index).content(), header);
+              applyEntry(batch.getContent(index), header);
             }
           });
     }

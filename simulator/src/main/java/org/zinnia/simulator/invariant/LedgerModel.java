@@ -38,7 +38,7 @@ final class LedgerModel {
     BlockHeader header = block.getHeader();
     block.visitResults(
         (batch, index, outcome, _) -> {
-          EntryContent content = batch.getEntry(index).content();
+          EntryContent content = batch.getContent(index);
           boolean isFirstUse =
               usedNumbers.add(List.of((long) content.gatewayId(), content.sequence()));
           if (content.operation() instanceof Operation.ApproveCreditLimit approval) {

@@ -431,7 +431,7 @@ final class ReplayAudit implements BlockSource {
     List<Result> found = new ArrayList<>();
     block.visitResults(
         (batch, index, outcome, _) ->
-            found.add(new Result(block.getHeader(), batch.getEntry(index).content(), outcome)));
+            found.add(new Result(block.getHeader(), batch.getContent(index), outcome)));
     return found;
   }
 

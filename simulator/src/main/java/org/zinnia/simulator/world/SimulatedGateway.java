@@ -153,7 +153,7 @@ public final class SimulatedGateway {
     }
     host.callReplica(
         replica -> {
-          Batch batch = Batch.of(epoch, replica.getBank(), entries);
+          Batch batch = Batch.ofLegacyEntries(epoch, replica.getBank(), entries);
           replica.getGatewayKeys().checkSignatures(batch);
           // Like the node's batcher, which answers an executed entry with a lookup.
           boolean hasAdmissibleEntry =

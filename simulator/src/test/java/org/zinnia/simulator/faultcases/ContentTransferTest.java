@@ -538,9 +538,9 @@ class ContentTransferTest {
   private static FullBlock corruptSignatures(FullBlock block) {
     List<Batch> batches = new ArrayList<>();
     for (Batch batch : block.batches()) {
-      byte[] entries = batch.getEntryBytes().clone();
+      byte[] entries = batch.getLegacyEntryBytes().clone();
       entries[Entry.UNSIGNED_LENGTH] ^= 1;
-      batches.add(new Batch(batch.getEpoch(), batch.getOrigin(), entries));
+      batches.add(Batch.decodeLegacyEntries(batch.getEpoch(), batch.getOrigin(), entries));
     }
     return new FullBlock(block.block(), batches);
   }

@@ -84,6 +84,7 @@ class EarlyBatchTest {
   }
 
   private Batch createBatch(int epoch, EntryContent content) {
-    return Batch.of(epoch, host.getBank(), List.of(Entries.signEntry(host, epoch, content)));
+    return Batch.ofLegacyEntries(
+        epoch, host.getBank(), List.of(Entries.signEntry(host, epoch, content)));
   }
 }

@@ -46,7 +46,8 @@ final class Entries {
 
   /** Submits one batch to a writable replica, and returns it. */
   static Batch submitEntries(Host host, List<Entry> entries) {
-    Batch batch = Batch.of(host.getReplica().getStatus().epoch(), host.getBank(), entries);
+    Batch batch =
+        Batch.ofLegacyEntries(host.getReplica().getStatus().epoch(), host.getBank(), entries);
     host.callReplica(replica -> assertThat(replica.submitBatch(batch)).isTrue());
     return batch;
   }

@@ -63,7 +63,7 @@ class ForgedContentTest {
         block.batches().stream()
             .map(
                 batch ->
-                    Batch.of(
+                    Batch.ofLegacyEntries(
                         batch.getEpoch(),
                         3,
                         IntStream.range(0, batch.getEntryCount())

@@ -44,7 +44,9 @@ class ForkRecoveryTest {
 
     for (Host host : script.cluster.getHonestHosts()) {
       Entry entry = Entries.signEntry(host, 0, HiddenLock.TRANSFER);
-      assertThat(host.getReplica().submitBatch(Batch.of(0, host.getBank(), List.of(entry))))
+      assertThat(
+              host.getReplica()
+                  .submitBatch(Batch.ofLegacyEntries(0, host.getBank(), List.of(entry))))
           .isFalse();
       assertThat(host.getReplica().readAccount(Ids.createAccountId(0, 0)).isStale()).isTrue();
     }

@@ -201,7 +201,7 @@ class PacemakerTest {
     Host host = script.getHost(origin);
     for (int index = 0; hasBacklog && index < 200; index++) {
       var content = new EntryContent(Ids.createGatewayId(1, 1), index, new Operation.Cancel());
-      Batch batch = Batch.of(0, origin, List.of(Entries.signEntry(host, 0, content)));
+      Batch batch = Batch.ofLegacyEntries(0, origin, List.of(Entries.signEntry(host, 0, content)));
       script.injectMessage(
           origin, BankSet.of(leaders[1]), new DisseminationMessage.BatchMessage(batch));
     }

@@ -435,7 +435,8 @@ class RetiredKeyTest {
         parent.entryCount(),
         0,
         parent.flags(),
-        0);
+        0,
+        null);
   }
 
   private RetiredKeyAttacker retireKeys() {

@@ -59,7 +59,7 @@ class StaleSignatureTest {
     for (int index = 0; index < BATCH_COUNT; index++) {
       Host origin = script.getHost(index % 4);
       Batch batch =
-          Batch.of(
+          Batch.ofLegacyEntries(
               0, origin.getBank(), entries.subList(index * BATCH_SIZE, (index + 1) * BATCH_SIZE));
       origin.getReplica().getGatewayKeys().checkSignatures(batch);
       origin.callReplica(replica -> assertThat(replica.submitBatch(batch)).isTrue());
@@ -94,7 +94,7 @@ class StaleSignatureTest {
               new EntryContent(ADMIN, sequence, new Operation.Cancel()),
               SimulatedConsortium.getGatewayKey(ADMIN)));
     }
-    Batch batch = Batch.of(0, 0, entries);
+    Batch batch = Batch.ofLegacyEntries(0, 0, entries);
     Host host = script.getHost(0);
     host.callReplica(replica -> assertThat(replica.submitBatch(batch)).isTrue());
 

@@ -39,7 +39,7 @@ class AdminRelayQuotaTest {
     }
 
     assertThat(api.replica.getSubmissionCapacity()).as("the submission window").isPositive();
-    Batch batch = Batch.of(0, 0, signCancels(5, 1));
+    Batch batch = Batch.ofLegacyEntries(0, 0, signCancels(5, 1));
     assertThat(api.host.callReplica(replica -> replica.submitBatch(batch)).join())
         .as("the pool takes another bank's batch")
         .isTrue();

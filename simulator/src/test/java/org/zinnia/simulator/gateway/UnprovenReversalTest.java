@@ -99,7 +99,8 @@ class UnprovenReversalTest {
         .getHost(0)
         .callReplica(
             replica ->
-                assertThat(replica.submitBatch(Batch.of(2, 0, List.of(revocation)))).isTrue());
+                assertThat(replica.submitBatch(Batch.ofLegacyEntries(2, 0, List.of(revocation))))
+                    .isTrue());
     simulation.runUntil(() -> !reversals.isEmpty(), TIMEOUT_MILLIS);
 
     assertThat(reversals).extracting(EventId::of).containsExactly(EventId.of(saved));

@@ -94,7 +94,8 @@ class ClosedEpochReceiptTest {
             0,
             0,
             0,
-            0);
+            0,
+            null);
     var certificate =
         simulation.signCertificate(signers, Statement.forBlock(StatementKind.COMMIT, header));
     var record =
@@ -148,7 +149,8 @@ class ClosedEpochReceiptTest {
             1,
             height,
             0,
-            0);
+            0,
+            null);
     Statement confirmation =
         Statement.forAttestation(1, header.computeId(), Digest.ZERO)
             .withKind(StatementKind.CONFIRM);

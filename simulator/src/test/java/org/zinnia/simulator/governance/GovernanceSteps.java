@@ -153,7 +153,7 @@ final class GovernanceSteps {
     host.callReplica(
         replica -> {
           Batch batch =
-              Batch.of(
+              Batch.ofLegacyEntries(
                   epoch,
                   bank,
                   IntStream.range(0, rotation.size())

@@ -146,7 +146,7 @@ final class HistoryBlocks {
     List<Batch> batches =
         entries.isEmpty()
             ? List.of()
-            : List.of(Batch.of(0, (int) (height % shape.replicaCount()), entries));
+            : List.of(Batch.ofLegacyEntries(0, (int) (height % shape.replicaCount()), entries));
     // Code 0 is APPLIED.
     byte[] outcomes = new byte[entries.size()];
     EntryPayload payload =
@@ -177,7 +177,8 @@ final class HistoryBlocks {
         parent.entryCount() + summary.entryCount,
         isLastInView ? height : parent.checkpointHeight(),
         isLastInView ? BlockHeader.LAST_IN_VIEW : 0,
-        height * BLOCK_INTERVAL_MILLIS);
+        height * BLOCK_INTERVAL_MILLIS,
+        null);
   }
 
   FullBlock createBlock(Tip tip, Content content) {

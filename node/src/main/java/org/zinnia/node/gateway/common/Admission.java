@@ -85,7 +85,7 @@ public record Admission(
     for (int target = 0; target < indexes.length; target++) {
       int source = indexes[target];
       System.arraycopy(
-          candidates.getEntryBytes(),
+          candidates.getLegacyEntryBytes(),
           source * Entry.LENGTH,
           entries,
           target * Entry.LENGTH,
@@ -93,7 +93,7 @@ public record Admission(
       keys[target] = checks.keys()[source];
       results[target] = checks.results()[source];
     }
-    Batch batch = new Batch(candidates.getEpoch(), origin, entries);
+    Batch batch = Batch.decodeLegacyEntries(candidates.getEpoch(), origin, entries);
     batch.setSignatureChecks(new Batch.SignatureChecks(keys, results));
     return batch;
   }

@@ -70,7 +70,7 @@ record AdminRelay(ReplicaHost host, ReplicaViews views, ChainAccess chain, Admin
       }
     }
     if (!pending.isEmpty() && !isLookup) {
-      submitEntries(Batch.of(head.history().getEpoch(), 0, pending));
+      submitEntries(Batch.ofLegacyEntries(head.history().getEpoch(), 0, pending));
     } else if (pending.isEmpty() && !committed.isEmpty()) {
       boolean isInForce =
           host.callReplica(

@@ -35,7 +35,7 @@ final class AdminRelayQuota {
     Set<EntryContent> selected = new HashSet<>();
     IntStream.Builder indexes = IntStream.builder();
     for (int index = 0; index < candidates.getEntryCount(); index++) {
-      EntryContent content = candidates.getEntry(index).content();
+      EntryContent content = candidates.getContent(index);
       if (replica.checkAdmission(candidates, index) == null
           && pending.add(content)
           && countsByAdmin.merge(content.gatewayId(), 1, Integer::sum)

@@ -129,12 +129,12 @@ final class Responder {
                 entry.signedEntry,
                 0,
                 Entry.LENGTH,
-                batch.getEntryBytes(),
+                batch.getLegacyEntryBytes(),
                 offset,
                 offset + Entry.LENGTH)
             && !(outcome == Outcome.SKIPPED_DEADLINE_PASSED && pending.markLate(entry))) {
           if (outcome == Outcome.SKIPPED_DEFERRED
-              && batch.getEntry(index).content().operation() instanceof Operation.Transfer) {
+              && batch.getOperation(index) instanceof Operation.Transfer) {
             sessions
                 .beginResponse(entry.session)
                 .getResponse()

@@ -345,7 +345,7 @@ class BacklogTest {
             0,
             new EntryContent(GATEWAY_ID, 1, lateTransfer),
             cluster.network.banks().getFirst().gatewayKey());
-    Batch batch = Batch.of(0, 0, List.of(entry));
+    Batch batch = Batch.ofLegacyEntries(0, 0, List.of(entry));
     host.getGatewayKeys().checkSignatures(batch);
     var admission = new AtomicReference<Admission>();
 
@@ -423,7 +423,8 @@ class BacklogTest {
             .toList();
     return entries.isEmpty()
         ? request
-        : request.setEntries(ByteString.copyFrom(Batch.of(0, 0, entries).getEntryBytes()));
+        : request.setEntries(
+            ByteString.copyFrom(Batch.ofLegacyEntries(0, 0, entries).getLegacyEntryBytes()));
   }
 
   /** Returns once the intake has seen the status. */
