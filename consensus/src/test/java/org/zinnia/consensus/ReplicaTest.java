@@ -5,11 +5,14 @@ import static org.assertj.core.api.Assertions.assertThat;
 import java.util.List;
 import java.util.Objects;
 import java.util.function.UnaryOperator;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 import org.zinnia.consensus.LockstepCluster.Host;
+import org.zinnia.consensus.api.ReplicaConfig;
 import org.zinnia.consensus.api.ReplicaState;
+import org.zinnia.consensus.context.Timeouts;
 import org.zinnia.consensus.message.GossipMessage;
 import org.zinnia.consensus.message.OrderingMessage.Proposal;
 import org.zinnia.consensus.message.OrderingMessage.VoteMessage;
@@ -63,6 +66,33 @@ class ReplicaTest {
     assertThat(minority).allMatch(host -> host.getStatus().entryCount() == 0);
     cluster.connectOnly(allHosts);
     waitForBalance(allHosts, 105);
+  }
+
+  /** Without a batch in flight, only the loss of the quorum starts a wait. */
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void commitsWithinTheBoundOfOneFailedLeaderAfterAQuorumReturns(boolean isRestarted) {
+    cluster.connectOnly(allHosts);
+    settleTransfer(allHosts, 5, 105);
+    long view = allHosts.getFirst().getStatus().view();
+    cluster.waitUntil(allHosts, host -> host.getStatus().view() > view);
+    int leader = allHosts.getFirst().getStatus().leader();
+    List<Host> quorum =
+        IntStream.range(0, 5).mapToObj(offset -> allHosts.get((leader + offset) % 7)).toList();
+    cluster.connectOnly(quorum);
+    cluster.connectOnly(quorum.subList(0, 4));
+    cluster.runFor(3_000);
+    if (isRestarted) {
+      quorum.getLast().restartReplica();
+    }
+    long height = quorum.getFirst().getStatus().committedTip().height();
+
+    cluster.connectOnly(quorum);
+    cluster.runFor(Timeouts.of(ReplicaConfig.DEFAULT, 0).computeCommitBoundMillis(1));
+
+    assertThat(quorum)
+        .allMatch(host -> host.getStatus().isWritable())
+        .allMatch(host -> host.getStatus().committedTip().height() > height);
   }
 
   @Test

@@ -2,7 +2,10 @@ package org.zinnia.consensus.api;
 
 /** Why a replica timed out a view. None of these is evidence against the leader. */
 public enum TimeoutReason {
-  /** A batch, a replay block or a decision has waited beyond the deadline. */
+  /**
+   * A batch, a replay block, a decision or the first commit after a loss of the quorum has waited
+   * beyond the deadline.
+   */
   DEADLINE,
   PROVEN_FAULTY,
   /** The leader is silent, disconnected or ignored. */

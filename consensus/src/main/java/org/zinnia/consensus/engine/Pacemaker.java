@@ -26,6 +26,7 @@ final class Pacemaker {
   private final LocalDelay localDelay;
   private final LeaderSchedule schedule;
   private final Backoff backoff;
+  private final QuorumReturn quorumReturn;
   private InstanceRules rules;
 
   private Timeouts timeouts;
@@ -77,6 +78,7 @@ final class Pacemaker {
             context.getCommittee().getBanks());
     long nowMillis = context.getTimeMillis();
     backoff = new Backoff(nowMillis);
+    quorumReturn = new QuorumReturn(context, chain);
     timeouts = context.getTimeouts();
     roundTripMillis = context.getRoundTrips().getQuorumMillis();
     viewStartMillis = nowMillis;
@@ -141,6 +143,7 @@ final class Pacemaker {
           schedule.getSeatCount(),
           nowMillis);
       chain.beginTerm();
+      quorumReturn.beginTerm();
       termFirstView = nextView;
       termStartMillis = nowMillis;
       termTimeoutSenders = timeoutSenders;
@@ -231,6 +234,7 @@ final class Pacemaker {
       nextMeasurementMillis = nowMillis + timeouts.getHeartbeatMillis();
       int measuredMillis = context.getRoundTrips().computeRoundTripMillis(rules.signerRule());
       roundTripMillis = measuredMillis == RoundTripProbe.UNKNOWN ? roundTripMillis : measuredMillis;
+      quorumReturn.updateState(rules);
     }
     timeouts = Timeouts.of(context.getConfig(), roundTripMillis).withBackoff(backoff.getFactor());
     if (nowMillis - lastCheckMillis > timeouts.getIdleHeartbeatMillis()) {
@@ -289,8 +293,8 @@ final class Pacemaker {
   /** Records the longest wait, and returns whether it has passed the deadline. */
   private boolean checkWait() {
     long nowMillis = context.getTimeMillis();
-    long startMillis =
-        Math.max(chain.pollWaitStartMillis(), Math.max(termStartMillis, readyMillis));
+    long owedMillis = Math.min(chain.pollWaitStartMillis(), quorumReturn.getWaitStartMillis());
+    long startMillis = Math.max(owedMillis, Math.max(termStartMillis, readyMillis));
     long waitMillis = nowMillis - Math.min(nowMillis, startMillis);
     backoff.recordWait(waitMillis, timeouts, nowMillis);
     // Without the backoff, which a slow leader keeps raised.
