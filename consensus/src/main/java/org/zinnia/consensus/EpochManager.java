@@ -177,6 +177,7 @@ final class EpochManager {
     parts.fetcher.beginEpoch();
     parts.abandonedBlocks.beginEpoch();
     parts.citations.beginEpoch();
+    parts.abandonedProposals.beginEpoch();
     parts.committer.beginEpoch();
     parts.checkpointer.beginEpoch();
     parts.finalizer.beginEpoch();
@@ -284,7 +285,8 @@ final class EpochManager {
             parts.batchPool,
             parts.dissemination,
             parts.finalizer::getFinalHeight,
-            parts.detector::examineCertificate);
+            parts.detector::examineCertificate,
+            parts.abandonedProposals::onBlockValidated);
     InstanceRules rules =
         InstanceRules.forMainChain(context.getCommittee(), parts.proofs.getProvenSeats());
     return new ConsensusInstance(

@@ -63,6 +63,7 @@ final class Gossip {
       if (isStatusDue) {
         parts.abandonedBlocks.broadcastNotice();
         parts.citations.sendRequests();
+        parts.abandonedProposals.runTimers();
       }
     }
   }
@@ -80,6 +81,7 @@ final class Gossip {
     catchUpTimers.remove(peer);
     answerTimers.remove(peer);
     parts.citations.onPeerConnected(peer);
+    parts.abandonedProposals.onPeerConnected(peer);
     if (context.getPeers().isQuarantined(peer.getKey())) {
       // It is told why it is ignored.
       sendProofs(peer);

@@ -61,6 +61,7 @@ final class GossipRouter {
           runInEpochChange(response.epoch(), change -> change.onRelayResponse(peer, response));
       case GossipMessage.ReadIndexRequest request -> parts.readIndex.onRequest(peer, request);
       case GossipMessage.ReadIndexResponse response -> parts.readIndex.onResponse(peer, response);
+      case GossipMessage.AbandonedProposalList list -> parts.abandonedProposals.onList(peer, list);
       case GossipMessage.CitationRequest request -> parts.citations.onRequest(peer, request);
       case GossipMessage.CitationResponse response -> parts.citations.onResponse(peer, response);
       case GossipMessage.CitationNoticeMessage(CitationNotice notice) ->

@@ -79,6 +79,7 @@ final class MessageRouter {
       case DisseminationMessage.Heartbeat heartbeat when !heartbeat.acknowledgements().isEmpty() ->
           context.admitWork(peer, message, Budget.DIGESTS, heartbeat.acknowledgements().size());
       case GossipMessage.DecisionList _,
+          GossipMessage.AbandonedProposalList _,
           GossipMessage.RelayRequest _,
           OrderingMessage.Ping _,
           OrderingMessage.ProposalRequest _ ->

@@ -30,6 +30,7 @@ import org.zinnia.consensus.signer.Ancestry;
 import org.zinnia.consensus.signer.Signer;
 import org.zinnia.consensus.signer.SignerState;
 import org.zinnia.consensus.sync.AbandonedBlockFetcher;
+import org.zinnia.consensus.sync.AbandonedProposals;
 import org.zinnia.consensus.sync.Backfill;
 import org.zinnia.consensus.sync.BlockFetcher;
 import org.zinnia.consensus.sync.CitationExchange;
@@ -69,6 +70,7 @@ final class ReplicaParts {
   final SyncServer syncServer;
   final AbandonedBlockPruner pruner;
   final AbandonedBlockFetcher abandonedBlocks;
+  final AbandonedProposals abandonedProposals;
   final CitationExchange citations;
   final ReadIndex readIndex;
   final PendingChanges changes = new PendingChanges();
@@ -128,6 +130,7 @@ final class ReplicaParts {
     syncServer = new SyncServer(context);
     pruner = new AbandonedBlockPruner(context, signer);
     abandonedBlocks = new AbandonedBlockFetcher(context, signer, fetcher);
+    abandonedProposals = new AbandonedProposals(context, signer, abandonedBlocks);
     citations = new CitationExchange(context, abandonedBlocks);
     Certificate storedCommit = StoredDocument.COMMIT_CERTIFICATE.loadValue(setup.store());
     restoreChain();

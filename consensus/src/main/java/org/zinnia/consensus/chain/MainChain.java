@@ -54,6 +54,7 @@ public final class MainChain implements InstanceChain {
   private final BatchPool pool;
   private final Dissemination dissemination;
   private final Consumer<Certificate> onConflict;
+  private final Consumer<BlockId> onValidated;
   private final BlockId startId;
   private final SignatureRefresher refresher;
   private final BatchSelector selector;
@@ -83,7 +84,8 @@ public final class MainChain implements InstanceChain {
       BatchPool pool,
       Dissemination dissemination,
       LongSupplier finalHeight,
-      Consumer<Certificate> onConflict) {
+      Consumer<Certificate> onConflict,
+      Consumer<BlockId> onValidated) {
     this.context = context;
     this.executor = executor;
     this.committer = committer;
@@ -91,6 +93,7 @@ public final class MainChain implements InstanceChain {
     this.pool = pool;
     this.dissemination = dissemination;
     this.onConflict = onConflict;
+    this.onValidated = onValidated;
     startId = context.getHistory().getStartHeader(context.getEpoch()).computeId();
     limitRule = new LimitFinalityRule(context, finalHeight, startId.height());
     checkpointFilter = new CheckpointFilter(context.getConfig().checkpointIntervalMillis());
@@ -473,6 +476,7 @@ public final class MainChain implements InstanceChain {
         built.block(),
         built.results(),
         checkpointFilter.admitBlock(header, context.getTimeMillis()));
+    onValidated.accept(id);
     if (header.isCheckpoint()) {
       lastCheckpointMillis = context.getTimeMillis();
     }

@@ -2,6 +2,7 @@ package org.zinnia.consensus.message;
 
 import java.util.List;
 import org.jspecify.annotations.Nullable;
+import org.zinnia.protocol.chain.BlockId;
 import org.zinnia.protocol.chain.Certificate;
 import org.zinnia.protocol.chain.Vote;
 import org.zinnia.protocol.codec.ByteReader;
@@ -40,6 +41,7 @@ public sealed interface GossipMessage extends Message {
         new MessageType(44, ReadIndexResponse.class, ReadIndexResponse::read),
         new MessageType(45, CitationRequest.class, CitationRequest::read),
         new MessageType(46, CitationResponse.class, CitationResponse::read),
+        new MessageType(49, AbandonedProposalList.class, AbandonedProposalList::read),
         new MessageType(
             47,
             DisplacedConfirmation.class,
@@ -210,6 +212,21 @@ public sealed interface GossipMessage extends Message {
     @Override
     public void write(ByteWriter writer) {
       writer.writeInt(epoch).writeInt(firstBank);
+    }
+  }
+
+  /** The abandoned blocks that the sender, or more seats than the fault bound, have validated. */
+  record AbandonedProposalList(int epoch, List<BlockId> ids) implements GossipMessage {
+    public static final int MAXIMUM_COUNT = 256;
+
+    public static AbandonedProposalList read(ByteReader reader) {
+      return new AbandonedProposalList(
+          reader.readEpoch(), reader.readList("ids", MAXIMUM_COUNT, BlockId::read));
+    }
+
+    @Override
+    public void write(ByteWriter writer) {
+      writer.writeInt(epoch).writeList(ids);
     }
   }
 

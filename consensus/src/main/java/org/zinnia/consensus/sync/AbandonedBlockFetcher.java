@@ -32,6 +32,7 @@ import org.zinnia.protocol.epoch.Report;
  */
 public final class AbandonedBlockFetcher {
   private static final int POLLS_PER_SEAT = 4;
+  private static final int NO_SENDER = Ids.MAXIMUM_BANK_COUNT;
   private static final int MAXIMUM_DOWNLOADS_PER_SENDER = 16;
   private static final int MAXIMUM_BLOCK_COUNT =
       Ids.MAXIMUM_BANK_COUNT * Report.Body.MAXIMUM_BRANCH_COUNT;
@@ -167,6 +168,11 @@ public final class AbandonedBlockFetcher {
     }
     citations.addCertificate(citingBank, verified, senderBank != citingBank);
     addBlock(senderBank, verified.getBlockId());
+  }
+
+  /** Takes a block that a stopped seat may cite when it returns. */
+  void addUncitedBlock(BlockId id) {
+    addBlock(NO_SENDER, id);
   }
 
   /** Returns the number of cited blocks that are not stored, including those awaiting a retry. */

@@ -54,7 +54,6 @@ import org.zinnia.simulator.world.Host;
 import org.zinnia.simulator.world.MemoryDisk;
 import org.zinnia.simulator.world.Network;
 import org.zinnia.simulator.world.SimulatedConsortium;
-import org.zinnia.testing.ExpectedFailure;
 
 class AbandonedBlockTest {
   private static final int[] LEADERS = ScriptedCluster.listLeaders(7, 0);
@@ -256,20 +255,13 @@ class AbandonedBlockTest {
   }
 
   @Test
-  @ExpectedFailure("cite blocks or proofs that no reachable replica supplies")
   void changesTheCommitteeAfterAllDisksAreReplacedBeforeALockIsCited() {
     var script = new ScriptedCluster(7, BankSet.EMPTY);
     crashWithUncitedLock(script);
     replaceOtherDataDisks(script);
     restartVoterWithEmptyDisk(script);
-    script.getHost(LEADERS[3]).crashReplica();
 
-    script.freezeEpoch();
-    script.simulation.runFor(60_000);
-
-    assertThat(script.getStatus(VOTER).epoch())
-        .as(script.getStatus(VOTER).nextAction())
-        .isEqualTo(1);
+    assertReplaysTransfer(script);
   }
 
   /** The runbook's order: no other disk is replaced while {@link #VOTER} is unreachable. */
