@@ -6,6 +6,7 @@ import org.zinnia.consensus.api.CertifiedSnapshot;
 import org.zinnia.consensus.api.ChainHead;
 import org.zinnia.consensus.api.CommittedAccount;
 import org.zinnia.consensus.api.LateCertificates;
+import org.zinnia.consensus.api.PaymentWindow;
 import org.zinnia.consensus.api.ReplicaSetup;
 import org.zinnia.consensus.api.ReplicaStatus;
 import org.zinnia.consensus.chain.AccountReader;
@@ -393,6 +394,7 @@ public final class Replica {
         parts.checkpointer.getCheckpoint(),
         parts.proofs.getProofs(),
         parts.governance.getChanges(),
-        statusTracker.isStale());
+        statusTracker.isStale(),
+        PaymentWindow.INITIAL);
   }
 }

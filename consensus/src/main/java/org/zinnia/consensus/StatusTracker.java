@@ -6,6 +6,7 @@ import java.util.List;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 import org.zinnia.consensus.api.CertifiedSnapshot;
+import org.zinnia.consensus.api.PaymentWindow;
 import org.zinnia.consensus.api.ReplicaState;
 import org.zinnia.consensus.api.ReplicaStatus;
 import org.zinnia.consensus.context.ReplicaContext;
@@ -13,6 +14,7 @@ import org.zinnia.consensus.engine.ConsensusInstance;
 import org.zinnia.consensus.recovery.EpochChange;
 import org.zinnia.consensus.recovery.ReportShortage;
 import org.zinnia.consensus.signer.SignerState;
+import org.zinnia.ledger.api.PaymentIndex;
 import org.zinnia.protocol.chain.Certificate;
 import org.zinnia.protocol.chain.Instance;
 import org.zinnia.protocol.chain.StatementKind;
@@ -143,7 +145,9 @@ final class StatusTracker {
         recovery,
         context.getStore().getLowestHeight(),
         parts.fetcher.getSignatureGap().findLowestHeight(),
-        parts.fetcher.getFetchedBytes());
+        parts.fetcher.getFetchedBytes(),
+        PaymentWindow.INITIAL,
+        new PaymentIndex.Status(context.getStore().getLowestHeight(), 0));
   }
 
   /** Operators wait for this count before the next disk replacement, so no diagnosis hides it. */

@@ -8,6 +8,7 @@ import org.jspecify.annotations.Nullable;
 import org.zinnia.consensus.api.CertifiedSnapshot;
 import org.zinnia.consensus.api.ChainStore;
 import org.zinnia.consensus.api.RestartSnapshot;
+import org.zinnia.ledger.api.MemoryPaymentIndex;
 import org.zinnia.ledger.snapshot.LedgerSnapshot;
 import org.zinnia.protocol.block.FullBlock;
 import org.zinnia.protocol.chain.BlockHeader;
@@ -22,7 +23,13 @@ final class MemoryStore implements ChainStore {
   private final Map<BlockId, FullBlock> blocks = new HashMap<>();
   private final List<BlockId> committedIds = new ArrayList<>();
   private final Map<String, byte[]> documents = new HashMap<>();
+  private final MemoryPaymentIndex paymentIndex = new MemoryPaymentIndex();
   private @Nullable CertifiedSnapshot snapshot;
+
+  @Override
+  public MemoryPaymentIndex getPaymentIndex() {
+    return paymentIndex;
+  }
 
   @Override
   public void putBlock(BlockId id, FullBlock block) {
@@ -60,11 +67,13 @@ final class MemoryStore implements ChainStore {
   public void commitBlock(BlockId id, FullBlock block) {
     putBlock(id, block);
     committedIds.add(id);
+    paymentIndex.addBlock(block);
   }
 
   @Override
   public void rollBack(long height) {
     committedIds.subList((int) height + 1, committedIds.size()).clear();
+    paymentIndex.rollBack(height);
   }
 
   @Override
@@ -101,7 +110,8 @@ final class MemoryStore implements ChainStore {
       requireBlock(id)
           .visitResults(
               (batch, index, _, _) -> {
-                if (batch.getGatewayId(index) == gatewayId
+                if (batch.hasSequence(index)
+                    && batch.getGatewayId(index) == gatewayId
                     && batch.getSequence(index) == sequence) {
                   heights.add(id.height());
                 }

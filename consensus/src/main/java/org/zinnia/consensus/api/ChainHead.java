@@ -23,7 +23,8 @@ public record ChainHead(
     @Nullable CertifiedSnapshot checkpoint,
     List<Proof> proofs,
     List<CommitteeChange> changes,
-    boolean isStale) {
+    boolean isStale,
+    PaymentWindow payments) {
   /** Returns the certificate of the highest final block, with or without a state root. */
   public @Nullable Certificate findFinalCertificate() {
     if (checkpoint == null) {

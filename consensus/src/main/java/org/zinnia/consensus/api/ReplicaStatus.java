@@ -1,6 +1,7 @@
 package org.zinnia.consensus.api;
 
 import org.jspecify.annotations.Nullable;
+import org.zinnia.ledger.api.PaymentIndex;
 import org.zinnia.protocol.chain.BlockId;
 import org.zinnia.protocol.committee.BankSet;
 import org.zinnia.protocol.committee.Committee;
@@ -45,7 +46,9 @@ public record ReplicaStatus(
     @Nullable Recovery recovery,
     long lowestHeight,
     @Nullable Long signatureGapHeight,
-    long fetchedBytes) {
+    long fetchedBytes,
+    PaymentWindow payments,
+    PaymentIndex.Status paymentIndex) {
 
   /** The {@code nextAction} of a replica that needs no operator. */
   public static final String NO_ACTION = "None.";
@@ -71,7 +74,12 @@ public record ReplicaStatus(
   public record Finality(long height, long lagMillis, boolean isDelayed) {}
 
   public boolean isWritable() {
-    return state == ReplicaState.ACTIVE;
+    return state == ReplicaState.ACTIVE && payments.isUpgradeFinal();
+  }
+
+  /** Without it the replica casts no prepare vote, does not lead, and reports no id as unused. */
+  public boolean hasCompleteIndex() {
+    return paymentIndex.isComplete(payments.forgottenHeight());
   }
 
   /** The other replicas send an excluded one nothing, so their silence shows nothing about them. */
@@ -92,6 +100,7 @@ public record ReplicaStatus(
     return (state == ReplicaState.RECOVERING || state == ReplicaState.RECONFIGURING)
         && recovery != null
         && recovery.phase() == Phase.REPLAYING
-        && recovery.blocksRemaining() == 0;
+        && recovery.blocksRemaining() == 0
+        && payments.isUpgradeFinal();
   }
 }

@@ -22,7 +22,6 @@ import org.zinnia.protocol.chain.Certificate;
 import org.zinnia.protocol.codec.InvalidDataException;
 import org.zinnia.protocol.committee.BankSet;
 import org.zinnia.protocol.entry.Batch;
-import org.zinnia.protocol.entry.Entry;
 import org.zinnia.protocol.epoch.EpochHistory;
 import org.zinnia.protocol.hash.Digest;
 
@@ -436,6 +435,7 @@ public final class BlockFetcher implements BlockSource {
   }
 
   static long estimateLength(FullBlock block) {
-    return block.block().encode().length + (long) block.getOutcomes().length * Entry.LENGTH;
+    return block.block().encode().length
+        + block.batches().stream().mapToLong(Batch::getEncodedLength).sum();
   }
 }

@@ -15,6 +15,7 @@ import org.zinnia.consensus.api.CertifiedSnapshot;
 import org.zinnia.consensus.api.ChainHead;
 import org.zinnia.consensus.api.ChainStore;
 import org.zinnia.consensus.api.LateCertificates;
+import org.zinnia.consensus.api.PaymentWindow;
 import org.zinnia.history.branch.DisplacedBranch;
 import org.zinnia.history.incident.IncidentAnalysis;
 import org.zinnia.history.incident.IncidentProofs;
@@ -119,7 +120,8 @@ public final class BundleExporter {
                 checkpoint,
                 List.of(),
                 List.of(),
-                false));
+                false,
+                PaymentWindow.INITIAL));
     BlockProof endProof = reader.findBlockProof(scope.end());
     if (endProof == null) {
       throw new IllegalStateException("no stored certificate covers the end of the replay yet");

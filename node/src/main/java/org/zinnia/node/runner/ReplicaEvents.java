@@ -92,7 +92,9 @@ final class ReplicaEvents implements ReplicaListener {
         null,
         last.lowestHeight(),
         last.signatureGapHeight(),
-        last.fetchedBytes());
+        last.fetchedBytes(),
+        last.payments(),
+        last.paymentIndex());
   }
 
   @Override

@@ -132,7 +132,8 @@ class BackfillReadTest {
             head.checkpoint(),
             head.proofs(),
             head.changes(),
-            isStale);
+            isStale,
+            head.payments());
     return replaceResults(
         ReplicaHost.class,
         host,

@@ -96,6 +96,8 @@ class SyncingReadTest {
         null,
         0,
         null,
-        0);
+        0,
+        status.payments(),
+        status.paymentIndex());
   }
 }

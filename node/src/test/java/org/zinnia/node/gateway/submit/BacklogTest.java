@@ -462,7 +462,9 @@ class BacklogTest {
                 phase, BankSet.EMPTY, 0, BankSet.EMPTY, remainingBlockCount),
         0,
         null,
-        0);
+        0,
+        real.payments(),
+        real.paymentIndex());
   }
 
   private static <T> T replaceResult(Class<T> type, T target, String methodName, Object result) {
