@@ -8,6 +8,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 import org.zinnia.history.incident.IncidentSummary;
 import org.zinnia.protocol.chain.BlockId;
 import org.zinnia.protocol.document.Document;
@@ -17,6 +18,8 @@ import org.zinnia.protocol.document.ReversalDocument;
 import org.zinnia.protocol.document.UnusedSequenceDocument;
 import org.zinnia.protocol.document.UnusedSequenceDocument.Status;
 import org.zinnia.protocol.document.Verdict;
+import org.zinnia.protocol.entry.EntryId;
+import org.zinnia.protocol.entry.EntryKey;
 import org.zinnia.protocol.entry.Ids;
 import org.zinnia.protocol.entry.Operation;
 import org.zinnia.protocol.entry.Outcome;
@@ -29,15 +32,13 @@ import org.zinnia.protocol.receipt.ReversalProof;
 
 /** Compares documents that are each valid under the same newest epoch. */
 public final class CaseAudit {
-  private record Sequence(int gatewayId, long sequence) {}
-
   private record NamedReceipt(String name, Receipt receipt) {}
 
   private record NamedSummary(String name, IncidentSummary summary) {}
 
   private record UnusedSequence(String name, UnusedSequenceDocument document, boolean isUnusable) {
-    Sequence getSequence() {
-      return new Sequence(document.gatewayId(), document.sequence());
+    EntryKey getKey() {
+      return EntryKey.of(document.gatewayId(), EntryId.ofSequence(document.sequence()));
     }
 
     /** Returns whether the proof and {@code receipt} cannot be of one history. */
@@ -50,7 +51,7 @@ public final class CaseAudit {
   private final EpochHistory history;
   private final List<UnusedSequence> unusedSequences = new ArrayList<>();
   private final List<NamedReceipt> finalReceipts = new ArrayList<>();
-  private final Map<Sequence, NamedReceipt> currentReceipts = new HashMap<>();
+  private final Map<EntryKey, List<NamedReceipt>> currentReceipts = new HashMap<>();
   private final List<NamedReceipt> closedReceipts = new ArrayList<>();
   private final Map<BlockId, String> reversalNames = new HashMap<>();
   private final Set<Digest> closedResults = new HashSet<>();
@@ -158,7 +159,7 @@ public final class CaseAudit {
     List<String> findings = new ArrayList<>();
     for (NamedReceipt closed : closedReceipts) {
       String reversalName = reversalNames.get(closed.receipt.blockProof().header().computeId());
-      NamedReceipt current = currentReceipts.get(getSequence(closed.receipt));
+      NamedReceipt current = findCurrentReceipt(closed.receipt);
       if (reversalName != null) {
         findings.add(
             "The block of the receipt in %s is displaced, as %s shows."
@@ -171,7 +172,7 @@ public final class CaseAudit {
                 .formatted(closed.name, bundleName));
       }
       for (UnusedSequence unused : unusedSequences) {
-        if (unused.getSequence().equals(getSequence(closed.receipt))
+        if (unused.getKey().equals(closed.receipt.content().getKey())
             && unused.contradictsReceipt(closed.receipt)) {
           findings.add(
               "The receipt in %s is not in the history, as %s shows."
@@ -193,7 +194,8 @@ public final class CaseAudit {
   private List<String> describeUses(boolean areContradictory) {
     List<String> findings = new ArrayList<>();
     for (UnusedSequence unused : unusedSequences) {
-      NamedReceipt use = currentReceipts.get(unused.getSequence());
+      List<NamedReceipt> uses = currentReceipts.get(unused.getKey());
+      NamedReceipt use = uses == null ? null : uses.getFirst();
       if (use != null && unused.contradictsReceipt(use.receipt) == areContradictory) {
         findings.add(
             (areContradictory
@@ -214,21 +216,37 @@ public final class CaseAudit {
     if (verdict.finality() == BlockVerdict.FINAL) {
       finalReceipts.add(added);
     }
-    Sequence sequence = getSequence(added.receipt);
-    NamedReceipt other = currentReceipts.putIfAbsent(sequence, added);
-    if (other != null && !hasSameResult(other.receipt, added.receipt)) {
+    NamedReceipt other = findCurrentReceipt(added.receipt);
+    EntryKey key = added.receipt.content().getKey();
+    if (other == null) {
+      currentReceipts.computeIfAbsent(key, _ -> new ArrayList<>()).add(added);
+    } else if (!hasSameResult(other.receipt, added.receipt)) {
       disagreements.add(
-          "%s and %s give different results for entry %d of gateway %s, which shows a fork. Present both with 'zinnia evidence submit'."
-              .formatted(
-                  other.name,
-                  added.name,
-                  sequence.sequence,
-                  Ids.formatGatewayId(sequence.gatewayId)));
+          "%s and %s give different results for %s, which shows a fork. Present both with 'zinnia evidence submit'."
+              .formatted(other.name, added.name, describeKey(key)));
     }
   }
 
-  private static Sequence getSequence(Receipt receipt) {
-    return new Sequence(receipt.content().gatewayId(), receipt.content().sequence());
+  /** Returns a saved or final receipt for the same use of the key as {@code receipt}. */
+  private @Nullable NamedReceipt findCurrentReceipt(Receipt receipt) {
+    return currentReceipts.getOrDefault(receipt.content().getKey(), List.of()).stream()
+        .filter(named -> !isForgotten(named.receipt, receipt))
+        .filter(named -> !isForgotten(receipt, named.receipt))
+        .findFirst()
+        .orElse(null);
+  }
+
+  /** Returns whether the ledger can have forgotten the id of {@code earlier} at {@code later}. */
+  private static boolean isForgotten(Receipt earlier, Receipt later) {
+    return !earlier.content().id().isSequence()
+        && earlier.blockProof().header().height()
+            <= later.blockProof().header().getHorizon().height();
+  }
+
+  private static String describeKey(EntryKey key) {
+    return key.id().isSequence()
+        ? "entry %s of gateway %s".formatted(key.id(), Ids.formatGatewayId(key.owner()))
+        : "payment %s of bank %d".formatted(key.id(), key.owner());
   }
 
   private static Digest hashResult(Receipt receipt) {
@@ -236,7 +254,7 @@ public final class CaseAudit {
   }
 
   private static boolean hasSameResult(Receipt first, Receipt second) {
-    return first.content().equals(second.content()) && first.outcome() == second.outcome();
+    return first.content().isSamePayment(second.content()) && first.outcome() == second.outcome();
   }
 
   /**

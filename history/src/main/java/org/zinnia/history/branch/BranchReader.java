@@ -1,37 +1,36 @@
 package org.zinnia.history.branch;
 
-import it.unimi.dsi.fastutil.longs.LongArrayList;
-import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
 import org.jspecify.annotations.Nullable;
-import org.zinnia.history.receipt.BlockResults;
+import org.zinnia.history.receipt.BlockKeyIndex;
 import org.zinnia.history.receipt.ResultReader;
 import org.zinnia.ledger.api.DataUnavailableException;
 import org.zinnia.protocol.chain.BlockHeader;
 import org.zinnia.protocol.chain.BlockId;
 import org.zinnia.protocol.chain.BlockProof;
+import org.zinnia.protocol.entry.EntryKey;
 import org.zinnia.protocol.hash.Digest;
 import org.zinnia.protocol.hash.Merkle;
 
 /** Proofs and lookups within one displaced branch. Thread-safe. */
 public final class BranchReader {
-  private static final int BLOCK_INDEX_BITS = 24;
-  private static final long BLOCK_INDEX_MASK = (1L << BLOCK_INDEX_BITS) - 1;
-
   private final DisplacedBranch branch;
   private final ChainSource chain;
 
   /** The interior history nodes above the fork. Without them each proof hashes the whole branch. */
   private final Map<Long, Digest> historyNodes = new ConcurrentHashMap<>();
 
-  /** For each entry, the high bits of its identity's hash and the index of its block; sorted. */
-  private long @Nullable [] entryIndex;
+  private final BlockKeyIndex ownIndex;
+
+  /** Replaces the payment index once the ledger has forgotten the ids above the fork. */
+  private @Nullable BlockKeyIndex replayIndex;
 
   public BranchReader(DisplacedBranch branch, ChainSource chain) {
     this.branch = branch;
     this.chain = chain;
+    ownIndex = new BlockKeyIndex(branch.listOwnBlocks());
   }
 
   public DisplacedBranch getBranch() {
@@ -59,28 +58,23 @@ public final class BranchReader {
   }
 
   /**
-   * Returns the result under this identity in the branch's own blocks. The first call reads them
-   * all. Throws {@link DataUnavailableException}.
+   * Returns the result under {@code key} in the branch's own blocks. The first call reads them all.
+   * Throws {@link DataUnavailableException}.
    */
-  public ResultReader.@Nullable Result findResult(int gatewayId, long sequence) {
-    long[] index = getEntryIndex();
-    long prefix = BlockResults.hashIdentity(gatewayId, sequence) & ~BLOCK_INDEX_MASK;
-    // No element equals the prefix, because block indexes are stored plus one.
-    for (int position = -Arrays.binarySearch(index, prefix) - 1;
-        position < index.length && (index[position] & ~BLOCK_INDEX_MASK) == prefix;
-        position++) {
-      BlockId id = branch.listOwnBlocks().get((int) (index[position] & BLOCK_INDEX_MASK) - 1);
-      BlockResults block = chain.getResults().readBlock(id);
-      if (block == null) {
-        throw new DataUnavailableException(
-            "the displaced block at height " + id.height() + " is not stored");
-      }
-      int leafIndex = block.findLeafIndex(gatewayId, sequence);
-      if (leafIndex >= 0) {
-        return new ResultReader.Result(block, leafIndex);
-      }
-    }
-    return null;
+  public ResultReader.@Nullable Result findResult(EntryKey key) {
+    return ownIndex.findResult(key, chain.getResults());
+  }
+
+  /**
+   * Returns the present results under this branch's keys. If {@code forgottenHeight} has passed the
+   * fork, the index may lack them, so those of payment ids are as of the end of the replay.
+   */
+  public SurvivingResults createSurvivingResults(long forgottenHeight) {
+    return new SurvivingResults(
+        chain.getResults(),
+        branch.getForkHeight(),
+        Long.MAX_VALUE,
+        () -> forgottenHeight > branch.getForkHeight() ? getReplayIndex() : null);
   }
 
   private Digest computeHistoryNode(int level, long index) {
@@ -103,26 +97,10 @@ public final class BranchReader {
     return node;
   }
 
-  private synchronized long[] getEntryIndex() {
-    if (entryIndex == null) {
-      LongArrayList elements = new LongArrayList();
-      List<BlockId> ids = branch.listOwnBlocks();
-      for (int blockIndex = 0; blockIndex < ids.size(); blockIndex++) {
-        long suffix = blockIndex + 1L;
-        chain
-            .getStore()
-            .requireBlock(ids.get(blockIndex))
-            .visitResults(
-                (batch, index, _, _) ->
-                    elements.add(
-                        (BlockResults.hashIdentity(
-                                    batch.getGatewayId(index), batch.getSequence(index))
-                                & ~BLOCK_INDEX_MASK)
-                            | suffix));
-      }
-      entryIndex = elements.toLongArray();
-      Arrays.sort(entryIndex);
+  private synchronized BlockKeyIndex getReplayIndex() {
+    if (replayIndex == null) {
+      replayIndex = SurvivingResults.createReplayIndex(chain.getStore(), branch);
     }
-    return entryIndex;
+    return replayIndex;
   }
 }

@@ -1,7 +1,5 @@
 package org.zinnia.history.branch;
 
-import java.util.ArrayDeque;
-import java.util.Deque;
 import java.util.function.BiPredicate;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
@@ -15,31 +13,30 @@ import org.zinnia.protocol.entry.Claims;
 import org.zinnia.protocol.entry.Disposition;
 
 /**
- * A saved entry of a displaced block, and what the surviving history has under its sequence number.
+ * A saved entry of a displaced block, and what the surviving history has under its key.
  *
  * @param epoch the epoch whose change displaced it
- * @param current null while the sequence number is unused
+ * @param current null while the key is unused
  */
 public record DisplacedEntry(
     int epoch, ResultReader.Result previous, ResultReader.@Nullable Result current) {
-  private static final int RECENT_BLOCK_COUNT = 8;
 
   /**
    * Passes the selected entries of one displaced block to {@code consumer}, in log order, with
-   * constant memory. It omits claims, which no application submits. The replay must be finished.
-   * Throws {@link DataUnavailableException} if a block is missing.
+   * constant memory. It omits the claims of version 3, which no application submitted. The replay
+   * must be finished. Throws {@link DataUnavailableException} if a block is missing.
    */
   public static void visitEntries(
       int epoch,
       BlockId id,
-      ResultReader reader,
+      SurvivingResults surviving,
       BiPredicate<Batch, Integer> filter,
       Consumer<DisplacedEntry> consumer) {
     visitEntries(
         epoch,
         id,
         0,
-        reader,
+        surviving,
         filter,
         entry -> {
           consumer.accept(entry);
@@ -55,63 +52,41 @@ public record DisplacedEntry(
       int epoch,
       BlockId id,
       int firstLeafIndex,
-      ResultReader reader,
+      SurvivingResults surviving,
       BiPredicate<Batch, Integer> filter,
       Predicate<DisplacedEntry> visitor) {
-    BlockResults block = reader.readBlock(id);
+    BlockResults block = surviving.getReader().readBlock(id);
     if (block == null) {
       throw new DataUnavailableException(
           "the displaced block at height " + id.height() + " is not stored");
     }
     int leafCount = block.getBlock().getHeader().resultCount();
-    Deque<BlockResults> currentBlocks = new ArrayDeque<>();
     for (int leafIndex = Math.max(0, firstLeafIndex); leafIndex < leafCount; leafIndex++) {
       Batch batch = block.getBatch(leafIndex);
       int index = block.getBatchIndex(leafIndex);
-      if (!Claims.isClaimSequence(batch.getGatewayId(index), batch.getSequence(index))
+      if (!isClaim(batch, index)
           && filter.test(batch, index)
           && !visitor.test(
               new DisplacedEntry(
                   epoch,
                   new ResultReader.Result(block, leafIndex),
-                  findCurrentResult(
-                      reader,
-                      currentBlocks,
-                      batch.getGatewayId(index),
-                      batch.getSequence(index))))) {
+                  surviving.findResult(batch.getKey(index))))) {
         return leafIndex + 1;
       }
     }
     return -1;
   }
 
-  /**
-   * The entries of one displaced block are in few committed blocks, and a search of those costs a
-   * hundredth of an index lookup. {@code recentBlocks} has the last ones, newest first.
-   */
-  private static ResultReader.@Nullable Result findCurrentResult(
-      ResultReader reader, Deque<BlockResults> recentBlocks, int gatewayId, long sequence) {
-    for (BlockResults block : recentBlocks) {
-      int leafIndex = block.findLeafIndex(gatewayId, sequence);
-      if (leafIndex >= 0) {
-        return new ResultReader.Result(block, leafIndex);
-      }
-    }
-    ResultReader.Result result = reader.requireCommittedResult(gatewayId, sequence);
-    if (result != null) {
-      recentBlocks.addFirst(result.block());
-      if (recentBlocks.size() > RECENT_BLOCK_COUNT) {
-        recentBlocks.removeLast();
-      }
-    }
-    return result;
+  private static boolean isClaim(Batch batch, int index) {
+    return batch.hasSequence(index)
+        && Claims.isClaimSequence(batch.getGatewayId(index), batch.getSequence(index));
   }
 
-  /** An entry whose sequence number is unused has no effect, so it is {@code REVERTED}. */
+  /** An entry whose key is unused has no effect, so it is {@code REVERTED}. */
   public Disposition getDisposition() {
     if (current == null
         || current.getOutcome() != previous.getOutcome()
-        || !current.hasSameContent(previous)) {
+        || !current.hasSameOperation(previous)) {
       return Disposition.REVERTED;
     }
     return current.getHeader().epoch() > epoch ? Disposition.REPLAYED : Disposition.KEPT;

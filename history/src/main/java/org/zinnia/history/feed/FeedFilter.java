@@ -77,6 +77,6 @@ public record FeedFilter(
         || Ids.getGatewayBank(content.gatewayId()) == bank
         || (current != null
             && current.getOutcome() == Outcome.APPLIED
-            && current.getContent().equals(content));
+            && current.getContent().isSamePayment(content));
   }
 }

@@ -24,7 +24,6 @@ import org.zinnia.protocol.chain.BlockHeader;
 import org.zinnia.protocol.chain.BlockId;
 import org.zinnia.protocol.chain.BlockProof;
 import org.zinnia.protocol.chain.Certificate;
-import org.zinnia.protocol.entry.EntryContent;
 import org.zinnia.protocol.evidence.Proof;
 import org.zinnia.protocol.hash.Digest;
 import org.zinnia.protocol.receipt.Receipt;
@@ -210,7 +209,7 @@ final class ReversalReader {
             branch.getEpoch(),
             id,
             position.height() == id.height() - 1 ? position.leafIndex() : 0,
-            chain.getResults(),
+            view.createSurvivingResults(chain.createReader(head).getForgottenHeight()),
             isShared ? filter::isOpeningCandidate : filter::isCandidate,
             entry -> {
               if (isShared
@@ -249,11 +248,6 @@ final class ReversalReader {
     for (DisplacedEntry entry : entries) {
       ResultReader.Result current = entry.current();
       Receipt displaced = entry.previous().createReceipt(block.proof());
-      EntryContent content = displaced.content();
-      if (current == null && !reader.isUnused(content.gatewayId(), content.sequence())) {
-        throw new DataUnavailableException(
-            "the replica cannot tell yet what replaced the block at height " + header.height());
-      }
       Receipt currentReceipt =
           current == null
               ? null

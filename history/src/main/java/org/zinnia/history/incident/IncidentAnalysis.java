@@ -17,6 +17,7 @@ import org.zinnia.consensus.api.CertifiedSnapshot;
 import org.zinnia.consensus.api.ChainStore;
 import org.zinnia.history.branch.DisplacedBranch;
 import org.zinnia.history.branch.DisplacedEntry;
+import org.zinnia.history.branch.SurvivingResults;
 import org.zinnia.history.receipt.BlockResults;
 import org.zinnia.history.receipt.ResultReader;
 import org.zinnia.ledger.Ledger;
@@ -45,8 +46,6 @@ public final class IncidentAnalysis {
   }
 
   private final IncidentScope scope;
-  private final long lowestForkHeight;
-  private final ChainStore store;
   private final ResultReader reader;
   private final LedgerSnapshot state;
   private final LongConsumer progress;
@@ -56,7 +55,6 @@ public final class IncidentAnalysis {
   private final Map<Position, Sum> sums =
       new TreeMap<>(Comparator.comparingInt(Position::bank).thenComparingInt(Position::currency));
   private long unusedCount;
-  private @Nullable BlockResults lastMatch;
 
   private IncidentAnalysis(
       IncidentScope scope,
@@ -65,13 +63,10 @@ public final class IncidentAnalysis {
       LongConsumer progress,
       Consumer<Reversal> reversals) {
     this.scope = scope;
-    lowestForkHeight =
-        scope.branches().stream().mapToLong(DisplacedBranch::getForkHeight).min().orElse(0);
-    this.store = store;
     this.state = state;
     this.progress = progress;
     this.reversals = reversals;
-    reader = new ResultReader(store, this::findEntryHeight);
+    reader = new ResultReader(store);
   }
 
   /**
@@ -107,6 +102,8 @@ public final class IncidentAnalysis {
     List<DisplacedBranch> laterBranches =
         scope.branches().subList(branchIndex + 1, scope.branches().size());
     BranchCurrencies currencies = new BranchCurrencies(state);
+    SurvivingResults surviving =
+        SurvivingResults.createBounded(reader, branch, scope.end().height());
     for (int index = 0; index < branch.chain().size(); index++) {
       BlockId id = branch.chain().get(index);
       BlockResults block = reader.readBlock(id);
@@ -114,12 +111,12 @@ public final class IncidentAnalysis {
         currencies.recordOpenings(block.getBlock());
       }
       if (index >= branch.firstIndex()) {
-        // A chain uses a sequence number once, so only a diverging branch can repeat an entry.
+        // A chain uses a key once, so only a diverging branch can repeat an entry.
         boolean isRepeatable = laterBranches.stream().anyMatch(later -> !later.containsBlock(id));
         DisplacedEntry.visitEntries(
             scope.epoch(),
             id,
-            reader,
+            surviving,
             (_, _) -> true,
             entry -> countEntry(entry, currencies, isRepeatable));
         progress.accept(Arrays.stream(counts).sum());
@@ -137,7 +134,8 @@ public final class IncidentAnalysis {
     // Every outcome but APPLIED states the same effect on the balances.
     boolean wasApplied = entry.previous().getOutcome() == Outcome.APPLIED;
     Digest result =
-        Reversal.selectContent(entry).hashResult(wasApplied ? Outcome.APPLIED : Outcome.CANCELLED);
+        Reversal.omitGateway(Reversal.selectContent(entry))
+            .hashResult(wasApplied ? Outcome.APPLIED : Outcome.CANCELLED);
     if (isRepeatable ? repeatableReversals.add(result) : !repeatableReversals.contains(result)) {
       reversals.accept(applyReversal(entry, currencies));
     }
@@ -150,7 +148,7 @@ public final class IncidentAnalysis {
     boolean isApplied =
         current != null
             && current.getOutcome() == Outcome.APPLIED
-            && current.getContent().equals(content);
+            && current.getContent().isSamePayment(content);
     if (wasApplied == isApplied || !(content.operation() instanceof Operation.Transfer transfer)) {
       return new Reversal(entry, 0, 0);
     }
@@ -175,20 +173,6 @@ public final class IncidentAnalysis {
         new Position(Ids.getAccountBank(accountId), currency),
         new Sum(BigInteger.valueOf(amount), transferCount),
         Sum::add);
-  }
-
-  /** A replay keeps the order, so an entry is usually in the same block as the one before it. */
-  private long findEntryHeight(int gatewayId, long sequence) {
-    if (lastMatch != null && lastMatch.findLeafIndex(gatewayId, sequence) >= 0) {
-      return lastMatch.getBlock().getHeader().height();
-    }
-    // A displaced entry's number was unused at its fork, and a bundle has no block below that.
-    Long height = store.readEntryHeight(gatewayId, sequence, lowestForkHeight + 1).getIfPresent();
-    if (height == null || height > scope.end().height()) {
-      return -1;
-    }
-    lastMatch = reader.readCommittedBlock(height);
-    return height;
   }
 
   private IncidentSummary createSummary() {

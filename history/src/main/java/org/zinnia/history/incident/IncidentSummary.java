@@ -6,8 +6,8 @@ import org.zinnia.protocol.chain.BlockId;
 /**
  * What became of the displaced entries, as of the block {@code end}.
  *
- * @param unusedCount the reverted entries whose sequence number is unused, so that their gateway
- *     may submit them again
+ * @param unusedCount the reverted entries whose key is unused, so that their bank may submit them
+ *     again
  * @param netChanges by bank, then by currency; only those with a reverted debit or credit
  */
 public record IncidentSummary(

@@ -30,6 +30,14 @@ public record Reversal(DisplacedEntry entry, int direction, int currency) {
         : displaced;
   }
 
+  /** Returns the same value for all contents that are {@link EntryContent#isSamePayment}. */
+  public static EntryContent omitGateway(EntryContent content) {
+    return content.id().isSequence()
+        ? content
+        : new EntryContent(
+            Ids.createAdminId(content.getKey().getBank()), content.id(), content.operation());
+  }
+
   static EntryContent selectContent(DisplacedEntry entry) {
     ResultReader.Result current = entry.current();
     return current == null

@@ -4,15 +4,16 @@ import it.unimi.dsi.fastutil.HashCommon;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 import org.zinnia.protocol.block.FullBlock;
-import org.zinnia.protocol.codec.ByteReader;
 import org.zinnia.protocol.entry.Batch;
 import org.zinnia.protocol.entry.EntryContent;
+import org.zinnia.protocol.entry.EntryKey;
+import org.zinnia.protocol.entry.Ids;
 import org.zinnia.protocol.entry.Outcome;
 import org.zinnia.protocol.entry.ResultsTree;
 import org.zinnia.protocol.hash.Digest;
 import org.zinnia.protocol.hash.MerkleTree;
 
-/** The entries of a block that were not skipped, by leaf index and by identity. Thread-safe. */
+/** The entries of a block that were not skipped, by leaf index and by key. Thread-safe. */
 public final class BlockResults {
   private final FullBlock block;
   private final Batch[] batches;
@@ -38,22 +39,35 @@ public final class BlockResults {
           batches[leafIndex] = batch;
           indexes[leafIndex] = index;
           outcomes[leafIndex] = outcome;
-          slots[findSlot(batch.getGatewayId(index), batch.getSequence(index))] = leafIndex + 1;
+          int owner = getOwner(batch, index);
+          slots[findSlot(owner, batch.getIdHigh(index), batch.getIdLow(index))] = leafIndex + 1;
         });
   }
 
-  /** Returns a well-mixed hash of an entry's identity. */
-  public static long hashIdentity(int gatewayId, long sequence) {
-    return HashCommon.murmurHash3(HashCommon.murmurHash3(sequence) + gatewayId);
+  /** Senders choose their ids, so {@code seed} must be a value that they cannot predict. */
+  static long hashKey(long seed, int owner, long idHigh, long idLow) {
+    long hash = HashCommon.murmurHash3(idHigh + seed);
+    return HashCommon.murmurHash3(HashCommon.murmurHash3(hash + idLow) + owner);
+  }
+
+  /** Returns {@link EntryKey#owner} without an allocation. */
+  static int getOwner(Batch batch, int index) {
+    int gatewayId = batch.getGatewayId(index);
+    return batch.hasSequence(index) ? gatewayId : Ids.getGatewayBank(gatewayId);
   }
 
   public FullBlock getBlock() {
     return block;
   }
 
-  /** Returns -1 if this block did not consume the sequence number. */
-  public int findLeafIndex(int gatewayId, long sequence) {
-    return slots[findSlot(gatewayId, sequence)] - 1;
+  /** Returns -1 if this block did not consume {@code key}. */
+  public int findLeafIndex(EntryKey key) {
+    return slots[findSlot(key.owner(), key.id().high(), key.id().low())] - 1;
+  }
+
+  public ResultReader.@Nullable Result findResult(EntryKey key) {
+    int leafIndex = findLeafIndex(key);
+    return leafIndex < 0 ? null : new ResultReader.Result(this, leafIndex);
   }
 
   public Batch getBatch(int leafIndex) {
@@ -66,12 +80,13 @@ public final class BlockResults {
   }
 
   public EntryContent getContent(int leafIndex) {
-    return ByteReader.decode(copyContent(leafIndex), EntryContent::read);
+    return batches[leafIndex].getContent(indexes[leafIndex]);
   }
 
   /** Returns the encoding of {@link #getContent}. */
   public byte[] copyContent(int leafIndex) {
-    byte[] content = new byte[EntryContent.LENGTH];
+    boolean hasSequence = batches[leafIndex].hasSequence(indexes[leafIndex]);
+    byte[] content = new byte[hasSequence ? EntryContent.LENGTH : EntryContent.PAYMENT_LENGTH];
     batches[leafIndex].copyContent(indexes[leafIndex], content, 0);
     return content;
   }
@@ -95,15 +110,13 @@ public final class BlockResults {
     return results;
   }
 
-  private int findSlot(int gatewayId, long sequence) {
+  private int findSlot(int owner, long idHigh, long idLow) {
     int mask = slots.length - 1;
-    // Senders choose their identities, but cannot predict the root, so they cannot force
-    // collisions.
-    long seed = block.getHeader().resultsRoot().word0();
-    int slot = (int) hashIdentity(gatewayId, sequence + seed) & mask;
+    int slot = (int) hashKey(block.getHeader().resultsRoot().word0(), owner, idHigh, idLow) & mask;
     for (int leaf = slots[slot] - 1; leaf >= 0; leaf = slots[slot] - 1) {
-      if (batches[leaf].getGatewayId(indexes[leaf]) == gatewayId
-          && batches[leaf].getSequence(indexes[leaf]) == sequence) {
+      if (batches[leaf].getIdLow(indexes[leaf]) == idLow
+          && batches[leaf].getIdHigh(indexes[leaf]) == idHigh
+          && getOwner(batches[leaf], indexes[leaf]) == owner) {
         break;
       }
       slot = (slot + 1) & mask;

@@ -16,8 +16,10 @@ import org.zinnia.protocol.chain.BlockProof;
 import org.zinnia.protocol.chain.Certificate;
 import org.zinnia.protocol.committee.Committee;
 import org.zinnia.protocol.committee.Thresholds;
-import org.zinnia.protocol.entry.EntryContent;
+import org.zinnia.protocol.entry.EntryId;
+import org.zinnia.protocol.entry.EntryKey;
 import org.zinnia.protocol.epoch.BlockVerdict;
+import org.zinnia.protocol.epoch.DisplacedSegment;
 import org.zinnia.protocol.epoch.EpochHistory;
 import org.zinnia.protocol.evidence.Proof;
 import org.zinnia.protocol.hash.Digest;
@@ -102,32 +104,46 @@ public final class ChainReader {
   }
 
   /** Returns null without a provable result. Only {@link #isUnused} tells that there is none. */
+  public @Nullable Receipt findReceipt(EntryKey key) {
+    return proveResult(new ResultReader(store).findCommittedResult(key));
+  }
+
+  /** The same for a sequence number. */
   public @Nullable Receipt findReceipt(int gatewayId, long sequence) {
-    ResultReader.Result result =
-        new ResultReader(store, store::findEntryHeight).findCommittedResult(gatewayId, sequence);
+    return findReceipt(EntryKey.of(gatewayId, EntryId.ofSequence(sequence)));
+  }
+
+  /** Returns null if {@code result} is null, or not provably committed. */
+  public @Nullable Receipt proveResult(ResultReader.@Nullable Result result) {
     BlockProof proof = result == null ? null : findBlockProof(result.getHeader());
     return result == null || proof == null ? null : result.createReceipt(proof);
   }
 
-  /** Returns whether the replica knows that no committed block has used the sequence number. */
-  public boolean isUnused(int gatewayId, long sequence) {
-    return !head.isStale() && isAbsentFromStore(gatewayId, sequence);
+  /** The ledger has forgotten the payment ids and references up to this height. */
+  public long getForgottenHeight() {
+    return head.payments().forgottenHeight();
   }
 
-  /** Like {@link #isUnused}, but also during an epoch change, whose replay can use the number. */
-  public boolean isAbsentFromStore(int gatewayId, long sequence) {
-    return switch (store.readEntryHeight(gatewayId, sequence)) {
+  /** Returns whether the replica knows that {@code key} is unused, or forgotten. */
+  public boolean isUnused(EntryKey key) {
+    return !head.isStale() && isAbsentFromStore(key);
+  }
+
+  /** Like {@link #isUnused}, but also during an epoch change, whose replay can use the key. */
+  public boolean isAbsentFromStore(EntryKey key) {
+    return switch (new EntryLocator(store).readEntryHeight(key, getForgottenHeight())) {
       case StoreRead.Present<Long> _ -> false;
       case StoreRead.Absent<Long> _ -> true;
       case StoreRead.Unavailable<Long> unavailable ->
           unavailable.cause() == StoreRead.Cause.NOT_BACKFILLED
-              && isUnusedBelowLowestHeight(gatewayId, sequence);
+              && key.id().isSequence()
+              && isUnusedBelowLowestHeight(key.owner(), key.id().low());
     };
   }
 
   /**
    * Returns null unless the receipt's block is displaced, a later epoch has committed its replay,
-   * and the replica can read what became of its sequence number.
+   * and the replica can read what became of its key.
    */
   public @Nullable ReversalProof findReversalProof(Receipt receipt) {
     return findReversalProof(receipt, /* acceptsMissingCulprits= */ false);
@@ -147,21 +163,48 @@ public final class ChainReader {
     if (causes == null && acceptsMissingCulprits) {
       causes = List.of();
     }
-    EntryContent content = receipt.content();
-    Receipt current = findReceipt(content.gatewayId(), content.sequence());
-    boolean isKnown =
-        current == null
-            ? isUnused(content.gatewayId(), content.sequence())
-            : head.history().classifyBlockProof(current.blockProof())
-                != BlockVerdict.CERTIFIED_IN_CLOSED_EPOCH;
     try {
-      return causes == null || !isKnown
+      return causes == null
           ? null
           : new ReversalProof(
-              receipt, readDisplacement(epoch, displacedId.height()), causes, current);
+              receipt,
+              readDisplacement(epoch, displacedId.height()),
+              causes,
+              readCurrentReceipt(receipt));
     } catch (DataUnavailableException exception) {
       return null;
     }
+  }
+
+  /**
+   * Returns the receipt that has replaced {@code displaced}, or null if its key is unused. Throws
+   * {@link DataUnavailableException}.
+   */
+  private @Nullable Receipt readCurrentReceipt(Receipt displaced) {
+    EntryKey key = displaced.content().getKey();
+    ResultReader results = new ResultReader(store);
+    ResultReader.Result current =
+        key.id().isSequence()
+            ? results.findCommittedResult(key)
+            : results.requireFirstResult(key, findUnusedHeight(displaced), Long.MAX_VALUE);
+    if (current == null && key.id().isSequence() && !isUnused(key)) {
+      throw new DataUnavailableException("the replica cannot tell yet whether " + key + " is used");
+    }
+    return current == null ? null : current.createReceipt(readBlockProof(current.getHeader()));
+  }
+
+  /**
+   * Returns a height, at most that of the fork, above which the id of {@code displaced} was unused
+   * at the fork. It is as high as possible, because the index can lack the forgotten heights.
+   */
+  private long findUnusedHeight(Receipt displaced) {
+    BlockHeader header = displaced.blockProof().header();
+    long forkHeight = header.height() - 1;
+    for (DisplacedSegment segment :
+        head.history().getRecords().get(displaced.getEpoch()).decision().displaced()) {
+      forkHeight = Math.min(forkHeight, segment.forkHeight());
+    }
+    return Math.min(forkHeight, Math.max(header.getHorizon().height(), getForgottenHeight()));
   }
 
   /** Returns the proofs against those who forked {@code epoch}, or null if they name too few. */

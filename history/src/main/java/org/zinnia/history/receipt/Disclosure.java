@@ -23,7 +23,7 @@ public final class Disclosure {
         current == null
             || current.content().operation() instanceof Operation.Cancel
             || Abort.isGap(current.content())
-            || current.content().equals(proof.displacedReceipt().content())
+            || current.content().isSamePayment(proof.displacedReceipt().content())
             || isCallerBank.test(Ids.getGatewayBank(current.content().gatewayId()))
             || (current.outcome() == Outcome.APPLIED
                 && current.content().operation() instanceof Operation.Transfer transfer

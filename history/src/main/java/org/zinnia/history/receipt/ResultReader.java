@@ -2,15 +2,21 @@ package org.zinnia.history.receipt;
 
 import java.lang.ref.WeakReference;
 import java.util.Arrays;
+import java.util.UUID;
 import org.jspecify.annotations.Nullable;
+import org.zinnia.consensus.api.ChainStore;
 import org.zinnia.ledger.api.BlockSource;
 import org.zinnia.ledger.api.DataUnavailableException;
+import org.zinnia.ledger.api.LogPosition;
 import org.zinnia.protocol.block.FullBlock;
 import org.zinnia.protocol.cache.BoundedCache;
 import org.zinnia.protocol.chain.BlockHeader;
 import org.zinnia.protocol.chain.BlockId;
 import org.zinnia.protocol.chain.BlockProof;
 import org.zinnia.protocol.entry.EntryContent;
+import org.zinnia.protocol.entry.EntryKey;
+import org.zinnia.protocol.entry.Ids;
+import org.zinnia.protocol.entry.Operation;
 import org.zinnia.protocol.entry.Outcome;
 import org.zinnia.protocol.receipt.Receipt;
 
@@ -24,13 +30,6 @@ public final class ResultReader {
 
   private static final int MAXIMUM_REFERENCE_COUNT = 16_384;
 
-  /** The index of the committed chain by identity. */
-  @FunctionalInterface
-  public interface EntryLocator {
-    /** Returns the height of the committed block that consumed the sequence number, or -1. */
-    long findEntryHeight(int gatewayId, long sequence);
-  }
-
   /** One leaf of a block's results tree. */
   public record Result(BlockResults block, int leafIndex) {
     public BlockHeader getHeader() {
@@ -41,8 +40,12 @@ public final class ResultReader {
       return block.getContent(leafIndex);
     }
 
-    public boolean hasSameContent(Result other) {
-      return Arrays.equals(block.copyContent(leafIndex), other.block.copyContent(other.leafIndex));
+    /** Like {@link EntryContent#isSamePayment} for a result under the same key. */
+    public boolean hasSameOperation(Result other) {
+      byte[] first = block.copyContent(leafIndex);
+      byte[] second = other.block.copyContent(other.leafIndex);
+      return Arrays.equals(
+          first, Integer.BYTES, first.length, second, Integer.BYTES, second.length);
     }
 
     public Outcome getOutcome() {
@@ -54,7 +57,7 @@ public final class ResultReader {
     }
   }
 
-  private final BlockSource blocks;
+  private final ChainStore blocks;
   private final EntryLocator locator;
   private final BoundedCache<BlockId, BlockResults> cache =
       new BoundedCache<>(MAXIMUM_CACHE_WEIGHT, ResultReader::computeWeight);
@@ -66,9 +69,17 @@ public final class ResultReader {
   private final BoundedCache<BlockId, WeakReference<BlockResults>> references =
       new BoundedCache<>(MAXIMUM_REFERENCE_COUNT, _ -> 1);
 
-  public ResultReader(BlockSource blocks, EntryLocator locator) {
-    this.blocks = blocks;
-    this.locator = locator;
+  public ResultReader(ChainStore store) {
+    blocks = store;
+    locator = new EntryLocator(store);
+  }
+
+  public BlockSource getBlocks() {
+    return blocks;
+  }
+
+  public EntryLocator getLocator() {
+    return locator;
   }
 
   /** Returns null if the block is not stored. */
@@ -94,25 +105,80 @@ public final class ResultReader {
     return id == null ? null : readBlock(id);
   }
 
-  /** Returns the result that consumed the sequence number on the committed chain, or null. */
-  public @Nullable Result findCommittedResult(int gatewayId, long sequence) {
-    BlockResults block = readCommittedBlock(locator.findEntryHeight(gatewayId, sequence));
-    int leafIndex = block == null ? -1 : block.findLeafIndex(gatewayId, sequence);
-    return block == null || leafIndex < 0 ? null : new Result(block, leafIndex);
+  /** Returns the newest committed result under {@code key}, or null if none is readable now. */
+  public @Nullable Result findCommittedResult(EntryKey key) {
+    BlockResults block = readCommittedBlock(locator.findEntryHeight(key));
+    return block == null ? null : block.findResult(key);
   }
 
   /**
-   * Like {@link #findCommittedResult}, but throws {@link DataUnavailableException} where a missing
-   * block would otherwise look like an unused sequence number.
+   * Like {@link #findCommittedResult}, but throws {@link DataUnavailableException} for a missing
+   * block, and for a payment id if the index lacks a height above {@code forgottenHeight}. Only
+   * {@link ChainReader#isAbsentFromStore} tells that a sequence number is unused.
    */
-  public @Nullable Result requireCommittedResult(int gatewayId, long sequence) {
-    Result result = findCommittedResult(gatewayId, sequence);
-    long height = result == null ? locator.findEntryHeight(gatewayId, sequence) : -1;
-    if (height >= 0) {
-      throw new DataUnavailableException(
-          "the committed block at height " + height + " is not readable");
+  public @Nullable Result requireCommittedResult(EntryKey key, long forgottenHeight) {
+    Long height =
+        key.id().isSequence()
+            ? Long.valueOf(locator.findEntryHeight(key))
+            : locator.readEntryHeight(key, forgottenHeight).getIfPresent();
+    return height == null || height < 0 ? null : requireResult(key, height);
+  }
+
+  /**
+   * Returns the oldest committed result under {@code key} above {@code forkHeight} and up to {@code
+   * maximumHeight}, or null if there is none. Throws {@link DataUnavailableException}.
+   */
+  public @Nullable Result requireFirstResult(EntryKey key, long forkHeight, long maximumHeight) {
+    Result first = null;
+    for (long upperHeight = maximumHeight; upperHeight > forkHeight; ) {
+      Long height = locator.readEntryHeight(key, forkHeight + 1, upperHeight).getIfPresent();
+      if (height == null) {
+        break;
+      }
+      first = requireResult(key, height);
+      // An id executes again only once the horizon has passed its previous use.
+      upperHeight = key.id().isSequence() ? forkHeight : first.getHeader().getHorizon().height();
+    }
+    return first;
+  }
+
+  /**
+   * Returns the newest transfer above {@code forgottenHeight} by which {@code bank} has paid {@code
+   * reference}, or null if there is none. Throws {@link DataUnavailableException}.
+   */
+  public @Nullable Result requirePaidResult(int bank, UUID reference, long forgottenHeight) {
+    LogPosition position =
+        locator.readPaidPosition(bank, reference, forgottenHeight).getIfPresent();
+    if (position == null) {
+      return null;
+    }
+    BlockResults block = readCommittedBlock(position.height());
+    if (block != null && position.leafIndex() < block.getBlock().getHeader().resultCount()) {
+      // A rollback can have replaced the block since the lookup.
+      Result result = new Result(block, position.leafIndex());
+      EntryContent content = result.getContent();
+      if (result.getOutcome() == Outcome.APPLIED
+          && Ids.getGatewayBank(content.gatewayId()) == bank
+          && content.operation() instanceof Operation.Transfer transfer
+          && transfer.reference().equals(reference)) {
+        return result;
+      }
+    }
+    throw createUnreadableException(position.height());
+  }
+
+  private Result requireResult(EntryKey key, long height) {
+    BlockResults block = readCommittedBlock(height);
+    Result result = block == null ? null : block.findResult(key);
+    if (result == null) {
+      throw createUnreadableException(height);
     }
     return result;
+  }
+
+  private static DataUnavailableException createUnreadableException(long height) {
+    return new DataUnavailableException(
+        "the committed block at height " + height + " is not readable");
   }
 
   private @Nullable BlockResults readWithoutCaching(BlockId id) {

@@ -2,28 +2,24 @@ package org.zinnia.history.branch;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.zinnia.history.TestChain.SIGNATURE;
 
 import java.util.ArrayList;
-import java.util.HashMap;
 import java.util.List;
-import java.util.Map;
 import java.util.UUID;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.Parameter;
+import org.junit.jupiter.params.ParameterizedClass;
+import org.junit.jupiter.params.provider.ValueSource;
 import org.zinnia.consensus.api.LateCertificates;
+import org.zinnia.history.TestChain;
 import org.zinnia.history.receipt.ResultReader;
-import org.zinnia.ledger.api.BlockSource;
-import org.zinnia.protocol.block.Block;
-import org.zinnia.protocol.block.FullBlock;
 import org.zinnia.protocol.chain.BlockHeader;
-import org.zinnia.protocol.chain.BlockId;
 import org.zinnia.protocol.chain.BlockProof;
 import org.zinnia.protocol.chain.Certificate;
-import org.zinnia.protocol.chain.EntryPayload;
 import org.zinnia.protocol.chain.Instance;
-import org.zinnia.protocol.chain.Payload;
-import org.zinnia.protocol.chain.Rank;
 import org.zinnia.protocol.chain.Statement;
 import org.zinnia.protocol.chain.StatementKind;
 import org.zinnia.protocol.chain.Vote;
@@ -34,9 +30,8 @@ import org.zinnia.protocol.committee.ReplicaIdentity;
 import org.zinnia.protocol.crypto.PublicKey;
 import org.zinnia.protocol.crypto.Signature;
 import org.zinnia.protocol.crypto.SignatureVerifier;
-import org.zinnia.protocol.entry.Batch;
-import org.zinnia.protocol.entry.Entry;
 import org.zinnia.protocol.entry.EntryContent;
+import org.zinnia.protocol.entry.EntryId;
 import org.zinnia.protocol.entry.Operation;
 import org.zinnia.protocol.entry.Outcome;
 import org.zinnia.protocol.epoch.Decision;
@@ -45,35 +40,30 @@ import org.zinnia.protocol.epoch.EpochRecord;
 import org.zinnia.protocol.epoch.Report;
 import org.zinnia.protocol.hash.Digest;
 
-class DisplacedBranchTest implements BlockSource {
+@ParameterizedClass
+@ValueSource(booleans = {false, true})
+class DisplacedBranchTest {
   private static final PublicKey KEY = PublicKey.of(new byte[PublicKey.LENGTH]);
-  private static final Signature SIGNATURE = Signature.of(new byte[Signature.LENGTH]);
 
-  private final Map<BlockId, FullBlock> blocks = new HashMap<>();
-  private final List<BlockId> committed = new ArrayList<>();
-  private final Map<Long, Long> entryHeights = new HashMap<>();
+  @Parameter boolean hasPaymentIds;
+  private final TestChain chain = new TestChain();
   private final List<BlockHeader> displaced = new ArrayList<>();
   private EpochHistory history;
 
-  /**
-   * Sequence numbers 0 to 4 are displaced, one in each block. The record certifies the first two.
-   */
+  /** Entries 0 to 4 are displaced, one in each block. The record certifies the first two. */
   @BeforeEach
   void createFork() {
-    BlockHeader root = BlockHeader.createRoot(Digest.ZERO, 0, Instance.MAIN);
-    committed.add(root.computeId());
-    for (long sequence = 0; sequence < 5; sequence++) {
+    for (long number = 0; number < 5; number++) {
+      BlockHeader parent = number == 0 ? TestChain.ROOT : displaced.getLast();
       displaced.add(
-          storeBlock(sequence == 0 ? root : displaced.getLast(), 0, sequence, 1, Outcome.APPLIED));
+          chain.storeBlock(parent, 0, createContent(1, number, 1), Outcome.APPLIED).getHeader());
     }
-    BlockHeader winner =
-        commitBlock(commitBlock(root, 0, 3, 2, Outcome.APPLIED), 0, 0, 1, Outcome.APPLIED);
-    commitBlock(
-        commitBlock(winner, 1, 1, 1, Outcome.APPLIED),
-        1,
-        2,
-        1,
-        Outcome.REJECTED_INSUFFICIENT_FUNDS);
+    // Another gateway of the bank can send a payment id, but has its own sequence numbers.
+    int gatewayId = hasPaymentIds ? 2 : 1;
+    chain.commitBlock(0, createContent(gatewayId, 3, 2), Outcome.APPLIED);
+    BlockHeader winner = chain.commitBlock(0, createContent(gatewayId, 0, 1), Outcome.APPLIED);
+    chain.commitBlock(1, createContent(gatewayId, 1, 1), Outcome.APPLIED);
+    chain.commitBlock(1, createContent(gatewayId, 2, 1), Outcome.REJECTED_INSUFFICIENT_FUNDS);
     history =
         closeEpoch(
             winner,
@@ -99,7 +89,7 @@ class DisplacedBranchTest implements BlockSource {
 
   @Test
   void ignoresACertificateWhoseBlocksAreNotStored() {
-    blocks.remove(displaced.get(3).computeId());
+    chain.blocks.remove(displaced.get(3).computeId());
 
     assertThat(describeEntries(List.of(certifyBlock(displaced.get(4)))))
         .containsExactly("0 KEPT", "1 REPLAYED");
@@ -107,83 +97,35 @@ class DisplacedBranchTest implements BlockSource {
 
   @Test
   void doesNotMistakeAnUnreadableBlockForAReversal() {
-    blocks.remove(committed.get(3));
+    chain.blocks.remove(chain.committedIds.get(3));
 
     assertThatThrownBy(() -> describeEntries(List.of()))
         .hasMessageContaining("height 3 is not readable");
   }
 
-  @Override
-  public FullBlock getBlock(BlockId id) {
-    return blocks.get(id);
-  }
-
-  @Override
-  public BlockHeader getHeader(BlockId id) {
-    return blocks.containsKey(id) ? blocks.get(id).getHeader() : null;
-  }
-
-  @Override
-  public BlockId getCommittedId(long height) {
-    return height < committed.size() ? committed.get((int) height) : null;
-  }
-
   private List<String> describeEntries(List<Certificate> lateCertificates) {
-    var reader = new ResultReader(this, (_, sequence) -> entryHeights.getOrDefault(sequence, -1L));
+    var store = chain.createStore();
     var descriptions = new ArrayList<String>();
-    for (var branch : DisplacedBranch.listBranches(history, lateCertificates, this)) {
+    for (var branch : DisplacedBranch.listBranches(history, lateCertificates, store)) {
       for (var id : branch.listOwnBlocks()) {
         DisplacedEntry.visitEntries(
             branch.getEpoch(),
             id,
-            reader,
+            SurvivingResults.createBounded(new ResultReader(store), branch, 4),
             (_, _) -> true,
             entry ->
                 descriptions.add(
-                    entry.previous().getContent().sequence() + " " + entry.getDisposition()));
+                    entry.previous().getContent().id().low() + " " + entry.getDisposition()));
       }
     }
     return descriptions;
   }
 
-  private BlockHeader commitBlock(
-      BlockHeader parent, int epoch, long sequence, long amount, Outcome outcome) {
-    BlockHeader header = storeBlock(parent, epoch, sequence, amount, outcome);
-    committed.add(header.computeId());
-    entryHeights.put(sequence, header.height());
-    return header;
-  }
-
-  private BlockHeader storeBlock(
-      BlockHeader parent, int epoch, long sequence, long amount, Outcome outcome) {
-    var content =
-        new EntryContent(1, sequence, new Operation.Transfer(0, 1, amount, new UUID(0, 0)));
-    var batch = Batch.ofLegacyEntries(0, 0, List.of(new Entry(0, content, SIGNATURE)));
-    var payload = new EntryPayload(List.of(batch.getDigest()), new byte[] {outcome.getCode()});
-    BlockHeader header = createHeader(parent, epoch, payload);
-    blocks.put(header.computeId(), new FullBlock(new Block(header, payload, null), List.of(batch)));
-    return header;
-  }
-
-  private static BlockHeader createHeader(BlockHeader parent, int epoch, Payload payload) {
-    return new BlockHeader(
-        Digest.ZERO,
-        epoch,
-        parent.instance(),
-        1,
-        parent.height() + 1,
-        parent.computeId().hash(),
-        Rank.ZERO,
-        Digest.ZERO,
-        payload.computeDigest(),
-        Digest.ZERO,
-        1,
-        Digest.ZERO,
-        0,
-        0,
-        0,
-        0,
-        null);
+  private EntryContent createContent(int gatewayId, long number, long amount) {
+    return new EntryContent(
+        gatewayId,
+        new EntryId(hasPaymentIds ? 1 : 0, number),
+        new Operation.Transfer(0, 1, amount, new UUID(0, 0)));
   }
 
   private static Certificate certifyBlock(BlockHeader header) {
@@ -221,7 +163,8 @@ class DisplacedBranchTest implements BlockSource {
             .toList();
     var decision = new Decision(reports, List.of(), null, winner, List.of(), List.of(KEY));
     BlockHeader header =
-        createHeader(BlockHeader.createRoot(Digest.ZERO, 0, Instance.EPOCH_CHANGE), 0, decision);
+        TestChain.createHeader(
+            BlockHeader.createRoot(Digest.ZERO, 0, Instance.EPOCH_CHANGE), 0, decision, 0, null);
     return new EpochHistory(genesis, verifier)
         .appendRecord(
             new EpochRecord(

@@ -78,7 +78,8 @@ class DisplacedCurrencyTest {
     ChainHead head = cluster.getHost(0).getHead();
     BranchReader view = new BranchRegistry(chain).listBranches(head).views().getFirst();
     List<BlockId> blocks = view.getBranch().chain();
-    long transferHeight = view.findResult(Ids.createGatewayId(0, 1), 0).getHeader().height();
+    long transferHeight =
+        view.findResult(createTransfer(0, "0:9000", "3:9000", 500).getKey()).getHeader().height();
     int sharedCount = (int) (transferHeight - blocks.getFirst().height());
     BlockHeader sharedTip = chain.getStore().requireHeader(blocks.get(sharedCount - 1));
     // The scan verifies no certificate.

@@ -24,7 +24,7 @@ public record Abort(long keyHashHigh, long keyHashLow, long failedSequence) {
   /** Returns whether {@code content} is the result of {@link #forGap} under that same number. */
   public static boolean isGap(EntryContent content) {
     Abort abort = fromOperation(content.operation());
-    return abort != null && abort.equals(forGap(content.sequence()));
+    return abort != null && content.id().isSequence() && abort.equals(forGap(content.sequence()));
   }
 
   /** Returns null unless {@code operation} is the encoding of an abort. */

@@ -17,6 +17,8 @@ import org.zinnia.node.gateway.common.Principal;
 import org.zinnia.node.gateway.common.ReplicaViews;
 import org.zinnia.protocol.chain.BlockHeader;
 import org.zinnia.protocol.entry.Batch;
+import org.zinnia.protocol.entry.EntryId;
+import org.zinnia.protocol.entry.EntryKey;
 import org.zinnia.protocol.receipt.Receipt;
 
 /**
@@ -108,7 +110,8 @@ final class SubmitEndpoint {
   private void answerLookup(long sequence) {
     if (!api.host.getStatus().isReadable()) {
       addRefusal(sequence, Wire.Refusal.Reason.REASON_NOT_WRITABLE);
-    } else if (createReader().isUnused(principal.gatewayId(), sequence)) {
+    } else if (createReader()
+        .isUnused(EntryKey.of(principal.gatewayId(), EntryId.ofSequence(sequence)))) {
       response.addUnusedSequences(sequence);
     } else if (!addReceipt(sequence)) {
       addRefusal(sequence, Wire.Refusal.Reason.REASON_EXPIRED);

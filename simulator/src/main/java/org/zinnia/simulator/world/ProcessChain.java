@@ -23,7 +23,7 @@ record ProcessChain(ChainStore store, Replica replica, Executor core) implements
   /** Caches nothing, so that every read meets the disk's faults. */
   @Override
   public ResultReader getResults() {
-    return new ResultReader(store, store::findEntryHeight);
+    return new ResultReader(store);
   }
 
   /** Any other exception of the task is a defect, and fails the run. */

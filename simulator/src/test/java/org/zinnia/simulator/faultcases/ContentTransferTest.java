@@ -514,7 +514,7 @@ class ContentTransferTest {
 
             @Override
             public ResultReader getResults() {
-              return new ResultReader(store, store::findEntryHeight);
+              return new ResultReader(store);
             }
 
             @Override

@@ -247,7 +247,7 @@ class FeedRecoveryTest {
 
     @Override
     public ResultReader getResults() {
-      return new ResultReader(getStore(), getStore()::findEntryHeight);
+      return new ResultReader(getStore());
     }
 
     @Override

@@ -14,6 +14,8 @@ import org.zinnia.protocol.committee.BankSet;
 import org.zinnia.protocol.entry.Batch;
 import org.zinnia.protocol.entry.Entry;
 import org.zinnia.protocol.entry.EntryContent;
+import org.zinnia.protocol.entry.EntryId;
+import org.zinnia.protocol.entry.EntryKey;
 import org.zinnia.protocol.entry.Ids;
 import org.zinnia.protocol.entry.Operation;
 import org.zinnia.simulator.Clusters;
@@ -71,7 +73,10 @@ class AdminRelayQuotaTest {
   }
 
   private boolean isCommitted(int bank, long sequence) {
-    return api.chain.getResults().findCommittedResult(Ids.createAdminId(bank), sequence) != null;
+    return api.chain
+            .getResults()
+            .findCommittedResult(EntryKey.of(Ids.createAdminId(bank), EntryId.ofSequence(sequence)))
+        != null;
   }
 
   private void relayEntries(List<Entry> entries) {

@@ -29,7 +29,7 @@ public final class ChainAccess implements ChainSource {
     ChainStore current = host.getStore();
     if (results == null || store != current) {
       store = current;
-      results = new ResultReader(current, current::findEntryHeight);
+      results = new ResultReader(current);
     }
     return results;
   }

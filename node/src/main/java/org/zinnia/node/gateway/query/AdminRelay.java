@@ -54,8 +54,7 @@ record AdminRelay(ReplicaHost host, ReplicaViews views, ChainAccess chain, Admin
             .toList()) {
       EntryContent content = entry.content();
       authenticateEntry(entry, head.history());
-      ResultReader.Result result =
-          chain.getResults().requireCommittedResult(content.gatewayId(), content.sequence());
+      ResultReader.Result result = chain.getResults().requireCommittedResult(content.getKey(), 0);
       BlockProof proof =
           result == null ? null : chain.createReader(head).findBlockProof(result.getHeader());
       Receipt receipt =
@@ -121,8 +120,7 @@ record AdminRelay(ReplicaHost host, ReplicaViews views, ChainAccess chain, Admin
   /** Every failure gives false, so a caller without the signature learns nothing. */
   private boolean isExecutedEntry(Entry entry, EpochHistory history) {
     EntryContent content = entry.content();
-    ResultReader.Result result =
-        chain.getResults().findCommittedResult(content.gatewayId(), content.sequence());
+    ResultReader.Result result = chain.getResults().findCommittedResult(content.getKey());
     if (result == null || !result.getContent().equals(content)) {
       return false;
     }

@@ -27,6 +27,8 @@ import org.zinnia.node.host.ReplicaHost;
 import org.zinnia.protocol.chain.BlockProof;
 import org.zinnia.protocol.codec.InvalidDataException;
 import org.zinnia.protocol.entry.Currency;
+import org.zinnia.protocol.entry.EntryId;
+import org.zinnia.protocol.entry.EntryKey;
 import org.zinnia.protocol.entry.Ids;
 import org.zinnia.protocol.receipt.AccountProof;
 import org.zinnia.protocol.receipt.BankControls;
@@ -92,13 +94,17 @@ public final class StateQueries {
         Wire.GetTransferResponse.newBuilder()
             .setView(views.createReadableView(head, host.getStatus(), request.getKnownEpoch()));
     ResultReader.Result result =
-        chain.getResults().requireCommittedResult(request.getGatewayId(), request.getSequence());
+        chain
+            .getResults()
+            .requireCommittedResult(
+                EntryKey.of(request.getGatewayId(), EntryId.ofSequence(request.getSequence())), 0);
     BlockProof proof =
         result == null ? null : chain.createReader(head).findBlockProof(result.getHeader());
     if (result == null
         && !chain
             .createReader(head)
-            .isAbsentFromStore(request.getGatewayId(), request.getSequence())
+            .isAbsentFromStore(
+                EntryKey.of(request.getGatewayId(), EntryId.ofSequence(request.getSequence())))
         && chain.getStore().findEntryHeight(request.getGatewayId(), request.getSequence()) < 0) {
       throw new DataUnavailableException("the replica has not indexed all its blocks yet");
     }
@@ -125,7 +131,8 @@ public final class StateQueries {
     for (BranchReader branch : listing.views()) {
       ResultReader.Result previous =
           branch.getBranch().getForkHeight() < result.getHeader().height()
-              ? branch.findResult(request.getGatewayId(), request.getSequence())
+              ? branch.findResult(
+                  EntryKey.of(request.getGatewayId(), EntryId.ofSequence(request.getSequence())))
               : null;
       if (previous != null && response.getDisposition() != Wire.Disposition.DISPOSITION_REVERTED) {
         DisplacedEntry entry = new DisplacedEntry(branch.getBranch().getEpoch(), previous, result);

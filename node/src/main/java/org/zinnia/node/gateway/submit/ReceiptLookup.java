@@ -22,6 +22,8 @@ import org.zinnia.node.gateway.common.BacklogPhase;
 import org.zinnia.node.gateway.common.ChainAccess;
 import org.zinnia.node.host.ReplicaHost;
 import org.zinnia.protocol.chain.BlockProof;
+import org.zinnia.protocol.entry.EntryId;
+import org.zinnia.protocol.entry.EntryKey;
 import org.zinnia.protocol.entry.Ids;
 
 /**
@@ -177,7 +179,9 @@ public final class ReceiptLookup {
       } else if (height < 0) {
         boolean isUnused =
             entry.sequence < 0
-                || chain.createReader(host.getHead()).isUnused(entry.gatewayId, entry.sequence);
+                || chain
+                    .createReader(host.getHead())
+                    .isUnused(EntryKey.of(entry.gatewayId, EntryId.ofSequence(entry.sequence)));
         answers.add(() -> responder.reportNoReceipt(entry, isUnused));
       } else {
         sweep.addLookup(Ids.getGatewayBank(entry.gatewayId), height, entry);
@@ -205,7 +209,8 @@ public final class ReceiptLookup {
     EncodedProof blockProof = EncodedProof.of(proof);
 
     for (PendingEntry entry : entries) {
-      int leafIndex = block.findLeafIndex(entry.gatewayId, entry.sequence);
+      int leafIndex =
+          block.findLeafIndex(EntryKey.of(entry.gatewayId, EntryId.ofSequence(entry.sequence)));
       if (leafIndex < 0) {
         answers.add(() -> responder.reportNoReceipt(entry, false));
       } else {
