@@ -41,6 +41,7 @@ const DEADLINE: Codec<bigint> = {
   encode: (value) => encodeInteger(value, 6),
   read: (reader) => reader.readUnsigned(6).toString(),
 };
+export const RETENTION = defineStructure({ minimum_millis: I64, minimum_entry_count: I64 });
 const SHORT_ACCOUNT = defineId(5, 32n);
 
 /** The fields of each kind with their total length in bytes, in the order of the codes from 1. */
@@ -102,6 +103,15 @@ const LAYOUTS = {
   prove_admin_key: {
     fields: defineStructure({ is_second_part: BOOL, part: DIGEST }),
     byteCount: 33,
+  },
+  import: {
+    fields: defineStructure({ old_gateway_id: GATEWAY, old_sequence: I64 }),
+    byteCount: 12,
+  },
+  complete_import: { fields: defineStructure({}), byteCount: 0 },
+  approve_retention: {
+    fields: defineStructure({ retention: RETENTION, version_millis: I64 }),
+    byteCount: 24,
   },
 };
 

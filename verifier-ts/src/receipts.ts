@@ -8,12 +8,12 @@ import {
   isConfirmedKey,
   isSignedBy,
 } from "./chain.js";
+import { ENTRY_CONTENT } from "./content.js";
 import { checkRule } from "./errors.js";
 import { computeBlockId, hasAncestor, hasLeaf, isNamedBy, Tag } from "./hashes.js";
 import {
   type BlockProof,
   type Certificate,
-  ENTRY_CONTENT,
   OUTCOME,
   type Receipt,
   STATEMENT,
@@ -102,7 +102,7 @@ async function determineFinality(
   return hash === id.hash || hash === statement.block_hash ? "FINAL" : "CERTIFIED_IN_CLOSED_EPOCH";
 }
 
-export function encodeResult(receipt: Receipt): Hex {
+function encodeResult(receipt: Receipt): Hex {
   return ENTRY_CONTENT.encode(receipt.content) + OUTCOME.encode(receipt.outcome);
 }
 

@@ -1,8 +1,10 @@
 import { type Chain, computeFaultBound, getCommittee } from "./chain.js";
+import { getEntryKey } from "./content.js";
 import { checkRule, verifyInContext } from "./errors.js";
 import { computeBlockId, hasAncestor } from "./hashes.js";
+import { OPERATION } from "./operation.js";
 import { listCulprits, type VerifiedProof, verifyProofs } from "./proofs.js";
-import { encodeResult, type VerifiedReceipt, verifyReceipt } from "./receipts.js";
+import { type VerifiedReceipt, verifyReceipt } from "./receipts.js";
 import { type BlockHeader, type Culprit, PROOF, type ReversalProof } from "./structures.js";
 
 export interface VerifiedReversal {
@@ -43,9 +45,8 @@ function determineDisposition(
 ): VerifiedReversal["disposition"] {
   const [previousContent, currentContent] = [displaced.receipt.content, current.receipt.content];
   checkRule(
-    previousContent.gateway_id === currentContent.gateway_id &&
-      previousContent.sequence === currentContent.sequence,
-    "current has another gateway_id or sequence than displaced_receipt",
+    getEntryKey(previousContent) === getEntryKey(currentContent),
+    "current has another sender, id or sequence than displaced_receipt",
   );
   checkRule(
     current.finality === "FINAL" ||
@@ -56,7 +57,10 @@ function determineDisposition(
   if (current.finality === "CERTIFIED_IN_CLOSED_EPOCH") {
     return null;
   }
-  if (encodeResult(current.receipt) !== encodeResult(displaced.receipt)) {
+  if (
+    OPERATION.encode(currentContent.operation) !== OPERATION.encode(previousContent.operation) ||
+    current.receipt.outcome !== displaced.receipt.outcome
+  ) {
     return "REVERTED";
   }
   return current.receipt.block_proof.header.epoch > displaced.epoch ? "REPLAYED" : "KEPT";

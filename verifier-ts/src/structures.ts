@@ -29,8 +29,9 @@ import {
   U8,
   type Value,
 } from "./codec.js";
+import { ENTRY_CONTENT } from "./content.js";
 import { checkRule } from "./errors.js";
-import { OPERATION } from "./operation.js";
+import { RETENTION } from "./operation.js";
 
 const INSTANCE = defineEnumeration(["MAIN", "EPOCH_CHANGE"]);
 export const OUTCOME = defineEnumeration([
@@ -56,6 +57,11 @@ export const OUTCOME = defineEnumeration([
   "SKIPPED_DEFERRED",
   "SKIPPED_BANK_SUSPENDED",
   "SKIPPED_DEADLINE_PASSED",
+  "SKIPPED_ID_USED",
+  "SKIPPED_WRONG_HORIZON",
+  "SKIPPED_NOT_AUTHORIZED",
+  "SKIPPED_WRONG_IMPORT_PHASE",
+  "SKIPPED_REFERENCE_UNPAID",
 ]);
 const MERKLE_PATH = defineArray(DIGEST, 64);
 const RESULT_NUMBER = defineInteger(4, 0, 65536);
@@ -79,22 +85,54 @@ const ACCOUNT_RANGE = defineStructure({
   balance: I64,
   credit_limit: I64,
 });
-export const GENESIS = defineStructure({
-  name: defineString(200),
-  members: defineArray(MEMBER, 128),
+const GENESIS_NAME = defineString(200);
+const GENESIS_RANGES = {
   gateways: defineArray(defineStructure({ gateway_id: GATEWAY, key: KEY }), 2 ** 17),
   accounts: defineArray(ACCOUNT_RANGE, 2 ** 22),
+};
+const PLAIN_GENESIS = defineStructure({
+  name: GENESIS_NAME,
+  members: defineArray(MEMBER, 128),
+  ...GENESIS_RANGES,
 });
-
-export const ENTRY_CONTENT = defineStructure({
-  gateway_id: GATEWAY,
-  sequence: I64,
-  operation: OPERATION,
-});
+/** Added to the encoded count of members if a retention follows the accounts. */
+const HAS_RETENTION = 256;
+export const GENESIS: Codec<Value<typeof PLAIN_GENESIS> & { retention?: Value<typeof RETENTION> }> =
+  {
+    parse(json, path) {
+      const { retention: retentionJson, ...fields } = parseObject(json, path);
+      const genesis = PLAIN_GENESIS.parse(fields, path);
+      if (retentionJson === undefined) {
+        return genesis;
+      }
+      const retention = RETENTION.parse(retentionJson, `${path}.retention`);
+      checkRule(
+        Object.values(retention).every((value) => value >= 1n && value <= 2n ** 48n),
+        `${path}.retention must have values from 1 to 2^48`,
+      );
+      return { ...genesis, retention };
+    },
+    encode: ({ name, members, retention, ...ranges }) =>
+      GENESIS_NAME.encode(name) +
+      I32.encode(members.length + (retention ? HAS_RETENTION : 0)) +
+      members.map((member) => MEMBER.encode(member)).join("") +
+      defineStructure(GENESIS_RANGES).encode(ranges) +
+      (retention ? RETENTION.encode(retention) : ""),
+    read(reader) {
+      const name = GENESIS_NAME.read(reader);
+      const count = I32.read(reader) as number;
+      return {
+        name,
+        members: Array.from({ length: count % HAS_RETENTION }, () => MEMBER.read(reader)),
+        ...(defineStructure(GENESIS_RANGES).read(reader) as object),
+        ...(count >= HAS_RETENTION ? { retention: RETENTION.read(reader) } : {}),
+      };
+    },
+  };
 
 const RANK = defineStructure({ view: COUNTER, height: COUNTER });
 export const BLOCK_ID = defineStructure({ height: COUNTER, hash: DIGEST });
-export const BLOCK_HEADER = defineStructure({
+const LEGACY_HEADER = defineStructure({
   chain_id: DIGEST,
   epoch: EPOCH,
   instance: INSTANCE,
@@ -112,6 +150,29 @@ export const BLOCK_HEADER = defineStructure({
   flags: U8,
   timestamp_millis: I64,
 });
+const HORIZON = defineStructure({ height: COUNTER, expiry_millis: I64 });
+const RULES_V4 = 32;
+export const BLOCK_HEADER: Codec<
+  Value<typeof LEGACY_HEADER> & { horizon?: Value<typeof HORIZON> }
+> = {
+  parse(json, path) {
+    const { horizon, ...fields } = parseObject(json, path);
+    const header = LEGACY_HEADER.parse(fields, path);
+    checkRule(
+      (horizon !== undefined) === ((header.flags & RULES_V4) !== 0),
+      `${path} must have a horizon exactly if it has flag ${RULES_V4}`,
+    );
+    return horizon === undefined
+      ? header
+      : { ...header, horizon: HORIZON.parse(horizon, `${path}.horizon`) };
+  },
+  encode: (header) =>
+    LEGACY_HEADER.encode(header) + (header.horizon ? HORIZON.encode(header.horizon) : ""),
+  read(reader) {
+    const header = LEGACY_HEADER.read(reader) as { flags: number };
+    return header.flags & RULES_V4 ? { ...header, horizon: HORIZON.read(reader) } : header;
+  },
+};
 
 const COMMON_STATEMENT_FIELDS = {
   kind: defineEnumeration(["PREPARE", "COMMIT", "TIMEOUT", "ATTEST", "CONFIRM", "REPORT"]),

@@ -65,8 +65,12 @@ function describeOperation(operation: Operation): string {
     return `a transfer of ${amount} minor units from account ${debit_account} to account ${credit_account}, reference ${reference}${deadline}`;
   }
   const { kind, ...fields } = operation;
-  return [`the operation ${kind}`, ...Object.entries(fields).map((field) => field.join(" "))].join(
-    ", ",
+  return [`the operation ${kind}`, ...describeFields(fields)].join(", ");
+}
+
+function describeFields(fields: object): string[] {
+  return Object.entries(fields).flatMap(([name, value]) =>
+    typeof value === "object" ? describeFields(value) : `${name} ${value}`,
   );
 }
 
@@ -90,7 +94,7 @@ function describeCertificate(
 function describeReceipt(verified: VerifiedReceipt): string {
   const { content, outcome, block_proof } = verified.receipt;
   return (
-    `Sequence number ${content.sequence} of gateway ${content.gateway_id} is ${describeOperation(content.operation)}. ` +
+    `${"id" in content ? `Entry ${content.id}` : `Sequence number ${content.sequence}`} of gateway ${content.gateway_id} is ${describeOperation(content.operation)}. ` +
     `Its outcome is ${outcome}, in block ${block_proof.header.height}${describeTime(block_proof.header.timestamp_millis)}. ` +
     describeCertificate(block_proof.certificate, verified)
   );

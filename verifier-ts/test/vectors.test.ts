@@ -2,6 +2,7 @@ import assert from "node:assert/strict";
 import { test } from "node:test";
 import { parseHex } from "../src/bytes.js";
 import { type Codec, decodeToJson } from "../src/codec.js";
+import { ENTRY_CONTENT } from "../src/content.js";
 import { InvalidDocumentError } from "../src/errors.js";
 import { OPERATION } from "../src/operation.js";
 import * as structures from "../src/structures.js";
@@ -36,15 +37,19 @@ const VECTOR_NAMES: [Codec<unknown>, string[]][] = [
       "claim",
       "reservation",
       "cancel_with_key_hash",
+      "import",
+      "complete_import",
+      "approve_retention",
       "malformed",
     ],
   ],
   [structures.STATEMENT, Object.keys(ENCODINGS).filter((name) => name.endsWith("_statement"))],
-  [structures.BLOCK_HEADER, ["genesis_header", "header"]],
+  [structures.BLOCK_HEADER, ["genesis_header", "header", "header_with_horizon"]],
+  [ENTRY_CONTENT, ["applied_result_leaf", "payment_result_leaf"]],
   [structures.BLOCK_ID, ["history_leaf"]],
   [structures.RECEIPT, ["receipt"]],
   [structures.PROOF, ["proof"]],
-  [structures.GENESIS, ["genesis"]],
+  [structures.GENESIS, ["genesis", "genesis_with_retention"]],
   [structures.MEMBER, ["member"]],
   [structures.REPORT_BODY, ["report_body"]],
   [structures.COMMITTEE_CHANGE, ["committee_change", "committee_change_of_banks"]],

@@ -98,23 +98,37 @@ public record BlockHeader(
   }
 
   public static BlockHeader read(ByteReader reader) {
-    int flags;
+    Digest chainId = Digest.read(reader);
+    int epoch = reader.readEpoch();
+    Instance instance = reader.readEnum(Instance.values());
+    long view = reader.readCounter("view");
+    long height = reader.readCounter("height");
+    Digest parentHash = Digest.read(reader);
+    Rank justifyRank = Rank.read(reader);
+    Digest justifyHash = Digest.read(reader);
+    Digest payloadDigest = Digest.read(reader);
+    Digest resultsRoot = Digest.read(reader);
+    int resultCount = reader.readInt("resultCount", EntryPayload.MAXIMUM_ENTRY_COUNT);
+    Digest historyRoot = Digest.read(reader);
+    long entryCount = reader.readCounter("entryCount");
+    long checkpointHeight = reader.readCounter("checkpointHeight");
+    int flags = reader.readByte();
     return new BlockHeader(
-        Digest.read(reader),
-        reader.readEpoch(),
-        reader.readEnum(Instance.values()),
-        reader.readCounter("view"),
-        reader.readCounter("height"),
-        Digest.read(reader),
-        Rank.read(reader),
-        Digest.read(reader),
-        Digest.read(reader),
-        Digest.read(reader),
-        reader.readInt("resultCount", EntryPayload.MAXIMUM_ENTRY_COUNT),
-        Digest.read(reader),
-        reader.readCounter("entryCount"),
-        reader.readCounter("checkpointHeight"),
-        flags = reader.readByte(),
+        chainId,
+        epoch,
+        instance,
+        view,
+        height,
+        parentHash,
+        justifyRank,
+        justifyHash,
+        payloadDigest,
+        resultsRoot,
+        resultCount,
+        historyRoot,
+        entryCount,
+        checkpointHeight,
+        flags,
         reader.readLong(),
         (flags & RULES_V4) == 0 ? null : Horizon.read(reader));
   }

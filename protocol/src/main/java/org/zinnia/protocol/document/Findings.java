@@ -30,9 +30,9 @@ public final class Findings {
 
   public static String describeEntry(Receipt receipt) {
     EntryContent content = receipt.content();
-    return "Entry %d of gateway %s, %s, has the outcome %s at height %d."
+    return "Entry %s of gateway %s, %s, has the outcome %s at height %d."
         .formatted(
-            content.sequence(),
+            content.id(),
             Ids.formatGatewayId(content.gatewayId()),
             describeOperation(content.operation()),
             receipt.outcome(),

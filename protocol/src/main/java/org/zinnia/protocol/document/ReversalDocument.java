@@ -44,8 +44,7 @@ public record ReversalDocument(
         current == null ? null : history.classifyBlockProof(current.blockProof());
     boolean isConfirmed = current != null && finality != BlockVerdict.CERTIFIED_IN_CLOSED_EPOCH;
     if (current == null) {
-      findings.add(
-          "The file holds no receipt for this sequence number from the surviving history.");
+      findings.add("The file holds no receipt for this entry from the surviving history.");
     } else {
       findings.add(
           isConfirmed

@@ -23,8 +23,10 @@ import org.zinnia.protocol.block.FullBlock;
 import org.zinnia.protocol.chain.Certificate;
 import org.zinnia.protocol.committee.BankSet;
 import org.zinnia.protocol.committee.Genesis;
+import org.zinnia.protocol.entry.Batch;
 import org.zinnia.protocol.entry.Currency;
 import org.zinnia.protocol.entry.Entry;
+import org.zinnia.protocol.entry.Group;
 import org.zinnia.protocol.epoch.ClosingRule;
 import org.zinnia.protocol.epoch.CommitteeChange;
 import org.zinnia.protocol.epoch.EpochHistory;
@@ -33,6 +35,8 @@ import org.zinnia.protocol.epoch.Report;
 import org.zinnia.protocol.epoch.Waiver;
 import org.zinnia.protocol.evidence.Proof;
 import org.zinnia.protocol.fixture.ChainBlock;
+import org.zinnia.protocol.fixture.FourEpochs;
+import org.zinnia.protocol.fixture.PaymentFork;
 import org.zinnia.protocol.hash.Digest;
 import org.zinnia.protocol.hash.Merkle;
 import org.zinnia.protocol.hash.MerkleFrontier;
@@ -62,6 +66,10 @@ record Format<T extends Encodable>(
             (certificate, history) ->
                 history.getVerifier().verifyCertificate(certificate, history.getCommittee(0))),
         new Format<>(createSurvivingReceipt(1), Receipt::read, Receipt::verify),
+        new Format<>(
+            FourEpochs.createSavedReceipt(PaymentFork.WINNER, 0, QUORUM),
+            Receipt::read,
+            Receipt::verify),
         new Format<>(
             twoHeights, Proof::read, (proof, history) -> proof.verify(history.getVerifier())),
         new Format<>(READMISSION, CommitteeChange::read, CommitteeChange::verify),
@@ -103,6 +111,10 @@ record Format<T extends Encodable>(
             MerkleFrontier::read,
             (frontier, _) -> frontier.computeRoot()));
     formats.add(createAccountProofFormat());
+    Batch batch = PaymentFork.WINNER.block().batches().getFirst();
+    formats.add(new Format<>(batch, Batch::read, (value, _) -> value.getGroup(0)));
+    formats.add(new Format<>(batch.copyEntry(0), Batch::read, (value, _) -> value.getGroup(0)));
+    formats.add(new Format<>(batch.getGroup(0), Group::read, (_, _) -> {}));
     return formats;
   }
 

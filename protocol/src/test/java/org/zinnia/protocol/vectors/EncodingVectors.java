@@ -28,16 +28,21 @@ import org.zinnia.protocol.document.RecordMapper;
 import org.zinnia.protocol.entry.Batch;
 import org.zinnia.protocol.entry.Currency;
 import org.zinnia.protocol.entry.Entry;
+import org.zinnia.protocol.entry.EntryContent;
 import org.zinnia.protocol.entry.GatewayLimits;
+import org.zinnia.protocol.entry.Group;
 import org.zinnia.protocol.entry.Ids;
 import org.zinnia.protocol.entry.Operation;
 import org.zinnia.protocol.entry.Outcome;
+import org.zinnia.protocol.entry.Retention;
 import org.zinnia.protocol.epoch.BankChanges;
 import org.zinnia.protocol.epoch.CommitteeChange;
 import org.zinnia.protocol.epoch.Decision;
 import org.zinnia.protocol.epoch.SeatChange;
+import org.zinnia.protocol.fixture.ChainBlock;
 import org.zinnia.protocol.fixture.Consortium;
 import org.zinnia.protocol.fixture.Keys;
+import org.zinnia.protocol.fixture.PaymentFork;
 import org.zinnia.protocol.hash.Digest;
 import tools.jackson.databind.node.JsonNodeFactory;
 import tools.jackson.databind.node.ObjectNode;
@@ -55,6 +60,7 @@ final class EncodingVectors {
     builder.addEntries();
     builder.addBlocks();
     builder.addGovernance();
+    builder.addPayments();
     return builder.vectors;
   }
 
@@ -140,6 +146,30 @@ final class EncodingVectors {
     addSigned("committee_change_of_banks", bankChange, bankChange.createSignedBytes(CHAIN_ID));
     addSigned("waiver", WAIVER, WAIVER.createSignedBytes(CHAIN_ID));
     addHashed("decision", decision, decision.computeDigest());
+  }
+
+  private void addPayments() {
+    ChainBlock block = PaymentFork.WINNER;
+    Batch batch = block.block().batches().getFirst();
+    Group several = batch.getGroup(0);
+    Group single = batch.getGroup(2);
+    EntryContent content = batch.getContent(0);
+    Batch unsigned = batch.copyEntry(0);
+    Genesis genesis = CONSORTIUM.getHistory().getGenesis();
+    var retention = new Retention(3_600_000, 1 << 20);
+    var withRetention =
+        new Genesis(
+            genesis.name(), genesis.members(), genesis.gateways(), genesis.accounts(), retention);
+    addSigned("group", several, several.createSignedBytes(CHAIN_ID));
+    addSigned("group_of_one", single, single.createSignedBytes(CHAIN_ID));
+    addHashed("payment_result_leaf", content, content.hashResult(Outcome.APPLIED));
+    addHashed("signed_batch", batch, batch.getDigest());
+    addHashed("unsigned_batch", unsigned, unsigned.getDigest());
+    addHashed("header_with_horizon", block.getHeader(), block.getId().hash());
+    addHashed("genesis_with_retention", withRetention, withRetention.computeChainId());
+    addValue("import", batch.getOperation(2));
+    addValue("complete_import", new Operation.CompleteImport());
+    addValue("approve_retention", new Operation.ApproveRetention(retention, 1_800_000_000_000L));
   }
 
   private void addSigned(String name, Encodable value, byte[] signedBytes) {

@@ -41,7 +41,8 @@ final class VectorGenerator {
             ClosedEpochVectors.createVectors(),
             UnusedSequenceVectors.createVectors(),
             UnusedSequenceVectors.createRegistryVectors(),
-            BankChangeVectors.createVectors())
+            BankChangeVectors.createVectors(),
+            PaymentVectors.createVectors())
         .flatMap(Function.identity());
   }
 
