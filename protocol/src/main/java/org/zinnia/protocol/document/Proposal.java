@@ -200,6 +200,9 @@ public sealed interface Proposal {
               change.creditLimit() >= 0, "the credit limit %d is negative", change.creditLimit());
         }
         case Operation.ApproveDeadlines unused -> {}
+        case Operation.ApproveRetention change ->
+            InvalidDataException.require(
+                change.retention().isValid(), "%s is out of range", change.retention());
         default ->
             throw new InvalidDataException(approval + " is not a decision of the consortium");
       }

@@ -1,9 +1,11 @@
 package org.zinnia.protocol.document;
 
 import java.math.BigInteger;
+import java.time.Duration;
 import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Locale;
 import org.zinnia.protocol.committee.BankSet;
 import org.zinnia.protocol.committee.Committee;
 import org.zinnia.protocol.committee.Member;
@@ -11,6 +13,7 @@ import org.zinnia.protocol.committee.ReplicaIdentity;
 import org.zinnia.protocol.committee.Thresholds;
 import org.zinnia.protocol.entry.Ids;
 import org.zinnia.protocol.entry.Operation;
+import org.zinnia.protocol.entry.Retention;
 import org.zinnia.protocol.epoch.BankChanges;
 import org.zinnia.protocol.epoch.EpochHistory;
 import org.zinnia.protocol.epoch.SeatChange;
@@ -131,10 +134,24 @@ public record ProposalText(ProposalDocument document, EpochHistory history) {
                     creditLimit));
         lines.add(describeVersion(versionMillis));
       }
+      case Operation.ApproveRetention(Retention retention, long versionMillis) -> {
+        lines.add(describeRetention(retention));
+        lines.add(describeVersion(versionMillis));
+      }
       default ->
           lines.add(
               "Allow transfers with a deadline, for good. The event feed of a version 0.1.0 gateway fails when its bank receives one.");
     }
+  }
+
+  public static String describeRetention(Retention retention) {
+    return "The ledger remembers each payment id and reference for %s, and until %d later entries have executed. A later repeat can be paid again."
+        .formatted(
+            Duration.ofMillis(retention.minimumMillis())
+                .toString()
+                .substring(2)
+                .toLowerCase(Locale.ROOT),
+            retention.minimumEntryCount());
   }
 
   private static String describeVersion(long versionMillis) {
