@@ -10,6 +10,7 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableSet;
+import java.util.Objects;
 import java.util.Set;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -26,9 +27,10 @@ import org.zinnia.storage.index.SequenceFiles;
 import org.zinnia.storage.index.TableFiles;
 import org.zinnia.storage.log.SegmentFiles;
 import org.zinnia.storage.log.SegmentScanner;
+import org.zinnia.storage.payment.RunFiles;
 
 /**
- * Copies of a data directory: the log, index tables and snapshots, and never keys or signer state.
+ * Copies of a data directory: the log, the indexes and snapshots, and never keys or signer state.
  * These files are immutable, except the open segment, so a copy links them where it can.
  */
 public final class Backup {
@@ -87,6 +89,7 @@ public final class Backup {
       }
     }
     SegmentVerifier.verifySegments(backup, DISK);
+    RunFiles.verifyFiles(DISK, backup.getPaymentDirectory());
     for (Path path : SnapshotFiles.listSnapshots(backup.getSnapshotDirectory())) {
       try {
         new SnapshotFiles(backup.getSnapshotDirectory(), DISK).readSnapshot(path);
@@ -157,7 +160,8 @@ public final class Backup {
     List<Path> directories =
         Stream.concat(
                 target.listSubdirectories().stream(),
-                Stream.ofNullable(targetFiles.archive().getDirectory()))
+                Stream.of(target.getPaymentDirectory(), targetFiles.archive().getDirectory())
+                    .filter(Objects::nonNull))
             .toList();
     for (Path directory : directories) {
       DISK.createDirectory(directory);
@@ -321,6 +325,7 @@ public final class Backup {
     List<Path> paths =
         new ArrayList<>(SnapshotFiles.listSnapshots(directory.getSnapshotDirectory()));
     paths.addAll(listTables(directory));
+    paths.addAll(RunFiles.listFiles(directory.getPaymentDirectory()));
     return paths;
   }
 

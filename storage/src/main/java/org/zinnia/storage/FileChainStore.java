@@ -13,7 +13,9 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 import org.zinnia.consensus.api.CertifiedSnapshot;
 import org.zinnia.consensus.api.ChainStore;
+import org.zinnia.consensus.api.PaymentRunStore;
 import org.zinnia.consensus.api.RestartSnapshot;
+import org.zinnia.ledger.api.PaymentIndex;
 import org.zinnia.ledger.api.StoreRead;
 import org.zinnia.ledger.snapshot.LedgerSnapshot;
 import org.zinnia.protocol.block.CompactBlock;
@@ -45,6 +47,7 @@ import org.zinnia.storage.index.TableFiles;
 import org.zinnia.storage.log.LogRecord;
 import org.zinnia.storage.log.SegmentFiles;
 import org.zinnia.storage.log.SegmentScanner;
+import org.zinnia.storage.payment.PaymentIndexer;
 
 /**
  * A {@link ChainStore} in a directory. After a failed write or sync, every write and sync throws
@@ -76,6 +79,9 @@ public final class FileChainStore implements ChainStore, Closeable {
 
   /** Null while the store is being opened, and if it is read-only. */
   private volatile @Nullable IndexMaintenance maintenance;
+
+  /** Null until the store is open. A read-only store opens it at its first use. */
+  private volatile @Nullable PaymentIndexer payments;
 
   private volatile boolean isClosed;
 
@@ -212,8 +218,10 @@ public final class FileChainStore implements ChainStore, Closeable {
               tree,
               chain,
               snapshots,
+              () -> getPayments().saveOpenTable(),
               newMaintenance::scheduleRun);
       resources.add(writer);
+      openPayments(new PaymentIndexer.Log(failures, writer.getLog()::syncLog));
       if (scanner.getSkippedBlockCount() > 0) {
         // In an open segment, the next recovery would take the corrupt block for the torn tail.
         writer.sealSegment();
@@ -332,6 +340,7 @@ public final class FileChainStore implements ChainStore, Closeable {
     requireHeight("commitBlock", id.height(), chain.getState().getTipHeight() + 1);
     appendBlockMarker(LogRecord.Type.COMMIT, id, block, id);
     updateIndex(() -> chain.commitBlock(id, block));
+    getPayments().commitBlock(id, block);
   }
 
   @Override
@@ -347,7 +356,11 @@ public final class FileChainStore implements ChainStore, Closeable {
               + state.getTipHeight());
     }
     getWriter().appendRecord(LogRecord.Type.ROLLBACK, payload -> payload.writeLong(height));
-    updateIndex(() -> chain.rollBack(height));
+    updateIndex(
+        () ->
+            getPayments()
+                .rollBack(
+                    Objects.requireNonNull(getCommittedId(height)), () -> chain.rollBack(height)));
   }
 
   @Override
@@ -356,7 +369,11 @@ public final class FileChainStore implements ChainStore, Closeable {
     LogRecord record =
         appendBlockMarker(
             LogRecord.Type.RESET, id, block, payload -> payload.write(id).write(history));
-    updateIndex(() -> chain.resetChain(id, block, history, record.position()));
+    updateIndex(
+        () ->
+            getPayments()
+                .resetChain(
+                    id, block, () -> chain.resetChain(id, block, history, record.position())));
   }
 
   @Override
@@ -408,6 +425,41 @@ public final class FileChainStore implements ChainStore, Closeable {
       }
       throw exception;
     }
+  }
+
+  @Override
+  public PaymentIndex getPaymentIndex() {
+    return getPayments().getIndex();
+  }
+
+  @Override
+  public PaymentRunStore getPaymentRuns() {
+    return getPayments().getRunStore();
+  }
+
+  public PaymentIndexer getPayments() {
+    PaymentIndexer indexer = payments;
+    try {
+      return indexer != null ? indexer : openPayments(null);
+    } catch (IOException exception) {
+      throw new UncheckedIOException("cannot open " + directory.getPaymentDirectory(), exception);
+    }
+  }
+
+  private synchronized PaymentIndexer openPayments(PaymentIndexer.@Nullable Log log)
+      throws IOException {
+    PaymentIndexer indexer = payments;
+    if (indexer == null) {
+      indexer = PaymentIndexer.open(disk, directory.getPaymentDirectory(), describeChain(), log);
+      resources.add(indexer);
+      payments = indexer;
+    }
+    return indexer;
+  }
+
+  PaymentIndexer.Chain describeChain() {
+    return new PaymentIndexer.Chain(
+        this, chain.getState().getTipHeight(), id -> !blocks.isInMissingArchive(id));
   }
 
   @Override

@@ -84,6 +84,7 @@ public final class FileScrubber {
       // This name sorts first, so the other checks use the renewed budget.
       checks.put(directory.root().resolve(Archiver.BUCKET_FILE_NAME), this::checkBucket);
     }
+    checks.putAll(store.getPayments().listChecks());
     checks.put(directory.getSnapshotDirectory(), store::replaceCorruptSnapshots);
     NavigableMap<String, FailureLatch.FileTask> checksByName = new TreeMap<>();
     checks.forEach(

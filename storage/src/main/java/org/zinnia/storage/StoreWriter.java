@@ -47,6 +47,7 @@ final class StoreWriter implements Closeable {
   private final MergeTree tree;
   private final ChainIndex chain;
   private final SnapshotFiles snapshots;
+  private final Runnable onSealed;
   private final Runnable onTableSaved;
   private final LogWriter log;
   private final ExecutorService logExecutor = createExecutor("storage-log");
@@ -76,8 +77,10 @@ final class StoreWriter implements Closeable {
       MergeTree tree,
       ChainIndex chain,
       SnapshotFiles snapshots,
+      Runnable onSealed,
       Runnable onTableSaved)
       throws IOException {
+    this.onSealed = onSealed;
     this.onTableSaved = onTableSaved;
     this.chainId = chainId;
     this.options = options;
@@ -111,6 +114,7 @@ final class StoreWriter implements Closeable {
     log.appendRecord(LogRecord.Type.SEGMENT_END, _ -> {});
     appendSegmentStart();
     chain.finishSegment();
+    onSealed.run();
     unsavedTablePermits.acquireUninterruptibly();
     tableExecutor.execute(
         () -> {

@@ -110,7 +110,7 @@ class FileChainStoreTest {
     FileChainStore.openReadOnly(directory).close();
     assertThat(formatFile).content().startsWith("zinnia-data 1 ");
     openStore().close();
-    assertThat(formatFile).hasContent("zinnia-data 3 " + CHAIN_ID.toHex());
+    assertThat(formatFile).hasContent("zinnia-data 4 " + CHAIN_ID.toHex());
   }
 
   @Test
@@ -121,8 +121,8 @@ class FileChainStoreTest {
     Files.writeString(directory.resolve("FORMAT"), "zinnia-data 1 " + Digest.ZERO.toHex());
     assertThatThrownBy(() -> FileChainStore.open(directory, Digest.ZERO))
         .hasMessageContaining("another chain id");
-    Files.writeString(directory.resolve("FORMAT"), "zinnia-data 4");
-    assertThatThrownBy(this::openStore).hasMessageContaining("format version 4, expected 1 to 3");
+    Files.writeString(directory.resolve("FORMAT"), "zinnia-data 5");
+    assertThatThrownBy(this::openStore).hasMessageContaining("format version 5, expected 1 to 4");
     Files.delete(directory.resolve("FORMAT"));
     assertThatThrownBy(this::openStore).hasMessageContaining("no FORMAT file");
   }

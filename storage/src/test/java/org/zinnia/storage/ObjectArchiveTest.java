@@ -328,9 +328,9 @@ class ObjectArchiveTest {
     archive.prepareMove(getSegmentPath(data, 0)).run();
     archive.prepareMove(getSegmentPath(data, 1)).run();
 
+    failRequest(2);
+    flipBit(data.resolve("index/0000000001-0000000001.index"), 10);
     try (var store = openStore(bucket)) {
-      failRequest(2);
-      flipBit(data.resolve("index/0000000001-0000000001.index"), 10);
       while (store.readEntryHeight(GATEWAY_ID, 0) instanceof StoreRead.Unavailable) {
         assertThat(store.getFailure()).isNull();
         Thread.sleep(10);

@@ -88,7 +88,7 @@ public final class TestData {
             Digest.ZERO,
             outcomes.length,
             Digest.ZERO,
-            0,
+            outcomes.length,
             0,
             0,
             1,

@@ -22,7 +22,6 @@ import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.atomic.AtomicBoolean;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
@@ -261,7 +260,6 @@ class UnavailableDataTest {
   void rebuildsATableWhileItAcceptsWrites() throws Exception {
     Path table = listFiles(data.resolve("index")).getFirst();
     byte[] expected = Files.readAllBytes(table);
-    var isFailing = new AtomicBoolean();
     var sector = BadSector.create(table, 0, directory.resolve("link"));
     var rebuildStart = new CompletableFuture<Boolean>();
     var injector =
@@ -275,14 +273,11 @@ class UnavailableDataTest {
 
           @Override
           public void checkRead(Path path, long offset, int length) throws IOException {
-            if (isFailing.get()) {
-              sector.checkRead(path, offset, length);
-            }
+            sector.checkRead(path, offset, length);
           }
         };
     try (var store = openStore(SMALL_SEGMENTS.withFaultInjector(injector))) {
       try {
-        isFailing.set(true);
         assertUnavailable(store.readBlock(FIRST_ID), StoreRead.Cause.DAMAGED);
         store.putDocument("name", new byte[1]);
         store.sync();

@@ -146,6 +146,11 @@ public interface ChainStore extends BlockSource {
     throw new UnsupportedOperationException("this store has no payment index");
   }
 
+  /** Returns null if the payment index has no runs to exchange, and is built only from blocks. */
+  default @Nullable PaymentRunStore getPaymentRuns() {
+    return null;
+  }
+
   /** Replaces the document. There are few names; one is rewritten on every commit. */
   void putDocument(String name, byte[] content);
 

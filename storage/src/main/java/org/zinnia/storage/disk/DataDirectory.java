@@ -17,9 +17,9 @@ public record DataDirectory(Path root) {
   /**
    * The version in the {@code FORMAT} file. Version 2 can have compact blocks, sequence files and
    * object references, which a reader of version 1 would take for damage. Version 3 can have blocks
-   * and snapshots of rule version 3.
+   * and snapshots of rule version 3, and version 4 those of rule version 4.
    */
-  private static final int DIRECTORY_VERSION = 3;
+  private static final int DIRECTORY_VERSION = 4;
 
   private static final int FIRST_DIRECTORY_VERSION = 1;
   private static final String FORMAT_NAME = "zinnia-data";
@@ -38,6 +38,11 @@ public record DataDirectory(Path root) {
 
   public Path getSnapshotDirectory() {
     return root.resolve("snapshots");
+  }
+
+  /** The payment index prepares it under a lock of its own. */
+  public Path getPaymentDirectory() {
+    return root.resolve("payments");
   }
 
   /** Holds the intermediate tables while one index table is rebuilt. */

@@ -86,7 +86,12 @@ public final class Disk {
     }
   }
 
-  static void deleteTemporaryFiles(Path directory) throws IOException {
+  /** A start deletes the files with such a name. */
+  public static Path getTemporaryPath(Path path) {
+    return path.resolveSibling(path.getFileName() + TEMPORARY_SUFFIX);
+  }
+
+  public static void deleteTemporaryFiles(Path directory) throws IOException {
     for (Path path : listFiles(directory, ".*\\" + TEMPORARY_SUFFIX)) {
       Files.delete(path);
     }
@@ -103,6 +108,12 @@ public final class Disk {
       }
     }
     return new OpenFile(path, FileChannel.open(path, StandardOpenOption.WRITE));
+  }
+
+  /** Creates the file if it does not exist. */
+  public OpenFile openForWriting(Path path) throws IOException {
+    return new OpenFile(
+        path, FileChannel.open(path, StandardOpenOption.CREATE, StandardOpenOption.WRITE));
   }
 
   public void createDirectory(Path directory) throws IOException {
@@ -125,7 +136,7 @@ public final class Disk {
 
   /** Creates or replaces {@code path} atomically and durably. Other links keep the old content. */
   public void replaceFile(Path path, ContentWriter content) throws IOException {
-    Path temporaryPath = path.resolveSibling(path.getFileName() + TEMPORARY_SUFFIX);
+    Path temporaryPath = getTemporaryPath(path);
     try {
       FileChannel channel =
           FileChannel.open(

@@ -11,6 +11,8 @@ public final class StorageMetrics {
   final LongAdder syncNanos = new LongAdder();
   public final LongAdder corruptionCount = new LongAdder();
   public final LongAdder postponedMergeCount = new LongAdder();
+  public final LongAdder paymentPageReadCount = new LongAdder();
+  public final LongAdder fetchedPaymentRunCount = new LongAdder();
 
   public final LongAdder archivedBytes = new LongAdder();
   public final LongAdder archiveReadCount = new LongAdder();

@@ -40,7 +40,11 @@ public final class SequenceBuffer {
   synchronized void addBlock(FullBlock block, long height, int generation) {
     int firstEntry = entryCount;
     block.visitResults(
-        (batch, index, _, _) -> addEntry(batch.getGatewayId(index), batch.getSequence(index)));
+        (batch, index, _, _) -> {
+          if (batch.hasSequence(index)) {
+            addEntry(batch.getGatewayId(index), batch.getSequence(index));
+          }
+        });
     if (entryCount > firstEntry) {
       commitsByFirstEntry.put(firstEntry, new Commit(firstEntry, entryCount, height, generation));
     }

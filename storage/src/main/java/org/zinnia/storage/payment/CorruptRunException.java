@@ -1,0 +1,20 @@
+package org.zinnia.storage.payment;
+
+import java.io.IOException;
+import java.nio.file.Path;
+
+/** A file of the payment index is missing, unreadable, truncated or has a wrong checksum. */
+final class CorruptRunException extends IOException {
+  private static final long serialVersionUID = 1;
+
+  private final transient Path path;
+
+  CorruptRunException(Path path, long offset) {
+    super(path + " is corrupt, unreadable or missing at offset " + offset);
+    this.path = path;
+  }
+
+  Path getPath() {
+    return path;
+  }
+}

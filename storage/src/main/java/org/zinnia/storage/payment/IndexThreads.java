@@ -1,0 +1,125 @@
+package org.zinnia.storage.payment;
+
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
+import java.util.concurrent.RejectedExecutionException;
+import java.util.concurrent.Semaphore;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicBoolean;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+import org.zinnia.storage.disk.FailureLatch;
+
+/** Saves full tables on one thread and runs the builder on another, which a merge can occupy. */
+final class IndexThreads {
+  private static final Logger LOGGER = LoggerFactory.getLogger(IndexThreads.class);
+  private static final int MAXIMUM_UNSAVED_TABLE_COUNT = 4;
+
+  /** How often a gap is tried while it waits for a backfill or a repair. */
+  private static final long GAP_RETRY_MILLIS = 200;
+
+  private static final long FAILURE_RETRY_MILLIS = 10_000;
+
+  private final RunBuilder builder;
+  private final IndexState state;
+  private final FailureLatch failures;
+  private final Runnable syncLog;
+  private final ExecutorService tableExecutor = createExecutor("storage-payment-table");
+  private final ExecutorService builderExecutor = createExecutor("storage-payment-merge");
+  private final Semaphore unsavedTablePermits = new Semaphore(MAXIMUM_UNSAVED_TABLE_COUNT);
+  private final AtomicBoolean isRunQueued = new AtomicBoolean();
+  private final AtomicBoolean isRetryScheduled = new AtomicBoolean();
+
+  IndexThreads(RunBuilder builder, FailureLatch failures, Runnable syncLog) {
+    this.builder = builder;
+    this.failures = failures;
+    this.syncLog = syncLog;
+    state = builder.scanner().state();
+  }
+
+  /** Waits if too many tables are unsaved. A failure to save one fails the store. */
+  void scheduleSave(MemoryTable table) {
+    unsavedTablePermits.acquireUninterruptibly();
+    tableExecutor.execute(
+        () -> {
+          failures.runBackgroundTask(() -> saveTable(table));
+          unsavedTablePermits.release();
+          scheduleBuilder();
+        });
+  }
+
+  /** Any thread. */
+  void scheduleBuilder() {
+    try {
+      if (isRunQueued.compareAndSet(false, true)) {
+        builderExecutor.execute(() -> failures.runBackgroundTask(this::runBuilder));
+      }
+    } catch (RejectedExecutionException _) {
+      // The store is closed. Its next start does the work.
+    }
+  }
+
+  /** Returns once the work that is possible now is done. */
+  void awaitIdle() {
+    CompletableFuture.runAsync(() -> {}, tableExecutor).join();
+    scheduleBuilder();
+    CompletableFuture.runAsync(() -> {}, builderExecutor).join();
+  }
+
+  /** Saves the full tables, and abandons a merge. */
+  void close() {
+    state.startClosing();
+    tableExecutor.close();
+    builderExecutor.close();
+    state.takeRetiredRuns().forEach(builder.files()::deleteRun);
+  }
+
+  private void saveTable(MemoryTable table) throws IOException {
+    // A start can use a run only if the log has its last block.
+    syncLog.run();
+    for (Part part : state.getView().coverage().parts()) {
+      if (part.isOfTable(table)) {
+        KeyList keys = ((MemoryTable.Snapshot) part.source()).keys();
+        state.replaceTable(table, builder.files().writeRun(part.range(), keys));
+      }
+    }
+  }
+
+  /** The index stays correct without this work, so an I/O failure only postpones it. */
+  private void runBuilder() {
+    isRunQueued.set(false);
+    try {
+      while (!state.isClosing() && builder.runStep()) {
+        failures.requireNoFailure();
+      }
+      if (!state.listGaps().isEmpty()) {
+        scheduleRetry(GAP_RETRY_MILLIS);
+      }
+    } catch (IOException | UncheckedIOException exception) {
+      if (!state.isClosing()) {
+        builder.files().getDisk().getMetrics().postponedMergeCount.increment();
+        LOGGER.warn("postponing the work on the payment index: {}", exception.toString());
+        scheduleRetry(FAILURE_RETRY_MILLIS);
+      }
+    }
+  }
+
+  private void scheduleRetry(long delayMillis) {
+    if (isRetryScheduled.compareAndSet(false, true)) {
+      CompletableFuture.delayedExecutor(delayMillis, TimeUnit.MILLISECONDS, Runnable::run)
+          .execute(
+              () -> {
+                isRetryScheduled.set(false);
+                scheduleBuilder();
+              });
+    }
+  }
+
+  private static ExecutorService createExecutor(String threadName) {
+    return Executors.newSingleThreadExecutor(
+        Thread.ofPlatform().name(threadName).daemon().factory());
+  }
+}

@@ -1,0 +1,107 @@
+package org.zinnia.storage.payment;
+
+import org.zinnia.protocol.block.FullBlock;
+
+/**
+ * A hash table of the keys of the newest blocks. One thread adds to it. It never moves or removes a
+ * key within an array, so any thread can read a snapshot meanwhile.
+ */
+final class MemoryTable {
+  private static final int MINIMUM_SLOT_COUNT = 16;
+
+  /** {@code slots} can have later keys than {@code keys}, which a lookup skips. */
+  @SuppressWarnings("ArrayRecordComponent")
+  record Snapshot(MemoryTable table, KeyList keys, int[] slots) implements KeySource {
+    @Override
+    public long getKeyCount() {
+      return keys.getSize();
+    }
+
+    @Override
+    public void findKeys(KeyQuery query, long maximumHeight) {
+      int mask = slots.length - 1;
+      // Without a branch on the loaded slot, the cache misses of consecutive keys overlap.
+      int candidateCount = 0;
+      for (int index = 0; index < query.hashes.length; index++) {
+        int value = slots[(int) query.hashes[index] & mask];
+        query.candidates[candidateCount] = index;
+        candidateCount += (value | -value) >>> Integer.SIZE - 1;
+      }
+      for (int candidate = 0; candidate < candidateCount; candidate++) {
+        int index = query.candidates[candidate];
+        if (query.positions[index] == KeyQuery.ABSENT) {
+          query.positions[index] = findPosition(query, index, maximumHeight);
+        }
+      }
+    }
+
+    private long findPosition(KeyQuery query, int queryIndex, long maximumHeight) {
+      long hash = query.hashes[queryIndex];
+      int mask = slots.length - 1;
+      long position = KeyQuery.ABSENT;
+      int value;
+      for (int slot = (int) hash & mask; (value = slots[slot]) != 0; slot = slot + 1 & mask) {
+        int index = (value & mask) - 1;
+        if ((value & ~mask) == getFingerprint(hash, mask)
+            && index < keys.getSize()
+            && keys.hasSameKey(index, query.keys, queryIndex)
+            && keys.getHeight(index) <= maximumHeight) {
+          position = Math.max(position, keys.getPosition(index));
+        }
+      }
+      return position;
+    }
+  }
+
+  private final KeyHasher hasher;
+  private final KeyList keys;
+
+  /** Zero, or a fingerprint in the high bits and a key's index plus one. At most half are used. */
+  private int[] slots;
+
+  /** Takes over {@code keys}. */
+  MemoryTable(KeyHasher hasher, KeyList keys, int expectedKeyCount) {
+    this.hasher = hasher;
+    this.keys = keys;
+    slots = createSlots(Math.max(expectedKeyCount, keys.getSize()));
+    insertKeys(0);
+  }
+
+  int getKeyCount() {
+    return keys.getSize();
+  }
+
+  void addBlock(FullBlock block) {
+    int firstIndex = keys.getSize();
+    keys.addBlock(block);
+    if (2 * keys.getSize() > slots.length) {
+      slots = createSlots(keys.getSize());
+      firstIndex = 0;
+    }
+    insertKeys(firstIndex);
+  }
+
+  Snapshot createSnapshot() {
+    return new Snapshot(this, keys.createSnapshot(), slots);
+  }
+
+  private void insertKeys(int firstIndex) {
+    int mask = slots.length - 1;
+    int index = firstIndex;
+    for (long hash : hasher.hashKeys(keys, firstIndex)) {
+      int slot = (int) hash & mask;
+      while (slots[slot] != 0) {
+        slot = slot + 1 & mask;
+      }
+      slots[slot] = getFingerprint(hash, mask) | ++index;
+    }
+  }
+
+  private static int[] createSlots(int keyCount) {
+    return new int[Math.max(MINIMUM_SLOT_COUNT, 4 * Integer.highestOneBit(keyCount))];
+  }
+
+  private static int getFingerprint(long hash, int mask) {
+    return (int) (hash >>> Integer.SIZE) & ~mask;
+  }
+}

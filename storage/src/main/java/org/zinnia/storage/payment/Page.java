@@ -1,0 +1,133 @@
+package org.zinnia.storage.payment;
+
+import java.nio.ByteBuffer;
+import org.zinnia.storage.disk.Checksums;
+
+/**
+ * The codec of a run's pages. A page has sorted keys of one namespace. It stores the high words and
+ * the positions as differences, in the fewest whole bytes that hold its largest one.
+ */
+final class Page {
+  static final int MAXIMUM_KEY_COUNT = 256;
+  static final int HEADER_BYTES = 14;
+
+  /** Includes the slack of one word, which a field at the end of a page is accessed with. */
+  static final int BUFFER_BYTES =
+      HEADER_BYTES + 3 * Long.BYTES * MAXIMUM_KEY_COUNT + 2 * Long.BYTES;
+
+  private static final int NAMESPACE_OFFSET = 0;
+  private static final int COUNT_OFFSET = 2;
+  private static final int HIGH_BYTES_OFFSET = 3;
+  private static final int POSITION_BYTES_OFFSET = 4;
+  private static final int LEAF_BITS_OFFSET = 5;
+  private static final int FIRST_HIGH_OFFSET = 6;
+
+  private final BlockRange range;
+  private final ByteBuffer buffer = ByteBuffer.allocate(BUFFER_BYTES);
+
+  Page(BlockRange range) {
+    this.range = range;
+  }
+
+  byte[] getBytes() {
+    return buffer.array();
+  }
+
+  /** Needs only the header. Returns -1 if that is invalid. */
+  int getLength() {
+    int highBytes = Byte.toUnsignedInt(buffer.get(HIGH_BYTES_OFFSET));
+    int positionBytes = Byte.toUnsignedInt(buffer.get(POSITION_BYTES_OFFSET));
+    return highBytes > Long.BYTES || positionBytes > Long.BYTES
+        ? -1
+        : HEADER_BYTES
+            + getKeyCount() * (highBytes + Long.BYTES + positionBytes)
+            + Checksums.LENGTH;
+  }
+
+  /** Returns the page's length. */
+  int encodeKeys(KeyList keys, long fileOffset) {
+    long firstPosition = range.firstHeight() << KeyList.LEAF_BITS;
+    long usedBits = 0;
+    for (int index = 0; index < keys.getSize(); index++) {
+      usedBits |= keys.getPosition(index) - firstPosition;
+    }
+    int leafBits = countBits(usedBits & KeyList.LEAF_MASK);
+    int positionBytes = countBytes(leafBits + countBits(usedBits >>> KeyList.LEAF_BITS));
+    long firstHigh = keys.getHigh(0);
+    int highBytes = countBytes(countBits(keys.getHigh(keys.getSize() - 1) - firstHigh));
+    buffer
+        .putShort(NAMESPACE_OFFSET, (short) keys.getNamespace(0))
+        .put(COUNT_OFFSET, (byte) (keys.getSize() - 1))
+        .put(HIGH_BYTES_OFFSET, (byte) highBytes)
+        .put(POSITION_BYTES_OFFSET, (byte) positionBytes)
+        .put(LEAF_BITS_OFFSET, (byte) leafBits)
+        .putLong(FIRST_HIGH_OFFSET, firstHigh);
+    int offset = HEADER_BYTES;
+    for (int index = 0; index < keys.getSize(); index++) {
+      long position = keys.getPosition(index) - firstPosition;
+      offset = writeField(offset, highBytes, keys.getHigh(index) - firstHigh);
+      offset = writeField(offset, Long.BYTES, keys.getLow(index));
+      offset =
+          writeField(
+              offset,
+              positionBytes,
+              position >>> KeyList.LEAF_BITS << leafBits | position & KeyList.LEAF_MASK);
+    }
+    int length = offset + Checksums.LENGTH;
+    Checksums.writeTrailer(getChecksumSeed(fileOffset), getBytes(), 0, length);
+    return length;
+  }
+
+  /** Replaces the content of {@code keys}. Returns false if the page is corrupt. */
+  boolean decodeKeys(long fileOffset, KeyList keys) {
+    int length = getLength();
+    if (length < 0
+        || !Checksums.hasValidTrailer(getChecksumSeed(fileOffset), getBytes(), 0, length)) {
+      return false;
+    }
+    int namespace = buffer.getShort(NAMESPACE_OFFSET);
+    int highBytes = buffer.get(HIGH_BYTES_OFFSET);
+    int positionBytes = buffer.get(POSITION_BYTES_OFFSET);
+    int leafBits = buffer.get(LEAF_BITS_OFFSET);
+    long firstHigh = buffer.getLong(FIRST_HIGH_OFFSET);
+    keys.clear();
+    for (int offset = HEADER_BYTES;
+        offset < length - Checksums.LENGTH;
+        offset += highBytes + Long.BYTES + positionBytes) {
+      long position = readField(offset + highBytes + Long.BYTES, positionBytes);
+      long height = range.firstHeight() + (position >>> leafBits);
+      keys.addKey(
+          namespace,
+          firstHigh + readField(offset, highBytes),
+          buffer.getLong(offset + highBytes),
+          height << KeyList.LEAF_BITS | position & (1L << leafBits) - 1);
+    }
+    return true;
+  }
+
+  private int getKeyCount() {
+    return Byte.toUnsignedInt(buffer.get(COUNT_OFFSET)) + 1;
+  }
+
+  /** Makes an intact page of another run invalid. */
+  private long getChecksumSeed(long fileOffset) {
+    return fileOffset + range.firstHeight() + range.lastId().hash().word0();
+  }
+
+  private int writeField(int offset, int byteCount, long value) {
+    buffer.putLong(offset, value << Long.SIZE - Byte.SIZE * byteCount);
+    return offset + byteCount;
+  }
+
+  private long readField(int offset, int byteCount) {
+    return buffer.getLong(offset) >>> Long.SIZE - Byte.SIZE * byteCount;
+  }
+
+  private static int countBits(long value) {
+    return Long.SIZE - Long.numberOfLeadingZeros(value);
+  }
+
+  private static int countBytes(int bitCount) {
+    return Math.max(1, Math.ceilDiv(bitCount, Byte.SIZE));
+  }
+}

@@ -1,0 +1,228 @@
+package org.zinnia.storage.payment;
+
+import java.io.Closeable;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.function.Predicate;
+import org.jspecify.annotations.Nullable;
+import org.zinnia.consensus.api.PaymentRunStore;
+import org.zinnia.ledger.api.BlockSource;
+import org.zinnia.ledger.api.PaymentIndex;
+import org.zinnia.protocol.block.FullBlock;
+import org.zinnia.protocol.chain.BlockHeader;
+import org.zinnia.protocol.chain.BlockId;
+import org.zinnia.protocol.file.DirectoryLock;
+import org.zinnia.storage.disk.Disk;
+import org.zinnia.storage.disk.FailureLatch;
+
+/**
+ * Keeps a payment index in step with a committed chain. The chain's writer calls the methods that
+ * change it. There is no manifest: a run names its last block, and counts as far as that block's
+ * branch is committed. So no crash can leave a wrong key, only a gap.
+ */
+public final class PaymentIndexer implements Closeable {
+  /**
+   * The chain that an index follows.
+   *
+   * @param isLocal whether a start may read that block
+   */
+  public record Chain(BlockSource blocks, long tipHeight, Predicate<BlockId> isLocal) {}
+
+  /** {@code syncLog} makes the committed chain durable. */
+  public record Log(FailureLatch failures, Runnable syncLog) {}
+
+  /** The resources of the runs in use. */
+  public record Usage(int runCount, long diskBytes, long memoryBytes) {}
+
+  private record OpenTable(MemoryTable table, BlockRange range) {}
+
+  private final RunFiles files;
+  private final ChainScanner scanner;
+  private final IndexState state;
+  private final @Nullable DirectoryLock lock;
+
+  /** Null if the index is read-only. */
+  private final @Nullable IndexThreads threads;
+
+  private @Nullable OpenTable openTable;
+  private int expectedKeyCount;
+
+  private PaymentIndexer(
+      RunFiles files, ChainScanner scanner, @Nullable DirectoryLock lock, @Nullable Log log) {
+    this.files = files;
+    this.scanner = scanner;
+    this.lock = lock;
+    state = scanner.state();
+    threads =
+        log == null
+            ? null
+            : new IndexThreads(new RunBuilder(files, scanner), log.failures, log.syncLog);
+  }
+
+  /** Without a {@code log}, the index changes no file and fills no gap below its newest blocks. */
+  public static PaymentIndexer open(Disk disk, Path directory, Chain chain, @Nullable Log log)
+      throws IOException {
+    return open(disk, directory, chain, log, RunLayout.STANDARD);
+  }
+
+  static PaymentIndexer open(
+      Disk disk, Path directory, Chain chain, @Nullable Log log, RunLayout layout)
+      throws IOException {
+    DirectoryLock lock = null;
+    if (log != null) {
+      disk.createDirectory(directory);
+      lock = DirectoryLock.acquireLock(directory, "LOCK", "process that builds the payment index");
+    }
+    try {
+      RunFiles files = new RunFiles(disk, directory);
+      IndexState state = new IndexState(chain.tipHeight, files.openRuns(log != null));
+      PaymentIndexer indexer =
+          new PaymentIndexer(files, new ChainScanner(chain.blocks, layout, state), lock, log);
+      indexer.scanner.confirmRuns();
+      indexer.loadOpenTable(chain);
+      indexer.scheduleBuilder();
+      return indexer;
+    } catch (IOException | RuntimeException exception) {
+      if (lock != null) {
+        lock.close();
+      }
+      throw exception;
+    }
+  }
+
+  public PaymentIndex getIndex() {
+    return new FilePaymentIndex(files, state, this::scheduleBuilder);
+  }
+
+  public PaymentRunStore getRunStore() {
+    return new RunExchange(files, state, this::scheduleBuilder);
+  }
+
+  /** Any thread. */
+  public Usage getUsage() {
+    List<Run> runs = state.getView().coverage().listRuns();
+    return new Usage(
+        runs.size(),
+        runs.stream().mapToLong(run -> run.getFooter().getFileLength()).sum(),
+        runs.stream().mapToLong(run -> run.getSummary().getByteCount()).sum());
+  }
+
+  /** Call it after the chain has committed the block. */
+  public void commitBlock(BlockId id, FullBlock block) {
+    BlockRange range = BlockRange.of(id, block.getHeader());
+    MemoryTable table;
+    if (openTable == null) {
+      table = new MemoryTable(files.getHasher(), new KeyList(expectedKeyCount), expectedKeyCount);
+    } else {
+      table = openTable.table;
+      range = openTable.range.withEnd(range);
+    }
+    table.addBlock(block);
+    setOpenTable(table, range);
+  }
+
+  /** {@code chainChange} makes {@code tip} the tip of the chain. */
+  public void rollBack(BlockId tip, Runnable chainChange) {
+    BlockHeader header = scanner.blocks().getHeader(tip);
+    // Without the header, the offsets can only prevent a merge.
+    state.rollBack(
+        header == null ? new BlockRange(tip.height(), tip, 0, 0, 0) : BlockRange.of(tip, header),
+        chainChange);
+    saveOpenTable();
+    scheduleBuilder();
+  }
+
+  /** {@code chainChange} replaces the chain by {@code block}. */
+  public void resetChain(BlockId id, FullBlock block, Runnable chainChange) {
+    state.resetChain(id.height(), chainChange);
+    openTable = null;
+    commitBlock(id, block);
+    scheduleBuilder();
+  }
+
+  /** Makes a run of the newest keys in the background, so that no start needs their blocks. */
+  public void saveOpenTable() {
+    if (openTable != null && threads != null) {
+      threads.scheduleSave(openTable.table);
+      expectedKeyCount = openTable.table.getKeyCount() + openTable.table.getKeyCount() / 8;
+      openTable = null;
+    }
+  }
+
+  /** Returns once the background work that is possible now is done. */
+  public void awaitIdle() {
+    if (threads != null) {
+      threads.awaitIdle();
+    }
+  }
+
+  /** Returns a check of each run. It throws for a damaged one, and starts its repair. */
+  public Map<Path, FailureLatch.FileTask> listChecks() {
+    Map<Path, FailureLatch.FileTask> checks = new HashMap<>();
+    state
+        .getView()
+        .coverage()
+        .listRuns()
+        .forEach(run -> checks.put(run.getPath(), () -> checkRun(run)));
+    return checks;
+  }
+
+  @Override
+  public void close() throws IOException {
+    try (lock) {
+      if (threads != null) {
+        threads.close();
+      }
+      state.close();
+    }
+  }
+
+  private void loadOpenTable(Chain chain) {
+    for (PaymentRunStore.Gap gap : state.listGaps()) {
+      ChainScanner.BlockKeys read =
+          gap.lastHeight() == chain.tipHeight ? scanner.readKeys(gap, chain.isLocal) : null;
+      if (read != null) {
+        setOpenTable(new MemoryTable(files.getHasher(), read.keys(), 0), read.range());
+      }
+    }
+  }
+
+  private void setOpenTable(MemoryTable table, BlockRange range) {
+    openTable = new OpenTable(table, range);
+    state.putTable(table, range);
+    if (scanner.layout().isTableFull(range)) {
+      saveOpenTable();
+    }
+  }
+
+  private void checkRun(Run run) throws IOException {
+    try {
+      for (int index = 0; index < run.getSummary().chunkDigests().size(); index++) {
+        run.readChunk(index);
+      }
+      if (threads != null) {
+        files.repairFilter(run);
+      }
+    } catch (CorruptRunException exception) {
+      // A merge can have replaced the run since it was listed.
+      if (state.removeRun(run)) {
+        files.reportDamage(exception);
+        scheduleBuilder();
+        throw exception;
+      }
+    } catch (IllegalStateException exception) {
+      if (!run.isClosed()) {
+        throw exception;
+      }
+    }
+  }
+
+  private void scheduleBuilder() {
+    if (threads != null) {
+      threads.scheduleBuilder();
+    }
+  }
+}

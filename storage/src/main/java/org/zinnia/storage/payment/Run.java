@@ -1,0 +1,140 @@
+package org.zinnia.storage.payment;
+
+import java.io.IOException;
+import java.nio.file.Path;
+import org.zinnia.consensus.api.PaymentRunStore;
+import org.zinnia.storage.disk.Disk;
+
+/**
+ * An immutable file with the sorted keys of a range of blocks. Its bytes depend only on those
+ * blocks. A lookup reads one page, and only if the filter passes the key. Any thread may call it.
+ */
+final class Run implements KeySource {
+  private final Disk disk;
+  private final Path path;
+  private final RunFooter footer;
+  private final RunSummary summary;
+  private final PaymentRunStore.Descriptor descriptor;
+
+  Run(Disk disk, Path path, RunFooter footer, RunSummary summary) {
+    this.disk = disk;
+    this.path = path;
+    this.footer = footer;
+    this.summary = summary;
+    descriptor =
+        new PaymentRunStore.Descriptor(
+            footer.range().firstHeight(),
+            footer.range().lastId(),
+            footer.getFileLength(),
+            PaymentRunStore.computeDigest(summary.chunkDigests()));
+  }
+
+  Path getPath() {
+    return path;
+  }
+
+  RunFooter getFooter() {
+    return footer;
+  }
+
+  BlockRange getRange() {
+    return footer.range();
+  }
+
+  RunSummary getSummary() {
+    return summary;
+  }
+
+  PaymentRunStore.Descriptor getDescriptor() {
+    return descriptor;
+  }
+
+  @Override
+  public long getKeyCount() {
+    return footer.keyCount();
+  }
+
+  /** Throws {@link IllegalStateException} if the run is closed meanwhile. */
+  @Override
+  public void findKeys(KeyQuery query, long maximumHeight) throws IOException {
+    int candidateCount = summary.filter().selectCandidates(query);
+    if (candidateCount == 0) {
+      return;
+    }
+    Page page = new Page(footer.range());
+    KeyList pageKeys = new KeyList(Page.MAXIMUM_KEY_COUNT);
+    KeyList bound = new KeyList(1);
+    KeyList keys = query.keys;
+    try (FileInput input = FileInput.open(disk, path)) {
+      for (int candidate = 0; candidate < candidateCount; candidate++) {
+        int index = query.candidates[candidate];
+        bound.clear();
+        bound.addKey(
+            keys.getNamespace(index),
+            keys.getHigh(index),
+            keys.getLow(index),
+            KeyList.getLastPosition(maximumHeight));
+        int pageIndex = query.positions[index] == KeyQuery.ABSENT ? summary.findPage(bound) : -1;
+        if (pageIndex >= 0) {
+          readPage(input, pageIndex, page, pageKeys);
+          query.positions[index] = findPosition(pageKeys, bound);
+        }
+      }
+    }
+  }
+
+  RunReader openReader() throws IOException {
+    return new RunReader(disk, path, footer);
+  }
+
+  /** Throws {@link CorruptRunException} unless the chunk has its digest. */
+  byte[] readChunk(int chunkIndex) throws IOException {
+    try (FileInput input = FileInput.open(disk, path)) {
+      long offset = (long) chunkIndex * PaymentRunStore.CHUNK_BYTES;
+      byte[] chunk =
+          input.readBytes(
+              offset, (int) Math.min(PaymentRunStore.CHUNK_BYTES, footer.getFileLength() - offset));
+      input.requireIntact(
+          input.getLength() == footer.getFileLength()
+              && PaymentRunStore.hashChunk(chunk).equals(summary.chunkDigests().get(chunkIndex)),
+          offset);
+      return chunk;
+    }
+  }
+
+  boolean isClosed() {
+    return !summary.arena().scope().isAlive();
+  }
+
+  /** Frees the memory. Call it once. */
+  void close() {
+    summary.arena().close();
+  }
+
+  private void readPage(FileInput input, int pageIndex, Page page, KeyList keys)
+      throws IOException {
+    long offset = summary.getPageOffset(pageIndex);
+    long endOffset =
+        pageIndex + 1 < summary.getPageCount()
+            ? summary.getPageOffset(pageIndex + 1)
+            : footer.pageBytes();
+    input.readBytes(offset, page.getBytes(), (int) (endOffset - offset));
+    input.requireIntact(
+        page.getLength() == endOffset - offset && page.decodeKeys(offset, keys), offset);
+    disk.getMetrics().paymentPageReadCount.increment();
+  }
+
+  /** The first key of {@code keys} is not after {@code bound}. */
+  private static long findPosition(KeyList keys, KeyList bound) {
+    int index = 0;
+    for (int limit = keys.getSize(); limit - index > 1; ) {
+      int middle = (index + limit) >>> 1;
+      if (keys.compareKey(middle, bound, 0) <= 0) {
+        index = middle;
+      } else {
+        limit = middle;
+      }
+    }
+    return keys.hasSameKey(index, bound, 0) ? keys.getPosition(index) : KeyQuery.ABSENT;
+  }
+}

@@ -1,0 +1,66 @@
+package org.zinnia.storage.payment;
+
+import java.io.IOException;
+import java.util.List;
+import org.zinnia.consensus.api.PaymentRunStore.Gap;
+
+/** Brings the runs toward the layout: it fills gaps from blocks, merges and deletes. */
+record RunBuilder(RunFiles files, ChainScanner scanner) {
+  /** With fewer parts, gaps come before merges, because a vote waits only for the gaps. */
+  private static final int MAXIMUM_UNMERGED_PART_COUNT = 64;
+
+  /** Does a bounded amount of the work. Returns false if none is possible now. */
+  boolean runStep() throws IOException {
+    IndexState state = scanner.state();
+    scanner.confirmRuns();
+    state.takeRetiredRuns().forEach(files::deleteRun);
+    boolean hasMerged =
+        state.getView().coverage().parts().size() >= MAXIMUM_UNMERGED_PART_COUNT && mergeRuns();
+    return hasMerged || fillGap() || mergeRuns();
+  }
+
+  private boolean fillGap() throws IOException {
+    IndexState state = scanner.state();
+    int generation = state.getView().getGeneration();
+    for (Gap gap : state.listGaps()) {
+      ChainScanner.BlockKeys read = scanner.readKeys(gap, _ -> true);
+      if (read != null) {
+        state.addRun(files.writeRun(read.range(), read.keys()), generation);
+        return true;
+      }
+    }
+    return false;
+  }
+
+  private boolean mergeRuns() throws IOException {
+    IndexState state = scanner.state();
+    IndexState.View view = state.getView();
+    for (List<Part> parts :
+        scanner.layout().planMerges(view.coverage().parts(), state.getFirstNeededHeight())) {
+      List<Run> runs = parts.stream().map(part -> (Run) part.source()).toList();
+      long byteCount = runs.stream().mapToLong(run -> run.getFooter().getFileLength()).sum();
+      // The log must keep at least as much as the merge takes.
+      if (files.getDisk().getFreeBytes(files.getDirectory()) < 2 * byteCount) {
+        files.getDisk().getMetrics().postponedMergeCount.increment();
+        continue;
+      }
+      try {
+        Run merged =
+            files.writeRun(
+                parts.getFirst().range().withEnd(parts.getLast().range()),
+                runs.stream().mapToLong(Run::getKeyCount).sum(),
+                state::isClosing,
+                writer -> RunMerger.mergeParts(parts, writer));
+        state.addRun(merged, view.getGeneration());
+      } catch (CorruptRunException exception) {
+        for (Run run : runs) {
+          if (run.getPath().equals(exception.getPath()) && state.removeRun(run)) {
+            files.reportDamage(exception);
+          }
+        }
+      }
+      return true;
+    }
+    return false;
+  }
+}

@@ -1,0 +1,279 @@
+package org.zinnia.storage.payment;
+
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.lang.foreign.Arena;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.List;
+import java.util.concurrent.ThreadLocalRandom;
+import java.util.concurrent.atomic.AtomicReference;
+import java.util.function.BooleanSupplier;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+import org.zinnia.storage.disk.Disk;
+
+/** Creates, opens and deletes the files of a payment index. Any thread may call it. */
+public final class RunFiles {
+  private static final Logger LOGGER = LoggerFactory.getLogger(RunFiles.class);
+  private static final String NAME_PATTERN = "\\d+-\\d+-[0-9a-f]{16}";
+  private static final String RUN_SUFFIX = ".run";
+  private static final String FILTER_SUFFIX = ".filter";
+
+  /** A start reads a smaller run in a few milliseconds, so it has no filter file. */
+  private static final int MINIMUM_FILTER_FILE_KEY_COUNT = 1 << 16;
+
+  @FunctionalInterface
+  interface KeyWriter {
+    void writeKeys(RunWriter writer) throws IOException;
+  }
+
+  @FunctionalInterface
+  private interface RunFactory {
+    Run createRun(Arena arena) throws IOException;
+  }
+
+  private final Disk disk;
+  private final Path directory;
+  private final KeyHasher hasher;
+
+  /** Uses the secret of the largest run's filter file, or a new one. */
+  RunFiles(Disk disk, Path directory) throws IOException {
+    this.disk = disk;
+    this.directory = directory;
+    hasher = selectHasher();
+  }
+
+  /** Returns the runs and the filter files in {@code directory}. */
+  public static List<Path> listFiles(Path directory) throws IOException {
+    return Disk.listFiles(directory, NAME_PATTERN + "\\.(run|filter)");
+  }
+
+  /** Reads every file in {@code directory}, and throws for the first corrupt one. */
+  public static void verifyFiles(Disk disk, Path directory) throws IOException {
+    for (Path path : listRuns(directory)) {
+      RunFooter footer = readFooter(disk, path);
+      try (RunReader reader = new RunReader(disk, path, footer)) {
+        while (reader.readPage()) {
+          // The read has checked the page.
+        }
+      }
+      if (Files.exists(getFilterPath(path))) {
+        new FilterFile(disk, getFilterPath(path), footer).verifyFrames();
+      }
+    }
+  }
+
+  Disk getDisk() {
+    return disk;
+  }
+
+  Path getDirectory() {
+    return directory;
+  }
+
+  KeyHasher getHasher() {
+    return hasher;
+  }
+
+  /** Opens every intact run. If {@code isWritable}, it deletes the other files. */
+  List<Run> openRuns(boolean isWritable) throws IOException {
+    List<Run> runs = new ArrayList<>();
+    AtomicReference<@Nullable IOException> failure = new AtomicReference<>();
+    listRuns(directory).parallelStream()
+        .forEach(
+            path -> {
+              try {
+                Run run = openRun(path, isWritable);
+                synchronized (runs) {
+                  runs.add(run);
+                }
+              } catch (CorruptRunException exception) {
+                reportDamage(exception);
+              } catch (IOException exception) {
+                failure.set(exception);
+              }
+            });
+    try {
+      IOException exception = failure.get();
+      if (exception != null) {
+        throw exception;
+      }
+      if (isWritable) {
+        deleteOtherFiles(runs);
+      }
+    } catch (IOException exception) {
+      runs.forEach(Run::close);
+      throw exception;
+    }
+    return runs;
+  }
+
+  /** Loads the run's filter file, or else reads the run. */
+  Run openRun(Path path, boolean isWritable) throws IOException {
+    RunFooter footer = readFooter(disk, path);
+    FilterFile filterFile = new FilterFile(disk, getFilterPath(path), footer);
+    try {
+      if (Files.exists(filterFile.path()) && filterFile.readHasher().equals(hasher)) {
+        return createRun(arena -> new Run(disk, path, footer, filterFile.loadSummary(arena)));
+      }
+    } catch (CorruptRunException exception) {
+      reportDamage(exception);
+    }
+    Run run = createRun(arena -> new Run(disk, path, footer, scanRun(arena, path, footer)));
+    if (isWritable) {
+      trySaveFilter(run);
+    }
+    return run;
+  }
+
+  /** Writes a durable run of at most {@code maximumKeyCount} keys. */
+  Run writeRun(BlockRange range, long maximumKeyCount, BooleanSupplier isCancelled, KeyWriter keys)
+      throws IOException {
+    Path path = createPath(range.firstHeight(), range.getLastHeight());
+    Run run =
+        createRun(
+            arena -> {
+              RunSummary.Builder summary = new RunSummary.Builder(arena, hasher, maximumKeyCount);
+              List<RunFooter> footer = new ArrayList<>(1);
+              disk.replaceFile(
+                  path,
+                  output -> {
+                    RunWriter writer = new RunWriter(output, range, summary, isCancelled);
+                    keys.writeKeys(writer);
+                    footer.add(writer.finishRun());
+                  });
+              return new Run(
+                  disk, path, footer.getFirst(), summary.buildSummary(footer.getFirst()));
+            });
+    trySaveFilter(run);
+    return run;
+  }
+
+  /** Writes the keys of {@code keys} that are in {@code range}. */
+  Run writeRun(BlockRange range, KeyList keys) throws IOException {
+    return writeRun(
+        range,
+        keys.getSize(),
+        () -> false,
+        writer -> {
+          for (int index : keys.sortIndexes()) {
+            if (keys.getHeight(index) <= range.getLastHeight()) {
+              writer.appendKey(keys, index);
+            }
+          }
+        });
+  }
+
+  /** Two runs of one range get different names, so deleting one never deletes the other. */
+  Path createPath(long firstHeight, long lastHeight) {
+    return directory.resolve(
+        "%012d-%012d-%016x%s"
+            .formatted(
+                firstHeight, lastHeight, ThreadLocalRandom.current().nextLong(), RUN_SUFFIX));
+  }
+
+  /** Replaces a missing or corrupt filter file. */
+  void repairFilter(Run run) throws IOException {
+    if (run.getKeyCount() >= MINIMUM_FILTER_FILE_KEY_COUNT) {
+      FilterFile file = new FilterFile(disk, getFilterPath(run.getPath()), run.getFooter());
+      try {
+        file.verifyFrames();
+      } catch (CorruptRunException exception) {
+        reportDamage(exception);
+        file.saveSummary(run.getSummary());
+      }
+    }
+  }
+
+  /** Frees the run's memory too. The next start deletes a file that remains. */
+  void deleteRun(Run run) {
+    run.close();
+    try {
+      Files.deleteIfExists(run.getPath());
+      Files.deleteIfExists(getFilterPath(run.getPath()));
+    } catch (IOException exception) {
+      LOGGER.warn("cannot delete {}: {}", run.getPath(), exception.toString());
+    }
+  }
+
+  void reportDamage(CorruptRunException exception) {
+    disk.getMetrics().corruptionCount.increment();
+    LOGGER.error("{}; that part of the payment index is replaced", exception.getMessage());
+  }
+
+  private KeyHasher selectHasher() throws IOException {
+    List<Path> paths = new ArrayList<>(listRuns(directory));
+    paths.removeIf(path -> !Files.exists(getFilterPath(path)));
+    paths.sort(Comparator.comparingLong(path -> -path.toFile().length()));
+    for (Path path : paths) {
+      try {
+        return new FilterFile(disk, getFilterPath(path), readFooter(disk, path)).readHasher();
+      } catch (CorruptRunException _) {
+        // Opening the run reports it.
+      }
+    }
+    return KeyHasher.createRandom();
+  }
+
+  private RunSummary scanRun(Arena arena, Path path, RunFooter footer) throws IOException {
+    RunSummary.Builder summary = new RunSummary.Builder(arena, hasher, footer.keyCount());
+    try (RunReader reader = new RunReader(disk, path, footer)) {
+      while (reader.readPage()) {
+        summary.addPage(reader.getKeys(), reader.getPage());
+      }
+    }
+    return summary.buildSummary(footer);
+  }
+
+  /** Without the file, only the next start is slower. */
+  private void trySaveFilter(Run run) {
+    try {
+      if (run.getKeyCount() >= MINIMUM_FILTER_FILE_KEY_COUNT) {
+        new FilterFile(disk, getFilterPath(run.getPath()), run.getFooter())
+            .saveSummary(run.getSummary());
+      }
+    } catch (IOException exception) {
+      LOGGER.warn("cannot save the filter of {}: {}", run.getPath(), exception.toString());
+    }
+  }
+
+  private void deleteOtherFiles(List<Run> runs) throws IOException {
+    List<Path> paths = new ArrayList<>(listFiles(directory));
+    for (Run run : runs) {
+      paths.removeAll(List.of(run.getPath(), getFilterPath(run.getPath())));
+    }
+    for (Path path : paths) {
+      Files.deleteIfExists(path);
+    }
+    Disk.deleteTemporaryFiles(directory);
+  }
+
+  private static Run createRun(RunFactory factory) throws IOException {
+    Arena arena = Arena.ofShared();
+    try {
+      return factory.createRun(arena);
+    } catch (IOException | UncheckedIOException exception) {
+      arena.close();
+      throw exception;
+    }
+  }
+
+  private static RunFooter readFooter(Disk disk, Path path) throws IOException {
+    try (FileInput input = FileInput.open(disk, path)) {
+      return RunFooter.read(input);
+    }
+  }
+
+  private static List<Path> listRuns(Path directory) throws IOException {
+    return Disk.listFiles(directory, NAME_PATTERN + "\\.run");
+  }
+
+  private static Path getFilterPath(Path runPath) {
+    return runPath.resolveSibling(
+        runPath.getFileName().toString().replace(RUN_SUFFIX, FILTER_SUFFIX));
+  }
+}
