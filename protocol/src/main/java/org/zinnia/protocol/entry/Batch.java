@@ -237,10 +237,13 @@ public final class Batch implements Encodable {
       return isLegacy == other.isLegacy
           && Arrays.equals(getLegacyEntryBytes(), other.getLegacyEntryBytes());
     }
-    return Arrays.equals(items, other.items)
-        && (groups == null || other.groups == null
-            ? groups == other.groups && Arrays.equals(gatewayIds, other.gatewayIds)
-            : Arrays.equals(groups.getRows(), other.groups.getRows()));
+    if (groups != null && other.groups != null) {
+      return Arrays.equals(items, other.items)
+          && Arrays.equals(groups.getRows(), other.groups.getRows());
+    }
+    return groups == other.groups
+        && Arrays.equals(items, other.items)
+        && Arrays.equals(gatewayIds, other.gatewayIds);
   }
 
   /** Returns whether an {@link UnsignedBatchBuilder} gives this batch for its contents. */
