@@ -52,6 +52,8 @@ public sealed interface SyncMessage extends Message {
 
   /** Headers in descending order from {@code tip}; none if the sender lacks it. */
   record HeaderResponse(BlockId tip, List<BlockHeader> headers) implements SyncMessage {
+    private static final int SHORT_LIST_COUNT = 128;
+
     static HeaderResponse read(ByteReader reader) {
       return new HeaderResponse(
           BlockId.read(reader),
@@ -66,6 +68,12 @@ public sealed interface SyncMessage extends Message {
     @Override
     public boolean isBulk() {
       return true;
+    }
+
+    /** A short list links a lagging replica to the tip, and must not wait for its backfill. */
+    @Override
+    public Priority getPriority() {
+      return headers.size() <= SHORT_LIST_COUNT ? Priority.REQUIRED : Priority.BULK;
     }
   }
 

@@ -4,6 +4,7 @@ import java.util.Collection;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.function.Function;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
@@ -32,6 +33,7 @@ import org.zinnia.protocol.hash.Digest;
  */
 public final class BlockFetcher implements BlockSource {
   private static final int MAXIMUM_HEADER_REQUESTS = 8;
+  private static final int MAXIMUM_OVERTAKING_COUNT = 64;
 
   /** About 400 MB. Only an epoch change needs more than one catch-up window of them. */
   static final int MAXIMUM_HEADER_COUNT = 1 << 20;
@@ -240,7 +242,24 @@ public final class BlockFetcher implements BlockSource {
   public int requestContent(List<BlockId> ids, BankSet holders) {
     lateBudget.exemptBlocks(ids);
     return transfers.requestBlocks(
-        ids, holders, isRecovering() ? BlockTransfers.Form.CONTENT : BlockTransfers.Form.ANY);
+        ids,
+        holders,
+        isRecovering() || overtakesBackfill(ids)
+            ? BlockTransfers.Form.CONTENT
+            : BlockTransfers.Form.ANY);
+  }
+
+  /**
+   * Returns whether {@code ids} are a few new blocks of this epoch, whose answer would wait behind
+   * those of the backfill. The answer to a content request has priority, and has them whole.
+   */
+  private boolean overtakesBackfill(List<BlockId> ids) {
+    return store.getLowestHeight() > 0
+        && ids.size() <= MAXIMUM_OVERTAKING_COUNT
+        && ids.getFirst().height()
+            > Math.max(
+                Objects.requireNonNull(store.getCommittedTip()).height(),
+                context.getHistory().getStartHeader(context.getEpoch()).height());
   }
 
   /** The same, but also for blocks that are stored content-only. */
