@@ -1,24 +1,35 @@
 package org.zinnia.ledger;
 
+import java.util.Collections;
 import java.util.List;
 import java.util.Map;
+import java.util.function.Supplier;
 import java.util.stream.LongStream;
 import org.jspecify.annotations.Nullable;
 import org.zinnia.ledger.api.Account;
+import org.zinnia.ledger.api.BatchLookup;
 import org.zinnia.ledger.api.BlockSource;
 import org.zinnia.ledger.api.GatewayState;
 import org.zinnia.ledger.api.LedgerLimits;
 import org.zinnia.ledger.api.LimitFinality;
+import org.zinnia.ledger.api.PaymentIndex;
 import org.zinnia.ledger.api.ReplayPlan;
 import org.zinnia.ledger.api.RuleVersion;
+import org.zinnia.ledger.api.StoreRead;
 import org.zinnia.ledger.execution.AdminExecutor;
 import org.zinnia.ledger.execution.BlockContext;
 import org.zinnia.ledger.execution.BlockExecutor;
+import org.zinnia.ledger.execution.BlockVerdicts;
+import org.zinnia.ledger.execution.PaymentExecutor;
+import org.zinnia.ledger.legacy.LegacyExecutor;
+import org.zinnia.ledger.payments.PaymentHistory;
+import org.zinnia.ledger.payments.PaymentVerdicts;
+import org.zinnia.ledger.payments.RecentKeys;
+import org.zinnia.ledger.replay.DisplacedBlocks;
 import org.zinnia.ledger.replay.ReplayBlock;
 import org.zinnia.ledger.replay.ReplayIndex;
 import org.zinnia.ledger.replay.ReplayQueue;
 import org.zinnia.ledger.signature.GatewayKeys;
-import org.zinnia.ledger.signature.SignatureVerdicts;
 import org.zinnia.ledger.snapshot.LedgerSnapshot;
 import org.zinnia.ledger.snapshot.SnapshotContent;
 import org.zinnia.ledger.state.Bank;
@@ -28,16 +39,18 @@ import org.zinnia.ledger.state.GenesisLoader;
 import org.zinnia.ledger.state.LedgerState;
 import org.zinnia.protocol.block.FullBlock;
 import org.zinnia.protocol.chain.CertificateVerifier;
+import org.zinnia.protocol.chain.Horizon;
 import org.zinnia.protocol.codec.InvalidDataException;
 import org.zinnia.protocol.committee.Genesis;
 import org.zinnia.protocol.crypto.PublicKey;
 import org.zinnia.protocol.entry.Batch;
+import org.zinnia.protocol.entry.Ids;
 import org.zinnia.protocol.entry.Operation;
 import org.zinnia.protocol.entry.Outcome;
+import org.zinnia.protocol.entry.Retention;
 import org.zinnia.protocol.epoch.BankChanges;
 import org.zinnia.protocol.epoch.EpochHistory;
 import org.zinnia.protocol.epoch.EpochRecord;
-import org.zinnia.protocol.hash.Digest;
 import org.zinnia.protocol.receipt.BankControls.Suspension;
 
 /**
@@ -47,12 +60,15 @@ import org.zinnia.protocol.receipt.BankControls.Suspension;
 public final class Ledger {
   public static final int SEQUENCE_GAP_BOUND = LedgerLimits.SEQUENCE_GAP_BOUND;
 
-  private final Digest chainId;
+  private final CertificateVerifier verifier;
   private final LedgerState state;
   private GatewayKeys keys;
   private final AdminExecutor adminExecutor;
   private final BlockExecutor executor;
+  private final PaymentExecutor paymentExecutor;
+  private final LegacyExecutor legacyExecutor;
   private final ReplayQueue replayQueue;
+  private final PaymentHistory paymentHistory;
   private int epoch;
   private long height;
 
@@ -60,15 +76,23 @@ public final class Ledger {
   private long lowestHeight;
 
   private Ledger(
-      LedgerState state, CertificateVerifier verifier, GatewayKeys keys, int epoch, long height) {
+      LedgerState state,
+      CertificateVerifier verifier,
+      GatewayKeys keys,
+      PaymentHistory paymentHistory,
+      int epoch,
+      long height) {
     this.state = state;
     this.keys = keys;
     this.epoch = epoch;
     this.height = height;
-    chainId = verifier.chainId();
+    this.verifier = verifier;
+    this.paymentHistory = paymentHistory;
     lowestHeight = height;
     adminExecutor = new AdminExecutor(state, keys, verifier);
-    executor = new BlockExecutor(state, adminExecutor);
+    executor = new BlockExecutor(state, adminExecutor, paymentHistory.getRecentKeys());
+    paymentExecutor = new PaymentExecutor(state, executor);
+    legacyExecutor = new LegacyExecutor(state, executor);
     replayQueue = new ReplayQueue(state, executor);
     keys.replaceKeys(state.collectValidKeys(), state.getBanks().size());
   }
@@ -78,7 +102,18 @@ public final class Ledger {
    * GenesisValidator} checks the keys.
    */
   public static Ledger fromGenesis(Genesis genesis, CertificateVerifier verifier) {
-    return new Ledger(GenesisLoader.loadState(genesis), verifier, new GatewayKeys(verifier), 0, 0);
+    return fromGenesis(genesis, verifier, RecentKeys.Limits.DEFAULT);
+  }
+
+  static Ledger fromGenesis(
+      Genesis genesis, CertificateVerifier verifier, RecentKeys.Limits keyLimits) {
+    return new Ledger(
+        GenesisLoader.loadState(genesis),
+        verifier,
+        new GatewayKeys(verifier),
+        new PaymentHistory(keyLimits, 0),
+        0,
+        0);
   }
 
   /** Replaces the content of {@code keys}, which an earlier ledger must no longer write. */
@@ -90,7 +125,26 @@ public final class Ledger {
         snapshot.getChainId(),
         verifier.chainId());
     return new Ledger(
-        snapshot.createState(), verifier, keys, snapshot.getEpoch(), snapshot.getHeight());
+        snapshot.createState(),
+        verifier,
+        keys,
+        new PaymentHistory(RecentKeys.Limits.DEFAULT, snapshot.getHeight()),
+        snapshot.getEpoch(),
+        snapshot.getHeight());
+  }
+
+  /**
+   * Returns a ledger with the same state and the same knowledge of used ids. It cannot undo this
+   * ledger's blocks. Not allowed during a replay.
+   */
+  public Ledger createCopy(GatewayKeys copyKeys) {
+    return new Ledger(
+        takeSnapshot().createState(),
+        verifier,
+        copyKeys,
+        paymentHistory.createCopy(),
+        epoch,
+        height);
   }
 
   public int getEpoch() {
@@ -101,18 +155,65 @@ public final class Ledger {
     return height;
   }
 
-  /**
-   * Executes the next block, whose header has {@code timeMillis}, and returns one {@link Outcome}
-   * code for each entry. During a replay it throws {@link InvalidDataException}, and changes
-   * nothing, unless the entries are those of {@link #getReplayBatches}.
-   */
-  public byte[] execute(List<Batch> batches, long timeMillis) {
-    return execute(batches, timeMillis, RuleVersion.CURRENT);
+  /** Returns the horizon that the header of the last executed block names. */
+  public Horizon getHorizon() {
+    return state.getPayments().getHorizon();
   }
 
-  /** Executes a block whose own time has no effect, as that of a replay block has none. */
+  /** Returns the height up to which the next block ignores ids and references. */
+  public long getForgottenHeight() {
+    return state.getPayments().getForgottenHeight();
+  }
+
+  public Retention getRetention() {
+    return state.getPayments().getRetention();
+  }
+
+  /** Returns the height of the first block of version 4, or 0 if there is none yet. */
+  public long getUpgradeHeight() {
+    return state.getPayments().getUpgradeHeight();
+  }
+
+  public boolean isImportComplete(int bank) {
+    return height == 0 || !state.getPayments().isImporting(bank);
+  }
+
+  /** Without an index, the ledger can decide ids only while its table has all that count. */
+  public void setPaymentIndex(PaymentIndex index) {
+    paymentHistory.setIndex(index);
+  }
+
+  /**
+   * States that the index's chain is this ledger's branch up to {@code indexedHeight}, so that the
+   * table needs only the later blocks. {@link #undo} lowers that height.
+   */
+  public void setIndexedHeight(long indexedHeight) {
+    paymentHistory.setIndexedHeight(Math.min(indexedHeight, height));
+    evictKeys();
+  }
+
+  /** Returns false while {@link #execute} would throw {@link IndexUnavailableException}. */
+  public boolean canDecideIds() {
+    return paymentHistory.canDecideIds(getForgottenHeight());
+  }
+
+  /** Returns a task for any thread, which looks the batch up in the index. */
+  public Supplier<StoreRead<BatchLookup>> prepareLookup(Batch batch) {
+    return paymentHistory.prepareLookup(batch, getForgottenHeight());
+  }
+
+  /** Returns whether the next block can execute the lookup's batch without reading the index. */
+  public boolean isLookupUsable(@Nullable BatchLookup lookup) {
+    return paymentHistory.isLookupUsable(lookup, getForgottenHeight());
+  }
+
+  /** Executes a block whose own time and rules have no effect, as with a replay block. */
   public byte[] execute(List<Batch> batches) {
     return execute(batches, 0);
+  }
+
+  public byte[] execute(List<Batch> batches, long timeMillis) {
+    return execute(batches, timeMillis, RuleVersion.CURRENT);
   }
 
   /** Executes a block in which every gateway's limits count as final. */
@@ -120,32 +221,51 @@ public final class Ledger {
     return execute(batches, timeMillis, rules, LimitFinality.ALL_FINAL);
   }
 
-  /** Executes a block with all signature checks. A replay has its own time and rules. */
+  /** Executes a block, and reads the index on this thread where that is necessary. */
   public byte[] execute(
       List<Batch> batches, long timeMillis, RuleVersion rules, LimitFinality finality) {
-    return executeBlock(
-        batches,
-        timeMillis,
-        rules,
-        finality,
-        isReplaying()
-            ? keys.createVerdicts(replayQueue.getNextBlock(epoch)::selectKey)
-            : keys.createVerdicts());
+    return execute(batches, createEmptyLookups(batches), timeMillis, rules, finality);
   }
 
   /**
-   * Like {@link #execute}, but takes the signature and finality verdicts from {@code
-   * certifiedOutcomes}. The caller compares the result with them.
+   * Executes the next block with all checks, and returns one {@link Outcome} code for each entry. A
+   * replay block has the time and the rules of its decision. An exception leaves the ledger
+   * unchanged.
+   *
+   * @param lookups one for each batch. This thread reads the index for each that is not {@link
+   *     #isLookupUsable usable}.
+   * @throws IndexUnavailableException if the index cannot answer
+   * @throws InvalidDataException if the block has the wrong version, or during a replay other
+   *     entries than {@link #getReplayBatches}
+   */
+  public byte[] execute(
+      List<Batch> batches,
+      List<@Nullable BatchLookup> lookups,
+      long timeMillis,
+      RuleVersion rules,
+      LimitFinality finality) {
+    BlockVerdicts verdicts =
+        new BlockVerdicts(
+            isReplaying()
+                ? keys.createVerdicts(replayQueue.getNextBlock(epoch)::selectKey)
+                : keys.createVerdicts(),
+            finality,
+            paymentHistory.createVerdicts(batches, lookups, getForgottenHeight()),
+            (batch, index, _) -> state.getPayments().isValidHorizon(batch.getHorizonHeight(index)));
+    return executeBlock(batches, timeMillis, rules, verdicts);
+  }
+
+  /**
+   * Like {@link #execute}, but takes the verdicts on signatures, horizons, finality, ids and
+   * references from {@code certifiedOutcomes}, so it needs no index. The caller compares the result
+   * with them.
    */
   public byte[] executeCertified(
       List<Batch> batches, byte[] certifiedOutcomes, long timeMillis, RuleVersion rules) {
     requireOutcomeCount(batches, certifiedOutcomes);
+    PaymentVerdicts payments = PaymentVerdicts.fromOutcomes(certifiedOutcomes);
     return executeBlock(
-        batches,
-        timeMillis,
-        rules,
-        LimitFinality.fromOutcomes(certifiedOutcomes),
-        SignatureVerdicts.fromOutcomes(certifiedOutcomes));
+        batches, timeMillis, rules, BlockVerdicts.fromOutcomes(certifiedOutcomes, payments));
   }
 
   /** The same with the time and the rules that the block's header names. */
@@ -157,9 +277,22 @@ public final class Ledger {
         RuleVersion.of(block.getHeader()));
   }
 
+  /** Like {@link #executeCertified}, but decides ids and references as {@link #execute} does. */
+  public byte[] executeAudited(FullBlock block) {
+    List<Batch> batches = block.batches();
+    requireOutcomeCount(batches, block.getOutcomes());
+    PaymentVerdicts payments =
+        paymentHistory.createVerdicts(batches, createEmptyLookups(batches), getForgottenHeight());
+    return executeBlock(
+        batches,
+        block.getHeader().timestampMillis(),
+        RuleVersion.of(block.getHeader()),
+        BlockVerdicts.fromOutcomes(block.getOutcomes(), payments));
+  }
+
   /**
-   * Advances a genesis ledger to {@code newHeight}, as blocks would whose transfers leave every
-   * balance as it was. A generated history needs this to be built in parts.
+   * Advances a genesis ledger to {@code newHeight}, as blocks of version 3 would whose transfers
+   * leave every balance as it was. A generated history needs this to be built in parts.
    *
    * @param sequenceCounts how many numbers from 0 those blocks use, by gateway id
    */
@@ -183,10 +316,12 @@ public final class Ledger {
     height--;
     replayQueue.undoBlock(height - lowestHeight);
     executor.undoBlock(height + 1, batches, outcomes);
+    paymentHistory.removeKeysAbove(height);
   }
 
   /**
-   * Runs {@code task}, which can undo all that it executes. The undo log is unbounded meanwhile.
+   * Runs {@code task}, which can undo all that it executes. The undo log and the table of ids are
+   * unbounded meanwhile.
    */
   public void runWithoutUndoLimit(Runnable task) {
     state.getUndoLog().setDiscardLimit(height);
@@ -217,22 +352,26 @@ public final class Ledger {
    * decided yet.
    */
   public void beginEpoch(ReplayPlan plan, BlockSource blocks) {
-    beginEpoch(plan, () -> replayQueue.beginEpoch(plan, blocks));
+    requireWinner(plan);
+    DisplacedBlocks displaced =
+        new DisplacedBlocks(plan.retainSegments(getForgottenHeight()), blocks::getHeader, blocks);
+    beginEpoch(plan, ReplayPreparation.createIndex(displaced, state));
   }
 
   /** The same with an index that was built ahead. The ledger takes it over. */
   public void beginEpoch(ReplayPreparation preparation) {
-    ReplayIndex index = preparation.getIndex();
-    beginEpoch(index.getPlan(), () -> replayQueue.beginEpoch(index));
+    ReplayPlan plan = preparation.getPlan();
+    requireWinner(plan);
+    if (plan.equals(plan.retainSegments(getForgottenHeight()))) {
+      beginEpoch(plan, preparation.getIndex());
+    } else {
+      beginEpoch(plan, preparation.getSource());
+    }
   }
 
-  private void beginEpoch(ReplayPlan plan, Runnable queueReplay) {
-    if (plan.winner().height() != height) {
-      throw new IllegalStateException(
-          "height=" + height + " is not the winner's height " + plan.winner().height());
-    }
+  private void beginEpoch(ReplayPlan plan, ReplayIndex index) {
     // The replay notes the admin keys of the winner first.
-    queueReplay.run();
+    replayQueue.beginEpoch(index);
     if (!plan.bankChanges().equals(BankChanges.NONE)) {
       state.applyBankChanges(plan.bankChanges(), height);
       moveGatewayKeys(keys);
@@ -268,6 +407,11 @@ public final class Ledger {
     return replayQueue.getNextBlock(epoch).getBatches();
   }
 
+  /** Returns the rules of the next replay block, which are those of its decision. */
+  public RuleVersion getReplayRules() {
+    return replayQueue.createContext(height + 1).rules();
+  }
+
   /** Returns the displaced blocks that are still queued. It is positive exactly while replaying. */
   public long getReplayBlocksRemaining() {
     return replayQueue.getBlocksRemaining();
@@ -278,9 +422,21 @@ public final class Ledger {
     return state.getBanks().stream().map(bank -> bank.getAdminKey(blockHeight)).toList();
   }
 
-  /** Returns why the next ordinary block would skip the entry, or null if it would not. */
+  /**
+   * Returns why the next ordinary block would skip the entry, or null if it would not. It reads no
+   * index, so it finds only the ids of the newest blocks.
+   */
   public @Nullable Outcome checkAdmission(Batch batch, int index) {
-    return executor.checkAdmission(batch, index, epoch, keys.createVerdicts());
+    if (RuleVersion.CURRENT.isLegacy() && batch.isLegacy()) {
+      return legacyExecutor.checkAdmission(batch, index, epoch, keys.createVerdicts());
+    }
+    return paymentExecutor.checkAdmission(
+        batch,
+        index,
+        epoch,
+        keys.createVerdicts(),
+        paymentHistory.isIdRecent(batch, index, getForgottenHeight()),
+        !isImportComplete(Ids.getGatewayBank(batch.getGatewayId(index))));
   }
 
   public @Nullable Account getAccount(long accountId) {
@@ -345,35 +501,66 @@ public final class Ledger {
     List<BankRecord> banks = state.getBanks().stream().map(Bank::toRecord).toList();
     return new LedgerSnapshot(
         new SnapshotContent(
-            chainId,
+            verifier.chainId(),
             epoch,
             height,
             state.hasDeadlines(),
             state.hasStartMarkers(),
             banks,
+            state.getPayments().toRecord(),
             state.freezeReservations(),
             state.getAccounts().freezePages()));
   }
 
   private byte[] executeBlock(
-      List<Batch> batches,
-      long timeMillis,
-      RuleVersion rules,
-      LimitFinality finality,
-      SignatureVerdicts verdicts) {
-    ReplayBlock replayBlock = isReplaying() ? replayQueue.getNextBlock(epoch) : null;
-    if (replayBlock != null && !replayBlock.hasSameEntries(batches)) {
-      throw new InvalidDataException(
-          "the block at height " + (height + 1) + " is not the next replay block");
+      List<Batch> batches, long timeMillis, RuleVersion rules, BlockVerdicts verdicts) {
+    byte[] outcomes;
+    if (isReplaying()) {
+      ReplayBlock replayBlock = replayQueue.getNextBlock(epoch);
+      InvalidDataException.require(
+          replayBlock.hasSameEntries(batches),
+          "the block at height %d is not the next replay block",
+          height + 1);
+      executor.beginBlock(replayQueue.createContext(++height));
+      outcomes = replayQueue.executeBlock(replayBlock, verdicts);
+    } else {
+      requireVersion(batches, rules);
+      executor.beginBlock(new BlockContext(++height, timeMillis, rules, false));
+      outcomes =
+          rules.isLegacy()
+              ? legacyExecutor.executeBlock(batches, epoch, verdicts)
+              : paymentExecutor.executeBlock(batches, epoch, verdicts);
     }
-    height++;
-    executor.beginBlock(
-        replayBlock == null
-            ? new BlockContext(height, timeMillis, rules, false)
-            : replayQueue.createContext(height));
-    return replayBlock == null
-        ? executor.executeBlock(batches, epoch, finality, verdicts)
-        : replayQueue.executeBlock(replayBlock, verdicts);
+    evictKeys();
+    return outcomes;
+  }
+
+  private void evictKeys() {
+    paymentHistory.evictKeys(getForgottenHeight(), state.getUndoLog().isBounded());
+  }
+
+  private void requireVersion(List<Batch> batches, RuleVersion rules) {
+    InvalidDataException.require(
+        !rules.isLegacy() || getUpgradeHeight() == 0,
+        "the block at height %d has rules=%s after the upgrade block",
+        height + 1,
+        rules);
+    InvalidDataException.require(
+        batches.stream().allMatch(batch -> batch.isLegacy() == rules.isLegacy()),
+        "a batch at height %d is not of rules=%s",
+        height + 1,
+        rules);
+  }
+
+  private void requireWinner(ReplayPlan plan) {
+    if (plan.winner().height() != height) {
+      throw new IllegalStateException(
+          "height=" + height + " is not the winner's height " + plan.winner().height());
+    }
+  }
+
+  private static List<@Nullable BatchLookup> createEmptyLookups(List<Batch> batches) {
+    return Collections.<@Nullable BatchLookup>nCopies(batches.size(), null);
   }
 
   private static void requireOutcomeCount(List<Batch> batches, byte[] outcomes) {

@@ -6,16 +6,20 @@ import org.jspecify.annotations.Nullable;
 import org.zinnia.ledger.api.BlockSource;
 import org.zinnia.ledger.api.MissingBlockException;
 import org.zinnia.ledger.api.ReplayPlan;
+import org.zinnia.ledger.legacy.LegacyReplayIndex;
+import org.zinnia.ledger.replay.DisplacedBlocks;
 import org.zinnia.ledger.replay.ReplayIndex;
+import org.zinnia.ledger.state.LedgerState;
 import org.zinnia.protocol.chain.BlockHeader;
 import org.zinnia.protocol.chain.BlockId;
 
 /**
  * Does the reading of {@link Ledger#prepareReplay} without a ledger, so that it can run while the
- * branches arrive. If a displaced entry was rejected, it reads the winner from the lowest fork.
+ * branches arrive. Before version 4, it reads the winner too if a displaced entry was rejected.
  */
 public final class ReplayPreparation {
   private final ReplayIndex index;
+  private final BlockSource source;
 
   /**
    * Takes the displaced headers from {@code headers}, and throws {@link MissingBlockException} if
@@ -23,11 +27,12 @@ public final class ReplayPreparation {
    */
   public ReplayPreparation(
       ReplayPlan plan, Function<BlockId, @Nullable BlockHeader> headers, BlockSource source) {
-    index = new ReplayIndex(plan, headers, source);
+    this.source = source;
+    index = createIndex(new DisplacedBlocks(plan, headers, source), null);
   }
 
   public ReplayPlan getPlan() {
-    return index.getPlan();
+    return index.getBlocks().getPlan();
   }
 
   public boolean isComplete() {
@@ -46,5 +51,15 @@ public final class ReplayPreparation {
 
   ReplayIndex getIndex() {
     return index;
+  }
+
+  BlockSource getSource() {
+    return source;
+  }
+
+  static ReplayIndex createIndex(DisplacedBlocks blocks, @Nullable LedgerState winnerState) {
+    return blocks.getRules().isLegacy()
+        ? new LegacyReplayIndex(blocks, winnerState)
+        : new ReplayIndex(blocks);
   }
 }

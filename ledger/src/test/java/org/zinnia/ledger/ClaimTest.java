@@ -108,7 +108,7 @@ class ClaimTest {
   void hasNoClaimsForAnAdminOrUnderEarlierRules() {
     chain.rules = RuleVersion.VERSION_2;
     assertThat(chain.executeEntries(createClaim(0, 0, 5, 0))).containsExactly(SKIPPED_SEQUENCE_GAP);
-    chain.rules = RuleVersion.CURRENT;
+    chain.rules = RuleVersion.VERSION_3;
     assertThat(
             chain.executeEntries(
                 createEntry(ADMIN, Claims.FIRST_SEQUENCE, new Operation.Claim(0, 5, 0)),
@@ -122,7 +122,7 @@ class ClaimTest {
     chain.rules = RuleVersion.VERSION_2;
     assertThat(chain.executeEntries(createEntry(GATEWAY, 0, cancel)))
         .containsExactly(REJECTED_MALFORMED);
-    chain.rules = RuleVersion.CURRENT;
+    chain.rules = RuleVersion.VERSION_3;
     assertThat(chain.executeEntries(createEntry(GATEWAY, 1, cancel))).containsExactly(CANCELLED);
   }
 

@@ -51,7 +51,7 @@ class DeadlineTest {
             chain.executeEntries(
                 payUntil(0, 9), createEntry(ADMIN, 0, new Operation.ApproveDeadlines())))
         .containsOnly(REJECTED_MALFORMED);
-    chain.rules = RuleVersion.CURRENT;
+    chain.rules = RuleVersion.VERSION_3;
 
     assertThat(
             chain.executeEntries(
@@ -81,8 +81,8 @@ class DeadlineTest {
 
   @ParameterizedTest
   @CsvSource({
-    "CURRENT, 2, APPLIED",
-    "CURRENT, 1, SKIPPED_DEADLINE_PASSED",
+    "VERSION_3, 2, APPLIED",
+    "VERSION_3, 1, SKIPPED_DEADLINE_PASSED",
     "VERSION_2, 2, SKIPPED_DEADLINE_PASSED"
   })
   void replaysATimelyTransferWhoseCertificateTheCulpritsCanHaveWithheld(

@@ -198,11 +198,11 @@ class ExecutionTest {
     var batches = createBatches(List.of(createPayment(0, 1), createPayment(1, 500)), 1);
     byte[] certified = {SKIPPED_INVALID_SIGNATURE.getCode(), APPLIED.getCode()};
     assertThatThrownBy(
-            () -> chain.ledger.executeCertified(batches, new byte[1], 0, RuleVersion.CURRENT))
+            () -> chain.ledger.executeCertified(batches, new byte[1], 0, RuleVersion.VERSION_3))
         .hasMessage("1 outcomes for 2 entries");
     assertThat(
             decodeOutcomes(
-                chain.ledger.executeCertified(batches, certified, 0, RuleVersion.CURRENT)))
+                chain.ledger.executeCertified(batches, certified, 0, RuleVersion.VERSION_3)))
         .containsExactly(SKIPPED_INVALID_SIGNATURE, REJECTED_INSUFFICIENT_FUNDS);
     assertThat(chain.verifier.signatureCount).isZero();
   }

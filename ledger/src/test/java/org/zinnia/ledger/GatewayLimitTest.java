@@ -59,7 +59,7 @@ class GatewayLimitTest {
   void letsOnlyExistingAndGrantedGatewaysDebitAFundingAccount(RuleVersion registrationRules) {
     chain.rules = registrationRules;
     chain.executeEntries(createRegistration(0, NEW_GATEWAY, getDefaultKey(NEW_GATEWAY)));
-    chain.rules = RuleVersion.CURRENT;
+    chain.rules = RuleVersion.VERSION_3;
     Operation funding = createTransfer(FUNDING, PAYEE, 10);
 
     assertThat(
@@ -155,7 +155,7 @@ class GatewayLimitTest {
   }
 
   @ParameterizedTest
-  @EnumSource(names = {"VERSION_2", "CURRENT"})
+  @EnumSource(names = {"VERSION_2", "VERSION_3"})
   void keepsTheSumWhenBlockTimeFalls(RuleVersion rules) {
     chain.rules = rules;
     chain.timeMillis = 600_000;
@@ -163,7 +163,8 @@ class GatewayLimitTest {
 
     chain.timeMillis = 60_000;
     assertThat(chain.executeEntries(createPayment(1, 10), createPayment(2, 1)))
-        .containsExactly(APPLIED, rules == RuleVersion.CURRENT ? REJECTED_LIMIT_EXCEEDED : APPLIED);
+        .containsExactly(
+            APPLIED, rules == RuleVersion.VERSION_3 ? REJECTED_LIMIT_EXCEEDED : APPLIED);
   }
 
   @Test
@@ -181,7 +182,7 @@ class GatewayLimitTest {
   }
 
   @ParameterizedTest
-  @EnumSource(names = {"VERSION_2", "CURRENT"})
+  @EnumSource(names = {"VERSION_2", "VERSION_3"})
   void keepsTheSumWhenALongerPeriodBeganAfterTheShorterOne(RuleVersion rules) {
     chain.rules = rules;
     chain.timeMillis = 100_000;
@@ -192,7 +193,8 @@ class GatewayLimitTest {
             chain.executeEntries(
                 createLimit(new GatewayLimits(2, Role.PAYING, 0, -1, NONE, 30, 90)),
                 createPayment(1, 30)))
-        .containsExactly(APPLIED, rules == RuleVersion.CURRENT ? REJECTED_LIMIT_EXCEEDED : APPLIED);
+        .containsExactly(
+            APPLIED, rules == RuleVersion.VERSION_3 ? REJECTED_LIMIT_EXCEEDED : APPLIED);
     chain.timeMillis = 180_000;
     assertThat(chain.executeEntries(createPayment(2, 30))).containsExactly(APPLIED);
     chain.rollBackTo(1);
@@ -317,8 +319,8 @@ class GatewayLimitTest {
   @CsvSource({
     "VERSION_2, false, APPLIED",
     "VERSION_2, true, REJECTED_GATEWAY_REVOKED",
-    "CURRENT, false, APPLIED",
-    "CURRENT, true, REJECTED_LIMIT_EXCEEDED"
+    "VERSION_3, false, APPLIED",
+    "VERSION_3, true, REJECTED_LIMIT_EXCEEDED"
   })
   void revokesAGatewayThatAReplacedAdminKeyLimited(
       RuleVersion rules, boolean isAttested, Outcome expected) {
@@ -338,7 +340,7 @@ class GatewayLimitTest {
   }
 
   @ParameterizedTest
-  @CsvSource({"VERSION_2, REJECTED_GATEWAY_REVOKED", "CURRENT, REJECTED_LIMIT_EXCEEDED"})
+  @CsvSource({"VERSION_2, REJECTED_GATEWAY_REVOKED", "VERSION_3, REJECTED_LIMIT_EXCEEDED"})
   void stopsPaymentsUnderAStolenKeysLimitWhoseNumberTheWinnerUsed(
       RuleVersion rules, Outcome expected) {
     chain.rules = rules;

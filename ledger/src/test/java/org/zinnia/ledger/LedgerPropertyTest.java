@@ -114,7 +114,7 @@ class LedgerPropertyTest {
     int originalEpochCount = Math.floorMod(seed, 3);
     int firstCurrentEpoch = originalEpochCount + Math.floorMod(seed / 3, 3);
     for (int epoch = 0; epoch < 3; epoch++) {
-      var laterRules = epoch < firstCurrentEpoch ? RuleVersion.VERSION_2 : RuleVersion.CURRENT;
+      var laterRules = epoch < firstCurrentEpoch ? RuleVersion.VERSION_2 : RuleVersion.VERSION_3;
       chain.rules = epoch < originalEpochCount ? RuleVersion.ORIGINAL : laterRules;
       long forkHeight = chain.ledger.getHeight();
       var segments = new DisplacedSegment[2];

@@ -67,7 +67,7 @@ final class ModelLedger {
 
   ModelLedger(Genesis genesis, RuleVersion rules) {
     isCurrent = rules != RuleVersion.ORIGINAL;
-    needsProofs = rules == RuleVersion.CURRENT;
+    needsProofs = rules == RuleVersion.VERSION_3;
     for (int bank = 0; bank < BANK_COUNT; bank++) {
       installAdminKey(Ids.createAdminId(bank), genesis.members().get(bank).adminKey());
     }

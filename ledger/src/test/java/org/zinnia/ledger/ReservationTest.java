@@ -20,7 +20,7 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.zinnia.ledger.api.RuleVersion;
 import org.zinnia.ledger.snapshot.LedgerSnapshot;
-import org.zinnia.ledger.state.ReservationPage;
+import org.zinnia.ledger.state.legacy.ReservationPage;
 import org.zinnia.protocol.codec.InvalidDataException;
 import org.zinnia.protocol.entry.Entry;
 import org.zinnia.protocol.entry.GatewayLimits;

@@ -260,7 +260,7 @@ class SnapshotTest {
             .mapToObj(index -> createEntry(GATEWAY, 2 * index, new Operation.Cancel()))
             .toList());
     var released = chain.ledger.takeSnapshot();
-    chain.rules = RuleVersion.CURRENT;
+    chain.rules = RuleVersion.VERSION_3;
     chain.executeEntries();
     var current = chain.restoreLedger(chain.ledger.takeSnapshot()).takeSnapshot();
 

@@ -51,7 +51,7 @@ final class TestChain implements BlockSource {
       new ArrayList<>(List.of(FullBlock.createGenesis(Fixtures.CHAIN_ID)));
   final Map<BlockId, FullBlock> blocks = new HashMap<>();
   final List<Long> committedReadHeights = new ArrayList<>();
-  RuleVersion rules = RuleVersion.CURRENT;
+  RuleVersion rules = RuleVersion.VERSION_3;
   boolean hasEntryIndex = true;
   boolean isEntryIndexPending;
   boolean drawsControls = true;
@@ -79,7 +79,7 @@ final class TestChain implements BlockSource {
     var proven = new ArrayList<Entry>();
     var signers = new ArrayList<>(ledger.getAdminKeys(ledger.getHeight()));
     for (Entry entry : entries) {
-      if (rules == RuleVersion.CURRENT
+      if (rules == RuleVersion.VERSION_3
           && entry.content().operation() instanceof Operation.RotateAdminKey(PublicKey key)) {
         signers.stream()
             .filter(
@@ -145,11 +145,7 @@ final class TestChain implements BlockSource {
             Digest.ZERO,
             0,
             0,
-            switch (rules) {
-              case ORIGINAL -> 0;
-              case VERSION_2 -> BlockHeader.RULES_V2;
-              case CURRENT -> BlockHeader.CURRENT_RULES;
-            },
+            rules.getHeaderFlags(),
             timeMillis,
             null);
     var block =

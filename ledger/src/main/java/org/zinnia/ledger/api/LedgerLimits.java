@@ -2,7 +2,7 @@ package org.zinnia.ledger.api;
 
 /** Limits that decide outcomes or block content. Changing one is a change of the protocol. */
 public final class LedgerLimits {
-  /** How far above its first unused sequence number a gateway may go. */
+  /** Before version 4, how far above its first unused sequence number a gateway may go. */
   public static final int SEQUENCE_GAP_BOUND = 65_536;
 
   public static final int MAXIMUM_ADMIN_INTERVALS = 65_536;
@@ -41,10 +41,19 @@ public final class LedgerLimits {
   /** How often a replayed transfer that lacks funds is tried again. */
   public static final int MAXIMUM_RETRY_PASSES = 8;
 
-  /** Each applied claim stays in the undo log, and in the memory of a replay. */
+  /** Bounds the ids that a suspended bank can add to the index, by cancels or imports. */
+  public static final int MAXIMUM_SUSPENDED_ENTRIES_PER_BANK_AND_BLOCK = 64;
+
+  /** A group's signature stays valid for at least this long. */
+  public static final long MINIMUM_HORIZON_INTERVAL_MILLIS = 60_000;
+
+  /** So many marks fit in one state chunk. */
+  public static final int MAXIMUM_MARK_COUNT = 2048;
+
+  /** Only in version 3. */
   public static final int MAXIMUM_CLAIMS_PER_BANK_AND_BLOCK = 256;
 
-  /** A bank's older reservations are evicted, a page at a time. */
+  /** Only in version 3. A bank's older reservations are evicted, a page at a time. */
   public static final int RETAINED_RESERVATIONS_PER_BANK = 1 << 20;
 
   private LedgerLimits() {}

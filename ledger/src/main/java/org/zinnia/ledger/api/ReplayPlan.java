@@ -34,7 +34,7 @@ public record ReplayPlan(
 
   public static ReplayPlan of(Decision decision, RuleVersion rules, Committee closing) {
     boolean presumesCommits =
-        rules == RuleVersion.CURRENT
+        rules.isAtLeast(RuleVersion.VERSION_3)
             && !decision.displaced().stream().allMatch(DisplacedSegment::isCommitted)
             && closing.findBanks(Proof.collectKeys(decision.proofs())).size()
                 > Thresholds.getFaultBound(closing.getSize());
@@ -52,5 +52,19 @@ public record ReplayPlan(
         record.decision(),
         RuleVersion.of(record.blockProof().header()),
         history.getCommittee(record.getClosedEpoch()));
+  }
+
+  /**
+   * Returns the plan without the segments that fork below the winner's {@code forgottenHeight}. The
+   * winner may have executed their ids and forgotten them.
+   */
+  public ReplayPlan retainSegments(long forgottenHeight) {
+    return new ReplayPlan(
+        winner,
+        displaced.stream().filter(segment -> segment.forkHeight() >= forgottenHeight).toList(),
+        attestedHeight,
+        rules,
+        bankChanges,
+        presumesCommits);
   }
 }

@@ -4,17 +4,51 @@ import org.zinnia.protocol.chain.BlockHeader;
 
 /** The execution and replay rules of a block. Stored blocks keep the rules that produced them. */
 public enum RuleVersion {
-  /** Blocks without {@link BlockHeader#RULES_V2}. No replica proposes one. */
-  ORIGINAL,
+  /** Of release 0.1.0. */
+  ORIGINAL(0),
 
-  /** Blocks of version 0.2.0, without {@link BlockHeader#RULES_V3}. No replica proposes one. */
-  VERSION_2,
-  CURRENT;
+  /** Of release 0.2.0. */
+  VERSION_2(BlockHeader.RULES_V2),
+
+  /** Of release 0.3.0. */
+  VERSION_3(BlockHeader.RULES_V2 | BlockHeader.RULES_V3),
+
+  /** Payment ids. */
+  VERSION_4(BlockHeader.RULES_V2 | BlockHeader.RULES_V3 | BlockHeader.RULES_V4);
+
+  /** The rules of every new block outside a replay. */
+  public static final RuleVersion CURRENT = fromFlags(BlockHeader.CURRENT_RULES);
+
+  private final int headerFlags;
+
+  RuleVersion(int headerFlags) {
+    this.headerFlags = headerFlags;
+  }
 
   public static RuleVersion of(BlockHeader header) {
-    if (!header.hasFlag(BlockHeader.RULES_V2)) {
+    return fromFlags(header.flags());
+  }
+
+  public int getHeaderFlags() {
+    return headerFlags;
+  }
+
+  public boolean isAtLeast(RuleVersion other) {
+    return compareTo(other) >= 0;
+  }
+
+  /** Returns whether gateways have sequence numbers instead of payment ids. */
+  public boolean isLegacy() {
+    return !isAtLeast(VERSION_4);
+  }
+
+  private static RuleVersion fromFlags(int flags) {
+    if ((flags & BlockHeader.RULES_V4) != 0) {
+      return VERSION_4;
+    }
+    if ((flags & BlockHeader.RULES_V2) == 0) {
       return ORIGINAL;
     }
-    return header.hasFlag(BlockHeader.RULES_V3) ? CURRENT : VERSION_2;
+    return (flags & BlockHeader.RULES_V3) != 0 ? VERSION_3 : VERSION_2;
   }
 }

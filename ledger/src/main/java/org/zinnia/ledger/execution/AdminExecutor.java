@@ -101,6 +101,8 @@ public final class AdminExecutor {
       case Operation.ApproveCreditLimit approval ->
           decisions.approveCreditLimit(bank, approval, block);
       case Operation.ApproveDeadlines approval -> decisions.approveDeadlines(bank, approval);
+      case Operation.ApproveRetention approval -> decisions.approveRetention(bank, approval, block);
+      case Operation.CompleteImport _ -> completeImport(Ids.getGatewayBank(admin.getId()));
       case Operation.ProveAdminKey part -> {
         bank.setKeyProofPart(part, state.getUndoLog());
         yield Outcome.APPLIED;
@@ -133,6 +135,15 @@ public final class AdminExecutor {
         // The undo log has the others.
       }
     }
+  }
+
+  private Outcome completeImport(int bank) {
+    if (!state.getPayments().isImporting(bank)) {
+      return Outcome.REJECTED_ALREADY_EXISTS;
+    }
+    state.getPayments().completeImport(bank);
+    state.removeLegacyState(bank);
+    return Outcome.APPLIED;
   }
 
   private Outcome registerGateway(Gateway admin, int gatewayId, PublicKey key) {
@@ -174,7 +185,7 @@ public final class AdminExecutor {
     if (limits.version() <= gateway.getAllowance().getLimits().version()) {
       return Outcome.REJECTED_ALREADY_EXISTS;
     }
-    if (block.rules() == RuleVersion.CURRENT) {
+    if (block.hasRulesOf(RuleVersion.VERSION_3)) {
       gateway.getAllowance().carryIntoLongerPeriod(limits, block.timeMillis(), state.getUndoLog());
     }
     gateway.getAllowance().setLimits(limits, block.height(), state.getUndoLog());
@@ -233,7 +244,7 @@ public final class AdminExecutor {
     }
     // A replayed rotation has passed the check of possession on its own branch.
     Outcome outcome =
-        block.rules() == RuleVersion.CURRENT && !block.isReplay()
+        block.hasRulesOf(RuleVersion.VERSION_3) && !block.isReplay()
             ? admitProvenKey(admin, sequence, key)
             : admitKey(admin.getId(), key, () -> true);
     if (outcome == Outcome.APPLIED) {

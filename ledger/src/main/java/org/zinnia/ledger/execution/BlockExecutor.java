@@ -1,26 +1,23 @@
 package org.zinnia.ledger.execution;
 
-import java.util.Arrays;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
-import org.zinnia.ledger.api.LedgerLimits;
 import org.zinnia.ledger.api.LimitFinality;
 import org.zinnia.ledger.api.RuleVersion;
+import org.zinnia.ledger.payments.RecentKeys;
 import org.zinnia.ledger.signature.SignatureVerdicts;
 import org.zinnia.ledger.state.AccountTable;
 import org.zinnia.ledger.state.Allowance;
 import org.zinnia.ledger.state.Gateway;
 import org.zinnia.ledger.state.LedgerState;
-import org.zinnia.ledger.state.SequenceSet;
 import org.zinnia.ledger.state.UndoLog;
 import org.zinnia.protocol.entry.Batch;
-import org.zinnia.protocol.entry.Claims;
 import org.zinnia.protocol.entry.GatewayLimits;
 import org.zinnia.protocol.entry.Ids;
 import org.zinnia.protocol.entry.Operation;
 import org.zinnia.protocol.entry.Outcome;
 
-/** Executes and undoes the entries of a block. */
+/** Executes and undoes the entries of a block, with the rules that all versions share. */
 public final class BlockExecutor {
   /**
    * Few enough entries that their accounts are still in the first-level cache when they execute.
@@ -37,10 +34,11 @@ public final class BlockExecutor {
   private final AccountTable accounts;
   private final AdminExecutor adminExecutor;
   private final UndoLog undoLog;
-  private final int[] claimCountsByBank = new int[Ids.MAXIMUM_BANK_COUNT];
+  private final RecentKeys recentKeys;
   private BlockContext block = BlockContext.GENESIS;
 
-  public BlockExecutor(LedgerState state, AdminExecutor adminExecutor) {
+  public BlockExecutor(LedgerState state, AdminExecutor adminExecutor, RecentKeys recentKeys) {
+    this.recentKeys = recentKeys;
     this.state = state;
     this.adminExecutor = adminExecutor;
     accounts = state.getAccounts();
@@ -49,16 +47,24 @@ public final class BlockExecutor {
 
   public void beginBlock(BlockContext nextBlock) {
     block = nextBlock;
-    Arrays.fill(claimCountsByBank, 0);
+
     adminExecutor.beginBlock(block);
     undoLog.selectBlock(block.height());
     // Only a chain that version 0.1.0 started can have gateways that cannot decode a deadline.
     if (block.height() == 1 && block.rules() != RuleVersion.ORIGINAL) {
       state.enableDeadlines();
     }
-    if (block.rules() == RuleVersion.CURRENT) {
+    if (block.hasRulesOf(RuleVersion.VERSION_3)) {
       state.enableStartMarkers();
     }
+    // Only a chain's first block can be both a replay block and its first of version 4.
+    if (!block.rules().isLegacy() && state.getPayments().getUpgradeHeight() == 0) {
+      state.getPayments().beginUpgradeBlock(block.height(), state.getBanks().size());
+    }
+  }
+
+  public BlockContext getBlock() {
+    return block;
   }
 
   public static int countEntries(List<Batch> batches) {
@@ -67,47 +73,6 @@ public final class BlockExecutor {
       count += batch.getEntryCount();
     }
     return count;
-  }
-
-  /** Executes a block outside a replay. */
-  public byte[] executeBlock(
-      List<Batch> batches, int epoch, LimitFinality finality, SignatureVerdicts verdicts) {
-    return executeEntries(
-        batches,
-        (batch, index, position) -> {
-          Outcome skipReason = findSkipReason(batch, index, epoch, block.rules());
-          if (skipReason != null) {
-            return skipReason;
-          }
-          Gateway gateway = state.getGateway(batch.getGatewayId(index));
-          if (!adminExecutor.admitEntry(gateway)) {
-            return Outcome.SKIPPED_DEFERRED;
-          }
-          if (!verdicts.isSigned(batch, index, position, gateway.getKey())) {
-            return Outcome.SKIPPED_INVALID_SIGNATURE;
-          }
-          if (isClaimSequence(gateway, batch.getSequence(index))
-              && ++claimCountsByBank[Ids.getGatewayBank(gateway.getId())]
-                  > LedgerLimits.MAXIMUM_CLAIMS_PER_BANK_AND_BLOCK) {
-            return Outcome.SKIPPED_DEFERRED;
-          }
-          Outcome refusal = checkTransfer(gateway, batch, index);
-          if (refusal != null
-              && refusal.isRejected()
-              && block.rules() == RuleVersion.CURRENT
-              && !finality.isFinal(position, gateway.getLimitHeight())) {
-            return Outcome.SKIPPED_DEFERRED;
-          }
-          // Not earlier: a content-only block lacks skipped entries, so they must change no state.
-          if (refusal == Outcome.REJECTED_LIMIT_EXCEEDED) {
-            prepareAllowance(gateway);
-          }
-          Outcome outcome = refusal != null ? refusal : applyOperation(gateway, batch, index);
-          if (!outcome.isSkipped()) {
-            consumeSequence(gateway, batch.getSequence(index));
-          }
-          return outcome;
-        });
   }
 
   public byte[] executeEntries(List<Batch> batches, EntryRule rule) {
@@ -119,92 +84,64 @@ public final class BlockExecutor {
       for (int start = 0; start < entryCount; start += PREFETCH_ENTRY_COUNT) {
         int end = Math.min(entryCount, start + PREFETCH_ENTRY_COUNT);
         accounts.prefetchAccounts(batch, start, end);
+        recentKeys.prefetchKeys(batch, start, end);
         for (int index = start; index < end; index++, position++) {
           undoLog.selectEntry(resultCount);
           Outcome outcome = rule.executeEntry(batch, index, position);
           outcomes[position] = outcome.getCode();
-          resultCount += outcome.isSkipped() ? 0 : 1;
+          if (!outcome.isSkipped()) {
+            recentKeys.addResult(batch, index, outcome, block.height());
+            resultCount++;
+          }
         }
       }
     }
+    undoLog.selectEntry(resultCount);
+    state.getPayments().addToEntryCount(resultCount);
     return outcomes;
   }
 
-  /** Returns why a block with only this entry would skip it, or null. It ignores a deadline. */
-  public @Nullable Outcome checkAdmission(
-      Batch batch, int index, int epoch, SignatureVerdicts verdicts) {
-    Outcome skipReason = findSkipReason(batch, index, epoch, RuleVersion.CURRENT);
-    if (skipReason == Outcome.SKIPPED_WRONG_EPOCH && isFencedInSuspension(batch, index)) {
-      return Outcome.SKIPPED_BANK_SUSPENDED;
+  /** Returns why the entry does not count as signed by its sender's present key, or null. */
+  public @Nullable Outcome checkSignature(
+      Gateway gateway, Batch batch, int index, int position, SignatureVerdicts verdicts) {
+    if (!adminExecutor.admitEntry(gateway)) {
+      return Outcome.SKIPPED_DEFERRED;
     }
-    if (skipReason != null) {
-      return skipReason;
-    }
-    Gateway gateway = state.getGateway(batch.getGatewayId(index));
-    if (!verdicts.isSigned(batch, index, index, gateway.getKey())) {
-      return Outcome.SKIPPED_INVALID_SIGNATURE;
-    }
-    return gateway.getBank().isSuspended() && isTransfer(batch, index)
-        ? Outcome.SKIPPED_BANK_SUSPENDED
-        : null;
+    return verdicts.isSigned(batch, index, position, gateway.getKey())
+        ? null
+        : Outcome.SKIPPED_INVALID_SIGNATURE;
   }
 
-  /**
-   * A new claim would not let such a transfer execute. If admission reported the fence, two hosts
-   * would replace each other's claims until the suspension ends.
-   */
-  private boolean isFencedInSuspension(Batch batch, int index) {
-    Gateway gateway = state.findGateway(batch.getGatewayId(index));
-    return batch.getEntryEpoch(index) < 0
-        && gateway != null
-        && gateway.getBank().isSuspended()
-        && isTransfer(batch, index)
-        && !gateway.isUsed(batch.getSequence(index));
+  /** Like {@link #checkTransfer} outside a replay, where only final limits reject a transfer. */
+  public @Nullable Outcome refuseTransfer(
+      Gateway gateway, Batch batch, int index, int position, LimitFinality finality) {
+    Outcome refusal = checkTransfer(gateway, batch, index);
+    if (refusal != null
+        && refusal.isRejected()
+        && block.hasRulesOf(RuleVersion.VERSION_3)
+        && !finality.isFinal(position, gateway.getLimitHeight())) {
+      return Outcome.SKIPPED_DEFERRED;
+    }
+    // Not earlier: a content-only block lacks skipped entries, so they must change no state.
+    if (refusal == Outcome.REJECTED_LIMIT_EXCEEDED) {
+      prepareAllowance(gateway);
+    }
+    return refusal;
   }
 
-  public void consumeSequence(Gateway gateway, long sequence) {
-    if (isClaimSequence(gateway, sequence)) {
-      gateway.consumeClaimSequence();
-    } else {
-      gateway.consumeSequence(sequence);
-    }
+  public boolean isSuspendedTransfer(Gateway gateway, Batch batch, int index) {
+    return gateway.getBank().isSuspended() && isTransfer(batch, index);
   }
 
-  /** Returns whether the entry is a claim with its gateway's next claim number. */
-  public static boolean isNextClaim(Gateway gateway, Batch batch, int index) {
-    return batch.getSequence(index) == gateway.getClaims().nextSequence()
-        && batch.getOperationKind(index) == Operation.CLAIM;
-  }
-
-  private boolean isClaimSequence(Gateway gateway, long sequence) {
-    return Claims.isClaimSequence(gateway.getId(), sequence)
-        && block.rules() == RuleVersion.CURRENT;
-  }
-
-  private @Nullable Outcome findSkipReason(Batch batch, int index, int epoch, RuleVersion rules) {
-    Gateway gateway = state.findGateway(batch.getGatewayId(index));
-    int epochField = batch.getEntryEpoch(index);
-    if (epochField != epoch
-        && (gateway == null
-            || epochField != Claims.computeEpochField(epoch, gateway.getClaims().token()))) {
-      return Outcome.SKIPPED_WRONG_EPOCH;
-    }
-    if (gateway == null || gateway.isRevoked()) {
-      return Outcome.SKIPPED_UNKNOWN_KEY;
-    }
-    long sequence = batch.getSequence(index);
-    if (Claims.isClaimSequence(gateway.getId(), sequence) && !gateway.isUsed(sequence)) {
-      return rules == RuleVersion.CURRENT && isNextClaim(gateway, batch, index)
-          ? null
-          : Outcome.SKIPPED_SEQUENCE_GAP;
-    }
-    return gateway.checkSequence(sequence);
+  /** Returns whether the entry is a well-formed transfer whose reference is not nil. */
+  public boolean hasReference(Batch batch, int index) {
+    return isTransfer(batch, index) && batch.hasReference(index);
   }
 
   /**
    * Returns the outcome of a transfer that a suspension, its deadline or its gateway's limits stop,
    * and null for any other entry. The first two skip it, because anyone can copy it to a branch or
-   * a time at which they hold, and a rejection would consume its number.
+   * a time at which they hold, and a rejection would consume its id.
    */
   public @Nullable Outcome checkTransfer(Gateway gateway, Batch batch, int index) {
     if (!isTransfer(batch, index)) {
@@ -231,7 +168,7 @@ public final class BlockExecutor {
     Allowance allowance = gateway.getAllowance();
     // The sum of a later period counts now, as it will after prepareAllowance.
     long timeMillis =
-        block.rules() == RuleVersion.CURRENT
+        block.hasRulesOf(RuleVersion.VERSION_3)
             ? Math.max(block.timeMillis(), allowance.getPeriodStartMillis())
             : block.timeMillis();
     return allowance.exceedsPeriodLimit(batch.getAmount(index), timeMillis)
@@ -241,21 +178,13 @@ public final class BlockExecutor {
 
   /**
    * Applies an authenticated entry's operation, without {@link #checkTransfer}. Unless it is
-   * skipped, the caller consumes the sequence number.
+   * skipped, the caller consumes its sequence number, if it has one.
    */
   public Outcome applyOperation(Gateway gateway, Batch batch, int index) {
     if (!isTransfer(batch, index)) {
-      boolean isUnknown =
-          batch.hasDeadline(index)
-              || (batch.getOperationKind(index) == Operation.CLAIM
-                  && !isClaimSequence(gateway, batch.getSequence(index)))
-              || (batch.getOperationKind(index) == Operation.PROVE_ADMIN_KEY
-                  && block.rules() != RuleVersion.CURRENT)
-              || (block.rules() == RuleVersion.ORIGINAL
-                  && batch.getOperationKind(index) > Operation.LAST_ORIGINAL_CODE);
-      return isUnknown
+      return batch.hasDeadline(index)
           ? Outcome.REJECTED_MALFORMED
-          : applyDecodedOperation(gateway, batch.getSequence(index), batch.getOperation(index));
+          : applyDecodedOperation(gateway, batch, index);
     }
     long debitAccount = batch.getDebitAccount(index);
     long amount = batch.getAmount(index);
@@ -281,6 +210,8 @@ public final class BlockExecutor {
     for (byte code : outcomes) {
       resultCount += Outcome.fromCode(code).isSkipped() ? 0 : 1;
     }
+    undoLog.runActions(resultCount);
+    state.getPayments().addToEntryCount(-resultCount);
     for (Batch batch : batches.reversed()) {
       for (int end = batch.getEntryCount(); end > 0; end -= PREFETCH_ENTRY_COUNT) {
         int start = Math.max(0, end - PREFETCH_ENTRY_COUNT);
@@ -297,12 +228,6 @@ public final class BlockExecutor {
     undoLog.runActions(-1);
   }
 
-  /** See {@link Gateway#applyClaim}. */
-  public Outcome applyClaim(
-      Gateway gateway, Operation.Claim claim, @Nullable SequenceSet copiedSequences) {
-    return gateway.applyClaim(claim, copiedSequences, block.height(), undoLog);
-  }
-
   /** Revokes a gateway as a side effect of the present entry. */
   public void revokeGateway(Gateway gateway) {
     if (!gateway.isRevoked()) {
@@ -313,7 +238,7 @@ public final class BlockExecutor {
 
   private Allowance prepareAllowance(Gateway gateway) {
     Allowance allowance = gateway.getAllowance();
-    if (block.rules() == RuleVersion.CURRENT) {
+    if (block.hasRulesOf(RuleVersion.VERSION_3)) {
       allowance.carryIntoEarlierPeriod(block.timeMillis(), undoLog);
     }
     return allowance;
@@ -324,41 +249,52 @@ public final class BlockExecutor {
         || (batch.hasDeadline(index) && state.hasDeadlines());
   }
 
-  private Outcome applyDecodedOperation(Gateway gateway, long sequence, Operation operation) {
+  private Outcome applyDecodedOperation(Gateway gateway, Batch batch, int index) {
+    Operation operation = batch.getOperation(index);
     return switch (operation) {
-      case Operation.Cancel cancel ->
-          cancel.keyHash() == null || block.rules() == RuleVersion.CURRENT
-              ? Outcome.CANCELLED
-              : Outcome.REJECTED_MALFORMED;
-      case Operation.Claim claim -> applyClaim(gateway, claim, null);
-      case Operation.Reservation reservation -> applyReservation(gateway, reservation);
-      case Operation.Malformed _,
-          Operation.Import _,
-          Operation.CompleteImport _,
-          Operation.ApproveRetention _ ->
+      case Operation.Cancel _ -> Outcome.CANCELLED;
+      case Operation.Malformed _, Operation.Claim _, Operation.Reservation _ ->
           Outcome.REJECTED_MALFORMED;
+      case Operation.Import entry ->
+          gateway.isAdmin() ? Outcome.REJECTED_NOT_AUTHORIZED : applyImport(gateway, entry);
       default ->
           gateway.isAdmin()
-              ? adminExecutor.applyOperation(gateway, sequence, operation)
+              ? adminExecutor.applyOperation(gateway, batch.getSequence(index), operation)
               : Outcome.REJECTED_NOT_AUTHORIZED;
     };
   }
 
-  private Outcome applyReservation(Gateway gateway, Operation.Reservation reservation) {
-    if (block.rules() != RuleVersion.CURRENT) {
-      return Outcome.REJECTED_MALFORMED;
-    }
-    return gateway.isAdmin()
-            || gateway.getAllowance().getLimits().role() == GatewayLimits.Role.READ_ONLY
-        ? Outcome.REJECTED_NOT_AUTHORIZED
-        : state
-            .getReservations(Ids.getGatewayBank(gateway.getId()))
-            .applyReservation(gateway.getId(), reservation, undoLog);
+  private Outcome applyImport(Gateway sender, Operation.Import entry) {
+    Gateway old = state.findGateway(entry.oldGatewayId());
+    boolean isOldEntry =
+        old != null
+            && old.getId() == entry.oldGatewayId()
+            && Ids.getGatewayBank(old.getId()) == Ids.getGatewayBank(sender.getId())
+            && !old.isAdmin()
+            && old.hasUsedOrdinarySequence(entry.oldSequence());
+    return isOldEntry ? Outcome.APPLIED : Outcome.CANCELLED;
   }
 
   private void undoEntry(Batch batch, int index, int resultIndex, Outcome outcome) {
     Gateway gateway = state.getGateway(batch.getGatewayId(index));
-    long sequence = batch.getSequence(index);
+    if (batch.hasSequence(index)) {
+      releaseSequence(gateway, batch.getSequence(index));
+    }
+    if (outcome != Outcome.APPLIED) {
+      return;
+    }
+    if (batch.isTransfer(index)) {
+      gateway.getAllowance().subtractAmount(batch.getAmount(index));
+      accounts.moveFunds(
+          batch.getCreditAccount(index), batch.getDebitAccount(index), batch.getAmount(index));
+    } else if (gateway.isAdmin()) {
+      // The actions can refer to a gateway that the entry registered.
+      undoLog.runActions(resultIndex);
+      adminExecutor.undoOperation(gateway, batch.getOperation(index));
+    }
+  }
+
+  private static void releaseSequence(Gateway gateway, long sequence) {
     if (!gateway.isUsed(sequence)) {
       throw new IllegalStateException(
           "cannot undo unused sequence="
@@ -367,18 +303,5 @@ public final class BlockExecutor {
               + Ids.formatGatewayId(gateway.getId()));
     }
     gateway.releaseSequence(sequence);
-    if (outcome != Outcome.APPLIED) {
-      return;
-    }
-    if (batch.isTransfer(index)) {
-      gateway.getAllowance().subtractAmount(batch.getAmount(index));
-      accounts.moveFunds(
-          batch.getCreditAccount(index), batch.getDebitAccount(index), batch.getAmount(index));
-    } else if (batch.getOperationKind(index) != Operation.CLAIM
-        && batch.getOperationKind(index) != Operation.RESERVATION) {
-      // The actions can refer to a gateway that the entry registered.
-      undoLog.runActions(resultIndex);
-      adminExecutor.undoOperation(gateway, batch.getOperation(index));
-    }
   }
 }

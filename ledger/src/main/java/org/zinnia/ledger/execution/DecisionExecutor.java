@@ -9,6 +9,7 @@ import org.zinnia.ledger.api.LedgerLimits;
 import org.zinnia.ledger.state.AccountTable;
 import org.zinnia.ledger.state.Bank;
 import org.zinnia.ledger.state.LedgerState;
+import org.zinnia.ledger.state.PaymentState;
 import org.zinnia.ledger.state.UndoLog;
 import org.zinnia.protocol.entry.Ids;
 import org.zinnia.protocol.entry.Operation;
@@ -18,9 +19,9 @@ import org.zinnia.protocol.entry.Outcome;
 import org.zinnia.protocol.receipt.BankControls.Suspension;
 
 /**
- * Counts the banks' approvals of suspensions, credit limits and deadlines, and applies each at its
- * quorum. The highest version holds in any order of execution. The {@link UndoLog} undoes all of
- * it.
+ * Counts the banks' approvals of suspensions, credit limits, deadlines and retentions, and applies
+ * each at its quorum. The highest version holds in any order of execution. The {@link UndoLog}
+ * undoes all of it.
  */
 final class DecisionExecutor {
   private record CreditChange(long height, long accountId, long oldLimit) {}
@@ -90,6 +91,18 @@ final class DecisionExecutor {
         .filter(change -> change.accountId == account.accountId())
         .mapToLong(CreditChange::oldLimit)
         .reduce(account.creditLimit(), (_, older) -> older);
+  }
+
+  Outcome approveRetention(Bank approver, Operation.ApproveRetention approval, BlockContext block) {
+    if (!approval.retention().isValid() || !isValidVersion(approval.versionMillis(), block)) {
+      return Outcome.REJECTED_MALFORMED;
+    }
+    PaymentState payments = state.getPayments();
+    return addApproval(
+        approver,
+        approval,
+        payments.getRetentionVersion() < approval.versionMillis(),
+        () -> payments.setRetention(approval.retention(), approval.versionMillis()));
   }
 
   Outcome approveDeadlines(Bank approver, Operation.ApproveDeadlines approval) {

@@ -3,7 +3,6 @@ package org.zinnia.ledger.replay;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.Map;
-import java.util.Objects;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
 import org.zinnia.ledger.state.Allowance;
@@ -121,15 +120,12 @@ final class AttestedControls {
         && suspension.height() > segment.forkHeight()) {
       return Outcome.SKIPPED_BANK_SUSPENDED;
     }
-    Change change = changes.isEmpty() ? null : changes.get(gateway.getId());
-    boolean isChanged = change != null && change.height > segment.forkHeight();
-    if (!isChanged && (winnerLimits.isEmpty() || !winnerLimits.containsKey(gateway.getId()))) {
+    GatewayLimits limits = findLimits(gateway, segment);
+    if (limits == null) {
       return null;
     }
-    GatewayLimits limits =
-        change != null ? change.limits : Objects.requireNonNull(winnerLimits.get(gateway.getId()));
     // A transfer that precedes the backdated limits only counts toward the period limit.
-    boolean isChecked = isChanged || hasBackdatedLimits;
+    boolean isChecked = isChanged(gateway, segment) || hasBackdatedLimits;
     Allowance allowance =
         allowances.computeIfAbsent(
             (long) segment.index() << Integer.SIZE | gateway.getId(), _ -> new Allowance(limits));
@@ -148,5 +144,28 @@ final class AttestedControls {
     allowance.addAmount(amount, timeMillis, state.getUndoLog());
     state.getUndoLog().addAction(() -> allowance.subtractAmount(amount));
     return null;
+  }
+
+  /** Returns whether the limits against which {@link #admitTransfer} checks are read-only. */
+  boolean isReadOnly(Gateway gateway, int blockIndex, boolean hasBackdatedLimits) {
+    DisplacedBlocks.Segment segment = blocks.getSegment(blockIndex);
+    GatewayLimits limits =
+        hasBackdatedLimits || isChanged(gateway, segment) ? findLimits(gateway, segment) : null;
+    return limits != null && limits.role() == GatewayLimits.Role.READ_ONLY;
+  }
+
+  private boolean isChanged(Gateway gateway, DisplacedBlocks.Segment segment) {
+    Change change = changes.isEmpty() ? null : changes.get(gateway.getId());
+    return change != null && change.height > segment.forkHeight();
+  }
+
+  /** Returns null if the winner's limits do not concern the segment. */
+  private @Nullable GatewayLimits findLimits(Gateway gateway, DisplacedBlocks.Segment segment) {
+    GatewayLimits last = winnerLimits.isEmpty() ? null : winnerLimits.get(gateway.getId());
+    if (last == null && !isChanged(gateway, segment)) {
+      return null;
+    }
+    Change change = changes.get(gateway.getId());
+    return change != null ? change.limits : last;
   }
 }

@@ -20,7 +20,7 @@ import org.zinnia.protocol.epoch.DisplacedSegment;
 /**
  * The blocks that one decision displaced and that have a result, in replay order, read on demand.
  */
-final class DisplacedBlocks {
+public final class DisplacedBlocks {
   static final int NO_BLOCK = -1;
 
   /**
@@ -29,11 +29,12 @@ final class DisplacedBlocks {
    * @param chainIndex that of the preceding block's segment if that block is {@code
    *     parentBlockIndex}, and otherwise {@code index}
    */
-  record Segment(
+  public record Segment(
       int index, long forkHeight, boolean isCommitted, int parentBlockIndex, int chainIndex) {}
 
   private record Reference(BlockId id, Segment segment, long timeMillis) {}
 
+  private final ReplayPlan plan;
   private final RuleVersion rules;
   private final BlockSource source;
   private final List<Reference> references = new ArrayList<>();
@@ -44,9 +45,10 @@ final class DisplacedBlocks {
   private @Nullable BlockId lastTip;
   private boolean isSingleChain = true;
 
-  /** Only this constructor calls {@code headers}. */
-  DisplacedBlocks(
+  /** Only this calls {@code headers}. Throws {@link MissingBlockException} if one is missing. */
+  public DisplacedBlocks(
       ReplayPlan plan, Function<BlockId, @Nullable BlockHeader> headers, BlockSource source) {
+    this.plan = plan;
     rules = plan.rules();
     presumesCommits = plan.presumesCommits();
     this.source = source;
@@ -59,25 +61,29 @@ final class DisplacedBlocks {
     }
   }
 
-  RuleVersion getRules() {
+  public ReplayPlan getPlan() {
+    return plan;
+  }
+
+  public RuleVersion getRules() {
     return rules;
   }
 
-  int getBlockCount() {
+  public int getBlockCount() {
     return references.size();
   }
 
   /** Returns whether each segment extends the one before it. */
-  boolean isSingleChain() {
+  public boolean isSingleChain() {
     return isSingleChain;
   }
 
   /** Returns a value that nobody knew when the entries of either branch were signed. */
-  long getHashSeed() {
+  public long getHashSeed() {
     return hashSeed;
   }
 
-  long getWinnerHeight() {
+  public long getWinnerHeight() {
     return winnerHeight;
   }
 
@@ -85,7 +91,7 @@ final class DisplacedBlocks {
     return attestedHeight;
   }
 
-  Segment getSegment(int blockIndex) {
+  public Segment getSegment(int blockIndex) {
     return references.get(blockIndex).segment;
   }
 
@@ -94,7 +100,7 @@ final class DisplacedBlocks {
    *
    * @param valuesBySegment gives the values of a segment index by their {@link ReplayBlock} address
    */
-  <T> @Nullable T findPrecedingValue(
+  public <T> @Nullable T findPrecedingValue(
       long address, IntFunction<@Nullable NavigableMap<Long, T>> valuesBySegment) {
     long limit = address;
     while (ReplayBlock.getBlockIndex(limit) != NO_BLOCK) {
@@ -113,7 +119,7 @@ final class DisplacedBlocks {
     return references.get(blockIndex).id;
   }
 
-  @Nullable BlockId findCommittedId(long height) {
+  public @Nullable BlockId findCommittedId(long height) {
     return source.getCommittedId(height);
   }
 
@@ -121,7 +127,7 @@ final class DisplacedBlocks {
     return references.get(blockIndex).timeMillis;
   }
 
-  long getLowestForkHeight() {
+  public long getLowestForkHeight() {
     return references.stream()
         .mapToLong(reference -> reference.segment.forkHeight)
         .min()
@@ -129,7 +135,7 @@ final class DisplacedBlocks {
   }
 
   /** Reads a block of a scan in ascending order. */
-  FullBlock scanBlock(int blockIndex) {
+  public FullBlock scanBlock(int blockIndex) {
     if (blockIndex + BlockSource.PREFETCH_DISTANCE < references.size()) {
       source.prefetchBlock(references.get(blockIndex + BlockSource.PREFETCH_DISTANCE).id);
     }
@@ -149,7 +155,7 @@ final class DisplacedBlocks {
             block.isContentOnly() ? null : block, "whole displaced block", id.height(), id);
   }
 
-  FullBlock scanCommittedBlock(long height) {
+  public FullBlock scanCommittedBlock(long height) {
     if (height + BlockSource.PREFETCH_DISTANCE <= winnerHeight) {
       source.prefetchBlock(source.getCommittedId(height + BlockSource.PREFETCH_DISTANCE));
     }
@@ -157,7 +163,7 @@ final class DisplacedBlocks {
   }
 
   /** Throws while the index is being fetched, because a scan would read far more of the archive. */
-  long findEntryHeight(int gatewayId, long sequence) {
+  public long findEntryHeight(int gatewayId, long sequence) {
     long height = source.findEntryHeight(gatewayId, sequence);
     if (height == BlockSource.PENDING_HEIGHT) {
       throw new MissingBlockException("entry index of the chain", winnerHeight, null);
@@ -165,7 +171,7 @@ final class DisplacedBlocks {
     return height;
   }
 
-  FullBlock readCommittedBlock(long height) {
+  public FullBlock readCommittedBlock(long height) {
     return requireStored(source.getCommittedBlock(height), "committed block", height, null);
   }
 
@@ -184,7 +190,8 @@ final class DisplacedBlocks {
     while (id.height() > displaced.parentHeight()) {
       BlockHeader header = requireStored(headers.apply(id), "displaced header", id.height(), id);
       descendingIds.add(id);
-      if (header.resultCount() > 0) {
+      // Only a faulty quorum puts results of version 4 before the upgrade block is final.
+      if (header.resultCount() > 0 && (header.isLegacy() || !rules.isLegacy())) {
         timesWithResults.put(id, header.timestampMillis());
       }
       id = header.getParentId();

@@ -21,7 +21,8 @@ import org.zinnia.protocol.entry.Outcome;
  * final, take precedence. Any other segment is checked against the present state, because one
  * leader can hide a prepared block.
  */
-final class ReplayAuthority {
+public final class ReplayAuthority {
+  private final ReplayIndex replayIndex;
   private final DisplacedBlocks blocks;
   private final LedgerState state;
   private final BlockExecutor executor;
@@ -40,9 +41,12 @@ final class ReplayAuthority {
   /** No revocation at or below this height needs to be removed. */
   private long lowestHeight;
 
+  private boolean isIndexApplied;
+
   /** {@code state} must be that of the winner. */
-  ReplayAuthority(DisplacedBlocks blocks, LedgerState state, BlockExecutor executor) {
-    this.blocks = blocks;
+  public ReplayAuthority(ReplayIndex replayIndex, LedgerState state, BlockExecutor executor) {
+    this.replayIndex = replayIndex;
+    blocks = replayIndex.getBlocks();
     this.state = state;
     this.executor = executor;
     branchKeys = new BranchKeys(blocks, state);
@@ -55,8 +59,28 @@ final class ReplayAuthority {
         .forEach(gateway -> attestedRevocations.add(gateway.getId()));
   }
 
-  /** Call this once, when {@code index} has all displaced blocks. */
-  void applyIndex(ReplayIndex index) {
+  public boolean isComplete() {
+    return isIndexApplied && unreadHeight == lowestHeight && attestedControls.isComplete();
+  }
+
+  /**
+   * Completes the index, and then reads the winner's blocks, of which it usually needs none.
+   * Returns the block that it read, or null. After a {@link MissingBlockException} it can be
+   * repeated.
+   */
+  public @Nullable FullBlock indexNextBlock() {
+    if (!replayIndex.isComplete()) {
+      return replayIndex.indexNextBlock();
+    }
+    if (isIndexApplied) {
+      return indexWinnerBlock();
+    }
+    applyIndex(replayIndex);
+    isIndexApplied = true;
+    return null;
+  }
+
+  private void applyIndex(ReplayIndex index) {
     index
         .getKeyChanges()
         .forEach(
@@ -75,16 +99,7 @@ final class ReplayAuthority {
     }
   }
 
-  /** Valid after {@link #applyIndex}. Usually no block of the winner is needed. */
-  boolean isComplete() {
-    return unreadHeight == lowestHeight && attestedControls.isComplete();
-  }
-
-  /**
-   * Reads and returns one block of the winner. After a {@link MissingBlockException} it can be
-   * repeated.
-   */
-  FullBlock indexWinnerBlock() {
+  private FullBlock indexWinnerBlock() {
     if (!attestedControls.isComplete()) {
       return attestedControls.indexWinnerBlock();
     }
@@ -102,7 +117,7 @@ final class ReplayAuthority {
   }
 
   /** Returns whether the key that signed the entry on its branch may send it now. */
-  boolean isAuthorized(Gateway gateway, Batch batch, int index, long address) {
+  public boolean isAuthorized(Gateway gateway, Batch batch, int index, long address) {
     if (!gateway.isAdmin()) {
       return branchKeys.hasSameKey(gateway, address);
     }
@@ -114,7 +129,17 @@ final class ReplayAuthority {
             && !(isApproval(kind) && signer.lacksAttestedChange()));
   }
 
-  boolean isRevoked(Gateway gateway, long address) {
+  /** Returns whether the limits that apply to the entry have the role {@code READ_ONLY}. */
+  boolean isReadOnly(Gateway gateway, long address) {
+    return isCommitted(address)
+        ? attestedControls.isReadOnly(
+            gateway,
+            ReplayBlock.getBlockIndex(address),
+            branchKeys.hasBackdatedLimits(gateway, address))
+        : gateway.isReadOnly();
+  }
+
+  public boolean isRevoked(Gateway gateway, long address) {
     return (gateway.isRevoked()
             && (!isCommitted(address) || attestedRevocations.contains(gateway.getId())))
         || (blocks.getRules() == RuleVersion.VERSION_2
@@ -126,7 +151,7 @@ final class ReplayAuthority {
    * for any other entry. A deferred transfer preceded the changes that the first pass replayed
    * after it.
    */
-  @Nullable Outcome checkTransfer(
+  public @Nullable Outcome checkTransfer(
       Gateway gateway, Batch batch, int index, long address, boolean isFirstPass) {
     if (!isCommitted(address)) {
       return isFirstPass
@@ -148,11 +173,12 @@ final class ReplayAuthority {
    * is the present one. Executing the block again gives the same {@link #attestedRevocations}, so
    * that needs no undo.
    */
-  void restrictGrant(Gateway admin, Operation operation, Outcome outcome, long address) {
+  public void restrictGrant(Gateway admin, Batch batch, int index, Outcome outcome, long address) {
     BranchKeys.BranchKey signer = branchKeys.findAdminKey(admin, address);
-    if (signer.key().equals(admin.getKey())) {
+    if (outcome.isSkipped() || signer.key().equals(admin.getKey())) {
       return;
     }
+    Operation operation = batch.getOperation(index);
     if (operation instanceof Operation.LimitGateway limit) {
       executor.revokeGateway(state.getGateway(limit.gatewayId()));
     } else if (outcome == Outcome.APPLIED
@@ -164,13 +190,15 @@ final class ReplayAuthority {
     }
   }
 
-  private static boolean isApproval(int kind) {
+  /** {@link Operation.CompleteImport} counts as one: a premature one lets old keys pay again. */
+  private boolean isApproval(int kind) {
     return switch (kind) {
       case Operation.APPROVE_FUNDING_ACCOUNT,
           Operation.APPROVE_SUSPENSION,
           Operation.APPROVE_CREDIT_LIMIT,
           Operation.APPROVE_DEADLINES ->
           true;
+      case Operation.APPROVE_RETENTION, Operation.COMPLETE_IMPORT -> !blocks.getRules().isLegacy();
       default -> false;
     };
   }

@@ -2,37 +2,25 @@ package org.zinnia.ledger.replay;
 
 import it.unimi.dsi.fastutil.longs.LongArrayList;
 import java.util.ArrayList;
-import java.util.Collections;
 import java.util.List;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 import org.zinnia.ledger.api.LedgerLimits;
-import org.zinnia.ledger.api.RuleVersion;
-import org.zinnia.ledger.state.Gateway;
-import org.zinnia.ledger.state.LedgerState;
 import org.zinnia.protocol.block.FullBlock;
-import org.zinnia.protocol.codec.ByteWriter;
 import org.zinnia.protocol.crypto.PublicKey;
 import org.zinnia.protocol.entry.Batch;
 import org.zinnia.protocol.entry.Outcome;
-import org.zinnia.protocol.entry.UnsignedBatchBuilder;
 
 /**
  * The next entries of a replay pass, with the address and the original outcome of each. An address
  * is a block's index in {@link DisplacedBlocks} and an entry's position in that block.
  */
 public final class ReplayBlock {
-  private final int epoch;
-  private final DisplacedBlocks blocks;
-  private final LedgerState state;
-  private final List<Batch> batches = new ArrayList<>();
-  private final UnsignedBatchBuilder unsignedBatches;
+  private final Replay replay;
+  private final ReplayBatchBuilder builder;
   private final LongArrayList addresses = new LongArrayList();
   private final List<Outcome> originalOutcomes = new ArrayList<>();
-
-  /** Only {@link RuleVersion#ORIGINAL} keeps the signatures. */
-  private final ByteWriter openBatch = new ByteWriter();
-
+  private List<Batch> batches = List.of();
   private int scannedCount;
 
   /** Where the pass continues: an address in the first pass, a list index in a retry pass. */
@@ -40,22 +28,15 @@ public final class ReplayBlock {
 
   private boolean isEndOfPass;
 
-  private ReplayBlock(int epoch, DisplacedBlocks blocks, LedgerState state) {
-    this.epoch = epoch;
-    this.blocks = blocks;
-    this.state = state;
-    unsignedBatches =
-        new UnsignedBatchBuilder(
-            epoch,
-            Batch.REPLAY_ORIGIN,
-            LedgerLimits.MAXIMUM_REPLAY_BLOCK_ENTRIES,
-            /* isLegacy= */ true);
+  private ReplayBlock(int epoch, Replay replay) {
+    this.replay = replay;
+    builder = replay.createBatchBuilder(epoch);
   }
 
   /** Collects the entries from {@code startAddress} on. */
-  static ReplayBlock createForFirstPass(
-      int epoch, DisplacedBlocks blocks, LedgerState state, long startAddress) {
-    ReplayBlock result = new ReplayBlock(epoch, blocks, state);
+  static ReplayBlock createForFirstPass(int epoch, Replay replay, long startAddress) {
+    ReplayBlock result = new ReplayBlock(epoch, replay);
+    DisplacedBlocks blocks = replay.getBlocks();
     long address = startAddress;
     while (getBlockIndex(address) < blocks.getBlockCount() && !result.isFull()) {
       BlockScanner scanner = new BlockScanner(blocks.scanBlock(getBlockIndex(address)));
@@ -73,13 +54,9 @@ public final class ReplayBlock {
    * Collects the entries from {@code startIndex} of the ascending addresses in {@code deferred}.
    */
   static ReplayBlock createForRetryPass(
-      int epoch,
-      DisplacedBlocks blocks,
-      LedgerState state,
-      LongArrayList deferred,
-      DeferredEntryCache cache,
-      int startIndex) {
-    ReplayBlock result = new ReplayBlock(epoch, blocks, state);
+      int epoch, Replay replay, LongArrayList deferred, DeferredEntryCache cache, int startIndex) {
+    ReplayBlock result = new ReplayBlock(epoch, replay);
+    DisplacedBlocks blocks = replay.getBlocks();
     int index = startIndex;
     BlockScanner scanner = null;
     int scannedBlockIndex = -1;
@@ -99,16 +76,16 @@ public final class ReplayBlock {
     return result.finishBlock(index, index == deferred.size());
   }
 
-  static long createAddress(int blockIndex, int position) {
+  public static long createAddress(int blockIndex, int position) {
     return ((long) blockIndex << Integer.SIZE) | position;
   }
 
-  static int getBlockIndex(long address) {
+  public static int getBlockIndex(long address) {
     return (int) (address >>> Integer.SIZE);
   }
 
   public List<Batch> getBatches() {
-    return Collections.unmodifiableList(batches);
+    return batches;
   }
 
   long getNextOffset() {
@@ -119,31 +96,17 @@ public final class ReplayBlock {
     return isEndOfPass;
   }
 
-  long getAddress(int position) {
+  public long getAddress(int position) {
     return addresses.getLong(position);
   }
 
-  Outcome getOriginalOutcome(int position) {
+  public Outcome getOriginalOutcome(int position) {
     return originalOutcomes.get(position);
-  }
-
-  /**
-   * Only {@link RuleVersion#ORIGINAL} checks signatures. A gateway registered at or below the fork
-   * has the same key on both branches, and the displaced block is certified. An admin key may have
-   * been rotated on either branch.
-   */
-  boolean needsSignatureCheck(Gateway gateway, int position) {
-    return gateway.isAdmin()
-        || (gateway.getRegistrationHeight() > 0
-            && gateway.getRegistrationHeight()
-                > blocks.getSegment(getBlockIndex(getAddress(position))).forkHeight());
   }
 
   /** Selects keys for the entries of {@link #getBatches} that need a signature check. */
   public @Nullable PublicKey selectKey(Batch batch, int index) {
-    Gateway gateway = state.findGateway(batch.getGatewayId(index));
-    int position = batches.indexOf(batch) * Batch.MAXIMUM_ENTRY_COUNT + index;
-    return gateway != null && needsSignatureCheck(gateway, position) ? gateway.getKey() : null;
+    return replay.selectKey(this, batch, index);
   }
 
   public boolean hasSameEntries(List<Batch> otherBatches) {
@@ -164,36 +127,17 @@ public final class ReplayBlock {
     addEntry(batch, position - scanner.batchStart, outcome, address);
   }
 
-  /** A duplicate that was rejected or cancelled stays in, as the trigger of the repayment rule. */
   private void addEntry(Batch batch, int index, Outcome outcome, long address) {
     scannedCount++;
-    if (outcome.isSkipped()
-        || (outcome == Outcome.APPLIED
-            && state.isUsed(batch.getGatewayId(index), batch.getSequence(index)))) {
-      return;
-    }
-    addresses.add(address);
-    originalOutcomes.add(outcome);
-    if (blocks.getRules() != RuleVersion.ORIGINAL) {
-      unsignedBatches.addContent(batch, index);
-      return;
-    }
-    openBatch.write(batch.getEntry(index));
-    if (addresses.size() % Batch.MAXIMUM_ENTRY_COUNT == 0) {
-      closeBatch();
-    }
-  }
-
-  private void closeBatch() {
-    if (openBatch.getLength() > 0) {
-      batches.add(Batch.decodeLegacyEntries(epoch, Batch.REPLAY_ORIGIN, openBatch.toBytes()));
-      openBatch.clear();
+    if (!outcome.isSkipped() && replay.isReplayed(batch, index, outcome)) {
+      addresses.add(address);
+      originalOutcomes.add(outcome);
+      builder.addEntry(batch, index);
     }
   }
 
   private ReplayBlock finishBlock(long offset, boolean isEnd) {
-    closeBatch();
-    batches.addAll(unsignedBatches.buildBatches());
+    batches = List.copyOf(builder.buildBatches());
     nextOffset = offset;
     isEndOfPass = isEnd;
     return this;

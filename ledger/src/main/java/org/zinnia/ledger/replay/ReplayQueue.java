@@ -5,12 +5,11 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
-import org.zinnia.ledger.api.BlockSource;
 import org.zinnia.ledger.api.ReplayPlan;
 import org.zinnia.ledger.api.RuleVersion;
 import org.zinnia.ledger.execution.BlockContext;
 import org.zinnia.ledger.execution.BlockExecutor;
-import org.zinnia.ledger.signature.SignatureVerdicts;
+import org.zinnia.ledger.execution.BlockVerdicts;
 import org.zinnia.ledger.state.LedgerState;
 
 /**
@@ -44,25 +43,19 @@ public final class ReplayQueue {
     this.executor = executor;
   }
 
-  /**
-   * Throws {@link MissingBlockException}, and changes nothing, if a displaced header is missing.
-   */
-  public void beginEpoch(ReplayPlan plan, BlockSource source) {
-    beginEpoch(new ReplayIndex(plan, source::getHeader, source, state));
-  }
-
   public void beginEpoch(ReplayIndex index) {
-    RuleVersion rules = index.getPlan().rules();
+    RuleVersion rules = index.getBlocks().getPlan().rules();
     replays.removeIf(Replay::isFinished);
     approvalExpiringReplays.keySet().retainAll(replays);
     executedBlocks.clear();
     nextBlock = null;
     if (index.getBlocks().getBlockCount() > 0) {
-      Replay replay = new Replay(index, state, executor);
+      Replay replay = index.createReplay(state, executor);
       replays.forEach(earlier -> earlier.addSuccessor(replay));
       replays.add(replay);
     }
-    int bankCount = state.getBanks().size() + index.getPlan().bankChanges().newMembers().size();
+    int bankCount =
+        state.getBanks().size() + index.getBlocks().getPlan().bankChanges().newMembers().size();
     if (rules != RuleVersion.ORIGINAL && replays.isEmpty()) {
       state.expireApprovals(bankCount);
     } else if (rules != RuleVersion.ORIGINAL) {
@@ -80,7 +73,7 @@ public final class ReplayQueue {
 
   /** Returns the context of the next replay block, which is at {@code height}. */
   public BlockContext createContext(long height) {
-    ReplayPlan plan = getCurrentReplay().getPlan();
+    ReplayPlan plan = getCurrentReplay().getBlocks().getPlan();
     return new BlockContext(height, plan.winner().timestampMillis(), plan.rules(), true);
   }
 
@@ -99,7 +92,7 @@ public final class ReplayQueue {
     return nextBlock;
   }
 
-  public byte[] executeBlock(ReplayBlock block, SignatureVerdicts verdicts) {
+  public byte[] executeBlock(ReplayBlock block, BlockVerdicts verdicts) {
     Replay replay = getCurrentReplay();
     nextBlock = null;
     byte[] outcomes = replay.executeBlock(block, verdicts);

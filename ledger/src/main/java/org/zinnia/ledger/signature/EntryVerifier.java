@@ -1,10 +1,7 @@
 package org.zinnia.ledger.signature;
 
-import it.unimi.dsi.fastutil.ints.IntArrayList;
-import it.unimi.dsi.fastutil.ints.IntList;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.Objects;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
@@ -15,26 +12,32 @@ import org.zinnia.protocol.crypto.SignatureVerifier;
 import org.zinnia.protocol.entry.Batch;
 import org.zinnia.protocol.entry.Batch.SignatureChecks;
 import org.zinnia.protocol.entry.Entry;
+import org.zinnia.protocol.entry.Group;
 
-/** Verifies entry signatures in place and records the verdicts on their batches. Thread-safe. */
+/**
+ * Verifies the signatures of groups in place and records the verdicts on their batches.
+ * Thread-safe.
+ */
 final class EntryVerifier {
-  /** Returns the key under which to verify an entry, or null to leave it unverified. */
+  /**
+   * Returns the key for the group of the entry at {@code index}, or null to leave it unverified.
+   */
   @FunctionalInterface
   public interface KeySelector {
     @Nullable PublicKey selectKey(Batch batch, int index);
   }
 
-  private static final int TASK_ENTRY_COUNT = 32;
+  private static final int TASK_GROUP_COUNT = 32;
 
   private final SignatureVerifier verifier;
-  private final byte[] signingPrefix;
-  private final int messageLength;
+  private final byte[] entryPrefix;
+  private final byte[] groupPrefix;
   private final AtomicLong inlineCheckCount = new AtomicLong();
 
   EntryVerifier(CertificateVerifier certificateVerifier) {
     verifier = certificateVerifier.signatureVerifier();
-    signingPrefix = Entry.createSigningPrefix(certificateVerifier.chainId()).toBytes();
-    messageLength = signingPrefix.length + Entry.UNSIGNED_LENGTH;
+    entryPrefix = Entry.createSigningPrefix(certificateVerifier.chainId()).toBytes();
+    groupPrefix = Group.createSigningPrefix(certificateVerifier.chainId()).toBytes();
   }
 
   long getInlineCheckCount() {
@@ -43,16 +46,18 @@ final class EntryVerifier {
 
   /** For the executing thread. */
   void verifyBatch(Batch batch, KeySelector selector) {
-    inlineCheckCount.addAndGet(batch.getEntryCount());
+    inlineCheckCount.addAndGet(batch.getGroupCount());
     verifyBatches(List.of(batch), selector);
   }
 
   /** For the executing thread. */
-  boolean verifyEntry(Batch batch, int index, PublicKey key) {
+  boolean verifyGroup(Batch batch, int group, PublicKey key) {
     inlineCheckCount.incrementAndGet();
+    boolean[] result = new boolean[1];
     Request request = new Request(1);
-    request.addEntry(batch, index, key);
-    return request.verifyAll()[0];
+    request.addGroup(batch, group, key, result, 0);
+    request.verifyAll();
+    return result[0];
   }
 
   /**
@@ -60,26 +65,17 @@ final class EntryVerifier {
    * this, so it uses all cores.
    */
   SignatureChecks refreshVerdicts(Batch batch, @Nullable PublicKey[] keys) {
-    SignatureChecks oldChecks = batch.getSignatureChecks();
-    SignatureChecks checks =
-        new SignatureChecks(
-            keys, oldChecks == null ? new boolean[keys.length] : oldChecks.results().clone());
-    IntArrayList indexes = new IntArrayList();
-    for (int index = 0; index < keys.length; index++) {
-      PublicKey key = keys[index];
-      if (key != null && (oldChecks == null || !oldChecks.hasKey(index, key))) {
-        indexes.add(index);
-      }
-    }
-    IntStream.range(0, Math.ceilDiv(indexes.size(), TASK_ENTRY_COUNT))
+    SignatureChecks checks = new SignatureChecks(keys, new boolean[keys.length]);
+    IntStream.range(0, Math.ceilDiv(keys.length, TASK_GROUP_COUNT))
         .parallel()
-        .map(task -> task * TASK_ENTRY_COUNT)
+        .map(task -> task * TASK_GROUP_COUNT)
         .forEach(
-            start ->
-                verifyEntries(
-                    batch,
-                    indexes.subList(start, Math.min(indexes.size(), start + TASK_ENTRY_COUNT)),
-                    checks));
+            start -> {
+              Request request = new Request(TASK_GROUP_COUNT);
+              request.addGroups(
+                  batch, start, Math.min(keys.length, start + TASK_GROUP_COUNT), checks);
+              request.verifyAll();
+            });
     return checks;
   }
 
@@ -87,101 +83,118 @@ final class EntryVerifier {
    * Replaces each batch's verdicts. One that exists under the selected key is not computed again.
    */
   void verifyBatches(List<Batch> batches, KeySelector selector) {
-    if (batches.isEmpty()) {
-      return;
-    }
-    Request request = new Request(batches.stream().mapToInt(Batch::getEntryCount).sum());
-    List<PendingChecks> pendingChecks = new ArrayList<>(batches.size());
+    Request request = new Request(batches.stream().mapToInt(Batch::getGroupCount).sum());
+    List<SignatureChecks> pendingChecks = new ArrayList<>(batches.size());
     for (Batch batch : batches) {
-      pendingChecks.add(selectEntries(batch, selector, request));
+      SignatureChecks checks =
+          new SignatureChecks(selectKeys(batch, selector), new boolean[batch.getGroupCount()]);
+      request.addGroups(batch, 0, batch.getGroupCount(), checks);
+      pendingChecks.add(checks);
     }
-    boolean[] results = request.verifyAll();
-    int resultIndex = 0;
-    for (PendingChecks pending : pendingChecks) {
-      for (int index = 0; index < pending.isRequested.length; index++) {
-        if (pending.isRequested[index]) {
-          pending.checks.results()[index] = results[resultIndex++];
+    request.verifyAll();
+    for (int index = 0; index < batches.size(); index++) {
+      batches.get(index).setSignatureChecks(pendingChecks.get(index));
+    }
+  }
+
+  /** Returns a key or null for each group. */
+  static @Nullable PublicKey[] selectKeys(Batch batch, KeySelector selector) {
+    @Nullable PublicKey[] keys = new PublicKey[batch.getGroupCount()];
+    for (int group = 0; group < keys.length; group++) {
+      keys[group] = selector.selectKey(batch, batch.getGroupStart(group));
+    }
+    return keys;
+  }
+
+  /** Up to {@code capacity} signatures. Those with a sequence number have a shorter message. */
+  private final class Request {
+    private final int capacity;
+    private @Nullable Call entryCall;
+    private @Nullable Call groupCall;
+
+    Request(int capacity) {
+      this.capacity = capacity;
+    }
+
+    /** Adds the groups that have a key in {@code checks}, and no recorded verdict under it. */
+    void addGroups(Batch batch, int startGroup, int endGroup, SignatureChecks checks) {
+      SignatureChecks oldChecks = batch.getSignatureChecks();
+      for (int group = startGroup; group < endGroup; group++) {
+        PublicKey key = checks.keys()[group];
+        if (key != null && oldChecks != null && oldChecks.hasKey(group, key)) {
+          checks.results()[group] = oldChecks.results()[group];
+        } else if (key != null) {
+          addGroup(batch, group, key, checks.results(), group);
         }
       }
-      pending.batch.setSignatureChecks(pending.checks);
     }
-  }
 
-  private void verifyEntries(Batch batch, IntList indexes, SignatureChecks checks) {
-    Request request = new Request(indexes.size());
-    indexes
-        .intStream()
-        .forEach(
-            index -> request.addEntry(batch, index, Objects.requireNonNull(checks.keys()[index])));
-    boolean[] results = request.verifyAll();
-    for (int position = 0; position < results.length; position++) {
-      checks.results()[indexes.getInt(position)] = results[position];
+    /** {@link #verifyAll} writes the verdict to {@code target[targetIndex]}. */
+    void addGroup(Batch batch, int group, PublicKey key, boolean[] target, int targetIndex) {
+      Call call = batch.hasSequence(batch.getGroupStart(group)) ? getEntryCall() : getGroupCall();
+      call.addGroup(batch, group, key, target, targetIndex);
     }
-  }
 
-  private static PendingChecks selectEntries(Batch batch, KeySelector selector, Request request) {
-    int entryCount = batch.getEntryCount();
-    SignatureChecks oldChecks = batch.getSignatureChecks();
-    SignatureChecks checks =
-        new SignatureChecks(new PublicKey[entryCount], new boolean[entryCount]);
-    boolean[] isRequested = new boolean[entryCount];
-    for (int index = 0; index < entryCount; index++) {
-      PublicKey key = selector.selectKey(batch, index);
-      if (key == null) {
-        continue;
+    void verifyAll() {
+      if (entryCall != null) {
+        entryCall.verifyAll();
       }
-      checks.keys()[index] = key;
-      if (oldChecks != null && oldChecks.hasKey(index, key)) {
-        checks.results()[index] = oldChecks.results()[index];
-      } else {
-        isRequested[index] = true;
-        request.addEntry(batch, index, key);
+      if (groupCall != null) {
+        groupCall.verifyAll();
       }
     }
-    return new PendingChecks(batch, checks, isRequested);
-  }
 
-  private record PendingChecks(Batch batch, SignatureChecks checks, boolean[] isRequested) {}
+    private Call getEntryCall() {
+      if (entryCall == null) {
+        entryCall = new Call(capacity, entryPrefix, Entry.UNSIGNED_LENGTH);
+      }
+      return entryCall;
+    }
+
+    private Call getGroupCall() {
+      if (groupCall == null) {
+        groupCall = new Call(capacity, groupPrefix, Group.SIGNED_FIELDS_LENGTH);
+      }
+      return groupCall;
+    }
+  }
 
   /** The arguments of one call of {@link SignatureVerifier#verifyAll}. */
-  private final class Request {
+  private final class Call {
+    private final byte[] prefix;
+    private final int messageLength;
     private final PublicKey[] keys;
     private final byte[] messages;
     private final byte[] signatures;
+    private final boolean[][] targets;
+    private final int[] targetIndexes;
     private int count;
 
-    Request(int capacity) {
+    Call(int capacity, byte[] prefix, int fieldsLength) {
+      this.prefix = prefix;
+      messageLength = prefix.length + fieldsLength;
       keys = new PublicKey[capacity];
       messages = new byte[Math.multiplyExact(capacity, messageLength)];
       signatures = new byte[capacity * Signature.LENGTH];
+      targets = new boolean[capacity][];
+      targetIndexes = new int[capacity];
     }
 
-    void addEntry(Batch batch, int index, PublicKey key) {
-      byte[] entries = batch.getLegacyEntryBytes();
-      int entryOffset = index * Entry.LENGTH;
-      int messageOffset = count * messageLength;
-      System.arraycopy(signingPrefix, 0, messages, messageOffset, signingPrefix.length);
-      System.arraycopy(
-          entries,
-          entryOffset,
-          messages,
-          messageOffset + signingPrefix.length,
-          Entry.UNSIGNED_LENGTH);
-      System.arraycopy(
-          entries,
-          entryOffset + Entry.UNSIGNED_LENGTH,
-          signatures,
-          count * Signature.LENGTH,
-          Signature.LENGTH);
+    void addGroup(Batch batch, int group, PublicKey key, boolean[] target, int targetIndex) {
+      System.arraycopy(prefix, 0, messages, count * messageLength, prefix.length);
+      batch.copySignedFields(group, messages, count * messageLength + prefix.length);
+      batch.copySignature(group, signatures, count * Signature.LENGTH);
+      targets[count] = target;
+      targetIndexes[count] = targetIndex;
       keys[count++] = key;
     }
 
-    boolean[] verifyAll() {
+    void verifyAll() {
       boolean[] results = new boolean[count];
-      if (count > 0) {
-        verifier.verifyAll(count, keys, messages, messageLength, signatures, results);
+      verifier.verifyAll(count, keys, messages, messageLength, signatures, results);
+      for (int index = 0; index < count; index++) {
+        targets[index][targetIndexes[index]] = results[index];
       }
-      return results;
     }
   }
 }

@@ -77,7 +77,7 @@ public final class GatewayKeys {
     }
   }
 
-  /** Records a verdict for each entry with a known key, unless the batch has verdicts already. */
+  /** Records a verdict for each group with a known key, unless the batch has verdicts already. */
   public void checkSignatures(Batch batch) {
     checkSignatures(List.of(batch));
   }
@@ -92,9 +92,9 @@ public final class GatewayKeys {
   /** Returns whether the batch was checked before one of its senders got its present key. */
   public boolean hasStaleVerdicts(Batch batch) {
     Batch.SignatureChecks checks = batch.getSignatureChecks();
-    for (int index = 0; checks != null && index < batch.getEntryCount(); index++) {
-      PublicKey key = selectKey(batch, index);
-      if (key != null && !checks.hasKey(index, key)) {
+    for (int group = 0; checks != null && group < batch.getGroupCount(); group++) {
+      PublicKey key = selectKey(batch, batch.getGroupStart(group));
+      if (key != null && !checks.hasKey(group, key)) {
         return true;
       }
     }
@@ -106,14 +106,11 @@ public final class GatewayKeys {
    * moment.
    */
   public Supplier<Batch.SignatureChecks> prepareRefresh(Batch batch) {
-    @Nullable PublicKey[] selectedKeys = new PublicKey[batch.getEntryCount()];
-    for (int index = 0; index < selectedKeys.length; index++) {
-      selectedKeys[index] = selectKey(batch, index);
-    }
+    @Nullable PublicKey[] selectedKeys = EntryVerifier.selectKeys(batch, this::selectKey);
     return () -> verifier.refreshVerdicts(batch, selectedKeys);
   }
 
-  /** Returns how many entries the executing thread has verified itself. */
+  /** Returns how many groups the executing thread has verified itself. */
   public long getInlineCheckCount() {
     return verifier.getInlineCheckCount();
   }

@@ -13,10 +13,12 @@ import org.zinnia.ledger.api.GatewayState;
 import org.zinnia.ledger.state.AccountPage;
 import org.zinnia.ledger.state.GatewayRecord;
 import org.zinnia.ledger.state.LedgerState;
-import org.zinnia.ledger.state.ReservationPage;
+import org.zinnia.ledger.state.legacy.ReservationPage;
+import org.zinnia.protocol.chain.Horizon;
 import org.zinnia.protocol.codec.ByteReader;
 import org.zinnia.protocol.entry.Ids;
 import org.zinnia.protocol.entry.Operation;
+import org.zinnia.protocol.entry.Retention;
 import org.zinnia.protocol.hash.Digest;
 import org.zinnia.protocol.hash.Merkle;
 import org.zinnia.protocol.hash.MerkleTree;
@@ -53,6 +55,33 @@ public final class LedgerSnapshot {
 
   public int getEpoch() {
     return content.epoch();
+  }
+
+  public Horizon getHorizon() {
+    return content.payments().horizon().horizon();
+  }
+
+  /** Returns the height up to which the next block ignores ids and references. */
+  public long getForgottenHeight() {
+    return content.payments().horizon().forgottenHeight();
+  }
+
+  public Retention getRetention() {
+    return content.payments().retention();
+  }
+
+  /** Returns the version of the decision that set the retention, or 0 for that of the genesis. */
+  public long getRetentionVersion() {
+    return content.payments().retentionVersion();
+  }
+
+  /** Returns the height of the first block of version 4, or 0 if there is none yet. */
+  public long getUpgradeHeight() {
+    return content.payments().upgradeHeight();
+  }
+
+  public boolean isImportComplete(int bank) {
+    return content.payments().isImportComplete(bank, getHeight());
   }
 
   /** Returns the root of the Merkle tree over {@link #getChunkHashes}. */
@@ -196,6 +225,7 @@ public final class LedgerSnapshot {
         content.banks(),
         content.reservationPages(),
         content.pages(),
+        content.payments(),
         content.hasDeadlines(),
         content.hasStartMarkers());
   }

@@ -9,7 +9,8 @@ import java.util.function.Function;
 import org.zinnia.ledger.api.LedgerLimits;
 import org.zinnia.ledger.state.AccountPage;
 import org.zinnia.ledger.state.BankRecord;
-import org.zinnia.ledger.state.ReservationPage;
+import org.zinnia.ledger.state.PaymentRecord;
+import org.zinnia.ledger.state.legacy.ReservationPage;
 import org.zinnia.protocol.codec.ByteReader;
 import org.zinnia.protocol.codec.ByteWriter;
 import org.zinnia.protocol.codec.Encodable;
@@ -22,7 +23,7 @@ import org.zinnia.protocol.receipt.RegistryProof.StartMarker;
 
 /**
  * All replicated state, and its encoding as chunks: the header, each bank's registry in fragments,
- * the {@link ClaimChunks}, the reservation pages, and the account pages.
+ * the {@link PaymentRecord}, the {@link ClaimChunks}, the reservation pages, and the account pages.
  *
  * @param hasStartMarkers whether a {@link StartMarker} precedes each registry
  * @param pages frozen, in ascending order of account id
@@ -34,10 +35,12 @@ public record SnapshotContent(
     boolean hasDeadlines,
     boolean hasStartMarkers,
     List<BankRecord> banks,
+    PaymentRecord payments,
     List<ReservationPage> reservationPages,
     List<AccountPage> pages) {
   private static final int FORMAT_VERSION = AccountProof.Page.FORMAT_VERSION;
   private static final int HEADER_TYPE = 1;
+  private static final int PAYMENTS_TYPE = 6;
 
   private record Header(
       Digest chainId, int epoch, long height, int bankCount, int pageCount, boolean hasDeadlines)
@@ -91,6 +94,7 @@ public record SnapshotContent(
       }
       banks.add(decodeBank(iterator, banks.size()));
     }
+    PaymentRecord payments = decodePayments(chunks, iterator);
     List<byte[]> claimChunks = new ArrayList<>();
     while (iterator.hasNext() && ClaimChunks.isClaimChunk(chunks.get(iterator.nextIndex()))) {
       claimChunks.add(iterator.next());
@@ -116,6 +120,7 @@ public record SnapshotContent(
         header.hasDeadlines,
         hasStartMarkers,
         ClaimChunks.addClaims(banks, claimChunks),
+        payments,
         reservationPages,
         pages);
   }
@@ -135,8 +140,33 @@ public record SnapshotContent(
         chunks.add(new Fragment(bank, Arrays.copyOfRange(registry, start, end)).encode());
       }
     }
+    if (!payments.equals(PaymentRecord.DEFAULT)) {
+      chunks.add(
+          new ByteWriter()
+              .writeByte(FORMAT_VERSION)
+              .writeByte(PAYMENTS_TYPE)
+              .write(payments)
+              .toBytes());
+    }
     chunks.addAll(ClaimChunks.encodeChunks(banks));
     return chunks;
+  }
+
+  private static PaymentRecord decodePayments(List<byte[]> chunks, ListIterator<byte[]> iterator) {
+    byte[] next = iterator.hasNext() ? chunks.get(iterator.nextIndex()) : new byte[0];
+    if (next.length < 2 || next[1] != PAYMENTS_TYPE) {
+      return PaymentRecord.DEFAULT;
+    }
+    PaymentRecord payments =
+        decodeNext(
+            iterator,
+            reader -> {
+              readPrefix(reader, PAYMENTS_TYPE);
+              return PaymentRecord.read(reader);
+            });
+    InvalidDataException.require(
+        !payments.equals(PaymentRecord.DEFAULT), "snapshot has a payments chunk with the defaults");
+    return payments;
   }
 
   private static List<ReservationPage> decodeReservations(

@@ -7,7 +7,6 @@ import org.zinnia.ledger.api.LedgerLimits;
 import org.zinnia.protocol.crypto.PublicKey;
 import org.zinnia.protocol.entry.GatewayLimits;
 import org.zinnia.protocol.entry.Ids;
-import org.zinnia.protocol.entry.Operation;
 import org.zinnia.protocol.entry.Outcome;
 
 /** The mutable state of a gateway or of a bank's admin identity. */
@@ -51,6 +50,10 @@ public final class Gateway {
     return Ids.getGatewayIndex(gatewayId) == 0;
   }
 
+  public boolean isReadOnly() {
+    return allowance.getLimits().role() == GatewayLimits.Role.READ_ONLY;
+  }
+
   public long getRegistrationHeight() {
     return registrationHeight;
   }
@@ -91,6 +94,11 @@ public final class Gateway {
     return usedSequences.contains(sequence) || claims.isUsed(sequence);
   }
 
+  /** Returns whether an entry that is no claim has used the number. */
+  public boolean hasUsedOrdinarySequence(long sequence) {
+    return usedSequences.contains(sequence);
+  }
+
   public long getFirstUnusedSequence() {
     return usedSequences.getFirstUnused();
   }
@@ -107,26 +115,10 @@ public final class Gateway {
         && (ignored == null || !usedSequences.isSubsetFrom(start, ignored));
   }
 
-  /**
-   * Executes the claim with the next claim number. The caller consumes that number.
-   *
-   * @param copiedSequences used numbers that do not reject the claim; null outside a replay
-   */
-  public Outcome applyClaim(
-      Operation.Claim claim, @Nullable SequenceSet copiedSequences, long height, UndoLog undoLog) {
-    if (claim.token() <= 0) {
-      return Outcome.REJECTED_MALFORMED;
-    }
-    if (claim.previousToken() != claims.token()
-        || claim.firstSequence() < 0
-        || hasUsedSequenceFrom(claim.firstSequence(), copiedSequences)) {
-      return Outcome.REJECTED_ALREADY_EXISTS;
-    }
+  public void setClaims(ClaimState newClaims, UndoLog undoLog) {
     ClaimState previous = claims;
     undoLog.addAction(() -> claims = previous);
-    claims =
-        new ClaimState(previous.nextSequence(), claim.token(), previous.nextSequence(), height);
-    return Outcome.APPLIED;
+    claims = newClaims;
   }
 
   int getDetachedIntervalCount() {
@@ -135,7 +127,7 @@ public final class Gateway {
 
   /** Returns why {@code sequence} cannot be consumed outside a replay, or null if it can. */
   public @Nullable Outcome checkSequence(long sequence) {
-    if (sequence < 0 || sequence == Long.MAX_VALUE) {
+    if (!SequenceSet.isInRange(sequence)) {
       return Outcome.SKIPPED_SEQUENCE_GAP;
     }
     long gap = sequence - usedSequences.getFirstUnused();

@@ -23,7 +23,12 @@ public final class GenesisLoader {
     members.forEach(member -> banks.add(BankRecord.createInitial(banks.size(), member.adminKey())));
     LedgerState state =
         new LedgerState(
-            banks, List.of(), List.of(), /* hasDeadlines= */ false, /* hasStartMarkers= */ false);
+            banks,
+            List.of(),
+            List.of(),
+            PaymentRecord.createInitial(genesis.getRetention()),
+            /* hasDeadlines= */ false,
+            /* hasStartMarkers= */ false);
     genesis.gateways().forEach(gateway -> addGateway(state, gateway));
     genesis.accounts().forEach(range -> addAccounts(state.getAccounts(), range));
     state.getAccounts().freezePages();

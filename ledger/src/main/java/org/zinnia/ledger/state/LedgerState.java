@@ -8,6 +8,9 @@ import java.util.Map;
 import java.util.NavigableMap;
 import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
+import org.zinnia.ledger.api.ClaimState;
+import org.zinnia.ledger.state.legacy.ReservationPage;
+import org.zinnia.ledger.state.legacy.ReservationTable;
 import org.zinnia.protocol.committee.Member;
 import org.zinnia.protocol.committee.Thresholds;
 import org.zinnia.protocol.crypto.PublicKey;
@@ -21,6 +24,7 @@ public final class LedgerState {
   private final AccountTable accounts;
   private final UndoLog undoLog = new UndoLog();
   private final NavigableMap<Integer, ReservationTable> reservationsByBank = new TreeMap<>();
+  private final PaymentState payments;
   private Bank[] banks;
 
   /** The banks that an admin quorum counts. New ones join when the old approvals expire. */
@@ -34,8 +38,10 @@ public final class LedgerState {
       List<BankRecord> bankRecords,
       List<ReservationPage> reservationPages,
       List<AccountPage> frozenPages,
+      PaymentRecord paymentRecord,
       boolean hasDeadlines,
       boolean hasStartMarkers) {
+    payments = new PaymentState(paymentRecord, undoLog);
     this.hasDeadlines = hasDeadlines;
     this.hasStartMarkers = hasStartMarkers;
     banks = bankRecords.stream().map(Bank::new).toArray(Bank[]::new);
@@ -51,6 +57,22 @@ public final class LedgerState {
 
   public AccountTable getAccounts() {
     return accounts;
+  }
+
+  public PaymentState getPayments() {
+    return payments;
+  }
+
+  /**
+   * Removes the bank's claims and reservations, once no block of version 3 can follow. Its used
+   * numbers stay, because they prove which old entries were reverted.
+   */
+  public void removeLegacyState(int bank) {
+    ReservationTable reservations = reservationsByBank.remove(bank);
+    undoLog.addAction(() -> reservationsByBank.compute(bank, (_, _) -> reservations));
+    banks[bank].listGateways().stream()
+        .filter(gateway -> !gateway.getClaims().equals(ClaimState.NONE))
+        .forEach(gateway -> gateway.setClaims(ClaimState.NONE, undoLog));
   }
 
   public ReservationTable getReservations(int bank) {

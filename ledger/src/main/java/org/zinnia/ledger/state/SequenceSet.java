@@ -40,6 +40,11 @@ public final class SequenceSet {
     takeLastInterval();
   }
 
+  /** Only a faulty quorum certifies another number, and no snapshot can hold it. */
+  public static boolean isInRange(long sequence) {
+    return sequence >= 0 && sequence < Long.MAX_VALUE;
+  }
+
   long getFirstUnused() {
     return firstUnused;
   }

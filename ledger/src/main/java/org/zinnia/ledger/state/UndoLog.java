@@ -45,6 +45,11 @@ public final class UndoLog {
     discardLimitHeight = blockHeight;
   }
 
+  /** Returns false while {@link #setDiscardLimit} keeps some blocks' actions. */
+  public boolean isBounded() {
+    return discardLimitHeight == Long.MAX_VALUE;
+  }
+
   public void addAction(Runnable restoration) {
     if (blocks.isEmpty() || blocks.getLast().height != height) {
       while (actionCount > RETAINED_ACTION_COUNT

@@ -45,13 +45,13 @@ public final class Batch implements Encodable {
   private volatile @Nullable SignatureChecks signatureChecks;
 
   /**
-   * A memo of signature verification: entry {@code i} was checked under {@code keys[i]}, or not at
+   * A memo of signature verification: group {@code i} was checked under {@code keys[i]}, or not at
    * all if that is null. Execution uses a result only if the key is still the gateway's key.
    */
   public record SignatureChecks(@Nullable PublicKey[] keys, boolean[] results) {
-    /** Returns whether the result at {@code index} is for {@code key}. */
-    public boolean hasKey(int index, PublicKey key) {
-      return key == keys[index] || key.equals(keys[index]);
+    /** Returns whether the result of {@code group} is for {@code key}. */
+    public boolean hasKey(int group, PublicKey key) {
+      return key == keys[group] || key.equals(keys[group]);
     }
   }
 

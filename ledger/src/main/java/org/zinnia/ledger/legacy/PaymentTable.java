@@ -1,4 +1,4 @@
-package org.zinnia.ledger.replay;
+package org.zinnia.ledger.legacy;
 
 import it.unimi.dsi.fastutil.HashCommon;
 import it.unimi.dsi.fastutil.ints.IntArrayList;

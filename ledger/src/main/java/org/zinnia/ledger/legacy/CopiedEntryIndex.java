@@ -1,4 +1,4 @@
-package org.zinnia.ledger.replay;
+package org.zinnia.ledger.legacy;
 
 import java.util.ArrayList;
 import java.util.Comparator;
@@ -7,6 +7,8 @@ import java.util.Map;
 import java.util.NavigableMap;
 import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
+import org.zinnia.ledger.replay.DisplacedBlocks;
+import org.zinnia.ledger.replay.ReplayBlock;
 import org.zinnia.ledger.state.Gateway;
 import org.zinnia.ledger.state.LedgerState;
 import org.zinnia.ledger.state.SequenceSet;
@@ -59,10 +61,10 @@ final class CopiedEntryIndex {
   }
 
   /** Call this once, when {@code index} is complete and earlier replays have finished. */
-  void applyIndex(ReplayIndex index) {
+  void applyIndex(LegacyReplayIndex index) {
     Map<Scope, Long> previousSequences = new TreeMap<>(SCOPE_ORDER);
     List<Scope> excludedScopes = new ArrayList<>();
-    for (ReplayIndex.DisplacedClaim displaced : index.getClaims()) {
+    for (LegacyReplayIndex.DisplacedClaim displaced : index.getClaims()) {
       Scope scope =
           createScope(ReplayBlock.getBlockIndex(displaced.address()), displaced.gatewayId());
       long firstSequence = displaced.claim().firstSequence();

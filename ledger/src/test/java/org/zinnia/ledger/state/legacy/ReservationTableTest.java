@@ -1,4 +1,4 @@
-package org.zinnia.ledger.state;
+package org.zinnia.ledger.state.legacy;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.zinnia.protocol.entry.Outcome.APPLIED;
@@ -9,6 +9,7 @@ import java.util.UUID;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.zinnia.ledger.api.LedgerLimits;
+import org.zinnia.ledger.state.UndoLog;
 import org.zinnia.protocol.entry.Operation;
 import org.zinnia.protocol.entry.Outcome;
 import org.zinnia.protocol.hash.Digest;
@@ -55,7 +56,7 @@ class ReservationTableTest {
 
   private Outcome reserveReference(ReservationTable table, int gatewayId, long reference) {
     var reservation = new Operation.Reservation(new UUID(0, reference), new UUID(0, 1), 0);
-    return table.applyReservation(gatewayId, reservation, undoLog);
+    return table.applyReservation(gatewayId, reservation, undoLog::addAction);
   }
 
   private static List<Digest> listHashes(ReservationTable table) {

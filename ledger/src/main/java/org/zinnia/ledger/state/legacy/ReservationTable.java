@@ -1,4 +1,4 @@
-package org.zinnia.ledger.state;
+package org.zinnia.ledger.state.legacy;
 
 import it.unimi.dsi.fastutil.HashCommon;
 import java.nio.ByteBuffer;
@@ -6,6 +6,7 @@ import java.security.SecureRandom;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.UUID;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import org.zinnia.ledger.api.LedgerLimits;
 import org.zinnia.protocol.entry.Operation.Reservation;
@@ -68,18 +69,19 @@ public final class ReservationTable {
   private long firstRow = 1;
   private long endRow = 1;
 
-  ReservationTable(int bank) {
+  public ReservationTable(int bank) {
     this.bank = bank;
   }
 
   /** Shares {@code page}. Only before the first {@link #applyReservation}. */
-  void addPage(ReservationPage page) {
+  public void addPage(ReservationPage page) {
     segments.add(new Segment(page));
     endRow += page.getRowCount();
   }
 
-  /** {@code gatewayId} must be of this bank. */
-  public Outcome applyReservation(int gatewayId, Reservation reservation, UndoLog undoLog) {
+  /** {@code gatewayId} must be of this bank. {@code undoLog} takes the actions that undo it. */
+  public Outcome applyReservation(
+      int gatewayId, Reservation reservation, Consumer<Runnable> undoLog) {
     if (reservation.attempt() < 0) {
       return Outcome.REJECTED_MALFORMED;
     }
@@ -105,11 +107,11 @@ public final class ReservationTable {
       return Outcome.REJECTED_ALREADY_EXISTS;
     }
     appendRow(gatewayId, new Reservation(reservation.reference(), reservation.keyHash(), attempt));
-    undoLog.addAction(this::removeLastRow);
+    undoLog.accept(this::removeLastRow);
     if (endRow - firstRow == LedgerLimits.RETAINED_RESERVATIONS_PER_BANK + ReservationPage.SIZE) {
       Segment evicted = segments.removeFirst();
       firstRow += ReservationPage.SIZE;
-      undoLog.addAction(
+      undoLog.accept(
           () -> {
             segments.addFirst(evicted);
             firstRow -= ReservationPage.SIZE;
@@ -119,7 +121,7 @@ public final class ReservationTable {
   }
 
   /** Returns pages that no later change of this table affects. Unchanged ones keep their hash. */
-  List<ReservationPage> freezePages() {
+  public List<ReservationPage> freezePages() {
     List<ReservationPage> pages = new ArrayList<>();
     for (Segment segment : segments) {
       if (segment.sharedPage == null || segment.sharedPage.getRowCount() != segment.rowCount) {

@@ -1,4 +1,4 @@
-package org.zinnia.ledger.replay;
+package org.zinnia.ledger.legacy;
 
 import java.util.ArrayList;
 import java.util.Collection;
@@ -7,6 +7,7 @@ import java.util.Map;
 import java.util.NavigableMap;
 import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
+import org.zinnia.ledger.replay.DisplacedBlocks;
 import org.zinnia.ledger.state.Gateway;
 import org.zinnia.ledger.state.LedgerState;
 import org.zinnia.protocol.block.FullBlock;
@@ -44,7 +45,7 @@ final class WinnerClaims {
   }
 
   /** Call this once, when {@code index} has all displaced blocks. */
-  void applyIndex(ReplayIndex index) {
+  void applyIndex(LegacyReplayIndex index) {
     firstUnusedSequences
         .entrySet()
         .removeIf(entry -> index.findHighestSequence(entry.getKey()) < entry.getValue());

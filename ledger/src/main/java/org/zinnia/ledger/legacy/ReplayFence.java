@@ -1,4 +1,4 @@
-package org.zinnia.ledger.replay;
+package org.zinnia.ledger.legacy;
 
 import java.util.ArrayList;
 import java.util.Comparator;
@@ -8,6 +8,8 @@ import java.util.NavigableMap;
 import java.util.Objects;
 import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
+import org.zinnia.ledger.replay.DisplacedBlocks;
+import org.zinnia.ledger.replay.ReplayBlock;
 import org.zinnia.ledger.state.LedgerState;
 import org.zinnia.ledger.state.SequenceSet;
 import org.zinnia.ledger.state.UndoLog;
@@ -25,7 +27,7 @@ final class ReplayFence {
   private record ReplayedClaim(int gatewayId, Operation.Claim claim) {}
 
   private final DisplacedBlocks blocks;
-  private final ReplayIndex index;
+  private final LegacyReplayIndex index;
   private final UndoLog undoLog;
   private final WinnerClaims winnerClaims;
   private final CopiedEntryIndex copiedEntries;
@@ -48,7 +50,7 @@ final class ReplayFence {
   private boolean isComplete;
 
   /** {@code state} must be that of the winner. */
-  ReplayFence(ReplayIndex index, LedgerState state) {
+  ReplayFence(LegacyReplayIndex index, LedgerState state) {
     this.index = index;
     blocks = index.getBlocks();
     undoLog = state.getUndoLog();
@@ -116,7 +118,7 @@ final class ReplayFence {
           .put(applied.height(), pushSurvivingClaim(applied.gatewayId(), applied.claim()));
     }
     earlierClaims.forEach(earlier -> pushSurvivingClaim(earlier.gatewayId, earlier.claim));
-    for (ReplayIndex.DisplacedClaim displaced : index.getClaims()) {
+    for (LegacyReplayIndex.DisplacedClaim displaced : index.getClaims()) {
       int gatewayId = displaced.gatewayId();
       long address = displaced.address();
       ClaimStack stack = findBranchStack(gatewayId, address).pushClaim(displaced.claim());

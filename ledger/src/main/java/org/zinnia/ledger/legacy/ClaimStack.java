@@ -1,4 +1,4 @@
-package org.zinnia.ledger.replay;
+package org.zinnia.ledger.legacy;
 
 import org.jspecify.annotations.Nullable;
 import org.zinnia.protocol.entry.Operation;

@@ -1,4 +1,4 @@
-package org.zinnia.ledger.state;
+package org.zinnia.ledger.state.legacy;
 
 import java.nio.ByteBuffer;
 import java.util.Arrays;

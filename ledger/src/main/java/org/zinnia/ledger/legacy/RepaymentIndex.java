@@ -1,9 +1,10 @@
-package org.zinnia.ledger.replay;
+package org.zinnia.ledger.legacy;
 
 import java.util.LinkedHashSet;
 import java.util.SequencedSet;
 import org.jspecify.annotations.Nullable;
 import org.zinnia.ledger.api.RuleVersion;
+import org.zinnia.ledger.replay.DisplacedBlocks;
 import org.zinnia.ledger.state.LedgerState;
 import org.zinnia.protocol.block.FullBlock;
 import org.zinnia.protocol.entry.Batch;

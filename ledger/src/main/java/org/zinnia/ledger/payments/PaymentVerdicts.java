@@ -1,0 +1,31 @@
+package org.zinnia.ledger.payments;
+
+import org.zinnia.protocol.entry.Batch;
+import org.zinnia.protocol.entry.Outcome;
+
+/**
+ * Decides rules 1 and 2 for the entries of one block, in their order. {@code position} is an
+ * entry's index within the whole block.
+ */
+public interface PaymentVerdicts {
+  /** Returns whether the sender's bank has used the entry's payment id. */
+  boolean isIdUsed(Batch batch, int index, int position);
+
+  /** Returns whether the sender's bank has paid the transfer's reference, which is not nil. */
+  boolean isReferencePaid(Batch batch, int index, int position);
+
+  /** An entry that reaches one of the checks has that check's outcome exactly if it holds. */
+  static PaymentVerdicts fromOutcomes(byte[] certifiedOutcomes) {
+    return new PaymentVerdicts() {
+      @Override
+      public boolean isIdUsed(Batch batch, int index, int position) {
+        return certifiedOutcomes[position] == Outcome.SKIPPED_ID_USED.getCode();
+      }
+
+      @Override
+      public boolean isReferencePaid(Batch batch, int index, int position) {
+        return certifiedOutcomes[position] == Outcome.REJECTED_DUPLICATE_REPAYMENT.getCode();
+      }
+    };
+  }
+}

@@ -1,0 +1,5 @@
+/** Decides whether a payment id is used or a reference is paid. */
+@NullMarked
+package org.zinnia.ledger.payments;
+
+import org.jspecify.annotations.NullMarked;

@@ -1,0 +1,60 @@
+package org.zinnia.ledger.state;
+
+import org.zinnia.protocol.codec.ByteReader;
+import org.zinnia.protocol.codec.ByteWriter;
+import org.zinnia.protocol.codec.Encodable;
+import org.zinnia.protocol.codec.InvalidDataException;
+import org.zinnia.protocol.committee.BankSet;
+import org.zinnia.protocol.entry.Retention;
+
+/**
+ * The replicated state that version 4 adds, as a snapshot stores it.
+ *
+ * @param upgradeHeight of the first block of version 4, or 0 if there is none yet
+ * @param retentionVersion of the decision that set {@code retention}, or 0 for the genesis
+ * @param entryCount the number of results from the upgrade block on
+ */
+public record PaymentRecord(
+    long upgradeHeight,
+    BankSet importingBanks,
+    Retention retention,
+    long retentionVersion,
+    long entryCount,
+    HorizonState horizon)
+    implements Encodable {
+  /** A snapshot omits this value, so that the states of versions 1 to 3 keep their roots. */
+  public static final PaymentRecord DEFAULT = createInitial(Retention.DEFAULT);
+
+  static PaymentRecord createInitial(Retention retention) {
+    return new PaymentRecord(0, BankSet.EMPTY, retention, 0, 0, HorizonState.INITIAL);
+  }
+
+  public static PaymentRecord read(ByteReader reader) {
+    PaymentRecord record =
+        new PaymentRecord(
+            reader.readCounter("upgradeHeight"),
+            BankSet.read(reader),
+            Retention.read(reader),
+            reader.readLong(),
+            reader.readCounter("entryCount"),
+            HorizonState.read(reader));
+    InvalidDataException.require(record.retention.isValid(), "invalid %s", record.retention);
+    return record;
+  }
+
+  @Override
+  public void write(ByteWriter writer) {
+    writer
+        .writeLong(upgradeHeight)
+        .write(importingBanks)
+        .write(retention)
+        .writeLong(retentionVersion)
+        .writeLong(entryCount)
+        .write(horizon);
+  }
+
+  /** At height 0 the chain can still start at version 4, which needs no import. */
+  public boolean isImportComplete(int bank, long height) {
+    return upgradeHeight == 0 ? height == 0 : !importingBanks.contains(bank);
+  }
+}

@@ -1,0 +1,113 @@
+package org.zinnia.ledger.state;
+
+import java.util.stream.IntStream;
+import org.zinnia.protocol.chain.Horizon;
+import org.zinnia.protocol.committee.BankSet;
+import org.zinnia.protocol.entry.Retention;
+
+/**
+ * The mutable form of a {@link PaymentRecord}. The {@link UndoLog} undoes every change except that
+ * of the entry count, so that an ordinary block adds nothing to it.
+ */
+public final class PaymentState {
+  private final UndoLog undoLog;
+  private long upgradeHeight;
+  private BankSet importingBanks;
+  private Retention retention;
+  private long retentionVersion;
+  private long entryCount;
+  private HorizonState horizon;
+
+  PaymentState(PaymentRecord record, UndoLog undoLog) {
+    this.undoLog = undoLog;
+    upgradeHeight = record.upgradeHeight();
+    importingBanks = record.importingBanks();
+    retention = record.retention();
+    retentionVersion = record.retentionVersion();
+    entryCount = record.entryCount();
+    horizon = record.horizon();
+  }
+
+  public PaymentRecord toRecord() {
+    return new PaymentRecord(
+        upgradeHeight, importingBanks, retention, retentionVersion, entryCount, horizon);
+  }
+
+  public long getUpgradeHeight() {
+    return upgradeHeight;
+  }
+
+  /** The first {@code bankCount} banks must import, unless the chain starts with this block. */
+  public void beginUpgradeBlock(long height, int bankCount) {
+    undoLog.addAction(
+        () -> {
+          upgradeHeight = 0;
+          importingBanks = BankSet.EMPTY;
+        });
+    upgradeHeight = height;
+    importingBanks = BankSet.of(IntStream.range(0, height == 1 ? 0 : bankCount).toArray());
+  }
+
+  /** Returns true for every bank before the upgrade block. */
+  public boolean isImporting(int bank) {
+    return upgradeHeight == 0 || importingBanks.contains(bank);
+  }
+
+  public void completeImport(int bank) {
+    BankSet previous = importingBanks;
+    undoLog.addAction(() -> importingBanks = previous);
+    importingBanks = previous.subtract(BankSet.of(bank));
+  }
+
+  public Retention getRetention() {
+    return retention;
+  }
+
+  public long getRetentionVersion() {
+    return retentionVersion;
+  }
+
+  public void setRetention(Retention newRetention, long version) {
+    Retention previous = retention;
+    long previousVersion = retentionVersion;
+    undoLog.addAction(
+        () -> {
+          retention = previous;
+          retentionVersion = previousVersion;
+        });
+    retention = newRetention;
+    retentionVersion = version;
+  }
+
+  /** Returns the number of results from the upgrade block on. */
+  public long getEntryCount() {
+    return entryCount;
+  }
+
+  /** {@code resultCount} is negative for a block that is about to be undone. */
+  public void addToEntryCount(long resultCount) {
+    entryCount += upgradeHeight == 0 ? 0 : resultCount;
+  }
+
+  public Horizon getHorizon() {
+    return horizon.horizon();
+  }
+
+  public long getForgottenHeight() {
+    return horizon.forgottenHeight();
+  }
+
+  /** Returns whether the next block outside a replay accepts a group with this horizon. */
+  public boolean isValidHorizon(long horizonHeight) {
+    return horizonHeight >= getForgottenHeight() && horizonHeight <= getHorizon().height();
+  }
+
+  /** Call this after the entries of each block of version 4 outside a replay. */
+  public void advanceHorizon(long height, long timeMillis) {
+    HorizonState previous = horizon;
+    horizon = previous.advance(new HorizonState.Mark(height, entryCount, timeMillis), retention);
+    if (!horizon.equals(previous)) {
+      undoLog.addAction(() -> horizon = previous);
+    }
+  }
+}
