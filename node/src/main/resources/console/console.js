@@ -5,6 +5,7 @@ import {
   createElement,
   formatClockTime,
   formatConstant,
+  formatCount,
   formatDuration,
   formatHash,
   formatInteger,
@@ -15,6 +16,7 @@ import { renderIncident } from "./incident.js";
 import { renderMembers } from "./members.js";
 import { renderPayments } from "./payments.js";
 import { renderPlots } from "./plots.js";
+import { initializeSearch } from "./search.js";
 
 const POLL_INTERVAL_MILLIS = 1000;
 /** The console stores nothing, so it cannot know when the runbook's steps are done. */
@@ -101,6 +103,7 @@ function renderStatus(status, members, nowMillis) {
   const owner = hasSeat ? `${members[status.bank].name} (bank ${status.bank})` : "No seat";
   renderText("identity", `${owner} · chain ${formatHash(status.chain_id)}`);
   renderText("updated", `Updated ${formatClockTime(nowMillis)} UTC`);
+  document.getElementById("search").hidden = !hasSeat;
   const facts = listFacts(status);
   renderContent("facts", facts, () =>
     facts.map(([name, value, isAbnormal]) =>
@@ -116,6 +119,7 @@ function renderStatus(status, members, nowMillis) {
 
 function listFacts(status) {
   const reads = formatConstant(status.reads);
+  const index = status.payment_index;
   return [
     ["Writes", status.writable ? "Accepted" : "Refused", !status.writable],
     ["Reads", reads, reads !== "Current"],
@@ -125,6 +129,13 @@ function listFacts(status) {
     ["Final height", formatInteger(status.finality.height), status.finality.delayed],
     ["Checkpoint", formatInteger(status.checkpoint.height)],
     ["Entries", formatInteger(status.entry_count)],
+    [
+      "Payment index",
+      index.complete
+        ? formatCount(index.key_count, "key")
+        : `${formatCount(index.blocks_remaining, "block")} missing`,
+      !index.complete,
+    ],
     ["Seats", formatInteger(status.committee.size)],
     ["Votes required", formatInteger(status.committee.quorum)],
     ["Free disk", `${(status.disk_free_bytes / 2 ** 30).toFixed(1)} GiB`],
@@ -213,4 +224,5 @@ document.addEventListener("click", ({ target }) => {
     scrollToIncident();
   }
 });
+initializeSearch();
 void refreshPage();

@@ -40,6 +40,28 @@ export function createScrollable(label, child) {
   return createElement("div", attributes, child);
 }
 
+/**
+ * Each of `rows` has `cells`, and can have `attributes`. On a narrow screen the style sheet shows
+ * a row as a block, with each cell's `data-label` beside it.
+ */
+export function createTable(label, className, columns, rows) {
+  const createBodyRow = ({ cells, attributes = {} }) =>
+    createElement(
+      "tr",
+      attributes,
+      cells.map((cell, index) => createElement("td", { "data-label": columns[index] }, cell)),
+    );
+  return createScrollable(
+    label,
+    createElement(
+      "table",
+      { class: className },
+      createElement("thead", {}, createRow("th", columns)),
+      createElement("tbody", {}, rows.map(createBodyRow)),
+    ),
+  );
+}
+
 function listControls(element) {
   return [...element.querySelectorAll("a, button, [tabindex]")];
 }

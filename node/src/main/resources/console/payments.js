@@ -5,53 +5,43 @@ import {
   createElement,
   createNote,
   createPanel,
-  createRow,
-  createScrollable,
+  createTable,
   formatAmount,
   formatConstant,
   formatCount,
   renderContent,
 } from "./dom.js";
+import { createEntryId, createReference, formatOperation } from "./entries.js";
 
 const REQUEST_TIMEOUT_MILLIS = 600000;
-const COLUMNS = ["Kind", "Net change", "Entry", "Accounts", "Before", "Now", "Reference"];
+const COLUMNS = ["Kind", "Net change", "Id", "Operation", "Before", "Now", "Reference"];
 const ACTIONS = {
   NOW_APPLIED:
     "It was rejected or cancelled, and the money has now moved. Check first whether it was paid again.",
   REVERSED:
-    "It was applied, and is now finally rejected. Reverse the booking. Refund the order or pay it again only if its idempotency key has that final result.",
+    "It was applied, and is now finally rejected or cancelled. Reverse the booking. Then refund the order, or pay it again under a new key.",
   NOT_EXECUTED:
-    "It was applied, and is not applied under this number now. Reverse the booking. The order may still be paid, or be paid already under another number, so neither refund it nor pay it again: get its final result by its idempotency key.",
+    "It was applied, and is not applied now. Reverse the booking. The order may still be paid, or be paid already, so neither refund it nor pay it again: get its final result by its idempotency key.",
   ADMINISTRATIVE: "An admin entry has another result. Check it, and repeat the command.",
   NO_EFFECT:
-    "No money moved under this number. If it has no receipt or other content, the order may be paid yet: cancel it by its idempotency key.",
+    "No money moved under this id. If it has no receipt, the order may be paid yet: cancel it by its idempotency key.",
 };
 
 let requestKey = null;
 
 function createPaymentRow(payment) {
-  const { kind, content } = payment;
-  const { operation } = content;
-  const amount = formatAmount(
-    operation.amount ?? 0,
-    payment.currency,
-    payment.minor_digits,
-  ).replace("+", "");
-  return createRow(
-    "td",
-    [
-      formatConstant(kind),
+  return {
+    cells: [
+      formatConstant(payment.kind),
       formatAmount(payment.net_change, payment.currency ?? "", payment.minor_digits ?? 0),
-      `${content.gateway_id}/${content.sequence}`,
-      operation.kind === "transfer"
-        ? `${operation.debit_account} → ${operation.credit_account}, ${amount}`
-        : operation.kind.replaceAll("_", " "),
+      createEntryId(payment.content),
+      formatOperation(payment),
       formatConstant(payment.previous_outcome),
       formatConstant(payment.current_outcome),
-      createElement("code", {}, operation.reference ?? ""),
+      createReference(payment.content),
     ],
-    kind === "NOW_APPLIED" ? { class: "urgent" } : {},
-  );
+    attributes: payment.kind === "NOW_APPLIED" ? { class: "urgent" } : {},
+  };
 }
 
 function createDownloads(id, hasBookings) {
@@ -97,15 +87,7 @@ function createList(id, table) {
           ),
         ),
     ),
-    createScrollable(
-      "Changed payments",
-      createElement(
-        "table",
-        { class: "payments" },
-        createElement("thead", {}, createRow("th", COLUMNS)),
-        createElement("tbody", {}, payments.map(createPaymentRow)),
-      ),
-    ),
+    createTable("Changed payments", "payments changes", COLUMNS, payments.map(createPaymentRow)),
     createNote(
       payments.length < count &&
         `The table has the first ${payments.length} of ${formatCount(count, "row")}. `,

@@ -27,8 +27,8 @@ public final class EventFeed implements AutoCloseable {
    *
    * @param transfers applied transfers that debit or credit an account of the bank, in log order
    * @param reversals what a recovery did with such transfers, and with the bank's other entries.
-   *     Each undoes one event. Its order can be paid under another number, earlier or later, so a
-   *     reversal is no reason to refund it or to pay it again.
+   *     Each undoes one event. Its order can still be paid, or be paid already, so a reversal is no
+   *     reason to refund it or to pay it again.
    * @param cursor its height is that up to which a trusted replica has confirmed the feed
    * @param isStale whether newer events may exist that the replica cannot supply now
    * @param replicaBank the bank whose replica supplied the batch
@@ -36,7 +36,9 @@ public final class EventFeed implements AutoCloseable {
    * @param hasMoreReversals whether that replica has reversals that it has not delivered
    * @param mayRepeat whether the feed went back for omitted events, or below a final height after a
    *     recovery, and so may repeat events, or the reversals can be of a lost branch that the
-   *     caller has withdrawn already, or of blocks that a missed branch has in common with another
+   *     caller has withdrawn already, or of blocks that a missed branch has in common with another,
+   *     or the events are of format versions 1 to 3 and the feed started without a cursor of
+   *     version 0.2.0 or later
    * @param failoverReason why the feed left its first replica, or null while it is there
    * @param isFromOwnReceipts whether the feed has built {@code reversals} from the events that it
    *     delivered, because no replica could list them. They can then name too few culprits.
@@ -56,8 +58,7 @@ public final class EventFeed implements AutoCloseable {
   private final FeedTransport transport;
   private final Supplier<List<Integer>> listBanks;
   private final FeedTracker tracker;
-  private final boolean includeSaved;
-  private final boolean includeOpenings;
+  private final FeedMode mode;
   private final int ownBank;
   private final NonFinalEvents nonFinalEvents;
 
@@ -83,26 +84,16 @@ public final class EventFeed implements AutoCloseable {
   private long reversedBlockCount;
   private boolean isClosed;
 
-  EventFeed(
-      FeedTransport transport,
-      Supplier<List<Integer>> listBanks,
-      FeedTracker tracker,
-      boolean includeSaved) {
-    this(transport, listBanks, tracker, includeSaved, /* includeOpenings= */ false);
-  }
-
   /** {@code listBanks} gives the replicas of the newest epoch, with the bank's own first. */
   EventFeed(
       FeedTransport transport,
       Supplier<List<Integer>> listBanks,
       FeedTracker tracker,
-      boolean includeSaved,
-      boolean includeOpenings) {
-    this.includeOpenings = includeOpenings;
+      FeedMode mode) {
     this.transport = transport;
     this.listBanks = listBanks;
     this.tracker = tracker;
-    this.includeSaved = includeSaved;
+    this.mode = mode;
     ownBank = tracker.getDeliveredPosition().getBank();
     nonFinalEvents = new NonFinalEvents(tracker.getMaximumHeight());
     epoch = transport.getHistory().getEpoch();
@@ -265,7 +256,7 @@ public final class EventFeed implements AutoCloseable {
             mayRepeat,
             replicaBank == banks.getFirst() ? null : failoverReason,
             /* isFromOwnReceipts= */ false);
-    if (includeSaved) {
+    if (mode == FeedMode.SAVED) {
       nonFinalEvents.recordBatch(batch);
     }
     if (isStalled && banks.size() > 1) {
@@ -365,6 +356,6 @@ public final class EventFeed implements AutoCloseable {
   }
 
   private EventStream openStream(int bank, Wire.EventCursor position) {
-    return new EventStream(transport, bank, position, includeSaved, includeOpenings);
+    return new EventStream(transport, bank, position, mode);
   }
 }

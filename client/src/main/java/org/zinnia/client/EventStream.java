@@ -10,6 +10,7 @@ final class EventStream implements AutoCloseable {
   /** A replica sends a batch at least every 2 s, and an idle chain has a block every 400 ms. */
   static final long STALL_TIMEOUT_MILLIS = 15_000;
 
+  private static final int FORMAT_VERSION = 4;
   private static final long BEHIND_TIMEOUT_MILLIS = 2_000;
 
   /** A caller's own pause is no stall, so the replica must also have sent this many batches. */
@@ -28,16 +29,11 @@ final class EventStream implements AutoCloseable {
   /** The start of the first poll since the last batch. Only a poll requests the next batch. */
   private @Nullable Long requestMillis;
 
-  EventStream(
-      FeedTransport transport,
-      int replicaBank,
-      Wire.EventCursor position,
-      boolean includeSaved,
-      boolean includeOpenings) {
+  EventStream(FeedTransport transport, int replicaBank, Wire.EventCursor position, FeedMode mode) {
     this.transport = transport;
     this.replicaBank = replicaBank;
     epoch = transport.getHistory().getEpoch();
-    verifier = new FeedVerifier(position, includeSaved, includeOpenings);
+    verifier = new FeedVerifier(position, mode);
     progressMillis = transport.getTimeMillis();
     call =
         transport.startCall(
@@ -45,9 +41,10 @@ final class EventStream implements AutoCloseable {
             Wire.WatchEventsRequest.newBuilder()
                 .setKnownEpoch(epoch)
                 .setCursor(position)
-                .setIncludeSaved(includeSaved)
-                .setIncludeAllKinds(true)
-                .setIncludeOpenings(includeOpenings)
+                .setFormatVersion(FORMAT_VERSION)
+                .setIncludeSaved(mode == FeedMode.SAVED)
+                .setIncludeOpenings(mode == FeedMode.WITH_OPENINGS)
+                .setIncludeRejected(mode == FeedMode.WITH_REJECTED)
                 .setWithWinnerPaths(true)
                 .setWithSharedPaths(true)
                 .setWithWithdrawalHeight(true)

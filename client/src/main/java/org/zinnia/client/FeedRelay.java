@@ -42,7 +42,7 @@ public final class FeedRelay implements AutoCloseable {
 
     /**
      * Undoes a booking. Only a fork beyond the bound for finality causes this. The same payment can
-     * be booked again, also under another number, so do not refund it or pay it again here.
+     * be booked again, so do not refund it or pay it again here.
      */
     void reverseTransfer(Connection connection, Operation.Transfer transfer, ReversalProof proof)
         throws SQLException;

@@ -7,6 +7,7 @@ import java.util.List;
 import java.util.Objects;
 import java.util.Set;
 import java.util.random.RandomGenerator;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.zinnia.client.grpc.Wire;
 import org.zinnia.client.grpc.WireCodec;
@@ -14,7 +15,6 @@ import org.zinnia.protocol.chain.BlockHeader;
 import org.zinnia.protocol.chain.BlockId;
 import org.zinnia.protocol.codec.InvalidDataException;
 import org.zinnia.protocol.committee.BankSet;
-import org.zinnia.protocol.entry.EntryContent;
 import org.zinnia.protocol.entry.Operation;
 import org.zinnia.protocol.entry.Outcome;
 import org.zinnia.protocol.epoch.Decision;
@@ -75,6 +75,9 @@ final class FeedTracker {
             .setHeight(Math.max(cursor.getHeight(), cursor.getStartHeight()))
             .build();
     state = cursor.getFeedState().toBuilder();
+    if (!cursor.hasFeedState()) {
+      state.setMayRepeatLegacyEvents(true);
+    }
     confirmed = createMark(position, state.getConfirmedSum());
     if (state.getAnchorsCount() == 0) {
       state.setKeyLow(random.nextLong()).setKeyHigh(random.nextLong()).addAnchors(confirmed);
@@ -114,7 +117,10 @@ final class FeedTracker {
   /** The same for a caller that withdraws the events itself, and opens a new feed. */
   Wire.EventCursor createLostBranchCursor(int epoch) {
     return createRestartCursor(epoch).toBuilder()
-        .setFeedState(Wire.FeedState.newBuilder().setWithdrawalEpoch(epoch))
+        .setFeedState(
+            Wire.FeedState.newBuilder()
+                .setWithdrawalEpoch(epoch)
+                .setMayRepeatLegacyEvents(state.getMayRepeatLegacyEvents()))
         .build();
   }
 
@@ -146,6 +152,7 @@ final class FeedTracker {
    */
   boolean isRepeating(FeedVerifier.VerifiedBatch batch) {
     return state.getRepeatedHeight() > 0
+        || (state.getMayRepeatLegacyEvents() && hasLegacyEvent(batch))
         || (!batch.transfers().isEmpty()
             && batch.transfers().getFirst().blockProof().header().height()
                 <= state.getOmissionHeight())
@@ -317,6 +324,13 @@ final class FeedTracker {
     return Math.max(height, delivered.getFinalHeight());
   }
 
+  private static boolean hasLegacyEvent(FeedVerifier.VerifiedBatch batch) {
+    return Stream.concat(
+            batch.transfers().stream(),
+            batch.reversals().stream().map(ReversalProof::displacedReceipt))
+        .anyMatch(receipt -> receipt.blockProof().header().isLegacy());
+  }
+
   private Wire.FeedState.Mark getDelivered() {
     return state.hasDelivered() ? state.getDelivered() : confirmed;
   }
@@ -354,8 +368,7 @@ final class FeedTracker {
       lastHeader = header;
       lastBlockHash = header.computeId().hash();
     }
-    EntryContent content = receipt.content();
-    EventId id = new EventId(content.gatewayId(), content.sequence(), lastBlockHash);
+    EventId id = new EventId(receipt.content().getKey(), lastBlockHash);
     return hash.newHasher().putByte(kind).putBytes(id.encode()).hash().asLong();
   }
 

@@ -17,6 +17,7 @@ import org.zinnia.protocol.chain.BlockId;
 import org.zinnia.protocol.chain.BlockProof;
 import org.zinnia.protocol.codec.InvalidDataException;
 import org.zinnia.protocol.entry.AccountOpening;
+import org.zinnia.protocol.entry.EntryKey;
 import org.zinnia.protocol.entry.Ids;
 import org.zinnia.protocol.entry.Operation;
 import org.zinnia.protocol.entry.Outcome;
@@ -61,18 +62,16 @@ final class FeedVerifier {
   /** {@code tip} is null unless the feed has openings, which recur for each branch. */
   private record ReversedBlock(BlockHeader header, @Nullable BlockId tip) {}
 
-  private final boolean includeSaved;
-  private final boolean includeOpenings;
+  private final FeedMode mode;
   private final Map<ReversedBlock, Integer> reversedLeafIndexes = new HashMap<>();
   private final PathCache pathCache = new PathCache();
   private final ReversalProgress reversalProgress = new ReversalProgress();
   private Wire.EventCursor position;
 
   /** {@code position} must name the caller's bank. */
-  FeedVerifier(Wire.EventCursor position, boolean includeSaved, boolean includeOpenings) {
-    this.includeOpenings = includeOpenings;
+  FeedVerifier(Wire.EventCursor position, FeedMode mode) {
     this.position = position;
-    this.includeSaved = includeSaved;
+    this.mode = mode;
   }
 
   /** Throws {@link InvalidDataException} if the batch is invalid. */
@@ -118,7 +117,7 @@ final class FeedVerifier {
   /** Returns whether a recovery in {@code history} can have displaced saved events of this feed. */
   boolean isDisplaceable(EpochHistory history) {
     // After a restart, the cursor can be of an epoch that no replica has supplied yet.
-    return includeSaved
+    return mode == FeedMode.SAVED
         && position.getEpoch() <= history.getEpoch()
         && computeSettledHeight(history) < position.getHeight();
   }
@@ -141,9 +140,7 @@ final class FeedVerifier {
       long height = proof.header().height();
       for (Receipt receipt : verifyReceipts(block, proof)) {
         InvalidDataException.require(
-            receipt.outcome() == Outcome.APPLIED && isTransferOfBank(receipt),
-            "an event is not an applied transfer of bank %d",
-            position.getBank());
+            isEvent(receipt), "an event is not an applied transfer of bank %d", position.getBank());
         if (height > lastHeight || (height == lastHeight && receipt.leafIndex() > lastLeafIndex)) {
           transfers.add(receipt);
           lastHeight = height;
@@ -155,10 +152,10 @@ final class FeedVerifier {
   }
 
   private List<ReversalProof> verifyReversals(Wire.DisplacedBlock block, EpochHistory history) {
-    Map<List<Long>, Receipt> currentReceipts = new HashMap<>();
+    Map<EntryKey, Receipt> currentReceipts = new HashMap<>();
     for (Wire.BlockReceipts current : block.getCurrentList()) {
       verifyReceipts(current, WireCodec.decodeValue(current.getBlockProof(), BlockProof::read))
-          .forEach(receipt -> currentReceipts.put(createIdentity(receipt), receipt));
+          .forEach(receipt -> currentReceipts.put(receipt.content().getKey(), receipt));
     }
     ReversalProof.Displacement displacement = WireCodec.decodeDisplacement(block.getDisplacement());
     List<Proof> proofs = WireCodec.decodeProofs(block.getProofsList());
@@ -167,18 +164,19 @@ final class FeedVerifier {
     Set<BlockProof> verifiedProofs = Collections.newSetFromMap(new IdentityHashMap<>());
     ReversedBlock key =
         new ReversedBlock(
-            blockProof.header(), includeOpenings ? blockProof.certificate().getBlockId() : null);
+            blockProof.header(),
+            mode == FeedMode.WITH_OPENINGS ? blockProof.certificate().getBlockId() : null);
     List<ReversalProof> reversals = new ArrayList<>();
     for (Receipt displaced : verifyReceipts(block.getReceipts(), blockProof)) {
       InvalidDataException.require(
           isTransferOfBank(displaced)
               || Ids.getGatewayBank(displaced.content().gatewayId()) == position.getBank()
-              || (includeOpenings
+              || (mode == FeedMode.WITH_OPENINGS
                   && AccountOpening.isOfBank(
                       displaced.content().operation(), displaced.outcome(), position.getBank())),
           "a reversal is not of an entry of bank %d",
           position.getBank());
-      Receipt current = currentReceipts.get(createIdentity(displaced));
+      Receipt current = currentReceipts.get(displaced.content().getKey());
       ReversalProof reversal = new ReversalProof(displaced, displacement, proofs, current);
       // All else that these verify is the same for the block's receipts.
       if (verifiedProofs.add(blockProof)) {
@@ -291,11 +289,19 @@ final class FeedVerifier {
     BlockProof proof = WireCodec.decodeValue(bytes, BlockProof::read);
     BlockVerdict verdict = history.verifyBlockProof(proof);
     InvalidDataException.require(
-        verdict == BlockVerdict.FINAL || (verdict == BlockVerdict.SAVED && includeSaved),
+        verdict == BlockVerdict.FINAL || (verdict == BlockVerdict.SAVED && mode == FeedMode.SAVED),
         "the block at height %d is only %s",
         proof.header().height(),
         verdict);
     return proof;
+  }
+
+  private boolean isEvent(Receipt receipt) {
+    return receipt.outcome() == Outcome.APPLIED
+        ? isTransferOfBank(receipt)
+        : mode == FeedMode.WITH_REJECTED
+            && receipt.content().operation() instanceof Operation.Transfer
+            && receipt.content().getKey().getBank() == position.getBank();
   }
 
   private boolean isTransferOfBank(Receipt receipt) {
@@ -346,9 +352,5 @@ final class FeedVerifier {
     List<Receipt> receipts = WireCodec.decodeResults(block, proof);
     receipts.forEach(receipt -> receipt.verifyInclusion(pathCache));
     return receipts;
-  }
-
-  private static List<Long> createIdentity(Receipt receipt) {
-    return List.of((long) receipt.content().gatewayId(), receipt.content().sequence());
   }
 }

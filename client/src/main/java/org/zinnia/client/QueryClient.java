@@ -597,7 +597,15 @@ public final class QueryClient {
    * @throws InvalidDataException if the cursor is of another chain or bank
    */
   public EventFeed watchEvents(Wire.EventCursor cursor, boolean includeSaved) {
-    return openFeed(cursor, includeSaved, /* includeOpenings= */ false);
+    return openFeed(cursor, includeSaved ? FeedMode.SAVED : FeedMode.FINAL);
+  }
+
+  /**
+   * Opens a final feed whose {@link EventFeed.Batch#transfers} also have the rejected transfers
+   * that the bank sent. Do not pass its cursor to {@link #watchEvents}.
+   */
+  public EventFeed watchAttempts(Wire.EventCursor cursor) {
+    return openFeed(cursor, FeedMode.WITH_REJECTED);
   }
 
   /**
@@ -606,14 +614,10 @@ public final class QueryClient {
    * cursor to {@link #watchEvents}.
    */
   public EventFeed watchEventsWithOpenings() {
-    return openFeed(
-        Wire.EventCursor.getDefaultInstance(),
-        /* includeSaved= */ false,
-        /* includeOpenings= */ true);
+    return openFeed(Wire.EventCursor.getDefaultInstance(), FeedMode.WITH_OPENINGS);
   }
 
-  private EventFeed openFeed(
-      Wire.EventCursor cursor, boolean includeSaved, boolean includeOpenings) {
+  private EventFeed openFeed(Wire.EventCursor cursor, FeedMode mode) {
     if (credentials == null) {
       throw new IllegalStateException("watchEvents needs credentials");
     }
@@ -627,11 +631,7 @@ public final class QueryClient {
         .getLoop()
         .execute(() -> runtime.getDistances().surveyReplicas(caller, runtime.getNowMillis()));
     return new EventFeed(
-        new GrpcFeedTransport(runtime, caller),
-        router::listFeedBanks,
-        tracker,
-        includeSaved,
-        includeOpenings);
+        new GrpcFeedTransport(runtime, caller), router::listFeedBanks, tracker, mode);
   }
 
   private int getFaultBound() {

@@ -397,7 +397,9 @@ class EventFeedTest {
             new BlockProof(displaced.blockProof().header(), descendant, tip.certificate()));
     replicas.chain.recoverFromFork(1);
     var verifier =
-        new FeedVerifier(Wire.EventCursor.newBuilder().setBank(2).build(), true, includeOpenings);
+        new FeedVerifier(
+            Wire.EventCursor.newBuilder().setBank(2).build(),
+            includeOpenings ? FeedMode.WITH_OPENINGS : FeedMode.SAVED);
 
     List<Integer> reversalCounts = new ArrayList<>();
     for (Receipt receipt : List.of(displaced, underTip, underTip)) {
@@ -439,7 +441,7 @@ class EventFeedTest {
     restarted.stoppedBanks.addAll(List.of(2, 3));
     var tracker = new FeedTracker(cursor, restarted.getHistory(), 2, new Random(1));
 
-    feed = new EventFeed(restarted, () -> List.of(2, 3), tracker, /* includeSaved= */ true);
+    feed = new EventFeed(restarted, () -> List.of(2, 3), tracker, FeedMode.SAVED);
 
     assertThatThrownBy(feed::readBatch).isExactlyInstanceOf(UnavailableException.class);
   }
@@ -500,7 +502,7 @@ class EventFeedTest {
         replicas,
         () -> List.copyOf(replicas.getHistory().getCommittee().getSeats().keySet()),
         new FeedTracker(cursor, replicas.getHistory(), 0, new Random(1)),
-        false);
+        FeedMode.FINAL);
   }
 
   private EventFeed.Batch readUntil(Predicate<EventFeed.Batch> condition)
@@ -529,7 +531,7 @@ class EventFeedTest {
         replicas,
         () -> List.of(2, 3),
         new FeedTracker(cursor, replicas.getHistory(), 2, new Random(1)),
-        true);
+        FeedMode.SAVED);
   }
 
   private void creditBankTwo(long amount) {

@@ -253,6 +253,6 @@ class FeedRelayTest implements FeedRelay.Books {
                 .filter(replicas.getHistory().getCommittee().getBanks()::contains)
                 .toList(),
         new FeedTracker(cursor, replicas.getHistory(), 0, new Random(1)),
-        false);
+        FeedMode.FINAL);
   }
 }

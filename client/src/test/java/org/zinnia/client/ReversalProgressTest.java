@@ -104,7 +104,7 @@ class ReversalProgressTest {
         new FeedTracker(
             Wire.EventCursor.getDefaultInstance(), replicas.getHistory(), 2, new Random(1));
     replicas.edits.put(3, batch -> batch.clearBlocks().clearCursor());
-    return new EventFeed(replicas, () -> List.of(2, 3), tracker, false);
+    return new EventFeed(replicas, () -> List.of(2, 3), tracker, FeedMode.FINAL);
   }
 
   private List<EventFeed.Batch> readBatches(EventFeed feed) throws InterruptedException {

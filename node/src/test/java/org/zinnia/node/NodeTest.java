@@ -234,6 +234,7 @@ class NodeTest {
             "checkpoint",
             "committee",
             "recovery",
+            "payment_index",
             "disk_free_bytes");
     assertThat(status.at("/committee/quorum").asInt()).isEqualTo(3);
     assertThat(cluster.getJson(0, "/v1/members").at("/members/2/replica/peer_address").asString())

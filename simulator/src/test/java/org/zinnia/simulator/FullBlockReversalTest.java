@@ -54,7 +54,7 @@ class FullBlockReversalTest {
     FeedCursor cursor = FeedCursor.createStart(0);
     FeedBatch batch;
     do {
-      FeedReader feed = host.openFeed(new FeedFilter(PAYEE, false, true), cursor);
+      FeedReader feed = host.openFeed(new FeedFilter(PAYEE, false), cursor);
       batch = feed.readBatch(host.getReplica().getHead());
       cursor = feed.getCursor();
       assertThat(batch.reversals().stream().mapToInt(proof -> proof.encode().length).sum())

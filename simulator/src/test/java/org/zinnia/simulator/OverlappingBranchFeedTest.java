@@ -117,7 +117,7 @@ class OverlappingBranchFeedTest {
   }
 
   private FeedBatch.State readBatch() {
-    FeedReader feed = host.openFeed(new FeedFilter(PAYEE, false, true), cursor);
+    FeedReader feed = host.openFeed(new FeedFilter(PAYEE, false), cursor);
     FeedBatch batch = feed.readBatch(host.getReplica().getHead());
     cursor = feed.getCursor();
     batch

@@ -118,10 +118,8 @@ final class ReversalFiles implements Consumer<Reversal>, Closeable {
   private static String describeCurrentOutcome(
       EntryContent content, ResultReader.@Nullable Result current) {
     if (current == null) {
-      return "SEQUENCE_UNUSED";
+      return content.id().isSequence() ? "SEQUENCE_UNUSED" : "ID_UNUSED";
     }
-    return current.getContent().equals(content)
-        ? current.getOutcome().name()
-        : "SEQUENCE_USED_BY_OTHER_CONTENT";
+    return Reversal.describeCurrentOutcome(content, current.getContent(), current.getOutcome());
   }
 }

@@ -1,11 +1,8 @@
 package org.zinnia.cli.transfer;
 
 import java.io.IOException;
-import java.time.Instant;
 import java.util.List;
-import java.util.Objects;
 import org.jspecify.annotations.Nullable;
-import org.zinnia.cli.base.CommandException;
 import org.zinnia.cli.base.ExitCodes;
 import org.zinnia.cli.base.FieldTable;
 import org.zinnia.cli.payment.PaymentRun;
@@ -13,11 +10,9 @@ import org.zinnia.client.ClientRuntime;
 import org.zinnia.client.GatewayClient;
 import org.zinnia.client.OrderTooOldException;
 import org.zinnia.client.PaymentConflictException;
-import org.zinnia.client.QueryClient;
 import org.zinnia.client.Submission;
 import org.zinnia.client.SubmissionRefusedException;
 import org.zinnia.client.SubmissionResult;
-import org.zinnia.client.UnavailableException;
 import org.zinnia.protocol.codec.InvalidDataException;
 import org.zinnia.protocol.receipt.Receipt;
 import picocli.CommandLine.ArgGroup;
@@ -88,7 +83,8 @@ abstract class OrderCommand extends ResultCommand {
             .filter(cause -> cause != null && !(cause instanceof PaymentConflictException))
             .findFirst()
             .orElse(null);
-    String advice = "Do not pay it another way. Repeat the command with the same keys, or run 'zinnia transfer cancel'.";
+    String advice =
+        "Do not pay it another way. Repeat the command with the same keys, or run 'zinnia transfer cancel'.";
     return switch (failure) {
       case OrderTooOldException _ ->
           "Nothing was sent for an order that is too old to decide (%s). A cancel needs the order's --created-at. Beyond the retention, search for it with 'zinnia transfer find --from' or 'zinnia account statement' before you pay again."

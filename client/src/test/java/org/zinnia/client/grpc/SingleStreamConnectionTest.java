@@ -1,8 +1,5 @@
 package org.zinnia.client.grpc;
 
-import org.zinnia.client.grpc.Wire;
-import org.zinnia.client.grpc.GatewayServiceGrpc;
-
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.common.primitives.Ints;

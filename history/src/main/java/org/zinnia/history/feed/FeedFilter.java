@@ -14,18 +14,27 @@ import org.zinnia.protocol.entry.Outcome;
  * Which entries a feed shows to {@code bank}.
  *
  * @param includesSaved whether blocks are delivered when they are saved, instead of final
- * @param includesAllKinds whether the caller can decode a reversal of a cancel or an admin entry
  * @param includesOpenings whether every displaced {@link AccountOpening} of the bank is reported,
- *     whatever its sender and disposition, under the certificate of each branch that has it. It
- *     requires {@code includesAllKinds}.
+ *     whatever its sender and disposition, under the certificate of each branch that has it
+ * @param includesRejected whether the bank's own transfers are events whatever their outcome
  */
 public record FeedFilter(
-    int bank, boolean includesSaved, boolean includesAllKinds, boolean includesOpenings) {
-  public FeedFilter(int bank, boolean includesSaved, boolean includesAllKinds) {
-    this(bank, includesSaved, includesAllKinds, false);
+    int bank, boolean includesSaved, boolean includesOpenings, boolean includesRejected) {
+  public FeedFilter(int bank, boolean includesSaved) {
+    this(bank, includesSaved, false, false);
   }
 
-  boolean isTransferOfBank(Batch batch, int index) {
+  boolean isEvent(Batch batch, int index, Outcome outcome) {
+    return outcome == Outcome.APPLIED
+        ? isTransferOfBank(batch, index)
+        : includesRejected && batch.isTransfer(index) && isSentByBank(batch, index);
+  }
+
+  private boolean isSentByBank(Batch batch, int index) {
+    return Ids.getGatewayBank(batch.getGatewayId(index)) == bank;
+  }
+
+  private boolean isTransferOfBank(Batch batch, int index) {
     return batch.isTransfer(index)
         && (Ids.getAccountBank(batch.getDebitAccount(index)) == bank
             || Ids.getAccountBank(batch.getCreditAccount(index)) == bank);
@@ -34,7 +43,7 @@ public record FeedFilter(
   /** Returns whether {@link #isReported} can hold for the entry. */
   boolean isCandidate(Batch batch, int index) {
     return isTransferOfBank(batch, index)
-        || (includesAllKinds && Ids.getGatewayBank(batch.getGatewayId(index)) == bank)
+        || isSentByBank(batch, index)
         || isOpeningCandidate(batch, index);
   }
 
@@ -66,11 +75,6 @@ public record FeedFilter(
       return wasApplied
           && content.operation() instanceof Operation.Transfer
           && (includesSaved || wasDelivered);
-    }
-    // Such a transfer has a deadline that the chain does not allow yet. The caller cannot decode
-    // it.
-    if (!includesAllKinds && entry.previous().getOutcome() == Outcome.REJECTED_MALFORMED) {
-      return false;
     }
     ResultReader.Result current = entry.current();
     return wasApplied

@@ -20,7 +20,6 @@ import org.zinnia.protocol.chain.BlockHeader;
 import org.zinnia.protocol.chain.BlockId;
 import org.zinnia.protocol.chain.BlockProof;
 import org.zinnia.protocol.codec.InvalidDataException;
-import org.zinnia.protocol.entry.Outcome;
 import org.zinnia.protocol.epoch.BlockVerdict;
 import org.zinnia.protocol.hash.Digest;
 import org.zinnia.protocol.receipt.Receipt;
@@ -258,7 +257,7 @@ public final class FeedReader {
           .getBlock()
           .visitResults(
               (entries, index, outcome, leafIndex) -> {
-                if (outcome == Outcome.APPLIED && filter.isTransferOfBank(entries, index)) {
+                if (filter.isEvent(entries, index, outcome)) {
                   transfers.add(new ResultReader.Result(block, leafIndex).createReceipt(proof));
                 }
               });

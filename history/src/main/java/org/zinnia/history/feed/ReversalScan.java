@@ -34,7 +34,16 @@ public final class ReversalScan {
     this.chain = chain;
     this.head = head;
     this.listing = listing;
-    reader = new ReversalReader(chain, new FeedFilter(bank, false, true, true), 0, Map.of());
+    reader =
+        new ReversalReader(
+            chain,
+            new FeedFilter(
+                bank,
+                /* includesSaved= */ false,
+                /* includesOpenings= */ true,
+                /* includesRejected= */ false),
+            0,
+            Map.of());
   }
 
   /**

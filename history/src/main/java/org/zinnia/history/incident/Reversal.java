@@ -30,6 +30,25 @@ public record Reversal(DisplacedEntry entry, int direction, int currency) {
         : displaced;
   }
 
+  /** Returns the outcome of {@code content} if {@code current} has used its key. */
+  public static String describeCurrentOutcome(
+      EntryContent content, EntryContent current, Outcome currentOutcome) {
+    if (current.isSamePayment(content) || isCancelledId(current, currentOutcome)) {
+      return currentOutcome.name();
+    }
+    return content.id().isSequence()
+        ? "SEQUENCE_USED_BY_OTHER_CONTENT"
+        : "ID_USED_BY_OTHER_CONTENT";
+  }
+
+  /**
+   * Returns whether the result cancels an order. That of a sequence number does not, since the
+   * order could get another number.
+   */
+  public static boolean isCancelledId(EntryContent content, Outcome outcome) {
+    return !content.id().isSequence() && outcome == Outcome.CANCELLED;
+  }
+
   /** Returns the same value for all contents that are {@link EntryContent#isSamePayment}. */
   public static EntryContent omitGateway(EntryContent content) {
     return content.id().isSequence()

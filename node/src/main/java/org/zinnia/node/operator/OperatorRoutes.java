@@ -49,6 +49,7 @@ public final class OperatorRoutes {
         new Route(
             "GET", "/v1/members", (_, _) -> Response.ofJson(200, StatusJson.describeMembers(host))),
         ScrubRoute.createRoute(host),
+        PaymentSearch.createRoute(host),
         new Route("GET", "/v1/evidence", (_, _) -> getEvidence(host)),
         new Route("POST", "/v1/evidence", (_, body) -> submitEvidence(host, body)));
   }

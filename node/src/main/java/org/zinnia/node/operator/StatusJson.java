@@ -50,6 +50,13 @@ final class StatusJson {
     json.putObject("checkpoint")
         .put("height", status.checkpointHeight())
         .put("age", getCheckpointAgeSeconds(status));
+    long requiredHeight = status.payments().forgottenHeight() + 1;
+    json.putObject("payment_index")
+        .put("complete", status.hasCompleteIndex())
+        .put("blocks_remaining", Math.max(0, status.paymentIndex().lowestHeight() - requiredHeight))
+        .put("key_count", status.paymentIndex().keyCount())
+        .put("horizon_height", status.payments().horizon().height())
+        .put("forgotten_height", status.payments().forgottenHeight());
     json.putObject("committee")
         .put("size", status.committee().getSize())
         .put("quorum", status.committee().getQuorum())

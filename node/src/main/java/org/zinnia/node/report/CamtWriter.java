@@ -5,11 +5,14 @@ import java.io.Writer;
 import java.math.BigDecimal;
 import java.time.Instant;
 import java.time.temporal.ChronoUnit;
+import java.util.Locale;
 import java.util.UUID;
 import org.jspecify.annotations.Nullable;
+import org.zinnia.history.incident.Reversal;
 import org.zinnia.protocol.codec.InvalidDataException;
 import org.zinnia.protocol.entry.Currency;
 import org.zinnia.protocol.entry.EntryContent;
+import org.zinnia.protocol.entry.EntryKey;
 import org.zinnia.protocol.entry.Ids;
 import org.zinnia.protocol.entry.Operation;
 import org.zinnia.protocol.hash.Digest;
@@ -40,8 +43,8 @@ public final class CamtWriter {
    * @param isDebitSide whether the account is the transfer's debit account
    * @param isReversal whether the booking undoes the transfer
    * @param code the proprietary bank transaction code
-   * @param hasHashedReference whether AcctSvcrRef has a hash of {@code content} in place of the
-   *     sequence number, which several reverted transfers can share
+   * @param hasHashedReference whether AcctSvcrRef has a hash of {@code content} in place of its
+   *     sequence number, which several reverted transfers can share. A payment id is always hashed.
    */
   public record Booking(
       EntryContent content,
@@ -102,6 +105,17 @@ public final class CamtWriter {
     }
   }
 
+  /**
+   * Returns {@code ClrSysRef}, of at most 35 characters: the bank as 3 decimal digits and the
+   * payment id, or {@code BANK:INDEX/SEQUENCE}.
+   */
+  public static String formatClearingReference(EntryContent content) {
+    EntryKey key = content.getKey();
+    return key.id().isSequence()
+        ? key.toString()
+        : String.format(Locale.ROOT, "%03d%s", key.getBank(), key.id().toHex());
+  }
+
   /** Throws {@link InvalidDataException} if a balance has more than 18 digits. */
   public void startAccount(long accountId, int currency, @Nullable Balances balances)
       throws IOException {
@@ -125,12 +139,13 @@ public final class CamtWriter {
   /** Divides an amount of more than 18 digits into several entries. */
   public void writeBooking(Booking booking) throws IOException {
     Operation.Transfer transfer = (Operation.Transfer) booking.content.operation();
-    String clearingReference =
-        Ids.formatGatewayId(booking.content.gatewayId()) + "/" + booking.content.sequence();
+    String clearingReference = formatClearingReference(booking.content);
     // With a part index, either form has at most the schema's 35 characters.
     String entryReference =
-        (booking.hasHashedReference
-                ? Digest.compute(booking.content.encode()).toHex().substring(0, 30)
+        (booking.hasHashedReference || !booking.content.id().isSequence()
+                ? Digest.compute(Reversal.omitGateway(booking.content).encode())
+                    .toHex()
+                    .substring(0, 30)
                 : clearingReference)
             + (booking.isDebitSide ? "/D" : "/C")
             + (booking.isReversal ? "R" : "");

@@ -7,7 +7,6 @@ import org.zinnia.history.incident.Reversal;
 import org.zinnia.protocol.chain.BlockHeader;
 import org.zinnia.protocol.entry.Abort;
 import org.zinnia.protocol.entry.EntryContent;
-import org.zinnia.protocol.entry.Ids;
 import org.zinnia.protocol.entry.Operation;
 import org.zinnia.protocol.entry.Outcome;
 import org.zinnia.protocol.receipt.Receipt;
@@ -17,7 +16,7 @@ import org.zinnia.protocol.receipt.ReversalProof;
  * An entry whose saved receipt no longer holds.
  *
  * @param content the displaced entry, or the transfer that applied in place of a displaced cancel
- * @param currentOutcome an {@link Outcome}, SEQUENCE_USED_BY_OTHER_CONTENT or NO_RECEIPT
+ * @param currentOutcome a result of {@link Reversal#describeCurrentOutcome}, or NO_RECEIPT
  * @param currency 0 if no money is affected or the account does not exist any more
  * @param currentTime the time of the surviving receipt's block
  * @param hasHashedReference see {@link CamtWriter.Booking}. It is false for a block of rule version
@@ -38,16 +37,13 @@ public record ChangedPayment(
   public enum Kind {
     /** Was rejected or cancelled, and is applied. The payer may have paid it again. */
     NOW_APPLIED(1),
-    /** Was applied, and the same entry is now finally rejected, other than as a duplicate. */
+    /** Was applied, and is now finally cancelled, or rejected other than as a duplicate. */
     REVERSED(-1),
-    /**
-     * Was applied, and is not applied under this sequence number now. Its order may still be paid,
-     * or be paid already under another number.
-     */
+    /** Was applied, and is not applied now. Its order may still be paid, or be paid already. */
     NOT_EXECUTED(-1),
     /** Is not a transfer, a cancel or an abort. */
     ADMINISTRATIVE(0),
-    /** Moved no money before, and moves none under this sequence number now. */
+    /** Moved no money before, and moves none now. */
     NO_EFFECT(0);
 
     private final int direction;
@@ -103,12 +99,9 @@ public record ChangedPayment(
 
   /** An entry can be displaced on several branches, so the name has the block's hash. */
   public static String formatProofFileName(Receipt displaced) {
-    EntryContent content = displaced.content();
-    return "reversal-%d-%d-%d-%s.json"
+    return "reversal-%s-%s.json"
         .formatted(
-            Ids.getGatewayBank(content.gatewayId()),
-            Ids.getGatewayIndex(content.gatewayId()),
-            content.sequence(),
+            displaced.content().getKey().toString().replaceAll("[:/]", "-"),
             displaced.blockProof().header().computeId().hash());
   }
 
@@ -130,21 +123,20 @@ public record ChangedPayment(
       return isFinalFailure(content, current) ? Kind.REVERSED : Kind.NOT_EXECUTED;
     }
     return current != null
-            && current.content().equals(content)
+            && current.content().isSamePayment(content)
             && current.outcome() == Outcome.APPLIED
         ? Kind.NOW_APPLIED
         : Kind.NO_EFFECT;
   }
 
-  /**
-   * Other content proves nothing about the order, which the client can send under a new number.
-   * That includes a cancel, since it can be of another journal's order.
-   */
+  /** After a duplicate's rejection, or other content under its key, the order can be paid. */
   private static boolean isFinalFailure(EntryContent content, @Nullable Receipt current) {
-    return current != null
-        && current.content().equals(content)
-        && current.outcome() != Outcome.REJECTED_DUPLICATE_REPAYMENT
-        && current.blockProof().isFinal();
+    if (current == null || !current.blockProof().isFinal()) {
+      return false;
+    }
+    return current.content().isSamePayment(content)
+        ? current.outcome() != Outcome.REJECTED_DUPLICATE_REPAYMENT
+        : Reversal.isCancelledId(current.content(), current.outcome());
   }
 
   private static boolean isCancelOrAbort(EntryContent content) {
@@ -153,11 +145,8 @@ public record ChangedPayment(
   }
 
   private static String describeOutcome(EntryContent content, @Nullable Receipt current) {
-    if (current == null) {
-      return "NO_RECEIPT";
-    }
-    return current.content().equals(content)
-        ? current.outcome().name()
-        : "SEQUENCE_USED_BY_OTHER_CONTENT";
+    return current == null
+        ? "NO_RECEIPT"
+        : Reversal.describeCurrentOutcome(content, current.content(), current.outcome());
   }
 }

@@ -13,6 +13,7 @@ import java.util.function.BinaryOperator;
 import java.util.function.Consumer;
 import java.util.function.LongToIntFunction;
 import java.util.stream.Stream;
+import org.zinnia.history.incident.Reversal;
 import org.zinnia.protocol.chain.BlockId;
 import org.zinnia.protocol.committee.Genesis;
 import org.zinnia.protocol.entry.AccountOpening;
@@ -33,7 +34,7 @@ public final class ChangedPayments {
 
   /** Accompanies a list with bookings. At most 500 characters, without markup. */
   public static final String REVERSAL_NOTE =
-      "A reversal undoes the booking of one sequence number. A NOT_EXECUTED order can be paid, now or later, under the same or another number. Neither refund an order nor pay it again before its own idempotency key has a final rejection or cancel, and never after DUPLICATE_REPAYMENT.";
+      "A reversal undoes one booking. A NOT_EXECUTED order can still be paid, or be paid already. Neither refund an order nor pay it again before its own idempotency key has a final rejection or cancel, and never after DUPLICATE_REPAYMENT.";
 
   /** The ISO 4217 code for no currency. */
   private static final int UNKNOWN_CURRENCY = Currency.parseCode("XXX");
@@ -118,7 +119,7 @@ public final class ChangedPayments {
   public void addProof(ReversalProof proof) {
     ChangedPayment payment = ChangedPayment.of(proof, this::findSurvivingCurrency);
     payments.merge(
-        new Change(payment.content(), payment.kind().getDirection()),
+        new Change(Reversal.omitGateway(payment.content()), payment.kind().getDirection()),
         payment,
         BinaryOperator.minBy(Comparator.comparing(ChangedPayment::kind)));
   }

@@ -9,8 +9,8 @@ import org.zinnia.protocol.entry.Ids;
 import org.zinnia.protocol.entry.Operation;
 
 /**
- * The CSV columns that describe an entry. Ids are split, because a spreadsheet reads 2:30 as a
- * time.
+ * The CSV columns that describe an entry. It has either a sequence number or a payment id. Gateway
+ * and account ids are split, because a spreadsheet reads 2:30 as a time.
  */
 public final class EntryColumns {
   public static final List<String> NAMES =
@@ -18,6 +18,7 @@ public final class EntryColumns {
           "gateway_bank",
           "gateway_index",
           "sequence",
+          "id",
           "operation",
           "reference",
           "debit_bank",
@@ -34,7 +35,8 @@ public final class EntryColumns {
         cells,
         Ids.getGatewayBank(content.gatewayId()),
         Ids.getGatewayIndex(content.gatewayId()),
-        content.sequence());
+        content.id().isSequence() ? content.sequence() : "",
+        content.id().isSequence() ? "" : content.id().toHex());
     if (content.operation() instanceof Operation.Transfer transfer) {
       Collections.addAll(cells, "transfer", transfer.reference().toString());
       for (long account : new long[] {transfer.debitAccount(), transfer.creditAccount()}) {

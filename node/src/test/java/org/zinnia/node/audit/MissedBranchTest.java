@@ -109,10 +109,7 @@ class MissedBranchTest {
     var chain = new ChainAccess(cluster.getHost(0));
     var feed =
         new FeedReader(
-            chain,
-            new BranchRegistry(chain),
-            new FeedFilter(0, false, true),
-            FeedCursor.createStart(0));
+            chain, new BranchRegistry(chain), new FeedFilter(0, false), FeedCursor.createStart(0));
     FeedBatch.State state;
     do {
       state = feed.readBatch(cluster.getHost(0).getHead()).state();

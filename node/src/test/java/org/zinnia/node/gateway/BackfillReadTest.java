@@ -92,7 +92,11 @@ class BackfillReadTest {
     var source =
         new FeedSession.Source(host, new ReplicaViews(host), chain, new BranchRegistry(chain));
     var session =
-        new FeedSession(source, Wire.WatchEventsRequest.getDefaultInstance(), createPrincipal(), 0);
+        new FeedSession(
+            source,
+            Wire.WatchEventsRequest.newBuilder().setFormatVersion(4).build(),
+            createPrincipal(),
+            0);
 
     // The first calls send nothing while the feed awaits its confirmation.
     var nowMillis = new AtomicLong();

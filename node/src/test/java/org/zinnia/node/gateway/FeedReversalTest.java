@@ -132,7 +132,7 @@ class FeedReversalTest {
   /** The first version of the library fails on a reversal that is not of a transfer. */
   @Test
   void sendsOnlyTransfersToACallerThatDoesNotAskForMore() throws Exception {
-    var displaced = readRawReversals(2, Wire.WatchEventsRequest.newBuilder());
+    var displaced = readRawReversals(2, Wire.WatchEventsRequest.newBuilder().setFormatVersion(4));
 
     assertThat(displaced)
         .flatMap(block -> block.getReceipts().getResultsList())
@@ -234,7 +234,7 @@ class FeedReversalTest {
       assertThat(readReversals(3)).isEmpty();
       var batch =
           RawStream.createStub(channel, cluster.network, 0, gateways.getGateway(3))
-              .watchEvents(Wire.WatchEventsRequest.getDefaultInstance())
+              .watchEvents(Wire.WatchEventsRequest.newBuilder().setFormatVersion(4).build())
               .read();
 
       assertThat(batch.hasDisplaced()).isFalse();
@@ -282,13 +282,23 @@ class FeedReversalTest {
         .isInstanceOf(InvalidDataException.class)
         .hasMessageContaining("the cursor is of bank 0");
     assertThatThrownBy(
-            () -> readRawReversals(0, Wire.WatchEventsRequest.newBuilder().setCursor(otherChain)))
+            () ->
+                readRawReversals(
+                    0,
+                    Wire.WatchEventsRequest.newBuilder().setFormatVersion(4).setCursor(otherChain)))
         .hasMessageContaining("INVALID_ARGUMENT: the cursor is of bank 0 on chain 0000");
     assertThatThrownBy(
-            () -> readRawReversals(0, Wire.WatchEventsRequest.newBuilder().setCursor(unnamedChain)))
+            () ->
+                readRawReversals(
+                    0,
+                    Wire.WatchEventsRequest.newBuilder()
+                        .setFormatVersion(4)
+                        .setCursor(unnamedChain)))
         .hasMessageContaining("is not in this chain");
     assertThatThrownBy(
-            () -> readRawReversals(0, Wire.WatchEventsRequest.newBuilder().setKnownEpoch(2)))
+            () ->
+                readRawReversals(
+                    0, Wire.WatchEventsRequest.newBuilder().setFormatVersion(4).setKnownEpoch(2)))
         .hasMessageContaining("the replica is in epoch 1, and the caller in epoch 2");
   }
 

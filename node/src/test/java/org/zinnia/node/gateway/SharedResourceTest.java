@@ -129,7 +129,10 @@ class SharedResourceTest {
 
     for (var credentials : List.of(gateways.getAdmin(2), sibling)) {
       var stub = GatewayServiceGrpc.newBlockingV2Stub(openChannel(credentials));
-      assertThat(stub.watchEvents(Wire.WatchEventsRequest.getDefaultInstance()).read()).isNotNull();
+      assertThat(
+              stub.watchEvents(Wire.WatchEventsRequest.newBuilder().setFormatVersion(4).build())
+                  .read())
+          .isNotNull();
     }
   }
 

@@ -97,7 +97,7 @@ public final class ClientAudit {
           && content.operation() instanceof Operation.Transfer transfer
           && (Ids.getAccountBank(transfer.debitAccount()) == feedConsumer.getBank()
               || Ids.getAccountBank(transfer.creditAccount()) == feedConsumer.getBank())) {
-        expected.add(new EventId(content.gatewayId(), content.sequence(), execution.block.hash()));
+        expected.add(new EventId(content.getKey(), execution.block.hash()));
       }
     }
     Set<EventId> missing =

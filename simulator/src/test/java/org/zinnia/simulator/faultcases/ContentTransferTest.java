@@ -524,10 +524,7 @@ class ContentTransferTest {
           };
       var feed =
           new FeedReader(
-              chain,
-              new BranchRegistry(chain),
-              new FeedFilter(1, true, true),
-              FeedCursor.createStart(0));
+              chain, new BranchRegistry(chain), new FeedFilter(1, true), FeedCursor.createStart(0));
       for (int count = 0; count < 10 && feed.getCursor().position().height() == 0; count++) {
         feed.readBatch(head);
       }

@@ -43,7 +43,7 @@ import org.zinnia.simulator.world.SimulatedConsortium;
 
 /** The saved feed of bank 1, which {@link HiddenLock#TRANSFER} credits. */
 class FeedRecoveryTest {
-  private static final FeedFilter FILTER = new FeedFilter(1, true, true);
+  private static final FeedFilter FILTER = new FeedFilter(1, true);
   private static final int[] LEADERS = ScriptedCluster.listLeaders(7, 0);
 
   private final List<FeedBatch> batches = new ArrayList<>();

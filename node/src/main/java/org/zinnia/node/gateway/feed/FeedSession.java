@@ -1,5 +1,6 @@
 package org.zinnia.node.gateway.feed;
 
+import io.grpc.Status;
 import io.grpc.StatusRuntimeException;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
@@ -24,6 +25,7 @@ import org.zinnia.node.host.ReplicaHost;
  * Produces the messages of one WatchEvents call. It has no thread and no clock. Not thread-safe.
  */
 public final class FeedSession {
+  private static final int FORMAT_VERSION = 4;
   private static final long HEARTBEAT_MILLIS = 1_000;
 
   /** A stream waits this long for missing data, such as the blocks of a presented certificate. */
@@ -55,9 +57,19 @@ public final class FeedSession {
   private FeedBatch.@Nullable State sentState;
   private boolean isSentConfirmed;
 
-  /** Throws {@link InvalidDataException} for a cursor that is malformed or of another feed. */
+  /**
+   * Throws {@link InvalidDataException} for a cursor that is malformed or of another feed, and
+   * {@link StatusRuntimeException} for a caller of another format version.
+   */
   public FeedSession(
       Source source, Wire.WatchEventsRequest request, Principal principal, long nowMillis) {
+    if (request.getFormatVersion() != FORMAT_VERSION) {
+      throw Status.FAILED_PRECONDITION
+          .withDescription(
+              "format_version=%d, expected %d: upgrade the gateway to this replica's release; its cursor stays valid"
+                  .formatted(request.getFormatVersion(), FORMAT_VERSION))
+          .asRuntimeException();
+    }
     this.source = source;
     this.principal = principal;
     codec =
@@ -70,8 +82,8 @@ public final class FeedSession {
         new FeedFilter(
             principal.getBank(),
             request.getIncludeSaved(),
-            request.getIncludeAllKinds(),
-            request.getIncludeAllKinds() && request.getIncludeOpenings());
+            request.getIncludeOpenings(),
+            request.getIncludeRejected());
     reader = new FeedReader(source.chain, source.branches, filter, codec.decodeCursor(request));
     sentPosition = reader.getCursor().position();
     knownEpoch = request.getKnownEpoch();

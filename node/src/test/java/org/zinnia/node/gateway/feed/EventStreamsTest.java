@@ -82,7 +82,8 @@ class EventStreamsTest {
     var call = new TestCall();
     call.staysReady = true;
     long startNanos = System.nanoTime();
-    streams.openStream(Wire.WatchEventsRequest.getDefaultInstance(), principal, call);
+    streams.openStream(
+        Wire.WatchEventsRequest.newBuilder().setFormatVersion(4).build(), principal, call);
 
     waitUntil("three turns", () -> call.turnCount.get() >= 3);
 
@@ -92,7 +93,8 @@ class EventStreamsTest {
 
   private TestCall openStream() {
     var call = new TestCall();
-    streams.openStream(Wire.WatchEventsRequest.getDefaultInstance(), principal, call);
+    streams.openStream(
+        Wire.WatchEventsRequest.newBuilder().setFormatVersion(4).build(), principal, call);
     return call;
   }
 
