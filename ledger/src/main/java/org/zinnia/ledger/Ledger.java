@@ -3,6 +3,7 @@ package org.zinnia.ledger;
 import java.util.Collections;
 import java.util.List;
 import java.util.Map;
+import java.util.function.LongUnaryOperator;
 import java.util.function.Supplier;
 import java.util.stream.LongStream;
 import org.jspecify.annotations.Nullable;
@@ -37,6 +38,7 @@ import org.zinnia.ledger.state.BankRecord;
 import org.zinnia.ledger.state.Gateway;
 import org.zinnia.ledger.state.GenesisLoader;
 import org.zinnia.ledger.state.LedgerState;
+import org.zinnia.ledger.state.PaymentState;
 import org.zinnia.protocol.block.FullBlock;
 import org.zinnia.protocol.chain.CertificateVerifier;
 import org.zinnia.protocol.chain.Horizon;
@@ -302,6 +304,27 @@ public final class Ledger {
             LongStream.range(0, count).forEach(state.getGateway(gatewayId)::consumeSequence));
     height = newHeight;
     lowestHeight = newHeight;
+  }
+
+  /**
+   * Advances a genesis ledger to {@code newHeight}, as blocks of version 4 would whose transfers
+   * leave every balance as it was. A generated history needs this to be built in parts. Only an
+   * index can then decide the ids of those blocks.
+   *
+   * @param entryCounts gives the header's {@code entryCount} at each height
+   */
+  public void skipBalancedBlocks(
+      long newHeight, LongUnaryOperator entryCounts, LongUnaryOperator timesMillis) {
+    PaymentState payments = state.getPayments();
+    while (height < newHeight) {
+      long timeMillis = timesMillis.applyAsLong(++height);
+      executor.beginBlock(new BlockContext(height, timeMillis, RuleVersion.VERSION_4, false));
+      payments.addToEntryCount(entryCounts.applyAsLong(height) - payments.getEntryCount());
+      payments.advanceHorizon(height, timeMillis);
+    }
+    state.getUndoLog().clear();
+    paymentHistory.getRecentKeys().skipBlocks(height);
+    lowestHeight = height;
   }
 
   /** Undoes the last block, given the outcomes that its execution returned. */

@@ -71,6 +71,11 @@ public final class RecentKeys {
     prefetchSum = sum;
   }
 
+  /** Takes note that the keys up to {@code height} were never added. The table must be empty. */
+  public void skipBlocks(long height) {
+    floorHeight = height;
+  }
+
   /** Returns whether a block above {@code height} has used the entry's payment id. */
   boolean hasIdAbove(Batch batch, int index, long height) {
     return hasKeyAbove(
