@@ -70,11 +70,10 @@ public record Genesis(
 
   /** Throws {@link InvalidDataException} for an invalid retention. */
   public Genesis {
-    InvalidDataException.require(
-        retention == null || retention.isValid(),
-        "%s has a value outside 1..%d",
-        retention,
-        Retention.MAXIMUM_VALUE);
+    if (retention != null && !retention.isValid()) {
+      throw new InvalidDataException(
+          retention + " has a value outside 1.." + Retention.MAXIMUM_VALUE);
+    }
   }
 
   public Genesis(
