@@ -106,7 +106,9 @@ class GroupTest {
             .decodeBlock();
     Batch unsigned = decoded.batches().getFirst();
 
-    decoded.verifyContent();
+    assertThat(decoded.isContentOnly()).isTrue();
+    assertThat(ResultsTree.build(decoded.batches(), decoded.getOutcomes()).getRoot())
+        .isEqualTo(WINNER.getHeader().resultsRoot());
     assertThat(IntStream.range(0, unsigned.getEntryCount()).mapToObj(unsigned::getContent))
         .containsExactlyElementsOf(
             IntStream.range(0, 5)
