@@ -118,6 +118,11 @@ final class LocalFaults {
     if (state == ReplicaState.ACTIVE && possibleFork != null) {
       return possibleFork;
     }
+    if (!isFrozen && state != ReplicaState.SYNCING && !parts.executor.hasCompleteIndex()) {
+      diagnosis =
+          new Diagnosis(
+              state, diagnosis.reason() + " " + describeIndexProgress(), diagnosis.nextAction());
+    }
     String readRefusal = isStale && state != ReplicaState.SYNCING ? findReadRefusal() : null;
     return readRefusal == null
         ? diagnosis
@@ -125,6 +130,15 @@ final class LocalFaults {
             state,
             diagnosis.reason() + " Reads are refused: " + readRefusal + ".",
             diagnosis.nextAction());
+  }
+
+  private String describeIndexProgress() {
+    long lowestHeight = context.getStore().getPaymentIndex().getStatus().lowestHeight();
+    long missingCount = lowestHeight - parts.getPaymentWindow().forgottenHeight() - 1;
+    return "Not preparing blocks: the payment index "
+        + (missingCount > 0
+            ? "lacks " + missingCount + " blocks below height " + lowestHeight + "."
+            : "is behind the ledger.");
   }
 
   /** The certificates in a status of a later epoch are not verifiable here. */

@@ -6,7 +6,6 @@ import org.zinnia.consensus.api.CertifiedSnapshot;
 import org.zinnia.consensus.api.ChainHead;
 import org.zinnia.consensus.api.CommittedAccount;
 import org.zinnia.consensus.api.LateCertificates;
-import org.zinnia.consensus.api.PaymentWindow;
 import org.zinnia.consensus.api.ReplicaSetup;
 import org.zinnia.consensus.api.ReplicaStatus;
 import org.zinnia.consensus.chain.AccountReader;
@@ -156,7 +155,7 @@ public final class Replica {
     parts.signer.flush();
     timeline.reportSteps();
     publishChanges(isTick);
-    dueMillis = Math.min(dueMillis, parts.readIndex.runTasks(statusTracker.isWritable()));
+    dueMillis = Math.min(dueMillis, parts.readIndex.runTasks(statusTracker.isActive()));
     return hasMoreWork ? nowMillis : Math.min(nextTickMillis, dueMillis);
   }
 
@@ -181,7 +180,10 @@ public final class Replica {
     return context.getPeers().getOwnBank();
   }
 
-  /** Returns why the entry would be skipped if it executed now, or null. */
+  /**
+   * Returns why the entry would be skipped if it executed now, or null. It finds only the used ids
+   * of the newest blocks, and never reads the payment index.
+   */
   public @Nullable Outcome checkAdmission(Batch batch, int index) {
     return parts.executor.getLedger().checkAdmission(batch, index);
   }
@@ -193,6 +195,7 @@ public final class Replica {
    */
   public boolean submitBatch(Batch batch) {
     return statusTracker.acceptsBatches()
+        && !batch.isLegacy()
         && batch.getEpoch() == context.getEpoch()
         && batch.getOrigin() == getBank()
         && parts.dissemination.submitBatch(batch);
@@ -395,6 +398,6 @@ public final class Replica {
         parts.proofs.getProofs(),
         parts.governance.getChanges(),
         statusTracker.isStale(),
-        PaymentWindow.INITIAL);
+        parts.getPaymentWindow());
   }
 }

@@ -4,6 +4,7 @@ import java.util.List;
 import org.jspecify.annotations.Nullable;
 import org.zinnia.consensus.api.Branch;
 import org.zinnia.consensus.api.CertifiedSnapshot;
+import org.zinnia.consensus.api.PaymentWindow;
 import org.zinnia.consensus.api.ReplicaSetup;
 import org.zinnia.consensus.api.StoredDocument;
 import org.zinnia.consensus.batch.BatchPool;
@@ -36,6 +37,7 @@ import org.zinnia.consensus.sync.BlockFetcher;
 import org.zinnia.consensus.sync.CitationExchange;
 import org.zinnia.consensus.sync.SnapshotFetcher;
 import org.zinnia.consensus.sync.SyncServer;
+import org.zinnia.ledger.Ledger;
 import org.zinnia.protocol.chain.BlockId;
 import org.zinnia.protocol.chain.Certificate;
 import org.zinnia.protocol.codec.ByteReader;
@@ -88,10 +90,10 @@ final class ReplicaParts {
             setup.environment());
     frozenSeats = new FrozenSeats(context);
     rejoin = new Rejoin(context, signer, frozenSeats, keys);
-    batchPool = new BatchPool(context);
+    batchPool = new BatchPool(context, this::getLedger);
     fetcher = new BlockFetcher(context);
     executor = new Executor(context, batchPool, fetcher);
-    dissemination = new Dissemination(context, batchPool, executor.getLedger().getGatewayKeys());
+    dissemination = new Dissemination(context, batchPool);
 
     committer = new Committer(context, executor, fetcher, new CommitListener());
     checkpointer =
@@ -128,7 +130,7 @@ final class ReplicaParts {
     backfill = new Backfill(context, fetcher);
     readIndex = new ReadIndex(context, signer, committer);
     syncServer = new SyncServer(context);
-    pruner = new AbandonedBlockPruner(context, signer);
+    pruner = new AbandonedBlockPruner(context, signer, checkpointer::getForgottenHeight);
     abandonedBlocks = new AbandonedBlockFetcher(context, signer, fetcher);
     abandonedProposals = new AbandonedProposals(context, signer, abandonedBlocks);
     citations = new CitationExchange(context, abandonedBlocks);
@@ -140,6 +142,10 @@ final class ReplicaParts {
       signer.convertState(storedCommit == null ? null : context.verifyCertificate(storedCommit));
     }
     lastCommitMillis = context.getTimeMillis();
+  }
+
+  PaymentWindow getPaymentWindow() {
+    return executor.getPaymentWindow(finalizer.getFinalHeight());
   }
 
   EpochChange.Dependencies getEpochChangeDependencies() {
@@ -199,6 +205,10 @@ final class ReplicaParts {
     batchPool.clear();
     checkpointer.publishCheckpoint(result.state());
     finalizer.onChainCut();
+  }
+
+  private Ledger getLedger() {
+    return executor.getLedger();
   }
 
   private boolean isMemberKey(PublicKey key) {

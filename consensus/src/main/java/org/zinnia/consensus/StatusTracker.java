@@ -6,7 +6,6 @@ import java.util.List;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 import org.zinnia.consensus.api.CertifiedSnapshot;
-import org.zinnia.consensus.api.PaymentWindow;
 import org.zinnia.consensus.api.ReplicaState;
 import org.zinnia.consensus.api.ReplicaStatus;
 import org.zinnia.consensus.context.ReplicaContext;
@@ -14,7 +13,6 @@ import org.zinnia.consensus.engine.ConsensusInstance;
 import org.zinnia.consensus.recovery.EpochChange;
 import org.zinnia.consensus.recovery.ReportShortage;
 import org.zinnia.consensus.signer.SignerState;
-import org.zinnia.ledger.api.PaymentIndex;
 import org.zinnia.protocol.chain.Certificate;
 import org.zinnia.protocol.chain.Instance;
 import org.zinnia.protocol.chain.StatementKind;
@@ -62,13 +60,13 @@ final class StatusTracker {
         || parts.committer.isCertificateInReplay();
   }
 
-  boolean isWritable() {
-    return status != null && status.isWritable() && !isStale();
+  boolean isActive() {
+    return status != null && status.state() == ReplicaState.ACTIVE && !isStale();
   }
 
   /** The last status can be older than a freeze. */
   boolean acceptsBatches() {
-    return isWritable()
+    return (status != null && status.isWritable() && !isStale())
         || (status != null
             && status.isReplayDerived()
             && !epochs.isHalted()
@@ -95,6 +93,8 @@ final class StatusTracker {
         status.epoch(),
         status.isSigning(),
         status.isStale(),
+        status.payments().isUpgradeFinal(),
+        status.hasCompleteIndex(),
         status.finality().isDelayed(),
         recovery == null ? "" : recovery.phase());
   }
@@ -128,6 +128,7 @@ final class StatusTracker {
         diagnosis.state() != ReplicaState.SYNCING
             && (!isStale() || localFaults.findReadRefusal() == null),
         !localFaults.isDiskStalled()
+            && (change != null || parts.executor.hasCompleteIndex())
             && parts.signer.canSign(
                 context.getEpoch(), change == null ? Instance.MAIN : Instance.EPOCH_CHANGE),
         localFaults.canCloseEpoch(),
@@ -146,8 +147,8 @@ final class StatusTracker {
         context.getStore().getLowestHeight(),
         parts.fetcher.getSignatureGap().findLowestHeight(),
         parts.fetcher.getFetchedBytes(),
-        PaymentWindow.INITIAL,
-        new PaymentIndex.Status(context.getStore().getLowestHeight(), 0));
+        parts.getPaymentWindow(),
+        context.getStore().getPaymentIndex().getStatus());
   }
 
   /** Operators wait for this count before the next disk replacement, so no diagnosis hides it. */
@@ -458,6 +459,14 @@ final class StatusTracker {
           ReplicaState.ACTIVE,
           "Not signing yet: the signer state was lost or old. Signing resumes after two further views.",
           NO_ACTION);
+    }
+    if (!parts.getPaymentWindow().isUpgradeFinal()) {
+      return new Diagnosis(
+          ReplicaState.ACTIVE,
+          "Writes are refused until "
+              + committee.getSupermajority()
+              + " replicas have made the upgrade to format version 4 final.",
+          "If this lasts, run `zinnia status --all`, and start the new release on the replicas that are missing.");
     }
     // Gossip can carry finality across a broken link.
     if (unreachable.size() > committee.getSize() - committee.getSupermajority()

@@ -35,14 +35,6 @@ final class SyncRouter {
       case SyncMessage.AncestorRequest request -> parts.syncServer.onAncestorRequest(peer, request);
       case SyncMessage.AncestorResponse response ->
           parts.fetcher.onAncestorResponse(peer, response);
-      case SyncMessage.EntryHeightRequest request -> {
-        // Until the winner is committed, the index can have the heights of a displaced branch.
-        if (parts.executor.getLedger().getEpoch() >= request.epoch()) {
-          parts.syncServer.onEntryHeightRequest(peer, request);
-        }
-      }
-      case SyncMessage.EntryHeightResponse response ->
-          parts.fetcher.getEntryHeights().onResponse(peer, response);
       case SyncMessage.ManifestRequest _ ->
           parts.syncServer.onManifestRequest(peer, parts.checkpointer.getCheckpoint());
       case SyncMessage.ManifestResponse response ->

@@ -34,8 +34,8 @@ import org.zinnia.protocol.crypto.SigningKey;
 import org.zinnia.protocol.crypto.SoftwareSigningKey;
 import org.zinnia.protocol.entry.Batch;
 import org.zinnia.protocol.entry.Currency;
-import org.zinnia.protocol.entry.Entry;
-import org.zinnia.protocol.entry.EntryContent;
+import org.zinnia.protocol.entry.EntryId;
+import org.zinnia.protocol.entry.Group;
 import org.zinnia.protocol.entry.Ids;
 import org.zinnia.protocol.entry.Operation;
 import org.zinnia.protocol.epoch.EpochHistory;
@@ -103,13 +103,15 @@ final class LockstepCluster {
     long sequence = nextSequence++;
     var transfer =
         new Operation.Transfer(PAYER_ACCOUNT, PAYEE_ACCOUNT, amount, new UUID(1, sequence));
-    Entry entry =
-        Entry.sign(
+    Group group =
+        Group.sign(
             history.getChainId(),
             epoch,
-            new EntryContent(GATEWAY_ID, sequence, transfer),
+            GATEWAY_ID,
+            0,
+            List.of(new Group.Item(EntryId.fromKey("order-" + sequence), transfer)),
             createKey("gateway", 0));
-    Batch batch = Batch.ofLegacyEntries(epoch, host.bank, List.of(entry));
+    Batch batch = Batch.of(epoch, host.bank, List.of(group));
     host.replica.getGatewayKeys().checkSignatures(batch);
     assertThat(host.replica.submitBatch(batch)).isTrue();
   }

@@ -5,14 +5,11 @@ import static org.assertj.core.api.Assertions.assertThat;
 import java.util.ArrayList;
 import java.util.List;
 import org.junit.jupiter.api.Test;
-import org.zinnia.consensus.message.SyncMessage.EntryHeightRequest;
-import org.zinnia.consensus.message.SyncMessage.EntryHeightResponse;
 import org.zinnia.protocol.committee.BankSet;
 import org.zinnia.protocol.entry.Outcome;
 import org.zinnia.simulator.adversary.AdversaryCommand;
 import org.zinnia.simulator.adversary.ForkMode;
 import org.zinnia.simulator.world.ClusterOptions;
-import org.zinnia.simulator.world.MessageFilter.Verdict;
 
 /**
  * Both branches of a fork reject one transfer, so the replay looks up its number. Replica 0 misses
@@ -24,8 +21,6 @@ class ArchivedIndexReplayTest {
   private final Simulation simulation =
       Clusters.startCluster(
           new ClusterOptions(1, 10, MALICIOUS, ClusterOptions.DEFAULT_CONFIG, 30, true));
-  private final List<EntryHeightRequest> requests = new ArrayList<>();
-  private boolean dropsRequests;
 
   @Test
   void replaysWhileTheObjectStoreWithholdsTheEntryIndex() {
@@ -34,25 +29,6 @@ class ArchivedIndexReplayTest {
 
     simulation.runUntil(() -> hasRecovered(0), 30_000);
 
-    assertThat(requests).isNotEmpty();
-    assertSameHistory();
-  }
-
-  @Test
-  void ignoresTheHeightOfOneSeatAndRepeatsItsRequest() {
-    recoverWithoutTheFirstReplica();
-    dropsRequests = true;
-    simulation.getHost(0).startReplica();
-    simulation.runUntil(() -> !requests.isEmpty(), 30_000);
-
-    for (int count = 0; count < 3; count++) {
-      simulation.injectMessage(1, BankSet.of(0), new EntryHeightResponse(requests.getFirst(), 1));
-    }
-    simulation.runFor(5_000);
-
-    assertThat(hasRecovered(0)).isFalse();
-    dropsRequests = false;
-    simulation.runUntil(() -> hasRecovered(0), 30_000);
     assertSameHistory();
   }
 
@@ -71,7 +47,7 @@ class ArchivedIndexReplayTest {
     long winnerHeight = simulation.getCluster().getNewestHistory().getStartHeader(1).height();
     long sequence = listOutcomes(2_001, 1, winnerHeight).isEmpty() ? 2_000 : 3_000;
     long tipHeight = simulation.getStatus(0).committedTip().height();
-    assertThat(requests).map(EntryHeightRequest::sequence).contains(sequence);
+
     assertThat(listOutcomes(sequence, 1, winnerHeight)).containsExactly(Outcome.APPLIED);
     // A skipped entry has no result.
     assertThat(listOutcomes(sequence, winnerHeight + 1, tipHeight)).isEmpty();
@@ -126,15 +102,6 @@ class ArchivedIndexReplayTest {
     simulation.getHost(0).crashReplica();
     simulation.healNetwork();
     simulation.runUntil(() -> hasRecovered(1), 60_000);
-    simulation
-        .getNetwork()
-        .addFilter(
-            (_, _, message) ->
-                message instanceof EntryHeightRequest request
-                        && requests.add(request)
-                        && dropsRequests
-                    ? Verdict.DROP
-                    : Verdict.DELIVER);
     simulation.getHost(0).getDisk().setEntryIndexArchived(true);
   }
 

@@ -18,7 +18,6 @@ import org.zinnia.consensus.message.GossipMessage;
 import org.zinnia.consensus.message.Message;
 import org.zinnia.consensus.message.MessageCodec;
 import org.zinnia.consensus.message.OrderingMessage;
-import org.zinnia.consensus.message.SyncMessage;
 import org.zinnia.protocol.chain.BlockId;
 import org.zinnia.protocol.chain.Certificate;
 import org.zinnia.protocol.chain.Rank;
@@ -82,12 +81,6 @@ class MessageMutationTest {
     addMutationFilter(simulation, random, recorded);
     simulation.runFor(2_000);
     simulation.getHost(0).callReplica(replica -> replica.confirmRead(_ -> {}));
-    simulation
-        .getNetwork()
-        .sendMessage(
-            simulation.getHost(0),
-            List.of(simulation.getHost(1).getTransportKey()),
-            new SyncMessage.EntryHeightRequest(0, 1, 0));
     simulation.runFor(1_000);
     simulation.startFork(
         new AdversaryCommand.Fork(

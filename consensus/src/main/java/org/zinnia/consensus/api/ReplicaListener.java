@@ -35,7 +35,10 @@ public interface ReplicaListener {
   /** The epochs, certificates, proofs or state that reads are served from have changed. */
   default void onHeadChanged(ChainHead head) {}
 
-  /** The state, epoch, recovery phase, signing flag or delay of finality has changed. */
+  /**
+   * The state, epoch, recovery phase, signing flag, delay of finality, finality of the upgrade or
+   * completeness of the index has changed.
+   */
   default void onStatusChanged(ReplicaStatus status) {}
 
   /** A recovery has reached a step, for the first time since the start of this process. */

@@ -10,9 +10,11 @@ import java.util.Objects;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.Consumer;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import org.zinnia.consensus.context.ReplicaContext;
 import org.zinnia.consensus.message.DisseminationMessage.Heartbeat;
+import org.zinnia.ledger.Ledger;
 import org.zinnia.protocol.block.FullBlock;
 import org.zinnia.protocol.chain.BlockHeader;
 import org.zinnia.protocol.chain.EntryPayload;
@@ -38,15 +40,18 @@ public final class BatchPool {
   private final HeavyOriginLimiter limiter;
   private final SignatureQueue signatureQueue;
   private final SubmissionWindow window;
+  private final Supplier<Ledger> ledgerSource;
   private Consumer<Digest> onMissing = _ -> {};
   private long nextSequence;
 
-  public BatchPool(ReplicaContext context) {
+  /** {@code ledgerSource} returns the ledger at the executor's head. */
+  public BatchPool(ReplicaContext context, Supplier<Ledger> ledgerSource) {
+    this.ledgerSource = ledgerSource;
     this.context = context;
     acknowledgements = new Acknowledgements(context, this::onHoldersChanged);
     quotas = new BatchQuotas(context.getConfig().maximumPoolBytes());
     limiter = new HeavyOriginLimiter(context);
-    signatureQueue = new SignatureQueue(context, limiter, this::markChecked);
+    signatureQueue = new SignatureQueue(context, limiter, this::finishCheck);
     window = new SubmissionWindow(context);
   }
 
@@ -273,6 +278,10 @@ public final class BatchPool {
     return origins.computeIfAbsent(origin, OriginQueue::new);
   }
 
+  Ledger getLedger() {
+    return ledgerSource.get();
+  }
+
   Acknowledgements getAcknowledgements() {
     return acknowledgements;
   }
@@ -293,6 +302,7 @@ public final class BatchPool {
     BlockHeader header = block.getHeader();
     return header.epoch() == context.getEpoch()
             && !header.hasFlag(BlockHeader.REPLAY)
+            && !header.isLegacy()
             && !block.isContentOnly()
         ? block.batches()
         : List.of();
@@ -315,7 +325,7 @@ public final class BatchPool {
   private PooledBatch insertBatch(Batch batch, BatchQuotas.@Nullable Account account) {
     PooledBatch pooled = createPooledBatch(batch);
     pooled.account = account;
-    pooled.isChecked = batch.getSignatureChecks() != null;
+    pooled.isChecked = batch.getSignatureChecks() != null && getLedger().isLookupUsable(null);
     batches.put(batch.getDigest(), pooled);
     onHoldersChanged(batch.getDigest(), acknowledgements.getTally(batch.getDigest()));
     return pooled;
@@ -326,7 +336,7 @@ public final class BatchPool {
     getQueue(pooled).removeBatch(pooled);
     quotas.releaseCharge(pooled);
     if (pooled.isAuthentic) {
-      limiter.removeBatch(pooled.batch);
+      limiter.removeBatch(pooled);
     }
     signatureQueue.removeBatch(pooled);
     window.finishBatch(pooled.getDigest());
@@ -377,6 +387,19 @@ public final class BatchPool {
     } else if (isNew) {
       announceBatch(pooled);
     }
+  }
+
+  /** A leader can name any origin in a batch, so only an authentic one is charged its hits. */
+  private void finishCheck(PooledBatch pooled) {
+    if (pooled.lookup != null
+        && pooled.isAuthentic
+        && pooled.hitWeight == 0
+        && pooled.equals(batches.get(pooled.getDigest()))) {
+      pooled.hitWeight = BatchWeight.ofHits(pooled.lookup);
+      limiter.addHits(pooled);
+      signatureQueue.chargeHits(pooled);
+    }
+    markChecked(pooled);
   }
 
   private void markChecked(PooledBatch pooled) {

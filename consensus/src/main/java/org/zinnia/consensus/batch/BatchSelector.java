@@ -19,11 +19,17 @@ public final class BatchSelector {
   private final ReplicaContext context;
   private final BatchPool pool;
   private final SignatureRefresher refresher;
+  private final LookupRefresher lookups;
   private long virtualTime;
 
   private boolean isLastBlockFull;
 
-  public BatchSelector(ReplicaContext context, BatchPool pool, SignatureRefresher refresher) {
+  public BatchSelector(
+      ReplicaContext context,
+      BatchPool pool,
+      SignatureRefresher refresher,
+      LookupRefresher lookups) {
+    this.lookups = lookups;
     this.refresher = refresher;
     this.context = context;
     this.pool = pool;
@@ -68,7 +74,7 @@ public final class BatchSelector {
         continue;
       }
       // Passing over this batch would let later key changes keep its verdicts stale for good.
-      if (!signatures.pollVerdicts(next.batch)) {
+      if (!signatures.pollVerdicts(next.batch) || !lookups.pollLookup(next.batch)) {
         break;
       }
       weight += BatchWeight.of(next.batch);
@@ -120,7 +126,7 @@ public final class BatchSelector {
         return;
       }
       if (queue.finishTag == 0) {
-        queue.finishTag = virtualTime + BatchWeight.of(next.batch);
+        queue.finishTag = virtualTime + next.getChargedWeight();
       }
       candidates.add(next);
     }

@@ -14,7 +14,6 @@ import org.zinnia.consensus.message.DisseminationMessage.BatchRequest;
 import org.zinnia.consensus.message.DisseminationMessage.Heartbeat;
 import org.zinnia.consensus.message.Message;
 import org.zinnia.consensus.message.Priority;
-import org.zinnia.ledger.signature.GatewayKeys;
 import org.zinnia.protocol.committee.BankSet;
 import org.zinnia.protocol.committee.Thresholds;
 import org.zinnia.protocol.entry.Batch;
@@ -32,7 +31,7 @@ public final class Dissemination {
 
   private final ReplicaContext context;
   private final BatchPool pool;
-  private final GatewayKeys keys;
+
   private final HolderFetcher<Digest> fetcher;
   private final BatchServer server;
 
@@ -44,8 +43,7 @@ public final class Dissemination {
   private boolean isCatchingUp;
   private @Nullable Digest lastSubmitted;
 
-  public Dissemination(ReplicaContext context, BatchPool pool, GatewayKeys keys) {
-    this.keys = keys;
+  public Dissemination(ReplicaContext context, BatchPool pool) {
     this.context = context;
     this.pool = pool;
     fetcher = new HolderFetcher<>(context, this::findSources, this::sendRequest);
@@ -78,7 +76,7 @@ public final class Dissemination {
   }
 
   public void onBatch(Peer peer, Batch batch, @Nullable Digest predecessor) {
-    if (peer.getBank() < 0 || batch.getEpoch() != context.getEpoch()) {
+    if (peer.getBank() < 0 || batch.isLegacy() || batch.getEpoch() != context.getEpoch()) {
       return;
     }
     boolean isFromOrigin = batch.getOrigin() == peer.getBank();
@@ -225,7 +223,7 @@ public final class Dissemination {
     // A replica that catches up executes certified blocks, which need no signature checks.
     boolean isLeader = leader == context.getPeers().getOwnBank();
     return isChainReady
-        ? Math.min(dueMillis, pool.getSignatureQueue().startTasks(keys, isLeader))
+        ? Math.min(dueMillis, pool.getSignatureQueue().startTasks(pool.getLedger(), isLeader))
         : dueMillis;
   }
 

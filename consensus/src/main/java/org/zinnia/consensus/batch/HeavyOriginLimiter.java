@@ -30,8 +30,14 @@ final class HeavyOriginLimiter {
     addWeight(batch.getOrigin(), BatchWeight.of(batch));
   }
 
-  void removeBatch(Batch batch) {
-    addWeight(batch.getOrigin(), -BatchWeight.of(batch));
+  /** Charges the index hits of an added batch, which are known only after its check. */
+  void addHits(PooledBatch pooled) {
+    addWeight(pooled.batch.getOrigin(), pooled.hitWeight);
+    chargeWeight(pooled.batch.getOrigin(), pooled.hitWeight);
+  }
+
+  void removeBatch(PooledBatch pooled) {
+    addWeight(pooled.batch.getOrigin(), -pooled.getChargedWeight());
   }
 
   void clear() {
@@ -60,11 +66,15 @@ final class HeavyOriginLimiter {
 
   /** Charges a check or a copy. The rate is one full block in each unit. */
   void chargeBatch(Batch batch) {
-    if (isHeavy(getWeight(batch.getOrigin()))) {
+    chargeWeight(batch.getOrigin(), BatchWeight.of(batch));
+  }
+
+  private void chargeWeight(int origin, int weight) {
+    if (isHeavy(getWeight(origin))) {
       long nowMillis = context.getTimeMillis();
       Timeouts timeouts = context.getTimeouts();
       long unitMillis = timeouts.minimumUnitMillis();
-      double costMillis = (double) BatchWeight.of(batch) * unitMillis / BatchWeight.BLOCK_LIMIT;
+      double costMillis = (double) weight * unitMillis / BatchWeight.BLOCK_LIMIT;
       double startMillis = Math.max(nextPermitMillis, nowMillis - unitMillis / 2.0);
       nextPermitMillis =
           Math.min(

@@ -2,6 +2,7 @@ package org.zinnia.consensus.batch;
 
 import org.jspecify.annotations.Nullable;
 import org.zinnia.consensus.message.DisseminationMessage.BatchMessage;
+import org.zinnia.ledger.api.BatchLookup;
 import org.zinnia.protocol.committee.BankSet;
 import org.zinnia.protocol.entry.Batch;
 import org.zinnia.protocol.hash.Digest;
@@ -31,11 +32,19 @@ final class PooledBatch {
   /** Whether an executed block contains it. */
   boolean isOrdered;
 
-  /** Whether its signatures need no check any more before it is acknowledged and proposed. */
+  /**
+   * Whether it needs no signature check or lookup any more before it is acknowledged and proposed.
+   */
   boolean isChecked;
 
   /** Whether a task is checking its signatures. */
   boolean isInCheck;
+
+  /** What the payment index has of its ids and references, or null if it was not looked up. */
+  @Nullable BatchLookup lookup;
+
+  /** The weight of that lookup's hits, once its origin is charged for them. */
+  int hitWeight;
 
   boolean isResent;
 
@@ -66,6 +75,11 @@ final class PooledBatch {
 
   Digest getDigest() {
     return batch.getDigest();
+  }
+
+  /** Returns what the batch costs its origin in this replica's queues. No block's limit uses it. */
+  int getChargedWeight() {
+    return BatchWeight.of(batch) + hitWeight;
   }
 
   BatchMessage createMessage(boolean isRequested) {

@@ -7,16 +7,20 @@ import java.util.Map;
 import java.util.SequencedSet;
 import java.util.TreeMap;
 import java.util.function.Consumer;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import org.zinnia.consensus.context.ReplicaContext;
+import org.zinnia.ledger.Ledger;
+import org.zinnia.ledger.api.BatchLookup;
+import org.zinnia.ledger.api.StoreRead;
 import org.zinnia.ledger.signature.GatewayKeys;
 import org.zinnia.protocol.entry.Batch;
 
 /**
- * The held batches whose signatures are not checked yet. A replica that is short of CPU has its
- * backlog here, where it delays no message, no batch seems to be missing, and a batch that commits
- * meanwhile is never checked. Origins get equal shares of the checks, and heavy ones a limited
- * rate.
+ * The held batches whose signatures are not checked, and whose ids are not looked up, yet. A
+ * replica that is short of CPU has its backlog here, where it delays no message, no batch seems to
+ * be missing, and a batch that commits meanwhile is never checked. Origins get equal shares of the
+ * checks, and heavy ones a limited rate.
  */
 final class SignatureQueue {
   /** A task takes a few milliseconds, for which a host with one thread reads no message. */
@@ -111,7 +115,7 @@ final class SignatureQueue {
    *
    * @param isLeader a leader proposes only checked batches, so it does not wait for more
    */
-  long startTasks(GatewayKeys keys, boolean isLeader) {
+  long startTasks(Ledger ledger, boolean isLeader) {
     while (entryCount > 0 && taskCount < context.getEnvironment().getSignatureTaskLimit()) {
       if (!isLeader
           && entryCount < MINIMUM_TASK_ENTRY_COUNT
@@ -122,9 +126,14 @@ final class SignatureQueue {
       if (selected.isEmpty()) {
         return limiter.getPermitMillis();
       }
-      startTask(keys, selected);
+      startTask(ledger, selected);
     }
     return Long.MAX_VALUE;
+  }
+
+  /** Postpones the next check of an origin whose batch had hits in the payment index. */
+  void chargeHits(PooledBatch pooled) {
+    getOrigin(pooled).virtualTime += pooled.hitWeight;
   }
 
   void clear() {
@@ -150,21 +159,38 @@ final class SignatureQueue {
     return selected;
   }
 
-  private void startTask(GatewayKeys keys, List<PooledBatch> selected) {
+  private void startTask(Ledger ledger, List<PooledBatch> selected) {
     List<Batch> batches = selected.stream().map(pooled -> pooled.batch).toList();
+    GatewayKeys keys = ledger.getGatewayKeys();
+    List<Supplier<StoreRead<BatchLookup>>> lookupTasks =
+        ledger.canDecideIds() && !ledger.isLookupUsable(null)
+            ? batches.stream().map(ledger::prepareLookup).toList()
+            : List.of();
+    List<StoreRead<BatchLookup>> reads = new ArrayList<>();
     taskCount++;
     context
         .getEnvironment()
         .runSignatureTask(
             batches,
-            keys::checkSignatures,
-            () -> {
-              taskCount--;
-              for (PooledBatch pooled : selected) {
-                pooled.isInCheck = false;
-                onChecked.accept(pooled);
-              }
-            });
+            checked -> {
+              keys.checkSignatures(checked);
+              lookupTasks.forEach(task -> reads.add(task.get()));
+            },
+            () -> finishTask(selected, reads));
+  }
+
+  /** {@code reads} is empty, or has one for each batch. */
+  private void finishTask(List<PooledBatch> selected, List<StoreRead<BatchLookup>> reads) {
+    taskCount--;
+    for (int index = 0; index < selected.size(); index++) {
+      PooledBatch pooled = selected.get(index);
+      if (!reads.isEmpty()
+          && reads.get(index) instanceof StoreRead.Present<BatchLookup>(BatchLookup lookup)) {
+        pooled.lookup = lookup;
+      }
+      pooled.isInCheck = false;
+      onChecked.accept(pooled);
+    }
   }
 
   /** Returns null if only heavy origins wait, and the limiter permits none. */

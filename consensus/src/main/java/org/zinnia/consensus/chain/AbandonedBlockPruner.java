@@ -4,6 +4,7 @@ import java.util.HashSet;
 import java.util.NavigableSet;
 import java.util.Set;
 import java.util.TreeSet;
+import java.util.function.LongSupplier;
 import org.zinnia.consensus.api.Branch;
 import org.zinnia.consensus.api.ChainStore;
 import org.zinnia.consensus.context.BoundedMap;
@@ -11,16 +12,24 @@ import org.zinnia.consensus.context.IntervalTimer;
 import org.zinnia.consensus.context.ReplicaContext;
 import org.zinnia.consensus.signer.Signer;
 import org.zinnia.consensus.signer.SignerState;
+import org.zinnia.ledger.api.LogPosition;
+import org.zinnia.ledger.api.PaymentIndex;
+import org.zinnia.ledger.api.PaymentKey;
+import org.zinnia.ledger.api.StoreRead;
 import org.zinnia.protocol.block.FullBlock;
 import org.zinnia.protocol.chain.BlockId;
 import org.zinnia.protocol.chain.Certificate;
+import org.zinnia.protocol.entry.Batch;
+import org.zinnia.protocol.entry.EntryKey;
+import org.zinnia.protocol.entry.Operation;
+import org.zinnia.protocol.entry.Outcome;
 import org.zinnia.protocol.epoch.Report;
-import org.zinnia.protocol.hash.Digest;
 
 /**
  * Drops a commit-voted, abandoned block from future reports once the log has each of its entries
- * with the same outcome. The signer refuses to abandon more blocks than a report can cite, so a
- * long list also drops those from which a replay could take no entry.
+ * with the same outcome, or once it forks below a final forgotten height, which no replay takes.
+ * The signer refuses to abandon more blocks than a report can cite, so a long list also drops those
+ * from which a replay could take no entry.
  */
 public final class AbandonedBlockPruner {
   /** Up to this count a block is still cited as a record of its differing outcomes. */
@@ -32,13 +41,30 @@ public final class AbandonedBlockPruner {
     INCOMPLETE
   }
 
+  /** An entry and its outcome. The same payment can come through any gateway of its bank. */
+  private record Result(EntryKey key, Operation operation, Outcome outcome)
+      implements Comparable<Result> {
+    static Result of(Batch batch, int index, Outcome outcome) {
+      return new Result(batch.getKey(index), batch.getOperation(index), outcome);
+    }
+
+    /** A hash table uses this order if a sender chooses ids with equal hash codes. */
+    @Override
+    public int compareTo(Result other) {
+      return key.compareTo(other.key);
+    }
+  }
+
   private final ReplicaContext context;
   private final Signer signer;
+  private final LongSupplier finalForgottenHeight;
   private final IntervalTimer timer;
   private final Set<Certificate> differentBlocks =
       BoundedMap.createSet(Report.Body.MAXIMUM_BRANCH_COUNT);
 
-  public AbandonedBlockPruner(ReplicaContext context, Signer signer) {
+  public AbandonedBlockPruner(
+      ReplicaContext context, Signer signer, LongSupplier finalForgottenHeight) {
+    this.finalForgottenHeight = finalForgottenHeight;
     this.context = context;
     this.signer = signer;
     timer = new IntervalTimer(context.getConfig().checkpointIntervalMillis());
@@ -52,7 +78,9 @@ public final class AbandonedBlockPruner {
     SignerState state = signer.getState();
     Certificate lock = state.main().lock();
     for (Certificate abandoned : state.abandoned()) {
-      if (lock != null && state.abandoned().size() > RETAINED_BLOCK_COUNT) {
+      if (isForgotten(abandoned.getBlockId())) {
+        signer.forgetAbandonedBlock(abandoned);
+      } else if (lock != null && state.abandoned().size() > RETAINED_BLOCK_COUNT) {
         context
             .getEnvironment()
             .runInBackground(
@@ -78,21 +106,43 @@ public final class AbandonedBlockPruner {
     }
   }
 
+  private boolean isForgotten(BlockId tip) {
+    long forgottenHeight = finalForgottenHeight.getAsLong();
+    if (forgottenHeight == 0 || tip.height() <= forgottenHeight) {
+      return forgottenHeight > 0;
+    }
+    Branch branch = Branch.find(context.getStore(), tip);
+    return branch != null && branch.forkHeight() < forgottenHeight;
+  }
+
+  /** Returns the height of the block that has used the entry's id, or a negative value. */
+  private static long findEntryHeight(ChainStore store, EntryKey key) {
+    if (key.id().isSequence()) {
+      return store.findEntryHeightOrPending(key.owner(), key.id().low());
+    }
+    PaymentIndex index = store.getPaymentIndex();
+    return index.findPayment(
+                PaymentKey.ofId(key.owner(), key.id()),
+                index.getStatus().lowestHeight(),
+                Long.MAX_VALUE)
+            instanceof StoreRead.Present<LogPosition>(LogPosition position)
+        ? position.height()
+        : -1;
+  }
+
   /**
-   * Returns whether each entry's number is used in the log, or the lock's branch has the entry with
-   * the same outcome. The latter needs no commit, so a signer that refuses can resume without one.
+   * Returns whether each entry's id is used in the log, or the lock's branch has the entry with the
+   * same outcome. The latter needs no commit, so a signer that refuses can resume without one.
    */
   private static boolean isSuperseded(ChainStore store, BlockId tip, BlockId lock) {
-    Set<Digest> missingResults = new HashSet<>();
+    Set<Result> missingResults = new HashSet<>();
     boolean isReadable =
         visitBranch(
             store,
             tip,
             (batch, index, outcome, _) -> {
-              if (store.findEntryHeightOrPending(
-                      batch.getGatewayId(index), batch.getSequence(index))
-                  < 0) {
-                missingResults.add(batch.getContent(index).hashResult(outcome));
+              if (findEntryHeight(store, batch.getKey(index)) < 0) {
+                missingResults.add(Result.of(batch, index, outcome));
               }
             });
     if (isReadable && !missingResults.isEmpty()) {
@@ -102,17 +152,15 @@ public final class AbandonedBlockPruner {
   }
 
   private static Verdict compareWithLog(ChainStore store, BlockId tip) {
-    Set<Digest> missingResults = new HashSet<>();
+    Set<Result> missingResults = new HashSet<>();
     NavigableSet<Long> heights = new TreeSet<>();
     boolean isReadable =
         visitBranch(
             store,
             tip,
             (batch, index, outcome, _) -> {
-              missingResults.add(batch.getContent(index).hashResult(outcome));
-              heights.add(
-                  store.findEntryHeightOrPending(
-                      batch.getGatewayId(index), batch.getSequence(index)));
+              missingResults.add(Result.of(batch, index, outcome));
+              heights.add(findEntryHeight(store, batch.getKey(index)));
             });
     if (!isReadable) {
       return Verdict.INCOMPLETE;
@@ -144,8 +192,7 @@ public final class AbandonedBlockPruner {
     return true;
   }
 
-  private static FullBlock.ResultVisitor createRemover(Set<Digest> results) {
-    return (batch, index, outcome, _) ->
-        results.remove(batch.getContent(index).hashResult(outcome));
+  private static FullBlock.ResultVisitor createRemover(Set<Result> results) {
+    return (batch, index, outcome, _) -> results.remove(Result.of(batch, index, outcome));
   }
 }

@@ -140,6 +140,7 @@ public final class Committer {
         && executor.executeStoredBlock(id, id.height() == checkpointHeight)) {
       store.prefetchBlock(store.getCommittedId(id.height() + BlockSource.PREFETCH_DISTANCE));
       onCheckpointBlock.accept(executor.commitLowestBlock());
+      executor.markTipIndexed();
       if (id.height() == checkpointHeight) {
         tryLoadRestartSnapshot(restart, checkpointHeight, certifiedHeight);
       }
@@ -446,6 +447,7 @@ public final class Committer {
   private void commitLowestBlock() {
     ExecutedBlock executed = executor.commitLowestBlock();
     store.commitBlock(executed.id(), executed.block());
+    executor.markTipIndexed();
     BlockHeader header = executed.block().getHeader();
     if (header.hasFlag(BlockHeader.REPLAY) && header.epoch() == context.getEpoch()) {
       lastReplayHeight = header.height();
@@ -551,12 +553,15 @@ public final class Committer {
       if (!decision.winner().equals(executor.getCommittedHeader())) {
         return true;
       }
-      RuleVersion rules = RuleVersion.of(record.blockProof().header());
+      ReplayPlan plan =
+          ReplayPlan.of(record, context.getHistory())
+              .retainSegments(executor.getLedger().getForgottenHeight());
       boolean isComplete = true;
-      for (DisplacedSegment segment : decision.displaced()) {
+      for (DisplacedSegment segment : plan.displaced()) {
         Branch branch =
             fetcher.getDownload(segment.tip(), decision.findSigners(segment.tip())).pollBlocks();
-        isComplete &= branch != null && (rules != RuleVersion.ORIGINAL || pollWholeBlocks(branch));
+        isComplete &=
+            branch != null && (plan.rules() != RuleVersion.ORIGINAL || pollWholeBlocks(branch));
       }
       if (!isComplete || preview.isReplayBusy()) {
         return false;

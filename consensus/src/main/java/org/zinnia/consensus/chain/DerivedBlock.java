@@ -7,6 +7,7 @@ import org.zinnia.ledger.Ledger;
 import org.zinnia.protocol.block.Block;
 import org.zinnia.protocol.block.CompactBlock;
 import org.zinnia.protocol.chain.EntryPayload;
+import org.zinnia.protocol.chain.Horizon;
 import org.zinnia.protocol.entry.Batch;
 import org.zinnia.protocol.entry.ResultsTree;
 import org.zinnia.protocol.hash.Digest;
@@ -25,10 +26,12 @@ final class DerivedBlock {
 
   private final List<Batch> batches;
   private final byte[] outcomes;
+  private final @Nullable Horizon horizon;
   private volatile @Nullable Summary summary;
 
   /** Takes a replay block that the ledger has executed. */
-  DerivedBlock(List<Batch> batches, byte[] outcomes) {
+  DerivedBlock(List<Batch> batches, byte[] outcomes, @Nullable Horizon horizon) {
+    this.horizon = horizon;
     this.batches = batches;
     this.outcomes = outcomes;
   }
@@ -36,7 +39,14 @@ final class DerivedBlock {
   /** Executes the next replay block of {@code ledger}. */
   static DerivedBlock execute(Ledger ledger) {
     List<Batch> batches = ledger.getReplayBatches();
-    return new DerivedBlock(batches, ledger.execute(batches));
+    // A replay does not move the horizon.
+    Horizon horizon = ledger.getReplayRules().isLegacy() ? null : ledger.getHorizon();
+    return new DerivedBlock(batches, ledger.execute(batches), horizon);
+  }
+
+  /** Returns null in the replay of a decision of versions 1 to 3. */
+  @Nullable Horizon getHorizon() {
+    return horizon;
   }
 
   List<Batch> getBatches() {

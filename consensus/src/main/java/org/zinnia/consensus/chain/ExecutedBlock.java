@@ -19,4 +19,5 @@ public record ExecutedBlock(
     FullBlock block,
     MerkleFrontier history,
     @Nullable MerkleTree results,
-    @Nullable LedgerSnapshot snapshot) {}
+    @Nullable LedgerSnapshot snapshot,
+    long forgottenHeight) {}

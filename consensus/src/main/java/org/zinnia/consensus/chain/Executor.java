@@ -10,11 +10,14 @@ import org.jspecify.annotations.Nullable;
 import org.zinnia.consensus.api.Branch;
 import org.zinnia.consensus.api.CertifiedSnapshot;
 import org.zinnia.consensus.api.ChainStore;
+import org.zinnia.consensus.api.PaymentWindow;
 import org.zinnia.consensus.batch.BatchPool;
 import org.zinnia.consensus.context.ReplicaContext;
 import org.zinnia.consensus.engine.ReplayWait;
 import org.zinnia.consensus.sync.BlockFetcher;
 import org.zinnia.ledger.Ledger;
+import org.zinnia.ledger.api.IndexUnavailableException;
+import org.zinnia.ledger.signature.GatewayKeys;
 import org.zinnia.ledger.snapshot.LedgerSnapshot;
 import org.zinnia.protocol.block.FullBlock;
 import org.zinnia.protocol.chain.BlockHeader;
@@ -51,6 +54,7 @@ public final class Executor {
   private BlockId committedId;
   private BlockHeader committedHeader;
   private MerkleFrontier committedHistory;
+  private long committedForgottenHeight;
   private long snapshotHeight;
   private @Nullable String divergence;
 
@@ -65,6 +69,7 @@ public final class Executor {
     this.fetcher = fetcher;
     replayGuard = new ReplayGuard(store, fetcher);
     ledger = Ledger.fromGenesis(context.getHistory().getGenesis(), context.getVerifier());
+    ledger.setPaymentIndex(store.getPaymentIndex());
     genesisSnapshot = ledger.takeSnapshot();
     committedHeader = context.getHistory().getStartHeader(0);
     committedId = committedHeader.computeId();
@@ -86,6 +91,33 @@ public final class Executor {
 
   public BlockHeader getCommittedHeader() {
     return committedHeader;
+  }
+
+  /** Returns which groups can execute after the committed tip. */
+  public PaymentWindow getPaymentWindow(long finalHeight) {
+    return new PaymentWindow(
+        committedHeader.getHorizon(), committedForgottenHeight, isUpgradeFinal(finalHeight));
+  }
+
+  /**
+   * Returns whether this replica can decide which ids and references are used. Otherwise it follows
+   * certified blocks by their outcomes.
+   */
+  public boolean hasCompleteIndex() {
+    return store.getPaymentIndex().getStatus().isComplete(committedForgottenHeight)
+        && ledger.canDecideIds();
+  }
+
+  /**
+   * Returns whether the block after the head may have entries. An epoch's start counts as final.
+   */
+  public boolean isUpgradeFinal(long finalHeight) {
+    long upgradeHeight = ledger.getUpgradeHeight();
+    long startHeight = context.getHistory().getStartHeader(ledger.getEpoch()).height();
+    // A chain whose first block is of version 4 has no upgrade.
+    return upgradeHeight == 0
+        ? ledger.getHeight() == 0
+        : upgradeHeight <= Math.max(1, Math.max(finalHeight, startHeight));
   }
 
   /** Returns why local execution disagrees with a certificate, or null. */
@@ -146,7 +178,7 @@ public final class Executor {
 
   /** Restarts from {@code snapshot}, the state after the committed block with {@code header}. */
   void loadSnapshot(LedgerSnapshot snapshot, BlockHeader header) {
-    ledger = Ledger.fromSnapshot(snapshot, context.getVerifier(), ledger.getGatewayKeys());
+    ledger = loadLedger(snapshot, ledger.getGatewayKeys());
     replayGuard = new ReplayGuard(store, fetcher);
     derivedBlocks.clear();
     executedWinner = null;
@@ -156,6 +188,19 @@ public final class Executor {
     setCommittedHeader(header);
   }
 
+  /** {@code snapshot} is the state after a committed block. */
+  Ledger loadLedger(LedgerSnapshot snapshot, GatewayKeys keys) {
+    Ledger loaded = Ledger.fromSnapshot(snapshot, context.getVerifier(), keys);
+    loaded.setPaymentIndex(store.getPaymentIndex());
+    loaded.setIndexedHeight(snapshot.getHeight());
+    return loaded;
+  }
+
+  /** Call this once the store has committed the tip, and so has indexed it. */
+  void markTipIndexed() {
+    ledger.setIndexedHeight(committedId.height());
+  }
+
   /**
    * Starts the epoch after the committed tip, which is the winner of {@code record}. Returns false
    * while a block that the replay needs is being fetched.
@@ -163,12 +208,15 @@ public final class Executor {
   boolean tryBeginEpoch(EpochRecord record) {
     undoUncommittedBlocks();
     return replayGuard.tryRunStep(
-        () -> ledger.beginEpoch(record, context.getHistory(), fetcher.getEntryHeights()));
+        () ->
+            ledger.beginEpoch(
+                record, context.getHistory(), new ReplaySource(store, fetcher::getCommittedId)));
   }
 
   /** Starts the epoch after the committed tip with the replay that was prepared for its record. */
   void beginEpoch(ReplayCopy replay) {
     replaceLedger(replay.getLedger());
+    markTipIndexed();
     replay.pollNewBlocks().forEach(this::hashInBackground);
     derivedBlocks.addAll(replay.getBlocks());
   }
@@ -186,15 +234,13 @@ public final class Executor {
 
   /** Executes one more replay block ahead of the proposals. Returns false if none is due. */
   boolean deriveReplayBlock() {
-    if (divergence != null
-        || !ledger.isReplaying()
-        || !ledger.isReplayPrepared()
-        || speculativeBlocks.size() + derivedBlocks.size() >= ReplayWait.WINDOW_BLOCK_COUNT
-        || !replayGuard.tryRunStep(ledger::getReplayBatches)) {
-      return false;
-    }
-    addDerivedBlock();
-    return true;
+    return divergence == null
+        && ledger.isReplaying()
+        && ledger.isReplayPrepared()
+        && hasCompleteIndex()
+        && speculativeBlocks.size() + derivedBlocks.size() < ReplayWait.WINDOW_BLOCK_COUNT
+        && replayGuard.tryRunStep(ledger::getReplayBatches)
+        && tryAddDerivedBlock();
   }
 
   /**
@@ -202,8 +248,8 @@ public final class Executor {
    * thread derives further blocks meanwhile. {@link #prepareNextBlock} has succeeded.
    */
   @Nullable DerivedBlock pollNextReplayBlock() {
-    if (derivedBlocks.isEmpty()) {
-      addDerivedBlock();
+    if (derivedBlocks.isEmpty() && !tryAddDerivedBlock()) {
+      return null;
     }
     return derivedBlocks.getFirst().isHashed() ? derivedBlocks.getFirst() : null;
   }
@@ -244,7 +290,8 @@ public final class Executor {
       FullBlock block = speculativeBlocks.removeLast().block();
       if (block.getHeader().hasFlag(BlockHeader.REPLAY)) {
         // The next leader's block at this height has the same entries.
-        derivedBlocks.addFirst(new DerivedBlock(block.batches(), block.getOutcomes()));
+        derivedBlocks.addFirst(
+            new DerivedBlock(block.batches(), block.getOutcomes(), block.getHeader().horizon()));
         hashInBackground(derivedBlocks.getFirst());
       } else {
         ledger.undo(block.batches(), block.getOutcomes());
@@ -287,7 +334,12 @@ public final class Executor {
         needsSnapshot && block.getHeader().isCheckpoint() ? ledger.takeSnapshot() : null;
     speculativeBlocks.addLast(
         new ExecutedBlock(
-            id, block, getHeadHistory().appendLeaf(id.hashHistoryLeaf()), results, snapshot));
+            id,
+            block,
+            getHeadHistory().appendLeaf(id.hashHistoryLeaf()),
+            results,
+            snapshot,
+            findForgottenHeight(block.getHeader())));
     pool.onBlockExecuted(block);
   }
 
@@ -297,6 +349,7 @@ public final class Executor {
     committedId = executed.id();
     committedHeader = executed.block().getHeader();
     committedHistory = executed.history();
+    committedForgottenHeight = executed.forgottenHeight();
     pool.onBlockCommitted(executed.block());
     return executed;
   }
@@ -338,6 +391,8 @@ public final class Executor {
     loadSnapshot(checkpoint.snapshot(), target);
     blocks.forEach(block -> ledger.executeCertified(block));
     snapshotHeight = start.height();
+    setCommittedHeader(target);
+    markTipIndexed();
   }
 
   /** Returns false, and leaves the ledger as it is, unless it gives the block's outcomes. */
@@ -358,9 +413,20 @@ public final class Executor {
     return isEqual;
   }
 
-  private void addDerivedBlock() {
-    derivedBlocks.addLast(DerivedBlock.execute(ledger));
+  /** Returns false if a lookup has found the index damaged. */
+  private boolean tryAddDerivedBlock() {
+    try {
+      derivedBlocks.addLast(DerivedBlock.execute(ledger));
+    } catch (IndexUnavailableException _) {
+      return false;
+    }
     hashInBackground(derivedBlocks.getLast());
+    return true;
+  }
+
+  /** The result can be too high, but not above the horizon, while the ledger has a whole winner. */
+  private long findForgottenHeight(BlockHeader header) {
+    return Math.min(ledger.getForgottenHeight(), header.getHorizon().height());
   }
 
   private void replaceLedger(Ledger nextLedger) {
@@ -380,6 +446,7 @@ public final class Executor {
   private void setCommittedHeader(BlockHeader header) {
     committedHeader = header;
     committedId = header.computeId();
+    committedForgottenHeight = findForgottenHeight(header);
     committedHistory =
         MerkleFrontier.load(store::getHistoryNodeOrZero, header.height())
             .appendLeaf(committedId.hashHistoryLeaf());

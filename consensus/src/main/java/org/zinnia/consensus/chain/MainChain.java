@@ -13,6 +13,7 @@ import org.zinnia.consensus.batch.BatchPool;
 import org.zinnia.consensus.batch.BatchSelector;
 import org.zinnia.consensus.batch.BatchWeight;
 import org.zinnia.consensus.batch.Dissemination;
+import org.zinnia.consensus.batch.LookupRefresher;
 import org.zinnia.consensus.batch.SignatureRefresher;
 import org.zinnia.consensus.context.ReplicaContext;
 import org.zinnia.consensus.engine.BlockSlot;
@@ -57,6 +58,8 @@ public final class MainChain implements InstanceChain {
   private final Consumer<BlockId> onValidated;
   private final BlockId startId;
   private final SignatureRefresher refresher;
+  private final LookupRefresher lookups;
+  private final LongSupplier finalHeight;
   private final BatchSelector selector;
   private final CheckpointFilter checkpointFilter;
   private final ReplayChain replay;
@@ -64,6 +67,9 @@ public final class MainChain implements InstanceChain {
 
   /** The branch of the last prepare certificate whose blocks were fetched. */
   private @Nullable Branch preparedBranch;
+
+  /** The last time at which the upgrade block was not final. No wait starts before it. */
+  private long upgradeMillis = Long.MIN_VALUE;
 
   private long lastCheckpointMillis;
 
@@ -100,7 +106,9 @@ public final class MainChain implements InstanceChain {
     refresher =
         new SignatureRefresher(
             context.getEnvironment(), executor.getLedger().getGatewayKeys(), pool);
-    selector = new BatchSelector(context, pool, refresher);
+    this.finalHeight = finalHeight;
+    lookups = new LookupRefresher(context.getEnvironment(), pool);
+    selector = new BatchSelector(context, pool, refresher, lookups);
     replay = new ReplayChain(context, executor, committer);
     fetcher.setDeriver(replay::deriveCertifiedBlock);
     lastCheckpointMillis = context.getTimeMillis();
@@ -125,16 +133,22 @@ public final class MainChain implements InstanceChain {
   }
 
   @Override
+  public boolean canPrepare() {
+    return executor.hasCompleteIndex();
+  }
+
+  @Override
   public long pollWaitStartMillis() {
     if (!executor.isReplaying()) {
-      return Math.max(pool.getWaitStartMillis(), replay.getEndMillis());
+      upgradeMillis = isUpgradeFinal() ? upgradeMillis : context.getTimeMillis();
+      return Math.max(pool.getWaitStartMillis(), Math.max(replay.getEndMillis(), upgradeMillis));
     }
     return replay.pollWaitStartMillis(getDerivedHeight());
   }
 
   @Override
   public long getDerivedHeight() {
-    return executor.isReplaying() && isReady() ? executor.getDerivedHeight() : 0;
+    return executor.isReplaying() && isReady() && canPrepare() ? executor.getDerivedHeight() : 0;
   }
 
   @Override
@@ -195,7 +209,7 @@ public final class MainChain implements InstanceChain {
     if (committer.isReconciled() && id.height() <= getCommittedHeight()) {
       return Validity.OBSOLETE;
     }
-    if (!isReady()) {
+    if (!isReady() || !canPrepare()) {
       return Validity.PENDING;
     }
     if (context.getStore().hasWholeBlock(id)) {
@@ -211,6 +225,10 @@ public final class MainChain implements InstanceChain {
   public boolean holdBlock(Certificate prepared) {
     if (!isReady() || executor.isExecuted(prepared.getBlockId())) {
       return isReady();
+    }
+    if (!canPrepare()) {
+      // No proposal is validated, and so none is stored.
+      fetcher.storeProposals(prepared.getBlockId());
     }
     BranchDownload download = fetcher.getDownload(prepared);
     Branch branch = download.pollHeaders();
@@ -235,6 +253,7 @@ public final class MainChain implements InstanceChain {
   @Override
   public @Nullable Block buildBlock(BlockSlot proposedSlot, boolean isDue) {
     if (!isReady()
+        || !canPrepare()
         || moveHead(proposedSlot.parentId(), proposedSlot.justify()) != Validity.VALID
         || !executor.prepareNextBlock()) {
       return null;
@@ -253,7 +272,7 @@ public final class MainChain implements InstanceChain {
       storeBlock(built.block().getHeader().computeId(), built);
       return built.block().block().omitPayload();
     }
-    List<Batch> batches = isOverLimit ? List.of() : selectBatches(slot);
+    List<Batch> batches = isOverLimit || !isUpgradeFinal() ? List.of() : selectBatches(slot);
     if (batches.isEmpty() && !isDue) {
       return null;
     }
@@ -348,6 +367,14 @@ public final class MainChain implements InstanceChain {
     boolean isReplay = executor.isReplayingAtHead();
     if (!isReplay) {
       pool.verifyPayload(block.getEntryPayload(), id.height());
+      if (!block.getEntryPayload().batchDigests().isEmpty() && !isUpgradeFinal()) {
+        InvalidDataException.require(
+            executor.getLedger().getUpgradeHeight() > 0,
+            "the upgrade block at height %d has batches",
+            id.height());
+        // The leader can have learned of the finality first.
+        return Validity.PENDING;
+      }
     }
     boolean isExempt =
         isNeededForCommit(slot) && (isReplay || block.getEntryPayload().batchDigests().isEmpty());
@@ -360,7 +387,7 @@ public final class MainChain implements InstanceChain {
     if (batches == null) {
       return Validity.PENDING;
     }
-    if (!isReplay && !refresher.pollVerdicts(batches)) {
+    if (!isReplay && !(refresher.pollVerdicts(batches) && lookups.pollLookups(batches))) {
       return Validity.VERIFYING;
     }
     BuiltBlock built =
@@ -400,6 +427,10 @@ public final class MainChain implements InstanceChain {
         || (parent.justifyRank().view() < slot.view()
             && justify != null
             && justify.getRank().view() == slot.view());
+  }
+
+  private boolean isUpgradeFinal() {
+    return executor.isUpgradeFinal(finalHeight.getAsLong());
   }
 
   private boolean isOverUncommittedLimit() {
@@ -447,7 +478,12 @@ public final class MainChain implements InstanceChain {
     byte[] outcomes =
         executor
             .getLedger()
-            .execute(batches, slot.getHeaderTimeMillis(parent), RuleVersion.CURRENT, finality);
+            .execute(
+                batches,
+                lookups.listLookups(batches),
+                slot.getHeaderTimeMillis(parent),
+                RuleVersion.CURRENT,
+                finality);
     MerkleTree results = ResultsTree.build(batches, outcomes);
     boolean isCheckpoint =
         isCheckpointRequested
@@ -457,7 +493,12 @@ public final class MainChain implements InstanceChain {
         new EntryPayload(batches.stream().map(Batch::getDigest).toList(), outcomes);
     BlockSlot.Content content =
         new BlockSlot.Content(
-            payload, results.getRoot(), results.getLeafCount(), isCheckpoint, flags);
+            payload,
+            results.getRoot(),
+            results.getLeafCount(),
+            isCheckpoint,
+            flags,
+            executor.getLedger().getHorizon());
     return new BuiltBlock(
         new FullBlock(slot.createBlock(parent, executor.getHeadHistory(), this, content), batches),
         results,

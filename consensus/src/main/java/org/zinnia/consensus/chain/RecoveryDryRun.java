@@ -5,6 +5,7 @@ import java.util.List;
 import java.util.Objects;
 import org.zinnia.consensus.api.CertifiedSnapshot;
 import org.zinnia.consensus.api.ChainHead;
+import org.zinnia.consensus.api.ChainStore;
 import org.zinnia.ledger.Ledger;
 import org.zinnia.ledger.ReplayPreparation;
 import org.zinnia.ledger.api.BlockSource;
@@ -31,13 +32,14 @@ public final class RecoveryDryRun {
   private RecoveryDryRun() {}
 
   /**
-   * Returns the number of replayed entries. Any thread. Throws if a block is unreadable, or is
-   * rolled back meanwhile.
+   * Returns the number of replayed entries. Any thread. Throws if a block or the index is
+   * unreadable, or if a block is rolled back meanwhile.
    */
-  public static long runRecoverySteps(ChainHead head, BlockSource store, GatewayKeys keys) {
+  public static long runRecoverySteps(ChainHead head, ChainStore store, GatewayKeys keys) {
     CertifiedSnapshot checkpoint = head.checkpoint();
     if (checkpoint == null
         || head.isStale()
+        || checkpoint.snapshot().getUpgradeHeight() == 0
         || checkpoint.snapshot().getEpoch() != head.history().getEpoch()) {
       return 0;
     }
@@ -45,6 +47,8 @@ public final class RecoveryDryRun {
         Ledger.fromSnapshot(
             checkpoint.snapshot(), head.history().getVerifier(), keys.createPrivateKeys());
     long forkHeight = ledger.getHeight();
+    ledger.setPaymentIndex(store.getPaymentIndex());
+    ledger.setIndexedHeight(forkHeight);
     List<BlockId> ids = new ArrayList<>();
     BlockId id;
     for (int entryCount = 0;

@@ -17,6 +17,7 @@ import org.zinnia.ledger.ReplayPreparation;
 import org.zinnia.ledger.api.BlockSource;
 import org.zinnia.ledger.api.MissingBlockException;
 import org.zinnia.ledger.api.ReplayPlan;
+import org.zinnia.ledger.signature.GatewayKeys;
 import org.zinnia.ledger.snapshot.LedgerSnapshot;
 import org.zinnia.protocol.block.FullBlock;
 import org.zinnia.protocol.chain.BlockHeader;
@@ -220,8 +221,7 @@ final class RecoveryPreview {
   }
 
   private BlockSource createSource(Branch winner) {
-    return new WinnerSource(
-        new Branch(fetcher.getEntryHeights(), winner.forkHeight(), winner.suffix()));
+    return new ReplaySource(store, winner::getId);
   }
 
   private void advanceWinner(ReplayPlan current, Branch winner) {
@@ -239,7 +239,7 @@ final class RecoveryPreview {
     } else {
       hasReplayStarted = false;
       replayCopy =
-          new ReplayCopy(current, copyLedger(copy.ledger.takeSnapshot()), createSource(winner));
+          new ReplayCopy(current, copy.ledger.createCopy(createKeys()), createSource(winner));
     }
   }
 
@@ -276,8 +276,11 @@ final class RecoveryPreview {
   }
 
   private Ledger copyLedger(LedgerSnapshot snapshot) {
-    return Ledger.fromSnapshot(
-        snapshot, context.getVerifier(), executor.getLedger().getGatewayKeys().createPrivateKeys());
+    return executor.loadLedger(snapshot, createKeys());
+  }
+
+  private GatewayKeys createKeys() {
+    return executor.getLedger().getGatewayKeys().createPrivateKeys();
   }
 
   private void undoBlocks(WinnerCopy copy, Branch winner) {
@@ -315,7 +318,7 @@ final class RecoveryPreview {
       entryCount += Objects.requireNonNull(store.getHeader(id)).resultCount();
     }
     if (!ids.isEmpty()) {
-      runStep(() -> tryExecuteBlocks(copy.ledger, ids));
+      runStep(() -> tryExecuteBlocks(copy.ledger, ids, winner.forkHeight()));
     } else if (copy.tip.height() < winner.forkHeight()) {
       cancel();
     } else if (isDecided) {
@@ -325,7 +328,7 @@ final class RecoveryPreview {
     }
   }
 
-  private boolean tryExecuteBlocks(Ledger ledger, List<BlockId> ids) {
+  private boolean tryExecuteBlocks(Ledger ledger, List<BlockId> ids, long forkHeight) {
     ids.stream().limit(BlockSource.PREFETCH_DISTANCE).skip(1).forEach(store::prefetchBlock);
     for (int index = 0; index < ids.size(); index++) {
       if (index + BlockSource.PREFETCH_DISTANCE < ids.size()) {
@@ -337,6 +340,8 @@ final class RecoveryPreview {
           || !Arrays.equals(ledger.executeCertified(block), block.getOutcomes())) {
         return false;
       }
+      // Above the fork, the index has the keys of the displaced branch.
+      ledger.setIndexedHeight(forkHeight);
     }
     return true;
   }

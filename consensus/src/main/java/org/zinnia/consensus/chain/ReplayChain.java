@@ -64,7 +64,12 @@ final class ReplayChain {
             | BuiltBlock.computeFlags(derived.getBatches(), summary.payload().outcomes());
     BlockSlot.Content content =
         new BlockSlot.Content(
-            summary.payload(), summary.resultsRoot(), summary.resultCount(), false, flags);
+            summary.payload(),
+            summary.resultsRoot(),
+            summary.resultCount(),
+            false,
+            flags,
+            derived.getHorizon());
     Block block =
         slot.createBlock(executor.getHeadHeader(), executor.getHeadHistory(), chain, content);
     return new BuiltBlock(
@@ -88,6 +93,7 @@ final class ReplayChain {
       // The derivation stays within a window above the committed tip.
       long targetHeight = executor.getCommittedId().height() + committer.getRemainingCount();
       return executor.getLedger().isReplaying()
+          && executor.hasCompleteIndex()
           && id.height() <= targetHeight + ReplayWait.WINDOW_BLOCK_COUNT;
     }
     return !derived.isHashed() || tryStoreBlock(id, proposal, derived);

@@ -7,6 +7,7 @@ import org.zinnia.consensus.engine.ReplayWait;
 import org.zinnia.ledger.Ledger;
 import org.zinnia.ledger.ReplayPreparation;
 import org.zinnia.ledger.api.BlockSource;
+import org.zinnia.ledger.api.IndexUnavailableException;
 import org.zinnia.ledger.api.MissingBlockException;
 import org.zinnia.ledger.api.ReplayPlan;
 
@@ -54,12 +55,16 @@ final class ReplayCopy {
   }
 
   boolean hasMoreWork() {
-    return !hasBegun || (ledger.isReplaying() && blocks.size() < ReplayWait.WINDOW_BLOCK_COUNT);
+    // The ids of a long winner do not fit in memory. Its replay waits until they are in the index.
+    return !hasBegun
+        || (ledger.isReplaying()
+            && ledger.canDecideIds()
+            && blocks.size() < ReplayWait.WINDOW_BLOCK_COUNT);
   }
 
   /**
-   * Does a bounded step. Returns false if a stored block is unreadable. {@code index} is that of
-   * the plan, if it was built ahead.
+   * Does a bounded step. Returns false if a stored block or the payment index is unreadable. {@code
+   * index} is that of the plan, if it was built ahead.
    */
   boolean tryAdvance(@Nullable ReplayPreparation index) {
     try {
@@ -78,7 +83,7 @@ final class ReplayCopy {
         blocks.add(DerivedBlock.execute(ledger));
       }
       return true;
-    } catch (MissingBlockException _) {
+    } catch (MissingBlockException | IndexUnavailableException _) {
       return false;
     }
   }

@@ -43,8 +43,8 @@ final class ReplayGuard {
     if (missingBlock == null) {
       return true;
     }
-    BlockId id = missingBlock.findBlockId(store);
-    // Without an id the block is below the lowest stored height, and the backfill brings it.
+    // A block below the lowest stored height is fetched by itself, ahead of the backfill.
+    BlockId id = missingBlock.findBlockId(new ReplaySource(store, fetcher::pollCommittedId));
     if (id != null) {
       // A replay under the original rules also lacks a block that is content-only.
       fetcher.requestWholeBlocks(List.of(id), BankSet.EMPTY);

@@ -103,7 +103,7 @@ public final class StateRebuilder {
 
   private void startStep(Ledger copy, List<BlockHeader> headers) {
     EpochHistory history = context.getHistory();
-    BlockSource source = fetcher.getEntryHeights();
+    BlockSource source = new ReplaySource(context.getStore(), fetcher::getCommittedId);
     BlockHeader last = headers.getLast();
     isBusy = true;
     context
@@ -113,7 +113,10 @@ public final class StateRebuilder {
               try {
                 headers.forEach(header -> executeBlock(copy, header, history, source));
               } catch (MissingBlockException exception) {
-                return () -> requestBlock(exception.findBlockId(source));
+                return () ->
+                    requestBlock(
+                        exception.findBlockId(
+                            new ReplaySource(context.getStore(), fetcher::pollCommittedId)));
               }
               Optional<LedgerSnapshot> state =
                   last.isCheckpoint() ? Optional.of(copy.takeSnapshot()) : Optional.empty();
@@ -140,6 +143,8 @@ public final class StateRebuilder {
       copy.getReplayBatches();
     }
     copy.executeCertified(block);
+    // The copy decides no id, so it need not keep any.
+    copy.setIndexedHeight(header.height());
   }
 
   private void requestBlock(@Nullable BlockId id) {

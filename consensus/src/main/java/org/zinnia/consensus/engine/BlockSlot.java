@@ -1,10 +1,12 @@
 package org.zinnia.consensus.engine;
 
 import org.jspecify.annotations.Nullable;
+import org.zinnia.ledger.api.RuleVersion;
 import org.zinnia.protocol.block.Block;
 import org.zinnia.protocol.chain.BlockHeader;
 import org.zinnia.protocol.chain.BlockId;
 import org.zinnia.protocol.chain.Certificate;
+import org.zinnia.protocol.chain.Horizon;
 import org.zinnia.protocol.chain.Payload;
 import org.zinnia.protocol.chain.Rank;
 import org.zinnia.protocol.codec.InvalidDataException;
@@ -23,9 +25,18 @@ public record BlockSlot(
   /** The most blocks that may lie between a block and its justify block. */
   public static final int PIPELINE_WINDOW = 64;
 
-  /** The header fields that follow from a block's content. */
+  /**
+   * The header fields that follow from a block's content.
+   *
+   * @param horizon null for a decision or a replay block of version 3
+   */
   public record Content(
-      Payload payload, Digest resultsRoot, int resultCount, boolean isCheckpoint, int flags) {}
+      Payload payload,
+      Digest resultsRoot,
+      int resultCount,
+      boolean isCheckpoint,
+      int flags,
+      @Nullable Horizon horizon) {}
 
   public static BlockSlot of(Block block) {
     BlockHeader header = block.header();
@@ -96,10 +107,11 @@ public record BlockSlot(
             parent.entryCount() + content.resultCount,
             content.isCheckpoint ? height : parent.checkpointHeight(),
             content.flags
-                | BlockHeader.CURRENT_RULES
+                | (content.horizon == null ? RuleVersion.VERSION_3 : RuleVersion.VERSION_4)
+                    .getHeaderFlags()
                 | (isLastInView ? BlockHeader.LAST_IN_VIEW : 0),
             getHeaderTimeMillis(parent),
-            null);
+            content.horizon);
     return new Block(header, content.payload, justify);
   }
 

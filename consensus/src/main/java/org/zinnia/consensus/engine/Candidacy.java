@@ -31,6 +31,7 @@ final class Candidacy {
   boolean isDeclining(Timeouts timeouts) {
     return context.isDeclineRequested()
         || !isReady()
+        || !chain.canPrepare()
         || signer.getSyncAgeMillis() > timeouts.getStalledSyncMillis(signer.getMeanSyncMillis())
         || context.isAloneOnFallback();
   }

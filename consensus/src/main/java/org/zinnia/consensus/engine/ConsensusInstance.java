@@ -12,6 +12,7 @@ import org.zinnia.consensus.message.Message;
 import org.zinnia.consensus.message.OrderingMessage;
 import org.zinnia.consensus.signer.Signer;
 import org.zinnia.consensus.signer.VotingState;
+import org.zinnia.ledger.api.RuleVersion;
 import org.zinnia.protocol.block.Block;
 import org.zinnia.protocol.chain.BlockHeader;
 import org.zinnia.protocol.chain.BlockId;
@@ -153,7 +154,11 @@ public final class ConsensusInstance {
         "proposal for view %d lacks its leader's vote",
         header.view());
     // A child with the flags would commit a parent without them.
-    int missingFlags = BlockHeader.CURRENT_RULES & ~header.flags();
+    RuleVersion oldestRules =
+        instance == Instance.EPOCH_CHANGE || header.hasFlag(BlockHeader.REPLAY)
+            ? RuleVersion.VERSION_3
+            : RuleVersion.CURRENT;
+    int missingFlags = oldestRules.getHeaderFlags() & ~header.flags();
     InvalidDataException.require(
         missingFlags == 0,
         "proposal for view %d lacks header flag %d",

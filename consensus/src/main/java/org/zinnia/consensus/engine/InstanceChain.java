@@ -26,6 +26,11 @@ public interface InstanceChain extends Ancestry {
   /** Returns false while this replica's own work, not the leader, is what delays progress. */
   boolean isReady();
 
+  /** Returns false while this replica can only follow blocks that others have prepared. */
+  default boolean canPrepare() {
+    return true;
+  }
+
   /** Returns whether the leader's blocks have lacked a checkpoint for too long. */
   default boolean isCheckpointOverdue() {
     return false;

@@ -101,6 +101,11 @@ public final class Checkpointer {
     return checkpoint;
   }
 
+  /** Returns the forgotten height of that checkpoint, which is final. */
+  public long getForgottenHeight() {
+    return checkpoint == null ? 0 : checkpoint.snapshot().getForgottenHeight();
+  }
+
   public long getCheckpointMillis() {
     return checkpointMillis;
   }
@@ -142,6 +147,9 @@ public final class Checkpointer {
         state == null ? null : context.getStore().getHeader(state.checkpoint().getBlockId());
     // By its block, so that a restart or a catch-up does not make an old checkpoint look new.
     checkpointMillis = header == null ? 0 : header.timestampMillis();
+    if (getForgottenHeight() > 0) {
+      context.getStore().getPaymentIndex().forgetPayments(getForgottenHeight());
+    }
   }
 
   /** Adopts a state that a restart has recomputed, if it has the certified root. */

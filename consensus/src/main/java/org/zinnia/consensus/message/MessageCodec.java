@@ -13,7 +13,7 @@ import org.zinnia.protocol.codec.InvalidDataException;
 
 /** The wire form of a message: a version byte, a type code and the body. */
 public final class MessageCodec {
-  private static final int FORMAT_VERSION = 1;
+  private static final int FORMAT_VERSION = 2;
 
   private static final Map<Integer, MessageType> TYPES_BY_CODE = indexTypes(MessageType::code);
   private static final Map<Class<?>, MessageType> TYPES_BY_CLASS =

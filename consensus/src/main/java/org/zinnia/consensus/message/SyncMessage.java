@@ -37,9 +37,7 @@ public sealed interface SyncMessage extends Message {
         new MessageType(80, ContentRequest.class, ContentRequest::read),
         new MessageType(81, ContentResponse.class, ContentResponse::read),
         new MessageType(82, RangeRequest.class, RangeRequest::read),
-        new MessageType(83, RangeResponse.class, RangeResponse::read),
-        new MessageType(84, EntryHeightRequest.class, EntryHeightRequest::read),
-        new MessageType(85, EntryHeightResponse.class, EntryHeightResponse::read));
+        new MessageType(83, RangeResponse.class, RangeResponse::read));
   }
 
   /** Asks for the header of {@code tip} and those of its ancestors, {@code count} in all. */
@@ -282,37 +280,6 @@ public sealed interface SyncMessage extends Message {
     @Override
     public void write(ByteWriter writer) {
       writer.writeLong(height).writeLong(treeSize);
-    }
-  }
-
-  /** Asks which block has used a sequence number, on a chain that has reached {@code epoch}. */
-  record EntryHeightRequest(int epoch, int gatewayId, long sequence) implements SyncMessage {
-    static EntryHeightRequest read(ByteReader reader) {
-      EntryHeightRequest request =
-          new EntryHeightRequest(reader.readEpoch(), reader.readInt(), reader.readLong());
-      InvalidDataException.require(
-          request.sequence >= 0, "sequence=%d is negative", request.sequence);
-      return request;
-    }
-
-    @Override
-    public void write(ByteWriter writer) {
-      writer.writeInt(epoch).writeInt(gatewayId).writeLong(sequence);
-    }
-  }
-
-  /** {@code height} is -1 if no committed block has used the number. */
-  record EntryHeightResponse(EntryHeightRequest request, long height) implements SyncMessage {
-    static EntryHeightResponse read(ByteReader reader) {
-      EntryHeightResponse response =
-          new EntryHeightResponse(EntryHeightRequest.read(reader), reader.readLong());
-      InvalidDataException.require(response.height >= -1, "height=%d is below -1", response.height);
-      return response;
-    }
-
-    @Override
-    public void write(ByteWriter writer) {
-      writer.write(request).writeLong(height);
     }
   }
 

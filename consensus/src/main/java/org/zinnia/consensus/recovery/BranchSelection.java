@@ -40,6 +40,7 @@ public final class BranchSelection {
   private final int epoch;
   private final Function<BlockId, Branch> findBranch;
   private final List<Certificate> certificates;
+  private final Candidate attested;
   private final Candidate winner;
 
   /** {@code findBranch} returns the branch of {@code start} and of every reported block. */
@@ -56,7 +57,7 @@ public final class BranchSelection {
                 .forEach(cited -> distinct.putIfAbsent(cited.statement(), cited)));
     certificates = List.copyOf(distinct.values());
     BlockId startId = start.computeId();
-    Candidate attested =
+    attested =
         streamCandidates(StatementKind.ATTEST)
             .max(BY_RANK)
             .orElseGet(
@@ -65,6 +66,11 @@ public final class BranchSelection {
     Candidate base =
         selectDescendant(attested, streamCandidates(StatementKind.COMMIT), BY_ENTRY_COUNT);
     winner = selectDescendant(base, streamCandidates(StatementKind.values()), BY_RANK);
+  }
+
+  /** Returns the highest attested block, or else the epoch's start. */
+  public BlockHeader getAttestedHeader() {
+    return attested.header;
   }
 
   public BlockHeader getWinner() {

@@ -5,12 +5,14 @@ import java.util.function.BooleanSupplier;
 import org.jspecify.annotations.Nullable;
 import org.zinnia.consensus.engine.BlockSlot;
 import org.zinnia.consensus.engine.InstanceChain;
+import org.zinnia.ledger.api.RuleVersion;
 import org.zinnia.protocol.block.Block;
 import org.zinnia.protocol.chain.BlockHeader;
 import org.zinnia.protocol.chain.BlockId;
 import org.zinnia.protocol.chain.BlockProof;
 import org.zinnia.protocol.chain.Certificate;
 import org.zinnia.protocol.chain.EntryPayload;
+import org.zinnia.protocol.chain.Horizon;
 import org.zinnia.protocol.chain.Payload;
 import org.zinnia.protocol.chain.VerifiedCertificate;
 import org.zinnia.protocol.codec.InvalidDataException;
@@ -91,15 +93,16 @@ final class DecisionChain implements InstanceChain {
     InvalidDataException.require(
         parent.view() < slot.view(), "a second block in view %d of the epoch change", slot.view());
     slot.verifyPosition(parent, this);
+    RuleVersion version = id.height() == 1 ? RuleVersion.of(block.header()) : RuleVersion.CURRENT;
     InvalidDataException.require(
-        block.header().equals(createBlock(slot, block.payload()).header()),
+        block.header().equals(createBlock(slot, block.payload(), version).header()),
         "the header differs from the recomputed one");
     if (id.height() == 1 && block.payload() instanceof Decision decision) {
       if (!id.equals(verifiedInputsId)) {
         rules.verifyInputs(decision);
         verifiedInputsId = id;
       }
-      if (!canFetchBranches.getAsBoolean() || !rules.verifyResult(decision)) {
+      if (!canFetchBranches.getAsBoolean() || !rules.verifyResult(decision, version)) {
         return Validity.PENDING;
       }
     } else {
@@ -129,14 +132,17 @@ final class DecisionChain implements InstanceChain {
         || blocks.getHeader(slot.parentId()).view() == slot.view()) {
       return null;
     }
-    Payload payload =
-        slot.parentId().height() > 0
-            ? EntryPayload.EMPTY
-            : canFetchBranches.getAsBoolean() ? rules.composeDecision() : null;
-    if (payload == null) {
-      return null;
+    Block block;
+    if (slot.parentId().height() > 0) {
+      block = createBlock(slot, EntryPayload.EMPTY, RuleVersion.CURRENT);
+    } else {
+      DecisionRules.VersionedDecision composed =
+          canFetchBranches.getAsBoolean() ? rules.composeDecision() : null;
+      if (composed == null) {
+        return null;
+      }
+      block = createBlock(slot, composed.decision(), composed.rules());
     }
-    Block block = createBlock(slot, payload);
     blocks.addBlock(block.header().computeId(), block);
     return block;
   }
@@ -154,11 +160,12 @@ final class DecisionChain implements InstanceChain {
     return history;
   }
 
-  private Block createBlock(BlockSlot slot, Payload payload) {
+  private Block createBlock(BlockSlot slot, Payload payload, RuleVersion version) {
     return slot.createBlock(
         blocks.getHeader(slot.parentId()),
         computeHistory(slot.parentId()),
         this,
-        new BlockSlot.Content(payload, Merkle.EMPTY_ROOT, 0, false, 0));
+        new BlockSlot.Content(
+            payload, Merkle.EMPTY_ROOT, 0, false, 0, version.isLegacy() ? null : Horizon.ZERO));
   }
 }

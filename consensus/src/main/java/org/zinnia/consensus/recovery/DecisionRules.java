@@ -31,6 +31,9 @@ import org.zinnia.protocol.evidence.Proof;
 
 /** Composes a decision as a leader and checks one as a voter. */
 final class DecisionRules {
+  /** The header of the decision's block records {@code rules}, which its replay follows. */
+  record VersionedDecision(Decision decision, RuleVersion rules) {}
+
   private final ReplicaContext context;
   private final Executor executor;
   private final ProofPool proofs;
@@ -39,7 +42,7 @@ final class DecisionRules {
   private final ReportPool reports;
   private long sufficientSinceMillis = Long.MAX_VALUE;
   private List<Report> predictingReports = List.of();
-  private @Nullable Decision expectedDecision;
+  private @Nullable VersionedDecision expectedDecision;
   private boolean hasValidDecision;
 
   DecisionRules(
@@ -81,17 +84,19 @@ final class DecisionRules {
       predictingReports = linked;
       BranchSelection selection = reports.selectBranch(linked);
       expectedDecision =
-          new Decision(
-              linked,
-              proofs.selectCurrentProofs(),
-              null,
-              selection.getWinner(),
-              selection.findDisplacedSegments(),
-              List.of());
+          selectVersion(
+              selection,
+              new Decision(
+                  linked,
+                  proofs.selectCurrentProofs(),
+                  null,
+                  selection.getWinner(),
+                  selection.findDisplacedSegments(),
+                  List.of()));
     }
     return expectedDecision == null
         ? null
-        : ReplayPlan.of(expectedDecision, RuleVersion.CURRENT, context.getCommittee());
+        : ReplayPlan.of(expectedDecision.decision, expectedDecision.rules, context.getCommittee());
   }
 
   boolean hasHadSufficientReports() {
@@ -99,7 +104,7 @@ final class DecisionRules {
   }
 
   /** Returns null while reports, blocks or proofs are missing. */
-  @Nullable Decision composeDecision() {
+  @Nullable VersionedDecision composeDecision() {
     if (!pollReports()) {
       return null;
     }
@@ -130,7 +135,7 @@ final class DecisionRules {
       }
     }
     List<Proof> selectedProofs = proofs.selectCurrentProofs();
-    Decision decision =
+    VersionedDecision decision =
         deriveDecision(usable, selectedProofs, selectChange(usable, selectedProofs), selection);
     expectDecision(decision);
     return decision;
@@ -193,7 +198,7 @@ final class DecisionRules {
    * Returns false while reported blocks are being fetched. Throws unless the result follows from
    * the inputs.
    */
-  boolean verifyResult(Decision decision) {
+  boolean verifyResult(Decision decision, RuleVersion rules) {
     if (decision.reports().stream().filter(reports::pollBlocks).toList().size()
         < decision.reports().size()) {
       return false;
@@ -202,16 +207,20 @@ final class DecisionRules {
     InvalidDataException.require(
         exceedsFaultBound(findProvenSeats(decision)) || selection.findConflicts().isEmpty(),
         "the reports conflict, but the decision proves too few culprits");
-    Decision derived =
+    VersionedDecision derived =
         deriveDecision(decision.reports(), decision.proofs(), decision.change(), selection);
     InvalidDataException.require(
-        derived == null || derived.equals(decision),
+        derived == null || derived.decision.equals(decision),
         "the decision's result does not follow from its reports");
+    InvalidDataException.require(
+        derived == null || derived.rules == rules,
+        "the decision has rules=%s, which do not follow from its attested block",
+        rules);
     expectDecision(derived);
     return derived != null;
   }
 
-  private void expectDecision(@Nullable Decision valid) {
+  private void expectDecision(@Nullable VersionedDecision valid) {
     if (valid != null) {
       expectedDecision = valid;
       hasValidDecision = true;
@@ -236,7 +245,7 @@ final class DecisionRules {
   }
 
   /** Returns null if a block of the winner is unreadable. */
-  private @Nullable Decision deriveDecision(
+  private @Nullable VersionedDecision deriveDecision(
       List<Report> selected,
       List<Proof> selectedProofs,
       @Nullable CommitteeChange change,
@@ -254,13 +263,40 @@ final class DecisionRules {
         applyKeyRotations(block, adminKeys);
       }
     }
-    return new Decision(
-        selected,
-        selectedProofs,
-        change,
-        selection.getWinner(),
-        selection.findDisplacedSegments(),
-        CommitteeChange.getBankChanges(change).applyTo(adminKeys));
+    return selectVersion(
+        selection,
+        new Decision(
+            selected,
+            selectedProofs,
+            change,
+            selection.getWinner(),
+            selection.findDisplacedSegments(),
+            CommitteeChange.getBankChanges(change).applyTo(adminKeys)));
+  }
+
+  /**
+   * A decision replays by version 4 if its attested block, or else the epoch's start, is or extends
+   * the upgrade block, or if the chain started at that version. Only then can a branch have entries
+   * of version 4. Returns null if the winner's first header is unreadable.
+   */
+  private @Nullable VersionedDecision selectVersion(BranchSelection selection, Decision decision) {
+    long upgradeHeight = executor.getLedger().getUpgradeHeight();
+    long startHeight = context.getHistory().getStartHeader(context.getEpoch()).height();
+    Branch winner = selection.getWinningBranch();
+    boolean startsAtVersion4 = winner.getHeight() == 0 || upgradeHeight == 1;
+    if (winner.forkHeight() == 0 && winner.getHeight() > 0) {
+      BlockHeader first = winner.getHeader(1);
+      if (first == null) {
+        return null;
+      }
+      startsAtVersion4 = !first.isLegacy();
+    }
+    // A replay block of version 3 can extend an upgrade block in the epoch's start.
+    boolean isUpgraded =
+        !selection.getAttestedHeader().isLegacy()
+            || (upgradeHeight > 0 && upgradeHeight <= startHeight);
+    return new VersionedDecision(
+        decision, startsAtVersion4 || isUpgraded ? RuleVersion.VERSION_4 : RuleVersion.VERSION_3);
   }
 
   private static void applyKeyRotations(FullBlock block, List<PublicKey> adminKeys) {

@@ -1,7 +1,7 @@
 package org.zinnia.consensus.sync;
 
-import java.util.HashMap;
 import java.util.Map;
+import java.util.concurrent.ConcurrentHashMap;
 import org.jspecify.annotations.Nullable;
 import org.zinnia.consensus.api.ChainStore;
 import org.zinnia.consensus.context.Peer;
@@ -26,7 +26,7 @@ final class AncestorFetcher {
   private final ChainStore store;
   private final SourceSelector selector;
   private final RequestTable<Long, SyncMessage.AncestorRequest> requests;
-  private final Map<Long, BlockId> provenIds = new HashMap<>();
+  private final Map<Long, BlockId> provenIds = new ConcurrentHashMap<>();
 
   AncestorFetcher(ReplicaContext context, SourceSelector selector) {
     this.selector = selector;
@@ -34,6 +34,7 @@ final class AncestorFetcher {
     requests = new RequestTable<>(context, selector, MAXIMUM_REQUESTS);
   }
 
+  /** Any thread. */
   @Nullable BlockId getCommittedId(long height) {
     BlockId id = store.getCommittedId(height);
     return id != null || height >= store.getLowestHeight() ? id : provenIds.get(height);

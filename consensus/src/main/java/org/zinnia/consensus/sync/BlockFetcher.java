@@ -44,7 +44,7 @@ public final class BlockFetcher implements BlockSource {
   private final ChainStore store;
   private final SourceSelector selector;
   final AncestorFetcher ancestors;
-  private final EntryHeightFetcher entryHeights;
+
   private final RequestTable<BlockId, BlockId> headerRequests;
   private final BlockTransfers transfers;
   private final SignatureGap signatureGap;
@@ -69,7 +69,7 @@ public final class BlockFetcher implements BlockSource {
     store = context.getStore();
     selector = new SourceSelector(context);
     ancestors = new AncestorFetcher(context, selector);
-    entryHeights = new EntryHeightFetcher(context);
+
     headerRequests =
         new RequestTable<>(
             context, selector, MAXIMUM_HEADER_REQUESTS, RequestTimeout.createAdaptive(context));
@@ -88,6 +88,7 @@ public final class BlockFetcher implements BlockSource {
     return header != null ? header : store.getHeader(id);
   }
 
+  /** Any thread. */
   @Override
   public @Nullable BlockId getCommittedId(long height) {
     return ancestors.getCommittedId(height);
@@ -151,6 +152,20 @@ public final class BlockFetcher implements BlockSource {
     proposals.addProposal(id, block, batches);
   }
 
+  /**
+   * Stores the block of a prepare certificate and its ancestors, as far as they can be assembled.
+   */
+  public void storeProposals(BlockId preparedId) {
+    FullBlock block;
+    for (BlockId id = preparedId;
+        !store.hasBlock(id) && (block = proposals.assembleBlock(id)) != null;
+        id = block.getHeader().getParentId()) {
+      store.putBlock(id, block);
+      headers.remove(id);
+      changeCount++;
+    }
+  }
+
   /** {@code newDeriver} returns whether it stores a certified block, so that none is requested. */
   public void setDeriver(Predicate<BlockId> newDeriver) {
     deriver = newDeriver;
@@ -181,10 +196,6 @@ public final class BlockFetcher implements BlockSource {
     isRecovering = isReplicaRecovering;
   }
 
-  public EntryHeightFetcher getEntryHeights() {
-    return entryHeights;
-  }
-
   public SignatureGap getSignatureGap() {
     return signatureGap;
   }
@@ -193,7 +204,7 @@ public final class BlockFetcher implements BlockSource {
     isFrozen = false;
     ranges = null;
     windows = null;
-    entryHeights.beginEpoch();
+
     proposals.clearProposals();
     lateBudget.renewBudget();
   }
@@ -211,7 +222,7 @@ public final class BlockFetcher implements BlockSource {
   /** Expires requests and downloads. Call this periodically. */
   public void runTimers() {
     ancestors.runTimers();
-    entryHeights.runTimers();
+
     headerRequests.expireRequests(_ -> {});
     if (isRecovering() || headerRequests.isTimeoutRaised()) {
       headerRequests.repeatSlowRequests(id -> getHeader(id) == null);

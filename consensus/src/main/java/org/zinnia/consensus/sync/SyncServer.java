@@ -10,7 +10,6 @@ import org.zinnia.consensus.context.Peer;
 import org.zinnia.consensus.context.ReplicaContext;
 import org.zinnia.consensus.message.Message;
 import org.zinnia.consensus.message.SyncMessage;
-import org.zinnia.ledger.api.StoreRead;
 import org.zinnia.ledger.snapshot.LedgerSnapshot;
 import org.zinnia.protocol.block.CompactBlock;
 import org.zinnia.protocol.block.FullBlock;
@@ -84,21 +83,6 @@ public final class SyncServer {
                           store::getHistoryNodeOrZero, id.height(), request.treeSize())));
         },
         unknown);
-  }
-
-  /** Sends no answer if the index is incomplete or unavailable. */
-  public void onEntryHeightRequest(Peer peer, SyncMessage.EntryHeightRequest request) {
-    responses.addJob(
-        peer,
-        () ->
-            switch (store.readEntryHeight(request.gatewayId(), request.sequence())) {
-              case StoreRead.Present<Long>(Long height) ->
-                  ResponseQueue.Response.of(new SyncMessage.EntryHeightResponse(request, height));
-              case StoreRead.Absent<Long> _ ->
-                  ResponseQueue.Response.of(new SyncMessage.EntryHeightResponse(request, -1));
-              case StoreRead.Unavailable<Long> _ -> ResponseQueue.Response.NONE;
-            },
-        null);
   }
 
   public void onManifestRequest(Peer peer, @Nullable CertifiedSnapshot checkpoint) {

@@ -85,8 +85,6 @@ final class MessageSamples {
         new SyncMessage.ContentRequest(List.of(id), 2),
         new SyncMessage.ContentResponse(id, List.of(CompactBlock.encodeContent(block))),
         new OrderingMessage.Pong(7),
-        new SyncMessage.EntryHeightRequest(2, 1, 9),
-        new SyncMessage.EntryHeightResponse(new SyncMessage.EntryHeightRequest(2, 1, 9), 5),
         new GossipMessage.DecisionList(digests, -1),
         new GossipMessage.ReadIndexRequest(7),
         new GossipMessage.ReadIndexResponse(7, 2, 9),

@@ -61,6 +61,10 @@ public final class ReadinessRoute {
         !request.isFresh || host.getStatus().canCloseEpoch(),
         "this node cannot sign an epoch change. Prepare a new machine with `zinnia node init`, without `node rejoin`. Its status: %s",
         host.getStatus().reason());
+    InvalidDataException.require(
+        !request.isFresh || host.getStatus().hasCompleteIndex(),
+        "this node's payment index is incomplete, so it could prepare no block. Its status: %s",
+        host.getStatus().reason());
     BlockId checkpoint =
         head.checkpoint() == null
             ? history.getStartHeader(0).computeId()

@@ -63,8 +63,8 @@ public record BlockHeader(
   /** The block was built under version 4, and has a horizon. It also has the earlier two flags. */
   public static final int RULES_V4 = 32;
 
-  /** The flags that every proposal must have. */
-  public static final int CURRENT_RULES = RULES_V2 | RULES_V3;
+  /** The flags of every new block, except that a decision and its replay can be of version 3. */
+  public static final int CURRENT_RULES = RULES_V2 | RULES_V3 | RULES_V4;
 
   private static final Digest EMPTY_PAYLOAD_DIGEST = EntryPayload.EMPTY.computeDigest();
 
