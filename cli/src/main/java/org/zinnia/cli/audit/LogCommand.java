@@ -132,12 +132,18 @@ public final class LogCommand extends BaseCommand {
   @Command(
       name = "verify",
       description = {
-        "Execute the log from the genesis, and check every signature, outcome and hash link.",
+        "Execute the log from the genesis, and check every signature, outcome, id, reference and hash link.",
         "Exit code 0: valid. 1: invalid."
       },
       footer = "  zinnia log verify --data-dir /backup/monday --genesis genesis.json")
   static final class Verify extends BaseCommand {
     @Mixin private LogOptions log;
+
+    @Option(
+        names = "--scratch-dir",
+        paramLabel = "DIR",
+        description = "Where to keep an index of the ids and references during the check.")
+    private Path scratchRoot = Path.of(System.getProperty("java.io.tmpdir"));
 
     @Override
     public Integer call() throws IOException {
@@ -147,7 +153,9 @@ public final class LogCommand extends BaseCommand {
         long tipHeight = chain.findCertifiedHeight();
         LogVerifier.Result result =
             LogVerifier.verifyLog(
-                chain, height -> progress.accept("Height " + height + " of " + tipHeight));
+                chain,
+                scratchRoot,
+                height -> progress.accept("Height " + height + " of " + tipHeight));
         printResult(
             createObject()
                 .put("valid", true)

@@ -30,9 +30,10 @@ public final class BundleFile {
 
   /**
    * Version 1 has no content-only block, no end path, and only the original ledger rules. Versions
-   * 1 and 2 have no missing certificates, and their net changes omit cancels.
+   * 1 and 2 have no missing certificates, and their net changes omit cancels. Only version 4 can
+   * have payment ids.
    */
-  private static final int VERSION = 3;
+  private static final int VERSION = 4;
 
   private static final int BUFFER_LENGTH = 1 << 16;
 

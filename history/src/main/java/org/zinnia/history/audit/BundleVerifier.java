@@ -151,7 +151,8 @@ public final class BundleVerifier {
     }
     missingCertificates.forEach(missing -> ChainChecker.verifyCommitOrConfirm(missing, history));
     BlockVerdict finality = EndAudit.verifyEnd(manifest, history);
-    importSurvivingBlocks();
+    RepeatAudit repeatAudit = new RepeatAudit(store.getPaymentIndex());
+    importSurvivingBlocks(repeatAudit);
     importDisplacedBlocks();
     LedgerSnapshot state = readState();
     Digest checksum = reader.finishFile();
@@ -173,6 +174,9 @@ public final class BundleVerifier {
     describeDecision();
     describeSummary(scope, finality);
     findings.addAll(coverage.listFindings());
+    if (repeatAudit.hasCheckedBlock()) {
+      findings.add(repeatAudit.describeCoverage());
+    }
     if (contentOnlyCount > 0) {
       findings.add(
           "Blocks without their entries' signatures: %d. Their certified headers prove each entry's content and outcome, and so every figure here."
@@ -226,11 +230,12 @@ public final class BundleVerifier {
     return IncidentProofs.addDecidedProofs(history, manifest.incident(), proofs);
   }
 
-  private void importSurvivingBlocks() throws IOException {
+  private void importSurvivingBlocks(RepeatAudit repeatAudit) throws IOException {
     ChainChecker checker = new ChainChecker(history, manifest.ancestors());
     for (byte[] frame; (frame = reader.pollFrame(BundleFile.FrameType.SURVIVING_BLOCK)) != null; ) {
       FullBlock block = ByteReader.decode(frame, FullBlock::read);
       BlockId id = checker.appendBlock(block);
+      repeatAudit.verifyBlock(block);
       progress.accept("Checking the surviving block at height " + id.height());
       storeBlock(id, block, frame.length);
       if (store.getCommittedTip() == null && id.height() > 0) {

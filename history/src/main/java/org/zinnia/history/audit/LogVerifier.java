@@ -1,5 +1,8 @@
 package org.zinnia.history.audit;
 
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.nio.file.Path;
 import java.util.Arrays;
 import java.util.List;
 import java.util.function.LongConsumer;
@@ -18,7 +21,10 @@ import org.zinnia.protocol.codec.InvalidDataException;
 import org.zinnia.protocol.epoch.EpochHistory;
 import org.zinnia.protocol.hash.MerkleFrontier;
 
-/** Executes a stored log from the genesis, and checks every signature, outcome and certificate. */
+/**
+ * Executes a stored log from the genesis, and checks every signature, outcome and certificate. It
+ * decides each id and reference again, from an index of its own.
+ */
 public final class LogVerifier {
 
   /**
@@ -38,8 +44,28 @@ public final class LogVerifier {
 
   private LogVerifier() {}
 
-  /** Throws {@link InvalidDataException} for the first fault. {@code progress} receives heights. */
+  /** Builds its index in the default temporary directory. */
   public static Result verifyLog(StoredChain chain, LongConsumer progress) {
+    return verifyLog(chain, Path.of(System.getProperty("java.io.tmpdir")), progress);
+  }
+
+  /**
+   * Throws {@link InvalidDataException} for the first fault.
+   *
+   * @param scratchRoot holds the payment index during the call
+   * @param progress receives heights
+   */
+  public static Result verifyLog(StoredChain chain, Path scratchRoot, LongConsumer progress) {
+    Ledger ledger = Ledger.fromGenesis(chain.history().getGenesis(), chain.history().getVerifier());
+    try (ScratchPaymentIndex index = new ScratchPaymentIndex(scratchRoot, chain.store(), ledger)) {
+      return verifyBlocks(chain, ledger, index, progress);
+    } catch (IOException exception) {
+      throw new UncheckedIOException(exception);
+    }
+  }
+
+  private static Result verifyBlocks(
+      StoredChain chain, Ledger ledger, ScratchPaymentIndex index, LongConsumer progress) {
     EpochHistory history = chain.history();
     Certificate committed = chain.findCommitCertificate();
     if (committed != null) {
@@ -62,7 +88,6 @@ public final class LogVerifier {
             .allMatch(height -> height > 0 && height <= tipHeight),
         "the saved snapshot is not of a height from 1 to %d",
         tipHeight);
-    Ledger ledger = Ledger.fromGenesis(history.getGenesis(), history.getVerifier());
     ChainChecker checker = new ChainChecker(history, MerkleFrontier.EMPTY);
     FullBlock block = FullBlock.createGenesis(history.getChainId());
     BlockId id = checker.appendBlock(block);
@@ -78,6 +103,7 @@ public final class LogVerifier {
           height);
       chain.beginEpochs(ledger);
       executeBlock(ledger, block);
+      index.addBlock(id, block);
       contentOnlyCount += block.isContentOnly() ? 1 : 0;
       for (Certificate stored : checkpoints) {
         if (stored.getRank().height() == height) {
@@ -114,7 +140,7 @@ public final class LogVerifier {
     }
     byte[] outcomes =
         block.isContentOnly()
-            ? ledger.executeCertified(block)
+            ? ledger.executeAudited(block)
             : ledger.execute(
                 block.batches(),
                 header.timestampMillis(),
@@ -126,5 +152,11 @@ public final class LogVerifier {
         "entry %d at height %d executes with another outcome than the block states",
         index,
         header.height());
+    InvalidDataException.require(
+        header.isLegacy() || header.getHorizon().equals(ledger.getHorizon()),
+        "the block at height %d names %s, expected %s",
+        header.height(),
+        header.getHorizon(),
+        ledger.getHorizon());
   }
 }

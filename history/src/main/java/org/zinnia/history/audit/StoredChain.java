@@ -239,6 +239,8 @@ public record StoredChain(FileChainStore store, EpochHistory history, EpochHisto
       beginEpochs(ledger);
       FullBlock block = readCommittedBlock(ledger.getHeight() + 1);
       ledger.executeCertified(block);
+      // Certified blocks need no ids, so the ledger may drop them.
+      ledger.setIndexedHeight(ledger.getHeight());
     }
     return ledger;
   }
