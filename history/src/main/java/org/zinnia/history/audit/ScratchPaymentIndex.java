@@ -60,7 +60,7 @@ final class ScratchPaymentIndex implements Closeable {
   }
 
   private void deleteDirectory() throws IOException {
-    for (Path file : Disk.listFiles(directory, "*")) {
+    for (Path file : Disk.listFiles(directory, ".*")) {
       Files.delete(file);
     }
     Files.delete(directory);
