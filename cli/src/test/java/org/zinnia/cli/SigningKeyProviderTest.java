@@ -55,6 +55,12 @@ class SigningKeyProviderTest {
       TestTokenProvider.FAILING_KEYS.add("bank1/replica.key");
       TestConsortium.waitUntil(
           () -> banks.getHost("bank1").getStatus().reason().contains("signing failed"));
+      // The node tries the key again after each delay, and must report the outage throughout.
+      int failureCount = TestTokenProvider.FAILURE_COUNT.get();
+      while (TestTokenProvider.FAILURE_COUNT.get() < failureCount + 2) {
+        assertThat(banks.getHost("bank1").getStatus().reason()).contains("signing failed");
+        Thread.sleep(1);
+      }
       TestTokenProvider.FAILING_KEYS.clear();
       banks.waitUntilSigning(0, TestConsortium.BANK_COUNT);
 

@@ -5,6 +5,7 @@ import java.net.URI;
 import java.nio.charset.StandardCharsets;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.atomic.AtomicInteger;
 import org.zinnia.protocol.crypto.KeyUnavailableException;
 import org.zinnia.protocol.crypto.PublicKey;
 import org.zinnia.protocol.crypto.Signature;
@@ -20,6 +21,8 @@ public final class TestTokenProvider implements SigningKeyProvider {
 
   /** The key files, such as bank0/replica.key, whose keys cannot sign. */
   static final Set<String> FAILING_KEYS = ConcurrentHashMap.newKeySet();
+
+  static final AtomicInteger FAILURE_COUNT = new AtomicInteger();
 
   @Override
   public String getScheme() {
@@ -41,6 +44,7 @@ public final class TestTokenProvider implements SigningKeyProvider {
       public Signature sign(byte[] message) {
         String name = reference.getSchemeSpecificPart();
         if (FAILING_KEYS.contains(name)) {
+          FAILURE_COUNT.incrementAndGet();
           throw new KeyUnavailableException("the test token is offline", new IOException());
         }
         if (name.endsWith("replica.key")) {

@@ -117,14 +117,21 @@ final class TokenKey implements SigningKey {
 
   private long findSlot() throws IOException {
     List<Long> matches = new ArrayList<>();
+    String slotError = "";
     for (long slot : module.listSlots()) {
-      if (module.describeToken(slot).entrySet().stream()
-          .allMatch(field -> isMatch(uri.findText(field.getKey()), field.getValue()))) {
-        matches.add(slot);
+      try {
+        if (module.describeToken(slot).entrySet().stream()
+            .allMatch(field -> isMatch(uri.findText(field.getKey()), field.getValue()))) {
+          matches.add(slot);
+        }
+      } catch (CryptokiException exception) {
+        slotError =
+            "; slot " + Long.toUnsignedString(slot) + " is unreadable: " + exception.getMessage();
       }
     }
     if (matches.isEmpty()) {
-      throw new IOException("no token of " + uri.getModulePath() + " matches the PKCS#11 URI");
+      throw new IOException(
+          "no token of " + uri.getModulePath() + " matches the PKCS#11 URI" + slotError);
     }
     if (matches.size() > 1) {
       throw new IllegalArgumentException(

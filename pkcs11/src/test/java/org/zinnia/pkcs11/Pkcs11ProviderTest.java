@@ -39,12 +39,22 @@ class Pkcs11ProviderTest {
         Path.of(System.getenv("SOFTHSM2_CONF")),
         "directories.tokendir = " + Files.createDirectory(directory.resolve("tokens")) + "\n");
     KeyFiles.write(directory.resolve("key.pem"), KEY);
-    for (String token : new String[] {"alpha", "locked", "restarted"}) {
+    for (String token : new String[] {"alpha", "locked", "restarted", "unlocked"}) {
       runUtility("--init-token --free --so-pin 12345678 --label " + token);
       runUtility("--import key.pem --label replica --id 01ff --token " + token);
     }
     runUtility("--import key.pem --label twin --id 02 --token alpha");
     runUtility("--import key.pem --label twin --id 03 --token alpha");
+    runProcess(
+        "cc",
+        "-shared",
+        "-fPIC",
+        "-o",
+        "faulty.so",
+        "-DMODULE=\"" + MODULE + '"',
+        "-DDIRECTORY=\"" + directory + '"',
+        Path.of("src/test/resources/faulty-module.c").toAbsolutePath().toString(),
+        "-ldl");
   }
 
   @ParameterizedTest
@@ -191,19 +201,52 @@ class Pkcs11ProviderTest {
     Cryptoki.loadModule(MODULE).closeSession(key.idleSessions.element().handle());
   }
 
+  @Test
+  void ignoresAnUnreadableSlotUnlessNoTokenMatches() throws IOException {
+    Path fault = Files.createFile(directory.resolve("unrecognized-slot"));
+    try {
+      assertThat(openFaultyKey("alpha").sign(MESSAGE)).isEqualTo(KEY.sign(MESSAGE));
+      assertThatThrownBy(() -> openFaultyKey("absent"))
+          .hasMessageContainingAll("no token", "slot 9999 is unreadable", "0xe1");
+    } finally {
+      Files.delete(fault);
+    }
+  }
+
+  @Test
+  void presentsAPinAgainAfterTheTokenIsUnlocked() throws IOException {
+    Path fault = Files.createFile(directory.resolve("pin-locked"));
+    assertThatThrownBy(() -> openFaultyKey("unlocked")).hasMessageContaining("the PIN is locked");
+    Files.delete(fault);
+
+    assertThat(openFaultyKey("unlocked").sign(MESSAGE)).isEqualTo(KEY.sign(MESSAGE));
+  }
+
+  private static SigningKey openFaultyKey(String token) throws IOException {
+    // The module that initializes SoftHSM is the one that can reset it.
+    Cryptoki.loadModule(MODULE);
+    return openKey(
+        directory.resolve("faulty.so"), "token=" + token + ";object=replica", "pin-value=" + PIN);
+  }
+
   private static SigningKey openKey(String path, String query) throws IOException {
+    return openKey(MODULE, path, query);
+  }
+
+  private static SigningKey openKey(Path module, String path, String query) throws IOException {
     return KeyFiles.read(
         Files.writeString(
             directory.resolve("reference.key"),
-            "pkcs11:%s?module-path=%s&%s%n".formatted(path, MODULE, query)));
+            "pkcs11:%s?module-path=%s&%s%n".formatted(path, module, query)));
   }
 
   private static void runUtility(String arguments) throws IOException, InterruptedException {
+    runProcess(("softhsm2-util --pin " + PIN + " " + arguments).split(" "));
+  }
+
+  private static void runProcess(String... command) throws IOException, InterruptedException {
     Process process =
-        new ProcessBuilder(("softhsm2-util --pin " + PIN + " " + arguments).split(" "))
-            .directory(directory.toFile())
-            .redirectErrorStream(true)
-            .start();
+        new ProcessBuilder(command).directory(directory.toFile()).redirectErrorStream(true).start();
     String output = new String(process.getInputStream().readAllBytes(), StandardCharsets.UTF_8);
     assertThat(process.waitFor()).as(output).isZero();
   }

@@ -58,6 +58,7 @@ public final class ReplicaRunner implements ReplicaHost {
 
   private final NodeConfig config;
   private final NodeKeys keys;
+  private final ReplicaKeyMonitor keyMonitor = new ReplicaKeyMonitor();
   private final EpochHistory anchor;
   private final NodeThreads threads;
   private final ReplicaEvents events = new ReplicaEvents();
@@ -222,7 +223,8 @@ public final class ReplicaRunner implements ReplicaHost {
         new ReplicaSession(storage, threads, link, diskMonitor, this::handleFailure);
     session = newSession;
     SignerOwner.claimDirectory(config.signerDirectory(), storage, anchor, keys);
-    Replica replica = newSession.loadReplica(config.replica(), anchor, keys, events);
+    Replica replica =
+        newSession.loadReplica(config.replica(), anchor, keyMonitor.monitorKeys(keys), events);
     loaded =
         new LoadedReplica(
             storage.chainStore(),
@@ -276,7 +278,7 @@ public final class ReplicaRunner implements ReplicaHost {
     if (failure instanceof KeyUnavailableException) {
       events.publishOutage(
           "signing failed: " + failure.getMessage(),
-          "Repair the hardware security module. The node tries it again by itself.");
+          "Repair the hardware security module. The node tries it again by itself, but presents an incorrect PIN only once: correct the PIN file, or restart the node.");
     } else if (failure instanceof IOException || failure instanceof UncheckedIOException) {
       events.publishOutage(
           "storage failed: " + failure.getMessage(),
@@ -286,17 +288,25 @@ public final class ReplicaRunner implements ReplicaHost {
           "internal error: " + failure,
           "Report the error in the log. The node reloads its replica by itself.");
     }
-    // Queued behind the closing of the storage, whose locks the reload needs.
+    threads.coreLoop().schedule(this::prepareReload, reloadDelayMillis, TimeUnit.MILLISECONDS);
+  }
+
+  /** Queued behind the closing of the storage, whose locks the reload needs. */
+  private void prepareReload() {
+    if (isStopped) {
+      return;
+    }
     threads
         .syncExecutor()
         .execute(
-            () ->
-                threads.runOnCore(
-                    () ->
-                        threads
-                            .coreLoop()
-                            .schedule(
-                                this::reloadReplica, reloadDelayMillis, TimeUnit.MILLISECONDS)));
+            () -> {
+              try {
+                keyMonitor.probeFailedKey();
+                threads.runOnCore(this::reloadReplica);
+              } catch (RuntimeException exception) {
+                threads.runOnCore(() -> handleFailure(exception));
+              }
+            });
   }
 
   private void reloadReplica() {
