@@ -13,7 +13,10 @@ import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
 import java.util.UUID;
+import org.zinnia.history.receipt.ChainReader;
+import org.zinnia.history.receipt.EntryLocator;
 import org.zinnia.io.PortRanges;
+import org.zinnia.ledger.api.StoreRead;
 import org.zinnia.node.config.NodeConfig;
 import org.zinnia.node.hook.NodeHooks;
 import org.zinnia.node.host.ReplicaHost;
@@ -21,10 +24,12 @@ import org.zinnia.node.runner.NodeLayout;
 import org.zinnia.protocol.crypto.SoftwareSigningKey;
 import org.zinnia.protocol.document.Documents;
 import org.zinnia.protocol.entry.Batch;
-import org.zinnia.protocol.entry.Entry;
 import org.zinnia.protocol.entry.EntryContent;
+import org.zinnia.protocol.entry.EntryKey;
+import org.zinnia.protocol.entry.Group;
 import org.zinnia.protocol.entry.Ids;
 import org.zinnia.protocol.entry.Operation;
+import org.zinnia.protocol.receipt.Receipt;
 import tools.jackson.databind.JsonNode;
 
 /** In-process nodes on loopback. Node {@code i} has {@code i % 2} worker threads. */
@@ -39,8 +44,12 @@ public final class TestCluster implements AutoCloseable {
 
   /** Initializes the nodes without starting them. */
   public TestCluster(Path directory, int bankCount) throws IOException {
+    this(directory, TestNetwork.generate(bankCount));
+  }
+
+  public TestCluster(Path directory, TestNetwork network) throws IOException {
     this.directory = directory;
-    network = TestNetwork.generate(bankCount);
+    this.network = network;
     Documents.writeGenesis(directory.resolve("genesis.json"), network.genesis());
     for (TestNetwork.Bank bank : network.banks()) {
       initializeNode(bank.transportKey(), bank.replicaKey(), Map.of());
@@ -87,12 +96,32 @@ public final class TestCluster implements AutoCloseable {
   /**
    * Pays 1 unit from account 0 of {@code bank} to its account 1, and waits for the commit there.
    */
-  public void commitTransfer(int bank, long sequence) {
+  public void commitTransfer(int bank, long number) {
     var transfer =
         new Operation.Transfer(
-            Ids.createAccountId(bank, 0), Ids.createAccountId(bank, 1), 1, new UUID(0, sequence));
-    submitEntry(bank, new EntryContent(Ids.createGatewayId(bank, 1), sequence, transfer));
-    waitForBalance(bank, Ids.createAccountId(bank, 1), TestNetwork.OPENING_BALANCE + sequence + 1);
+            Ids.createAccountId(bank, 0), Ids.createAccountId(bank, 1), 1, new UUID(0, number));
+    submitEntry(bank, TestNetwork.createPayment(Ids.createGatewayId(bank, 1), number, transfer));
+    waitForBalance(bank, Ids.createAccountId(bank, 1), TestNetwork.OPENING_BALANCE + number + 1);
+  }
+
+  /** Like {@link #submitEntry}, and waits for the commit at node {@code index}. */
+  public void commitEntry(int index, EntryContent content) {
+    submitEntry(index, content);
+    TestNetwork.waitUntil(
+        "the commit of " + content, () -> findReceipt(index, content.getKey()) != null);
+  }
+
+  /** Returns the receipt that node {@code index} has for {@code key}, or null. */
+  public Receipt findReceipt(int index, EntryKey key) {
+    return new ChainReader(getHost(index).getStore(), getHost(index).getHead()).findReceipt(key);
+  }
+
+  /** Returns the height at which node {@code index} has committed {@code key}, or -1. */
+  public long findEntryHeight(int index, EntryKey key) {
+    return new EntryLocator(getHost(index).getStore()).readEntryHeight(key, 0)
+            instanceof StoreRead.Present<Long>(Long height)
+        ? height
+        : -1;
   }
 
   /**
@@ -104,8 +133,10 @@ public final class TestCluster implements AutoCloseable {
         Ids.getGatewayIndex(content.gatewayId()) == 0 ? sender.adminKey() : sender.gatewayKey();
     ReplicaHost host = getHost(bank);
     int epoch = host.getStatus().epoch();
-    var entry = Entry.sign(network.genesis().computeChainId(), epoch, content, key);
-    var batch = Batch.ofLegacyEntries(epoch, bank, List.of(entry));
+    long horizonHeight =
+        content.id().isSequence() ? 0 : host.getHead().payments().horizon().height();
+    var group = Group.sign(network.genesis().computeChainId(), epoch, horizonHeight, content, key);
+    var batch = Batch.of(epoch, bank, List.of(group));
     TestNetwork.waitUntil(
         "the batch to be accepted",
         () -> host.callReplica(replica -> replica.submitBatch(batch)).join());

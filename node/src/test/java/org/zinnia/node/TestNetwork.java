@@ -20,7 +20,11 @@ import org.zinnia.protocol.crypto.PublicKey;
 import org.zinnia.protocol.crypto.SoftwareSigningKey;
 import org.zinnia.protocol.document.MemberDocument;
 import org.zinnia.protocol.entry.Currency;
+import org.zinnia.protocol.entry.EntryContent;
+import org.zinnia.protocol.entry.EntryId;
 import org.zinnia.protocol.entry.Ids;
+import org.zinnia.protocol.entry.Operation;
+import org.zinnia.protocol.entry.Retention;
 import org.zinnia.protocol.evidence.Proof;
 import org.zinnia.protocol.hash.Digest;
 
@@ -83,6 +87,22 @@ public record TestNetwork(List<Bank> banks, Genesis genesis) {
                             OPENING_BALANCE,
                             0))
                 .toList()));
+  }
+
+  /** Returns a payment id that a test can name by a small {@code number}. */
+  public static EntryId createPaymentId(long number) {
+    return new EntryId(1, number);
+  }
+
+  public static EntryContent createPayment(int gatewayId, long number, Operation operation) {
+    return new EntryContent(gatewayId, createPaymentId(number), operation);
+  }
+
+  public TestNetwork withRetention(Retention retention) {
+    return new TestNetwork(
+        banks,
+        new Genesis(
+            genesis.name(), genesis.members(), genesis.gateways(), genesis.accounts(), retention));
   }
 
   /** Returns the statement by which {@code bank} vouches for {@code observer}. */

@@ -1,5 +1,6 @@
 package org.zinnia.node.gateway;
 
+import com.google.common.base.Suppliers;
 import com.google.protobuf.Descriptors.FieldDescriptor;
 import com.google.protobuf.Message;
 import io.grpc.stub.ServerCallStreamObserver;
@@ -9,6 +10,7 @@ import java.util.concurrent.ScheduledThreadPoolExecutor;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Function;
 import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
 import org.zinnia.client.grpc.GatewayServiceGrpc;
 import org.zinnia.client.grpc.Wire;
 import org.zinnia.history.branch.BranchRegistry;
@@ -22,6 +24,8 @@ import org.zinnia.node.gateway.common.GatewayThreads;
 import org.zinnia.node.gateway.common.Principal;
 import org.zinnia.node.gateway.common.ReplicaViews;
 import org.zinnia.node.gateway.feed.EventStreams;
+import org.zinnia.node.gateway.query.PaymentFinder;
+import org.zinnia.node.gateway.query.PaymentQueries;
 import org.zinnia.node.gateway.query.ReceiptAccounting;
 import org.zinnia.node.gateway.query.StateQueries;
 import org.zinnia.node.gateway.query.StatementQueries;
@@ -38,6 +42,7 @@ final class GatewayService extends GatewayServiceGrpc.GatewayServiceImplBase
   private final ReplicaHost host;
   private final Intake intake;
   private final StateQueries queries;
+  private final PaymentQueries paymentQueries;
   private final StatementQueries statementQueries;
   private final ReceiptAccounting accounting;
   private final EventStreams events;
@@ -56,7 +61,8 @@ final class GatewayService extends GatewayServiceGrpc.GatewayServiceImplBase
     BranchRegistry branches = new BranchRegistry(chain);
     BacklogPhase backlog = new BacklogPhase();
     intake = new Intake(host, views, chain, backlog);
-    queries = new StateQueries(host, views, chain, branches);
+    queries = new StateQueries(host, views, chain);
+    paymentQueries = new PaymentQueries(host, views, chain, branches);
     statementQueries = new StatementQueries(views, chain);
     accounting = new ReceiptAccounting(host, views, chain, branches);
     events = new EventStreams(host, views, chain, branches, backlog);
@@ -109,7 +115,16 @@ final class GatewayService extends GatewayServiceGrpc.GatewayServiceImplBase
     queueRead(
         responses,
         !request.getWithoutConfirmation(),
-        principal -> queries.getTransfer(request, principal));
+        principal -> paymentQueries.getTransfer(request, principal));
+  }
+
+  @Override
+  public void findPayments(
+      Wire.FindPaymentsRequest request, StreamObserver<Wire.FindPaymentsResponse> responses) {
+    CallerIdentity caller = CallerIdentity.getCurrent();
+    Supplier<PaymentFinder> search =
+        Suppliers.memoize(() -> paymentQueries.startSearch(request, caller.requirePrincipal()));
+    queueRead(responses, _ -> search.get().runStep());
   }
 
   @Override
@@ -189,13 +204,15 @@ final class GatewayService extends GatewayServiceGrpc.GatewayServiceImplBase
   }
 
   private <T extends Message> void queueRead(
-      StreamObserver<T> responses, Function<Principal, T> read) {
+      StreamObserver<T> responses, Function<Principal, @Nullable T> read) {
     queueRead(responses, /* needsConfirmation= */ true, read);
   }
 
   /** A read occupies no query thread while it waits for its confirmation. */
   private <T extends Message> void queueRead(
-      StreamObserver<T> responses, boolean needsConfirmation, Function<Principal, T> read) {
+      StreamObserver<T> responses,
+      boolean needsConfirmation,
+      Function<Principal, @Nullable T> read) {
     CompletableFuture<Boolean> confirmation =
         needsConfirmation && CallerIdentity.getCurrent().principal() != null
             ? host.confirmRead()
@@ -207,7 +224,7 @@ final class GatewayService extends GatewayServiceGrpc.GatewayServiceImplBase
         confirmation,
         caller -> {
           T response = read.apply(caller.requirePrincipal());
-          return confirmation.join() ? response : markUnconfirmed(response);
+          return response == null || confirmation.join() ? response : markUnconfirmed(response);
         });
   }
 
@@ -218,46 +235,61 @@ final class GatewayService extends GatewayServiceGrpc.GatewayServiceImplBase
     return (T) response.toBuilder().setField(field, ReplicaViews.markUnconfirmed(view)).build();
   }
 
-  private <T> void queueQuery(StreamObserver<T> responses, Function<CallerIdentity, T> query) {
+  private <T> void queueQuery(
+      StreamObserver<T> responses, Function<CallerIdentity, @Nullable T> query) {
     queueQuery(responses, CompletableFuture.completedFuture(true), query);
   }
 
-  /** Queues {@code query} once {@code precondition} has completed, unless the call is cancelled. */
+  /**
+   * Queues {@code query} once {@code precondition} has completed, and again for as long as it
+   * returns null, unless the call is cancelled.
+   */
   private <T> void queueQuery(
       StreamObserver<T> responses,
       CompletableFuture<Boolean> precondition,
-      Function<CallerIdentity, T> query) {
+      Function<CallerIdentity, @Nullable T> query) {
     CallerIdentity caller = CallerIdentity.getCurrent();
     FairQueue queue = caller.principal() == null ? anonymousQueries : authenticatedQueries;
+    ServerCallStreamObserver<T> call = (ServerCallStreamObserver<T>) responses;
+    Supplier<@Nullable T> step =
+        () -> {
+          // The token was checked with the headers, and the request can have arrived much later.
+          if (caller.principal() != null) {
+            caller.principal().requireValid(host);
+          }
+          return query.apply(caller);
+        };
     Runnable task =
-        () ->
-            answerQuery(
-                responses,
-                () -> {
-                  // The token was checked with the headers, and the request can have arrived much
-                  // later.
-                  if (caller.principal() != null) {
-                    caller.principal().requireValid(host);
-                  }
-                  return query.apply(caller);
-                });
+        new Runnable() {
+          @Override
+          public void run() {
+            if (!answerQuery(responses, step) && !call.isCancelled()) {
+              queue.addTask(caller.getParty(), this);
+            }
+          }
+        };
     // With a handler, a write to a cancelled call is also dropped instead of throwing.
-    ((ServerCallStreamObserver<T>) responses)
-        .setOnCancelHandler(
-            () -> {
-              precondition.cancel(false);
-              queue.removeTask(caller.getParty(), task);
-            });
+    call.setOnCancelHandler(
+        () -> {
+          precondition.cancel(false);
+          queue.removeTask(caller.getParty(), task);
+        });
     precondition.thenRun(() -> queue.addTask(caller.getParty(), task));
   }
 
-  private static <T> void answerQuery(StreamObserver<T> responses, Supplier<T> query) {
+  /** Returns false, and leaves the call open, if {@code query} returns null. */
+  private static <T> boolean answerQuery(StreamObserver<T> responses, Supplier<@Nullable T> query) {
     try {
-      responses.onNext(query.get());
+      T response = query.get();
+      if (response == null) {
+        return false;
+      }
+      responses.onNext(response);
       responses.onCompleted();
     } catch (RuntimeException exception) {
       responses.onError(CallFailures.convertFailure(exception));
     }
+    return true;
   }
 
   /** The observer of a stream that has been refused. */

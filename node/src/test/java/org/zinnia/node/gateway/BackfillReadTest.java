@@ -3,10 +3,12 @@ package org.zinnia.node.gateway;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import com.google.protobuf.ByteString;
 import java.io.IOException;
 import java.lang.reflect.Proxy;
 import java.nio.file.Path;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.atomic.AtomicLong;
@@ -15,12 +17,15 @@ import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 import org.zinnia.client.grpc.Wire;
+import org.zinnia.client.grpc.WireCodec;
 import org.zinnia.consensus.api.ChainHead;
 import org.zinnia.consensus.api.ChainStore;
 import org.zinnia.history.branch.BranchRegistry;
-import org.zinnia.history.receipt.ChainReader;
 import org.zinnia.ledger.api.DataUnavailableException;
+import org.zinnia.ledger.api.PaymentIndex;
 import org.zinnia.ledger.api.StoreRead;
 import org.zinnia.node.TestCluster;
 import org.zinnia.node.TestNetwork;
@@ -28,8 +33,9 @@ import org.zinnia.node.gateway.common.ChainAccess;
 import org.zinnia.node.gateway.common.Principal;
 import org.zinnia.node.gateway.common.ReplicaViews;
 import org.zinnia.node.gateway.feed.FeedSession;
-import org.zinnia.node.gateway.query.StateQueries;
+import org.zinnia.node.gateway.query.PaymentQueries;
 import org.zinnia.node.host.ReplicaHost;
+import org.zinnia.protocol.entry.EntryKey;
 import org.zinnia.protocol.entry.Ids;
 import org.zinnia.protocol.hash.Digest;
 
@@ -37,6 +43,7 @@ import org.zinnia.protocol.hash.Digest;
 @Timeout(120)
 class BackfillReadTest {
   private static final int GATEWAY_ID = Ids.createGatewayId(0, 1);
+  private static final ByteString FIRST_ID = WireCodec.encodeValue(TestNetwork.createPaymentId(0));
 
   @TempDir static Path directory;
   private static TestCluster cluster;
@@ -47,11 +54,10 @@ class BackfillReadTest {
     cluster.startAllNodes();
     cluster.commitTransfer(0, 0);
     cluster.commitTransfer(0, 1);
-    var host = cluster.getHost(0);
     TestNetwork.waitUntil(
         "a final block above the first transfer",
         () -> {
-          var receipt = new ChainReader(host.getStore(), host.getHead()).findReceipt(GATEWAY_ID, 1);
+          var receipt = cluster.findReceipt(0, new EntryKey(0, TestNetwork.createPaymentId(1)));
           return receipt != null && receipt.blockProof().isFinal();
         });
   }
@@ -64,12 +70,32 @@ class BackfillReadTest {
   @Test
   void refusesATransferWhoseHistoryPathIsMissing() {
     var host = createHost(false, Map.of("getHistoryNodeOrZero", Digest.ZERO));
-
-    assertThatThrownBy(() -> getFirstTransfer(host)).isInstanceOf(DataUnavailableException.class);
+    assertRefusesFirstTransfer(host);
   }
 
   @Test
-  void refusesATransferThatIsNotIndexedDuringAnEpochChange() {
+  void refusesATransferWhoseBlockIsMissing() {
+    assertRefusesFirstTransfer(createHost(false, Collections.singletonMap("getBlock", null)));
+  }
+
+  @ParameterizedTest(name = "isStale={0}")
+  @ValueSource(booleans = {false, true})
+  void reportsNothingAsAbsentWithoutACompleteIndex(boolean isStale) {
+    var unavailable = new StoreRead.Unavailable<>(StoreRead.Cause.NOT_BACKFILLED, "");
+    var index =
+        replaceResults(
+            PaymentIndex.class,
+            cluster.getHost(0).getStore().getPaymentIndex(),
+            Map.of("findPayment", unavailable));
+    var host = createHost(isStale, Map.of("getPaymentIndex", index));
+    assertRefusesFirstTransfer(host);
+    var request = Wire.FindPaymentsRequest.newBuilder().setReferences(FIRST_ID).build();
+    assertThatThrownBy(() -> createQueries(host).findPayments(request, createPrincipal()))
+        .isInstanceOf(DataUnavailableException.class);
+  }
+
+  @Test
+  void refusesASequenceNumberThatIsNotIndexedDuringAnEpochChange() {
     var unavailable = new StoreRead.Unavailable<>(StoreRead.Cause.NOT_BACKFILLED, "");
     var host =
         createHost(
@@ -82,7 +108,9 @@ class BackfillReadTest {
                 "getLowestHeight",
                 Long.MAX_VALUE));
 
-    assertThatThrownBy(() -> getFirstTransfer(host)).isInstanceOf(DataUnavailableException.class);
+    var request = Wire.GetTransferRequest.newBuilder().setGatewayId(Ids.createAdminId(0)).build();
+    assertThatThrownBy(() -> createQueries(host).getTransfer(request, createPrincipal()))
+        .isInstanceOf(DataUnavailableException.class);
   }
 
   @Test
@@ -112,12 +140,18 @@ class BackfillReadTest {
     assertThat(batches).isEmpty();
   }
 
-  private static void getFirstTransfer(ReplicaHost host) {
+  private static void assertRefusesFirstTransfer(ReplicaHost host) {
+    var transfer = Wire.GetTransferRequest.newBuilder().setId(FIRST_ID).build();
+    assertThatThrownBy(() -> createQueries(host).getTransfer(transfer, createPrincipal()))
+        .isInstanceOf(DataUnavailableException.class);
+    var payments = Wire.FindPaymentsRequest.newBuilder().setIds(FIRST_ID).build();
+    assertThatThrownBy(() -> createQueries(host).findPayments(payments, createPrincipal()))
+        .isInstanceOf(DataUnavailableException.class);
+  }
+
+  private static PaymentQueries createQueries(ReplicaHost host) {
     var chain = new ChainAccess(host);
-    new StateQueries(host, new ReplicaViews(host), chain, new BranchRegistry(chain))
-        .getTransfer(
-            Wire.GetTransferRequest.newBuilder().setGatewayId(GATEWAY_ID).build(),
-            createPrincipal());
+    return new PaymentQueries(host, new ReplicaViews(host), chain, new BranchRegistry(chain));
   }
 
   private static Principal createPrincipal() {

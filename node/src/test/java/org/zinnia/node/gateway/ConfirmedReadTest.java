@@ -21,9 +21,11 @@ import org.zinnia.consensus.message.DisseminationMessage;
 import org.zinnia.consensus.message.GossipMessage;
 import org.zinnia.consensus.message.Message;
 import org.zinnia.node.TestCluster;
+import org.zinnia.node.TestNetwork;
 import org.zinnia.node.hook.MessageInterceptor;
 import org.zinnia.node.hook.NodeHooks;
 import org.zinnia.protocol.crypto.PublicKey;
+import org.zinnia.protocol.entry.EntryKey;
 import org.zinnia.protocol.entry.Ids;
 import org.zinnia.transport.api.SocketHook;
 
@@ -45,7 +47,7 @@ class ConfirmedReadTest {
               message instanceof DisseminationMessage.Heartbeat
                   || message instanceof GossipMessage.ReadIndexResponse;
       cluster.commitTransfer(1, 0);
-      long height = cluster.getHost(1).getStore().findEntryHeight(Ids.createGatewayId(1, 1), 0);
+      long height = cluster.findEntryHeight(1, new EntryKey(1, TestNetwork.createPaymentId(0)));
 
       var view = queries.getAccount(ACCOUNT_ID).getView();
 

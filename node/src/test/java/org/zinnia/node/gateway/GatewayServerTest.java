@@ -38,14 +38,15 @@ import org.zinnia.client.grpc.Wire.Refusal.Reason;
 import org.zinnia.client.grpc.WireCodec;
 import org.zinnia.io.TlsIdentity;
 import org.zinnia.node.TestCluster;
+import org.zinnia.node.TestNetwork;
 import org.zinnia.node.hook.NodeHooks;
 import org.zinnia.protocol.chain.BlockProof;
 import org.zinnia.protocol.codec.InvalidDataException;
 import org.zinnia.protocol.committee.BankSet;
 import org.zinnia.protocol.crypto.Signature;
 import org.zinnia.protocol.crypto.SoftwareSigningKey;
-import org.zinnia.protocol.entry.Entry;
 import org.zinnia.protocol.entry.EntryContent;
+import org.zinnia.protocol.entry.Group;
 import org.zinnia.protocol.entry.Ids;
 import org.zinnia.protocol.entry.Operation;
 import org.zinnia.protocol.epoch.BlockVerdict;
@@ -102,11 +103,11 @@ class GatewayServerTest {
   void sendsTheFinalProofOnlyToAStreamThatAsks() throws Exception {
     try (var asking = new RawStream(cluster.network, 0, gateways.getGateway(0));
         var released = new RawStream(cluster.network, 0, gateways.getGateway(1))) {
-      asking.call.write(Wire.SubmitRequest.newBuilder().setWithFinalProofs(true).build());
-      released.submitEntry(signTransfer(1, 0));
+      asking.call.write(SubmitMessages.createRequest(List.of()).setWithFinalProofs(true).build());
+      released.submitGroup(signTransfer(1, 0));
       BlockProof saved =
           WireCodec.decodeValue(
-              asking.submitEntry(signTransfer(0, 0)).getBlocks(0).getBlockProof(),
+              asking.submitGroup(signTransfer(0, 0)).getBlocks(0).getBlockProof(),
               BlockProof::read);
       Wire.SubmitResponse response;
       do {
@@ -117,15 +118,13 @@ class GatewayServerTest {
       assertThat(proof.header()).isEqualTo(saved.header());
       assertThat(runtime.getHistory().verifyBlockProof(proof)).isEqualTo(BlockVerdict.FINAL);
       // The other stream's block is final too, so its proof would precede this answer.
-      released.sendEntries(List.of(signTransfer(1, 1)));
+      released.sendGroups(List.of(signTransfer(1, 1)));
       assertThat(released.call.read().getFinalProofsList()).isEmpty();
     }
   }
 
-  private Entry signTransfer(int bank, long sequence) {
-    Credentials credentials = gateways.getGateway(bank);
-    var content = new EntryContent(credentials.gatewayId(), sequence, createTransfer(bank, 2, 1));
-    return Entry.sign(runtime.getHistory().getChainId(), 0, content, credentials.key());
+  private Group signTransfer(int bank, long number) {
+    return gateways.signGroup(gateways.getGateway(bank), number, createTransfer(bank, 2, 1));
   }
 
   @Test
@@ -181,11 +180,11 @@ class GatewayServerTest {
 
   @Test
   void answersARetryThroughAnotherReplicaWithTheOriginalRejection() throws Exception {
-    Entry tooLarge = signEntry(0, 0, createTransfer(0, 1, OPENING_BALANCE + 1));
+    Group tooLarge = signGroup(0, 0, createTransfer(0, 1, OPENING_BALANCE + 1));
     try (var first = openStream(0);
         var second = openStream(2);
         var funder = openClient(gateways.getGateway(1))) {
-      var original = first.submitEntry(tooLarge).getBlocks(0).getResults(0);
+      var original = first.submitGroup(tooLarge).getBlocks(0).getResults(0);
       assertThat(original.getReason())
           .isEqualTo(Wire.RejectionReason.REJECTION_REASON_INSUFFICIENT_FUNDS);
       funder
@@ -195,10 +194,10 @@ class GatewayServerTest {
           .getFinal()
           .get();
 
-      assertThat(second.submitEntry(tooLarge).getBlocks(0).getResults(0)).isEqualTo(original);
+      assertThat(second.submitGroup(tooLarge).getBlocks(0).getResults(0)).isEqualTo(original);
       assertThat(
               second
-                  .submitEntry(signEntry(0, 0, createTransfer(0, 1, 5)))
+                  .submitGroup(signGroup(0, 0, createTransfer(0, 1, 5)))
                   .getBlocks(0)
                   .getResults(0))
           .isEqualTo(original.toBuilder().setConflict(true).build());
@@ -253,13 +252,13 @@ class GatewayServerTest {
   @ParameterizedTest
   @ValueSource(strings = {TlsIdentity.SERVER_NAME, SingleStreamConnection.SERVER_NAME})
   void batchesARepeatedEntryOnceAndEndsAHalfClosedStream(String serverName) throws Exception {
-    Entry entry = signEntry(0, 0, createTransfer(0, 1, 1));
+    Group entry = signGroup(0, 0, createTransfer(0, 1, 1));
     try (var stream = openStream(0, serverName)) {
-      stream.sendEntries(List.of(entry, entry, entry));
+      stream.sendGroups(List.of(entry, entry, entry));
       stream.call.halfClose();
 
       var receipts = stream.readAnswer().getBlocks(0);
-      assertThat(receipts.getResultsCount()).isEqualTo(1);
+      assertThat(receipts.getResultsList()).hasSize(3).containsOnly(receipts.getResults(0));
       // The replica can process the half-close after the receipt, and answers it with its view.
       for (var response = stream.call.read(); response != null; response = stream.call.read()) {
         assertThat(response.getBlocksCount() + response.getRefusalsCount()).isZero();
@@ -274,30 +273,47 @@ class GatewayServerTest {
   @ValueSource(strings = {TlsIdentity.SERVER_NAME, SingleStreamConnection.SERVER_NAME})
   void refusesEntriesThatTheLedgerWouldSkip(String serverName) throws Exception {
     var transfer = createTransfer(0, 1, 1);
-    Entry valid = signEntry(0, 0, transfer);
-    Entry ofOtherGateway =
-        new Entry(
-            0,
-            new EntryContent(gateways.getGateway(1).gatewayId(), 0, transfer),
-            valid.signature());
+    Group valid = signGroup(0, 0, transfer);
+    Group ofOtherGateway =
+        new Group(0, gateways.getGateway(1).gatewayId(), 0, valid.items(), valid.signature());
     try (var stream = openStream(1, serverName)) {
-      assertRefusal(stream, signEntry(1, 0, transfer), Reason.REASON_WRONG_EPOCH, true);
-      assertRefusal(stream, signEntry(0, 100_000, transfer), Reason.REASON_SEQUENCE_GAP, true);
-      assertRefusal(stream, signEntry(0, -1, transfer), Reason.REASON_SEQUENCE_GAP, true);
+      assertRefusal(stream, signGroup(1, 0, transfer), Reason.REASON_WRONG_EPOCH, true);
       assertRefusal(
           stream,
-          new Entry(0, valid.content(), Signature.of(new byte[64])),
+          gateways.signItems(gateways.getGateway(0), 0, 1, valid.items()),
+          Reason.REASON_WRONG_HORIZON,
+          true);
+      assertRefusal(
+          stream,
+          gateways.signSequence(gateways.getGateway(0), 0, transfer),
+          Reason.REASON_NOT_AUTHORIZED,
+          false);
+      assertRefusal(
+          stream,
+          new Group(0, valid.gatewayId(), 0, valid.items(), Signature.of(new byte[64])),
           Reason.REASON_INVALID_SIGNATURE,
           false);
       assertRefusal(stream, ofOtherGateway, Reason.REASON_UNKNOWN_KEY, false);
-      assertThat(stream.submitEntry(valid).getBlocks(0).getResults(0).getOutcome())
+      assertThat(stream.submitGroup(valid).getBlocks(0).getResults(0).getOutcome())
           .isEqualTo(Wire.Outcome.OUTCOME_APPLIED);
 
       stream.call.write(
-          Wire.SubmitRequest.newBuilder().setEntries(ByteString.copyFromUtf8("short")).build());
+          SubmitMessages.createRequest(List.of())
+              .setGroups(ByteString.copyFromUtf8("short"))
+              .build());
       assertThatThrownBy(stream::readAnswer)
           .hasMessageContaining("INVALID_ARGUMENT")
-          .hasMessageContaining("5 entry bytes");
+          .hasMessageContaining("groups of 5 bytes is malformed");
+    }
+    var admin = gateways.getAdmin(0);
+    try (var stream = new RawStream(cluster.network, 1, admin, serverName)) {
+      var cancel = new Operation.Cancel();
+      assertRefusal(
+          stream, gateways.signSequence(admin, 100_000, cancel), Reason.REASON_SEQUENCE_GAP, true);
+      assertRefusal(
+          stream, gateways.signSequence(admin, -1, cancel), Reason.REASON_SEQUENCE_GAP, true);
+      assertRefusal(
+          stream, gateways.signGroup(admin, 1, cancel), Reason.REASON_NOT_AUTHORIZED, false);
     }
   }
 
@@ -305,20 +321,17 @@ class GatewayServerTest {
   void letsNoEntryOvertakeARefusedOneOfItsRound() throws Exception {
     var transfer = createTransfer(0, 1, 1);
     try (var stream = openStream(1, TlsIdentity.SERVER_NAME)) {
-      stream.submitEntry(signEntry(0, 0, transfer));
-      for (Entry entry : List.of(signEntry(1, 1, transfer), signEntry(0, 2, transfer))) {
-        stream.call.write(
-            Wire.SubmitRequest.newBuilder()
-                .setRound(1)
-                .setEntries(WireCodec.encodeValue(entry))
-                .build());
+      stream.submitGroup(signGroup(0, 0, transfer));
+      for (Group entry : List.of(signGroup(1, 1, transfer), signGroup(0, 2, transfer))) {
+        stream.call.write(SubmitMessages.createRequest(List.of(entry)).setRound(1).build());
         Wire.Refusal refusal = stream.readAnswer().getRefusals(0);
-        assertThat(refusal.getSequencesList()).containsExactly(entry.content().sequence());
+        assertThat(SubmitMessages.listNumbers(refusal))
+            .containsExactly(entry.getContent(0).id().low());
         assertThat(refusal.getRound()).isEqualTo(1);
       }
 
       stream.call.write(Wire.SubmitRequest.newBuilder().setRound(2).build());
-      assertThat(stream.submitEntry(signEntry(0, 1, transfer)).getBlocksCount()).isEqualTo(1);
+      assertThat(stream.submitGroup(signGroup(0, 1, transfer)).getBlocksCount()).isEqualTo(1);
     }
   }
 
@@ -326,16 +339,16 @@ class GatewayServerTest {
   void readsRequestsAboveTheWindowAndRejectsOneAboveTheLimit() throws Exception {
     var entries =
         Collections.nCopies(
-            Limits.MAXIMUM_REQUEST_ENTRY_COUNT, signEntry(1, 300, new Operation.Cancel()));
+            Limits.MAXIMUM_REQUEST_ENTRY_COUNT, signGroup(1, 300, new Operation.Cancel()));
     try (var stream = openStream(0, SingleStreamConnection.SERVER_NAME)) {
       for (int round = 0; round < 3; round++) {
-        stream.sendEntries(entries);
-        assertThat(stream.readAnswer().getRefusals(0).getSequencesCount())
-            .isEqualTo(entries.size());
+        stream.sendGroups(entries);
+        assertThat(SubmitMessages.listNumbers(stream.readAnswer().getRefusals(0)))
+            .hasSameSizeAs(entries);
       }
       stream.call.write(
           Wire.SubmitRequest.newBuilder()
-              .setEntries(ByteString.copyFrom(new byte[Limits.MAXIMUM_REQUEST_BYTES]))
+              .setGroups(ByteString.copyFrom(new byte[Limits.MAXIMUM_REQUEST_BYTES]))
               .build());
       assertThatThrownBy(stream::readAnswer).hasMessageContaining("RESOURCE_EXHAUSTED");
     }
@@ -367,7 +380,7 @@ class GatewayServerTest {
   @Test
   void servesSeveralCallsOfOneChannelUnderTheSubmitServerName() throws Exception {
     try (var stream = openStream(0, SingleStreamConnection.SERVER_NAME)) {
-      stream.submitEntry(signEntry(0, 0, new Operation.Cancel()));
+      stream.submitGroup(signGroup(0, 0, new Operation.Cancel()));
       var stub = RawStream.createStub(stream.channel, cluster.network, 0, gateways.getGateway(0));
 
       var compressedCall = stub.withCompression("gzip").submitTransfers();
@@ -375,7 +388,7 @@ class GatewayServerTest {
       assertThatThrownBy(compressedCall::read)
           .hasMessageContaining("UNIMPLEMENTED")
           .hasMessageContaining("grpc-encoding");
-      assertThat(stream.submitEntry(signEntry(0, 1, new Operation.Cancel())).getBlocksCount())
+      assertThat(stream.submitGroup(signGroup(0, 1, new Operation.Cancel())).getBlocksCount())
           .isOne();
       stream.call.cancel("the next call replaces it", null);
       var nextCall = stub.submitTransfers();
@@ -388,10 +401,10 @@ class GatewayServerTest {
   void refusesBeyondItsLimitAndRefusesPendingEntriesWhenItLosesTheQuorum() throws Exception {
     var entries =
         IntStream.range(0, Limits.MAXIMUM_REQUEST_ENTRY_COUNT)
-            .mapToObj(sequence -> signEntry(0, sequence, new Operation.Cancel()))
+            .mapToObj(number -> signGroup(0, number, new Operation.Cancel()))
             .toList();
     try (var stream = openStream(0)) {
-      stream.sendEntries(entries);
+      stream.sendGroups(entries);
       var overload = stream.readAnswer().getRefusals(0);
       assertThat(overload.getReason()).isEqualTo(Reason.REASON_OVERLOADED);
       assertThat(overload.getRetryable()).isTrue();
@@ -402,7 +415,7 @@ class GatewayServerTest {
       cluster.stopNode(3);
       Wire.Refusal refusal;
       do {
-        stream.sendEntries(List.of(entries.getLast()));
+        stream.sendGroups(List.of(entries.getLast()));
         refusal = stream.readAnswer().getRefusals(0);
       } while (refusal.getReason() != Reason.REASON_NOT_WRITABLE);
       assertThat(refusal.getState()).isEqualTo(Wire.ReplicaState.REPLICA_STATE_NO_QUORUM);
@@ -489,21 +502,17 @@ class GatewayServerTest {
     return new RawStream(cluster.network, bank, gateways.getGateway(0), serverName);
   }
 
-  private Entry signEntry(int epoch, long sequence, Operation operation) {
-    Credentials credentials = gateways.getGateway(0);
-    return Entry.sign(
-        runtime.getHistory().getChainId(),
-        epoch,
-        new EntryContent(credentials.gatewayId(), sequence, operation),
-        credentials.key());
+  private Group signGroup(int epoch, long number, Operation operation) {
+    var item = new Group.Item(TestNetwork.createPaymentId(number), operation);
+    return gateways.signItems(gateways.getGateway(0), epoch, 0, List.of(item));
   }
 
   private static void assertRefusal(
-      RawStream stream, Entry entry, Reason reason, boolean isRetryable) throws Exception {
-    var refusal = stream.submitEntry(entry).getRefusals(0);
+      RawStream stream, Group entry, Reason reason, boolean isRetryable) throws Exception {
+    var refusal = stream.submitGroup(entry).getRefusals(0);
     assertThat(refusal.getReason()).isEqualTo(reason);
     assertThat(refusal.getRetryable()).isEqualTo(isRetryable);
-    assertThat(refusal.getSequencesList()).containsExactly(entry.content().sequence());
+    assertThat(SubmitMessages.listNumbers(refusal)).containsExactly(entry.getContent(0).id().low());
   }
 
   private static EventFeed.Batch readNextTransfer(EventFeed feed) throws InterruptedException {

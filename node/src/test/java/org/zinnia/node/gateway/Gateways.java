@@ -4,21 +4,25 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.UUID;
 import java.util.function.Predicate;
+import java.util.stream.IntStream;
 import org.zinnia.client.Credentials;
 import org.zinnia.client.EventFeed;
 import org.zinnia.node.TestNetwork;
+import org.zinnia.protocol.entry.EntryId;
+import org.zinnia.protocol.entry.Group;
 import org.zinnia.protocol.entry.Ids;
 import org.zinnia.protocol.entry.Operation;
 import org.zinnia.protocol.receipt.Receipt;
 
 /** The callers and transfers of a {@link TestNetwork}. */
 record Gateways(TestNetwork network) {
+  /** It has no reference, so it can be paid under several ids. */
   static Operation.Transfer createTransfer(int debitBank, int creditBank, long amount) {
     return new Operation.Transfer(
         Ids.createAccountId(debitBank, 0),
         Ids.createAccountId(creditBank, 1),
         amount,
-        new UUID(debitBank, amount));
+        new UUID(0, 0));
   }
 
   /** Reads batches until {@code isComplete} accepts the list of all that were read. */
@@ -42,6 +46,35 @@ record Gateways(TestNetwork network) {
 
   static long getAmount(Receipt receipt) {
     return ((Operation.Transfer) receipt.content().operation()).amount();
+  }
+
+  /** Signs one group for epoch 0 and horizon 0, with ids from {@code firstNumber} on. */
+  Group signGroup(Credentials sender, long firstNumber, Operation... operations) {
+    return signItems(
+        sender,
+        0,
+        0,
+        IntStream.range(0, operations.length)
+            .mapToObj(
+                index ->
+                    new Group.Item(
+                        TestNetwork.createPaymentId(firstNumber + index), operations[index]))
+            .toList());
+  }
+
+  Group signItems(Credentials sender, int epoch, long horizonHeight, List<Group.Item> items) {
+    return Group.sign(
+        network.genesis().computeChainId(),
+        epoch,
+        sender.gatewayId(),
+        horizonHeight,
+        items,
+        sender.key());
+  }
+
+  Group signSequence(Credentials sender, long sequence, Operation operation) {
+    return signItems(
+        sender, 0, 0, List.of(new Group.Item(EntryId.ofSequence(sequence), operation)));
   }
 
   Credentials getGateway(int bank) {

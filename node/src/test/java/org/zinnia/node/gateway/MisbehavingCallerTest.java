@@ -18,7 +18,6 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.stream.IntStream;
-import java.util.stream.LongStream;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
@@ -26,7 +25,6 @@ import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
 import org.zinnia.client.ClientRuntime;
 import org.zinnia.client.EventFeed;
-import org.zinnia.client.GatewayClient;
 import org.zinnia.client.QueryClient;
 import org.zinnia.client.grpc.GatewayServiceGrpc;
 import org.zinnia.client.grpc.Limits;
@@ -67,29 +65,25 @@ class MisbehavingCallerTest {
   @Test
   void closesTheConnectionOfAReplacedStreamWhoseResponsesAreUnread() throws Exception {
     var credentials = gateways.getGateway(0);
-    try (var runtime = new ClientRuntime(cluster.network.genesis());
-        var client = GatewayClient.builder(runtime, credentials).open()) {
-      IntStream.range(0, RECEIPT_COUNT)
-          .mapToObj(_ -> client.submit(createTransfer(0, 1, 1)))
-          .toList()
-          .forEach(submission -> submission.getSaved().join());
+    var groups =
+        IntStream.range(0, RECEIPT_COUNT)
+            .mapToObj(number -> gateways.signGroup(credentials, number, createTransfer(0, 1, 1)))
+            .toList();
+    try (var first = new RawStream(cluster.network, 0, credentials)) {
+      first.sendGroups(groups);
+      assertThat(first.readAnswers(RECEIPT_COUNT).getRefusalsList()).isEmpty();
     }
-    var lookups =
-        Wire.SubmitRequest.newBuilder()
-            .addAllLookupSequences(LongStream.range(0, RECEIPT_COUNT).boxed().toList())
-            .build();
     var stub = RawStream.createStub(channel, cluster.network, 0, credentials);
     try (var unread = new RawStream(cluster.network, 0, credentials)) {
       // The first response has only the view, and uses up the message that gRPC requests.
       unread.call.write(Wire.SubmitRequest.getDefaultInstance());
       waitUntil("the connection", () -> unread.channel.getState(false) == ConnectivityState.READY);
-      unread.call.write(lookups);
-      var unusedLookup = Wire.SubmitRequest.newBuilder().addLookupSequences(RECEIPT_COUNT).build();
+      unread.sendGroups(groups);
 
       while (unread.channel.getState(false) == ConnectivityState.READY) {
         Thread.sleep(200);
         var replacement = stub.submitTransfers();
-        replacement.write(unusedLookup);
+        replacement.write(Wire.SubmitRequest.getDefaultInstance());
         assertThat(replacement.read()).isNotNull();
       }
     }

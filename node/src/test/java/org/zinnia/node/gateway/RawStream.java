@@ -1,6 +1,5 @@
 package org.zinnia.node.gateway;
 
-import com.google.protobuf.ByteString;
 import io.grpc.ManagedChannel;
 import io.grpc.Metadata;
 import io.grpc.StatusException;
@@ -17,8 +16,7 @@ import org.zinnia.client.tls.AccessToken;
 import org.zinnia.io.SocketAddresses;
 import org.zinnia.io.TlsIdentity;
 import org.zinnia.node.TestNetwork;
-import org.zinnia.protocol.entry.Batch;
-import org.zinnia.protocol.entry.Entry;
+import org.zinnia.protocol.entry.Group;
 
 /**
  * A SubmitTransfers stream without the client library, as a program in another language opens it.
@@ -68,30 +66,35 @@ final class RawStream implements AutoCloseable {
         .build();
   }
 
-  void sendEntries(List<Entry> entries) throws InterruptedException, StatusException {
-    call.write(
-        Wire.SubmitRequest.newBuilder()
-            .setEntries(
-                ByteString.copyFrom(Batch.ofLegacyEntries(0, 0, entries).getLegacyEntryBytes()))
-            .build());
+  void sendGroups(List<Group> groups) throws InterruptedException, StatusException {
+    call.write(SubmitMessages.createRequest(groups).build());
+  }
+
+  /** Merges the next responses until they answer at least {@code entryCount} entries. */
+  Wire.SubmitResponse readAnswers(int entryCount) throws InterruptedException, StatusException {
+    var answers = Wire.SubmitResponse.newBuilder();
+    while (answers.getBlocksList().stream().mapToInt(Wire.BlockReceipts::getResultsCount).sum()
+            + answers.getRefusalsList().stream()
+                .mapToInt(refusal -> SubmitMessages.listNumbers(refusal).size())
+                .sum()
+        < entryCount) {
+      answers.mergeFrom(call.read());
+    }
+    return answers.build();
   }
 
   /** Returns the next response with a receipt or a refusal. */
   Wire.SubmitResponse readAnswer() throws InterruptedException, StatusException {
-    Wire.SubmitResponse response;
-    do {
-      response = call.read();
-    } while (response.getBlocksCount() + response.getRefusalsCount() == 0);
-    return response;
+    return readAnswers(1);
   }
 
-  /** Sends {@code entry} again after each refusal that concerns the replica and not the entry. */
-  Wire.SubmitResponse submitEntry(Entry entry) throws InterruptedException, StatusException {
+  /** Sends {@code group} again after each refusal that concerns the replica and not the group. */
+  Wire.SubmitResponse submitGroup(Group group) throws InterruptedException, StatusException {
     var transientReasons =
         Set.of(Wire.Refusal.Reason.REASON_NOT_WRITABLE, Wire.Refusal.Reason.REASON_EXPIRED);
     while (true) {
-      sendEntries(List.of(entry));
-      var response = readAnswer();
+      sendGroups(List.of(group));
+      var response = readAnswers(group.items().size());
       if (response.getRefusalsList().stream()
           .noneMatch(refusal -> transientReasons.contains(refusal.getReason()))) {
         return response;

@@ -15,8 +15,8 @@ import org.zinnia.client.QueryClient;
 import org.zinnia.client.grpc.Wire;
 import org.zinnia.node.DiskCopyFork;
 import org.zinnia.node.TestCluster;
+import org.zinnia.node.TestNetwork;
 import org.zinnia.node.hook.NodeHooks;
-import org.zinnia.protocol.entry.EntryContent;
 import org.zinnia.protocol.entry.Ids;
 import org.zinnia.protocol.entry.Operation;
 import org.zinnia.storage.Backup;
@@ -32,15 +32,16 @@ class RestoreAcrossRecoveryTest {
         var runtime = new ClientRuntime(cluster.network.genesis())) {
       var fork = new DiskCopyFork(cluster, directory);
       fork.startFirstBranch();
-      cluster.submitEntry(0, new EntryContent(gatewayId, 0, createTransfer(2, 0, 5)));
-      cluster.submitEntry(0, new EntryContent(gatewayId, 5, createTransfer(2, 0, 6)));
+      cluster.submitEntry(0, TestNetwork.createPayment(gatewayId, 0, createTransfer(2, 0, 5)));
+      cluster.submitEntry(0, TestNetwork.createPayment(gatewayId, 5, createTransfer(2, 0, 6)));
       waitUntil("the first branch", () -> cluster.getHost(0).getStatus().entryCount() == 2);
       Path data = cluster.readConfig(0).dataDirectory();
       Backup.create(data, null, directory.resolve("backup"));
       fork.stopFirstBranch();
       fork.startSecondBranch();
-      for (int sequence = 0; sequence < 3; sequence++) {
-        cluster.submitEntry(1, new EntryContent(gatewayId, sequence, new Operation.Cancel()));
+      for (int number = 0; number < 3; number++) {
+        cluster.submitEntry(
+            1, TestNetwork.createPayment(gatewayId, number, new Operation.Cancel()));
       }
       waitUntil("the second branch", () -> cluster.getHost(1).getStatus().entryCount() == 3);
       fork.revealFirstBranch();

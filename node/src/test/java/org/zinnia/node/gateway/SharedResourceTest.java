@@ -38,7 +38,6 @@ import org.zinnia.io.TlsIdentity;
 import org.zinnia.node.TestCluster;
 import org.zinnia.node.TestNetwork;
 import org.zinnia.protocol.crypto.SoftwareSigningKey;
-import org.zinnia.protocol.entry.Entry;
 import org.zinnia.protocol.entry.EntryContent;
 import org.zinnia.protocol.entry.Ids;
 import org.zinnia.protocol.entry.Operation;
@@ -172,14 +171,15 @@ class SharedResourceTest {
     var credentials =
         new Credentials(Ids.createAdminId(0), cluster.network.banks().getFirst().adminKey());
     try (var stream = new RawStream(cluster.network, 0, credentials)) {
-      stream.sendEntries(
+      stream.sendGroups(
           List.of(
-              signEntry(credentials, 500, new Operation.RevokeGateway(Ids.createGatewayId(0, 901))),
-              signEntry(credentials, 501, new Operation.Cancel())));
+              gateways.signSequence(
+                  credentials, 500, new Operation.RevokeGateway(Ids.createGatewayId(0, 901))),
+              gateways.signSequence(credentials, 501, new Operation.Cancel())));
 
       assertThat(stream.readAnswer().getRefusalsList())
           .filteredOn(Wire.Refusal::getReason, Wire.Refusal.Reason.REASON_EXPIRED)
-          .flatMap(Wire.Refusal::getSequencesList)
+          .flatMap(SubmitMessages::listNumbers)
           .contains(500L);
     }
   }
@@ -190,29 +190,20 @@ class SharedResourceTest {
     var lateTransfer = createTransfer(0, 1, 1).withDeadline(Instant.EPOCH);
     try (var stream = new RawStream(cluster.network, 0, credentials)) {
       long startNanos = System.nanoTime();
-      stream.sendEntries(
+      stream.sendGroups(
           List.of(
-              signEntry(credentials, 0, lateTransfer),
-              signEntry(credentials, 1, lateTransfer),
-              signEntry(credentials, 2, new Operation.Cancel())));
+              gateways.signGroup(credentials, 0, lateTransfer),
+              gateways.signGroup(credentials, 1, lateTransfer),
+              gateways.signGroup(credentials, 2, new Operation.Cancel())));
       assertThat(stream.readAnswer().getRefusalsList()).isEmpty();
 
-      stream.sendEntries(List.of(signEntry(credentials, 0, new Operation.Cancel())));
-      assertThat(stream.readAnswer().getRefusalsList()).isEmpty();
-
+      stream.sendGroups(List.of(gateways.signGroup(credentials, 0, new Operation.Cancel())));
+      assertThat(stream.readAnswers(2).getRefusalsList()).isEmpty();
       assertThat(stream.readAnswer().getRefusalsList())
-          .flatMap(Wire.Refusal::getSequencesList)
+          .flatMap(SubmitMessages::listNumbers)
           .containsExactly(1L);
       assertThat(System.nanoTime() - startNanos).isGreaterThan(TimeUnit.SECONDS.toNanos(7));
     }
-  }
-
-  private static Entry signEntry(Credentials credentials, long sequence, Operation operation) {
-    return Entry.sign(
-        cluster.network.genesis().computeChainId(),
-        0,
-        new EntryContent(credentials.gatewayId(), sequence, operation),
-        credentials.key());
   }
 
   private String takeStatus() throws InterruptedException {

@@ -3,7 +3,6 @@ package org.zinnia.node.gateway;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
-import com.google.protobuf.ByteString;
 import io.grpc.ConnectivityState;
 import io.grpc.ManagedChannel;
 import io.grpc.StatusException;
@@ -13,6 +12,7 @@ import java.net.InetAddress;
 import java.net.Socket;
 import java.nio.file.Path;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.TimeUnit;
@@ -30,7 +30,9 @@ import org.zinnia.io.TlsIdentity;
 import org.zinnia.node.TestCluster;
 import org.zinnia.node.TestNetwork;
 import org.zinnia.node.hook.NodeHooks;
-import org.zinnia.protocol.entry.Entry;
+import org.zinnia.protocol.crypto.Signature;
+import org.zinnia.protocol.entry.Group;
+import org.zinnia.protocol.entry.Operation;
 
 /** The pools of connections and bytes, on a server with limits that a test can reach. */
 @Timeout(120)
@@ -114,9 +116,9 @@ class SmallServerTest {
   }
 
   private static Wire.SubmitRequest createRequest(int entryCount) {
-    return Wire.SubmitRequest.newBuilder()
-        .setEntries(ByteString.copyFrom(new byte[entryCount * Entry.LENGTH]))
-        .build();
+    var item = new Group.Item(TestNetwork.createPaymentId(0), new Operation.Cancel());
+    var group = new Group(0, 0, 0, List.of(item), Signature.of(new byte[Signature.LENGTH]));
+    return SubmitMessages.createRequest(Collections.nCopies(entryCount, group)).build();
   }
 
   private static void assertIsServed(
@@ -126,7 +128,7 @@ class SmallServerTest {
     while (response.getRefusalsCount() == 0) {
       response = call.read();
     }
-    assertThat(response.getRefusals(0).getSequencesList()).containsExactly(0L);
+    assertThat(SubmitMessages.listNumbers(response.getRefusals(0))).containsExactly(0L);
   }
 
   private BlockingClientCall<Wire.SubmitRequest, Wire.SubmitResponse> openStream(

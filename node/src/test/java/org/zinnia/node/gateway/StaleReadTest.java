@@ -15,7 +15,9 @@ import org.zinnia.client.grpc.Wire;
 import org.zinnia.consensus.api.ReplicaState;
 import org.zinnia.node.TestCluster;
 import org.zinnia.node.TestNetwork;
+import org.zinnia.protocol.entry.EntryContent;
 import org.zinnia.protocol.entry.Ids;
+import org.zinnia.protocol.entry.Operation;
 
 @Timeout(120)
 class StaleReadTest {
@@ -28,12 +30,13 @@ class StaleReadTest {
       var host = cluster.getHost(0);
       var credentials = new Gateways(cluster.network).getGateway(0);
       var queries = new QueryClient(runtime, credentials);
-      int gatewayId = credentials.gatewayId();
+      int gatewayId = Ids.createAdminId(0);
       long accountId = Ids.createAccountId(0, 1);
       waitUntil("a checkpoint", () -> host.getHead().checkpoint() != null);
       // Three of four replicas commit, but finalize nothing.
       cluster.stopNode(3);
       cluster.commitTransfer(0, 0);
+      cluster.commitEntry(0, new EntryContent(gatewayId, 0, new Operation.Cancel()));
       assertThat(queries.getGateway(gatewayId).getGateways(0).getUsedSequencesList()).hasSize(1);
 
       cluster.stopNode(1);

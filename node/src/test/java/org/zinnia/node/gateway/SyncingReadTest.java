@@ -19,6 +19,7 @@ import org.zinnia.node.TestCluster;
 import org.zinnia.node.gateway.common.ChainAccess;
 import org.zinnia.node.gateway.common.Principal;
 import org.zinnia.node.gateway.common.ReplicaViews;
+import org.zinnia.node.gateway.query.PaymentQueries;
 import org.zinnia.node.gateway.query.StateQueries;
 import org.zinnia.node.hook.NodeHooks;
 import org.zinnia.node.host.ReplicaHost;
@@ -44,17 +45,30 @@ class SyncingReadTest {
       assertAll(
           () ->
               assertRefusal(
-                  host, Integer.MAX_VALUE, queries -> queries.getAccount(account, principal)),
+                  host,
+                  Integer.MAX_VALUE,
+                  shown -> createQueries(shown).getAccount(account, principal)),
           () ->
               assertRefusal(
-                  host, Integer.MAX_VALUE, queries -> queries.getGateway(gateway, principal)),
-          () -> assertRefusal(host, 1, queries -> queries.getTransfer(transfer, principal)));
+                  host,
+                  Integer.MAX_VALUE,
+                  shown -> createQueries(shown).getGateway(gateway, principal)),
+          () ->
+              assertRefusal(
+                  host, 1, shown -> createPaymentQueries(shown).getTransfer(transfer, principal)),
+          () ->
+              assertRefusal(
+                  host,
+                  1,
+                  shown ->
+                      createPaymentQueries(shown)
+                          .findPayments(Wire.FindPaymentsRequest.getDefaultInstance(), principal)));
     }
   }
 
   /** The first {@code oldStatusCount} statuses that are read off the core thread are NO_QUORUM. */
   private static void assertRefusal(
-      ReplicaHost syncingHost, int oldStatusCount, Consumer<StateQueries> read) {
+      ReplicaHost syncingHost, int oldStatusCount, Consumer<ReplicaHost> read) {
     var statusCount = new AtomicInteger();
     var host =
         (ReplicaHost)
@@ -66,10 +80,16 @@ class SyncingReadTest {
                             && statusCount.getAndIncrement() < oldStatusCount
                         ? createReadableStatus(syncingHost.getStatus())
                         : method.invoke(syncingHost, arguments));
-    var chain = new ChainAccess(syncingHost);
-    var queries = new StateQueries(host, new ReplicaViews(host), chain, new BranchRegistry(chain));
+    assertThatThrownBy(() -> read.accept(host)).hasMessageContaining("the replica is SYNCING");
+  }
 
-    assertThatThrownBy(() -> read.accept(queries)).hasMessageContaining("the replica is SYNCING");
+  private static StateQueries createQueries(ReplicaHost host) {
+    return new StateQueries(host, new ReplicaViews(host), new ChainAccess(host));
+  }
+
+  private static PaymentQueries createPaymentQueries(ReplicaHost host) {
+    var chain = new ChainAccess(host);
+    return new PaymentQueries(host, new ReplicaViews(host), chain, new BranchRegistry(chain));
   }
 
   private static ReplicaStatus createReadableStatus(ReplicaStatus status) {

@@ -11,6 +11,7 @@ import org.zinnia.node.gateway.common.ChainAccess;
 import org.zinnia.node.gateway.common.Principal;
 import org.zinnia.node.gateway.common.ReplicaViews;
 import org.zinnia.node.gateway.feed.FeedSession;
+import org.zinnia.node.gateway.query.PaymentQueries;
 import org.zinnia.node.gateway.query.ReceiptAccounting;
 import org.zinnia.node.gateway.query.StateQueries;
 import org.zinnia.node.host.ReplicaHost;
@@ -24,6 +25,7 @@ final class ReplicaApi {
   final ReplicaViews views;
   final ChainAccess chain;
   private final StateQueries queries;
+  private final PaymentQueries payments;
   private final ReceiptAccounting accounting;
   private final FeedSession.Source feeds;
 
@@ -33,7 +35,8 @@ final class ReplicaApi {
     views = new ReplicaViews(host);
     chain = new ChainAccess(host);
     BranchRegistry branches = new BranchRegistry(chain);
-    queries = new StateQueries(host, views, chain, branches);
+    queries = new StateQueries(host, views, chain);
+    payments = new PaymentQueries(host, views, chain, branches);
     accounting = new ReceiptAccounting(host, views, chain, branches);
     feeds = new FeedSession.Source(host, views, chain, branches);
   }
@@ -52,7 +55,9 @@ final class ReplicaApi {
       case Wire.GetStatusRequest request -> queries.getStatus(request);
       case Wire.ListEpochsRequest request -> queries.listEpochs(request);
       case Wire.GetTransferRequest request ->
-          queries.getTransfer(request, caller.requirePrincipal());
+          payments.getTransfer(request, caller.requirePrincipal());
+      case Wire.FindPaymentsRequest request ->
+          payments.findPayments(request, caller.requirePrincipal());
       case Wire.GetGatewayRequest request -> queries.getGateway(request, caller.requirePrincipal());
       case Wire.ResolveBlocksRequest request -> accounting.resolveBlocks(request);
       case Wire.SubmitReceiptRequest request -> accounting.submitReceipt(request, caller);

@@ -12,10 +12,14 @@ import org.zinnia.client.grpc.Wire;
 import org.zinnia.client.grpc.WireCodec;
 import org.zinnia.consensus.api.ReplicaStatus;
 import org.zinnia.history.receipt.ChainReader;
+import org.zinnia.history.receipt.ResultReader;
 import org.zinnia.node.gateway.common.Admission;
+import org.zinnia.node.gateway.common.HorizonProver;
 import org.zinnia.node.gateway.common.Principal;
+import org.zinnia.node.gateway.common.Refusals;
 import org.zinnia.node.gateway.common.ReplicaViews;
 import org.zinnia.protocol.chain.BlockHeader;
+import org.zinnia.protocol.chain.BlockProof;
 import org.zinnia.protocol.entry.Batch;
 import org.zinnia.protocol.entry.EntryId;
 import org.zinnia.protocol.entry.EntryKey;
@@ -27,13 +31,14 @@ import org.zinnia.protocol.receipt.Receipt;
  */
 final class SubmitEndpoint {
   private static final long EXPIRY_MILLIS = 10_000;
-  private static final int RETRY_AFTER_MILLIS = 200;
 
   private final ReplicaApi api;
   private final Principal principal;
 
   /** The admission time of each entry that has no answer. */
-  private final NavigableMap<Long, Long> pendingMillis = new TreeMap<>();
+  private final NavigableMap<EntryId, Long> pendingMillis = new TreeMap<>();
+
+  private final HorizonProver horizonProver = new HorizonProver();
 
   /** The blocks of the saved receipts that were sent, until their final proofs follow. */
   private final Set<BlockHeader> savedBlocks = new LinkedHashSet<>();
@@ -41,6 +46,8 @@ final class SubmitEndpoint {
   private Wire.SubmitResponse.Builder response = Wire.SubmitResponse.newBuilder();
   private Wire.ReplicaView sentView = Wire.ReplicaView.getDefaultInstance();
   private int knownEpoch;
+  private int round;
+  private Wire.Refusal.@Nullable Reason roundRefusal;
 
   SubmitEndpoint(ReplicaApi api, Principal principal) {
     this.api = api;
@@ -49,27 +56,49 @@ final class SubmitEndpoint {
 
   void acceptRequest(Wire.SubmitRequest request, long nowMillis) {
     knownEpoch = Math.max(knownEpoch, request.getKnownEpoch());
-    request.getLookupSequencesList().forEach(this::answerLookup);
-    if (request.getEntries().isEmpty()) {
+    if (request.getRound() > round) {
+      round = request.getRound();
+      roundRefusal = null;
+    }
+    if (request.getGroups().isEmpty()) {
       return;
     }
     ReplicaStatus status = api.host.getStatus();
-    Batch batch = Batch.decodeLegacyEntries(status.epoch(), 0, request.getEntries().toByteArray());
-    api.host.getGatewayKeys().checkSignatures(batch);
-    Admission admission =
-        api.views.isWritable(status)
-            ? api.host.callReplica(replica -> Admission.admitEntries(replica, batch)).join()
-            : null;
+    Batch batch = Admission.decodeGroups(request.getGroups(), status.epoch());
+    Admission admission = api.views.isWritable(status) ? admitGroups(batch) : null;
     for (int index = 0; index < batch.getEntryCount(); index++) {
       Wire.Refusal.Reason reason =
           admission == null
               ? Wire.Refusal.Reason.REASON_NOT_WRITABLE
               : admission.findRefusal(index);
       if (reason == null) {
-        pendingMillis.put(batch.getSequence(index), nowMillis);
+        pendingMillis.put(batch.getId(index), nowMillis);
       } else {
-        addRefusal(batch.getSequence(index), reason);
+        addRefusal(batch.getId(index), reason);
       }
+    }
+  }
+
+  private Admission admitGroups(Batch batch) {
+    Admission admission = new Admission(api.host, batch);
+    Admission.Order order =
+        new Admission.Order() {
+          @Override
+          public Wire.Refusal.@Nullable Reason findEarlierRefusal(int group) {
+            return roundRefusal;
+          }
+
+          @Override
+          public void recordRefusal(int group, Wire.Refusal.Reason reason) {
+            endRound(reason);
+          }
+        };
+    return api.host.callReplica(replica -> admission.admitGroups(replica, order)).join();
+  }
+
+  private void endRound(Wire.Refusal.Reason reason) {
+    if (round > 0 && roundRefusal == null) {
+      roundRefusal = Refusals.getReasonOfLaterGroups(reason);
     }
   }
 
@@ -78,13 +107,16 @@ final class SubmitEndpoint {
     if (!principal.isValid(api.host)) {
       throw Status.UNAUTHENTICATED.asRuntimeException();
     }
-    for (long sequence : List.copyOf(pendingMillis.keySet())) {
-      if (addReceipt(sequence)) {
-        pendingMillis.remove(sequence);
-      } else if (nowMillis - pendingMillis.getOrDefault(sequence, nowMillis) > EXPIRY_MILLIS) {
-        pendingMillis.remove(sequence);
-        addRefusal(sequence, Wire.Refusal.Reason.REASON_EXPIRED);
+    for (EntryId id : List.copyOf(pendingMillis.keySet())) {
+      if (addReceipt(id)) {
+        pendingMillis.remove(id);
+      } else if (nowMillis - pendingMillis.getOrDefault(id, nowMillis) > EXPIRY_MILLIS) {
+        pendingMillis.remove(id);
+        addRefusal(id, Wire.Refusal.Reason.REASON_EXPIRED);
       }
+    }
+    if (horizonProver.updateProof(api.host.getStore(), api.host.getHead())) {
+      response.setHorizonProof(horizonProver.getProof());
     }
     for (BlockHeader header : List.copyOf(savedBlocks)) {
       if (header.height() <= createReader().getFinalHeight()) {
@@ -107,19 +139,16 @@ final class SubmitEndpoint {
     return answers.toBuilder().setView(view).build();
   }
 
-  private void answerLookup(long sequence) {
-    if (!api.host.getStatus().isReadable()) {
-      addRefusal(sequence, Wire.Refusal.Reason.REASON_NOT_WRITABLE);
-    } else if (createReader()
-        .isUnused(EntryKey.of(principal.gatewayId(), EntryId.ofSequence(sequence)))) {
-      response.addUnusedSequences(sequence);
-    } else if (!addReceipt(sequence)) {
-      addRefusal(sequence, Wire.Refusal.Reason.REASON_EXPIRED);
-    }
-  }
-
-  private boolean addReceipt(long sequence) {
-    Receipt receipt = createReader().findReceipt(principal.gatewayId(), sequence);
+  private boolean addReceipt(EntryId id) {
+    ResultReader.Result result =
+        api.chain.getResults().findCommittedResult(EntryKey.of(principal.gatewayId(), id));
+    ChainReader reader = createReader();
+    BlockProof proof =
+        result == null
+                || (!id.isSequence() && result.getHeader().height() <= reader.getForgottenHeight())
+            ? null
+            : reader.findBlockProof(result.getHeader());
+    Receipt receipt = result == null || proof == null ? null : result.createReceipt(proof);
     if (receipt != null) {
       response.addBlocks(encodeReceipt(receipt));
       if (!receipt.blockProof().isFinal()) {
@@ -140,14 +169,13 @@ final class SubmitEndpoint {
         .build();
   }
 
-  private void addRefusal(long sequence, Wire.Refusal.Reason reason) {
-    response
-        .addRefusalsBuilder()
-        .addSequences(sequence)
-        .setReason(reason)
-        .setState(ReplicaViews.encodeState(api.host.getStatus().state()))
-        .setRetryable(reason != Wire.Refusal.Reason.REASON_UNKNOWN_KEY)
-        .setRetryAfterMillis(RETRY_AFTER_MILLIS);
+  private void addRefusal(EntryId id, Wire.Refusal.Reason reason) {
+    endRound(reason);
+    response.addRefusals(
+        Refusals.createRefusal(reason)
+            .setIds(WireCodec.encodeValue(id))
+            .setRound(round)
+            .setState(ReplicaViews.encodeState(api.host.getStatus().state())));
   }
 
   private ChainReader createReader() {

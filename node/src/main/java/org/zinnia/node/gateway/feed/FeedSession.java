@@ -1,6 +1,5 @@
 package org.zinnia.node.gateway.feed;
 
-import io.grpc.Status;
 import io.grpc.StatusRuntimeException;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
@@ -16,6 +15,7 @@ import org.zinnia.history.feed.MissingReversalsException;
 import org.zinnia.history.feed.PassedBlock;
 import org.zinnia.ledger.api.DataUnavailableException;
 import org.zinnia.node.gateway.common.ChainAccess;
+import org.zinnia.node.gateway.common.FormatVersion;
 import org.zinnia.node.gateway.common.Principal;
 import org.zinnia.node.gateway.common.ProofFormat;
 import org.zinnia.node.gateway.common.ReplicaViews;
@@ -25,7 +25,7 @@ import org.zinnia.node.host.ReplicaHost;
  * Produces the messages of one WatchEvents call. It has no thread and no clock. Not thread-safe.
  */
 public final class FeedSession {
-  private static final int FORMAT_VERSION = 4;
+
   private static final long HEARTBEAT_MILLIS = 1_000;
 
   /** A stream waits this long for missing data, such as the blocks of a presented certificate. */
@@ -63,13 +63,7 @@ public final class FeedSession {
    */
   public FeedSession(
       Source source, Wire.WatchEventsRequest request, Principal principal, long nowMillis) {
-    if (request.getFormatVersion() != FORMAT_VERSION) {
-      throw Status.FAILED_PRECONDITION
-          .withDescription(
-              "format_version=%d, expected %d: upgrade the gateway to this replica's release; its cursor stays valid"
-                  .formatted(request.getFormatVersion(), FORMAT_VERSION))
-          .asRuntimeException();
-    }
+    FormatVersion.requireCurrent(request.getFormatVersion());
     this.source = source;
     this.principal = principal;
     codec =

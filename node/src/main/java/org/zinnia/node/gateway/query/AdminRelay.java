@@ -23,6 +23,7 @@ import org.zinnia.protocol.crypto.Signature;
 import org.zinnia.protocol.entry.Batch;
 import org.zinnia.protocol.entry.Entry;
 import org.zinnia.protocol.entry.EntryContent;
+import org.zinnia.protocol.entry.Group;
 import org.zinnia.protocol.entry.Ids;
 import org.zinnia.protocol.entry.Operation;
 import org.zinnia.protocol.epoch.EpochHistory;
@@ -69,7 +70,8 @@ record AdminRelay(ReplicaHost host, ReplicaViews views, ChainAccess chain, Admin
       }
     }
     if (!pending.isEmpty() && !isLookup) {
-      submitEntries(Batch.ofLegacyEntries(head.history().getEpoch(), 0, pending));
+      submitEntries(
+          Batch.of(head.history().getEpoch(), 0, pending.stream().map(Group::of).toList()));
     } else if (pending.isEmpty() && !committed.isEmpty()) {
       boolean isInForce =
           host.callReplica(

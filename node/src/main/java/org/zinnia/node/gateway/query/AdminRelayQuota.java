@@ -47,7 +47,7 @@ final class AdminRelayQuota {
     if (selected.isEmpty() || replica.getBank() < 0) {
       return;
     }
-    Batch batch = Admission.selectEntries(candidates, indexes.build().toArray(), replica.getBank());
+    Batch batch = Admission.selectGroups(candidates, indexes.build().toArray(), replica.getBank());
     if (replica.submitBatch(batch)) {
       pendingBatches.put(batch.getDigest(), selected);
     }

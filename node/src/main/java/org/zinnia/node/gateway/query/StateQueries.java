@@ -10,50 +10,39 @@ import org.zinnia.consensus.api.CertifiedSnapshot;
 import org.zinnia.consensus.api.ChainHead;
 import org.zinnia.consensus.api.CommittedAccount;
 import org.zinnia.consensus.api.ReplicaStatus;
-import org.zinnia.history.branch.BranchListing;
-import org.zinnia.history.branch.BranchReader;
-import org.zinnia.history.branch.BranchRegistry;
-import org.zinnia.history.branch.DisplacedEntry;
-import org.zinnia.history.receipt.ResultReader;
 import org.zinnia.ledger.api.Account;
-import org.zinnia.ledger.api.DataUnavailableException;
 import org.zinnia.ledger.api.GatewayState;
 import org.zinnia.ledger.snapshot.LedgerSnapshot;
 import org.zinnia.node.gateway.common.ChainAccess;
 import org.zinnia.node.gateway.common.Principal;
-import org.zinnia.node.gateway.common.ProofFormat;
 import org.zinnia.node.gateway.common.ReplicaViews;
 import org.zinnia.node.host.ReplicaHost;
-import org.zinnia.protocol.chain.BlockProof;
-import org.zinnia.protocol.codec.InvalidDataException;
 import org.zinnia.protocol.entry.Currency;
-import org.zinnia.protocol.entry.EntryId;
-import org.zinnia.protocol.entry.EntryKey;
 import org.zinnia.protocol.entry.Ids;
+import org.zinnia.protocol.entry.Retention;
 import org.zinnia.protocol.receipt.AccountProof;
 import org.zinnia.protocol.receipt.BankControls;
-import org.zinnia.protocol.receipt.Receipt;
 
-/**
- * The reads of transfers, gateways, accounts and status. All but the status run on query threads.
- */
+/** The reads of gateways, accounts and status. All but the status run on query threads. */
 public final class StateQueries {
   private final ReplicaHost host;
   private final ReplicaViews views;
   private final ChainAccess chain;
-  private final BranchRegistry branches;
 
-  public StateQueries(
-      ReplicaHost host, ReplicaViews views, ChainAccess chain, BranchRegistry branches) {
+  public StateQueries(ReplicaHost host, ReplicaViews views, ChainAccess chain) {
     this.host = host;
     this.views = views;
     this.chain = chain;
-    this.branches = branches;
   }
 
   public Wire.GetStatusResponse getStatus(Wire.GetStatusRequest request) {
     ReplicaStatus status = host.getStatus();
     ChainHead head = host.getHead();
+    CertifiedSnapshot checkpoint = head.checkpoint();
+    Retention retention =
+        checkpoint == null
+            ? head.history().getGenesis().getRetention()
+            : checkpoint.snapshot().getRetention();
     return Wire.GetStatusResponse.newBuilder()
         .setView(
             views.addRecords(
@@ -67,6 +56,9 @@ public final class StateQueries {
         .setReason(host.describeReason(status))
         .setNextAction(host.describeNextAction(status))
         .setSinceMillis(status.sinceMillis())
+        .setRetention(WireCodec.encodeValue(retention))
+        .setHorizon(WireCodec.encodeValue(head.payments().horizon()))
+        .setIndexComplete(status.hasCompleteIndex())
         .setCommittedTip(WireCodec.encodeValue(status.committedTip()))
         .setCheckpointHeight(status.checkpointHeight())
         // The status is refreshed by a timer, so it can be below a final receipt that was sent.
@@ -83,65 +75,6 @@ public final class StateQueries {
         .setView(views.createView(head, request.getKnownEpoch()))
         .addAllProofs(WireCodec.encodeValues(head.proofs()))
         .build();
-  }
-
-  public Wire.GetTransferResponse getTransfer(
-      Wire.GetTransferRequest request, Principal principal) {
-    principal.requireBank(Ids.getGatewayBank(request.getGatewayId()));
-    InvalidDataException.require(request.getSequence() >= 0, "sequence is not below 2^63");
-    ChainHead head = views.getReadableHead();
-    Wire.GetTransferResponse.Builder response =
-        Wire.GetTransferResponse.newBuilder()
-            .setView(views.createReadableView(head, host.getStatus(), request.getKnownEpoch()));
-    ResultReader.Result result =
-        chain
-            .getResults()
-            .requireCommittedResult(
-                EntryKey.of(request.getGatewayId(), EntryId.ofSequence(request.getSequence())), 0);
-    BlockProof proof =
-        result == null ? null : chain.createReader(head).findBlockProof(result.getHeader());
-    if (result == null
-        && !chain
-            .createReader(head)
-            .isAbsentFromStore(
-                EntryKey.of(request.getGatewayId(), EntryId.ofSequence(request.getSequence())))
-        && chain.getStore().findEntryHeight(request.getGatewayId(), request.getSequence()) < 0) {
-      throw new DataUnavailableException("the replica has not indexed all its blocks yet");
-    }
-    if (result != null
-        && proof == null
-        && result.getHeader().height() <= chain.createReader(head).getReadableHeight()) {
-      throw new DataUnavailableException(
-          "the replica cannot prove the block at height " + result.getHeader().height() + " yet");
-    }
-    if (result == null || proof == null) {
-      return response.build();
-    }
-    Receipt receipt =
-        result.createReceipt(ProofFormat.of(request.getWithWinnerPaths()).convertProof(proof));
-    BranchListing listing = branches.listBranches(head);
-    if (!listing.missingTips().isEmpty()) {
-      throw new DataUnavailableException("the replica does not hold the displaced blocks yet");
-    }
-    response
-        .setOutcome(WireCodec.encodeOutcome(receipt.outcome()))
-        .setReason(WireCodec.encodeReason(receipt.outcome()))
-        .setFinality(WireCodec.encodeFinality(proof))
-        .setReceipt(WireCodec.encodeValue(receipt));
-    for (BranchReader branch : listing.views()) {
-      ResultReader.Result previous =
-          branch.getBranch().getForkHeight() < result.getHeader().height()
-              ? branch.findResult(
-                  EntryKey.of(request.getGatewayId(), EntryId.ofSequence(request.getSequence())))
-              : null;
-      if (previous != null && response.getDisposition() != Wire.Disposition.DISPOSITION_REVERTED) {
-        DisplacedEntry entry = new DisplacedEntry(branch.getBranch().getEpoch(), previous, result);
-        response
-            .setDisposition(WireCodec.encodeDisposition(entry.getDisposition()))
-            .setPreviousOutcome(WireCodec.encodeOutcome(previous.getOutcome()));
-      }
-    }
-    return response.build();
   }
 
   public Wire.GetGatewayResponse getGateway(Wire.GetGatewayRequest request, Principal principal) {
@@ -191,6 +124,7 @@ public final class StateQueries {
     }
     return response
         .setBankSuspended(controls.isSuspended())
+        .setImportComplete(snapshot.isImportComplete(principal.getBank()))
         .setView(views.createView(head, request.getKnownEpoch()).setHeight(snapshot.getHeight()))
         .build();
   }

@@ -74,8 +74,8 @@ final class GatewayRedirector {
     return new SplittableRandom(gatewayId).nextInt(MINIMUM_ABSENCE_MILLIS, MAXIMUM_ABSENCE_MILLIS);
   }
 
-  /** Returns whether to take a new entry of {@code gatewayId} instead of redirecting it. */
-  boolean admitEntry(int gatewayId, long nowMillis) {
+  /** Returns whether to take new entries of {@code gatewayId} instead of redirecting it. */
+  boolean admitEntries(int gatewayId, int entryCount, long nowMillis) {
     double share = isFallbackSlow ? 0 : admittedShare;
     if (share < 1
         && new SplittableRandom(seed ^ gatewayId).nextDouble() >= share
@@ -83,7 +83,7 @@ final class GatewayRedirector {
       hasRedirected = true;
       return false;
     }
-    admittedEntryCount++;
+    admittedEntryCount += entryCount;
     return true;
   }
 

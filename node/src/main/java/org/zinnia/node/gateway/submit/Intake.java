@@ -1,6 +1,7 @@
 package org.zinnia.node.gateway.submit;
 
 import io.grpc.Status;
+import io.grpc.StatusRuntimeException;
 import io.netty.channel.EventLoop;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -28,6 +29,7 @@ import org.zinnia.consensus.api.ReplicaStatus;
 import org.zinnia.history.receipt.ChainReader;
 import org.zinnia.io.NettyTransport;
 import org.zinnia.node.gateway.common.BacklogPhase;
+import org.zinnia.node.gateway.common.CallFailures;
 import org.zinnia.node.gateway.common.ChainAccess;
 import org.zinnia.node.gateway.common.GatewayThreads;
 import org.zinnia.node.gateway.common.ReplicaViews;
@@ -60,6 +62,8 @@ public final class Intake implements ReplicaListener, AutoCloseable {
   private final ReplicaHost host;
   private final ReplicaViews views;
   private final EventLoop thread;
+  private final ScheduledThreadPoolExecutor admissionThread =
+      GatewayThreads.createScheduler("zinnia-gateway-admission", 1);
   private final ScheduledThreadPoolExecutor lookupThread =
       GatewayThreads.createScheduler("zinnia-gateway-lookup", 1);
   private final ScheduledThreadPoolExecutor archiveLookupThread =
@@ -74,7 +78,7 @@ public final class Intake implements ReplicaListener, AutoCloseable {
   private final FinalProofSender finalProofs;
   private final Responder responder;
   private final Batcher batcher;
-  private final ReceiptLookup lookup;
+  private final BlockAnswers blockAnswers;
   private final BacklogPhase backlog;
 
   /** Core thread only: the committed blocks that no head has proven yet. */
@@ -104,22 +108,33 @@ public final class Intake implements ReplicaListener, AutoCloseable {
     sessions = new SessionTable(views);
     finalProofs = new FinalProofSender(sessions);
     responder = new Responder(host, pending, sessions, finalProofs);
-    // One gateway's old receipts must not make all resubmissions wait for the object store.
+    // One gateway's old receipts must not make all repeats wait for the object store.
     lookupThread.execute(ArchiveWaits::forbidWaits);
     ReceiptLookup archiveLookup =
         new ReceiptLookup(
-            host, chain, responder, backlog, archiveLookupThread, this::executeAfterPoll, null);
-    lookup =
+            host, chain, responder, archiveLookupThread, this::executeAfterPoll, null);
+    ReceiptLookup lookup =
         new ReceiptLookup(
-            host, chain, responder, backlog, lookupThread, this::executeAfterPoll, archiveLookup);
+            host, chain, responder, lookupThread, this::executeAfterPoll, archiveLookup);
+    RepeatResolver repeats =
+        new RepeatResolver(host, pending, responder, lookup, this::executeTask);
+    blockAnswers = new BlockAnswers(pending, sessions, responder, repeats);
     batcher =
-        new Batcher(host, pending, sessions, responder, lookup, redirector, this::executeTask);
+        new Batcher(
+            host,
+            pending,
+            sessions,
+            responder,
+            repeats,
+            redirector,
+            admissionThread,
+            this::executeTask);
     ReplicaStatus status = host.getStatus();
     announcedState = status.state();
     announcedEpoch = status.epoch();
     thread.scheduleWithFixedDelay(() -> runTask(this::enforceLimits), 1, 1, TimeUnit.SECONDS);
     thread.scheduleWithFixedDelay(
-        () -> runTask(() -> batcher.retryUncommittedEntries(announcedEpoch)),
+        () -> runTask(repeats::retryLookups),
         RETRY_INTERVAL_MILLIS,
         RETRY_INTERVAL_MILLIS,
         TimeUnit.MILLISECONDS);
@@ -185,7 +200,7 @@ public final class Intake implements ReplicaListener, AutoCloseable {
 
   @Override
   public void onBlockCommitted(FullBlock block, @Nullable MerkleTree results) {
-    // An entry that becomes pending later finds this block through its used sequence number.
+    // An entry that becomes pending later finds this block through its used id.
     // That includes every entry of a replay block.
     if (pending.hasEntries()
         && !block.batches().isEmpty()
@@ -216,10 +231,8 @@ public final class Intake implements ReplicaListener, AutoCloseable {
     executeTask(
         () ->
             blocks.forEach(
-                committed -> {
-                  responder.addBlockReceipts(committed.block, committed.results, reader);
-                  responder.refuseSkippedEntries(committed.block);
-                }));
+                committed ->
+                    blockAnswers.answerEntries(committed.block, committed.results, reader)));
   }
 
   @Override
@@ -230,6 +243,7 @@ public final class Intake implements ReplicaListener, AutoCloseable {
   @Override
   public void close() {
     GatewayThreads.stopLoops(thread.parent());
+    GatewayThreads.stopScheduler(admissionThread);
     GatewayThreads.stopScheduler(lookupThread);
     GatewayThreads.stopScheduler(archiveLookupThread);
   }
@@ -254,7 +268,9 @@ public final class Intake implements ReplicaListener, AutoCloseable {
   private void runTask(Runnable task) {
     try {
       task.run();
-      sessions.sendResponses(host.getHead(), announcedState, holdsEntries);
+      ChainHead head = host.getHead();
+      sessions.updateHorizon(host.getStore(), head);
+      sessions.sendResponses(head, announcedState, holdsEntries);
     } catch (RuntimeException exception) {
       LOGGER.error("a gateway task failed; its entries will expire", exception);
     }
@@ -286,13 +302,13 @@ public final class Intake implements ReplicaListener, AutoCloseable {
     for (; count > 0; count--) {
       handleRequest(requests.remove(), mode, epoch, nowMillis);
     }
-    batcher.flushRequests(epoch);
+    batcher.flushGroups(epoch);
     updateBacklog();
   }
 
   private void startInterval(int epoch, long nowMillis) {
     pending.startInterval(Math.min(takeBatchLimit(), batcher.getCapacity()), backlog.isActive());
-    batcher.addQueuedEntries(epoch, nowMillis);
+    batcher.addQueuedGroups(epoch, nowMillis);
   }
 
   private int takeBatchLimit() {
@@ -309,9 +325,7 @@ public final class Intake implements ReplicaListener, AutoCloseable {
     long nowMillis = getTimeMillis();
     oldestWaitMillis = pending.pollOldestWaitMillis(nowMillis);
     int receiptMillis = responder.getLatency().getLatencyMillis(nowMillis);
-    if (backlog.recordLoad(pending.hasQueuedEntries(), receiptMillis, nowMillis)) {
-      lookup.resumeSweeps();
-    }
+    backlog.recordLoad(pending.hasQueuedEntries(), receiptMillis, nowMillis);
   }
 
   private void handleRequest(QueuedRequest queued, Batcher.Mode mode, int epoch, long nowMillis) {
@@ -322,12 +336,11 @@ public final class Intake implements ReplicaListener, AutoCloseable {
       if (!session.hasStarted()) {
         sessions.beginResponse(session);
       }
-      session.recordRequest(queued.request);
       try {
+        session.recordRequest(queued.request);
         batcher.addRequest(session, queued.request, mode, epoch, nowMillis);
-      } catch (InvalidDataException exception) {
-        sessions.closeSession(
-            session, Status.INVALID_ARGUMENT.withDescription(exception.getMessage()));
+      } catch (InvalidDataException | StatusRuntimeException exception) {
+        sessions.closeSession(session, CallFailures.convertFailure(exception).getStatus());
       }
     }
   }
@@ -361,7 +374,7 @@ public final class Intake implements ReplicaListener, AutoCloseable {
     sessions.beginAllResponses();
     if (pending.hasQueuedEntries()) {
       startInterval(announcedEpoch, nowMillis);
-      batcher.flushRequests(announcedEpoch);
+      batcher.flushGroups(announcedEpoch);
     }
   }
 

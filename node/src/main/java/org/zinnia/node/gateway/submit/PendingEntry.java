@@ -1,73 +1,75 @@
 package org.zinnia.node.gateway.submit;
 
-import com.google.protobuf.ByteString;
+import org.jspecify.annotations.Nullable;
 import org.zinnia.node.gateway.common.BacklogPhase;
+import org.zinnia.protocol.entry.EntryId;
+import org.zinnia.protocol.entry.EntryKey;
 
 /**
- * A sequence number for which a stream awaits a receipt. Only the intake thread uses the mutable
- * fields.
+ * An entry of a {@link PendingGroup}, for which its stream awaits an answer. Several can have the
+ * same key. Only the intake thread uses the mutable fields.
  */
 final class PendingEntry {
-  /** Each stage has its own limit and timeout. */
+  /** Each stage has its own limit. Only {@link PendingTable} changes it. */
   enum Stage {
+    /** Not in the table: before it is added, and after its answer. */
+    NONE,
     /** Waits for the number of batched entries to fall below the limit. */
-    QUEUED(2_000),
-    /** An entry can be dropped with its batch. A retry is batched then. */
-    BATCHED(8_000),
+    QUEUED,
+    /** In a batch, or on its way to the core. An entry can be dropped with its batch. */
+    BATCHED,
     /** Skipped because its deadline has passed. It holds no batch slot. */
-    LATE(8_000),
-    /** After a long fork, the lookup thread reads thousands of blocks in one pass. */
-    LOOKUP(60_000);
-
-    final long timeoutMillis;
-
-    Stage(long timeoutMillis) {
-      this.timeoutMillis = timeoutMillis;
-    }
+    LATE,
+    /** Repeats a batched or late entry, and waits for that one's answer. */
+    REPEATING,
+    /** Its id may be used, and it waits for the receipt to be read. */
+    LOOKUP
   }
+
+  static final long QUEUE_TIMEOUT_MILLIS = 2_000;
+  private static final long ANSWER_TIMEOUT_MILLIS = 8_000;
 
   /** Below the 9 s after which the client library leaves a replica that omits an entry. */
   private static final long BACKLOG_QUEUE_TIMEOUT_MILLIS = 6_000;
 
-  private static final byte[] NO_ENTRY = {};
-
-  final int gatewayId;
-  final long sequence;
-  final long arrivalMillis;
-
-  Stage stage;
+  final PendingGroup group;
+  final int index;
+  final long idHigh;
+  final long idLow;
+  Stage stage = Stage.NONE;
   long stageStartMillis;
 
-  /** The stream that asked last. */
-  SubmitSession session;
+  /** The next entry in its bucket of the {@link PendingIndex}. */
+  @Nullable PendingEntry next;
 
-  /** The encoded content that was submitted last; empty for a lookup. */
-  ByteString content = ByteString.EMPTY;
-
-  /** The signed entry that goes into a batch; empty for a lookup. */
-  byte[] signedEntry = NO_ENTRY;
-
-  /** Whether {@link #signedEntry} is a cancel. */
-  boolean hasCancel;
-
-  PendingEntry(SubmitSession session, long sequence, Stage stage, long nowMillis) {
-    this.gatewayId = session.getPrincipal().gatewayId();
-    this.sequence = sequence;
-    this.arrivalMillis = nowMillis;
-    this.stage = stage;
-    this.stageStartMillis = nowMillis;
-    this.session = session;
+  PendingEntry(PendingGroup group, int index, long idHigh, long idLow) {
+    this.group = group;
+    this.index = index;
+    this.idHigh = idHigh;
+    this.idLow = idLow;
   }
 
-  boolean isLookup() {
-    return stage == Stage.LOOKUP;
+  EntryKey getKey() {
+    return EntryKey.of(group.gatewayId, new EntryId(idHigh, idLow));
+  }
+
+  boolean isPending() {
+    return stage != Stage.NONE;
+  }
+
+  /** {@code content} is an encoded {@link EntryContent}. */
+  boolean hasOperationOf(byte[] content) {
+    return group.hasOperation(index, content, content.length);
   }
 
   boolean hasExpired(BacklogPhase backlog, long nowMillis) {
-    if (stage == Stage.QUEUED && backlog.isActive()) {
-      long startMillis = Math.max(stageStartMillis, backlog.getResumeMillis());
-      return !backlog.isInOutage() && nowMillis - startMillis > BACKLOG_QUEUE_TIMEOUT_MILLIS;
+    if (stage != Stage.QUEUED) {
+      return nowMillis - stageStartMillis > ANSWER_TIMEOUT_MILLIS;
     }
-    return nowMillis - stageStartMillis > stage.timeoutMillis;
+    if (!backlog.isActive()) {
+      return nowMillis - stageStartMillis > QUEUE_TIMEOUT_MILLIS;
+    }
+    long startMillis = Math.max(stageStartMillis, backlog.getResumeMillis());
+    return !backlog.isInOutage() && nowMillis - startMillis > BACKLOG_QUEUE_TIMEOUT_MILLIS;
   }
 }

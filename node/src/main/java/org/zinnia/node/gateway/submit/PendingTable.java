@@ -1,7 +1,6 @@
 package org.zinnia.node.gateway.submit;
 
 import it.unimi.dsi.fastutil.ints.Int2ObjectOpenHashMap;
-import it.unimi.dsi.fastutil.longs.Long2ObjectOpenHashMap;
 import java.util.ArrayDeque;
 import java.util.List;
 import java.util.Objects;
@@ -13,11 +12,11 @@ import org.zinnia.node.gateway.submit.PendingEntry.Stage;
 import org.zinnia.protocol.entry.Ids;
 
 /**
- * The entries and lookups without an answer, and the limits on their number. The limit on batched
- * entries follows the recent commit rate. As many again may wait in the gateways' queues, which
- * absorb a burst, keep the batches full, and take turns. A longer overload causes refusals instead
- * of a queue that outlasts the clients' timeouts. A bank below its equal share of a limit is exempt
- * from that limit. Intake thread only.
+ * The entries without an answer, and the limits on their number. The limit on batched entries
+ * follows the recent commit rate. As many again may wait in the gateways' queues, which absorb a
+ * burst, keep the batches full, and take turns. A longer overload causes refusals instead of a
+ * queue that outlasts the clients' timeouts. A bank below its equal share of a limit is exempt from
+ * that limit. A group is taken whole if its first entry is within the limits. Intake thread only.
  */
 final class PendingTable {
   /** Every replica verifies what all replicas admit, so the floors count once for each member. */
@@ -37,7 +36,11 @@ final class PendingTable {
    */
   private static final int BACKLOG_ENTRY_LIMIT = 24_576;
 
-  private static final int MAXIMUM_LOOKUP_COUNT = 262_144;
+  private static final int MAXIMUM_WAITING_COUNT = 262_144;
+
+  /** The streams that can wait for one key. This bounds the length of a chain in the index. */
+  private static final int MAXIMUM_KEY_ENTRY_COUNT = 64;
+
   private static final int MINIMUM_GATEWAY_SHARE = 1;
 
   private static class StageCounts {
@@ -50,13 +53,20 @@ final class PendingTable {
     int getSubmittedCount() {
       return getCount(Stage.QUEUED) + getCount(Stage.BATCHED);
     }
+
+    /** Counts the entries that wait for the answer to an earlier one. */
+    int getWaitingCount() {
+      return getCount(Stage.REPEATING) + getCount(Stage.LOOKUP);
+    }
   }
 
   private static final class GatewayEntries extends StageCounts {
-    final Long2ObjectOpenHashMap<PendingEntry> bySequence = new Long2ObjectOpenHashMap<>();
+    /** In order of arrival. It can still hold groups that have been answered. */
+    final Queue<PendingGroup> queue = new ArrayDeque<>();
 
-    /** In order of arrival. It can still hold entries that have been answered. */
-    final Queue<PendingEntry> queue = new ArrayDeque<>();
+    int getUnorderedCount() {
+      return getSubmittedCount() + getCount(Stage.LATE);
+    }
   }
 
   private static final class BankEntries extends StageCounts {
@@ -64,6 +74,7 @@ final class PendingTable {
     final Queue<GatewayEntries> turns = new ArrayDeque<>();
   }
 
+  private final PendingIndex index = new PendingIndex();
   private final Int2ObjectOpenHashMap<BankEntries> byBank = new Int2ObjectOpenHashMap<>();
   private final Int2ObjectOpenHashMap<GatewayEntries> byGateway = new Int2ObjectOpenHashMap<>();
 
@@ -76,7 +87,7 @@ final class PendingTable {
   /** In the order in which they were batched. It can still hold entries that have been answered. */
   private final Queue<PendingEntry> batched = new ArrayDeque<>();
 
-  private final int[] countsByStage = new int[Stage.values().length];
+  private final StageCounts totals = new StageCounts();
   private int entryLimit = MINIMUM_ENTRY_LIMIT;
   private int receiptCount;
   private int previousReceiptCount;
@@ -86,29 +97,34 @@ final class PendingTable {
   /** Any thread may read it. */
   private volatile boolean hasEntries;
 
+  /** Returns whether any entry waits for a block. */
   boolean hasEntries() {
     return hasEntries;
   }
 
-  @Nullable PendingEntry findEntry(int gatewayId, long sequence) {
-    GatewayEntries entries = byGateway.get(gatewayId);
-    return entries == null ? null : entries.bySequence.get(sequence);
-  }
-
-  boolean isPending(PendingEntry entry) {
-    return findEntry(entry.gatewayId, entry.sequence) == entry;
+  /** Use it only to find entries. */
+  PendingIndex getIndex() {
+    return index;
   }
 
   boolean hasQueuedEntries() {
     return getCount(Stage.QUEUED) > 0;
   }
 
-  boolean hasLookupCapacity(int gatewayId) {
-    return !isFull(byGateway.get(gatewayId))
-        && (getCount(Stage.LOOKUP) < MAXIMUM_LOOKUP_COUNT
-            || Ids.getGatewayIndex(gatewayId) == 0
-            || getBankEntries(gatewayId).getCount(Stage.LOOKUP)
-                < Limits.MAXIMUM_GATEWAY_PENDING_COUNT);
+  /** Returns whether the entries of {@code group} could all wait for earlier ones. */
+  boolean hasWaitingCapacity(PendingGroup group) {
+    GatewayEntries entries = byGateway.get(group.gatewayId);
+    if (entries != null && entries.getWaitingCount() >= Limits.MAXIMUM_GATEWAY_PENDING_COUNT) {
+      return false;
+    }
+    for (PendingEntry entry : group.entries) {
+      if (countEntriesOfKey(entry) >= MAXIMUM_KEY_ENTRY_COUNT) {
+        return false;
+      }
+    }
+    return totals.getWaitingCount() < MAXIMUM_WAITING_COUNT
+        || Ids.getGatewayIndex(group.gatewayId) == 0
+        || getBankEntries(group.gatewayId).getWaitingCount() < Limits.MAXIMUM_GATEWAY_PENDING_COUNT;
   }
 
   /**
@@ -124,7 +140,7 @@ final class PendingTable {
   }
 
   /**
-   * Returns the stage of a new entry, or null to refuse it. A gateway below its equal share is
+   * Returns the stage of a new group, or null to refuse it. A gateway below its equal share is
    * exempt from the limits, so that none is starved, but never overtakes its own queue.
    *
    * @param shareCount the number by which the limit is divided for the share of this gateway
@@ -132,7 +148,7 @@ final class PendingTable {
   @Nullable Stage selectStage(int gatewayId, int shareCount) {
     GatewayEntries entries = byGateway.get(gatewayId);
     BankEntries bank = getBankEntries(gatewayId);
-    if (isFull(entries)
+    if ((entries != null && entries.getUnorderedCount() >= Limits.MAXIMUM_GATEWAY_PENDING_COUNT)
         || (getCount(Stage.BATCHED) + getCount(Stage.QUEUED) >= MAXIMUM_ENTRY_COUNT
             && bank.getSubmittedCount() >= computeBankShare(bank, MAXIMUM_ENTRY_COUNT))) {
       return null;
@@ -152,10 +168,10 @@ final class PendingTable {
   }
 
   /**
-   * Returns the oldest queued entry of the next gateway, now counted as batched, or null if there
+   * Returns the oldest queued group of the next gateway, now counted as batched, or null if there
    * is none or no capacity.
    */
-  @Nullable PendingEntry promoteQueuedEntry(long nowMillis) {
+  @Nullable PendingGroup promoteQueuedGroup(long nowMillis) {
     int fullBankCount = 0;
     while (batchBudget > 0 && fullBankCount < turns.size()) {
       BankEntries bank = turns.remove();
@@ -166,9 +182,9 @@ final class PendingTable {
       }
       fullBankCount = 0;
       GatewayEntries entries = bank.turns.remove();
-      PendingEntry entry = entries.queue.poll();
-      while (entry != null && !isPending(entry)) {
-        entry = entries.queue.poll();
+      PendingGroup group = entries.queue.poll();
+      while (group != null && !isQueued(group)) {
+        group = entries.queue.poll();
       }
       if (!entries.queue.isEmpty()) {
         bank.turns.add(entries);
@@ -176,82 +192,89 @@ final class PendingTable {
       if (!bank.turns.isEmpty()) {
         turns.add(bank);
       }
-      if (entry != null) {
-        updateCounts(entry, -1);
-        entry.stage = Stage.BATCHED;
-        entry.stageStartMillis = nowMillis;
-        updateCounts(entry, 1);
-        batched.add(entry);
-        batchBudget--;
-        return entry;
+      if (group != null) {
+        moveGroup(group, Stage.BATCHED, nowMillis);
+        return group;
       }
     }
     return null;
   }
 
-  /** The sequence number must not be pending. */
-  void addEntry(PendingEntry entry) {
-    GatewayEntries entries = byGateway.computeIfAbsent(entry.gatewayId, _ -> new GatewayEntries());
-    entries.bySequence.put(entry.sequence, entry);
-    updateCounts(entry, 1);
-    if (entry.stage == Stage.BATCHED) {
-      batched.add(entry);
-      batchBudget--;
-    } else if (entry.stage == Stage.QUEUED) {
+  void addGroup(PendingGroup group, Stage stage, long nowMillis) {
+    GatewayEntries entries = byGateway.computeIfAbsent(group.gatewayId, _ -> new GatewayEntries());
+    for (PendingEntry entry : group.entries) {
+      index.addEntry(entry);
+      startStage(entry, stage, nowMillis);
+    }
+    group.session.addPendingCount(group.getSize());
+    if (stage == Stage.QUEUED) {
       if (entries.queue.isEmpty()) {
-        BankEntries bank = getBankEntries(entry.gatewayId);
+        BankEntries bank = getBankEntries(group.gatewayId);
         if (bank.turns.isEmpty()) {
           turns.add(bank);
         }
         bank.turns.add(entries);
       }
-      entries.queue.add(entry);
+      entries.queue.add(group);
     }
+  }
+
+  /** Moves the unanswered entries of a queued {@code group} to {@code stage}. */
+  void moveGroup(PendingGroup group, Stage stage, long nowMillis) {
+    for (PendingEntry entry : group.entries) {
+      if (entry.isPending()) {
+        updateCounts(entry, -1);
+        startStage(entry, stage, nowMillis);
+      }
+    }
+  }
+
+  /** Frees the slot of a batched entry that waits for an earlier one. Its timeout continues. */
+  void markWaiting(PendingEntry entry, Stage stage) {
+    updateCounts(entry, -1);
+    entry.stage = stage;
+    updateCounts(entry, 1);
   }
 
   /** Frees the slot of a batched entry. Returns false if its bank has too many late entries. */
   boolean markLate(PendingEntry entry) {
-    if (getBankEntries(entry.gatewayId).getCount(Stage.LATE)
+    if (getBankEntries(entry.group.gatewayId).getCount(Stage.LATE)
         >= Limits.MAXIMUM_GATEWAY_PENDING_COUNT) {
       return false;
     }
-    updateCounts(entry, -1);
-    entry.stage = Stage.LATE;
-    updateCounts(entry, 1);
+    markWaiting(entry, Stage.LATE);
     return true;
   }
 
-  /** Returns false if {@code entry} has been answered or replaced. */
+  /** Returns false unless {@code entry} was pending. */
   boolean removeEntry(PendingEntry entry) {
-    GatewayEntries entries = byGateway.get(entry.gatewayId);
-    boolean isRemoved = entries != null && entries.bySequence.remove(entry.sequence, entry);
-    if (isRemoved) {
-      updateCounts(entry, -1);
+    if (!entry.isPending()) {
+      return false;
     }
-    return isRemoved;
+    index.removeEntry(entry);
+    updateCounts(entry, -1);
+    entry.stage = Stage.NONE;
+    entry.group.session.addPendingCount(-1);
+    return true;
   }
 
   /** Returns for how long the oldest batched entry has been without an answer, or 0. */
   long pollOldestWaitMillis(long nowMillis) {
-    while (!batched.isEmpty()
-        && (!isPending(batched.element()) || batched.element().stage == Stage.LATE)) {
+    while (!batched.isEmpty() && batched.element().stage != Stage.BATCHED) {
       batched.remove();
     }
     return batched.isEmpty() ? 0 : nowMillis - batched.element().stageStartMillis;
   }
 
-  List<PendingEntry> listQueuedEntries(int gatewayId) {
+  List<PendingGroup> listQueuedGroups(int gatewayId) {
     GatewayEntries entries = byGateway.get(gatewayId);
     return entries == null || entries.getCount(Stage.QUEUED) == 0
         ? List.of()
-        : entries.queue.stream().filter(this::isPending).toList();
+        : entries.queue.stream().filter(PendingTable::isQueued).toList();
   }
 
   List<PendingEntry> listEntries(Predicate<PendingEntry> filter) {
-    return byGateway.values().stream()
-        .flatMap(entries -> entries.bySequence.values().stream())
-        .filter(filter)
-        .toList();
+    return index.listEntries(filter);
   }
 
   /**
@@ -267,7 +290,7 @@ final class PendingTable {
    * was answered is a stall, which says nothing about the capacity either.
    */
   void decayLimit() {
-    if (receiptCount > 0 || !hasEntries) {
+    if (receiptCount > 0 || getCount(Stage.BATCHED) == 0) {
       previousReceiptCount = receiptCount;
       receiptCount = 0;
       entryLimit = Math.max(MINIMUM_ENTRY_LIMIT, entryLimit - entryLimit / 8);
@@ -277,23 +300,46 @@ final class PendingTable {
   /** Frees the memory of answered entries and idle gateways. */
   void removeAnsweredEntries() {
     for (BankEntries bank : turns) {
-      bank.turns.forEach(entries -> entries.queue.removeIf(entry -> !isPending(entry)));
+      bank.turns.forEach(entries -> entries.queue.removeIf(group -> !isQueued(group)));
       bank.turns.removeIf(entries -> entries.queue.isEmpty());
     }
     turns.removeIf(bank -> bank.turns.isEmpty());
-    byGateway.values().removeIf(entries -> entries.bySequence.isEmpty());
+    byGateway
+        .values()
+        .removeIf(entries -> entries.getUnorderedCount() + entries.getWaitingCount() == 0);
+    index.trimTable();
+  }
+
+  private void startStage(PendingEntry entry, Stage stage, long nowMillis) {
+    entry.stage = stage;
+    entry.stageStartMillis = nowMillis;
+    updateCounts(entry, 1);
+    if (stage == Stage.BATCHED) {
+      batched.add(entry);
+      batchBudget--;
+    }
+  }
+
+  private int countEntriesOfKey(PendingEntry entry) {
+    int count = 0;
+    for (PendingEntry other = index.findFirst(entry);
+        other != null;
+        other = index.findNext(other)) {
+      count++;
+    }
+    return count;
   }
 
   private void updateCounts(PendingEntry entry, int difference) {
-    entry.session.addPendingCount(difference);
+    int gatewayId = entry.group.gatewayId;
     int stageIndex = entry.stage.ordinal();
-    Objects.requireNonNull(byGateway.get(entry.gatewayId)).countsByStage[stageIndex] += difference;
-    countsByStage[stageIndex] += difference;
-    BankEntries bank = getBankEntries(entry.gatewayId);
+    Objects.requireNonNull(byGateway.get(gatewayId)).countsByStage[stageIndex] += difference;
+    totals.countsByStage[stageIndex] += difference;
+    BankEntries bank = getBankEntries(gatewayId);
     activeBankCount -= Integer.signum(bank.getSubmittedCount());
     bank.countsByStage[stageIndex] += difference;
     activeBankCount += Integer.signum(bank.getSubmittedCount());
-    boolean hasAny = getCount(Stage.BATCHED) > 0;
+    boolean hasAny = getCount(Stage.BATCHED) + getCount(Stage.LATE) + totals.getWaitingCount() > 0;
     if (hasAny != hasEntries) {
       hasEntries = hasAny;
     }
@@ -317,10 +363,15 @@ final class PendingTable {
   }
 
   private int getCount(Stage stage) {
-    return countsByStage[stage.ordinal()];
+    return totals.getCount(stage);
   }
 
-  private static boolean isFull(@Nullable GatewayEntries entries) {
-    return entries != null && entries.bySequence.size() >= Limits.MAXIMUM_GATEWAY_PENDING_COUNT;
+  private static boolean isQueued(PendingGroup group) {
+    for (PendingEntry entry : group.entries) {
+      if (entry.stage == Stage.QUEUED) {
+        return true;
+      }
+    }
+    return false;
   }
 }

@@ -12,9 +12,11 @@ import java.util.Map;
 import java.util.Set;
 import org.zinnia.client.grpc.Wire;
 import org.zinnia.consensus.api.ChainHead;
+import org.zinnia.consensus.api.ChainStore;
 import org.zinnia.consensus.api.ReplicaState;
 import org.zinnia.io.ThrottledLog;
 import org.zinnia.node.gateway.common.FairPool;
+import org.zinnia.node.gateway.common.HorizonProver;
 import org.zinnia.node.gateway.common.Principal;
 import org.zinnia.node.gateway.common.ReplicaViews;
 import org.zinnia.node.host.ReplicaHost;
@@ -57,6 +59,7 @@ final class SessionTable {
   /** Has the bank of each key of {@link #sessionsByGateway}. */
   private final Multiset<Integer> gatewayBanks = HashMultiset.create();
 
+  private final HorizonProver horizonProver = new HorizonProver();
   private long uncheckedBytes;
   private int localBank = -1;
   private int capacity = Integer.MAX_VALUE;
@@ -160,6 +163,13 @@ final class SessionTable {
     sessions.forEach(this::beginResponse);
   }
 
+  /** Tells every stream of a new horizon. */
+  void updateHorizon(ChainStore store, ChainHead head) {
+    if (horizonProver.updateProof(store, head)) {
+      beginAllResponses();
+    }
+  }
+
   void sendResponses(ChainHead head, ReplicaState state, boolean holdsEntries) {
     if (answeredSessions.isEmpty()) {
       return;
@@ -221,7 +231,8 @@ final class SessionTable {
   /** One stream's failure, such as a lack of direct memory, must not cost another its answer. */
   private void sendResponse(SubmitSession session, Wire.ReplicaView view, ChainHead head) {
     try {
-      uncheckedBytes += session.sendResponses(view, head.history(), views);
+      uncheckedBytes +=
+          session.sendResponses(view, head.history(), views, horizonProver.getProof());
       if (session.isFinished()) {
         closeSession(session, Status.OK);
       }

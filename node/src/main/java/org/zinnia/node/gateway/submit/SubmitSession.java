@@ -1,14 +1,15 @@
 package org.zinnia.node.gateway.submit;
 
+import com.google.protobuf.ByteString;
 import io.grpc.Status;
 import io.grpc.stub.StreamObserver;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicInteger;
 import org.jspecify.annotations.Nullable;
 import org.zinnia.client.grpc.Wire;
+import org.zinnia.node.gateway.common.FormatVersion;
 import org.zinnia.node.gateway.common.Principal;
 import org.zinnia.node.gateway.common.ReplicaViews;
-import org.zinnia.protocol.entry.Outcome;
 import org.zinnia.protocol.epoch.EpochHistory;
 
 /**
@@ -23,8 +24,6 @@ public final class SubmitSession implements StreamObserver<Wire.SubmitRequest> {
   private static final int REQUEST_OVERHEAD_BYTES = 256;
 
   private static final int LOOKUP_BYTES_PER_RESPONSE = 64 << 10;
-  private static final int RETRY_AFTER_MILLIS = 200;
-  private static final int NOT_WRITABLE_RETRY_AFTER_MILLIS = 1_000;
 
   private final Principal principal;
   private final ResponseStream responses;
@@ -40,6 +39,8 @@ public final class SubmitSession implements StreamObserver<Wire.SubmitRequest> {
   private final ReceiptQueue lookupReceipts = new ReceiptQueue();
 
   private Wire.SubmitResponse.@Nullable Builder response;
+  private @Nullable RefusalList refusals;
+  private ByteString sentHorizonProof = ByteString.EMPTY;
 
   /** Any thread may read it. */
   private volatile boolean hasWaitingLookups;
@@ -47,20 +48,16 @@ public final class SubmitSession implements StreamObserver<Wire.SubmitRequest> {
   /** -1 before the first request. */
   private int knownEpoch = -1;
 
-  /** The caller's round, or 0 if it does not ask for its order to be kept. */
-  private int round;
-
-  /** The cause of the first refusal in {@link #round}. */
-  private Wire.Refusal.@Nullable Reason roundRefusal;
-
-  /** How many entries that keep their order are on their way to the core or back. */
-  private int unadmittedCount;
+  private Round round = new Round(0);
 
   /**
-   * Why the ledger has refused one of them. It stands in for {@link #roundRefusal} until that
-   * refusal is back. The core thread sets it, and the intake thread clears it.
+   * Whether the caller is being sent a refusal for {@link #round}. The core can know of one
+   * earlier.
    */
-  private volatile @Nullable Outcome skipReason;
+  private boolean isRoundEnded;
+
+  private long groupCount;
+  private boolean isFormatChecked;
 
   private boolean isRedirected;
   private boolean isOverCapacity;
@@ -84,9 +81,7 @@ public final class SubmitSession implements StreamObserver<Wire.SubmitRequest> {
   }
 
   static int computeWeight(Wire.SubmitRequest request) {
-    return REQUEST_OVERHEAD_BYTES
-        + request.getEntries().size()
-        + Long.BYTES * request.getLookupSequencesCount();
+    return REQUEST_OVERHEAD_BYTES + request.getSerializedSize();
   }
 
   @Override
@@ -128,14 +123,20 @@ public final class SubmitSession implements StreamObserver<Wire.SubmitRequest> {
     return knownEpoch >= 0;
   }
 
+  /** Throws {@link StatusRuntimeException} for a caller of another format version. */
   void recordRequest(Wire.SubmitRequest request) {
+    // An empty request only asks for the view.
+    if (!isFormatChecked && request.getSerializedSize() > 0) {
+      FormatVersion.requireCurrent(request.getFormatVersion());
+      isFormatChecked = true;
+    }
     withWinnerPaths = hasStarted() ? withWinnerPaths : request.getWithWinnerPaths();
     withFinalProofs = hasStarted() ? withFinalProofs : request.getWithFinalProofs();
-    if (request.getRound() > round) {
-      round = request.getRound();
-      roundRefusal = null;
+    if (request.getRound() > round.number) {
+      round = new Round(request.getRound());
+      isRoundEnded = false;
     }
-    isRedirected &= roundRefusal != null;
+    isRedirected &= getRoundRefusal() != null;
     knownEpoch = Math.max(knownEpoch, Math.max(0, request.getKnownEpoch()));
     queuedBytes.addAndGet(-computeWeight(request));
     resumeReading();
@@ -143,30 +144,21 @@ public final class SubmitSession implements StreamObserver<Wire.SubmitRequest> {
 
   /** Returns why further entries are refused: they would overtake a refused one. Otherwise null. */
   Wire.Refusal.@Nullable Reason getRoundRefusal() {
-    return roundRefusal;
+    return isRoundEnded ? round.findRefusalBefore(groupCount) : null;
   }
 
-  boolean isOrderKept() {
-    return round > 0;
+  Round getRound() {
+    return round;
   }
 
-  void addUnadmittedCount(int difference) {
-    unadmittedCount += difference;
-    if (unadmittedCount == 0) {
-      skipReason = null;
-    }
+  long takeGroupPosition() {
+    return groupCount++;
   }
 
-  /** Runs on the core thread. */
-  @Nullable Outcome getSkipReason() {
-    return skipReason;
-  }
-
-  /** Runs on the core thread. */
-  void recordSkipReason(Outcome reason) {
-    if (skipReason == null) {
-      skipReason = reason;
-    }
+  /** Withholds the groups of the current round that follow the refused one at {@code position}. */
+  void endRound(long position, Wire.Refusal.Reason reason) {
+    round.recordRefusal(position, reason);
+    isRoundEnded = true;
   }
 
   /**
@@ -215,49 +207,27 @@ public final class SubmitSession implements StreamObserver<Wire.SubmitRequest> {
     (isLookup ? lookupReceipts : entryReceipts).addResult(blockProof, withWinnerPaths, result);
   }
 
-  /** Refuses the rest of the round, which would overtake a refused entry. */
-  void recordEntryRefusal(Wire.Refusal.Reason reason) {
-    if (isOrderKept() && roundRefusal == null) {
-      roundRefusal = reason;
+  RefusalList getRefusals() {
+    if (refusals == null) {
+      refusals = new RefusalList();
     }
-  }
-
-  void addRefusal(long sequence, Wire.Refusal.Reason reason, Wire.ReplicaState state) {
-    for (Wire.Refusal.Builder refusal : getResponse().getRefusalsBuilderList()) {
-      if (refusal.getReason() == reason && refusal.getRound() == round) {
-        refusal.addSequences(sequence);
-        return;
-      }
-    }
-    boolean isRetryable =
-        reason != Wire.Refusal.Reason.REASON_UNKNOWN_KEY
-            && reason != Wire.Refusal.Reason.REASON_INVALID_SIGNATURE;
-    int retryAfterMillis =
-        switch (reason) {
-          case REASON_NOT_WRITABLE, REASON_BANK_SUSPENDED -> NOT_WRITABLE_RETRY_AFTER_MILLIS;
-          case REASON_OVERLOADED ->
-              isRedirected
-                  ? GatewayRedirector.computeAbsenceMillis(principal.gatewayId())
-                  : RETRY_AFTER_MILLIS;
-          default -> RETRY_AFTER_MILLIS;
-        };
-    getResponse()
-        .addRefusalsBuilder()
-        .addSequences(sequence)
-        .setReason(reason)
-        .setRound(round)
-        .setState(state)
-        .setRetryable(isRetryable)
-        .setRetryAfterMillis(isRetryable ? retryAfterMillis : 0);
+    return refusals;
   }
 
   /**
    * Sends what has been collected, and as many receipts of lookups as the transport takes. Returns
    * by how much the unread bytes may have grown.
    */
-  long sendResponses(Wire.ReplicaView view, EpochHistory history, ReplicaViews views) {
+  long sendResponses(
+      Wire.ReplicaView view, EpochHistory history, ReplicaViews views, ByteString horizonProof) {
     Wire.SubmitResponse.Builder builder = getResponse();
     response = null;
+    if (refusals != null) {
+      int redirectMillis =
+          isRedirected ? GatewayRedirector.computeAbsenceMillis(principal.gatewayId()) : 0;
+      refusals.copyRefusals(builder, view.getState(), redirectMillis);
+      refusals = null;
+    }
     if (isClosed || !hasStarted()) {
       entryReceipts.clear();
       lookupReceipts.clear();
@@ -269,6 +239,10 @@ public final class SubmitSession implements StreamObserver<Wire.SubmitRequest> {
     // Set first, because the transport can become ready on another thread.
     hasWaitingLookups = lookupReceipts.getByteCount() > 0;
     builder.setView(view);
+    if (!horizonProof.equals(sentHorizonProof)) {
+      builder.setHorizonProof(horizonProof);
+      sentHorizonProof = horizonProof;
+    }
     if (knownEpoch < history.getEpoch()) {
       builder.setView(views.addRecords(view.toBuilder(), history, knownEpoch));
       knownEpoch += builder.getView().getEpochRecordsCount();

@@ -3,7 +3,6 @@ package org.zinnia.node.gateway.submit;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.zinnia.node.TestNetwork.waitUntil;
 
-import com.google.protobuf.ByteString;
 import io.grpc.Status;
 import java.io.IOException;
 import java.lang.reflect.Proxy;
@@ -33,8 +32,11 @@ import org.zinnia.consensus.api.ChainStore;
 import org.zinnia.consensus.api.ReplicaListener;
 import org.zinnia.consensus.api.ReplicaState;
 import org.zinnia.consensus.api.ReplicaStatus;
-import org.zinnia.ledger.api.BlockSource;
+import org.zinnia.ledger.api.PaymentIndex;
+import org.zinnia.ledger.api.StoreRead;
 import org.zinnia.node.TestCluster;
+import org.zinnia.node.TestNetwork;
+import org.zinnia.node.gateway.SubmitMessages;
 import org.zinnia.node.gateway.common.Admission;
 import org.zinnia.node.gateway.common.BacklogPhase;
 import org.zinnia.node.gateway.common.ChainAccess;
@@ -44,8 +46,8 @@ import org.zinnia.node.host.ReplicaHost;
 import org.zinnia.protocol.block.FullBlock;
 import org.zinnia.protocol.committee.BankSet;
 import org.zinnia.protocol.entry.Batch;
-import org.zinnia.protocol.entry.Entry;
 import org.zinnia.protocol.entry.EntryContent;
+import org.zinnia.protocol.entry.Group;
 import org.zinnia.protocol.entry.Ids;
 import org.zinnia.protocol.entry.Operation;
 import org.zinnia.protocol.hash.MerkleTree;
@@ -62,6 +64,7 @@ class BacklogTest {
   private Intake intake;
   private SubmitSession session;
   private volatile ReplicaStatus status;
+  private volatile ChainStore shownStore;
   private long remainingBlockCount = 1;
 
   @BeforeEach
@@ -72,14 +75,20 @@ class BacklogTest {
     cluster.submitEntry(0, createContent(0));
     waitUntil("the first entry", () -> host.getStatus().entryCount() == 1);
     status = createStatus(ReplicaState.CONFLICT, ReplicaStatus.Phase.REPORTING);
+    shownStore = host.getStore();
     var shownHost =
         (ReplicaHost)
             Proxy.newProxyInstance(
                 getClass().getClassLoader(),
                 new Class<?>[] {ReplicaHost.class},
                 (_, method, arguments) ->
-                    method.getName().equals("getStatus") ? status : method.invoke(host, arguments));
-    intake = new Intake(shownHost, new ReplicaViews(shownHost), new ChainAccess(host), backlog);
+                    switch (method.getName()) {
+                      case "getStatus" -> status;
+                      case "getStore" -> shownStore;
+                      default -> method.invoke(host, arguments);
+                    });
+    intake =
+        new Intake(shownHost, new ReplicaViews(shownHost), new ChainAccess(shownHost), backlog);
     host.addListener(
         new ReplicaListener() {
           @Override
@@ -106,11 +115,11 @@ class BacklogTest {
   @Test
   void holdsEntriesDuringAReplayAndExecutesThemInOrderAfterIt() throws InterruptedException {
     showStatus(ReplicaState.RECOVERING, ReplicaStatus.Phase.REPLAYING);
-    // More than the queue holds in normal operation. The refused lookup must not end the round.
-    session.onNext(createRequest(0, 1).addLookupSequences(9_000).build());
+    // More than the queue holds in normal operation.
+    session.onNext(createRequest(0, 1).build());
     session.onNext(createRequest(1, 3_000).build());
-    waitUntil("the refusal of the lookup", () -> !stream.listRefused().isEmpty());
-    Thread.sleep(PendingEntry.Stage.QUEUED.timeoutMillis + 1_200);
+    waitUntil("the view", () -> !stream.responses.isEmpty());
+    Thread.sleep(PendingEntry.QUEUE_TIMEOUT_MILLIS + 1_200);
 
     assertThat(stream.responses).allMatch(response -> response.getView().getHoldsEntries());
     assertThat(stream.listReceipts()).isEmpty();
@@ -119,11 +128,11 @@ class BacklogTest {
     showStatus(ReplicaState.ACTIVE, null);
     waitUntil("all receipts", () -> stream.listReceipts().size() == 3_000);
 
-    assertThat(stream.listRefused()).containsExactly(9_000L);
-    assertThat(stream.responses).allMatch(response -> response.getUnusedSequencesCount() == 0);
-    assertThat(stream.listReceipts().stream().filter(sequence -> sequence > 0).toList()).isSorted();
+    assertThat(stream.listRefused()).isEmpty();
+    assertThat(stream.listReceipts().stream().filter(number -> number > 0).toList()).isSorted();
     var store = host.getStore();
-    var firstBlock = store.getBlock(store.getCommittedId(store.findEntryHeight(GATEWAY_ID, 1)));
+    var firstBlock =
+        store.getBlock(store.getCommittedId(cluster.findEntryHeight(0, createContent(1).getKey())));
     assertThat(firstBlock.batches().getFirst().getEntryCount()).isLessThanOrEqualTo(128);
     assertThat(LongStream.rangeClosed(1, store.getCommittedTip().height()))
         .flatMap(height -> store.getBlock(store.getCommittedId(height)).batches())
@@ -155,50 +164,26 @@ class BacklogTest {
     waitUntil("the first refusal", () -> stream.listRefused().equals(List.of(1L)));
 
     showStatus(ReplicaState.RECOVERING, ReplicaStatus.Phase.RECONCILING);
-    session.onNext(createRequest(1, 2).setRound(2).addLookupSequences(9).build());
-    waitUntil("the refusal of the lookup", () -> stream.listRefused().equals(List.of(1L, 9L)));
+    session.onNext(createRequest(1, 2).setRound(2).build());
+    waitUntil("the held entry", () -> readRound() == 2);
+    assertThat(stream.listRefused()).containsExactly(1L);
 
     showStatus(ReplicaState.RECOVERING, ReplicaStatus.Phase.DECIDING);
-    waitUntil("the held entry's refusal", () -> stream.listRefused().equals(List.of(1L, 9L, 1L)));
+    waitUntil("the held entry's refusal", () -> stream.listRefused().equals(List.of(1L, 1L)));
     assertThat(stream.responses.getLast().getView().getHoldsEntries()).isFalse();
   }
 
-  @Test
-  void answersResubmissionsAtOnceAndLookupsAfterTheBacklog() {
-    Queue<Runnable> tasks = new ArrayDeque<>();
-    var pending = new PendingTable();
-    var phase = new BacklogPhase();
-    var sessions = new SessionTable(new ReplicaViews(host));
-    var responder = new Responder(host, pending, sessions, new FinalProofSender(sessions));
-    var lookup =
-        new ReceiptLookup(
-            host, new ChainAccess(host), responder, phase, tasks::add, tasks::add, null);
-    var resubmitted = new PendingEntry(session, 0, PendingEntry.Stage.BATCHED, 0);
-    var displaced = new PendingEntry(session, 1, PendingEntry.Stage.LOOKUP, 0);
-    List.of(resubmitted, displaced).forEach(pending::addEntry);
-    phase.recordUnwritable(true, 0);
-    phase.recordWritable(1, 5_000);
-
-    lookup.queueLookups(List.of(displaced));
-    lookup.queueResubmissions(List.of(resubmitted));
-    runTasks(tasks);
-    assertThat(pending.listEntries(_ -> true)).containsExactly(displaced);
-
-    assertThat(phase.recordLoad(false, 0, 6_000)).isTrue();
-    lookup.resumeSweeps();
-    runTasks(tasks);
-    assertThat(pending.listEntries(_ -> true)).isEmpty();
-  }
-
   @ParameterizedTest
-  @ValueSource(strings = {"findEntryHeight", "getBlock"})
+  @ValueSource(strings = {"getPaymentIndex", "getBlock"})
   void leavesAnEntryInTheObjectStoreToTheArchiveThread(String archivedRead) {
     ChainStore store =
         replaceResult(
             ChainStore.class,
             host.getStore(),
             archivedRead,
-            archivedRead.equals("getBlock") ? null : BlockSource.PENDING_HEIGHT);
+            archivedRead.equals("getBlock")
+                ? null
+                : createUnavailableIndex(StoreRead.Cause.ARCHIVE_MISSING));
     ReplicaHost nonblockingHost = replaceResult(ReplicaHost.class, host, "getStore", store);
     Queue<Runnable> tasks = new ArrayDeque<>();
     Queue<Runnable> archiveTasks = new ArrayDeque<>();
@@ -207,27 +192,21 @@ class BacklogTest {
     var responder = new Responder(host, pending, sessions, new FinalProofSender(sessions));
     var archiveLookup =
         new ReceiptLookup(
-            host, new ChainAccess(host), responder, backlog, archiveTasks::add, tasks::add, null);
+            host, new ChainAccess(host), responder, archiveTasks::add, tasks::add, null);
     var lookup =
         new ReceiptLookup(
             nonblockingHost,
             new ChainAccess(nonblockingHost),
             responder,
-            backlog,
             tasks::add,
             tasks::add,
             archiveLookup);
-    var entry = new PendingEntry(session, 0, PendingEntry.Stage.BATCHED, 0);
-    pending.addEntry(entry);
-
-    lookup.queueResubmissions(List.of(entry));
+    var entry = queueLookup(pending, lookup);
     runTasks(tasks);
-    assertThat(responder.takeUncommittedEntries()).isEmpty();
-    assertThat(pending.isPending(entry)).isTrue();
-
+    assertThat(entry.isPending()).isTrue();
     runTasks(archiveTasks);
     runTasks(tasks);
-    assertThat(pending.isPending(entry)).isFalse();
+    assertThat(entry.isPending()).isFalse();
   }
 
   @Test
@@ -239,17 +218,9 @@ class BacklogTest {
     var responder = new Responder(host, pending, sessions, new FinalProofSender(sessions));
     var lookup =
         new ReceiptLookup(
-            host,
-            new ChainAccess(host),
-            responder,
-            new BacklogPhase(),
-            lookupTasks::add,
-            intakeTasks::add,
-            null);
-    for (int sequence = 0; sequence < 10; sequence++) {
-      var entry = new PendingEntry(session, sequence, PendingEntry.Stage.LOOKUP, 0);
-      pending.addEntry(entry);
-      lookup.queueLookups(List.of(entry));
+            host, new ChainAccess(host), responder, lookupTasks::add, intakeTasks::add, null);
+    for (int count = 0; count < 10; count++) {
+      queueLookup(pending, lookup);
       runTasks(lookupTasks);
     }
     assertThat(intakeTasks).hasSize(2);
@@ -262,27 +233,47 @@ class BacklogTest {
   }
 
   @Test
-  void resumesLookupsWithoutAFurtherRequest() {
+  void answersARepeatWhileTheBacklogOfARecoveryDefersReads() {
     showStatus(ReplicaState.RECOVERING, ReplicaStatus.Phase.REPLAYING);
-    session.onNext(createRequest(0, 0).build());
+    session.onNext(createRequest(0, 1).build());
     waitUntil("the view", () -> !stream.responses.isEmpty());
-    // The deferral lasts at most twice the outage.
-    long endMillis = Intake.getTimeMillis() + 500;
-    waitUntil("the end of the outage", () -> Intake.getTimeMillis() > endMillis);
     showStatus(ReplicaState.ACTIVE, null);
-    waitUntil("the deferral", backlog::isDeferringReads);
-
-    session.onNext(createRequest(0, 0).addLookupSequences(0).build());
-
     waitUntil("the receipt", () -> stream.listReceipts().equals(List.of(0L)));
-    assertThat(backlog.isDeferringReads()).isFalse();
+    assertThat(host.getStatus().entryCount()).isOne();
   }
 
   @Test
-  void sendsTheWaitingReceiptOfALookupWhenTheStreamBecomesReady() {
+  void takesNewPaymentsAndRefusesRepeatsWithoutACompleteIndex() {
+    shownStore =
+        replaceResult(
+            ChainStore.class,
+            host.getStore(),
+            "getPaymentIndex",
+            createUnavailableIndex(StoreRead.Cause.NOT_BACKFILLED));
+    showStatus(ReplicaState.ACTIVE, null);
+    session.onNext(createRequest(0, 2).build());
+    waitUntil(
+        "both answers", () -> stream.listReceipts().size() + stream.listRefused().size() == 2);
+    assertThat(stream.listReceipts()).containsExactly(1L);
+    assertThat(stream.responses)
+        .flatMap(Wire.SubmitResponse::getRefusalsList)
+        .map(Wire.Refusal::getReason)
+        .containsExactly(Wire.Refusal.Reason.REASON_NOT_WRITABLE);
+  }
+
+  /** The ledger's own table has only the ids of the newest blocks. */
+  @Test
+  void findsARepeatInTheIndex() {
+    var admission = new Admission(host, Admission.decodeGroups(createRequest(0, 2).getGroups(), 0));
+    assertThat(admission.isRepeat(0)).isTrue();
+    assertThat(admission.isRepeat(1)).isFalse();
+  }
+
+  @Test
+  void sendsTheWaitingReceiptOfARepeatWhenTheStreamBecomesReady() {
     showStatus(ReplicaState.ACTIVE, null);
     stream.isReady = false;
-    session.onNext(createRequest(0, 0).addLookupSequences(0).build());
+    session.onNext(createRequest(0, 1).build());
     waitUntil("the view and the withheld answer", () -> stream.responses.size() == 2);
     assertThat(stream.listReceipts()).isEmpty();
 
@@ -313,9 +304,11 @@ class BacklogTest {
     assertNoOvertaking(
         isQueued,
         (batcher, sender) -> {
-          batcher.addRequest(sender, createRequest(1, 2).build(), Batcher.Mode.WRITING, 0, 0);
+          var request = createRequest(1, 2).build();
+          sender.recordRequest(request);
+          batcher.addRequest(sender, request, Batcher.Mode.WRITING, 0, 0);
           // The core refuses only this batch, because of its epoch.
-          batcher.flushRequests(1);
+          batcher.flushGroups(1);
         });
   }
 
@@ -327,10 +320,11 @@ class BacklogTest {
     assertNoOvertaking(
         isQueued,
         (batcher, sender) -> {
-          var beyondWindow = createRequest(100_000, 100_001).build();
-          sender.recordRequest(beyondWindow);
-          batcher.addRequest(sender, beyondWindow, Batcher.Mode.WRITING, 0, 0);
-          batcher.flushRequests(0);
+          var group = signGroup(createContent(1), /* horizonHeight= */ 9);
+          var wrongHorizon = SubmitMessages.createRequest(List.of(group)).setRound(1).build();
+          sender.recordRequest(wrongHorizon);
+          batcher.addRequest(sender, wrongHorizon, Batcher.Mode.WRITING, 0, 0);
+          batcher.flushGroups(0);
         });
   }
 
@@ -339,25 +333,20 @@ class BacklogTest {
     var lateTransfer =
         new Operation.Transfer(
             Ids.createAccountId(0, 0), Ids.createAccountId(0, 1), 1, new UUID(0, 1), 1L);
-    var entry =
-        Entry.sign(
-            cluster.network.genesis().computeChainId(),
-            0,
-            new EntryContent(GATEWAY_ID, 1, lateTransfer),
-            cluster.network.banks().getFirst().gatewayKey());
-    Batch batch = Batch.ofLegacyEntries(0, 0, List.of(entry));
-    host.getGatewayKeys().checkSignatures(batch);
+    var group = signGroup(TestNetwork.createPayment(GATEWAY_ID, 1, lateTransfer), 0);
+    Batch batch = Batch.of(0, 0, List.of(group));
     var admission = new AtomicReference<Admission>();
 
     waitUntil(
         "the refusal of the committed batch",
         () -> {
-          admission.set(host.callReplica(replica -> Admission.admitEntries(replica, batch)).join());
+          admission.set(new Admission(host, batch));
+          host.callReplica(replica -> admission.get().admitGroups(replica, Admission.Order.NONE))
+              .join();
           return admission.get().findRefusal(0) != null;
         });
 
     assertThat(admission.get().findRefusal(0)).isEqualTo(Wire.Refusal.Reason.REASON_EXPIRED);
-    assertThat(admission.get().batchRefusal()).isNull();
   }
 
   private void assertNoOvertaking(
@@ -368,11 +357,18 @@ class BacklogTest {
     var sessions = new SessionTable(new ReplicaViews(host));
     var responder = new Responder(host, pending, sessions, new FinalProofSender(sessions));
     var lookup =
-        new ReceiptLookup(
-            host, new ChainAccess(host), responder, backlog, tasks::add, tasks::add, null);
+        new ReceiptLookup(host, new ChainAccess(host), responder, tasks::add, tasks::add, null);
+    var repeats = new RepeatResolver(host, pending, responder, lookup, tasks::add);
     var batcher =
         new Batcher(
-            host, pending, sessions, responder, lookup, new GatewayRedirector(0), tasks::add);
+            host,
+            pending,
+            sessions,
+            responder,
+            repeats,
+            new GatewayRedirector(0),
+            Runnable::run,
+            tasks::add);
     var sender = new SubmitSession(session.getPrincipal(), new RecordingStream(), intake);
     sessions.addSession(sender);
     pending.startInterval(isQueued ? 1 : 512, false);
@@ -382,23 +378,25 @@ class BacklogTest {
     try {
       submitRefusedEntry.accept(batcher, sender);
       batcher.addRequest(sender, createRequest(2, 3).build(), Batcher.Mode.WRITING, 0, 0);
-      batcher.flushRequests(0);
+      batcher.flushGroups(0);
     } finally {
       resumeCore.complete(true);
     }
     corePause.join();
     assertThat(pending.listEntries(_ -> true)).hasSize(2);
     assertThat(pending.hasQueuedEntries()).isEqualTo(isQueued);
-    for (int batchCount = isQueued ? 1 : 2; batchCount > 0; batchCount--) {
+    while (!pending.listEntries(_ -> true).isEmpty()) {
       tasks.take().run();
     }
-    assertThat(pending.listEntries(_ -> true)).isEmpty();
+    assertThat(responder.refusals.getCounts().values().stream().mapToLong(Long::longValue).sum())
+        .isEqualTo(2);
+    runTasks(tasks);
 
     var retry = createRequest(1, 3).setRound(2).build();
     sender.recordRequest(retry);
     pending.startInterval(512, false);
     batcher.addRequest(sender, retry, Batcher.Mode.WRITING, 0, 0);
-    batcher.flushRequests(0);
+    batcher.flushGroups(0);
     tasks.take().run();
     assertThat(pending.listEntries(_ -> true)).hasSize(2);
   }
@@ -409,22 +407,53 @@ class BacklogTest {
     }
   }
 
-  private static EntryContent createContent(long sequence) {
-    return new EntryContent(GATEWAY_ID, sequence, new Operation.Cancel());
+  private static EntryContent createContent(long number) {
+    return TestNetwork.createPayment(GATEWAY_ID, number, new Operation.Cancel());
   }
 
-  private Wire.SubmitRequest.Builder createRequest(long startSequence, long endSequence) {
-    var chainId = cluster.network.genesis().computeChainId();
-    var key = cluster.network.banks().getFirst().gatewayKey();
-    var request = Wire.SubmitRequest.newBuilder().setRound(1);
-    List<Entry> entries =
-        LongStream.range(startSequence, endSequence)
-            .mapToObj(sequence -> Entry.sign(chainId, 0, createContent(sequence), key))
-            .toList();
-    return entries.isEmpty()
-        ? request
-        : request.setEntries(
-            ByteString.copyFrom(Batch.ofLegacyEntries(0, 0, entries).getLegacyEntryBytes()));
+  private Group signGroup(EntryContent content, long horizonHeight) {
+    return Group.sign(
+        cluster.network.genesis().computeChainId(),
+        0,
+        horizonHeight,
+        content,
+        cluster.network.banks().getFirst().gatewayKey());
+  }
+
+  private Wire.SubmitRequest.Builder createRequest(long startNumber, long endNumber) {
+    return SubmitMessages.createRequest(
+            LongStream.range(startNumber, endNumber)
+                .mapToObj(number -> signGroup(createContent(number), 0))
+                .toList())
+        .setRound(1);
+  }
+
+  /** Looks up the first entry, which must be found. */
+  private PendingEntry queueLookup(PendingTable pending, ReceiptLookup lookup) {
+    var group = TestGroups.createGroup(session, 0, 1);
+    pending.addGroup(group, PendingEntry.Stage.LOOKUP, 0);
+    lookup.queueRequests(
+        List.of(
+            new ReceiptLookup.Request(group.entries[0]) {
+              @Override
+              void onMiss(ReceiptLookup.Miss miss) {
+                throw new AssertionError("miss=" + miss);
+              }
+            }));
+    return group.entries[0];
+  }
+
+  private PaymentIndex createUnavailableIndex(StoreRead.Cause cause) {
+    var unavailable = new StoreRead.Unavailable<>(cause, "");
+    PaymentIndex index =
+        replaceResult(
+            PaymentIndex.class, host.getStore().getPaymentIndex(), "findPayment", unavailable);
+    return replaceResult(PaymentIndex.class, index, "lookUpBatch", unavailable);
+  }
+
+  /** Returns the round of the last request that the intake has handled. */
+  private int readRound() {
+    return intake.getLoop().submit(() -> session.getRound().number).syncUninterruptibly().getNow();
   }
 
   /** Returns once the intake has seen the status. */
@@ -483,7 +512,7 @@ class BacklogTest {
     List<Long> listRefused() {
       return responses.stream()
           .flatMap(response -> response.getRefusalsList().stream())
-          .flatMap(refusal -> refusal.getSequencesList().stream())
+          .flatMap(refusal -> SubmitMessages.listNumbers(refusal).stream())
           .toList();
     }
 
@@ -491,7 +520,7 @@ class BacklogTest {
       return responses.stream()
           .flatMap(response -> response.getBlocksList().stream())
           .flatMap(block -> block.getResultsList().stream())
-          .map(result -> WireCodec.decodeValue(result.getContent(), EntryContent::read).sequence())
+          .map(result -> WireCodec.decodeValue(result.getContent(), EntryContent::read).id().low())
           .toList();
     }
 

@@ -60,7 +60,7 @@ class GatewayRedirectorTest {
     assertThat(runFor(8, 200, LinkLoad.BACKLOGGED, _ -> 30)).isLessThan(2_000);
     runFor(15, 0, LinkLoad.BACKLOGGED, _ -> 0);
     assertThat(IntStream.range(0, 200))
-        .allMatch(gateway -> redirector.admitEntry(gateway, nowMillis));
+        .allMatch(gateway -> redirector.admitEntries(gateway, 1, nowMillis));
   }
 
   @Test
@@ -69,7 +69,7 @@ class GatewayRedirectorTest {
     Arrays.setAll(returnMillis, gateway -> returnMillis[gateway] > 0 ? Long.MAX_VALUE : 0);
     runFor(61, 200, LinkLoad.QUEUED, _ -> 0);
     assertThat(IntStream.range(0, 200))
-        .allMatch(gateway -> redirector.admitEntry(gateway, nowMillis));
+        .allMatch(gateway -> redirector.admitEntries(gateway, 1, nowMillis));
   }
 
   @Test
@@ -93,7 +93,7 @@ class GatewayRedirectorTest {
         for (int count = 0;
             count < ENTRIES_PER_UPDATE && returnMillis[gateway] <= nowMillis;
             count++) {
-          if (redirector.admitEntry(gateway, nowMillis)) {
+          if (redirector.admitEntries(gateway, 1, nowMillis)) {
             rate += 4;
           } else {
             returnMillis[gateway] =

@@ -9,9 +9,7 @@ import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.zinnia.node.gateway.common.BacklogPhase;
-import org.zinnia.node.gateway.common.Principal;
 import org.zinnia.node.gateway.submit.PendingEntry.Stage;
-import org.zinnia.protocol.crypto.SoftwareSigningKey;
 import org.zinnia.protocol.entry.Ids;
 
 class PendingTableTest {
@@ -20,6 +18,7 @@ class PendingTableTest {
   private static final int ENTRY_LIMIT = 256;
 
   private final PendingTable table = new PendingTable();
+  private final TestGroups groups = new TestGroups();
 
   @Test
   void queuesABurstAndPromotesItInOrderAsEntriesAreAnswered() {
@@ -28,14 +27,14 @@ class PendingTableTest {
     assertThat(entries.subList(ENTRY_LIMIT, entries.size()))
         .hasSize(2_048)
         .allMatch(entry -> entry.stage == Stage.QUEUED);
-    assertThat(table.promoteQueuedEntry(0)).isNull();
+    assertThat(promoteEntry(0)).isNull();
 
     table.removeEntry(entries.getFirst());
     table.removeEntry(entries.get(ENTRY_LIMIT));
-    PendingEntry promoted = table.promoteQueuedEntry(1_000);
+    PendingEntry promoted = promoteEntry(1_000);
 
     assertThat(promoted).isSameAs(entries.get(ENTRY_LIMIT + 1));
-    assertThat(table.promoteQueuedEntry(1_000)).isNull();
+    assertThat(promoteEntry(1_000)).isNull();
     assertThat(promoted.hasExpired(new BacklogPhase(), 9_000)).isFalse();
     assertThat(entries.getLast().hasExpired(new BacklogPhase(), 2_001)).isTrue();
   }
@@ -54,7 +53,7 @@ class PendingTableTest {
     List<PendingEntry> second = fillTable(2);
     table.startInterval(3, true);
 
-    assertThat(Stream.generate(() -> table.promoteQueuedEntry(0)).limit(4))
+    assertThat(Stream.generate(() -> promoteEntry(0)).limit(4))
         .containsExactly(first.get(0), second.get(0), first.get(1), null);
   }
 
@@ -64,8 +63,7 @@ class PendingTableTest {
     IntStream.rangeClosed(1, 4).forEach(this::fillTable);
     table.startInterval(Integer.MAX_VALUE, true);
 
-    assertThat(Stream.generate(() -> table.promoteQueuedEntry(0)).takeWhile(Objects::nonNull))
-        .hasSize(24_576);
+    assertThat(Stream.generate(() -> promoteEntry(0)).takeWhile(Objects::nonNull)).hasSize(24_576);
     assertThat(table.hasQueuedEntries()).isTrue();
   }
 
@@ -117,34 +115,65 @@ class PendingTableTest {
     List<PendingEntry> entries = fillTable(Ids.createGatewayId(1, 1));
     table.startInterval(Integer.MAX_VALUE, false);
 
-    assertThat(Stream.generate(() -> table.promoteQueuedEntry(0)).takeWhile(Objects::nonNull))
+    assertThat(Stream.generate(() -> promoteEntry(0)).takeWhile(Objects::nonNull))
         .isEqualTo(entries.subList(0, ENTRY_LIMIT / 2));
     assertThat(entries).hasSize(1_024);
   }
 
   @Test
-  void takesTheLookupsOfABankWhileAnotherHoldsAll() {
-    var key = SoftwareSigningKey.generate().getPublicKey();
+  void takesTheRepeatsOfABankWhileAnotherHoldsAll() {
     for (int gatewayId = 1; gatewayId <= 33; gatewayId++) {
-      var session = new SubmitSession(new Principal(gatewayId, key), null, null);
-      for (int sequence = 0; table.hasLookupCapacity(gatewayId); sequence++) {
-        table.addEntry(new PendingEntry(session, sequence, Stage.LOOKUP, 0));
+      for (var group = groups.createGroup(gatewayId, 256);
+          table.hasWaitingCapacity(group);
+          group = groups.createGroup(gatewayId, 256)) {
+        table.addGroup(group, Stage.LOOKUP, 0);
       }
     }
+    assertThat(table.hasWaitingCapacity(groups.createGroup(34, 1))).isFalse();
+    assertThat(table.hasWaitingCapacity(groups.createGroup(Ids.createGatewayId(1, 1), 1))).isTrue();
+  }
 
-    assertThat(table.hasLookupCapacity(34)).isFalse();
-    assertThat(table.hasLookupCapacity(Ids.createGatewayId(1, 1))).isTrue();
+  @Test
+  void limitsTheEntriesOfOneKeyAcrossTheGatewaysOfItsBank() {
+    for (int gatewayId = 1; gatewayId <= 64; gatewayId++) {
+      var group = TestGroups.createRepeat(gatewayId, 7);
+      assertThat(table.hasWaitingCapacity(group)).isTrue();
+      table.addGroup(group, Stage.REPEATING, 0);
+    }
+    assertThat(table.hasWaitingCapacity(TestGroups.createRepeat(65, 7))).isFalse();
+    assertThat(table.hasWaitingCapacity(TestGroups.createRepeat(65, 8))).isTrue();
+    assertThat(table.hasWaitingCapacity(TestGroups.createRepeat(Ids.createGatewayId(1, 1), 7)))
+        .isTrue();
+  }
+
+  @Test
+  void promotesAWholeGroupWhoseFirstEntryIsWithinTheBudget() {
+    var first = groups.createGroup(BUSY_GATEWAY, 200);
+    table.addGroup(first, Stage.QUEUED, 0);
+    table.addGroup(groups.createGroup(BUSY_GATEWAY, 1), Stage.QUEUED, 0);
+    table.startInterval(128, false);
+    assertThat(table.promoteQueuedGroup(0)).isSameAs(first);
+    assertThat(first.entries).allMatch(entry -> entry.stage == Stage.BATCHED);
+    assertThat(table.promoteQueuedGroup(0)).isNull();
+  }
+
+  @Test
+  void findsItsEntriesAfterTheIndexHasGrownAndShrunk() {
+    table.startInterval(0, true);
+    List<PendingEntry> entries = fillTable();
+    entries.subList(10, entries.size()).forEach(table::removeEntry);
+    table.removeAnsweredEntries();
+    assertThat(entries)
+        .filteredOn(entry -> table.getIndex().findFirst(entry) != null)
+        .isEqualTo(entries.subList(0, 10));
   }
 
   @Test
   void freesTheSlotsOfLateEntriesUpToALimitForEachBank() {
-    var key = SoftwareSigningKey.generate().getPublicKey();
-    var session = new SubmitSession(new Principal(2, key), null, null);
-    for (int sequence = 0; sequence < 8_192; sequence++) {
-      var entry = new PendingEntry(session, sequence, Stage.BATCHED, 0);
-      table.addEntry(entry);
+    for (int count = 0; count < 8_192; count++) {
+      var entry = addEntry(2, Stage.BATCHED);
       assertThat(table.markLate(entry)).isTrue();
-      assertThat(table.isPending(entry)).isTrue();
+      assertThat(entry.isPending()).isTrue();
     }
     assertThat(table.pollOldestWaitMillis(5_000)).isZero();
 
@@ -154,21 +183,29 @@ class PendingTableTest {
     assertThat(table.markLate(entries.getFirst())).isFalse();
   }
 
+  private PendingEntry addEntry(int gatewayId, Stage stage) {
+    var group = groups.createGroup(gatewayId, 1);
+    table.addGroup(group, stage, 0);
+    return group.entries[0];
+  }
+
+  private PendingEntry promoteEntry(long nowMillis) {
+    var group = table.promoteQueuedGroup(nowMillis);
+    return group == null ? null : group.entries[0];
+  }
+
   private List<PendingEntry> fillTable() {
     return fillTable(BUSY_GATEWAY);
   }
 
   /** Adds entries of one gateway until the table refuses one. */
   private List<PendingEntry> fillTable(int gatewayId) {
-    var session =
-        new SubmitSession(
-            new Principal(gatewayId, SoftwareSigningKey.generate().getPublicKey()), null, null);
+
     List<PendingEntry> entries = new ArrayList<>();
     for (Stage stage = table.selectStage(gatewayId, SESSION_COUNT);
         stage != null;
         stage = table.selectStage(gatewayId, SESSION_COUNT)) {
-      entries.add(new PendingEntry(session, entries.size(), stage, 0));
-      table.addEntry(entries.getLast());
+      entries.add(addEntry(gatewayId, stage));
     }
     return entries;
   }

@@ -1,0 +1,218 @@
+package org.zinnia.node.gateway.query;
+
+import com.google.common.collect.Iterators;
+import com.google.protobuf.ByteString;
+import java.util.ArrayList;
+import java.util.Iterator;
+import java.util.List;
+import java.util.Map;
+import java.util.NavigableMap;
+import java.util.TreeMap;
+import java.util.UUID;
+import java.util.function.Function;
+import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
+import org.zinnia.client.grpc.Limits;
+import org.zinnia.client.grpc.Wire;
+import org.zinnia.client.grpc.WireCodec;
+import org.zinnia.consensus.api.ChainHead;
+import org.zinnia.history.receipt.BlockResults;
+import org.zinnia.history.receipt.ChainReader;
+import org.zinnia.history.receipt.ResultReader;
+import org.zinnia.ledger.api.DataUnavailableException;
+import org.zinnia.ledger.api.LogPosition;
+import org.zinnia.ledger.api.PaymentKey;
+import org.zinnia.node.gateway.common.ChainAccess;
+import org.zinnia.node.gateway.common.ProofFormat;
+import org.zinnia.node.gateway.common.ReplicaViews;
+import org.zinnia.node.host.ReplicaHost;
+import org.zinnia.protocol.chain.BlockProof;
+import org.zinnia.protocol.codec.ByteReader;
+import org.zinnia.protocol.codec.InvalidDataException;
+import org.zinnia.protocol.entry.EntryContent;
+import org.zinnia.protocol.entry.EntryId;
+import org.zinnia.protocol.entry.Ids;
+import org.zinnia.protocol.entry.Operation;
+import org.zinnia.protocol.entry.Outcome;
+import org.zinnia.protocol.receipt.Receipt;
+
+/**
+ * One FindPayments call. It can need thousands of blocks, so it runs in short steps, between which
+ * other banks' queries get their turn. It reads each block once. Not thread-safe.
+ */
+public final class PaymentFinder {
+  private static final int STEP_LOOKUP_COUNT = 256;
+
+  private record Hit(PaymentKey key, int leafIndex) {}
+
+  private final ReplicaHost host;
+  private final ChainAccess chain;
+  private final ChainHead head;
+  private final ChainReader reader;
+  private final ProofFormat format;
+  private final int callerBank;
+  private final long minimumHeight;
+  private final Iterator<PaymentKey> keys;
+  private final NavigableMap<Long, List<Hit>> hitsByHeight = new TreeMap<>();
+  private final Wire.FindPaymentsResponse.Builder response;
+  private long responseBytes;
+
+  PaymentFinder(
+      ReplicaHost host,
+      ReplicaViews views,
+      ChainAccess chain,
+      Wire.FindPaymentsRequest request,
+      int callerBank) {
+    this.host = host;
+    this.chain = chain;
+    this.callerBank = callerBank;
+    head = views.getReadableHead();
+    reader = chain.createReader(head);
+    format = ProofFormat.of(request.getWithWinnerPaths());
+    keys = decodeKeys(request, callerBank, head.history().getCommittee().getAdminKeys().size());
+    long retainedHeight = head.payments().forgottenHeight() + 1;
+    minimumHeight =
+        request.getWithForgotten()
+            ? Math.clamp(
+                chain.getStore().getPaymentIndex().getStatus().lowestHeight(), 1, retainedHeight)
+            : retainedHeight;
+    response =
+        Wire.FindPaymentsResponse.newBuilder()
+            .setView(views.createReadableView(head, host.getStatus(), request.getKnownEpoch()))
+            .setForgottenHeight(minimumHeight - 1);
+  }
+
+  /**
+   * Returns the response, or null if steps remain. Throws {@link DataUnavailableException} where
+   * the response would omit a payment.
+   */
+  public Wire.@Nullable FindPaymentsResponse runStep() {
+    for (int count = 0; count < STEP_LOOKUP_COUNT && keys.hasNext(); count++) {
+      locateKey(keys.next());
+    }
+    if (!keys.hasNext() && !hitsByHeight.isEmpty()) {
+      Map.Entry<Long, List<Hit>> block = hitsByHeight.pollFirstEntry();
+      addReceipts(block.getKey(), block.getValue());
+    }
+    if (keys.hasNext() || !hitsByHeight.isEmpty()) {
+      return null;
+    }
+    // A recovery takes blocks out of the index, and its replay adds their entries again.
+    ChainHead lastHead = host.getHead();
+    if (lastHead.history().getEpoch() != head.history().getEpoch()
+        || lastHead.isStale() != head.isStale()) {
+      throw new DataUnavailableException("the epoch has changed during the search");
+    }
+    return response.build();
+  }
+
+  /** A payee does not know who has paid a reference, so that is looked up under every bank. */
+  private static Iterator<PaymentKey> decodeKeys(
+      Wire.FindPaymentsRequest request, int callerBank, int bankCount) {
+    int payingBank = request.hasPayingBank() ? request.getPayingBank() : callerBank;
+    InvalidDataException.require(
+        payingBank >= 0 && payingBank < bankCount,
+        "paying_bank is %s, expected less than %d",
+        Integer.toUnsignedString(payingBank),
+        bankCount);
+    List<PaymentKey> keys = new ArrayList<>();
+    for (EntryId id : decodeValues("ids", request.getIds(), EntryId::read)) {
+      keys.add(PaymentKey.ofId(payingBank, PaymentQueries.requirePaymentId(id)));
+    }
+    List<UUID> references =
+        decodeValues(
+            "references",
+            request.getReferences(),
+            input -> new UUID(input.readLong(), input.readLong()));
+    // The keys of the references are created on demand, because they are many.
+    return Iterators.concat(
+        keys.iterator(),
+        IntStream.range(0, references.size() * bankCount)
+            .mapToObj(
+                index ->
+                    PaymentKey.ofReference(index % bankCount, references.get(index / bankCount)))
+            .iterator());
+  }
+
+  private static <T> List<T> decodeValues(
+      String field, ByteString bytes, Function<ByteReader, T> decoder) {
+    int count = bytes.size() / EntryId.LENGTH;
+    InvalidDataException.require(
+        bytes.size() % EntryId.LENGTH == 0 && count <= Limits.MAXIMUM_REQUEST_ENTRY_COUNT,
+        "%s has %d bytes, expected at most %d values of %d bytes",
+        field,
+        bytes.size(),
+        Limits.MAXIMUM_REQUEST_ENTRY_COUNT,
+        EntryId.LENGTH);
+    return WireCodec.decodeValue(bytes, input -> input.readElements(count, decoder));
+  }
+
+  private void locateKey(PaymentKey key) {
+    LogPosition position =
+        chain
+            .getStore()
+            .getPaymentIndex()
+            .findPayment(key, minimumHeight, reader.getReadableHeight())
+            .getIfPresent();
+    if (position != null) {
+      hitsByHeight
+          .computeIfAbsent(position.height(), _ -> new ArrayList<>())
+          .add(new Hit(key, position.leafIndex()));
+    }
+  }
+
+  private void addReceipts(long height, List<Hit> hits) {
+    BlockResults block = chain.getResults().readCommittedBlock(height);
+    // A rollback can have replaced the block since the lookup.
+    if (block == null || !hits.stream().allMatch(hit -> hasKey(block, hit))) {
+      throw new DataUnavailableException(
+          "the committed block at height " + height + " is not readable");
+    }
+    int[] leafIndexes =
+        hits.stream()
+            .mapToInt(Hit::leafIndex)
+            .distinct()
+            .sorted()
+            .filter(leafIndex -> isVisible(block, leafIndex))
+            .toArray();
+    if (leafIndexes.length == 0) {
+      return;
+    }
+    BlockProof proof =
+        format.convertProof(PaymentQueries.requireProof(reader, block.getBlock().getHeader()));
+    List<Receipt> receipts =
+        IntStream.of(leafIndexes)
+            .mapToObj(leafIndex -> new ResultReader.Result(block, leafIndex).createReceipt(proof))
+            .toList();
+    Wire.BlockReceipts encoded =
+        WireCodec.encodeBlockProof(proof).toBuilder()
+            .addAllResults(WireCodec.encodeResults(receipts, /* sharesPaths= */ false))
+            .build();
+    responseBytes += encoded.getSerializedSize();
+    InvalidDataException.require(
+        responseBytes <= Limits.MAXIMUM_RESPONSE_BYTES / 2,
+        "the receipts exceed %d bytes; ask for fewer ids and references",
+        Limits.MAXIMUM_RESPONSE_BYTES / 2);
+    response.addBlocks(encoded);
+  }
+
+  /** A bank sees what it has sent, and the applied transfers to it. */
+  private boolean isVisible(BlockResults block, int leafIndex) {
+    EntryContent content = block.getContent(leafIndex);
+    return Ids.getGatewayBank(content.gatewayId()) == callerBank
+        || (block.getOutcome(leafIndex) == Outcome.APPLIED
+            && content.operation() instanceof Operation.Transfer transfer
+            && Ids.getAccountBank(transfer.creditAccount()) == callerBank);
+  }
+
+  private static boolean hasKey(BlockResults block, Hit hit) {
+    if (hit.leafIndex >= block.getBlock().getHeader().resultCount()) {
+      return false;
+    }
+    EntryContent content = block.getContent(hit.leafIndex);
+    int bank = Ids.getGatewayBank(content.gatewayId());
+    return hit.key.equals(PaymentKey.ofId(bank, content.id()))
+        || (content.operation() instanceof Operation.Transfer transfer
+            && hit.key.equals(PaymentKey.ofReference(bank, transfer.reference())));
+  }
+}

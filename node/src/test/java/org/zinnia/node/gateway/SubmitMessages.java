@@ -1,0 +1,41 @@
+package org.zinnia.node.gateway;
+
+import com.google.protobuf.ByteString;
+import java.util.List;
+import org.zinnia.client.grpc.Wire;
+import org.zinnia.client.grpc.WireCodec;
+import org.zinnia.protocol.chain.BlockProof;
+import org.zinnia.protocol.entry.EntryId;
+import org.zinnia.protocol.entry.Group;
+import org.zinnia.protocol.receipt.Receipt;
+
+/** Encodes the requests of a submit stream, and decodes its answers. */
+public final class SubmitMessages {
+  private SubmitMessages() {}
+
+  public static Wire.SubmitRequest.Builder createRequest(List<Group> groups) {
+    return Wire.SubmitRequest.newBuilder()
+        .setFormatVersion(4)
+        .setGroups(ByteString.copyFrom(WireCodec.encodeValues(groups)));
+  }
+
+  /** Returns the sequence numbers, or the numbers of {@link TestNetwork#createPaymentId}. */
+  public static List<Long> listNumbers(Wire.Refusal refusal) {
+    int count = refusal.getIds().size() / EntryId.LENGTH;
+    return WireCodec.decodeValue(
+            refusal.getIds(), reader -> reader.readElements(count, EntryId::read))
+        .stream()
+        .map(EntryId::low)
+        .toList();
+  }
+
+  public static List<Receipt> listReceipts(List<Wire.BlockReceipts> blocks) {
+    return blocks.stream()
+        .flatMap(
+            block ->
+                WireCodec.decodeResults(
+                    block, WireCodec.decodeValue(block.getBlockProof(), BlockProof::read))
+                    .stream())
+        .toList();
+  }
+}
