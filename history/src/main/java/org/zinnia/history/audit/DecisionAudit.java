@@ -58,6 +58,10 @@ final class DecisionAudit {
     InvalidDataException.require(
         selection.findDisplacedSegments().equals(decision.displaced()),
         "the decision's displaced blocks do not follow from its reports");
+    // The converse depends on the chain's first block, which a bundle need not have.
+    InvalidDataException.require(
+        selection.getAttestedHeader().isLegacy() || !record.blockProof().header().isLegacy(),
+        "the decision replays by version 3, although its attested block is of version 4");
   }
 
   private static void verifyReports(EpochHistory history, EpochRecord record, BankSet provenSeats) {
