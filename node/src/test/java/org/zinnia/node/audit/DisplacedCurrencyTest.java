@@ -57,8 +57,7 @@ class DisplacedCurrencyTest {
     List<EntryContent> surviving = new ArrayList<>();
     var payerOpening = new Operation.OpenAccount(FUNDING_ACCOUNT, Currency.parseCode("USD"));
     surviving.add(new EntryContent(Ids.createAdminId(0), 0, payerOpening));
-    IntStream.range(0, 7)
-        .forEach(sequence -> surviving.add(createTransfer(sequence, "1:0", "2:0", 1)));
+    IntStream.range(0, 7).forEach(number -> surviving.add(createTransfer(number, "1:0", "2:0", 1)));
 
     try (var cluster =
         RecoveredCluster.recoverFromFork(

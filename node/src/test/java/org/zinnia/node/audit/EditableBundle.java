@@ -1,5 +1,6 @@
 package org.zinnia.node.audit;
 
+import com.google.common.primitives.Bytes;
 import java.io.ByteArrayInputStream;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
@@ -13,7 +14,6 @@ import org.zinnia.history.audit.BundleFile;
 import org.zinnia.history.audit.BundleFile.FrameType;
 import org.zinnia.protocol.block.FullBlock;
 import org.zinnia.protocol.codec.ByteReader;
-import org.zinnia.protocol.crypto.Signature;
 import org.zinnia.protocol.document.Documents;
 import tools.jackson.databind.JsonNode;
 import tools.jackson.databind.node.ArrayNode;
@@ -61,7 +61,9 @@ final class EditableBundle {
             .filter(frame -> ByteReader.decode(frame, FullBlock::read).getOutcomes().length > 0)
             .findFirst()
             .orElseThrow();
-    block[block.length - Signature.LENGTH - 1] ^= 1;
+    byte[] operation =
+        ByteReader.decode(block, FullBlock::read).batches().getFirst().getOperation(0).encode();
+    block[Bytes.indexOf(block, operation) + Long.BYTES] ^= 1;
   }
 
   /** Removes or replaces one part of the manifest, or nothing. Outer parts are the most likely. */

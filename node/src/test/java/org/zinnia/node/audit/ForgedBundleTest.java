@@ -351,7 +351,7 @@ class ForgedBundleTest {
         historyRoot,
         parent.entryCount(),
         parent.checkpointHeight(),
-        0,
+        parent.isLegacy() ? 0 : BlockHeader.CURRENT_RULES,
         parent.timestampMillis(),
         parent.horizon());
   }

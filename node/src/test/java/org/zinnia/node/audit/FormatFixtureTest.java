@@ -50,6 +50,7 @@ import org.zinnia.protocol.document.Culprit;
 import org.zinnia.protocol.document.Documents;
 import org.zinnia.protocol.entry.Claims;
 import org.zinnia.protocol.entry.Disposition;
+import org.zinnia.protocol.entry.EntryContent;
 import org.zinnia.protocol.entry.GatewayLimits;
 import org.zinnia.protocol.entry.Ids;
 import org.zinnia.protocol.entry.Outcome;
@@ -224,7 +225,9 @@ class FormatFixtureTest {
       assertThat(journal.getNextSequence()).isEqualTo(8);
       assertThat(journal.findEntry("final").disposition()).isEqualTo(Disposition.REPLAYED);
       assertThat(journal.findEntry("saved").receipt().content())
-          .isEqualTo(RecoveredCluster.createTransfer(2, "0:0", "1:1", 3));
+          .isEqualTo(
+              new EntryContent(
+                  GATEWAY_ID, 2, RecoveredCluster.createTransfer(2, "0:0", "1:1", 3).operation()));
       assertThat(journal.listOpenEntries())
           .map(JournalEntry::isCancelRequested)
           .containsExactly(false, true);

@@ -11,11 +11,11 @@ import java.util.List;
 import java.util.stream.Stream;
 
 /** Runs Chromium once and returns the document that a page's scripts have built. */
-final class HeadlessBrowser {
+public final class HeadlessBrowser {
   private HeadlessBrowser() {}
 
   /** Returns null if Chromium is not installed. */
-  static Path findExecutable() {
+  public static Path findExecutable() {
     String configured = System.getenv("CHROMIUM");
     if (configured != null) {
       return Path.of(configured);
@@ -27,7 +27,7 @@ final class HeadlessBrowser {
         .orElse(null);
   }
 
-  static String renderPage(Path executable, String url, Path directory)
+  public static String renderPage(Path executable, String url, Path directory)
       throws IOException, InterruptedException {
     Path page = directory.resolve("page.html");
     Path log = directory.resolve("browser.log");

@@ -90,7 +90,9 @@ class IncidentTest {
         .map(reversal -> reversal.computeNetChange(0))
         .containsExactly(2L, 600_000L, -1_500_000L, 0L);
     assertThat(result.culprits()).map(Culprit::bank).containsExactly(2, 3);
-    assertThat(result.findings()).contains("The banks' net changes in EUR sum to zero.");
+    assertThat(result.findings())
+        .contains("The banks' net changes in EUR sum to zero.")
+        .anyMatch(finding -> finding.contains("execute no id twice"));
     assertThat(verifyBundle(exportBundle(1), _ -> {}).manifest().summary().netChanges())
         .isEqualTo(summary.netChanges());
   }
@@ -131,10 +133,12 @@ class IncidentTest {
 
     assertThat(rows).hasSize(5);
     assertThat(rows.get(1))
-        .startsWith("NOW_APPLIED,0,0,1,4,transfer,")
+        .startsWith("NOW_APPLIED,0,0,1,,\"" + TestNetwork.createPaymentId(4) + "\",transfer,")
         .contains("APPLIED,EUR,-1500000,");
     assertThat(rows.subList(2, 4)).allMatch(row -> row.startsWith("REVERSED,"));
-    assertThat(rows.get(4)).startsWith("NOT_EXECUTED,").contains("OTHER_CONTENT", ",EUR,2,");
+    assertThat(rows.get(4))
+        .startsWith("NOT_EXECUTED,")
+        .contains("ID_USED_BY_OTHER_CONTENT", ",EUR,2,");
     CamtMessages.checkMessage(xml, "camt.054.001.08");
     // The transfer of 3000.00 is between two accounts of the bank.
     assertThat(CamtMessages.listValues(xml, "Amt|CdtDbtInd|RvslInd"))
@@ -329,7 +333,8 @@ class IncidentTest {
     assertThat(page)
         .contains("Next action", "Checkpoint age", "2 proven faulty", "Incident 0: fork")
         .contains("Surviving branch", "Displaced branch", "signed both", "−8,999.98 EUR")
-        .contains("Now applied: 1.", "−15,000.00 EUR", "0:0 → 1:0", "0:1/4", "Writes paused for")
+        .contains("Now applied: 1.", "−15,000.00 EUR", "0:0 → 1:0", "Writes paused for")
+        .contains(TestNetwork.createPaymentId(4).toHex(), "Payment index", "Find a payment")
         .contains("Bank &lt;img src=x&gt;")
         .doesNotContain("<img src=\"x\"", "undefined", "NaN");
   }

@@ -26,6 +26,7 @@ import org.zinnia.node.hook.NodeHooks;
 import org.zinnia.protocol.chain.BlockHeader;
 import org.zinnia.protocol.chain.BlockProof;
 import org.zinnia.protocol.chain.Certificate;
+import org.zinnia.protocol.chain.Horizon;
 import org.zinnia.protocol.chain.Instance;
 import org.zinnia.protocol.chain.Rank;
 import org.zinnia.protocol.chain.Statement;
@@ -201,9 +202,9 @@ class MissedBranchTest {
             Digest.ZERO,
             1,
             0,
+            BlockHeader.CURRENT_RULES,
             0,
-            0,
-            null);
+            Horizon.ZERO);
     Statement statement =
         kind == StatementKind.COMMIT
             ? Statement.forBlock(kind, header)

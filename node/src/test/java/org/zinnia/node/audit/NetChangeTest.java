@@ -15,6 +15,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
 import org.zinnia.node.TestCluster;
+import org.zinnia.node.TestNetwork;
 import org.zinnia.node.hook.NodeHooks;
 import org.zinnia.protocol.entry.Currency;
 import org.zinnia.protocol.entry.EntryContent;
@@ -23,8 +24,8 @@ import org.zinnia.protocol.entry.Operation;
 import org.zinnia.protocol.hash.Digest;
 
 /**
- * The displaced branch cancels a transfer that the winner applies, pays under a number that the
- * winner cancels, and pays from a funding account that the winner opens in another currency.
+ * The displaced branch cancels a transfer that the winner applies, pays under an id that the winner
+ * cancels, and pays from a funding account that the winner opens in another currency.
  */
 @Timeout(240)
 class NetChangeTest {
@@ -54,7 +55,7 @@ class NetChangeTest {
             0,
             new Operation.OpenAccount(FUNDING_ACCOUNT, Currency.parseCode("USD"))));
     surviving.add(createTransfer(0, "1:0", "2:0", 700));
-    IntStream.range(0, 6).forEach(sequence -> surviving.add(createCancel(2, sequence)));
+    IntStream.range(0, 6).forEach(number -> surviving.add(createCancel(2, number)));
     cluster =
         RecoveredCluster.recoverFromFork(
             directory, NodeHooks.NONE, displaced, surviving, (_, _) -> {});
@@ -111,16 +112,16 @@ class NetChangeTest {
   void tellsThePayeeThatItsCreditIsCancelled() {
     assertThat(cluster.getJson(1, "/v1/incidents/0/reversals").get("payments"))
         .map(payment -> payment.get("kind").asString() + " " + payment.get("net_change").asString())
-        .containsExactly("NOW_APPLIED -700", "NOT_EXECUTED -40", "ADMINISTRATIVE 0");
+        .containsExactly("NOW_APPLIED -700", "REVERSED -40", "ADMINISTRATIVE 0");
     assertThat(
             cluster
                 .getJson(1, "/v1/incidents/0/reversals")
                 .at("/payments/1/current_outcome")
                 .asString())
-        .isEqualTo("SEQUENCE_USED_BY_OTHER_CONTENT");
+        .isEqualTo("CANCELLED");
   }
 
-  private static EntryContent createCancel(int bank, long sequence) {
-    return new EntryContent(Ids.createGatewayId(bank, 1), sequence, new Operation.Cancel());
+  private static EntryContent createCancel(int bank, long number) {
+    return TestNetwork.createPayment(Ids.createGatewayId(bank, 1), number, new Operation.Cancel());
   }
 }

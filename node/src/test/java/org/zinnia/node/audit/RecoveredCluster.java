@@ -72,8 +72,7 @@ final class RecoveredCluster {
                 createTransfer(0, "1:0", "0:0", 700_000),
                 fundedLater,
                 createTransfer(6, "0:1", "2:0", 900_000)));
-    IntStream.range(0, 3)
-        .forEach(sequence -> entries.add(createTransfer(sequence, "2:0", "2:1", 1)));
+    IntStream.range(0, 3).forEach(number -> entries.add(createTransfer(number, "2:0", "2:1", 1)));
     return recoverFromFork(directory, hooks, displaced, entries, (_, _) -> {});
   }
 
@@ -133,21 +132,16 @@ final class RecoveredCluster {
 
   static void commitEntries(TestCluster cluster, int index, List<EntryContent> entries) {
     for (EntryContent entry : entries) {
-      cluster.submitEntry(index, entry);
-      TestNetwork.waitUntil(
-          "the commit of " + entry,
-          () ->
-              cluster.getHost(index).getStore().findEntryHeight(entry.gatewayId(), entry.sequence())
-                  >= 0);
+      cluster.commitEntry(index, entry);
     }
   }
 
-  static EntryContent createTransfer(long sequence, String debit, String credit, long amount) {
+  static EntryContent createTransfer(long number, String debit, String credit, long amount) {
     long debitAccount = IdParser.parseAccountId(debit);
-    return new EntryContent(
+    return TestNetwork.createPayment(
         Ids.createGatewayId(Ids.getAccountBank(debitAccount), 1),
-        sequence,
+        number,
         new Operation.Transfer(
-            debitAccount, IdParser.parseAccountId(credit), amount, new UUID(sequence, amount)));
+            debitAccount, IdParser.parseAccountId(credit), amount, new UUID(number, amount)));
   }
 }

@@ -10,7 +10,6 @@ import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.UUID;
-import org.awaitility.Awaitility;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
@@ -32,7 +31,6 @@ import org.zinnia.node.TestNetwork;
 import org.zinnia.protocol.chain.BlockProof;
 import org.zinnia.protocol.codec.InvalidDataException;
 import org.zinnia.protocol.entry.Disposition;
-import org.zinnia.protocol.entry.EntryContent;
 import org.zinnia.protocol.entry.Ids;
 import org.zinnia.protocol.entry.Operation;
 import org.zinnia.protocol.entry.Outcome;
@@ -42,7 +40,7 @@ import org.zinnia.protocol.receipt.Receipt;
 import org.zinnia.protocol.receipt.ReversalProof;
 
 /**
- * The feeds after one fork. On the displaced branch bank 2 pays bank 0, cancels a number, and lacks
+ * The feeds after one fork. On the displaced branch bank 2 pays bank 0, cancels an id, and lacks
  * the funds for a payment to bank 0. On the winner it pays bank 3 twice, and has the funds.
  */
 @Timeout(180)
@@ -65,12 +63,12 @@ class FeedReversalTest {
     runtime = new ClientRuntime(cluster.network.genesis());
     gateways = new Gateways(cluster.network);
     var fork = new DiskCopyFork(cluster, directory);
-    var large = new EntryContent(PAYER_ID, 2, createTransfer(2, 0, LARGE_AMOUNT));
+    var large = TestNetwork.createPayment(PAYER_ID, 2, createTransfer(2, 0, LARGE_AMOUNT));
     fork.startFirstBranch();
-    commitEntry(0, new EntryContent(PAYER_ID, 0, createTransfer(2, 0, 5)));
-    commitEntry(0, new EntryContent(PAYER_ID, 1, new Operation.Cancel()));
-    commitEntry(0, large);
-    commitEntry(0, new EntryContent(PAYER_ID, 3, createTransfer(2, 1, 8)));
+    cluster.commitEntry(0, TestNetwork.createPayment(PAYER_ID, 0, createTransfer(2, 0, 5)));
+    cluster.commitEntry(0, TestNetwork.createPayment(PAYER_ID, 1, new Operation.Cancel()));
+    cluster.commitEntry(0, large);
+    cluster.commitEntry(0, TestNetwork.createPayment(PAYER_ID, 3, createTransfer(2, 1, 8)));
     displacedCursor =
         readAmount(createClient(0), Wire.EventCursor.getDefaultInstance(), 5).getLast().cursor();
     suppliedBatches = readAmount(createClient(1), Wire.EventCursor.getDefaultInstance(), 8);
@@ -80,19 +78,13 @@ class FeedReversalTest {
     var funding =
         new Operation.Transfer(
             Ids.createAccountId(3, 0), Ids.createAccountId(2, 0), 700_000, new UUID(0, 0));
-    commitEntry(1, new EntryContent(PAYER_ID, 0, createTransfer(2, 3, 999)));
-    commitEntry(1, new EntryContent(PAYER_ID, 1, createTransfer(2, 3, 7)));
-    commitEntry(1, new EntryContent(Ids.createGatewayId(3, 1), 0, funding));
-    commitEntry(1, new EntryContent(Ids.createGatewayId(3, 1), 1, new Operation.Cancel()));
-    commitEntry(1, large);
-    // The channel to replica 1 can still be in its reconnect backoff from the first branch.
-    Awaitility.await("the receipt")
-        .pollInSameThread()
-        .dontCatchUncaughtExceptions()
-        .ignoreException(UnavailableException.class)
-        .atMost(TestNetwork.TIMEOUT)
-        .until(() -> createClient(2).atBank(1).getTransfer(PAYER_ID, 2) != null);
-    survivingReceipt = createClient(2).atBank(1).getTransfer(PAYER_ID, 2).receipt();
+    cluster.commitEntry(1, TestNetwork.createPayment(PAYER_ID, 0, createTransfer(2, 3, 999)));
+    cluster.commitEntry(1, TestNetwork.createPayment(PAYER_ID, 1, createTransfer(2, 3, 7)));
+    cluster.commitEntry(1, TestNetwork.createPayment(Ids.createGatewayId(3, 1), 0, funding));
+    cluster.commitEntry(
+        1, TestNetwork.createPayment(Ids.createGatewayId(3, 1), 1, new Operation.Cancel()));
+    cluster.commitEntry(1, large);
+    survivingReceipt = cluster.findReceipt(1, large.getKey());
     fork.revealFirstBranch();
     for (int index : List.of(0, 1)) {
       waitUntil("epoch 1", () -> cluster.getHost(index).getStatus().epoch() == 1);
@@ -111,7 +103,7 @@ class FeedReversalTest {
   void showsAPayeeEachChangedCreditButNoTransferBetweenOtherBanks() throws Exception {
     List<ReversalProof> reversals = readReversals(0);
 
-    assertThat(reversals).extracting(FeedReversalTest::getSequence).containsExactly(0L, 2L);
+    assertThat(reversals).extracting(FeedReversalTest::getNumber).containsExactly(0L, 2L);
     assertThat(reversals)
         .extracting(ReversalProof::getDisposition)
         .containsOnly(Disposition.REVERTED);
@@ -121,23 +113,33 @@ class FeedReversalTest {
   }
 
   @Test
-  void showsTheSenderItsRevertedCancelAndWhatUsedTheNumber() throws Exception {
+  void showsTheSenderItsRevertedCancelAndWhatUsedTheId() throws Exception {
     List<ReversalProof> reversals = readReversals(2);
 
-    assertThat(reversals).extracting(FeedReversalTest::getSequence).containsExactly(0L, 1L, 2L);
+    assertThat(reversals).extracting(FeedReversalTest::getNumber).containsExactly(0L, 1L, 2L);
     assertThat(reversals.get(1).displacedReceipt().outcome()).isEqualTo(Outcome.CANCELLED);
     assertThat(Gateways.getAmount(reversals.get(1).current())).isEqualTo(7);
   }
 
-  /** The first version of the library fails on a reversal that is not of a transfer. */
   @Test
-  void sendsOnlyTransfersToACallerThatDoesNotAskForMore() throws Exception {
-    var displaced = readRawReversals(2, Wire.WatchEventsRequest.newBuilder().setFormatVersion(4));
+  void refusesACallerOfAnEarlierFormatVersion() {
+    assertThatThrownBy(() -> readRawReversals(2, Wire.WatchEventsRequest.newBuilder()))
+        .hasMessageContaining("FAILED_PRECONDITION: format_version=0, expected 4: upgrade");
+  }
 
-    assertThat(displaced)
-        .flatMap(block -> block.getReceipts().getResultsList())
-        .extracting(Wire.EntryResult::getOutcome)
-        .containsExactly(Wire.Outcome.OUTCOME_APPLIED, Wire.Outcome.OUTCOME_REJECTED);
+  @Test
+  void deliversRejectedTransfersOnlyToTheirSender() throws Exception {
+    var rejected = TestNetwork.createPayment(PAYER_ID, 9, createTransfer(2, 1, Long.MAX_VALUE));
+    cluster.commitEntry(1, rejected);
+    long height = cluster.findEntryHeight(1, rejected.getKey());
+
+    assertThat(readAttempts(2, height))
+        .filteredOn(receipt -> receipt.outcome() != Outcome.APPLIED)
+        .extracting(Receipt::content)
+        .containsExactly(rejected);
+    assertThat(readAttempts(1, height))
+        .isNotEmpty()
+        .allMatch(receipt -> receipt.outcome() == Outcome.APPLIED);
   }
 
   @Test
@@ -153,7 +155,7 @@ class FeedReversalTest {
 
     assertThat(Gateways.listAmounts(batches)).containsExactly(LARGE_AMOUNT);
     assertThat(listReversals(batches))
-        .extracting(FeedReversalTest::getSequence)
+        .extracting(FeedReversalTest::getNumber)
         .containsExactly(0L, 2L);
   }
 
@@ -195,9 +197,7 @@ class FeedReversalTest {
             read -> !read.isEmpty() && !read.getLast().hasMoreReversals());
 
     assertThat(lost.getHeight()).isEqualTo(finalHeight);
-    assertThat(listReversals(batches))
-        .extracting(FeedReversalTest::getSequence)
-        .contains(0L, 1L, 2L);
+    assertThat(listReversals(batches)).extracting(FeedReversalTest::getNumber).contains(0L, 1L, 2L);
     assertThat(batches)
         .flatMap(EventFeed.Batch::transfers)
         .allMatch(receipt -> receipt.blockProof().header().height() > finalHeight);
@@ -302,15 +302,6 @@ class FeedReversalTest {
         .hasMessageContaining("the replica is in epoch 1, and the caller in epoch 2");
   }
 
-  private static void commitEntry(int index, EntryContent entry) {
-    cluster.submitEntry(index, entry);
-    waitUntil(
-        "the commit of " + entry,
-        () ->
-            cluster.getHost(index).getStore().findEntryHeight(entry.gatewayId(), entry.sequence())
-                >= 0);
-  }
-
   private static QueryClient createClient(int bank) {
     return new QueryClient(runtime, gateways.getGateway(bank));
   }
@@ -319,6 +310,15 @@ class FeedReversalTest {
       QueryClient client, Wire.EventCursor cursor, long amount) throws InterruptedException {
     return Gateways.readBatches(
         client.watchEvents(cursor, true), read -> Gateways.listAmounts(read).contains(amount));
+  }
+
+  private static List<Receipt> readAttempts(int bank, long endHeight) throws InterruptedException {
+    return Gateways.readBatches(
+            createClient(bank).watchAttempts(Wire.EventCursor.getDefaultInstance()),
+            read -> !read.isEmpty() && read.getLast().completeHeight() >= endHeight)
+        .stream()
+        .flatMap(batch -> batch.transfers().stream())
+        .toList();
   }
 
   private static List<ReversalProof> readReversals(int bank) throws InterruptedException {
@@ -350,7 +350,7 @@ class FeedReversalTest {
     return batches.stream().flatMap(batch -> batch.reversals().stream()).toList();
   }
 
-  private static long getSequence(ReversalProof reversal) {
-    return reversal.displacedReceipt().content().sequence();
+  private static long getNumber(ReversalProof reversal) {
+    return reversal.displacedReceipt().content().id().low();
   }
 }

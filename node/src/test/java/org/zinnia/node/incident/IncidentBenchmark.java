@@ -18,6 +18,7 @@ import org.zinnia.protocol.chain.BlockHeader;
 import org.zinnia.protocol.chain.BlockId;
 import org.zinnia.protocol.chain.Certificate;
 import org.zinnia.protocol.chain.EntryPayload;
+import org.zinnia.protocol.chain.Horizon;
 import org.zinnia.protocol.chain.Instance;
 import org.zinnia.protocol.chain.Rank;
 import org.zinnia.protocol.chain.Statement;
@@ -26,8 +27,8 @@ import org.zinnia.protocol.committee.BankSet;
 import org.zinnia.protocol.crypto.LibraryVerifier;
 import org.zinnia.protocol.crypto.Signature;
 import org.zinnia.protocol.entry.Batch;
-import org.zinnia.protocol.entry.Entry;
-import org.zinnia.protocol.entry.EntryContent;
+import org.zinnia.protocol.entry.EntryId;
+import org.zinnia.protocol.entry.Group;
 import org.zinnia.protocol.entry.Ids;
 import org.zinnia.protocol.entry.Operation;
 import org.zinnia.protocol.entry.Outcome;
@@ -87,8 +88,8 @@ public final class IncidentBenchmark {
     for (int start = 0; start < entryCount; start += blockSize) {
       int end = Math.min(entryCount, start + blockSize);
       Batch batch =
-          Batch.ofLegacyEntries(
-              0, 0, IntStream.range(start, end).mapToObj(IncidentBenchmark::createEntry).toList());
+          Batch.of(
+              0, 0, IntStream.range(start, end).mapToObj(IncidentBenchmark::createGroup).toList());
       byte[] outcomes = new byte[end - start];
       for (int index = start; isReplay && index < end; index++) {
         outcomes[index - start] =
@@ -111,9 +112,9 @@ public final class IncidentBenchmark {
               Digest.ZERO,
               end,
               0,
+              BlockHeader.CURRENT_RULES,
               0,
-              0,
-              null);
+              Horizon.ZERO);
       var block = new FullBlock(new Block(header, payload, null), List.of(batch));
       parent = header.computeId();
       store.putBlock(parent, block);
@@ -129,7 +130,7 @@ public final class IncidentBenchmark {
     return ids;
   }
 
-  private static Entry createEntry(int index) {
+  private static Group createGroup(int index) {
     int gateway = index % GATEWAY_COUNT;
     int bank = gateway % BANK_COUNT;
     var transfer =
@@ -138,9 +139,11 @@ public final class IncidentBenchmark {
             Ids.createAccountId(index / 7 % BANK_COUNT, 1),
             1,
             new UUID(0, index));
-    var content =
-        new EntryContent(
-            Ids.createGatewayId(bank, 1 + gateway / BANK_COUNT), index / GATEWAY_COUNT, transfer);
-    return new Entry(0, content, Signature.of(new byte[Signature.LENGTH]));
+    return new Group(
+        0,
+        Ids.createGatewayId(bank, 1 + gateway / BANK_COUNT),
+        0,
+        List.of(new Group.Item(EntryId.fromKey("order-" + index), transfer)),
+        Signature.of(new byte[Signature.LENGTH]));
   }
 }

@@ -13,6 +13,7 @@ import org.junit.jupiter.params.provider.CsvSource;
 import org.xml.sax.SAXException;
 import org.zinnia.protocol.entry.Currency;
 import org.zinnia.protocol.entry.EntryContent;
+import org.zinnia.protocol.entry.EntryId;
 import org.zinnia.protocol.entry.Ids;
 import org.zinnia.protocol.entry.Operation;
 
@@ -43,14 +44,18 @@ class CamtWriterTest {
     assertThat(CamtMessages.listValues(xml, "UETR")).containsExactly(uetr.toString());
   }
 
-  @Test
-  void dividesAnAmountOf19Digits() throws IOException, SAXException {
+  @ParameterizedTest
+  @CsvSource({"0, 127:1048575/9223372036854775807", "-1, 127ffffffffffffffff7fffffffffffffff"})
+  void dividesAnAmountOf19Digits(long idHigh, String expectedClearingReference)
+      throws IOException, SAXException {
     var writer = new CamtWriter(output, CamtWriter.MessageType.NOTIFICATION);
+    EntryContent transfer = createTransfer(Long.MAX_VALUE, new UUID(0, 0));
+    var content =
+        new EntryContent(
+            transfer.gatewayId(), new EntryId(idHigh, Long.MAX_VALUE), transfer.operation());
 
     writer.startAccount(ACCOUNT, Currency.parseCode("JPY"), null);
-    writer.writeBooking(
-        new CamtWriter.Booking(
-            createTransfer(Long.MAX_VALUE, new UUID(0, 0)), true, true, null, "REVERSED"));
+    writer.writeBooking(new CamtWriter.Booking(content, true, true, null, "REVERSED"));
     writer.finishAccount();
     writer.finishMessage();
 
@@ -60,6 +65,7 @@ class CamtWriterTest {
         .isEqualTo(Long.MAX_VALUE);
     assertThat(CamtMessages.listValues(xml, "CdtDbtInd")).containsOnly("CRDT");
     assertThat(CamtMessages.listValues(xml, "AcctSvcrRef")).doesNotHaveDuplicates();
+    assertThat(CamtMessages.listValues(xml, "ClrSysRef")).containsOnly(expectedClearingReference);
     assertThat(xml).doesNotContain("UETR");
   }
 

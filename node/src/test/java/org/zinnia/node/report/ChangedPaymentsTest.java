@@ -16,8 +16,10 @@ import org.zinnia.protocol.chain.Statement;
 import org.zinnia.protocol.chain.StatementKind;
 import org.zinnia.protocol.committee.BankSet;
 import org.zinnia.protocol.committee.Genesis;
+import org.zinnia.protocol.entry.Abort;
 import org.zinnia.protocol.entry.Currency;
 import org.zinnia.protocol.entry.EntryContent;
+import org.zinnia.protocol.entry.EntryId;
 import org.zinnia.protocol.entry.Ids;
 import org.zinnia.protocol.entry.Operation;
 import org.zinnia.protocol.entry.Outcome;
@@ -33,8 +35,10 @@ class ChangedPaymentsTest {
 
   @Test
   void givesDistinctReferencesToTwoRevertedTransfersWithOneNumber() throws IOException {
-    payments.addProof(createProof(0, 5, BlockHeader.CURRENT_RULES, createTransfer(100)));
-    ReversalProof second = createProof(1, 9, BlockHeader.CURRENT_RULES, createTransfer(200));
+    payments.addProof(
+        createProof(0, 5, BlockHeader.RULES_V2 | BlockHeader.RULES_V3, createTransfer(100)));
+    ReversalProof second =
+        createProof(1, 9, BlockHeader.RULES_V2 | BlockHeader.RULES_V3, createTransfer(200));
     payments.addProof(second);
     ChangedPayments secondIncident = createPayments();
     secondIncident.addProof(second);
@@ -139,6 +143,76 @@ class ChangedPaymentsTest {
     assertThat(payments.listPayments())
         .extracting(ChangedPayment::kind)
         .containsExactly(ChangedPayment.Kind.REVERSED);
+  }
+
+  @Test
+  void listsAFinalCancelOfThePaymentIdAsReversed() {
+    var cancel = createPayment(2, new Operation.Cancel());
+    var other = createPayment(2, createTransfer(50).operation());
+
+    assertThat(describePayment(cancel, Outcome.CANCELLED, StatementKind.CONFIRM))
+        .isEqualTo("REVERSED CANCELLED");
+    assertThat(describePayment(cancel, Outcome.CANCELLED, StatementKind.COMMIT))
+        .isEqualTo("NOT_EXECUTED CANCELLED");
+    assertThat(describePayment(other, Outcome.APPLIED, StatementKind.CONFIRM))
+        .isEqualTo("NOT_EXECUTED ID_USED_BY_OTHER_CONTENT");
+  }
+
+  @Test
+  void takesTheRejectionOfAnotherGatewayAsThatOfThePayment() {
+    var repeat = createPayment(2, createTransfer(100).operation());
+
+    assertThat(describePayment(repeat, Outcome.REJECTED_INSUFFICIENT_FUNDS, StatementKind.CONFIRM))
+        .isEqualTo("REVERSED REJECTED_INSUFFICIENT_FUNDS");
+  }
+
+  @Test
+  void booksAPaymentOnceThatTwoGatewaysSentOnDifferentBranches() throws IOException {
+    ChangedPayments second = createPayments();
+    Operation transfer = createTransfer(100).operation();
+    payments.addProof(createProof(0, 5, 0, createPayment(1, transfer)));
+    payments.addProof(createProof(0, 6, 0, createPayment(2, transfer)));
+    second.addProof(createProof(0, 6, 0, createPayment(2, transfer)));
+
+    assertThat(listEntryReferences(payments)).hasSize(1).isEqualTo(listEntryReferences(second));
+  }
+
+  @Test
+  void countsAnAbortOfVersionThreeLikeACancel() {
+    var gap = new EntryContent(Ids.createGatewayId(0, 1), 7, Abort.forGap(7).toOperation());
+    Receipt aborted = createProof(0, 5, 0, gap).displacedReceipt();
+    Receipt applied =
+        createReplacementProof(createTransfer(100), Outcome.APPLIED, StatementKind.CONFIRM)
+            .current();
+    payments.addProof(
+        new ReversalProof(
+            new Receipt(gap, Outcome.REJECTED_MALFORMED, 0, List.of(), aborted.blockProof()),
+            null,
+            List.of(),
+            applied));
+
+    assertThat(payments.listPayments())
+        .extracting(ChangedPayment::kind)
+        .containsExactly(ChangedPayment.Kind.NOW_APPLIED);
+    assertThat(classifyChange(gap, Outcome.REJECTED_MALFORMED, StatementKind.CONFIRM))
+        .isEqualTo(ChangedPayment.Kind.NOT_EXECUTED);
+  }
+
+  /** Describes gateway 1's applied payment of 100, whose id has the given result now. */
+  private static String describePayment(
+      EntryContent content, Outcome outcome, StatementKind certificateKind) {
+    Receipt displaced =
+        createProof(0, 5, 0, createPayment(1, createTransfer(100).operation())).displacedReceipt();
+    Receipt current = createReplacementProof(content, outcome, certificateKind).current();
+    ChangedPayments list = createPayments();
+    list.addProof(new ReversalProof(displaced, null, List.of(), current));
+    ChangedPayment payment = list.listPayments().getFirst();
+    return payment.kind() + " " + payment.currentOutcome();
+  }
+
+  private static EntryContent createPayment(int gatewayIndex, Operation operation) {
+    return new EntryContent(
+        Ids.createGatewayId(0, gatewayIndex), EntryId.fromKey("order"), operation);
   }
 
   /** Returns the kind of an applied transfer of 100 whose number has the given result now. */
