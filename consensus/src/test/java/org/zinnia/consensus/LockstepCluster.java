@@ -6,6 +6,7 @@ import java.nio.ByteBuffer;
 import java.nio.charset.StandardCharsets;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Objects;
 import java.util.SplittableRandom;
 import java.util.UUID;
 import java.util.function.Consumer;
@@ -13,6 +14,7 @@ import java.util.function.Predicate;
 import java.util.function.Supplier;
 import java.util.function.UnaryOperator;
 import java.util.stream.IntStream;
+import java.util.stream.LongStream;
 import org.jspecify.annotations.Nullable;
 import org.zinnia.consensus.api.Environment;
 import org.zinnia.consensus.api.ReplicaConfig;
@@ -22,8 +24,13 @@ import org.zinnia.consensus.api.ReplicaStatus;
 import org.zinnia.consensus.message.Message;
 import org.zinnia.consensus.message.MessageCodec;
 import org.zinnia.consensus.signer.SignerState;
+import org.zinnia.consensus.signer.VotingState;
+import org.zinnia.protocol.block.FullBlock;
+import org.zinnia.protocol.chain.BlockId;
+import org.zinnia.protocol.chain.Certificate;
 import org.zinnia.protocol.chain.Statement;
 import org.zinnia.protocol.chain.Vote;
+import org.zinnia.protocol.codec.ByteReader;
 import org.zinnia.protocol.codec.ByteWriter;
 import org.zinnia.protocol.committee.Genesis;
 import org.zinnia.protocol.committee.Member;
@@ -38,6 +45,10 @@ import org.zinnia.protocol.entry.EntryId;
 import org.zinnia.protocol.entry.Group;
 import org.zinnia.protocol.entry.Ids;
 import org.zinnia.protocol.entry.Operation;
+import org.zinnia.protocol.entry.Outcome;
+import org.zinnia.protocol.entry.Retention;
+import org.zinnia.protocol.epoch.AdminSignature;
+import org.zinnia.protocol.epoch.CommitteeChange;
 import org.zinnia.protocol.epoch.EpochHistory;
 import org.zinnia.protocol.epoch.TrustState;
 import org.zinnia.protocol.hash.Digest;
@@ -49,7 +60,7 @@ import org.zinnia.protocol.hash.Digest;
 final class LockstepCluster {
   static final long PAYER_ACCOUNT = Ids.createAccountId(0, 0);
   static final long PAYEE_ACCOUNT = Ids.createAccountId(0, 1);
-  private static final int GATEWAY_ID = Ids.createGatewayId(0, 1);
+  static final int GATEWAY_ID = Ids.createGatewayId(0, 1);
   private static final long STEP_MILLIS = 20;
   private static final long TIMEOUT_MILLIS = 60_000;
 
@@ -59,16 +70,21 @@ final class LockstepCluster {
   private List<Runnable> nextEvents = new ArrayList<>();
   private UnaryOperator<Message> messageMapper = UnaryOperator.identity();
   private long timeMillis;
-  private long nextSequence;
+  private long orderCount;
 
   /** Creates one host for each bank, without links. */
   LockstepCluster(int bankCount) {
+    this(bankCount, null);
+  }
+
+  LockstepCluster(int bankCount, @Nullable Retention retention) {
     var genesis =
         new Genesis(
             "lockstep",
             IntStream.range(0, bankCount).mapToObj(LockstepCluster::createMember).toList(),
             List.of(new Genesis.Gateway(GATEWAY_ID, createKey("gateway", 0).getPublicKey())),
-            List.of(new Genesis.AccountRange(PAYER_ACCOUNT, 2, Currency.parseCode("EUR"), 100, 0)));
+            List.of(new Genesis.AccountRange(PAYER_ACCOUNT, 2, Currency.parseCode("EUR"), 100, 0)),
+            retention);
     history = new EpochHistory(genesis, LibraryVerifier.INSTANCE);
     IntStream.range(0, bankCount).forEach(this::addHost);
   }
@@ -96,24 +112,88 @@ final class LockstepCluster {
     messageMapper = mapper;
   }
 
-  /** Submits a transfer from {@link #PAYER_ACCOUNT} to {@link #PAYEE_ACCOUNT}. */
-  void submitTransfer(Host host, long amount) {
+  EpochHistory getHistory() {
+    return history;
+  }
+
+  long getTimeMillis() {
+    return timeMillis;
+  }
+
+  /** Returns a new order from {@link #PAYER_ACCOUNT} to {@link #PAYEE_ACCOUNT}. */
+  Group.Item createTransfer(long amount) {
+    orderCount++;
+    return new Group.Item(
+        EntryId.fromKey("order-" + orderCount),
+        new Operation.Transfer(PAYER_ACCOUNT, PAYEE_ACCOUNT, amount, new UUID(1, orderCount)));
+  }
+
+  /** Signs for the epoch and the horizon of {@code host}, once that is writable. */
+  Group signGroup(Host host, List<Group.Item> items) {
     waitUntil(List.of(host), origin -> origin.getStatus().isWritable());
-    int epoch = host.getStatus().epoch();
-    long sequence = nextSequence++;
-    var transfer =
-        new Operation.Transfer(PAYER_ACCOUNT, PAYEE_ACCOUNT, amount, new UUID(1, sequence));
-    Group group =
-        Group.sign(
-            history.getChainId(),
-            epoch,
-            GATEWAY_ID,
-            0,
-            List.of(new Group.Item(EntryId.fromKey("order-" + sequence), transfer)),
-            createKey("gateway", 0));
-    Batch batch = Batch.of(epoch, host.bank, List.of(group));
+    ReplicaStatus status = host.getStatus();
+    return Group.sign(
+        history.getChainId(),
+        status.epoch(),
+        GATEWAY_ID,
+        status.payments().horizon().height(),
+        items,
+        createKey("gateway", 0));
+  }
+
+  void submitTransfer(Host host, long amount) {
+    submitGroups(host, List.of(signGroup(host, List.of(createTransfer(amount)))));
+  }
+
+  Batch submitGroups(Host host, List<Group> groups) {
+    Batch batch = Batch.of(host.getStatus().epoch(), host.bank, groups);
     host.replica.getGatewayKeys().checkSignatures(batch);
     assertThat(host.replica.submitBatch(batch)).isTrue();
+    return batch;
+  }
+
+  /** Submits to the first host, and returns a block that all have committed with the transfer. */
+  BlockId settleTransfer(List<Host> group, long amount, long expectedBalance) {
+    submitTransfer(group.getFirst(), amount);
+    waitForBalance(group, expectedBalance);
+    BlockId id = group.getFirst().getStatus().committedTip();
+    waitForBlock(group, id);
+    return id;
+  }
+
+  /** Submits {@code signed} to {@code host}, and returns the outcome of its last entry. */
+  Outcome commitGroup(Host host, Group signed) {
+    Batch batch = submitGroups(host, List.of(signed));
+    waitUntil(List.of(host), origin -> origin.replica.isBatchRecentlyCommitted(batch.getDigest()));
+    return host.listOutcomes().getLast();
+  }
+
+  void waitForBlock(List<Host> group, BlockId id) {
+    waitUntil(group, host -> id.equals(host.store.getCommittedId(id.height())));
+  }
+
+  void waitForBalance(List<Host> group, long expectedBalance) {
+    waitUntil(group, host -> host.readPayeeBalance() == expectedBalance);
+  }
+
+  /** Restarts {@code group} from a checkpoint, so that only the index has the earlier ids. */
+  void restartFromCheckpoint(List<Host> group) {
+    long height = group.getFirst().getStatus().committedTip().height();
+    waitUntil(group, host -> host.getStatus().checkpointHeight() > height);
+    group.forEach(Host::restartReplica);
+    connectOnly(group);
+  }
+
+  /** Submits a committee change that keeps every seat. */
+  void freezeEpoch(Host host) {
+    int epoch = host.getStatus().epoch();
+    byte[] message =
+        new CommitteeChange(epoch, 0, List.of(), List.of()).createSignedBytes(history.getChainId());
+    List<AdminSignature> signatures =
+        IntStream.of(history.getCommittee().getBanks().toArray())
+            .mapToObj(bank -> new AdminSignature(bank, createKey("admin", bank).sign(message)))
+            .toList();
+    host.replica.submitCommitteeChange(new CommitteeChange(epoch, 0, List.of(), signatures));
   }
 
   Vote signVote(int bank, Statement statement) {
@@ -141,7 +221,7 @@ final class LockstepCluster {
     }
   }
 
-  private static SigningKey createKey(String role, int bank) {
+  static SigningKey createKey(String role, int bank) {
     return SoftwareSigningKey.fromSeed(
         Digest.compute((role + bank).getBytes(StandardCharsets.UTF_8)).encode());
   }
@@ -188,6 +268,49 @@ final class LockstepCluster {
 
     void deleteSignerState() {
       signerState = null;
+    }
+
+    /** Takes effect at the next restart. */
+    void replaceVotes(VotingState main, List<Certificate> abandoned) {
+      SignerState state = loadSignerState();
+      signerState =
+          new SignerState(
+                  state.epoch(),
+                  state.decisionHash(),
+                  false,
+                  state.adoptedView(),
+                  main,
+                  state.change(),
+                  abandoned,
+                  state.committed(),
+                  state.attested(),
+                  null)
+              .encode();
+    }
+
+    SignerState loadSignerState() {
+      return ByteReader.decode(Objects.requireNonNull(signerState), SignerState::read);
+    }
+
+    long readPayeeBalance() {
+      return Objects.requireNonNull(replica.readAccount(PAYEE_ACCOUNT).account()).balance();
+    }
+
+    List<FullBlock> listCommittedBlocks() {
+      return LongStream.rangeClosed(1, getStatus().committedTip().height())
+          .mapToObj(store::getCommittedBlock)
+          .toList();
+    }
+
+    /** Returns the outcome of each committed entry, also of the skipped ones. */
+    List<Outcome> listOutcomes() {
+      List<Outcome> outcomes = new ArrayList<>();
+      for (FullBlock block : listCommittedBlocks()) {
+        for (byte code : block.getOutcomes()) {
+          outcomes.add(Outcome.fromCode(code));
+        }
+      }
+      return outcomes;
     }
 
     /** Loads the replica again from its store. It then has no links. */
@@ -243,7 +366,13 @@ final class LockstepCluster {
 
     @Override
     public <T> void runInBackground(Supplier<T> work, Consumer<T> onResult) {
-      scheduleEvent(() -> onResult.accept(work.get()));
+      scheduleEvent(
+          () -> {
+            store.getPaymentIndex().isOnWorker = true;
+            T result = work.get();
+            store.getPaymentIndex().isOnWorker = false;
+            onResult.accept(result);
+          });
     }
 
     /** A restart discards the events of the previous replica. */

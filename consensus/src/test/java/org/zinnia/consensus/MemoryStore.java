@@ -8,7 +8,6 @@ import org.jspecify.annotations.Nullable;
 import org.zinnia.consensus.api.CertifiedSnapshot;
 import org.zinnia.consensus.api.ChainStore;
 import org.zinnia.consensus.api.RestartSnapshot;
-import org.zinnia.ledger.api.MemoryPaymentIndex;
 import org.zinnia.ledger.snapshot.LedgerSnapshot;
 import org.zinnia.protocol.block.FullBlock;
 import org.zinnia.protocol.chain.BlockHeader;
@@ -23,11 +22,11 @@ final class MemoryStore implements ChainStore {
   private final Map<BlockId, FullBlock> blocks = new HashMap<>();
   private final List<BlockId> committedIds = new ArrayList<>();
   private final Map<String, byte[]> documents = new HashMap<>();
-  private final MemoryPaymentIndex paymentIndex = new MemoryPaymentIndex();
+  private final ObservedIndex paymentIndex = new ObservedIndex();
   private @Nullable CertifiedSnapshot snapshot;
 
   @Override
-  public MemoryPaymentIndex getPaymentIndex() {
+  public ObservedIndex getPaymentIndex() {
     return paymentIndex;
   }
 
@@ -67,13 +66,13 @@ final class MemoryStore implements ChainStore {
   public void commitBlock(BlockId id, FullBlock block) {
     putBlock(id, block);
     committedIds.add(id);
-    paymentIndex.addBlock(block);
+    paymentIndex.content.addBlock(block);
   }
 
   @Override
   public void rollBack(long height) {
     committedIds.subList((int) height + 1, committedIds.size()).clear();
-    paymentIndex.rollBack(height);
+    paymentIndex.content.rollBack(height);
   }
 
   @Override

@@ -33,7 +33,7 @@ class ReplicaTest {
   @Test
   void commitsFinalizesAndCheckpointsATransfer() {
     cluster.connectOnly(allHosts);
-    long height = settleTransfer(allHosts, 5, 105).height();
+    long height = cluster.settleTransfer(allHosts, 5, 105).height();
 
     cluster.waitUntil(allHosts, host -> host.getStatus().finality().height() >= height);
     assertThat(allHosts).allMatch(host -> host.getStatus().checkpointHeight() < height);
@@ -43,12 +43,12 @@ class ReplicaTest {
   @Test
   void replacesAnUnreachableLeader() {
     cluster.connectOnly(allHosts);
-    settleTransfer(allHosts, 5, 105);
+    cluster.settleTransfer(allHosts, 5, 105);
     int leader = allHosts.getFirst().getStatus().leader();
     List<Host> others = allHosts.stream().filter(host -> host.bank != leader).toList();
 
     cluster.connectOnly(others);
-    settleTransfer(others, 7, 112);
+    cluster.settleTransfer(others, 7, 112);
 
     assertThat(others).allMatch(host -> host.getStatus().leader() != leader);
   }
@@ -65,7 +65,7 @@ class ReplicaTest {
     assertThat(minority).allMatch(host -> host.getStatus().provenFaulty().isEmpty());
     assertThat(minority).allMatch(host -> host.getStatus().entryCount() == 0);
     cluster.connectOnly(allHosts);
-    waitForBalance(allHosts, 105);
+    cluster.waitForBalance(allHosts, 105);
   }
 
   /** Without a batch in flight, only the loss of the quorum starts a wait. */
@@ -73,7 +73,7 @@ class ReplicaTest {
   @ValueSource(booleans = {false, true})
   void commitsWithinTheBoundOfOneFailedLeaderAfterAQuorumReturns(boolean isRestarted) {
     cluster.connectOnly(allHosts);
-    settleTransfer(allHosts, 5, 105);
+    cluster.settleTransfer(allHosts, 5, 105);
     long view = allHosts.getFirst().getStatus().view();
     cluster.waitUntil(allHosts, host -> host.getStatus().view() > view);
     int leader = allHosts.getFirst().getStatus().leader();
@@ -99,7 +99,7 @@ class ReplicaTest {
   void commitsNothingWithInvalidCommitVotes() {
     Signature invalidSignature = Signature.of(new byte[Signature.LENGTH]);
     cluster.connectOnly(allHosts);
-    settleTransfer(allHosts, 5, 105);
+    cluster.settleTransfer(allHosts, 5, 105);
     cluster.setMessageMapper(
         message ->
             message instanceof VoteMessage(Vote vote)
@@ -110,16 +110,16 @@ class ReplicaTest {
     cluster.submitTransfer(allHosts.getFirst(), 7);
     cluster.runFor(3_000);
 
-    assertThat(allHosts).allMatch(host -> readPayeeBalance(host) == 105);
+    assertThat(allHosts).allMatch(host -> host.readPayeeBalance() == 105);
     cluster.setMessageMapper(UnaryOperator.identity());
-    waitForBalance(allHosts, 112);
+    cluster.waitForBalance(allHosts, 112);
   }
 
   @ParameterizedTest
   @ValueSource(booleans = {false, true})
   void signsAfterARestartOnlyWhenEnoughPeersHaveAnswered(boolean losesSignerState) {
     cluster.connectOnly(allHosts);
-    settleTransfer(allHosts, 5, 105);
+    cluster.settleTransfer(allHosts, 5, 105);
     Host restarted = allHosts.getFirst();
     if (losesSignerState) {
       restarted.deleteSignerState();
@@ -138,17 +138,17 @@ class ReplicaTest {
   void fetchesTheBlocksThatItMissedAlthoughItsFirstRequestsAreLost() {
     List<Host> quorum = cluster.getHosts(0, 1, 2, 3, 4);
     cluster.connectOnly(quorum);
-    BlockId id = settleTransfer(quorum, 5, 105);
+    BlockId id = cluster.settleTransfer(quorum, 5, 105);
     cluster.runFor(2_000);
     cluster.setMessageMapper(message -> message instanceof SyncMessage ? null : message);
     cluster.connectOnly(allHosts);
     cluster.runFor(1_000);
-    assertThat(readPayeeBalance(allHosts.getLast())).isEqualTo(100);
+    assertThat(allHosts.getLast().readPayeeBalance()).isEqualTo(100);
 
     cluster.setMessageMapper(UnaryOperator.identity());
-    waitForBalance(allHosts, 105);
+    cluster.waitForBalance(allHosts, 105);
 
-    waitForBlock(allHosts, id);
+    cluster.waitForBlock(allHosts, id);
   }
 
   @Test
@@ -159,25 +159,25 @@ class ReplicaTest {
 
     cluster.setMessageMapper(UnaryOperator.identity());
 
-    settleTransfer(allHosts, 5, 105);
+    cluster.settleTransfer(allHosts, 5, 105);
   }
 
   @Test
   void fetchesABatchFromAnotherHolderThanItsOrigin() {
     cluster.connectOnly(allHosts);
-    settleTransfer(allHosts, 5, 105);
+    cluster.settleTransfer(allHosts, 5, 105);
     int leader = allHosts.getFirst().getStatus().leader();
     List<Host> followers = allHosts.stream().filter(host -> host.bank != leader).toList();
     followers.getFirst().removeLink(followers.getLast());
     cluster.setMessageMapper(message -> message instanceof SyncMessage ? null : message);
 
-    settleTransfer(followers, 7, 112);
+    cluster.settleTransfer(followers, 7, 112);
   }
 
   @Test
   void provesTwoVotesOfOneSeatForOneRank() {
     cluster.connectOnly(allHosts);
-    BlockId id = settleTransfer(allHosts, 5, 105);
+    BlockId id = cluster.settleTransfer(allHosts, 5, 105);
     Host faulty = allHosts.getLast();
     Statement real = Statement.forBlock(StatementKind.PREPARE, faulty.store.requireHeader(id));
     var conflicting =
@@ -216,13 +216,13 @@ class ReplicaTest {
   @Test
   void keepsItsCommitsAcrossARestartOfAllReplicas() {
     cluster.connectOnly(allHosts);
-    BlockId id = settleTransfer(allHosts, 5, 105);
+    BlockId id = cluster.settleTransfer(allHosts, 5, 105);
 
     allHosts.forEach(Host::restartReplica);
 
     assertThat(allHosts).allMatch(host -> id.equals(host.store.getCommittedId(id.height())));
     cluster.connectOnly(allHosts);
-    settleTransfer(allHosts, 7, 112);
+    cluster.settleTransfer(allHosts, 7, 112);
   }
 
   @ParameterizedTest
@@ -241,7 +241,7 @@ class ReplicaTest {
     assertThat(honestHosts)
         .allMatch(host -> host.getStatus().provenFaulty().equals(BankSet.of(4, 5, 6)))
         .allMatch(host -> host.getStatus().committee().getSize() == 4);
-    settleTransfer(honestHosts, 1, 113);
+    cluster.settleTransfer(honestHosts, 1, 113);
   }
 
   /**
@@ -252,7 +252,7 @@ class ReplicaTest {
     List<Host> firstSide = cluster.getHosts(0, 1, 4, 5, 6);
     List<Host> secondSide = cluster.getHosts(2, 3, 7, 8, 9);
     cluster.connectOnly(firstSide);
-    settleTransfer(firstSide, 5, 105);
+    cluster.settleTransfer(firstSide, 5, 105);
     if (isCrossView) {
       cluster.runFor(4_000);
       // The second side gets no block in the first side's views, so no two votes share a rank.
@@ -265,29 +265,6 @@ class ReplicaTest {
                   : message);
     }
     cluster.connectOnly(secondSide);
-    settleTransfer(secondSide, 7, 107);
-  }
-
-  /** Submits to the first host, and returns a block that all have committed with the transfer. */
-  private BlockId settleTransfer(List<Host> group, long amount, long expectedBalance) {
-    cluster.submitTransfer(group.getFirst(), amount);
-    waitForBalance(group, expectedBalance);
-    BlockId id = group.getFirst().getStatus().committedTip();
-    waitForBlock(group, id);
-    return id;
-  }
-
-  private void waitForBlock(List<Host> group, BlockId id) {
-    cluster.waitUntil(group, host -> id.equals(host.store.getCommittedId(id.height())));
-  }
-
-  private void waitForBalance(List<Host> group, long expectedBalance) {
-    cluster.waitUntil(group, host -> readPayeeBalance(host) == expectedBalance);
-  }
-
-  private static long readPayeeBalance(Host host) {
-    return Objects.requireNonNull(
-            host.getReplica().readAccount(LockstepCluster.PAYEE_ACCOUNT).account())
-        .balance();
+    cluster.settleTransfer(secondSide, 7, 107);
   }
 }

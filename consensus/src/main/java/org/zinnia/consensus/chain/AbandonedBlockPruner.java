@@ -2,6 +2,7 @@ package org.zinnia.consensus.chain;
 
 import java.util.HashSet;
 import java.util.NavigableSet;
+import java.util.Objects;
 import java.util.Set;
 import java.util.TreeSet;
 import java.util.function.LongSupplier;
@@ -13,7 +14,6 @@ import org.zinnia.consensus.context.ReplicaContext;
 import org.zinnia.consensus.signer.Signer;
 import org.zinnia.consensus.signer.SignerState;
 import org.zinnia.ledger.api.LogPosition;
-import org.zinnia.ledger.api.PaymentIndex;
 import org.zinnia.ledger.api.PaymentKey;
 import org.zinnia.ledger.api.StoreRead;
 import org.zinnia.protocol.block.FullBlock;
@@ -108,23 +108,23 @@ public final class AbandonedBlockPruner {
 
   private boolean isForgotten(BlockId tip) {
     long forgottenHeight = finalForgottenHeight.getAsLong();
-    if (forgottenHeight == 0 || tip.height() <= forgottenHeight) {
-      return forgottenHeight > 0;
-    }
-    Branch branch = Branch.find(context.getStore(), tip);
-    return branch != null && branch.forkHeight() < forgottenHeight;
+    Branch branch = forgottenHeight == 0 ? null : Branch.find(context.getStore(), tip);
+    // A branch forks below its tip, also if its blocks are lost.
+    return (branch == null ? tip.height() - 1 : branch.forkHeight()) < forgottenHeight;
   }
 
-  /** Returns the height of the block that has used the entry's id, or a negative value. */
-  private static long findEntryHeight(ChainStore store, EntryKey key) {
+  /**
+   * Returns the height of the block that has used {@code key}, or a negative value. The index can
+   * still have a use up to {@code forkHeight}, which the abandoned branch had forgotten.
+   */
+  private static long findEntryHeight(ChainStore store, EntryKey key, long forkHeight) {
     if (key.id().isSequence()) {
       return store.findEntryHeightOrPending(key.owner(), key.id().low());
     }
-    PaymentIndex index = store.getPaymentIndex();
-    return index.findPayment(
-                PaymentKey.ofId(key.owner(), key.id()),
-                index.getStatus().lowestHeight(),
-                Long.MAX_VALUE)
+    long tipHeight = Objects.requireNonNull(store.getCommittedTip()).height();
+    return store
+                .getPaymentIndex()
+                .findPayment(PaymentKey.ofId(key.owner(), key.id()), forkHeight + 1, tipHeight)
             instanceof StoreRead.Present<LogPosition>(LogPosition position)
         ? position.height()
         : -1;
@@ -136,17 +136,20 @@ public final class AbandonedBlockPruner {
    */
   private static boolean isSuperseded(ChainStore store, BlockId tip, BlockId lock) {
     Set<Result> missingResults = new HashSet<>();
+    Branch branch = Branch.find(store, tip);
     boolean isReadable =
-        visitBranch(
-            store,
-            tip,
-            (batch, index, outcome, _) -> {
-              if (findEntryHeight(store, batch.getKey(index)) < 0) {
-                missingResults.add(Result.of(batch, index, outcome));
-              }
-            });
-    if (isReadable && !missingResults.isEmpty()) {
-      visitBranch(store, lock, createRemover(missingResults));
+        branch != null
+            && visitBranch(
+                store,
+                branch,
+                (batch, index, outcome, _) -> {
+                  if (findEntryHeight(store, batch.getKey(index), branch.forkHeight()) < 0) {
+                    missingResults.add(Result.of(batch, index, outcome));
+                  }
+                });
+    Branch lockBranch = isReadable && !missingResults.isEmpty() ? Branch.find(store, lock) : null;
+    if (lockBranch != null) {
+      visitBranch(store, lockBranch, createRemover(missingResults));
     }
     return isReadable && missingResults.isEmpty();
   }
@@ -154,14 +157,16 @@ public final class AbandonedBlockPruner {
   private static Verdict compareWithLog(ChainStore store, BlockId tip) {
     Set<Result> missingResults = new HashSet<>();
     NavigableSet<Long> heights = new TreeSet<>();
+    Branch branch = Branch.find(store, tip);
     boolean isReadable =
-        visitBranch(
-            store,
-            tip,
-            (batch, index, outcome, _) -> {
-              missingResults.add(Result.of(batch, index, outcome));
-              heights.add(findEntryHeight(store, batch.getKey(index)));
-            });
+        branch != null
+            && visitBranch(
+                store,
+                branch,
+                (batch, index, outcome, _) -> {
+                  missingResults.add(Result.of(batch, index, outcome));
+                  heights.add(findEntryHeight(store, batch.getKey(index), branch.forkHeight()));
+                });
     if (!isReadable) {
       return Verdict.INCOMPLETE;
     }
@@ -175,13 +180,9 @@ public final class AbandonedBlockPruner {
     return missingResults.isEmpty() ? Verdict.COVERED : Verdict.DIFFERENT;
   }
 
-  /** Visits the uncommitted blocks up to {@code tip}. Returns false if one is unreadable. */
+  /** Visits the uncommitted blocks of {@code branch}. Returns false if one is unreadable. */
   private static boolean visitBranch(
-      ChainStore store, BlockId tip, FullBlock.ResultVisitor visitor) {
-    Branch branch = Branch.find(store, tip);
-    if (branch == null) {
-      return false;
-    }
+      ChainStore store, Branch branch, FullBlock.ResultVisitor visitor) {
     for (BlockId id : branch.suffix()) {
       FullBlock block = store.getBlock(id);
       if (block == null) {
