@@ -9,6 +9,7 @@ Forbidding the wait and repeating the task elsewhere was rejected: some readers 
 
 **The replay.** A replay that needed an archived sequence file waited while the store was down. Scanning the winner from peers ends at the 256 MiB that may be fetched again, and such a file is terabytes of log old.
 `EntryHeightFetcher` now asks the peers for the height of the number, and takes it from `f + 1` equal answers. One answer is not enough: the replay checks the block, but a wrong height starts that scan.
+Version 4 removed that class, because its replay needs no entry index.
 A failed read of the archive, as during a start or with an unmounted directory, takes the same path instead of discarding the replica. If no `f + 1` seats can read their index, the replay still waits for a store.
 
 **Cost.** About four more threads for each bank that reads archived history. Two messages in peer protocol version 3, and a round trip for each number that a replay asks for.
