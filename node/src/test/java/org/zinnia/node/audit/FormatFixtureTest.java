@@ -15,8 +15,6 @@ import java.nio.file.Path;
 import java.util.List;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
-import java.util.zip.ZipEntry;
-import java.util.zip.ZipInputStream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -40,6 +38,7 @@ import org.zinnia.history.audit.LogVerifier;
 import org.zinnia.history.audit.StoredChain;
 import org.zinnia.history.incident.Timeline;
 import org.zinnia.history.receipt.ChainReader;
+import org.zinnia.node.FixtureArchives;
 import org.zinnia.protocol.chain.StatementKind;
 import org.zinnia.protocol.codec.ByteReader;
 import org.zinnia.protocol.committee.BankSet;
@@ -84,14 +83,7 @@ class FormatFixtureTest {
   }
 
   private void extractArchive(String suffix) throws IOException {
-    String name = "/fixtures/format-" + version + suffix + ".zip";
-    try (var archive = new ZipInputStream(getClass().getResourceAsStream(name))) {
-      for (ZipEntry entry; (entry = archive.getNextEntry()) != null; ) {
-        Path file = directory.resolve(entry.getName());
-        Files.createDirectories(file.getParent());
-        Files.copy(archive, file);
-      }
-    }
+    FixtureArchives.extractArchive("format-" + version + suffix, directory);
   }
 
   @Test

@@ -7,7 +7,10 @@ import java.util.function.Predicate;
 import java.util.stream.IntStream;
 import org.zinnia.client.Credentials;
 import org.zinnia.client.EventFeed;
+import org.zinnia.node.TestCluster;
 import org.zinnia.node.TestNetwork;
+import org.zinnia.protocol.crypto.SoftwareSigningKey;
+import org.zinnia.protocol.entry.EntryContent;
 import org.zinnia.protocol.entry.EntryId;
 import org.zinnia.protocol.entry.Group;
 import org.zinnia.protocol.entry.Ids;
@@ -75,6 +78,16 @@ record Gateways(TestNetwork network) {
   Group signSequence(Credentials sender, long sequence, Operation operation) {
     return signItems(
         sender, 0, 0, List.of(new Group.Item(EntryId.ofSequence(sequence), operation)));
+  }
+
+  /** Registers a gateway with the admin's {@code sequence}, and waits until node 0 knows it. */
+  Credentials registerGateway(TestCluster cluster, int bank, int index, long sequence) {
+    var credentials =
+        new Credentials(Ids.createGatewayId(bank, index), SoftwareSigningKey.generate());
+    var registration =
+        new Operation.RegisterGateway(credentials.gatewayId(), credentials.key().getPublicKey());
+    cluster.commitEntry(0, new EntryContent(Ids.createAdminId(bank), sequence, registration));
+    return credentials;
   }
 
   Credentials getGateway(int bank) {

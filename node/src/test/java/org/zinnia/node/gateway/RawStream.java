@@ -29,13 +29,17 @@ final class RawStream implements AutoCloseable {
 
   final ManagedChannel channel;
 
+  /** For other calls, unless the server name is that of a submit connection. */
+  final GatewayServiceGrpc.GatewayServiceBlockingV2Stub stub;
+
   RawStream(TestNetwork network, int bank, Credentials credentials) {
     this(network, bank, credentials, TlsIdentity.SERVER_NAME);
   }
 
   RawStream(TestNetwork network, int bank, Credentials credentials, String serverName) {
     channel = createChannel(network.banks().get(bank), serverName);
-    call = createStub(channel, network, bank, credentials).submitTransfers();
+    stub = createStub(channel, network, bank, credentials);
+    call = stub.submitTransfers();
   }
 
   /** {@code channel} leads to the replica of {@code bank}. */
@@ -68,6 +72,10 @@ final class RawStream implements AutoCloseable {
 
   void sendGroups(List<Group> groups) throws InterruptedException, StatusException {
     call.write(SubmitMessages.createRequest(groups).build());
+  }
+
+  void sendRound(int round, Group... groups) throws InterruptedException, StatusException {
+    call.write(SubmitMessages.createRequest(List.of(groups)).setRound(round).build());
   }
 
   /** Merges the next responses until they answer at least {@code entryCount} entries. */

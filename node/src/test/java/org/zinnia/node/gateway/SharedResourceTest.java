@@ -37,7 +37,6 @@ import org.zinnia.client.grpc.Wire;
 import org.zinnia.io.TlsIdentity;
 import org.zinnia.node.TestCluster;
 import org.zinnia.node.TestNetwork;
-import org.zinnia.protocol.crypto.SoftwareSigningKey;
 import org.zinnia.protocol.entry.EntryContent;
 import org.zinnia.protocol.entry.Ids;
 import org.zinnia.protocol.entry.Operation;
@@ -213,15 +212,7 @@ class SharedResourceTest {
   }
 
   private static Credentials registerGateway(int bank) {
-    var credentials =
-        new Credentials(Ids.createGatewayId(bank, 900), SoftwareSigningKey.generate());
-    var registration =
-        new Operation.RegisterGateway(credentials.gatewayId(), credentials.key().getPublicKey());
-    cluster.submitEntry(0, new EntryContent(Ids.createAdminId(bank), 0, registration));
-    TestNetwork.waitUntil(
-        "the registration",
-        () -> cluster.getHost(0).getGatewayKeys().getKey(credentials.gatewayId()) != null);
-    return credentials;
+    return gateways.registerGateway(cluster, bank, 900, 0);
   }
 
   private Channel openChannel(Credentials credentials) {

@@ -29,6 +29,21 @@ public final class SubmitMessages {
         .toList();
   }
 
+  /** Returns a line such as {@code "3 EXPIRED"} for each refused entry. */
+  public static List<String> listRefusals(Wire.SubmitResponse response) {
+    return response.getRefusalsList().stream()
+        .flatMap(
+            refusal ->
+                listNumbers(refusal).stream()
+                    .map(
+                        number -> number + " " + refusal.getReason().name().replace("REASON_", "")))
+        .toList();
+  }
+
+  public static List<Receipt> listReceipts(Wire.SubmitResponse response) {
+    return listReceipts(response.getBlocksList());
+  }
+
   public static List<Receipt> listReceipts(List<Wire.BlockReceipts> blocks) {
     return blocks.stream()
         .flatMap(

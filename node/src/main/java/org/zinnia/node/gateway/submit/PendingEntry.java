@@ -57,6 +57,14 @@ final class PendingEntry {
     return stage != Stage.NONE;
   }
 
+  boolean canBeRepeated() {
+    return stage == Stage.BATCHED || stage == Stage.LATE;
+  }
+
+  boolean hasSameOperation(PendingEntry other) {
+    return group.hasSameOperation(index, other);
+  }
+
   /** {@code content} is an encoded {@link EntryContent}. */
   boolean hasOperationOf(byte[] content) {
     return group.hasOperation(index, content, content.length);

@@ -2,6 +2,7 @@ package org.zinnia.node.gateway.submit;
 
 import it.unimi.dsi.fastutil.ints.Int2ObjectOpenHashMap;
 import java.util.ArrayDeque;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
 import java.util.Queue;
@@ -264,6 +265,36 @@ final class PendingTable {
       batched.remove();
     }
     return batched.isEmpty() ? 0 : nowMillis - batched.element().stageStartMillis;
+  }
+
+  /** Returns the entries that wait for the answer to {@code original}. */
+  List<PendingEntry> listRepeats(PendingEntry original) {
+    List<PendingEntry> repeats = new ArrayList<>(0);
+    if (original.canBeRepeated()) {
+      for (PendingEntry other = index.findFirst(original);
+          other != null;
+          other = index.findNext(other)) {
+        if (other.stage == Stage.REPEATING && original.hasSameOperation(other)) {
+          repeats.add(other);
+        }
+      }
+    }
+    return repeats;
+  }
+
+  /** Another operation under the same id, such as a cancel, is no repeat: it competes. */
+  boolean hasOriginal(PendingEntry entry) {
+    for (PendingEntry other = index.findFirst(entry);
+        other != null;
+        other = index.findNext(other)) {
+      if (other != entry
+          && other.canBeRepeated()
+          && entry.hasSameOperation(other)
+          && (other.group.batchDigest != null || other.group.findEarlierRefusal() == null)) {
+        return true;
+      }
+    }
+    return false;
   }
 
   List<PendingGroup> listQueuedGroups(int gatewayId) {

@@ -96,8 +96,12 @@ final class RepeatResolver {
    * checked.
    */
   void resolveUsedEntry(PendingEntry entry, Batch batch, int index) {
-    pending.markWaiting(entry, PendingEntry.Stage.LOOKUP);
-    requests.add(new UsedEntry(entry, batch, index));
+    List<PendingEntry> entries = pending.listRepeats(entry);
+    entries.addFirst(entry);
+    for (PendingEntry used : entries) {
+      pending.markWaiting(used, PendingEntry.Stage.LOOKUP);
+      requests.add(new UsedEntry(used, batch, index));
+    }
   }
 
   /** The used ids get their receipts, so that the caller's next round has no mixed group. */

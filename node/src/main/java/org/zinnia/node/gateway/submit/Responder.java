@@ -95,20 +95,10 @@ final class Responder {
   }
 
   private void removeRefusedEntry(PendingEntry entry, Wire.Refusal.Reason reason, Round round) {
-    boolean isOriginal =
-        entry.stage == PendingEntry.Stage.BATCHED || entry.stage == PendingEntry.Stage.LATE;
+    List<PendingEntry> repeats = pending.listRepeats(entry);
     pending.removeEntry(entry);
     addRefusal(entry, reason, round);
-    PendingIndex index = pending.getIndex();
-    for (PendingEntry other = isOriginal ? index.findFirst(entry) : null, next;
-        other != null;
-        other = next) {
-      next = index.findNext(other);
-      if (other.stage == PendingEntry.Stage.REPEATING
-          && entry.group.hasSameOperation(entry.index, other)) {
-        refuseRepeat(other, reason);
-      }
-    }
+    repeats.forEach(repeat -> refuseRepeat(repeat, reason));
   }
 
   /** Most reasons concern only the group of the original entry, or its gateway. */

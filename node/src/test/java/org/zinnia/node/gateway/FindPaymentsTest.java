@@ -1,0 +1,184 @@
+package org.zinnia.node.gateway;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.zinnia.node.gateway.SubmitMessages.listReceipts;
+
+import com.google.protobuf.ByteString;
+import io.grpc.StatusException;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.Collections;
+import java.util.List;
+import java.util.UUID;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.AfterAll;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.io.TempDir;
+import org.zinnia.client.Credentials;
+import org.zinnia.client.grpc.GatewayServiceGrpc;
+import org.zinnia.client.grpc.Limits;
+import org.zinnia.client.grpc.Wire;
+import org.zinnia.client.grpc.WireCodec;
+import org.zinnia.node.TestCluster;
+import org.zinnia.node.TestNetwork;
+import org.zinnia.protocol.codec.ByteWriter;
+import org.zinnia.protocol.entry.EntryContent;
+import org.zinnia.protocol.entry.EntryId;
+import org.zinnia.protocol.entry.Ids;
+import org.zinnia.protocol.entry.Operation;
+import org.zinnia.protocol.receipt.Receipt;
+
+@Timeout(120)
+class FindPaymentsTest {
+  private static final UUID FORWARDED = new UUID(7, 1);
+  private static final UUID REJECTED = new UUID(7, 2);
+  private static final int BULK_COUNT = 1_000;
+
+  /** Bank 1 receives a reference from bank 0, and pays it on to bank 2. */
+  private static final EntryContent FIRST_LEG = createPayment(0, 0, 1, 5, FORWARDED);
+
+  private static final EntryContent SECOND_LEG = createPayment(1, 0, 2, 5, FORWARDED);
+  private static final EntryContent UNFUNDED = createPayment(0, 1, 1, Long.MAX_VALUE, REJECTED);
+  private static final EntryContent DUPLICATE = createPayment(0, 2, 1, 5, FORWARDED);
+
+  @TempDir static Path directory;
+  private static TestCluster cluster;
+  private static Gateways gateways;
+
+  @BeforeAll
+  static void startCluster() throws IOException {
+    cluster = new TestCluster(directory, 4);
+    cluster.startAllNodes();
+    gateways = new Gateways(cluster.network);
+    List.of(FIRST_LEG, SECOND_LEG, UNFUNDED, DUPLICATE)
+        .forEach(content -> cluster.commitEntry(0, content));
+  }
+
+  @AfterAll
+  static void stopCluster() {
+    cluster.close();
+  }
+
+  @Test
+  void findsEveryOutcomeOfTheCallersIds() throws Exception {
+    assertThat(findPayments(0, createIdRequest(4))).containsExactly(FIRST_LEG, UNFUNDED, DUPLICATE);
+    assertThat(findPayments(1, createIdRequest(4))).containsExactly(SECOND_LEG);
+    assertThat(findPayments(2, createIdRequest(4))).isEmpty();
+  }
+
+  @Test
+  void findsAReferenceOnlyForItsPayersAndPayees() throws Exception {
+    var request =
+        Wire.FindPaymentsRequest.newBuilder()
+            .setReferences(encodeReferences(FORWARDED, REJECTED, FORWARDED, new UUID(0, 0)));
+    assertThat(findPayments(0, request)).containsExactly(FIRST_LEG);
+    assertThat(findPayments(1, request)).containsExactly(FIRST_LEG, SECOND_LEG);
+    assertThat(findPayments(2, request)).containsExactly(SECOND_LEG);
+    assertThat(findPayments(3, request)).isEmpty();
+  }
+
+  @Test
+  void findsOnlyAppliedTransfersToTheCallerUnderThePayersIds() throws Exception {
+    assertThat(findPayments(1, createIdRequest(4).setPayingBank(0))).containsExactly(FIRST_LEG);
+    assertThat(findPayments(2, createIdRequest(4).setPayingBank(0))).isEmpty();
+  }
+
+  @Test
+  void findsThePaymentsOfManyBlocksInOneCall() throws Exception {
+    Credentials payer = gateways.getGateway(3);
+    try (var stream = new RawStream(cluster.network, 0, payer)) {
+      for (int number = 0; number < BULK_COUNT; number += 100) {
+        stream.submitGroup(
+            gateways.signGroup(
+                payer,
+                number,
+                Collections.nCopies(100, new Operation.Cancel()).toArray(Operation[]::new)));
+      }
+    }
+    assertThat(findPayments(3, createIdRequest(Limits.MAXIMUM_REQUEST_ENTRY_COUNT)))
+        .hasSize(BULK_COUNT)
+        .doesNotHaveDuplicates();
+  }
+
+  @Test
+  void readsATransferByAnIdOfTheCallersBank() throws Exception {
+    var request =
+        Wire.GetTransferRequest.newBuilder().setId(WireCodec.encodeValue(DUPLICATE.id())).build();
+    try (var admin = new RawStream(cluster.network, 0, gateways.getAdmin(0));
+        var payee = new RawStream(cluster.network, 0, gateways.getGateway(1))) {
+      var response = admin.stub.getTransfer(request);
+      assertThat(response.getReason())
+          .isEqualTo(Wire.RejectionReason.REJECTION_REASON_DUPLICATE_REPAYMENT);
+      assertThat(WireCodec.decodeValue(response.getReceipt(), Receipt::read).content())
+          .isEqualTo(DUPLICATE);
+      assertThat(payee.stub.getTransfer(request).getReceipt()).isEmpty();
+      assertThatThrownBy(
+              () ->
+                  admin.stub.getTransfer(
+                      request.toBuilder().setId(ByteString.copyFromUtf8("short")).build()))
+          .hasMessageContaining("INVALID_ARGUMENT: id has 5 bytes");
+    }
+  }
+
+  @Test
+  void refusesInvalidRequests() {
+    assertThatThrownBy(
+            () -> findPayments(0, createIdRequest(Limits.MAXIMUM_REQUEST_ENTRY_COUNT + 1)))
+        .hasMessageContaining("INVALID_ARGUMENT: ids has 65552 bytes");
+    assertThatThrownBy(
+            () ->
+                findPayments(0, createIdRequest(1).setReferences(ByteString.copyFromUtf8("short"))))
+        .hasMessageContaining("INVALID_ARGUMENT: references has 5 bytes");
+    assertThatThrownBy(
+            () ->
+                findPayments(
+                    0, createIdRequest(0).setIds(WireCodec.encodeValue(EntryId.ofSequence(1)))))
+        .hasMessageContaining("is no payment id");
+    assertThatThrownBy(() -> findPayments(0, createIdRequest(1).setPayingBank(-1)))
+        .hasMessageContaining("paying_bank is 4294967295");
+    try (var stream = new RawStream(cluster.network, 0, gateways.getGateway(0))) {
+      assertThatThrownBy(
+              () ->
+                  GatewayServiceGrpc.newBlockingV2Stub(stream.channel)
+                      .findPayments(createIdRequest(1).build()))
+          .hasMessageContaining("UNAUTHENTICATED");
+    }
+  }
+
+  private static List<EntryContent> findPayments(int bank, Wire.FindPaymentsRequest.Builder request)
+      throws StatusException {
+    try (var stream = new RawStream(cluster.network, 0, gateways.getGateway(bank))) {
+      List<Receipt> receipts =
+          listReceipts(stream.stub.findPayments(request.build()).getBlocksList());
+      receipts.forEach(receipt -> receipt.verify(cluster.getHost(0).getHead().history()));
+      return receipts.stream().map(Receipt::content).toList();
+    }
+  }
+
+  private static Wire.FindPaymentsRequest.Builder createIdRequest(int idCount) {
+    List<EntryId> ids = IntStream.range(0, idCount).mapToObj(TestNetwork::createPaymentId).toList();
+    return Wire.FindPaymentsRequest.newBuilder()
+        .setIds(ByteString.copyFrom(WireCodec.encodeValues(ids)));
+  }
+
+  private static ByteString encodeReferences(UUID... references) {
+    var writer = new ByteWriter();
+    for (UUID reference : references) {
+      writer
+          .writeLong(reference.getMostSignificantBits())
+          .writeLong(reference.getLeastSignificantBits());
+    }
+    return ByteString.copyFrom(writer.toBytes());
+  }
+
+  private static EntryContent createPayment(
+      int bank, long number, int creditBank, long amount, UUID reference) {
+    var transfer =
+        new Operation.Transfer(
+            Ids.createAccountId(bank, 0), Ids.createAccountId(creditBank, 1), amount, reference);
+    return TestNetwork.createPayment(Ids.createGatewayId(bank, 1), number, transfer);
+  }
+}

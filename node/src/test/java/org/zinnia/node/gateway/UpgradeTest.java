@@ -1,0 +1,205 @@
+package org.zinnia.node.gateway;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.zinnia.node.TestNetwork.waitUntil;
+import static org.zinnia.node.gateway.Gateways.createTransfer;
+import static org.zinnia.node.gateway.SubmitMessages.listReceipts;
+import static org.zinnia.node.gateway.SubmitMessages.listRefusals;
+
+import com.google.common.io.MoreFiles;
+import com.google.protobuf.ByteString;
+import io.grpc.StatusException;
+import java.io.IOException;
+import java.nio.channels.FileChannel;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.nio.file.StandardOpenOption;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import java.util.UUID;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+import org.zinnia.client.Credentials;
+import org.zinnia.client.grpc.Wire;
+import org.zinnia.client.grpc.WireCodec;
+import org.zinnia.history.audit.LogVerifier;
+import org.zinnia.history.audit.StoredChain;
+import org.zinnia.node.FixtureArchives;
+import org.zinnia.node.TestCluster;
+import org.zinnia.node.TestNetwork;
+import org.zinnia.node.runner.NodeLayout;
+import org.zinnia.protocol.codec.ByteWriter;
+import org.zinnia.protocol.committee.Genesis;
+import org.zinnia.protocol.committee.ReplicaIdentity;
+import org.zinnia.protocol.crypto.SoftwareSigningKey;
+import org.zinnia.protocol.document.Documents;
+import org.zinnia.protocol.entry.EntryContent;
+import org.zinnia.protocol.entry.Group;
+import org.zinnia.protocol.entry.Ids;
+import org.zinnia.protocol.entry.Operation;
+import org.zinnia.protocol.entry.Outcome;
+import org.zinnia.protocol.receipt.Receipt;
+
+/**
+ * Starts the four stopped replicas of an earlier release, which ClusterFixtureGenerator.java.txt
+ * wrote. Gateway 0:1 has paid 5 and 7 to bank 1 under the numbers 0 and 2. Its number 1 is
+ * rejected.
+ */
+@Timeout(180)
+class UpgradeTest {
+  private static final Operation TRANSFER = createTransfer(0, 1, 1);
+
+  @TempDir Path directory;
+
+  @ParameterizedTest(name = "version={0}")
+  @ValueSource(ints = {1, 2, 3})
+  void passesTheUpgradeBlockImportsAndPays(int version) throws Exception {
+    // The genesis fixes the addresses, so concurrent builds on one machine take turns.
+    Path lockFile = Path.of(System.getProperty("java.io.tmpdir"), "zinnia-upgrade-test.lock");
+    try (var channel =
+            FileChannel.open(lockFile, StandardOpenOption.CREATE, StandardOpenOption.WRITE);
+        var _ = channel.lock();
+        var cluster = restoreCluster(version)) {
+      cluster.startAllNodes();
+      var gateways = new Gateways(cluster.network);
+      Credentials payer = gateways.getGateway(0);
+      try (var stream = new RawStream(cluster.network, 0, payer)) {
+        var refused =
+            stream.submitGroup(gateways.signGroup(payer, 0, TRANSFER, new Operation.Cancel()));
+        assertThat(listRefusals(refused))
+            .containsExactly("0 WRONG_IMPORT_PHASE", "1 WRONG_IMPORT_PHASE");
+        assertThat(refused.getRefusals(0).getDetail()).contains("CompleteImport");
+        assertThat(isImportComplete(cluster, stream)).isFalse();
+        assertThat(
+                submitOperations(
+                    stream,
+                    gateways,
+                    0,
+                    new Operation.Import(payer.gatewayId(), 0),
+                    new Operation.Import(payer.gatewayId(), 3)))
+            .containsExactly(Outcome.APPLIED, Outcome.CANCELLED);
+        cluster.commitEntry(
+            0, new EntryContent(Ids.createAdminId(0), 0, new Operation.CompleteImport()));
+        waitUntil("the end of the import", () -> isImportComplete(cluster, stream));
+      }
+      // An empty disk and an old one both get the references of the old blocks.
+      IntStream.range(0, 4).forEach(cluster::stopNode);
+      MoreFiles.deleteRecursively(cluster.readConfig(3).dataDirectory());
+      NodeLayout.prepareRejoin(cluster.readConfig(3), true);
+      cluster.startAllNodes();
+      waitUntil("the index", () -> cluster.getHost(3).getStatus().hasCompleteIndex());
+      try (var stream = new RawStream(cluster.network, 3, payer)) {
+        assertThat(
+                submitOperations(
+                    stream,
+                    gateways,
+                    2,
+                    createPayment(5, 5),
+                    createPayment(2_000_000, 9),
+                    TRANSFER))
+            .containsExactly(
+                Outcome.REJECTED_DUPLICATE_REPAYMENT, Outcome.APPLIED, Outcome.APPLIED);
+        assertThat(listReceipts(stream.submitGroup(gateways.signGroup(payer, 0, TRANSFER))))
+            .map(receipt -> receipt.content().operation())
+            .containsExactly(new Operation.Import(payer.gatewayId(), 0));
+      }
+      for (int index = 0; index < 4; index++) {
+        cluster.waitForBalance(
+            index, Ids.createAccountId(1, 1), TestNetwork.OPENING_BALANCE + 5 + 7 + 9 + 1);
+      }
+      assertOldReceipts(cluster, gateways);
+      cluster.stopNode(0);
+      try (var chain =
+          StoredChain.open(
+              cluster.readConfig(0).dataDirectory(), null, cluster.network.genesis())) {
+        assertThat(LogVerifier.verifyLog(chain, _ -> {}).epoch()).isZero();
+      }
+    }
+  }
+
+  private static void assertOldReceipts(TestCluster cluster, Gateways gateways)
+      throws StatusException {
+    var expected = new EntryContent(Ids.createGatewayId(0, 1), 2, createPayment(7, 7));
+    try (var payer = new RawStream(cluster.network, 0, gateways.getGateway(0));
+        var payee = new RawStream(cluster.network, 0, gateways.getGateway(1))) {
+      var bySequence =
+          Wire.GetTransferRequest.newBuilder()
+              .setGatewayId(expected.gatewayId())
+              .setSequence(2)
+              .build();
+      var byReference =
+          Wire.FindPaymentsRequest.newBuilder()
+              .setReferences(
+                  ByteString.copyFrom(new ByteWriter().writeLong(0).writeLong(7).toBytes()))
+              .build();
+      List<Receipt> receipts =
+          new ArrayList<>(listReceipts(payee.stub.findPayments(byReference).getBlocksList()));
+      receipts.add(
+          WireCodec.decodeValue(payer.stub.getTransfer(bySequence).getReceipt(), Receipt::read));
+      assertThat(receipts).map(Receipt::content).containsExactly(expected, expected);
+      receipts.forEach(receipt -> receipt.verify(cluster.getHost(0).getHead().history()));
+    }
+  }
+
+  private static boolean isImportComplete(TestCluster cluster, RawStream stream) {
+    waitUntil("a checkpoint", () -> cluster.getHost(0).getHead().checkpoint() != null);
+    try {
+      return stream
+          .stub
+          .getGateway(Wire.GetGatewayRequest.getDefaultInstance())
+          .getImportComplete();
+    } catch (StatusException exception) {
+      throw new AssertionError(exception);
+    }
+  }
+
+  private static List<Outcome> submitOperations(
+      RawStream stream, Gateways gateways, long firstNumber, Operation... operations)
+      throws Exception {
+    Group group = gateways.signGroup(gateways.getGateway(0), firstNumber, operations);
+    return listReceipts(stream.submitGroup(group)).stream().map(Receipt::outcome).toList();
+  }
+
+  /** The reference of an old transfer is its amount. */
+  private static Operation createPayment(long reference, long amount) {
+    return new Operation.Transfer(
+        Ids.createAccountId(0, 0), Ids.createAccountId(1, 1), amount, new UUID(0, reference));
+  }
+
+  private TestCluster restoreCluster(int version) throws IOException {
+    Path fixture = directory.resolve("fixture");
+    FixtureArchives.extractArchive("format-" + version + "-cluster", fixture);
+    Genesis genesis = Documents.readGenesis(fixture.resolve("genesis.json"));
+    List<TestNetwork.Bank> banks = new ArrayList<>();
+    for (int bank = 0; bank < 4; bank++) {
+      ReplicaIdentity identity = genesis.members().get(bank).replica();
+      banks.add(
+          new TestNetwork.Bank(
+              createKey(bank, 0),
+              createKey(bank, 1),
+              createKey(bank, 2),
+              createKey(bank, 3),
+              identity.peerAddress(),
+              identity.gatewayAddress()));
+    }
+    var cluster = new TestCluster(directory, new TestNetwork(banks, genesis));
+    for (int index = 0; index < 4; index++) {
+      for (String name : List.of("data", "signer")) {
+        Path path = Path.of("node" + index, name);
+        MoreFiles.deleteRecursively(directory.resolve(path));
+        Files.move(fixture.resolve(path), directory.resolve(path));
+      }
+    }
+    return cluster;
+  }
+
+  private static SoftwareSigningKey createKey(int bank, int role) {
+    byte[] seed = new byte[SoftwareSigningKey.SEED_LENGTH];
+    Arrays.fill(seed, (byte) (4 * bank + role));
+    return SoftwareSigningKey.fromSeed(seed);
+  }
+}
