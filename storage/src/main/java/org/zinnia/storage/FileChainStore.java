@@ -218,7 +218,7 @@ public final class FileChainStore implements ChainStore, Closeable {
               tree,
               chain,
               snapshots,
-              () -> getPayments().saveOpenTable(),
+              () -> getPayments().finishSegment(),
               newMaintenance::scheduleRun);
       resources.add(writer);
       openPayments(new PaymentIndexer.Log(failures, writer.getLog()::syncLog));

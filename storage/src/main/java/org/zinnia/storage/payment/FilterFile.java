@@ -30,9 +30,8 @@ record FilterFile(Disk disk, Path path, RunFooter footer) {
         new ByteWriter()
             .writeByte(FORMAT_VERSION)
             .writeBytes(footer.encode())
-            .writeLong(summary.hasher().secret0())
-            .writeLong(summary.hasher().secret1())
-            .writeLong(summary.filter().blocks().byteSize())
+            .write(summary.hasher())
+            .writeLong(summary.filter().getBlocks().byteSize())
             .writeLong(summary.fences().byteSize());
     summary.chunkDigests().forEach(writer::write);
     byte[] header = writer.writeInt(0).toBytes();
@@ -42,7 +41,7 @@ record FilterFile(Disk disk, Path path, RunFooter footer) {
         output -> {
           output.write(header);
           long offset =
-              writeFrames(output, summary.hasher(), header.length, summary.filter().blocks());
+              writeFrames(output, summary.hasher(), header.length, summary.filter().getBlocks());
           writeFrames(output, summary.hasher(), offset, summary.fences());
         });
   }
@@ -80,7 +79,8 @@ record FilterFile(Disk disk, Path path, RunFooter footer) {
   private int getHeaderLength() {
     return 1
         + RunFooter.LENGTH
-        + 4 * Long.BYTES
+        + KeyHasher.LENGTH
+        + 2 * Long.BYTES
         + getChunkCount() * Digest.LENGTH
         + Checksums.LENGTH;
   }
@@ -94,7 +94,7 @@ record FilterFile(Disk disk, Path path, RunFooter footer) {
             && Arrays.equals(reader.readBytes(RunFooter.LENGTH), footer.encode()),
         0);
     return new Header(
-        new KeyHasher(reader.readLong(), reader.readLong()),
+        KeyHasher.read(reader),
         reader.readLong(),
         reader.readLong(),
         reader.readElements(getChunkCount(), Digest::read));
@@ -145,6 +145,6 @@ record FilterFile(Disk disk, Path path, RunFooter footer) {
     return fileOffset
         + footer.pageBytes()
         + footer.range().lastId().hash().word0()
-        + hasher.secret0();
+        + hasher.getChecksumSeed();
   }
 }

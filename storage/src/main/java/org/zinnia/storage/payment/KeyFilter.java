@@ -1,18 +1,47 @@
 package org.zinnia.storage.payment;
 
 import java.lang.foreign.MemorySegment;
-import java.lang.foreign.ValueLayout;
+import java.nio.LongBuffer;
 
 /**
  * A Bloom filter whose blocks are cache lines. A key sets one bit in each 32-bit half of the eight
  * words of one block. About one absent key in 7,000 passes.
+ *
+ * <p>Each method first loads one word of every key's block. No branch or address in that loop
+ * depends on a loaded word, so the cache misses of consecutive keys overlap.
  */
-record KeyFilter(MemorySegment blocks) {
+final class KeyFilter {
   static final int BLOCK_BYTES = 64;
 
   private static final int BITS_PER_KEY = 22;
   private static final int WORD_COUNT = BLOCK_BYTES / Long.BYTES;
-  private static final ValueLayout.OfLong WORD = NativeMemory.WORD;
+  private static final int MASK_INDEX_BITS = 10;
+
+  /** Every word with one bit in each half. */
+  private static final long[] MASKS = new long[1 << MASK_INDEX_BITS];
+
+  static {
+    for (int index = 0; index < MASKS.length; index++) {
+      MASKS[index] = 1L << index % Integer.SIZE | 1L << Integer.SIZE + index / Integer.SIZE;
+    }
+  }
+
+  private final MemorySegment blocks;
+
+  /** The node's limits on inlining make a segment's accessors twice as slow as a buffer's. */
+  private final LongBuffer words;
+
+  private final int blockCount;
+
+  KeyFilter(MemorySegment blocks) {
+    this.blocks = blocks;
+    words = blocks.asByteBuffer().order(NativeMemory.WORD.order()).asLongBuffer();
+    blockCount = words.capacity() / WORD_COUNT;
+  }
+
+  MemorySegment getBlocks() {
+    return blocks;
+  }
 
   static long computeByteCount(long keyCount) {
     return (keyCount * BITS_PER_KEY / (Byte.SIZE * BLOCK_BYTES) + 1) * BLOCK_BYTES;
@@ -21,21 +50,18 @@ record KeyFilter(MemorySegment blocks) {
   static long[] computeFirstMasks(long[] hashes) {
     long[] masks = new long[2 * hashes.length];
     for (int index = 0; index < hashes.length; index++) {
-      masks[2 * index] = computeMask(hashes[index], 0);
-      masks[2 * index + 1] = computeMask(hashes[index], 1);
+      masks[2 * index] = getMask(hashes[index], 0);
+      masks[2 * index + 1] = getMask(hashes[index], 1);
     }
     return masks;
   }
 
-  /** The first loop is short, so that the cache misses of consecutive keys overlap. */
   void addHashes(long[] hashes) {
+    loadFirstWords(hashes, new long[hashes.length]);
     for (long hash : hashes) {
-      setBits(findBlockOffset(hash), computeMask(hash, 0));
-    }
-    for (long hash : hashes) {
-      long offset = findBlockOffset(hash);
-      for (int word = 1; word < WORD_COUNT; word++) {
-        setBits(offset + (long) Long.BYTES * word, computeMask(hash, word));
+      int start = findBlockStart(hash);
+      for (int word = 0; word < WORD_COUNT; word++) {
+        words.put(start + word, words.get(start + word) | getMask(hash, word));
       }
     }
   }
@@ -44,46 +70,57 @@ record KeyFilter(MemorySegment blocks) {
   int selectCandidates(KeyQuery query) {
     long[] hashes = query.hashes;
     long[] masks = query.filterMasks;
+    long[] firstWords = query.loadedWords;
     int[] candidates = query.candidates;
-    // No branch depends on a loaded word, for the same reason. One key in 13 remains.
-    int remainingCount = 0;
+    loadFirstWords(hashes, firstWords);
+    // One absent key in four passes the first word, and one in 13 the second.
+    int count = 0;
     for (int index = 0; index < hashes.length; index++) {
-      long offset = findBlockOffset(hashes[index]);
-      long missingBits =
-          masks[2 * index] & ~blocks.get(WORD, offset)
-              | masks[2 * index + 1] & ~blocks.get(WORD, offset + Long.BYTES);
-      candidates[remainingCount] = index;
-      remainingCount += Long.numberOfLeadingZeros(missingBits) / Long.SIZE;
+      candidates[count] = index;
+      count += countIfZero(masks[2 * index] & ~firstWords[index]);
     }
-    int candidateCount = 0;
-    for (int remaining = 0; remaining < remainingCount; remaining++) {
-      if (containsHash(hashes[candidates[remaining]])) {
-        candidates[candidateCount++] = candidates[remaining];
+    int remainingCount = 0;
+    for (int candidate = 0; candidate < count; candidate++) {
+      int index = candidates[candidate];
+      long word = words.get(findBlockStart(hashes[index]) + 1);
+      candidates[remainingCount] = index;
+      remainingCount += countIfZero(masks[2 * index + 1] & ~word);
+    }
+    count = 0;
+    for (int candidate = 0; candidate < remainingCount; candidate++) {
+      if (hasOtherWords(hashes[candidates[candidate]])) {
+        candidates[count++] = candidates[candidate];
       }
     }
-    return candidateCount;
+    return count;
   }
 
-  private boolean containsHash(long hash) {
-    long offset = findBlockOffset(hash);
-    long missingBits = 0;
-    for (int word = 2; word < WORD_COUNT; word++) {
-      missingBits |= computeMask(hash, word) & ~blocks.get(WORD, offset + (long) Long.BYTES * word);
+  private void loadFirstWords(long[] hashes, long[] firstWords) {
+    for (int index = 0; index < hashes.length; index++) {
+      firstWords[index] = words.get(findBlockStart(hashes[index]));
     }
-    return missingBits == 0;
   }
 
-  private void setBits(long offset, long mask) {
-    blocks.set(WORD, offset, blocks.get(WORD, offset) | mask);
+  private boolean hasOtherWords(long hash) {
+    int start = findBlockStart(hash);
+    for (int word = 2; word < WORD_COUNT; word++) {
+      if ((getMask(hash, word) & ~words.get(start + word)) != 0) {
+        return false;
+      }
+    }
+    return true;
   }
 
-  private long findBlockOffset(long hash) {
-    return Math.unsignedMultiplyHigh(hash, blocks.byteSize()) & -BLOCK_BYTES;
+  private static int countIfZero(long value) {
+    return Long.numberOfLeadingZeros(value) >>> 6;
   }
 
-  private static long computeMask(long hash, int word) {
+  private int findBlockStart(long hash) {
+    return (int) ((hash >>> Integer.SIZE) * blockCount >>> Integer.SIZE) * WORD_COUNT;
+  }
+
+  private static long getMask(long hash, int word) {
     long product = hash * (word < 4 ? 0x9e3779b97f4a7c15L : 0xd6e8feb86659fd93L);
-    int bits = (int) (product >>> 54 - 10 * (word & 3));
-    return 1L << (bits & 31) | 1L << (32 | bits >>> 5);
+    return MASKS[(int) (product << MASK_INDEX_BITS * (word & 3) >>> Long.SIZE - MASK_INDEX_BITS)];
   }
 }

@@ -1,52 +1,72 @@
 package org.zinnia.storage.payment;
 
 import java.security.SecureRandom;
+import org.zinnia.protocol.codec.ByteReader;
+import org.zinnia.protocol.codec.ByteWriter;
+import org.zinnia.protocol.codec.Encodable;
 
-/** SipHash-1-3 with a secret of this replica, so that no sender can choose colliding keys. */
-record KeyHasher(long secret0, long secret1) {
-  private static final long MESSAGE_BYTES = 18;
+/**
+ * A hash function with a secret of this replica, so that no sender can choose colliding keys. It is
+ * the strongly universal multiply-shift scheme on 128 bits, in which any two keys collide with
+ * probability 2^-64, followed by a permutation that removes its linear structure.
+ */
+record KeyHasher(Factor high, Factor low, Factor namespace, Factor constant) implements Encodable {
+  static final int LENGTH = 8 * Long.BYTES;
+
+  record Factor(long upper, long lower) implements Encodable {
+    static Factor read(ByteReader reader) {
+      return new Factor(reader.readLong(), reader.readLong());
+    }
+
+    @Override
+    public void write(ByteWriter writer) {
+      writer.writeLong(upper).writeLong(lower);
+    }
+
+    /** Returns the upper word of the product modulo 2^128. */
+    long multiplyUpper(long value) {
+      return upper * value + Math.unsignedMultiplyHigh(lower, value);
+    }
+  }
 
   static KeyHasher createRandom() {
-    SecureRandom random = new SecureRandom();
-    return new KeyHasher(random.nextLong(), random.nextLong());
+    byte[] secret = new byte[LENGTH];
+    new SecureRandom().nextBytes(secret);
+    return ByteReader.decode(secret, KeyHasher::read);
   }
 
-  long hashKey(KeyList keys, int index) {
-    long v0 = secret0 ^ 0x736f6d6570736575L;
-    long v1 = secret1 ^ 0x646f72616e646f6dL;
-    long v2 = secret0 ^ 0x6c7967656e657261L;
-    long v3 = secret1 ^ 0x7465646279746573L;
-    long word = keys.getHigh(index);
-    long nextWord = keys.getLow(index);
-    long lastWord = MESSAGE_BYTES << 56 | keys.getNamespace(index);
-    // Three rounds compress the words, and three finalize.
-    for (int round = 0; round < 6; round++) {
-      v2 ^= round == 3 ? 0xff : 0;
-      v3 ^= word;
-      v0 += v1;
-      v2 += v3;
-      v1 = Long.rotateLeft(v1, 13) ^ v0;
-      v3 = Long.rotateLeft(v3, 16) ^ v2;
-      v0 = Long.rotateLeft(v0, 32) + v3;
-      v2 += v1;
-      v1 = Long.rotateLeft(v1, 17) ^ v2;
-      v3 = Long.rotateLeft(v3, 21) ^ v0;
-      v2 = Long.rotateLeft(v2, 32);
-      v0 ^= word;
-      word = nextWord;
-      nextWord = lastWord;
-      lastWord = 0;
-    }
-    return v0 ^ v1 ^ v2 ^ v3;
+  static KeyHasher read(ByteReader reader) {
+    return new KeyHasher(
+        Factor.read(reader), Factor.read(reader), Factor.read(reader), Factor.read(reader));
   }
 
-  /** Returns the hashes of the keys from {@code firstIndex}. */
+  @Override
+  public void write(ByteWriter writer) {
+    writer.write(high).write(low).write(namespace).write(constant);
+  }
+
+  /**
+   * Returns the hashes of the keys from {@code firstIndex}. The carries between the lower words are
+   * left out, which raises the probability of a collision only by a small factor.
+   */
   long[] hashKeys(KeyList keys, int firstIndex) {
     long[] hashes = new long[keys.getSize() - firstIndex];
     for (int index = 0; index < hashes.length; index++) {
-      hashes[index] = hashKey(keys, firstIndex + index);
+      long hash =
+          high.multiplyUpper(keys.getHigh(firstIndex + index))
+              + low.multiplyUpper(keys.getLow(firstIndex + index))
+              + namespace.multiplyUpper(keys.getNamespace(firstIndex + index))
+              + constant.upper;
+      hash = (hash ^ hash >>> 30) * 0xbf58476d1ce4e5b9L;
+      hash = (hash ^ hash >>> 27) * 0x94d049bb133111ebL;
+      hashes[index] = hash ^ hash >>> 31;
     }
     return hashes;
+  }
+
+  /** Returns a part of the secret that no hash depends on. */
+  long getChecksumSeed() {
+    return constant.lower;
   }
 
   @Override

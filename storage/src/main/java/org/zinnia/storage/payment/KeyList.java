@@ -152,8 +152,20 @@ final class KeyList {
     return order != 0 ? order : Long.compare(getPosition(index), position);
   }
 
-  /** Returns the indexes in the order of their keys. Chosen keys cost at most a merge sort. */
-  int[] sortIndexes() {
+  /** Returns a sorted copy. Chosen keys cost at most a merge sort. */
+  KeyList sortKeys() {
+    int[] indexes = sortIndexes();
+    long[] sorted = new long[WORD_COUNT * Math.max(1, size)];
+    for (int rank = 0; rank < size; rank++) {
+      int offset = WORD_COUNT * indexes[rank];
+      sorted[WORD_COUNT * rank] = words[offset];
+      sorted[WORD_COUNT * rank + 1] = words[offset + 1];
+      sorted[WORD_COUNT * rank + 2] = words[offset + 2];
+    }
+    return new KeyList(sorted, size);
+  }
+
+  private int[] sortIndexes() {
     long indexMask = -1L >>> Long.numberOfLeadingZeros(size | 1);
     long[] prefixes = new long[size];
     Arrays.setAll(prefixes, index -> getPrefix(index) & ~indexMask | index);

@@ -16,12 +16,16 @@ final class KeyQuery {
   /** The indexes of the keys that the last filter has passed. */
   final int[] candidates;
 
+  /** Scratch space for one value of each key. */
+  final long[] loadedWords;
+
   KeyQuery(KeyList keys, KeyHasher hasher) {
     this.keys = keys;
     hashes = hasher.hashKeys(keys, 0);
     positions = new long[hashes.length];
     Arrays.fill(positions, ABSENT);
     filterMasks = KeyFilter.computeFirstMasks(hashes);
+    loadedWords = new long[hashes.length];
     candidates = new int[hashes.length];
   }
 }

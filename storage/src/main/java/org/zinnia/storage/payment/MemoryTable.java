@@ -21,15 +21,11 @@ final class MemoryTable {
     public void findKeys(KeyQuery query, long maximumHeight) {
       int mask = slots.length - 1;
       // Without a branch on the loaded slot, the cache misses of consecutive keys overlap.
-      int candidateCount = 0;
       for (int index = 0; index < query.hashes.length; index++) {
-        int value = slots[(int) query.hashes[index] & mask];
-        query.candidates[candidateCount] = index;
-        candidateCount += (value | -value) >>> Integer.SIZE - 1;
+        query.loadedWords[index] = slots[(int) query.hashes[index] & mask];
       }
-      for (int candidate = 0; candidate < candidateCount; candidate++) {
-        int index = query.candidates[candidate];
-        if (query.positions[index] == KeyQuery.ABSENT) {
+      for (int index = 0; index < query.hashes.length; index++) {
+        if (query.loadedWords[index] != 0 && query.positions[index] == KeyQuery.ABSENT) {
           query.positions[index] = findPosition(query, index, maximumHeight);
         }
       }

@@ -2,8 +2,11 @@ package org.zinnia.storage.payment;
 
 import java.io.IOException;
 import java.lang.foreign.Arena;
+import java.lang.foreign.FunctionDescriptor;
+import java.lang.foreign.Linker;
 import java.lang.foreign.MemorySegment;
 import java.lang.foreign.ValueLayout;
+import java.lang.invoke.MethodHandle;
 import java.nio.ByteOrder;
 
 /** Allocates the filters outside the heap, and outside the limit of direct buffers. */
@@ -11,14 +14,66 @@ final class NativeMemory {
   static final ValueLayout.OfLong WORD =
       ValueLayout.JAVA_LONG_UNALIGNED.withOrder(ByteOrder.LITTLE_ENDIAN);
 
+  private static final long HUGE_PAGE_BYTES = 2 << 20;
+
   private NativeMemory() {}
 
   /** Returns zeros that begin at a cache line. Closing {@code arena} frees them. */
   static MemorySegment allocateBytes(Arena arena, long byteCount) throws IOException {
     try {
-      return arena.allocate(byteCount, KeyFilter.BLOCK_BYTES);
+      return byteCount >= HUGE_PAGE_BYTES / 2 && System.getProperty("os.name").equals("Linux")
+          ? HugePages.mapBytes(arena, byteCount)
+          : arena.allocate(byteCount, KeyFilter.BLOCK_BYTES);
     } catch (OutOfMemoryError error) {
       throw new IOException("cannot allocate " + byteCount + " bytes for the payment index", error);
+    }
+  }
+
+  /** With small pages, each probe of a filter also misses the TLB. See journal/payment-index.md. */
+  @SuppressWarnings("restricted")
+  private static final class HugePages {
+    private static final int PROT_READ_WRITE = 3;
+    private static final int MAP_PRIVATE_ANONYMOUS = 0x22;
+    private static final int MADV_HUGEPAGE = 14;
+    private static final long MAP_FAILED = -1;
+    private static final ValueLayout LONG = ValueLayout.JAVA_LONG;
+    private static final ValueLayout INT = ValueLayout.JAVA_INT;
+    private static final MethodHandle MMAP =
+        findFunction("mmap", FunctionDescriptor.of(LONG, LONG, LONG, INT, INT, INT, LONG));
+    private static final MethodHandle MADVISE =
+        findFunction("madvise", FunctionDescriptor.ofVoid(LONG, LONG, INT));
+    private static final MethodHandle MUNMAP =
+        findFunction("munmap", FunctionDescriptor.ofVoid(LONG, LONG));
+
+    static MemorySegment mapBytes(Arena arena, long byteCount) {
+      long usedBytes = alignUp(byteCount);
+      long mappedBytes = usedBytes + HUGE_PAGE_BYTES;
+      long address =
+          (long)
+              callFunction(MMAP, 0L, mappedBytes, PROT_READ_WRITE, MAP_PRIVATE_ANONYMOUS, -1, 0L);
+      if (address == MAP_FAILED) {
+        throw new OutOfMemoryError("mmap has refused " + mappedBytes + " bytes");
+      }
+      callFunction(MADVISE, alignUp(address), usedBytes, MADV_HUGEPAGE);
+      return MemorySegment.ofAddress(alignUp(address))
+          .reinterpret(byteCount, arena, _ -> callFunction(MUNMAP, address, mappedBytes));
+    }
+
+    private static long alignUp(long value) {
+      return Math.ceilDiv(value, HUGE_PAGE_BYTES) * HUGE_PAGE_BYTES;
+    }
+
+    private static MethodHandle findFunction(String name, FunctionDescriptor descriptor) {
+      Linker linker = Linker.nativeLinker();
+      return linker.downcallHandle(linker.defaultLookup().findOrThrow(name), descriptor);
+    }
+
+    private static Object callFunction(MethodHandle function, Object... arguments) {
+      try {
+        return function.invokeWithArguments(arguments);
+      } catch (Throwable failure) {
+        throw new IllegalStateException("a call of the C library has failed", failure);
+      }
     }
   }
 }

@@ -48,6 +48,7 @@ public final class PaymentIndexer implements Closeable {
   private final @Nullable IndexThreads threads;
 
   private @Nullable OpenTable openTable;
+  private @Nullable MemoryTable tableAtLastSeal;
   private int expectedKeyCount;
 
   private PaymentIndexer(
@@ -143,12 +144,24 @@ public final class PaymentIndexer implements Closeable {
     scheduleBuilder();
   }
 
-  /** Makes a run of the newest keys in the background, so that no start needs their blocks. */
+  /**
+   * Call it when the log seals a segment. It saves a table that is older than that segment, so that
+   * a start reads only blocks that are too new for an object store.
+   */
+  public void finishSegment() {
+    if (openTable != null && openTable.table.equals(tableAtLastSeal)) {
+      saveOpenTable();
+    }
+    tableAtLastSeal = openTable == null ? null : openTable.table;
+  }
+
+  /** Makes a run of the newest keys in the background. */
   public void saveOpenTable() {
     if (openTable != null && threads != null) {
       threads.scheduleSave(openTable.table);
       expectedKeyCount = openTable.table.getKeyCount() + openTable.table.getKeyCount() / 8;
       openTable = null;
+      tableAtLastSeal = null;
     }
   }
 
@@ -185,7 +198,9 @@ public final class PaymentIndexer implements Closeable {
       ChainScanner.BlockKeys read =
           gap.lastHeight() == chain.tipHeight ? scanner.readKeys(gap, chain.isLocal) : null;
       if (read != null) {
-        setOpenTable(new MemoryTable(files.getHasher(), read.keys(), 0), read.range());
+        MemoryTable table = new MemoryTable(files.getHasher(), read.keys(), 0);
+        tableAtLastSeal = table;
+        setOpenTable(table, read.range());
       }
     }
   }

@@ -160,9 +160,10 @@ public final class RunFiles {
         keys.getSize(),
         () -> false,
         writer -> {
-          for (int index : keys.sortIndexes()) {
-            if (keys.getHeight(index) <= range.getLastHeight()) {
-              writer.appendKey(keys, index);
+          KeyList sorted = keys.sortKeys();
+          for (int index = 0; index < sorted.getSize(); index++) {
+            if (sorted.getHeight(index) <= range.getLastHeight()) {
+              writer.appendKey(sorted, index);
             }
           }
         });

@@ -27,7 +27,7 @@ record RunSummary(
   private static final int OFFSET_BITS = 48;
 
   long getByteCount() {
-    return filter.blocks().byteSize() + fences.byteSize();
+    return filter.getBlocks().byteSize() + fences.byteSize();
   }
 
   int getPageCount() {
