@@ -19,7 +19,7 @@ const ACTIONS = {
   NOW_APPLIED:
     "It was rejected or cancelled, and the money has now moved. Check first whether it was paid again.",
   REVERSED:
-    "It was applied, and is now finally rejected or cancelled. Reverse the booking. Then refund the order, or pay it again under a new key.",
+    "It was applied, and is now finally rejected or cancelled. Reverse the booking. Refund the order or pay it again only if its idempotency key has that final result.",
   NOT_EXECUTED:
     "It was applied, and is not applied now. Reverse the booking. The order may still be paid, or be paid already, so neither refund it nor pay it again: get its final result by its idempotency key.",
   ADMINISTRATIVE: "An admin entry has another result. Check it, and repeat the command.",

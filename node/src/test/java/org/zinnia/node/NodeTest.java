@@ -2,6 +2,7 @@ package org.zinnia.node;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.junit.jupiter.api.Assumptions.assumeTrue;
 import static org.zinnia.node.TestNetwork.OPENING_BALANCE;
 import static org.zinnia.node.TestNetwork.waitUntil;
 
@@ -24,6 +25,7 @@ import org.junit.jupiter.api.io.TempDir;
 import org.zinnia.consensus.api.ReplicaState;
 import org.zinnia.consensus.message.GossipMessage;
 import org.zinnia.consensus.message.Message;
+import org.zinnia.node.audit.HeadlessBrowser;
 import org.zinnia.node.config.NodeConfig;
 import org.zinnia.node.hook.MessageInterceptor;
 import org.zinnia.node.hook.NodeHooks;
@@ -287,22 +289,25 @@ class NodeTest {
 
   @Test
   void listsAnUndecidedIncidentAboveTheFaultBoundAsAFork() throws IOException {
-    cluster.startAllNodes();
-    List.of(1, 2, 3).forEach(cluster::stopNode);
-    var history = cluster.getHost(0).getHead().history();
-    var proofs =
-        Stream.of(2, 3)
-            .map(bank -> createProof(history, bank, cluster.network.banks().get(bank).replicaKey()))
-            .toList();
+    startConflict();
 
-    cluster.sendRequest(0, "/v1/evidence", Documents.format(EvidenceDocument.of(proofs, history)));
-
-    waitUntil(
-        "both culprits",
-        () -> cluster.getJson(0, "/v1/incidents").at("/incidents/0/culprits").size() == 2);
     var incident = cluster.getJson(0, "/v1/incidents").at("/incidents/0");
     assertThat(incident.get("state").asString()).isEqualTo("OPEN");
     assertThat(incident.get("cause").asString()).isEqualTo("FORK");
+  }
+
+  @Test
+  void namesTheAwaitedBanksInTheConsolesBanner() throws IOException, InterruptedException {
+    Path browser = HeadlessBrowser.findExecutable();
+    assumeTrue(browser != null, "Chromium is not in PATH or CHROMIUM");
+    startConflict();
+    String address = cluster.getHost(0).getConfig().operatorListenAddress();
+
+    String page = HeadlessBrowser.renderPage(browser, "http://" + address + "/", directory);
+
+    assertThat(page)
+        .contains("CONFLICT", "Still awaited: banks 1 (<bdi>Bank &lt;img src=x&gt;</bdi>).")
+        .doesNotContain("<img src=\"x\"");
   }
 
   @Test
@@ -366,6 +371,21 @@ class NodeTest {
   }
 
   /** Returns an equivocation that names the key of {@code bank} and is signed by {@code signer}. */
+  /** Leaves node 0 alone, with proofs against banks 2 and 3. */
+  private void startConflict() throws IOException {
+    cluster.startAllNodes();
+    List.of(1, 2, 3).forEach(cluster::stopNode);
+    var history = cluster.getHost(0).getHead().history();
+    var proofs =
+        Stream.of(2, 3)
+            .map(bank -> createProof(history, bank, cluster.network.banks().get(bank).replicaKey()))
+            .toList();
+    cluster.sendRequest(0, "/v1/evidence", Documents.format(EvidenceDocument.of(proofs, history)));
+    waitUntil(
+        "both culprits",
+        () -> cluster.getJson(0, "/v1/incidents").at("/incidents/0/culprits").size() == 2);
+  }
+
   private Proof createProof(EpochHistory history, int bank, SigningKey signer) {
     var statements =
         Stream.of(new Digest(1, 0, 0, 0), new Digest(2, 0, 0, 0))
