@@ -8,6 +8,7 @@ import org.zinnia.consensus.message.DisseminationMessage;
 import org.zinnia.consensus.message.GossipMessage;
 import org.zinnia.consensus.message.Message;
 import org.zinnia.consensus.message.OrderingMessage;
+import org.zinnia.consensus.message.PaymentRunMessage;
 import org.zinnia.consensus.message.SyncMessage;
 import org.zinnia.protocol.chain.Certificate;
 import org.zinnia.protocol.chain.Instance;
@@ -45,6 +46,7 @@ final class MessageRouter {
       case DisseminationMessage disseminated -> dissemination.routeMessage(peer, disseminated);
       case GossipMessage gossiped -> gossip.routeMessage(peer, gossiped);
       case SyncMessage synced -> sync.routeMessage(peer, synced);
+      case PaymentRunMessage run -> sync.routeMessage(peer, run);
     }
   }
 

@@ -317,6 +317,7 @@ public final class Replica {
     }
     parts.snapshotFetcher.runTimers();
     parts.fetcher.runTimers();
+    parts.paymentRuns.runTimers();
     if (parts.committer.isReconciled()) {
       parts.presentedCommits.runTimers();
     }

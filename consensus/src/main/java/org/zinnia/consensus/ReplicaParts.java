@@ -35,6 +35,7 @@ import org.zinnia.consensus.sync.AbandonedProposals;
 import org.zinnia.consensus.sync.Backfill;
 import org.zinnia.consensus.sync.BlockFetcher;
 import org.zinnia.consensus.sync.CitationExchange;
+import org.zinnia.consensus.sync.PaymentRunFetcher;
 import org.zinnia.consensus.sync.SnapshotFetcher;
 import org.zinnia.consensus.sync.SyncServer;
 import org.zinnia.ledger.Ledger;
@@ -68,6 +69,7 @@ final class ReplicaParts {
   final RetainedCommits retainedCommits;
   final PresentedCommits presentedCommits;
   final UnreachedCertificates unreachedCertificates;
+  final PaymentRunFetcher paymentRuns;
   final Backfill backfill;
   final SyncServer syncServer;
   final AbandonedBlockPruner pruner;
@@ -127,7 +129,8 @@ final class ReplicaParts {
     presentedCommits = new PresentedCommits(fetcher, detector, displacedCommits::pollCertificate);
     unreachedCertificates =
         new UnreachedCertificates(context, committer, detector, retainedCommits);
-    backfill = new Backfill(context, fetcher);
+    paymentRuns = new PaymentRunFetcher(context);
+    backfill = new Backfill(context, fetcher, paymentRuns);
     readIndex = new ReadIndex(context, signer, committer);
     syncServer = new SyncServer(context);
     pruner = new AbandonedBlockPruner(context, signer, checkpointer::getForgottenHeight);

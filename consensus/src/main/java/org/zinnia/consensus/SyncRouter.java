@@ -1,8 +1,10 @@
 package org.zinnia.consensus;
 
 import org.zinnia.consensus.context.Peer;
+import org.zinnia.consensus.message.PaymentRunMessage;
 import org.zinnia.consensus.message.SyncMessage;
 import org.zinnia.consensus.recovery.EpochChange;
+import org.zinnia.consensus.sync.PaymentRunServer;
 import org.zinnia.protocol.chain.Instance;
 import org.zinnia.protocol.codec.InvalidDataException;
 
@@ -33,8 +35,10 @@ final class SyncRouter {
           parts.syncServer.onContentRequest(peer, request, epochs.isFrozen());
       case SyncMessage.ContentResponse response -> parts.fetcher.onContentResponse(peer, response);
       case SyncMessage.AncestorRequest request -> parts.syncServer.onAncestorRequest(peer, request);
-      case SyncMessage.AncestorResponse response ->
-          parts.fetcher.onAncestorResponse(peer, response);
+      case SyncMessage.AncestorResponse response -> {
+        parts.fetcher.onAncestorResponse(peer, response);
+        parts.paymentRuns.onAncestorResponse(peer, response);
+      }
       case SyncMessage.ManifestRequest _ ->
           parts.syncServer.onManifestRequest(peer, parts.checkpointer.getCheckpoint());
       case SyncMessage.ManifestResponse response ->
@@ -43,6 +47,19 @@ final class SyncRouter {
           parts.syncServer.onChunkRequest(peer, request, parts.checkpointer.getCheckpoint());
       case SyncMessage.ChunkResponse response ->
           parts.snapshotFetcher.onChunkResponse(peer, response);
+    }
+  }
+
+  void routeMessage(Peer peer, PaymentRunMessage message) {
+    PaymentRunServer server = parts.syncServer.getRunServer();
+    switch (message) {
+      case PaymentRunMessage.RunListRequest request -> server.onListRequest(peer, request);
+      case PaymentRunMessage.RunDigestsRequest request -> server.onDigestsRequest(peer, request);
+      case PaymentRunMessage.RunChunkRequest request -> server.onChunkRequest(peer, request);
+      case PaymentRunMessage.RunListResponse list -> parts.paymentRuns.onList(peer, list);
+      case PaymentRunMessage.RunDigestsResponse digests ->
+          parts.paymentRuns.onDigests(peer, digests);
+      case PaymentRunMessage.RunChunkResponse chunk -> parts.paymentRuns.onChunk(peer, chunk);
     }
   }
 

@@ -5,7 +5,7 @@ import org.zinnia.protocol.codec.Encodable;
 
 /** A message between replicas. The transport authenticates the sender; nothing else is trusted. */
 public sealed interface Message extends Encodable
-    permits OrderingMessage, DisseminationMessage, GossipMessage, SyncMessage {
+    permits OrderingMessage, DisseminationMessage, GossipMessage, SyncMessage, PaymentRunMessage {
   int MAXIMUM_LENGTH = 16 << 20;
   int MAXIMUM_DIGEST_COUNT = EntryPayload.MAXIMUM_BATCH_COUNT;
   int MAXIMUM_HEADER_COUNT = 2048;

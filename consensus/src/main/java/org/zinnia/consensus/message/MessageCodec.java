@@ -49,7 +49,8 @@ public final class MessageCodec {
             OrderingMessage.listTypes(),
             DisseminationMessage.listTypes(),
             GossipMessage.listTypes(),
-            SyncMessage.listTypes())
+            SyncMessage.listTypes(),
+            PaymentRunMessage.listTypes())
         .flatMap(List::stream)
         .collect(Collectors.toUnmodifiableMap(getKey, Function.identity()));
   }

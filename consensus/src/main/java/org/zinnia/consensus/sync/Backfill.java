@@ -20,6 +20,7 @@ public final class Backfill {
 
   private final ReplicaContext context;
   private final BlockFetcher fetcher;
+  private final PaymentRunFetcher paymentRuns;
   private final HistoryDownload history;
   private final BlockRepair repair;
   private final SignatureBackfill signatures;
@@ -30,7 +31,8 @@ public final class Backfill {
   private long recoveryStartBytes;
   private long signatureStartMillis = Long.MIN_VALUE;
 
-  public Backfill(ReplicaContext context, BlockFetcher fetcher) {
+  public Backfill(ReplicaContext context, BlockFetcher fetcher, PaymentRunFetcher paymentRuns) {
+    this.paymentRuns = paymentRuns;
     this.context = context;
     this.fetcher = fetcher;
     recoveryStartMillis = context.getTimeMillis();
@@ -46,8 +48,9 @@ public final class Backfill {
       requestedChangeCount = fetcher.getChangeCount();
       repair.requestBlocks();
       if (store.getLowestHeight() > 0) {
-        // A replay can need an old block.
-        if (context.getEnvironment().hasSpaceForBackfill() || fetcher.isRecovering()) {
+        // A vote needs the payment index, so that comes first. A replay can need an old block.
+        if ((context.getEnvironment().hasSpaceForBackfill() && !paymentRuns.isFetching())
+            || fetcher.isRecovering()) {
           history.requestBlocks();
         }
       } else {

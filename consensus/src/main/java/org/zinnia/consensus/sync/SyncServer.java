@@ -30,11 +30,17 @@ public final class SyncServer {
   private final ChainStore store;
   private final ResponseQueue responses;
   private final RetainedSnapshots snapshots;
+  private final PaymentRunServer runServer;
 
   public SyncServer(ReplicaContext context) {
     store = context.getStore();
     responses = new ResponseQueue(context);
     snapshots = new RetainedSnapshots(context);
+    runServer = new PaymentRunServer(store.getPaymentRuns(), responses);
+  }
+
+  public PaymentRunServer getRunServer() {
+    return runServer;
   }
 
   /** Call this periodically. */

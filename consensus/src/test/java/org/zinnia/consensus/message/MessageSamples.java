@@ -3,6 +3,7 @@ package org.zinnia.consensus.message;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.List;
+import org.zinnia.consensus.api.PaymentRunStore;
 import org.zinnia.consensus.message.DisseminationMessage.Heartbeat;
 import org.zinnia.protocol.block.Block;
 import org.zinnia.protocol.block.CompactBlock;
@@ -81,6 +82,14 @@ final class MessageSamples {
         new SyncMessage.RangeResponse(2, header, digests, List.of(header)),
         new SyncMessage.AncestorRequest(2, 4),
         new SyncMessage.AncestorResponse(new SyncMessage.AncestorRequest(2, 4), id.hash(), digests),
+        new PaymentRunMessage.RunListRequest(new PaymentRunStore.Gap(0, 7)),
+        new PaymentRunMessage.RunListResponse(
+            List.of(new PaymentRunStore.Descriptor(0, id, 9, id.hash()))),
+        new PaymentRunMessage.RunDigestsRequest(id.hash()),
+        new PaymentRunMessage.RunDigestsResponse(id.hash(), digests),
+        new PaymentRunMessage.RunChunkRequest(id.hash(), 3),
+        new PaymentRunMessage.RunChunkResponse(
+            new PaymentRunMessage.RunChunkRequest(id.hash(), 3), new byte[] {1, 2}),
         new OrderingMessage.Ping(7),
         new SyncMessage.ContentRequest(List.of(id), 2),
         new SyncMessage.ContentResponse(id, List.of(CompactBlock.encodeContent(block))),
