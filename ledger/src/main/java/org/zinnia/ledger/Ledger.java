@@ -311,7 +311,7 @@ public final class Ledger {
    * leave every balance as it was. A generated history needs this to be built in parts. Only an
    * index can then decide the ids of those blocks.
    *
-   * @param entryCounts gives the header's {@code entryCount} at each height
+   * @param entryCounts gives the number of results up to each height
    */
   public void skipBalancedBlocks(
       long newHeight, LongUnaryOperator entryCounts, LongUnaryOperator timesMillis) {
@@ -450,9 +450,6 @@ public final class Ledger {
    * index, so it finds only the ids of the newest blocks.
    */
   public @Nullable Outcome checkAdmission(Batch batch, int index) {
-    if (RuleVersion.CURRENT.isLegacy() && batch.isLegacy()) {
-      return legacyExecutor.checkAdmission(batch, index, epoch, keys.createVerdicts());
-    }
     return paymentExecutor.checkAdmission(
         batch,
         index,

@@ -10,13 +10,9 @@ import static org.zinnia.ledger.Fixtures.PAYEE_GATEWAY;
 import static org.zinnia.ledger.Fixtures.PAYER;
 import static org.zinnia.ledger.Fixtures.UNOPENED;
 import static org.zinnia.ledger.Fixtures.USD;
-import static org.zinnia.ledger.Fixtures.createBatches;
 import static org.zinnia.ledger.Fixtures.createEntry;
 import static org.zinnia.ledger.Fixtures.createGenesis;
-import static org.zinnia.ledger.Fixtures.createPayment;
-import static org.zinnia.ledger.Fixtures.createRefund;
 import static org.zinnia.ledger.Fixtures.createRegistration;
-import static org.zinnia.ledger.Fixtures.decodeOutcomes;
 import static org.zinnia.ledger.Fixtures.getDefaultKey;
 import static org.zinnia.ledger.Fixtures.signEntry;
 import static org.zinnia.protocol.entry.Outcome.APPLIED;
@@ -41,7 +37,6 @@ import org.zinnia.ledger.state.AccountPage;
 import org.zinnia.protocol.committee.Genesis;
 import org.zinnia.protocol.crypto.FixedKeyVerifier;
 import org.zinnia.protocol.crypto.PublicKey;
-import org.zinnia.protocol.entry.Entry;
 import org.zinnia.protocol.entry.Ids;
 import org.zinnia.protocol.entry.Operation;
 import org.zinnia.protocol.entry.Outcome;
@@ -189,36 +184,14 @@ class AdministrationTest {
         .containsExactly(SKIPPED_SEQUENCE_GAP, CANCELLED);
   }
 
-  @Test
-  void limitsIntervalsInABankWithoutBlockingItsAdmin() {
-    int intervalsPerGateway = LedgerLimits.SEQUENCE_GAP_BOUND / 2;
-    int gatewayCount = LedgerLimits.MAXIMUM_INTERVALS_PER_BANK / intervalsPerGateway;
-    chain.executeEntries(createRegistrations(2, gatewayCount));
-    for (int index = 0; index < gatewayCount; index++) {
-      chain.executeEntries(createDetachedCancels(NEW_GATEWAY + index, intervalsPerGateway));
-    }
-    var entries =
-        List.of(
-            createPayment(5, 1),
-            createPayment(0, 1),
-            createRefund(5, 1),
-            createEntry(ADMIN, 999, CANCEL));
-    var expected = List.of(SKIPPED_SEQUENCE_GAP, APPLIED, APPLIED, CANCELLED);
-    var restored = chain.restoreLedger(chain.ledger.takeSnapshot());
-    assertThat(decodeOutcomes(restored.execute(createBatches(entries, 4)))).isEqualTo(expected);
-    assertThat(chain.executeEntries(entries)).isEqualTo(expected);
-    chain.rollBackTo(gatewayCount);
-    assertThat(chain.executeEntries(createPayment(5, 1))).containsExactly(APPLIED);
-  }
-
-  private static Entry createApproval(int bank, long sequence, long creditLimit) {
+  private static TestEntry createApproval(int bank, long sequence, long creditLimit) {
     return createEntry(
         Ids.createAdminId(bank),
         sequence,
         new Operation.ApproveFundingAccount(UNOPENED, EUR, creditLimit));
   }
 
-  private static List<Entry> createRegistrations(int firstId, int count) {
+  private static List<TestEntry> createRegistrations(int firstId, int count) {
     return IntStream.range(firstId, firstId + count)
         .mapToObj(id -> createRegistration(id, id, getDefaultKey(id)))
         .toList();
@@ -291,11 +264,11 @@ class AdministrationTest {
   /** Executes exactly these operations, under consecutive numbers. */
   private List<Outcome> executeOperations(
       int adminId, long firstSequence, List<Operation> operations) {
-    List<Entry> entries =
+    List<TestEntry> entries =
         IntStream.range(0, operations.size())
             .mapToObj(index -> createEntry(adminId, firstSequence + index, operations.get(index)))
             .toList();
-    return Fixtures.decodeOutcomes(chain.executeBatches(Fixtures.createBatches(entries, 3)));
+    return Fixtures.decodeOutcomes(chain.executeBatches(chain.createBatches(entries, 3)));
   }
 
   @Test
@@ -311,7 +284,7 @@ class AdministrationTest {
     assertThat(chain.verifier.registeredKeys).hasSize(tableCount + 256);
   }
 
-  private static List<Entry> createBankRegistrations(int bank, int firstIndex) {
+  private static List<TestEntry> createBankRegistrations(int bank, int firstIndex) {
     return IntStream.range(firstIndex, firstIndex + 256)
         .mapToObj(index -> Ids.createGatewayId(bank, index))
         .map(
@@ -323,7 +296,7 @@ class AdministrationTest {
         .toList();
   }
 
-  private static List<Entry> createDetachedCancels(int gatewayId, int count) {
+  private static List<TestEntry> createDetachedCancels(int gatewayId, int count) {
     return IntStream.range(0, count)
         .mapToObj(index -> createEntry(gatewayId, 2L * index + 1, CANCEL))
         .toList();

@@ -7,7 +7,6 @@ import static org.zinnia.ledger.Fixtures.signForEpoch;
 
 import org.junit.jupiter.api.Test;
 import org.zinnia.ledger.api.RuleVersion;
-import org.zinnia.protocol.entry.Entry;
 import org.zinnia.protocol.entry.Ids;
 import org.zinnia.protocol.entry.Operation;
 import org.zinnia.protocol.entry.Outcome;
@@ -67,7 +66,7 @@ class ApprovalExpiryTest {
     assertThat(chain.ledger.getAccount(ACCOUNT)).isNotNull();
   }
 
-  private static Entry createApproval(int bank) {
+  private static TestEntry createApproval(int bank) {
     return createEntry(Ids.createAdminId(bank), 0, APPROVAL);
   }
 }

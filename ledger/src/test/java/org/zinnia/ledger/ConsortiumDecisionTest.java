@@ -43,7 +43,6 @@ import org.zinnia.ledger.api.Account;
 import org.zinnia.ledger.api.LedgerLimits;
 import org.zinnia.protocol.crypto.PublicKey;
 import org.zinnia.protocol.entry.Batch;
-import org.zinnia.protocol.entry.Entry;
 import org.zinnia.protocol.entry.EntryContent;
 import org.zinnia.protocol.entry.Ids;
 import org.zinnia.protocol.entry.Operation;
@@ -59,7 +58,7 @@ class ConsortiumDecisionTest {
 
   @Test
   void suspendsOnlyTheTransfersThatABankSends() {
-    Entry[] approvals = decideSuspension(true, 1);
+    TestEntry[] approvals = decideSuspension(true, 1);
     assertThat(chain.executeEntries(approvals[0], approvals[1], createPayment(0, 1), approvals[2]))
         .containsOnly(APPLIED);
     assertThat(
@@ -69,10 +68,7 @@ class ConsortiumDecisionTest {
                 createEntry(GATEWAY, 2, CANCEL),
                 createEntry(ADMIN, 9, new Operation.OpenAccount(UNOPENED, EUR))))
         .containsExactly(SKIPPED_BANK_SUSPENDED, APPLIED, CANCELLED, APPLIED);
-    assertThat(
-            chain.ledger.checkAdmission(
-                Batch.ofLegacyEntries(0, 0, List.of(createPayment(1, 1))), 0))
-        .isEqualTo(SKIPPED_BANK_SUSPENDED);
+    assertThat(chain.checkAdmission(createPayment(1, 1))).containsExactly(SKIPPED_BANK_SUSPENDED);
 
     chain.executeEntries(decideSuspension(false, 2));
     assertThat(chain.executeEntries(createPayment(1, 1))).containsExactly(APPLIED);
@@ -97,7 +93,7 @@ class ConsortiumDecisionTest {
 
   @Test
   void countsOneApprovalForEachBankAndEpoch() {
-    Entry[] approvals = decideSuspension(true, 1);
+    TestEntry[] approvals = decideSuspension(true, 1);
     Operation approval = approvals[0].content().operation();
     assertThat(
             chain.executeEntries(
@@ -136,7 +132,7 @@ class ConsortiumDecisionTest {
 
   @Test
   void countsTheApprovalsOfBothBranchesAgainstTheOldNumberOfBanks() {
-    Entry[] approvals = decideSuspension(true, 1);
+    TestEntry[] approvals = decideSuspension(true, 1);
     var displaced = chain.displaceEntries(approvals[0], approvals[1]);
     chain.executeEntries(approvals[2]);
     chain.bankChanges = new BankChanges(List.of(createMember(BANK_COUNT)), List.of());
@@ -145,8 +141,8 @@ class ConsortiumDecisionTest {
     // Five banks have a quorum of four.
     Arrays.stream(decideSuspension(false, 2))
         .forEach(approval -> chain.executeEntries(signForEpoch(1, approval)));
-    Entry payment = signForEpoch(1, createPayment(0, 1));
-    Entry newBanksApproval =
+    TestEntry payment = signForEpoch(1, createPayment(0, 1));
+    TestEntry newBanksApproval =
         signForEpoch(
             1,
             createEntry(
@@ -173,7 +169,7 @@ class ConsortiumDecisionTest {
 
   @Test
   void keepsACreditLimitThatIsCopiedAheadOfItsAccount() {
-    Entry[] approvals = createApprovals(1, new Operation.ApproveCreditLimit(UNOPENED, 50, 1));
+    TestEntry[] approvals = createApprovals(1, new Operation.ApproveCreditLimit(UNOPENED, 50, 1));
     chain.executeEntries(createEntry(ADMIN, 0, new Operation.OpenAccount(UNOPENED, EUR)));
     chain.executeEntries(approvals);
     chain.executeEntries(createEntry(GATEWAY, 0, createTransfer(UNOPENED, PAYEE, 50)));
@@ -267,7 +263,7 @@ class ConsortiumDecisionTest {
   @Test
   void boundsTheApprovalsOfABankInABlockAndInAnEpoch() {
     int blockLimit = LedgerLimits.MAXIMUM_CONTROL_ENTRIES_PER_BANK_AND_BLOCK;
-    List<Entry> approvals =
+    List<TestEntry> approvals =
         IntStream.rangeClosed(0, LedgerLimits.MAXIMUM_APPROVALS_PER_BANK)
             .mapToObj(version -> decideSuspension(true, version)[0])
             .toList();
@@ -280,7 +276,7 @@ class ConsortiumDecisionTest {
   }
 
   /** Each entry's sequence number is the version. */
-  private static Entry[] decideSuspension(boolean isSuspended, long version) {
+  private static TestEntry[] decideSuspension(boolean isSuspended, long version) {
     return createApprovals(version, new Operation.ApproveSuspension(0, isSuspended, version));
   }
 }

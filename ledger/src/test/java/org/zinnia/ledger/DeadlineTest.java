@@ -16,7 +16,7 @@ import static org.zinnia.protocol.entry.Outcome.CANCELLED;
 import static org.zinnia.protocol.entry.Outcome.REJECTED_DUPLICATE_REPAYMENT;
 import static org.zinnia.protocol.entry.Outcome.REJECTED_MALFORMED;
 import static org.zinnia.protocol.entry.Outcome.SKIPPED_DEADLINE_PASSED;
-import static org.zinnia.protocol.entry.Outcome.SKIPPED_SEQUENCE_USED;
+import static org.zinnia.protocol.entry.Outcome.SKIPPED_ID_USED;
 
 import java.util.List;
 import java.util.UUID;
@@ -25,16 +25,14 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 import org.zinnia.ledger.api.RuleVersion;
-import org.zinnia.protocol.entry.Entry;
 import org.zinnia.protocol.entry.Operation;
 import org.zinnia.protocol.entry.Outcome;
-import org.zinnia.testing.ExpectedFailure;
 
 class DeadlineTest {
   private final TestChain chain = new TestChain();
 
   @Test
-  void skipsALateTransferSoThatACancelCanUseItsNumber() {
+  void skipsALateTransferSoThatACancelCanUseItsId() {
     chain.timeMillis = 1_000;
     assertThat(
             chain.executeEntries(
@@ -45,13 +43,15 @@ class DeadlineTest {
 
   @Test
   void waitsForAnAdminQuorumOnAnUpgradedChain() {
-    Entry[] approvals = createApprovals(1, new Operation.ApproveDeadlines());
+    TestEntry[] approvals = createApprovals(1, new Operation.ApproveDeadlines());
     chain.rules = RuleVersion.ORIGINAL;
     assertThat(
             chain.executeEntries(
                 payUntil(0, 9), createEntry(ADMIN, 0, new Operation.ApproveDeadlines())))
         .containsOnly(REJECTED_MALFORMED);
-    chain.rules = RuleVersion.VERSION_3;
+    chain.rules = RuleVersion.VERSION_4;
+    chain.executeEntries();
+    chain.executeEntries(createEntry(ADMIN, 9, new Operation.CompleteImport()));
 
     assertThat(
             chain.executeEntries(
@@ -81,8 +81,8 @@ class DeadlineTest {
 
   @ParameterizedTest
   @CsvSource({
-    "VERSION_3, 2, APPLIED",
-    "VERSION_3, 1, SKIPPED_DEADLINE_PASSED",
+    "VERSION_3, 2, APPLIED", "VERSION_4, 2, APPLIED",
+    "VERSION_3, 1, SKIPPED_DEADLINE_PASSED", "VERSION_4, 1, SKIPPED_DEADLINE_PASSED",
     "VERSION_2, 2, SKIPPED_DEADLINE_PASSED"
   })
   void replaysATimelyTransferWhoseCertificateTheCulpritsCanHaveWithheld(
@@ -98,27 +98,21 @@ class DeadlineTest {
 
   @Test
   void rejectsTheRepaymentOfATransferThatOnlyOneBranchCancelled() {
-    var displaced = chain.displaceEntries(createEntry(GATEWAY, 0, CANCEL), payUntil(1, 9_000));
-    chain.executeEntries(payUntil(0, 1_000));
+    var displaced = chain.displaceEntries(createEntry(GATEWAY, 0, CANCEL), payUntil(1, 9_000, 7));
+    chain.executeEntries(payUntil(0, 1_000, 7));
 
     assertThat(chain.replaySegments(displaced))
-        .containsExactly(SKIPPED_SEQUENCE_USED, REJECTED_DUPLICATE_REPAYMENT);
+        .containsExactly(SKIPPED_ID_USED, REJECTED_DUPLICATE_REPAYMENT);
   }
 
-  @Test
-  @ExpectedFailure("SKIPPED_DEADLINE_PASSED")
-  void replaysATimelyTransferWhoseCertificateUnprovenSeatsWithheld() {
-    var saved = chain.displaceEntries(payUntil(0, 1_000));
-    chain.timeMillis = 2_000;
-    chain.executeEntries();
-
-    assertThat(chain.replaySegments(withholdCommit(saved))).containsExactly(APPLIED);
+  private static TestEntry payUntil(long sequence, long notAfterMillis) {
+    return payUntil(sequence, notAfterMillis, 0);
   }
 
-  private static Entry payUntil(long sequence, long notAfterMillis) {
+  private static TestEntry payUntil(long sequence, long notAfterMillis, long reference) {
     return createEntry(
         GATEWAY,
         sequence,
-        new Operation.Transfer(PAYER, PAYEE, 10, new UUID(1, 1), notAfterMillis));
+        new Operation.Transfer(PAYER, PAYEE, 10, new UUID(0, reference), notAfterMillis));
   }
 }

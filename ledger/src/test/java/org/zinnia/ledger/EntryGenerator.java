@@ -8,12 +8,12 @@ import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.zinnia.ledger.api.GatewayState;
 import org.zinnia.protocol.crypto.PublicKey;
-import org.zinnia.protocol.entry.Entry;
 import org.zinnia.protocol.entry.EntryContent;
 import org.zinnia.protocol.entry.GatewayLimits;
 import org.zinnia.protocol.entry.Ids;
 import org.zinnia.protocol.entry.KeyPossession;
 import org.zinnia.protocol.entry.Operation;
+import org.zinnia.protocol.entry.Retention;
 
 /** Draws entries from small domains, so that numbers, ids, keys and references collide often. */
 final class EntryGenerator {
@@ -33,7 +33,7 @@ final class EntryGenerator {
     this.ledger = ledger;
   }
 
-  List<Entry> generateEntries() {
+  List<TestEntry> generateEntries() {
     return Stream.generate(this::generateEntry)
         .limit(random.nextInt(120))
         .flatMap(this::addProof)
@@ -41,7 +41,7 @@ final class EntryGenerator {
   }
 
   /** Most rotations get a proof of possession, which can be incomplete or of another key. */
-  private Stream<Entry> addProof(Entry entry) {
+  private Stream<TestEntry> addProof(TestEntry entry) {
     EntryContent content = entry.content();
     GatewayState sender = ledger.getGateway(content.gatewayId());
     if (sender == null
@@ -64,7 +64,7 @@ final class EntryGenerator {
         Stream.of(entry));
   }
 
-  private Entry generateEntry() {
+  private TestEntry generateEntry() {
     int bank = random.nextInt(Fixtures.BANK_COUNT);
     boolean isAdministrative = random.nextInt(6) == 0;
     int gatewayIndex =
@@ -95,7 +95,7 @@ final class EntryGenerator {
             generateAccount(bank),
             generateAccount(random.nextInt(Fixtures.BANK_COUNT)),
             random.nextInt(90),
-            new UUID(0, random.nextInt(4)));
+            new UUID(0, random.nextInt(random.nextBoolean() ? 4 : 400)));
   }
 
   private Operation generateAdminOperation(int bank) {
@@ -119,7 +119,13 @@ final class EntryGenerator {
     return switch (random.nextInt(8)) {
       case 0, 1, 2 -> new Operation.ApproveSuspension(0, version % 2 == 0, version);
       case 3, 4 -> new Operation.ApproveCreditLimit(Fixtures.PAYER, version % 2 * 50L, version);
-      case 5 -> new Operation.ApproveDeadlines();
+      case 5 ->
+          switch (random.nextInt(3)) {
+            case 0 -> new Operation.ApproveDeadlines();
+            case 1 -> new Operation.CompleteImport();
+            default ->
+                new Operation.ApproveRetention(new Retention(1_000_000 + version, 128), version);
+          };
       default ->
           new Operation.LimitGateway(
               Ids.createGatewayId(bank, random.nextInt(GATEWAY_INDEX_COUNT)),

@@ -16,6 +16,8 @@ import static org.zinnia.ledger.Fixtures.USD;
 import static org.zinnia.ledger.Fixtures.createBatches;
 import static org.zinnia.ledger.Fixtures.createEntry;
 import static org.zinnia.ledger.Fixtures.createGenesis;
+import static org.zinnia.ledger.Fixtures.createKeyedEntry;
+import static org.zinnia.ledger.Fixtures.createKeyedPayment;
 import static org.zinnia.ledger.Fixtures.createPayment;
 import static org.zinnia.ledger.Fixtures.createRefund;
 import static org.zinnia.ledger.Fixtures.createRegistration;
@@ -25,7 +27,6 @@ import static org.zinnia.ledger.Fixtures.getDefaultKey;
 import static org.zinnia.ledger.Fixtures.signEntry;
 import static org.zinnia.ledger.Fixtures.signForEpoch;
 import static org.zinnia.protocol.entry.Outcome.APPLIED;
-import static org.zinnia.protocol.entry.Outcome.CANCELLED;
 import static org.zinnia.protocol.entry.Outcome.REJECTED_BALANCE_OVERFLOW;
 import static org.zinnia.protocol.entry.Outcome.REJECTED_CURRENCY_MISMATCH;
 import static org.zinnia.protocol.entry.Outcome.REJECTED_INSUFFICIENT_FUNDS;
@@ -33,11 +34,13 @@ import static org.zinnia.protocol.entry.Outcome.REJECTED_INVALID_AMOUNT;
 import static org.zinnia.protocol.entry.Outcome.REJECTED_MALFORMED;
 import static org.zinnia.protocol.entry.Outcome.REJECTED_NOT_AUTHORIZED;
 import static org.zinnia.protocol.entry.Outcome.REJECTED_UNKNOWN_ACCOUNT;
+import static org.zinnia.protocol.entry.Outcome.SKIPPED_ID_USED;
 import static org.zinnia.protocol.entry.Outcome.SKIPPED_INVALID_SIGNATURE;
+import static org.zinnia.protocol.entry.Outcome.SKIPPED_NOT_AUTHORIZED;
 import static org.zinnia.protocol.entry.Outcome.SKIPPED_SEQUENCE_GAP;
-import static org.zinnia.protocol.entry.Outcome.SKIPPED_SEQUENCE_USED;
 import static org.zinnia.protocol.entry.Outcome.SKIPPED_UNKNOWN_KEY;
 import static org.zinnia.protocol.entry.Outcome.SKIPPED_WRONG_EPOCH;
+import static org.zinnia.protocol.entry.Outcome.SKIPPED_WRONG_HORIZON;
 
 import java.util.List;
 import java.util.stream.IntStream;
@@ -48,7 +51,7 @@ import org.zinnia.protocol.committee.Genesis;
 import org.zinnia.protocol.crypto.LibraryVerifier;
 import org.zinnia.protocol.crypto.SoftwareSigningKey;
 import org.zinnia.protocol.entry.Batch;
-import org.zinnia.protocol.entry.Entry;
+import org.zinnia.protocol.entry.Group;
 import org.zinnia.protocol.entry.Ids;
 import org.zinnia.protocol.entry.Operation;
 import org.zinnia.protocol.hash.Digest;
@@ -66,7 +69,7 @@ class ExecutionTest {
   }
 
   @Test
-  void rejectsInvalidOperationsAndConsumesTheirNumbers() {
+  void rejectsInvalidOperationsAndConsumesTheirIds() {
     long dollarAccount = Ids.createAccountId(1, 5);
     var mixedChain =
         new TestChain(createGenesis(new Genesis.AccountRange(dollarAccount, 1, USD, 0, 0)));
@@ -91,7 +94,10 @@ class ExecutionTest {
             REJECTED_NOT_AUTHORIZED,
             REJECTED_MALFORMED,
             REJECTED_NOT_AUTHORIZED);
-    assertThat(mixedChain.ledger.getGateway(GATEWAY).getFirstUnusedSequence()).isEqualTo(8);
+    assertThat(
+            mixedChain.executeEntries(
+                IntStream.range(0, 8).mapToObj(id -> createPayment(id, 1)).toList()))
+        .containsOnly(SKIPPED_ID_USED);
     assertThat(mixedChain.getBalance(PAYER)).isEqualTo(100);
   }
 
@@ -113,14 +119,14 @@ class ExecutionTest {
   }
 
   @Test
-  void skipsEntriesWithoutConsumingNumbers() {
+  void skipsEntriesWithoutConsumingIds() {
     var entries =
         List.of(
             signForEpoch(1, createPayment(0, 1)),
             createEntry(NEW_GATEWAY, 0, CANCEL),
             createEntry(-1, 0, CANCEL),
-            createPayment(-1, 1),
-            createPayment(65_537, 1),
+            createPayment(0, 1).withHorizon(1),
+            createKeyedEntry(ADMIN, 0, CANCEL),
             createEntry(ADMIN, Long.MAX_VALUE, CANCEL),
             signEntry(getDefaultKey(ADMIN), GATEWAY, 0, CANCEL));
     var expected =
@@ -128,39 +134,26 @@ class ExecutionTest {
             SKIPPED_WRONG_EPOCH,
             SKIPPED_UNKNOWN_KEY,
             SKIPPED_UNKNOWN_KEY,
-            SKIPPED_SEQUENCE_GAP,
-            SKIPPED_SEQUENCE_GAP,
+            SKIPPED_WRONG_HORIZON,
+            SKIPPED_NOT_AUTHORIZED,
             SKIPPED_SEQUENCE_GAP,
             SKIPPED_INVALID_SIGNATURE);
-    var batch = Batch.ofLegacyEntries(0, 0, entries);
+    var batch = createBatches(entries, entries.size()).getFirst();
     assertThat(
             IntStream.range(0, entries.size())
                 .mapToObj(index -> chain.ledger.checkAdmission(batch, index)))
         .isEqualTo(expected);
     assertThat(chain.executeEntries(entries)).isEqualTo(expected);
-    assertThat(chain.ledger.getGateway(GATEWAY).usedIntervals()).isEmpty();
+    assertThat(chain.executeEntries(createPayment(0, 1))).containsExactly(APPLIED);
   }
 
   @Test
-  void measuresTheGapFromTheFirstUnusedNumber() {
-    assertThat(
-            chain.executeEntries(
-                createPayment(65_536, 1),
-                createPayment(65_537, 1),
-                createPayment(0, 1),
-                createPayment(65_537, 1),
-                createEntry(ADMIN, Long.MAX_VALUE - 1, CANCEL)))
-        .containsExactly(APPLIED, SKIPPED_SEQUENCE_GAP, APPLIED, APPLIED, CANCELLED);
-    assertThat(chain.ledger.getGateway(GATEWAY).getNextSequence()).isEqualTo(65_538);
-  }
-
-  @Test
-  void neverExecutesARejectedNumberAgainAfterFunding() {
+  void neverExecutesARejectedIdAgainAfterFunding() {
     assertThat(chain.executeEntries(createPayment(0, 150)))
         .containsExactly(REJECTED_INSUFFICIENT_FUNDS);
     chain.executeEntries(createRefund(0, 100));
     assertThat(chain.executeEntries(createPayment(0, 150), createPayment(0, 5)))
-        .containsExactly(SKIPPED_SEQUENCE_USED, SKIPPED_SEQUENCE_USED);
+        .containsExactly(SKIPPED_ID_USED, SKIPPED_ID_USED);
     assertThat(chain.getBalance(PAYER)).isEqualTo(200);
   }
 
@@ -183,7 +176,7 @@ class ExecutionTest {
 
   @Test
   void ignoresAVerdictUnderTheKeyOfAnUndoneRegistration() {
-    var batch = Batch.ofLegacyEntries(0, 0, List.of(createEntry(NEW_GATEWAY, 0, CANCEL)));
+    var batch = createBatches(List.of(createEntry(NEW_GATEWAY, 0, CANCEL)), 1).getFirst();
     chain.executeEntries(createRegistration(0, NEW_GATEWAY, getDefaultKey(NEW_GATEWAY)));
     chain.ledger.getGatewayKeys().checkSignatures(batch);
     assertThat(batch.getSignatureChecks().results()).containsExactly(true);
@@ -194,15 +187,15 @@ class ExecutionTest {
   }
 
   @Test
-  void takesOnlySignatureVerdictsFromCertifiedOutcomes() {
+  void takesSignatureVerdictsButNotFundsFromCertifiedOutcomes() {
     var batches = createBatches(List.of(createPayment(0, 1), createPayment(1, 500)), 1);
     byte[] certified = {SKIPPED_INVALID_SIGNATURE.getCode(), APPLIED.getCode()};
     assertThatThrownBy(
-            () -> chain.ledger.executeCertified(batches, new byte[1], 0, RuleVersion.VERSION_3))
+            () -> chain.ledger.executeCertified(batches, new byte[1], 0, RuleVersion.VERSION_4))
         .hasMessage("1 outcomes for 2 entries");
     assertThat(
             decodeOutcomes(
-                chain.ledger.executeCertified(batches, certified, 0, RuleVersion.VERSION_3)))
+                chain.ledger.executeCertified(batches, certified, 0, RuleVersion.VERSION_4)))
         .containsExactly(SKIPPED_INVALID_SIGNATURE, REJECTED_INSUFFICIENT_FUNDS);
     assertThat(chain.verifier.signatureCount).isZero();
   }
@@ -219,10 +212,11 @@ class ExecutionTest {
             base.accounts());
     var ledger =
         Ledger.fromGenesis(genesis, new CertificateVerifier(CHAIN_ID, LibraryVerifier.INSTANCE));
-    var content = createPayment(0, 1).content();
-    var entries =
-        List.of(Entry.sign(Digest.ZERO, 0, content, key), Entry.sign(CHAIN_ID, 0, content, key));
-    assertThat(decodeOutcomes(ledger.execute(createBatches(entries, 2))))
+    var content = createKeyedPayment(GATEWAY, 0, 1, 0).content();
+    var groups =
+        List.of(
+            Group.sign(Digest.ZERO, 0, 0, content, key), Group.sign(CHAIN_ID, 0, 0, content, key));
+    assertThat(decodeOutcomes(ledger.execute(List.of(Batch.of(0, 0, groups)))))
         .containsExactly(SKIPPED_INVALID_SIGNATURE, APPLIED);
   }
 

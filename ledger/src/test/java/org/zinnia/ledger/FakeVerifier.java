@@ -8,6 +8,7 @@ import org.zinnia.protocol.codec.ByteWriter;
 import org.zinnia.protocol.crypto.PublicKey;
 import org.zinnia.protocol.crypto.Signature;
 import org.zinnia.protocol.crypto.SignatureVerifier;
+import org.zinnia.protocol.crypto.SigningKey;
 import org.zinnia.protocol.hash.Digest;
 
 /** Accepts a hash of the key and the message as a signature, and records its calls. */
@@ -25,6 +26,20 @@ final class FakeVerifier implements SignatureVerifier {
   static Signature signMessage(PublicKey key, byte[] message) {
     Digest digest = Digest.compute(new ByteWriter().writeKey(key).writeBytes(message));
     return Signature.of(Arrays.copyOf(digest.encode(), Signature.LENGTH));
+  }
+
+  static SigningKey createSigningKey(PublicKey key) {
+    return new SigningKey() {
+      @Override
+      public PublicKey getPublicKey() {
+        return key;
+      }
+
+      @Override
+      public Signature sign(byte[] message) {
+        return signMessage(key, message);
+      }
+    };
   }
 
   @Override

@@ -4,6 +4,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.UUID;
 import java.util.stream.Collectors;
+import java.util.stream.Gatherers;
 import java.util.stream.IntStream;
 import org.zinnia.ledger.snapshot.LedgerSnapshot;
 import org.zinnia.protocol.committee.Genesis;
@@ -13,12 +14,14 @@ import org.zinnia.protocol.committee.ReplicaIdentity;
 import org.zinnia.protocol.crypto.PublicKey;
 import org.zinnia.protocol.entry.Batch;
 import org.zinnia.protocol.entry.Currency;
-import org.zinnia.protocol.entry.Entry;
 import org.zinnia.protocol.entry.EntryContent;
+import org.zinnia.protocol.entry.EntryId;
+import org.zinnia.protocol.entry.GatewayLimits;
 import org.zinnia.protocol.entry.Ids;
 import org.zinnia.protocol.entry.KeyPossession;
 import org.zinnia.protocol.entry.Operation;
 import org.zinnia.protocol.entry.Outcome;
+import org.zinnia.protocol.entry.Retention;
 import org.zinnia.protocol.epoch.DisplacedSegment;
 import org.zinnia.protocol.hash.Digest;
 
@@ -31,6 +34,7 @@ public final class Fixtures {
   static final int ADMIN = Ids.createAdminId(0);
   static final int GATEWAY = Ids.createGatewayId(0, 1);
   static final int NEW_GATEWAY = Ids.createGatewayId(0, 2);
+  static final int SECOND_GATEWAY = Ids.createGatewayId(0, 7);
   static final int PAYEE_GATEWAY = Ids.createGatewayId(1, 1);
   static final long PAYER = Ids.createAccountId(0, 0);
   static final long PAYEE = Ids.createAccountId(1, 0);
@@ -69,47 +73,76 @@ public final class Fixtures {
     return new Genesis("test", members, gateways, accounts);
   }
 
-  static Entry signEntry(int epoch, PublicKey key, EntryContent content) {
-    return new Entry(
-        epoch,
-        content,
-        FakeVerifier.signMessage(key, Entry.createSignedBytes(CHAIN_ID, epoch, content)));
+  /** Returns the genesis with {@code retention}, in which bank 0 also has SECOND_GATEWAY. */
+  static Genesis createTwoGatewayGenesis(Retention retention) {
+    Genesis base = createGenesis();
+    var gateways = new ArrayList<>(base.gateways());
+    gateways.add(new Genesis.Gateway(SECOND_GATEWAY, getDefaultKey(SECOND_GATEWAY)));
+    return new Genesis(base.name(), base.members(), gateways, base.accounts(), retention);
+  }
+
+  static TestEntry signEntry(int epoch, PublicKey key, EntryContent content) {
+    return new TestEntry(epoch, key, content, 0);
   }
 
   /** Returns an entry of epoch 0. */
-  static Entry signEntry(PublicKey key, int gatewayId, long sequence, Operation operation) {
+  static TestEntry signEntry(PublicKey key, int gatewayId, long sequence, Operation operation) {
     return signEntry(0, key, new EntryContent(gatewayId, sequence, operation));
   }
 
   /** Returns an entry of epoch 0, signed with the gateway's default key. */
-  static Entry createEntry(int gatewayId, long sequence, Operation operation) {
+  static TestEntry createEntry(int gatewayId, long sequence, Operation operation) {
     return signEntry(getDefaultKey(gatewayId), gatewayId, sequence, operation);
   }
 
-  static Entry signForEpoch(int epoch, Entry entry) {
-    return signEntry(epoch, getDefaultKey(entry.content().gatewayId()), entry.content());
+  static TestEntry signForEpoch(int epoch, TestEntry entry) {
+    return signEntry(epoch, getDefaultKey(entry.content().gatewayId()), entry.content())
+        .withHorizon(entry.horizonHeight());
   }
 
+  /** Returns a transfer without a reference. */
   static Operation createTransfer(long debitAccount, long creditAccount, long amount) {
-    return new Operation.Transfer(debitAccount, creditAccount, amount, new UUID(1, 1));
+    return new Operation.Transfer(debitAccount, creditAccount, amount, new UUID(0, 0));
   }
 
   /** Returns a transfer from PAYER to PAYEE through GATEWAY. */
-  static Entry createPayment(long sequence, long amount, long reference) {
+  static TestEntry createPayment(long sequence, long amount, long reference) {
     return createEntry(
         GATEWAY, sequence, new Operation.Transfer(PAYER, PAYEE, amount, new UUID(0, reference)));
   }
 
-  static Entry createPayment(long sequence, long amount) {
+  static TestEntry createPayment(long sequence, long amount) {
     return createPayment(sequence, amount, sequence);
   }
 
+  /** Returns an entry of epoch 0 whose payment id is the same for every gateway. */
+  static TestEntry createKeyedEntry(int gatewayId, long key, Operation operation) {
+    return signEntry(
+        0, getDefaultKey(gatewayId), new EntryContent(gatewayId, new EntryId(-1, key), operation));
+  }
+
+  /** Returns a transfer from PAYER to PAYEE. A {@code reference} of 0 is none. */
+  static TestEntry createKeyedPayment(int gatewayId, long key, long amount, long reference) {
+    return createKeyedEntry(
+        gatewayId, key, new Operation.Transfer(PAYER, PAYEE, amount, new UUID(0, reference)));
+  }
+
+  /** Returns the admin's entry that gives a gateway {@code role} and no other limit. */
+  static TestEntry createRoleChange(int version, int gatewayId, GatewayLimits.Role role) {
+    var limits =
+        new GatewayLimits(version, role, 0, -1, GatewayLimits.NO_LIMIT, GatewayLimits.NO_LIMIT, 0);
+    return createEntry(
+        Ids.createAdminId(Ids.getGatewayBank(gatewayId)),
+        1_000 + version,
+        new Operation.LimitGateway(gatewayId, limits));
+  }
+
   /** Returns a transfer from PAYEE to PAYER. */
-  static Entry createRefund(long sequence, long amount) {
+  static TestEntry createRefund(long sequence, long amount) {
     return createEntry(PAYEE_GATEWAY, sequence, createTransfer(PAYEE, PAYER, amount));
   }
 
-  static Entry createRegistration(long sequence, int gatewayId, PublicKey key) {
+  static TestEntry createRegistration(long sequence, int gatewayId, PublicKey key) {
     return createEntry(ADMIN, sequence, new Operation.RegisterGateway(gatewayId, key));
   }
 
@@ -120,10 +153,10 @@ public final class Fixtures {
   }
 
   /** Returns the approvals of the first three banks, which are an admin quorum. */
-  static Entry[] createApprovals(long sequence, Operation approval) {
+  static TestEntry[] createApprovals(long sequence, Operation approval) {
     return IntStream.range(0, 3)
         .mapToObj(bank -> createEntry(Ids.createAdminId(bank), sequence, approval))
-        .toArray(Entry[]::new);
+        .toArray(TestEntry[]::new);
   }
 
   /** Returns {@code segment} as it is if no report cites its commit certificate. */
@@ -131,14 +164,21 @@ public final class Fixtures {
     return new DisplacedSegment(segment.tip(), segment.parentHeight(), segment.forkHeight(), false);
   }
 
-  static List<Batch> createBatches(List<Entry> entries, int batchSize) {
-    var batches = new ArrayList<Batch>();
-    for (int start = 0; start < entries.size(); start += batchSize) {
-      batches.add(
-          Batch.ofLegacyEntries(
-              0, 0, entries.subList(start, Math.min(entries.size(), start + batchSize))));
-    }
-    return batches;
+  /** Returns batches of version 4, in which each entry is a group. */
+  static List<Batch> createBatches(List<TestEntry> entries, int batchSize) {
+    return entries.stream()
+        .map(TestEntry::toGroup)
+        .gather(Gatherers.windowFixed(batchSize))
+        .map(groups -> Batch.of(0, 0, groups))
+        .toList();
+  }
+
+  static List<Batch> createLegacyBatches(List<TestEntry> entries, int batchSize) {
+    return entries.stream()
+        .map(TestEntry::toLegacyEntry)
+        .gather(Gatherers.windowFixed(batchSize))
+        .map(part -> Batch.ofLegacyEntries(0, 0, part))
+        .toList();
   }
 
   static List<Outcome> decodeOutcomes(byte[] codes) {

@@ -20,12 +20,12 @@ import static org.zinnia.ledger.Fixtures.getDefaultKey;
 import static org.zinnia.ledger.Fixtures.signForEpoch;
 import static org.zinnia.ledger.Fixtures.withholdCommit;
 import static org.zinnia.protocol.entry.Outcome.APPLIED;
-import static org.zinnia.protocol.entry.Outcome.CANCELLED;
 import static org.zinnia.protocol.entry.Outcome.REJECTED_ALREADY_EXISTS;
 import static org.zinnia.protocol.entry.Outcome.REJECTED_LIMIT_EXCEEDED;
 import static org.zinnia.protocol.entry.Outcome.REJECTED_MALFORMED;
 import static org.zinnia.protocol.entry.Outcome.REJECTED_NOT_AUTHORIZED;
 import static org.zinnia.protocol.entry.Outcome.SKIPPED_DEFERRED;
+import static org.zinnia.protocol.entry.Outcome.SKIPPED_SEQUENCE_USED;
 import static org.zinnia.protocol.entry.Outcome.SKIPPED_UNKNOWN_KEY;
 
 import java.util.List;
@@ -38,7 +38,6 @@ import org.junit.jupiter.params.provider.ValueSource;
 import org.zinnia.ledger.api.LedgerLimits;
 import org.zinnia.ledger.api.RuleVersion;
 import org.zinnia.protocol.committee.Genesis;
-import org.zinnia.protocol.entry.Entry;
 import org.zinnia.protocol.entry.GatewayLimits;
 import org.zinnia.protocol.entry.GatewayLimits.Role;
 import org.zinnia.protocol.entry.Ids;
@@ -48,7 +47,7 @@ import org.zinnia.protocol.entry.Outcome;
 class GatewayLimitTest {
   private static final long FUNDING = Ids.createAccountId(0, 20);
   private static final long NONE = GatewayLimits.NO_LIMIT;
-  private static final Entry ROTATION =
+  private static final TestEntry ROTATION =
       createEntry(ADMIN, 50, new Operation.RotateAdminKey(FakeVerifier.createKey("new admin")));
 
   private final TestChain chain =
@@ -59,7 +58,7 @@ class GatewayLimitTest {
   void letsOnlyExistingAndGrantedGatewaysDebitAFundingAccount(RuleVersion registrationRules) {
     chain.rules = registrationRules;
     chain.executeEntries(createRegistration(0, NEW_GATEWAY, getDefaultKey(NEW_GATEWAY)));
-    chain.rules = RuleVersion.VERSION_3;
+    chain.rules = registrationRules.isLegacy() ? RuleVersion.VERSION_3 : registrationRules;
     Operation funding = createTransfer(FUNDING, PAYEE, 10);
 
     assertThat(
@@ -100,8 +99,8 @@ class GatewayLimitTest {
             REJECTED_LIMIT_EXCEEDED,
             APPLIED,
             APPLIED,
-            REJECTED_NOT_AUTHORIZED,
-            CANCELLED);
+            Outcome.SKIPPED_NOT_AUTHORIZED,
+            Outcome.SKIPPED_NOT_AUTHORIZED);
   }
 
   @Test
@@ -134,7 +133,7 @@ class GatewayLimitTest {
     chain.executeEntries(limitPeriod(1, 30), createPayment(0, 20));
     var snapshot = chain.ledger.takeSnapshot();
     chain.timeMillis = 60_000;
-    Entry duplicate = createPayment(0, 20);
+    TestEntry duplicate = createPayment(0, 20);
     chain.executeEntries(
         duplicate,
         duplicate,
@@ -155,7 +154,7 @@ class GatewayLimitTest {
   }
 
   @ParameterizedTest
-  @EnumSource(names = {"VERSION_2", "VERSION_3"})
+  @EnumSource(names = {"VERSION_2", "VERSION_3", "VERSION_4"})
   void keepsTheSumWhenBlockTimeFalls(RuleVersion rules) {
     chain.rules = rules;
     chain.timeMillis = 600_000;
@@ -164,7 +163,7 @@ class GatewayLimitTest {
     chain.timeMillis = 60_000;
     assertThat(chain.executeEntries(createPayment(1, 10), createPayment(2, 1)))
         .containsExactly(
-            APPLIED, rules == RuleVersion.VERSION_3 ? REJECTED_LIMIT_EXCEEDED : APPLIED);
+            APPLIED, rules != RuleVersion.VERSION_2 ? REJECTED_LIMIT_EXCEEDED : APPLIED);
   }
 
   @Test
@@ -182,7 +181,7 @@ class GatewayLimitTest {
   }
 
   @ParameterizedTest
-  @EnumSource(names = {"VERSION_2", "VERSION_3"})
+  @EnumSource(names = {"VERSION_2", "VERSION_3", "VERSION_4"})
   void keepsTheSumWhenALongerPeriodBeganAfterTheShorterOne(RuleVersion rules) {
     chain.rules = rules;
     chain.timeMillis = 100_000;
@@ -194,7 +193,7 @@ class GatewayLimitTest {
                 createLimit(new GatewayLimits(2, Role.PAYING, 0, -1, NONE, 30, 90)),
                 createPayment(1, 30)))
         .containsExactly(
-            APPLIED, rules == RuleVersion.VERSION_3 ? REJECTED_LIMIT_EXCEEDED : APPLIED);
+            APPLIED, rules != RuleVersion.VERSION_2 ? REJECTED_LIMIT_EXCEEDED : APPLIED);
     chain.timeMillis = 180_000;
     assertThat(chain.executeEntries(createPayment(2, 30))).containsExactly(APPLIED);
     chain.rollBackTo(1);
@@ -320,7 +319,9 @@ class GatewayLimitTest {
     "VERSION_2, false, APPLIED",
     "VERSION_2, true, REJECTED_GATEWAY_REVOKED",
     "VERSION_3, false, APPLIED",
-    "VERSION_3, true, REJECTED_LIMIT_EXCEEDED"
+    "VERSION_4, false, APPLIED",
+    "VERSION_3, true, REJECTED_LIMIT_EXCEEDED",
+    "VERSION_4, true, REJECTED_LIMIT_EXCEEDED"
   })
   void revokesAGatewayThatAReplacedAdminKeyLimited(
       RuleVersion rules, boolean isAttested, Outcome expected) {
@@ -340,7 +341,11 @@ class GatewayLimitTest {
   }
 
   @ParameterizedTest
-  @CsvSource({"VERSION_2, REJECTED_GATEWAY_REVOKED", "VERSION_3, REJECTED_LIMIT_EXCEEDED"})
+  @CsvSource({
+    "VERSION_2, REJECTED_GATEWAY_REVOKED",
+    "VERSION_3, REJECTED_LIMIT_EXCEEDED",
+    "VERSION_4, REJECTED_LIMIT_EXCEEDED"
+  })
   void stopsPaymentsUnderAStolenKeysLimitWhoseNumberTheWinnerUsed(
       RuleVersion rules, Outcome expected) {
     chain.rules = rules;
@@ -348,7 +353,9 @@ class GatewayLimitTest {
     var displaced = chain.displaceEntries(limitPeriod(2, 99), createPayment(0, 80));
     chain.executeOnWinner(/* isAttested= */ true, createEntry(ADMIN, 2, CANCEL), ROTATION);
 
-    assertThat(chain.replaySegments(displaced)).containsExactly(expected);
+    assertThat(chain.replaySegments(displaced))
+        .filteredOn(outcome -> !outcome.isSkipped())
+        .containsExactly(expected);
   }
 
   @ParameterizedTest
@@ -364,7 +371,8 @@ class GatewayLimitTest {
           .containsExactly(APPLIED);
     }
 
-    assertThat(chain.replaySegments(displaced)).containsExactly(APPLIED);
+    assertThat(chain.replaySegments(displaced))
+        .containsExactly(SKIPPED_SEQUENCE_USED, SKIPPED_SEQUENCE_USED, APPLIED);
     assertThat(chain.ledger.getGateway(GATEWAY).isRevoked()).isFalse();
   }
 
@@ -431,12 +439,12 @@ class GatewayLimitTest {
         .containsExactly(APPLIED, REJECTED_LIMIT_EXCEEDED);
   }
 
-  private static Entry limitPeriod(int version, long periodLimit) {
+  private static TestEntry limitPeriod(int version, long periodLimit) {
     return createLimit(new GatewayLimits(version, Role.PAYING, 0, -1, NONE, periodLimit, 60));
   }
 
   /** Its sequence number is the version. */
-  private static Entry createLimit(GatewayLimits limits) {
+  private static TestEntry createLimit(GatewayLimits limits) {
     return createEntry(ADMIN, limits.version(), new Operation.LimitGateway(GATEWAY, limits));
   }
 }

@@ -1,16 +1,23 @@
 package org.zinnia.ledger;
 
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 import java.util.SplittableRandom;
 import java.util.UUID;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
+import org.zinnia.ledger.api.BatchLookup;
+import org.zinnia.ledger.api.LogPosition;
+import org.zinnia.ledger.api.PaymentIndex;
+import org.zinnia.ledger.api.PaymentKey;
+import org.zinnia.ledger.api.StoreRead;
+import org.zinnia.ledger.payments.RecentKeys;
 import org.zinnia.ledger.snapshot.LedgerSnapshot;
 import org.zinnia.protocol.committee.Genesis;
 import org.zinnia.protocol.entry.Batch;
-import org.zinnia.protocol.entry.Entry;
 import org.zinnia.protocol.entry.EntryContent;
+import org.zinnia.protocol.entry.EntryId;
 import org.zinnia.protocol.entry.GatewayLimits;
 import org.zinnia.protocol.entry.Ids;
 import org.zinnia.protocol.entry.Operation;
@@ -18,8 +25,8 @@ import org.zinnia.protocol.entry.Operation;
 /**
  * Measures one thread with 31 banks, 10 million accounts and 4,030 gateways. Accounts are drawn
  * with probability inversely proportional to their rank, and ranks are scattered over the pages.
- * Signatures are checked in advance, as on a replica. With the argument "controls", every gateway
- * has all limits and every transfer a deadline.
+ * Signatures are checked and ids looked up in advance, as on a replica. With the argument
+ * "controls", every gateway has all limits and every transfer a deadline.
  */
 public final class LedgerBenchmark {
   private static final int BANK_COUNT = 31;
@@ -27,9 +34,10 @@ public final class LedgerBenchmark {
   private static final int GATEWAYS_PER_BANK = 130;
   private static final int BATCH_SIZE = 100;
   private static final int BLOCK_SIZE = 10_000;
+  private static final int LOOKUP_AGE_BLOCKS = 10;
 
   private final SplittableRandom random = new SplittableRandom(1);
-  private final long[] nextSequences = new long[BANK_COUNT * GATEWAYS_PER_BANK];
+
   private final TestChain chain;
 
   private final boolean hasControls;
@@ -38,7 +46,8 @@ public final class LedgerBenchmark {
     this.hasControls = hasControls;
     Genesis genesis = createGenesis();
     long start = System.nanoTime();
-    chain = new TestChain(genesis);
+    chain = new TestChain(genesis, RecentKeys.Limits.DEFAULT);
+    chain.ledger.setPaymentIndex(new EmptyIndex());
     System.out.printf("genesis: %.1f ms%n", getElapsedMillis(start));
     if (hasControls) {
       var limits =
@@ -83,10 +92,15 @@ public final class LedgerBenchmark {
     double executionMillis = 0;
     for (int count = 0; count < blockCount; count++) {
       var batches = generateBlock();
+      List<BatchLookup> lookups =
+          batches.stream()
+              .map(batch -> chain.ledger.prepareLookup(batch).get().getIfPresent())
+              .toList();
       long start = System.nanoTime();
-      chain.ledger.execute(batches);
+      chain.ledger.execute(batches, lookups, 0, chain.rules, chain.limitFinality);
       executionMillis += getElapsedMillis(start);
-      chain.appendBlock(List.of(), new byte[0]);
+      chain.appendBlock(List.of(), new byte[0], chain.rules);
+      chain.ledger.setIndexedHeight(Math.max(0, chain.ledger.getHeight() - LOOKUP_AGE_BLOCKS));
     }
     long start = System.nanoTime();
     var snapshot = chain.ledger.takeSnapshot();
@@ -113,7 +127,7 @@ public final class LedgerBenchmark {
     chain.beginEpoch(segment);
     while (chain.ledger.isReplaying()) {
       chain.ledger.execute(chain.ledger.getReplayBatches());
-      chain.appendBlock(List.of(), new byte[0]);
+      chain.appendBlock(List.of(), new byte[0], chain.rules);
     }
     System.out.printf(
         "%d displaced: undo %.0f ms, replay %.0f ms%n",
@@ -128,7 +142,7 @@ public final class LedgerBenchmark {
     return batches;
   }
 
-  private Entry generateEntry() {
+  private TestEntry generateEntry() {
     long debitAccount = generateAccount();
     int bank = Ids.getAccountBank(debitAccount);
     int gatewayIndex = random.nextInt(GATEWAYS_PER_BANK);
@@ -140,9 +154,7 @@ public final class LedgerBenchmark {
             1,
             new UUID(0, random.nextLong()),
             hasControls ? 1L : null);
-    var content =
-        new EntryContent(
-            gatewayId, nextSequences[bank * GATEWAYS_PER_BANK + gatewayIndex]++, transfer);
+    var content = new EntryContent(gatewayId, EntryId.createRandom(random), transfer);
     return Fixtures.signEntry(
         chain.ledger.getEpoch(), chain.ledger.getGatewayKeys().getKey(gatewayId), content);
   }
@@ -176,5 +188,35 @@ public final class LedgerBenchmark {
 
   private static double getElapsedMillis(long startNanos) {
     return (System.nanoTime() - startNanos) / 1e6;
+  }
+
+  /** The ids are random, so none is used. */
+  private static final class EmptyIndex implements PaymentIndex {
+    @Override
+    public StoreRead<LogPosition> findPayment(
+        PaymentKey key, long minimumHeight, long maximumHeight) {
+      return new StoreRead.Absent<>();
+    }
+
+    @Override
+    public StoreRead<BatchLookup> lookUpBatch(Batch batch, long minimumHeight, long maximumHeight) {
+      long[] heights = new long[batch.getEntryCount()];
+      Arrays.fill(heights, BatchLookup.ABSENT);
+      return new StoreRead.Present<>(
+          new BatchLookup(minimumHeight, maximumHeight, 0, heights, heights.clone()));
+    }
+
+    @Override
+    public boolean isCurrent(BatchLookup lookup) {
+      return true;
+    }
+
+    @Override
+    public Status getStatus() {
+      return new Status(0, 0);
+    }
+
+    @Override
+    public void forgetPayments(long finalForgottenHeight) {}
   }
 }

@@ -2,7 +2,6 @@ package org.zinnia.ledger;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.zinnia.ledger.Fixtures.BANK_COUNT;
-import static org.zinnia.ledger.Fixtures.createBatches;
 import static org.zinnia.ledger.Fixtures.createGenesis;
 import static org.zinnia.ledger.Fixtures.decodeOutcomes;
 
@@ -13,12 +12,14 @@ import java.util.Random;
 import net.jqwik.api.ForAll;
 import net.jqwik.api.Property;
 import org.zinnia.ledger.api.GatewayState;
+import org.zinnia.ledger.api.PaymentKey;
 import org.zinnia.ledger.api.RuleVersion;
 import org.zinnia.ledger.state.SequenceSet;
 import org.zinnia.protocol.block.FullBlock;
-import org.zinnia.protocol.crypto.Signature;
-import org.zinnia.protocol.entry.Entry;
+import org.zinnia.protocol.entry.Batch;
+import org.zinnia.protocol.entry.EntryId;
 import org.zinnia.protocol.entry.Ids;
+import org.zinnia.protocol.entry.Outcome;
 import org.zinnia.protocol.epoch.BankChanges;
 import org.zinnia.protocol.epoch.DisplacedSegment;
 
@@ -35,8 +36,14 @@ class LedgerPropertyTest {
       executeInBoth(random, chain, model);
       long forkHeight = chain.ledger.getHeight();
       var forkAuthority = model.copyAuthority();
-      executeRandomBlocks(random, chain);
-      var displacedResults = listResultsAbove(chain, forkHeight);
+      var displacedResults = new ArrayList<ModelLedger.Result>();
+      for (int count = random.nextInt(6); count > 0; count--) {
+        var entries = executeRandomBlock(random, chain).iterator();
+        decodeOutcomes(chain.chain.getLast().getOutcomes())
+            .forEach(
+                outcome -> displacedResults.add(new ModelLedger.Result(entries.next(), outcome)));
+      }
+      displacedResults.removeIf(result -> result.outcome().isSkipped());
       var segment = chain.rollBackTo(forkHeight);
       executeInBoth(random, chain, model);
       chain.attestTip();
@@ -46,27 +53,18 @@ class LedgerPropertyTest {
       chain.replaySegments(
           new DisplacedSegment(segment.tip(), forkHeight, forkHeight, isCommitted));
       model.replayBranch(displacedResults, forkAuthority, isCommitted ? attestedAuthority : null);
-      for (var result : listResultsAbove(chain, winnerHeight)) {
-        var content = result.entry().content();
-        var expected = model.getResults(content.gatewayId()).get(content.sequence());
-        assertThat(result.outcome()).isEqualTo(expected.outcome());
-        assertThat(result.entry())
-            .isEqualTo(
-                rules == RuleVersion.ORIGINAL
-                    ? expected.entry()
-                    : new Entry(
-                        epoch + 1,
-                        expected.entry().content(),
-                        Signature.of(new byte[Signature.LENGTH])));
+      for (FullBlock block : chain.chain.subList((int) winnerHeight + 1, chain.chain.size())) {
+        block.visitResults(
+            (batch, index, outcome, _) -> assertSameResult(batch, index, outcome, model, chain));
       }
-      assertSameState(chain.ledger, model);
+      assertSameState(chain, model);
     }
   }
 
-  @Property(tries = 200)
-  void restoresEveryStateRootByUndo(@ForAll long seed) {
+  @Property(tries = 800)
+  void restoresEveryStateRootByUndo(@ForAll long seed, @ForAll RuleVersion rules) {
     var random = new Random(seed);
-    var chain = new TestChain();
+    var chain = new TestChain(rules);
     var roots = new ArrayList<>(List.of(chain.getStateRoot()));
     for (int step = 0; step < 12; step++) {
       if (random.nextInt(3) == 0) {
@@ -83,10 +81,10 @@ class LedgerPropertyTest {
     assertThat(chain.getStateRoot()).isEqualTo(roots.getFirst());
   }
 
-  @Property(tries = 300)
-  void undoesEitherFormOfABlockToOneState(@ForAll long seed) {
+  @Property(tries = 600)
+  void undoesEitherFormOfABlockToOneState(@ForAll long seed, @ForAll RuleVersion rules) {
     var random = new Random(seed);
-    var chain = new TestChain();
+    var chain = new TestChain(rules);
     var follower = chain.restoreLedger(chain.ledger.takeSnapshot());
     for (int step = 0; step < 8; step++) {
       var parentRoot = chain.getStateRoot();
@@ -105,17 +103,23 @@ class LedgerPropertyTest {
    * The follower takes another route to the same chain: a restart, no undo, some content-only
    * blocks, and some replay indexes that are built ahead.
    */
-  @Property(tries = 300)
+  @Property(tries = 600)
   void reachesTheSameRootFromASnapshotAcrossInterruptedReplays(@ForAll long seed) {
     var random = new Random(seed);
     var chain = new TestChain();
+    // The versions only ascend, and half of the chains start at version 4.
+    var versions =
+        random
+            .ints(4, 0, seed % 2 == 0 ? 4 : 1)
+            .map(age -> 3 - age)
+            .sorted()
+            .mapToObj(index -> RuleVersion.values()[index])
+            .iterator();
+    chain.rules = versions.next();
     executeRandomBlocks(random, chain);
     var follower = chain.restoreLedger(chain.ledger.takeSnapshot());
-    int originalEpochCount = Math.floorMod(seed, 3);
-    int firstCurrentEpoch = originalEpochCount + Math.floorMod(seed / 3, 3);
     for (int epoch = 0; epoch < 3; epoch++) {
-      var laterRules = epoch < firstCurrentEpoch ? RuleVersion.VERSION_2 : RuleVersion.VERSION_3;
-      chain.rules = epoch < originalEpochCount ? RuleVersion.ORIGINAL : laterRules;
+      chain.rules = versions.next();
       long forkHeight = chain.ledger.getHeight();
       var segments = new DisplacedSegment[2];
       for (int index = 0; index < segments.length; index++) {
@@ -195,10 +199,10 @@ class LedgerPropertyTest {
     }
   }
 
-  private static List<Entry> executeRandomBlock(Random random, TestChain chain) {
+  private static List<TestEntry> executeRandomBlock(Random random, TestChain chain) {
     chain.timeMillis += random.nextInt(600);
     var entries = new EntryGenerator(random, chain.ledger, chain.drawsControls).generateEntries();
-    var batches = createBatches(entries, random.nextInt(1, 100));
+    var batches = chain.createBatches(entries, random.nextInt(1, 100));
     if (random.nextBoolean()) {
       chain.ledger.getGatewayKeys().checkSignatures(batches);
     }
@@ -214,17 +218,21 @@ class LedgerPropertyTest {
     }
   }
 
-  private static List<ModelLedger.Result> listResultsAbove(TestChain chain, long height) {
-    var results = new ArrayList<ModelLedger.Result>();
-    for (FullBlock block : chain.chain.subList((int) height + 1, chain.chain.size())) {
-      block.visitResults(
-          (batch, index, outcome, _) ->
-              results.add(new ModelLedger.Result(batch.getEntry(index), outcome)));
+  private static void assertSameResult(
+      Batch batch, int index, Outcome outcome, ModelLedger model, TestChain chain) {
+    var expected = model.getResults(batch.getGatewayId(index)).get(batch.getIdLow(index));
+    assertThat(outcome).isEqualTo(expected.outcome());
+    assertThat(batch.getOperation(index)).isEqualTo(expected.entry().content().operation());
+    if (chain.rules == RuleVersion.ORIGINAL) {
+      assertThat(batch.getEntry(index)).isEqualTo(expected.entry().toLegacyEntry());
+    } else {
+      assertThat(batch.isUnsigned()).isTrue();
+      assertThat(batch.getEntryEpoch(index)).isEqualTo(chain.ledger.getEpoch());
     }
-    return results;
   }
 
-  private static void assertSameState(Ledger ledger, ModelLedger model) {
+  private static void assertSameState(TestChain chain, ModelLedger model) {
+    Ledger ledger = chain.ledger;
     var snapshot = ledger.takeSnapshot();
     for (int bank = 0; bank < BANK_COUNT; bank++) {
       for (int index : EntryGenerator.ACCOUNT_INDEXES) {
@@ -240,7 +248,12 @@ class LedgerPropertyTest {
         assertThat(ledger.getGatewayKeys().getKey(id))
             .isEqualTo(model.revokedGateways.contains(id) ? null : model.keys.get(id));
         for (long sequence = 0; sequence < EntryGenerator.SEQUENCE_COUNT; sequence++) {
-          assertThat(gateway != null && gateway.isUsed(sequence))
+          var key = PaymentKey.ofId(bank, new EntryId(index, sequence));
+          assertThat(
+                  chain.rules.isLegacy() || index == 0
+                      ? gateway != null && gateway.isUsed(sequence)
+                      : chain.paymentIndex.findPayment(key, 0, Long.MAX_VALUE).getIfPresent()
+                          != null)
               .isEqualTo(model.getResults(id).containsKey(sequence));
         }
       }

@@ -2,7 +2,6 @@ package org.zinnia.ledger;
 
 import static org.zinnia.ledger.Fixtures.BANK_COUNT;
 import static org.zinnia.ledger.Fixtures.CANCEL;
-import static org.zinnia.ledger.Fixtures.signEntry;
 import static org.zinnia.protocol.entry.Outcome.APPLIED;
 import static org.zinnia.protocol.entry.Outcome.CANCELLED;
 import static org.zinnia.protocol.entry.Outcome.REJECTED_ALREADY_EXISTS;
@@ -27,6 +26,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
+import java.util.UUID;
 import java.util.stream.Stream;
 import org.zinnia.ledger.api.Account;
 import org.zinnia.ledger.api.LedgerLimits;
@@ -34,7 +34,6 @@ import org.zinnia.ledger.api.RuleVersion;
 import org.zinnia.protocol.committee.Genesis;
 import org.zinnia.protocol.committee.Thresholds;
 import org.zinnia.protocol.crypto.PublicKey;
-import org.zinnia.protocol.entry.Entry;
 import org.zinnia.protocol.entry.EntryContent;
 import org.zinnia.protocol.entry.Ids;
 import org.zinnia.protocol.entry.Operation;
@@ -42,7 +41,7 @@ import org.zinnia.protocol.entry.Outcome;
 
 /** The rules with plain maps and no optimization. It has no state limits and no undo. */
 final class ModelLedger {
-  record Result(Entry entry, Outcome outcome) {}
+  record Result(TestEntry entry, Outcome outcome) {}
 
   record Authority(
       Map<Integer, PublicKey> keys,
@@ -62,12 +61,15 @@ final class ModelLedger {
   private final Map<List<Object>, Operation> proofParts = new HashMap<>();
   private final boolean isCurrent;
   private final boolean needsProofs;
+  private final boolean hasPaymentIds;
+  private final Set<List<Object>> paidReferences = new HashSet<>();
   private boolean isReplaying;
   private int epoch;
 
   ModelLedger(Genesis genesis, RuleVersion rules) {
     isCurrent = rules != RuleVersion.ORIGINAL;
-    needsProofs = rules == RuleVersion.VERSION_3;
+    needsProofs = rules.isAtLeast(RuleVersion.VERSION_3);
+    hasPaymentIds = !rules.isLegacy();
     for (int bank = 0; bank < BANK_COUNT; bank++) {
       installAdminKey(Ids.createAdminId(bank), genesis.members().get(bank).adminKey());
     }
@@ -88,17 +90,21 @@ final class ModelLedger {
         new HashMap<>(keys), new HashSet<>(revokedGateways), new HashSet<>(adminKeyHistory));
   }
 
-  Outcome executeEntry(Entry entry) {
+  Outcome executeEntry(TestEntry entry) {
     var content = entry.content();
     if (entry.epoch() != epoch) {
       return SKIPPED_WRONG_EPOCH;
     } else if (!keys.containsKey(content.gatewayId())
         || revokedGateways.contains(content.gatewayId())) {
       return SKIPPED_UNKNOWN_KEY;
-    } else if (content.sequence() < 0) {
+    } else if (hasPaymentId(entry) && !isSigned(entry)) {
+      return SKIPPED_INVALID_SIGNATURE;
+    } else if (content.sequence() < 0 && !hasPaymentId(entry)) {
       return SKIPPED_SEQUENCE_GAP;
     } else if (findResult(entry) != null) {
-      return SKIPPED_SEQUENCE_USED;
+      return hasPaymentId(entry) ? Outcome.SKIPPED_ID_USED : SKIPPED_SEQUENCE_USED;
+    } else if (isDuplicate(entry)) {
+      return recordResult(entry, REJECTED_DUPLICATE_REPAYMENT);
     }
     return isSigned(entry)
         ? recordResult(
@@ -127,7 +133,7 @@ final class ModelLedger {
                     pass == 0 ? paidPayments : new HashSet<>(),
                     branch,
                     isCurrent ? attested : null)
-                : applyOperation(result.entry.content());
+                : retryEntry(result.entry);
         if (result.outcome == APPLIED
             && result.entry.content().operation()
                 instanceof Operation.RotateAdminKey(PublicKey key)) {
@@ -149,6 +155,10 @@ final class ModelLedger {
     isReplaying = false;
   }
 
+  private Outcome retryEntry(TestEntry entry) {
+    return isDuplicate(entry) ? REJECTED_DUPLICATE_REPAYMENT : applyOperation(entry.content());
+  }
+
   private Outcome replayResult(
       Result displaced, Set<List<Object>> paidPayments, Authority branch, Authority attested) {
     var content = displaced.entry.content();
@@ -156,6 +166,7 @@ final class ModelLedger {
     if (surviving != null) {
       var payment = findPayment(surviving.entry);
       if (payment != null
+          && !hasPaymentIds
           && surviving.outcome == APPLIED
           && displaced.outcome != APPLIED
           && (content.operation().equals(CANCEL) || payment.equals(findPayment(displaced.entry)))) {
@@ -177,8 +188,12 @@ final class ModelLedger {
             || content.operation() instanceof Operation.RotateAdminKey
             || (isBackdated && content.operation() instanceof Operation.ApproveFundingAccount))) {
       return SKIPPED_INVALID_SIGNATURE;
+    } else if (hasPaymentIds && displaced.outcome == REJECTED_DUPLICATE_REPAYMENT) {
+      return isDuplicate(displaced.entry) ? displaced.outcome : Outcome.SKIPPED_REFERENCE_UNPAID;
     } else if (displaced.outcome != APPLIED) {
       return displaced.outcome;
+    } else if (isDuplicate(displaced.entry)) {
+      return REJECTED_DUPLICATE_REPAYMENT;
     } else if ((attested == null ? revokedGateways : attested.revokedGateways).contains(sender)) {
       return REJECTED_GATEWAY_REVOKED;
     } else if (paidPayments.contains(findPayment(displaced.entry))) {
@@ -322,7 +337,10 @@ final class ModelLedger {
         id, (_, old) -> new Account(id, old.currency(), old.balance() + amount, old.creditLimit()));
   }
 
-  private Outcome recordResult(Entry entry, Outcome outcome) {
+  private Outcome recordResult(TestEntry entry, Outcome outcome) {
+    if (outcome == APPLIED && findReference(entry) != null) {
+      paidReferences.add(findReference(entry));
+    }
     if (!outcome.isSkipped()) {
       getResults(entry.content().gatewayId())
           .put(entry.content().sequence(), new Result(entry, outcome));
@@ -330,16 +348,30 @@ final class ModelLedger {
     return outcome;
   }
 
-  private Result findResult(Entry entry) {
+  private Result findResult(TestEntry entry) {
     return getResults(entry.content().gatewayId()).get(entry.content().sequence());
   }
 
-  private boolean isSigned(Entry entry) {
-    return entry.equals(
-        signEntry(entry.epoch(), keys.get(entry.content().gatewayId()), entry.content()));
+  private boolean isSigned(TestEntry entry) {
+    return entry.key().equals(keys.get(entry.content().gatewayId()));
   }
 
-  private static List<Object> findPayment(Entry entry) {
+  boolean hasPaymentId(TestEntry entry) {
+    return hasPaymentIds && Ids.getGatewayIndex(entry.content().gatewayId()) != 0;
+  }
+
+  private boolean isDuplicate(TestEntry entry) {
+    return hasPaymentId(entry) && paidReferences.contains(findReference(entry));
+  }
+
+  private static List<Object> findReference(TestEntry entry) {
+    return entry.content().operation() instanceof Operation.Transfer transfer
+            && !transfer.reference().equals(new UUID(0, 0))
+        ? List.of(Ids.getGatewayBank(entry.content().gatewayId()), transfer.reference())
+        : null;
+  }
+
+  private static List<Object> findPayment(TestEntry entry) {
     return entry.content().operation() instanceof Operation.Transfer transfer
         ? List.of(entry.content().gatewayId(), transfer.reference())
         : null;

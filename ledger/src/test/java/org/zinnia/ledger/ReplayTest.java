@@ -23,29 +23,23 @@ import static org.zinnia.protocol.entry.Outcome.APPLIED;
 import static org.zinnia.protocol.entry.Outcome.CANCELLED;
 import static org.zinnia.protocol.entry.Outcome.REJECTED_ALREADY_EXISTS;
 import static org.zinnia.protocol.entry.Outcome.REJECTED_DUPLICATE_REPAYMENT;
-import static org.zinnia.protocol.entry.Outcome.REJECTED_GATEWAY_REVOKED;
 import static org.zinnia.protocol.entry.Outcome.REJECTED_INSUFFICIENT_FUNDS;
 import static org.zinnia.protocol.entry.Outcome.SKIPPED_DEFERRED;
+import static org.zinnia.protocol.entry.Outcome.SKIPPED_ID_USED;
 import static org.zinnia.protocol.entry.Outcome.SKIPPED_INVALID_SIGNATURE;
-import static org.zinnia.protocol.entry.Outcome.SKIPPED_SEQUENCE_USED;
 import static org.zinnia.protocol.entry.Outcome.SKIPPED_WRONG_EPOCH;
 
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
-import java.util.Set;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
-import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.params.provider.ValueSource;
 import org.zinnia.ledger.api.LedgerLimits;
 import org.zinnia.ledger.api.MissingBlockException;
-import org.zinnia.ledger.api.RuleVersion;
 import org.zinnia.protocol.block.FullBlock;
 import org.zinnia.protocol.codec.InvalidDataException;
 import org.zinnia.protocol.committee.Genesis;
 import org.zinnia.protocol.crypto.PublicKey;
-import org.zinnia.protocol.entry.Entry;
 import org.zinnia.protocol.entry.Ids;
 import org.zinnia.protocol.entry.Operation;
 import org.zinnia.protocol.entry.Outcome;
@@ -58,12 +52,13 @@ class ReplayTest {
   private final TestChain chain = new TestChain();
 
   @Test
-  void replaysWithoutSignatureChecksAndLeavesOutDuplicatesAndSkippedEntries() {
+  void replaysWithoutSignatureChecksAndRecordsUsedIdsAsSkips() {
     var displaced =
-        chain.displaceEntries(createPayment(0, 10), createPayment(70_000, 1), createPayment(1, 20));
+        chain.displaceEntries(
+            createPayment(0, 10), createPayment(2, 1).withHorizon(1), createPayment(1, 20));
     chain.executeEntries(createPayment(0, 10));
     chain.verifier.signatureCount = 0;
-    assertThat(chain.replaySegments(displaced)).containsExactly(APPLIED);
+    assertThat(chain.replaySegments(displaced)).containsExactly(SKIPPED_ID_USED, APPLIED);
     assertThat(chain.getBalance(PAYEE)).isEqualTo(130);
     assertThat(chain.verifier.signatureCount).isZero();
     assertThat(chain.committedReadHeights).isEmpty();
@@ -71,7 +66,7 @@ class ReplayTest {
 
   @Test
   void needsNoReplayForBlocksWithoutResults() {
-    chain.beginEpoch(chain.displaceEntries(createPayment(-1, 1)));
+    chain.beginEpoch(chain.displaceEntries(createPayment(0, 1).withHorizon(1)));
     assertThat(chain.ledger.isReplaying()).isFalse();
     assertThat(chain.ledger.getEpoch()).isEqualTo(1);
   }
@@ -97,15 +92,14 @@ class ReplayTest {
     assertThat(chain.ledger.getEpoch()).isZero();
   }
 
-  @ParameterizedTest
-  @ValueSource(booleans = {false, true})
-  void reportsAMissingBlockAndContinuesOnceItIsStored(boolean isWinnerBlock) {
+  @Test
+  void reportsAMissingBlockAndContinuesOnceItIsStored() {
     var displaced =
         chain.displaceEntries(
             createPayment(2, 10), createPayment(0, 150, 7), createPayment(1, 50, 7));
     chain.executeEntries(createPayment(0, 20, 7));
     chain.beginEpoch(displaced);
-    var id = isWinnerBlock ? chain.getCommittedId(1) : displaced.tip();
+    var id = displaced.tip();
     var block = chain.blocks.remove(id);
     long balance = chain.getBalance(PAYER);
 
@@ -119,35 +113,7 @@ class ReplayTest {
     var batches = chain.ledger.getReplayBatches();
     chain.blocks.clear();
     assertThat(Fixtures.decodeOutcomes(chain.ledger.execute(batches)))
-        .containsExactly(APPLIED, SKIPPED_SEQUENCE_USED, REJECTED_DUPLICATE_REPAYMENT);
-  }
-
-  @ParameterizedTest
-  @ValueSource(booleans = {false, true})
-  void readsOneCommittedBlockForARejectionInAnOldBranch(boolean hasEntryIndex) {
-    chain.hasEntryIndex = hasEntryIndex;
-    var displaced = chain.displaceEntries(createPayment(0, 150, 7), createPayment(1, 50, 7));
-    IntStream.range(0, 50).forEach(_ -> chain.executeEntries());
-    chain.executeEntries(createPayment(0, 20, 7));
-    assertThat(chain.replaySegments(displaced))
-        .containsExactly(SKIPPED_SEQUENCE_USED, REJECTED_DUPLICATE_REPAYMENT);
-    assertThat(Set.copyOf(chain.committedReadHeights)).hasSize(hasEntryIndex ? 1 : 51);
-  }
-
-  @Test
-  void waitsForAnArchivedEntryIndexInsteadOfScanningTheWinner() {
-    var displaced = chain.displaceEntries(createPayment(0, 150, 7), createPayment(1, 50, 7));
-    IntStream.range(0, 50).forEach(_ -> chain.executeEntries());
-    chain.executeEntries(createPayment(0, 20, 7));
-    chain.isEntryIndexPending = true;
-    assertThatThrownBy(() -> chain.replaySegments(displaced))
-        .isInstanceOf(MissingBlockException.class);
-
-    chain.isEntryIndexPending = false;
-
-    assertThat(chain.finishReplay())
-        .containsExactly(SKIPPED_SEQUENCE_USED, REJECTED_DUPLICATE_REPAYMENT);
-    assertThat(Set.copyOf(chain.committedReadHeights)).hasSize(1);
+        .containsExactly(APPLIED, SKIPPED_ID_USED, REJECTED_DUPLICATE_REPAYMENT);
   }
 
   @Test
@@ -174,7 +140,8 @@ class ReplayTest {
             SKIPPED_DEFERRED,
             REJECTED_INSUFFICIENT_FUNDS);
     assertThat(chain.getBalance(PAYER)).isEqualTo(10);
-    assertThat(chain.ledger.getGateway(GATEWAY).getFirstUnusedSequence()).isEqualTo(3);
+    assertThat(chain.checkAdmission(signForEpoch(1, createPayment(1, 40))))
+        .containsExactly(SKIPPED_ID_USED);
   }
 
   @Test
@@ -213,7 +180,7 @@ class ReplayTest {
       chain.executeEntries(
           IntStream.range(firstSequence, firstSequence + 1_000)
               .mapToObj(sequence -> createEntry(GATEWAY, sequence, CANCEL))
-              .toArray(Entry[]::new));
+              .toArray(TestEntry[]::new));
     }
     var displaced = chain.rollBackTo(0);
     chain.beginEpoch(displaced);
@@ -225,11 +192,11 @@ class ReplayTest {
         .isInstanceOfSatisfying(
             MissingBlockException.class,
             exception -> assertThat(exception.findBlockId(chain)).isEqualTo(displaced.tip()));
-    assertThat(chain.ledger.getGateway(GATEWAY).getFirstUnusedSequence()).isEqualTo(replayedCount);
+    assertThat(chain.paymentIndex.getStatus().keyCount()).isEqualTo(replayedCount);
 
     chain.blocks.put(displaced.tip(), missing);
     assertThat(chain.finishReplay()).hasSize(entryCount - replayedCount).containsOnly(CANCELLED);
-    assertThat(chain.ledger.getGateway(GATEWAY).getFirstUnusedSequence()).isEqualTo(entryCount);
+    assertThat(chain.paymentIndex.getStatus().keyCount()).isEqualTo(entryCount);
   }
 
   @Test
@@ -238,15 +205,15 @@ class ReplayTest {
     int linkCount = 12;
     var longChain =
         new TestChain(createGenesis(new Genesis.AccountRange(first, linkCount + 1, EUR, 1, 0)));
-    var displacedEntries = new ArrayList<Entry>();
-    var winnerEntries = new ArrayList<Entry>();
+    var displacedEntries = new ArrayList<TestEntry>();
+    var winnerEntries = new ArrayList<TestEntry>();
     // Each account pays its predecessor, and only the last keeps its funds: one link for each pass.
     for (int link = 0; link < linkCount; link++) {
       displacedEntries.add(
           createEntry(GATEWAY, link, createTransfer(first + link + 1, first + link, 1)));
       winnerEntries.add(createEntry(GATEWAY, 100 + link, createTransfer(first + link, PAYEE, 1)));
     }
-    var displaced = longChain.displaceEntries(displacedEntries.toArray(Entry[]::new));
+    var displaced = longChain.displaceEntries(displacedEntries.toArray(TestEntry[]::new));
     longChain.executeEntries(winnerEntries);
     var outcomes = longChain.replaySegments(displaced);
     assertThat(Collections.frequency(outcomes, APPLIED))
@@ -258,7 +225,7 @@ class ReplayTest {
   void paysOnceIfTheWinnerAppliedARejectedTransfer() {
     var displaced =
         chain.displaceEntries(
-            createPayment(9, 1, 7),
+            createPayment(9, 1, 6),
             createPayment(0, 150, 7),
             createRefund(0, 100),
             createPayment(1, 150, 7),
@@ -266,9 +233,10 @@ class ReplayTest {
     chain.executeEntries(createRefund(0, 100), createPayment(0, 150, 7));
     chain.executeEntries(createRefund(1, 150));
     assertThat(chain.replaySegments(displaced))
-        .containsExactly(APPLIED, SKIPPED_SEQUENCE_USED, REJECTED_DUPLICATE_REPAYMENT, APPLIED);
+        .containsExactly(
+            APPLIED, SKIPPED_ID_USED, SKIPPED_ID_USED, REJECTED_DUPLICATE_REPAYMENT, APPLIED);
     assertThat(chain.getBalance(PAYER)).isEqualTo(198);
-    assertThat(chain.committedReadHeights).containsExactly(1L);
+    assertThat(chain.committedReadHeights).isEmpty();
   }
 
   @Test
@@ -276,7 +244,7 @@ class ReplayTest {
     var displaced = chain.displaceEntries(createEntry(GATEWAY, 0, CANCEL), createPayment(1, 10, 7));
     chain.executeEntries(createPayment(0, 10, 7));
     assertThat(chain.replaySegments(displaced))
-        .containsExactly(SKIPPED_SEQUENCE_USED, REJECTED_DUPLICATE_REPAYMENT);
+        .containsExactly(SKIPPED_ID_USED, REJECTED_DUPLICATE_REPAYMENT);
     assertThat(chain.getBalance(PAYEE)).isEqualTo(110);
   }
 
@@ -286,14 +254,14 @@ class ReplayTest {
     var cancelling =
         chain.displaceEntries(createEntry(GATEWAY, 0, CANCEL), createPayment(1, 10, 7));
     assertThat(chain.replaySegments(applying, cancelling))
-        .containsExactly(APPLIED, SKIPPED_SEQUENCE_USED, REJECTED_DUPLICATE_REPAYMENT);
+        .containsExactly(APPLIED, SKIPPED_ID_USED, REJECTED_DUPLICATE_REPAYMENT);
   }
 
   @Test
   void appliesTheRepaymentIfBothBranchesRejectedTheTransfer() {
     var displaced = chain.displaceEntries(createPayment(0, 150, 7), createPayment(1, 50, 7));
     chain.executeEntries(createPayment(0, 150, 7));
-    assertThat(chain.replaySegments(displaced)).containsExactly(SKIPPED_SEQUENCE_USED, APPLIED);
+    assertThat(chain.replaySegments(displaced)).containsExactly(SKIPPED_ID_USED, APPLIED);
   }
 
   @Test
@@ -306,15 +274,7 @@ class ReplayTest {
     assertThat(chain.replaySegments(displaced))
         .containsExactly(REJECTED_ALREADY_EXISTS, SKIPPED_INVALID_SIGNATURE);
     assertThat(chain.getBalance(PAYEE)).isEqualTo(100);
-    assertThat(chain.ledger.getGateway(NEW_GATEWAY).usedIntervals()).isEmpty();
-  }
-
-  @Test
-  void rejectsEntriesOfAGatewayThatTheWinnerRevokedUnderTheOriginalRules() {
-    chain.rules = RuleVersion.ORIGINAL;
-    var displaced = chain.displaceEntries(createPayment(0, 5));
-    chain.executeEntries(createEntry(ADMIN, 0, new Operation.RevokeGateway(GATEWAY)));
-    assertThat(chain.replaySegments(displaced)).containsExactly(REJECTED_GATEWAY_REVOKED);
+    assertThat(chain.paymentIndex.getStatus().keyCount()).isZero();
   }
 
   @Test
@@ -327,41 +287,21 @@ class ReplayTest {
   }
 
   @Test
-  void skipsAdminEntriesUnderAKeyWhoseRotationIsLostUnderTheOriginalRules() {
-    chain.rules = RuleVersion.ORIGINAL;
-    var displaced =
-        chain.displaceEntries(
-            createEntry(ADMIN, 0, new Operation.RotateAdminKey(FIRST_KEY)),
-            signEntry(FIRST_KEY, ADMIN, 1, new Operation.RevokeGateway(GATEWAY)));
-    chain.executeEntries(createEntry(ADMIN, 0, CANCEL));
-    assertThat(chain.replaySegments(displaced)).containsExactly(SKIPPED_INVALID_SIGNATURE);
-  }
-
-  @Test
   void executesAReplayedTransferOnceWhenItIsSignedAgain() {
     var payment = createPayment(0, 10);
     chain.replaySegments(chain.displaceEntries(payment));
     assertThat(chain.executeEntries(payment, signForEpoch(1, payment)))
-        .containsExactly(SKIPPED_WRONG_EPOCH, SKIPPED_SEQUENCE_USED);
+        .containsExactly(SKIPPED_WRONG_EPOCH, SKIPPED_ID_USED);
     assertThat(chain.getBalance(PAYEE)).isEqualTo(110);
   }
 
   @Test
-  void keepsTheWinnersContentUnderAContestedNumber() {
+  void keepsTheWinnersContentUnderAContestedId() {
     var displaced = chain.displaceEntries(createPayment(0, 10));
     chain.executeEntries(createEntry(GATEWAY, 0, createTransfer(PAYER, OTHER_PAYEE, 10)));
-    assertThat(chain.replaySegments(displaced)).isEmpty();
+    assertThat(chain.replaySegments(displaced)).containsExactly(SKIPPED_ID_USED);
     assertThat(chain.getBalance(PAYEE)).isEqualTo(100);
     assertThat(chain.getBalance(OTHER_PAYEE)).isEqualTo(110);
-  }
-
-  @Test
-  void ignoresTheGapBound() {
-    chain.executeEntries(createPayment(0, 100));
-    chain.executeEntries(createEntry(GATEWAY, 65_537, CANCEL));
-    var displaced = chain.rollBackTo(0);
-    chain.executeEntries(createPayment(1, 100));
-    assertThat(chain.replaySegments(displaced)).startsWith(SKIPPED_DEFERRED, CANCELLED);
   }
 
   @Test
@@ -381,6 +321,7 @@ class ReplayTest {
     longChain.executeEntries(signForEpoch(1, createUnitPayment(paymentCount)));
     var secondDecision = longChain.beginEpoch(longChain.rollBackTo(1));
     assertThat(longChain.finishReplay())
+        .filteredOn(outcome -> outcome != SKIPPED_ID_USED)
         .hasSize(paymentCount + 1 - LedgerLimits.MAXIMUM_REPLAY_BLOCK_ENTRIES)
         .containsOnly(APPLIED);
     assertThat(longChain.getBalance(PAYEE)).isEqualTo(100 + paymentCount + 1);
@@ -399,8 +340,10 @@ class ReplayTest {
   void skipsNumbersOutsideTheRangeInABlockThatAFaultyQuorumInvented() {
     var invented = new TestChain();
     invented.appendBlock(
-        Fixtures.createBatches(List.of(createPayment(-2, 1), createPayment(Long.MAX_VALUE, 1)), 2),
-        new byte[2]);
+        Fixtures.createBatches(
+            List.of(createEntry(ADMIN, -2, CANCEL), createEntry(ADMIN, Long.MAX_VALUE, CANCEL)), 2),
+        new byte[2],
+        invented.rules);
     var tip = invented.chain.removeLast().getHeader().computeId();
 
     assertThat(invented.replaySegments(new DisplacedSegment(tip, 0, 0, true)))
@@ -408,12 +351,12 @@ class ReplayTest {
     assertThat(
             invented
                 .restoreLedger(invented.ledger.takeSnapshot())
-                .getGateway(GATEWAY)
+                .getGateway(ADMIN)
                 .usedIntervals())
         .isEmpty();
   }
 
-  private static Entry createUnitPayment(long sequence) {
+  private static TestEntry createUnitPayment(long sequence) {
     return createEntry(GATEWAY, sequence, createTransfer(UNOPENED, PAYEE, 1));
   }
 }

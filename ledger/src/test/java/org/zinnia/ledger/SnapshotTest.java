@@ -37,7 +37,6 @@ import org.zinnia.protocol.codec.ByteReader;
 import org.zinnia.protocol.codec.InvalidDataException;
 import org.zinnia.protocol.committee.Genesis;
 import org.zinnia.protocol.crypto.PublicKey;
-import org.zinnia.protocol.entry.Entry;
 import org.zinnia.protocol.entry.Ids;
 import org.zinnia.protocol.entry.Operation;
 import org.zinnia.protocol.hash.Digest;
@@ -55,11 +54,13 @@ class SnapshotTest {
     var before = chain.ledger.takeSnapshot();
     var rootBefore =
         new TestChain(createGenesis(new Genesis.AccountRange(500, 2000, USD, 7, 3))).getStateRoot();
-    chain.executeEntries(createEntry(GATEWAY, 0, createTransfer(600, 601, 10)));
+    chain.executeEntries(
+        createEntry(GATEWAY, 0, createTransfer(600, 601, 10)),
+        createEntry(ADMIN, 0, Fixtures.CANCEL));
     var after = chain.ledger.takeSnapshot();
     assertThat(before.getStateRoot()).isEqualTo(rootBefore);
     assertThat(before.getAccount(600)).isEqualTo(new Account(600, USD, 7, 3));
-    assertThat(before.getGateway(GATEWAY).isUsed(0)).isFalse();
+    assertThat(before.getGateway(ADMIN).isUsed(0)).isFalse();
     assertThat(after.getAccount(600).balance()).isEqualTo(-3);
     assertThat(after.getAccount(600 + AccountPage.SIZE).balance()).isEqualTo(7);
     assertThat(after.getChunkHashes().getLast()).isSameAs(before.getChunkHashes().getLast());
@@ -211,11 +212,12 @@ class SnapshotTest {
 
   @Test
   void provesWhichNumbersARevokedGatewayCanNeverUse() {
+    chain.rules = RuleVersion.VERSION_3;
     // Each isolated number takes 16 bytes, so the registry has two fragments.
     chain.executeEntries(
         LongStream.range(0, 5_000)
             .mapToObj(index -> createEntry(GATEWAY, 100 + 2 * index, new Operation.Cancel()))
-            .toArray(Entry[]::new));
+            .toArray(TestEntry[]::new));
     PublicKey adminKey = getDefaultKey(ADMIN);
     var before = chain.ledger.takeSnapshot();
     chain.executeEntries(createEntry(ADMIN, 100, new Operation.RevokeGateway(GATEWAY)));
@@ -253,7 +255,7 @@ class SnapshotTest {
   }
 
   @Test
-  void provesTheStartOfEveryRegistryFromTheFirstBlockOfTheCurrentRules() {
+  void provesTheStartOfEveryRegistryFromTheFirstBlockOfVersion3() {
     chain.rules = RuleVersion.VERSION_2;
     chain.executeEntries(
         LongStream.range(0, 5_000)

@@ -4,10 +4,13 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.stream.Stream;
 import org.zinnia.ledger.api.BlockSource;
 import org.zinnia.ledger.api.LimitFinality;
+import org.zinnia.ledger.api.MemoryPaymentIndex;
 import org.zinnia.ledger.api.ReplayPlan;
 import org.zinnia.ledger.api.RuleVersion;
+import org.zinnia.ledger.payments.RecentKeys;
 import org.zinnia.ledger.signature.GatewayKeys;
 import org.zinnia.ledger.snapshot.LedgerSnapshot;
 import org.zinnia.protocol.block.Block;
@@ -27,7 +30,6 @@ import org.zinnia.protocol.committee.ReplicaIdentity;
 import org.zinnia.protocol.crypto.PublicKey;
 import org.zinnia.protocol.crypto.Signature;
 import org.zinnia.protocol.entry.Batch;
-import org.zinnia.protocol.entry.Entry;
 import org.zinnia.protocol.entry.EntryContent;
 import org.zinnia.protocol.entry.Ids;
 import org.zinnia.protocol.entry.KeyPossession;
@@ -41,8 +43,14 @@ import org.zinnia.protocol.epoch.Report;
 import org.zinnia.protocol.evidence.Proof;
 import org.zinnia.protocol.hash.Digest;
 
-/** A ledger with its chain and a block store, driven as a replica would drive them. */
+/**
+ * A ledger with its chain, a block store and an index, driven as a replica would drive them. Its
+ * table is so small that the index decides most ids.
+ */
 final class TestChain implements BlockSource {
+  static final RecentKeys.Limits SMALL_TABLE = new RecentKeys.Limits(2, 1, Integer.MAX_VALUE);
+
+  final MemoryPaymentIndex paymentIndex = new MemoryPaymentIndex();
   final FakeVerifier verifier = new FakeVerifier();
   final CertificateVerifier certificateVerifier =
       new CertificateVerifier(Fixtures.CHAIN_ID, verifier);
@@ -51,7 +59,7 @@ final class TestChain implements BlockSource {
       new ArrayList<>(List.of(FullBlock.createGenesis(Fixtures.CHAIN_ID)));
   final Map<BlockId, FullBlock> blocks = new HashMap<>();
   final List<Long> committedReadHeights = new ArrayList<>();
-  RuleVersion rules = RuleVersion.VERSION_3;
+  RuleVersion rules = RuleVersion.VERSION_4;
   boolean hasEntryIndex = true;
   boolean isEntryIndexPending;
   boolean drawsControls = true;
@@ -62,38 +70,61 @@ final class TestChain implements BlockSource {
   private long nextProofSequence = 1L << 50;
   private List<Report> reports = List.of();
 
+  TestChain(Genesis genesis, RecentKeys.Limits keyLimits) {
+    ledger = Ledger.fromGenesis(genesis, certificateVerifier, keyLimits);
+    ledger.setPaymentIndex(paymentIndex);
+  }
+
   TestChain(Genesis genesis) {
-    ledger = Ledger.fromGenesis(genesis, certificateVerifier);
+    this(genesis, SMALL_TABLE);
+  }
+
+  TestChain(RuleVersion rules) {
+    this();
+    this.rules = rules;
   }
 
   TestChain() {
     this(Fixtures.createGenesis());
   }
 
-  List<Outcome> executeEntries(Entry... entries) {
+  /** Returns batches of {@link #rules}. */
+  List<Batch> createBatches(List<TestEntry> entries, int batchSize) {
+    return rules.isLegacy()
+        ? Fixtures.createLegacyBatches(entries, batchSize)
+        : Fixtures.createBatches(entries, batchSize);
+  }
+
+  /** Returns why the next block would skip each entry, or null. */
+  List<Outcome> checkAdmission(TestEntry... entries) {
+    return Stream.of(entries)
+        .map(entry -> ledger.checkAdmission(Batch.of(0, 0, List.of(entry.toGroup())), 0))
+        .toList();
+  }
+
+  List<Outcome> executeEntries(TestEntry... entries) {
     return executeEntries(List.of(entries));
   }
 
   /** Adds the proof of possession before each rotation, and omits the outcomes of those entries. */
-  List<Outcome> executeEntries(List<Entry> entries) {
-    var proven = new ArrayList<Entry>();
+  List<Outcome> executeEntries(List<TestEntry> entries) {
+    var proven = new ArrayList<TestEntry>();
     var signers = new ArrayList<>(ledger.getAdminKeys(ledger.getHeight()));
-    for (Entry entry : entries) {
-      if (rules == RuleVersion.VERSION_3
+    for (TestEntry entry : entries) {
+      if (rules.isAtLeast(RuleVersion.VERSION_3)
           && entry.content().operation() instanceof Operation.RotateAdminKey(PublicKey key)) {
         signers.stream()
-            .filter(
-                signer -> entry.equals(Fixtures.signEntry(entry.epoch(), signer, entry.content())))
+            .filter(entry.key()::equals)
             .findFirst()
             .ifPresent(signer -> proven.addAll(createProof(entry, signer, key)));
         signers.add(key);
       }
       proven.add(entry);
     }
-    return executeWithoutProofOutcomes(Fixtures.createBatches(proven, 5000));
+    return executeWithoutProofOutcomes(createBatches(proven, 5000));
   }
 
-  private List<Entry> createProof(Entry rotation, PublicKey signer, PublicKey key) {
+  private List<TestEntry> createProof(TestEntry rotation, PublicKey signer, PublicKey key) {
     int adminId = rotation.content().gatewayId();
     return Fixtures.createProvenRotation(Ids.getGatewayBank(adminId), key).stream()
         .limit(KeyPossession.PART_COUNT)
@@ -117,12 +148,13 @@ final class TestChain implements BlockSource {
   }
 
   byte[] executeBatches(List<Batch> batches) {
+    RuleVersion blockRules = ledger.isReplaying() ? ledger.getReplayRules() : rules;
     byte[] outcomes = ledger.execute(batches, timeMillis, rules, limitFinality);
-    appendBlock(batches, outcomes);
+    appendBlock(batches, outcomes, blockRules);
     return outcomes;
   }
 
-  void appendBlock(List<Batch> batches, byte[] outcomes) {
+  void appendBlock(List<Batch> batches, byte[] outcomes, RuleVersion blockRules) {
     int resultCount =
         (int)
             Fixtures.decodeOutcomes(outcomes).stream()
@@ -145,9 +177,9 @@ final class TestChain implements BlockSource {
             Digest.ZERO,
             0,
             0,
-            rules.getHeaderFlags(),
+            blockRules.getHeaderFlags(),
             timeMillis,
-            null);
+            blockRules.isLegacy() ? null : ledger.getHorizon());
     var block =
         new FullBlock(
             new Block(
@@ -157,6 +189,8 @@ final class TestChain implements BlockSource {
             batches);
     blocks.put(header.computeId(), block);
     chain.add(block);
+    paymentIndex.addBlock(block);
+    ledger.setIndexedHeight(header.height());
   }
 
   /** Undoes the blocks above {@code height} and returns them as a segment. */
@@ -166,11 +200,12 @@ final class TestChain implements BlockSource {
       FullBlock block = chain.removeLast();
       ledger.undo(block.batches(), block.getOutcomes());
     }
+    paymentIndex.rollBack(height);
     return new DisplacedSegment(tip, height, height, true);
   }
 
   /** Executes the entries at or above the attested block of the next decision. */
-  void executeOnWinner(boolean isAttested, Entry... entries) {
+  void executeOnWinner(boolean isAttested, TestEntry... entries) {
     executeEntries();
     attestTip();
     LimitFinality previous = limitFinality;
@@ -187,7 +222,7 @@ final class TestChain implements BlockSource {
   }
 
   /** Executes one block and undoes it. */
-  DisplacedSegment displaceEntries(Entry... entries) {
+  DisplacedSegment displaceEntries(TestEntry... entries) {
     executeEntries(entries);
     return rollBackTo(ledger.getHeight() - 1);
   }
@@ -247,10 +282,14 @@ final class TestChain implements BlockSource {
 
   /** Returns a new ledger, restored through the chunks of {@code snapshot}. */
   Ledger restoreLedger(LedgerSnapshot snapshot) {
-    return Ledger.fromSnapshot(
-        LedgerSnapshot.fromChunks(Fixtures.listChunks(snapshot)),
-        certificateVerifier,
-        new GatewayKeys(certificateVerifier));
+    Ledger restored =
+        Ledger.fromSnapshot(
+            LedgerSnapshot.fromChunks(Fixtures.listChunks(snapshot)),
+            certificateVerifier,
+            new GatewayKeys(certificateVerifier));
+    restored.setPaymentIndex(paymentIndex);
+    restored.setIndexedHeight(snapshot.getHeight());
+    return restored;
   }
 
   long getBalance(long accountId) {
@@ -286,7 +325,9 @@ final class TestChain implements BlockSource {
     for (FullBlock block : chain) {
       block.visitResults(
           (batch, index, _, _) -> {
-            if (batch.getGatewayId(index) == gatewayId && batch.getSequence(index) == sequence) {
+            if (batch.getGatewayId(index) == gatewayId
+                && batch.hasSequence(index)
+                && batch.getSequence(index) == sequence) {
               heights.add(block.getHeader().height());
             }
           });

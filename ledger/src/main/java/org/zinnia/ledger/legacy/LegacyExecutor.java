@@ -8,7 +8,6 @@ import org.zinnia.ledger.api.LedgerLimits;
 import org.zinnia.ledger.api.RuleVersion;
 import org.zinnia.ledger.execution.BlockExecutor;
 import org.zinnia.ledger.execution.BlockVerdicts;
-import org.zinnia.ledger.signature.SignatureVerdicts;
 import org.zinnia.ledger.state.Gateway;
 import org.zinnia.ledger.state.LedgerState;
 import org.zinnia.ledger.state.SequenceSet;
@@ -33,22 +32,6 @@ public final class LegacyExecutor {
     Arrays.fill(claimCountsByBank, 0);
     return executor.executeEntries(
         batches, (batch, index, position) -> executeEntry(batch, index, position, epoch, verdicts));
-  }
-
-  /** Returns why a block of version 3 with only this entry would skip it, or null. */
-  public @Nullable Outcome checkAdmission(
-      Batch batch, int index, int epoch, SignatureVerdicts verdicts) {
-    Outcome skipReason = findSkipReason(batch, index, epoch);
-    if (skipReason != null) {
-      return skipReason;
-    }
-    Gateway gateway = state.getGateway(batch.getGatewayId(index));
-    if (!verdicts.isSigned(batch, index, index, gateway.getKey())) {
-      return Outcome.SKIPPED_INVALID_SIGNATURE;
-    }
-    return executor.isSuspendedTransfer(gateway, batch, index)
-        ? Outcome.SKIPPED_BANK_SUSPENDED
-        : null;
   }
 
   /** Returns whether the entry is a claim with its gateway's next claim number. */

@@ -14,6 +14,8 @@ import org.zinnia.protocol.entry.Outcome;
  */
 public final class RecentKeys {
   /**
+   * The size of the table.
+   *
    * @param segmentCapacity the number of keys in a full segment, a power of two
    * @param retainedSegmentCount so many stay, so that a worker's lookup remains usable for a while
    * @param maximumSegmentCount beyond so many, a segment is evicted even if no index has its keys
@@ -108,6 +110,8 @@ public final class RecentKeys {
   }
 
   /**
+   * Drops the oldest segments beyond the limits.
+   *
    * @param dispensableHeight the keys up to this height are in the index, or are forgotten
    * @param isBounded whether {@link Limits#maximumSegmentCount} applies
    */

@@ -22,14 +22,13 @@ import org.zinnia.ledger.api.RuleVersion;
 import org.zinnia.ledger.snapshot.LedgerSnapshot;
 import org.zinnia.ledger.state.legacy.ReservationPage;
 import org.zinnia.protocol.codec.InvalidDataException;
-import org.zinnia.protocol.entry.Entry;
 import org.zinnia.protocol.entry.GatewayLimits;
 import org.zinnia.protocol.entry.Operation;
 import org.zinnia.protocol.hash.Digest;
 import org.zinnia.protocol.hash.Merkle;
 
-class ReservationTest {
-  private final TestChain chain = new TestChain();
+class LegacyReservationTest {
+  private final TestChain chain = new TestChain(RuleVersion.VERSION_3);
 
   @BeforeEach
   void registerSecondGateway() {
@@ -118,7 +117,7 @@ class ReservationTest {
         .containsExactly(
             APPLIED, REJECTED_NOT_AUTHORIZED, REJECTED_NOT_AUTHORIZED, REJECTED_MALFORMED);
     for (RuleVersion rules : List.of(RuleVersion.ORIGINAL, RuleVersion.VERSION_2)) {
-      TestChain earlier = new TestChain();
+      TestChain earlier = new TestChain(RuleVersion.VERSION_3);
       earlier.rules = rules;
       assertThat(
               earlier.executeEntries(
@@ -144,12 +143,14 @@ class ReservationTest {
         .isEqualTo(Fixtures.listChunks(snapshot).stream().map(Merkle::hashLeaf).toList());
     assertThat(snapshot.proveAccount(Fixtures.PAYER).getBalance())
         .isEqualTo(chain.getBalance(Fixtures.PAYER));
-    List<Entry> entries =
+    List<TestEntry> entries =
         List.of(
             createReservation(NEW_GATEWAY, 0, 0, 1, 0),
             createReservation(NEW_GATEWAY, 1, 1499, 1, 0),
             createReservation(NEW_GATEWAY, 2, 1500, 1, 0));
-    assertThat(Fixtures.decodeOutcomes(restored.execute(Fixtures.createBatches(entries, 3))))
+    assertThat(
+            Fixtures.decodeOutcomes(
+                restored.execute(Fixtures.createLegacyBatches(entries, 3), 0, chain.rules)))
         .containsExactly(REJECTED_ALREADY_EXISTS, REJECTED_ALREADY_EXISTS, APPLIED);
   }
 
@@ -183,13 +184,13 @@ class ReservationTest {
         .containsExactly(REJECTED_ALREADY_EXISTS);
   }
 
-  private static List<Entry> createReservations(int count, long keyHash) {
+  private static List<TestEntry> createReservations(int count, long keyHash) {
     return IntStream.range(0, count)
         .mapToObj(index -> createReservation(GATEWAY, index, index, keyHash, 0))
         .toList();
   }
 
-  private static Entry createReservation(
+  private static TestEntry createReservation(
       int gatewayId, long sequence, long reference, long keyHash, long attempt) {
     return createEntry(
         gatewayId,

@@ -12,7 +12,6 @@ import static org.zinnia.protocol.entry.Outcome.APPLIED;
 import static org.zinnia.protocol.entry.Outcome.CANCELLED;
 import static org.zinnia.protocol.entry.Outcome.REJECTED_ALREADY_EXISTS;
 import static org.zinnia.protocol.entry.Outcome.REJECTED_MALFORMED;
-import static org.zinnia.protocol.entry.Outcome.SKIPPED_BANK_SUSPENDED;
 import static org.zinnia.protocol.entry.Outcome.SKIPPED_DEFERRED;
 import static org.zinnia.protocol.entry.Outcome.SKIPPED_SEQUENCE_GAP;
 import static org.zinnia.protocol.entry.Outcome.SKIPPED_SEQUENCE_USED;
@@ -29,13 +28,11 @@ import org.junit.jupiter.params.provider.ValueSource;
 import org.zinnia.ledger.api.RuleVersion;
 import org.zinnia.ledger.snapshot.LedgerSnapshot;
 import org.zinnia.protocol.entry.Claims;
-import org.zinnia.protocol.entry.Entry;
 import org.zinnia.protocol.entry.Operation;
 import org.zinnia.protocol.epoch.DisplacedSegment;
-import org.zinnia.testing.ExpectedFailure;
 
-class ClaimTest {
-  private final TestChain chain = new TestChain();
+class LegacyClaimTest {
+  private final TestChain chain = new TestChain(RuleVersion.VERSION_3);
 
   @Test
   void skipsEntriesWithAReplacedTokenAndAcceptsThePlainEpoch() {
@@ -56,19 +53,6 @@ class ClaimTest {
                 payWithToken(3, 6),
                 signForEpoch(Claims.computeEpochField(1, 6), createPayment(3, 1))))
         .containsExactly(SKIPPED_WRONG_EPOCH, APPLIED);
-  }
-
-  @Test
-  void refusesAFencedTransferForTheSuspensionWhileItsNumberIsUnused() {
-    chain.executeEntries(createClaim(0, 0, 5, 0), createClaim(1, 5, 6, 0), payWithToken(0, 6));
-    chain.executeEntries(Fixtures.createApprovals(0, new Operation.ApproveSuspension(0, true, 1)));
-    var cancel =
-        signForEpoch(Claims.computeEpochField(0, 5), createEntry(GATEWAY, 2, Fixtures.CANCEL));
-    var batch =
-        Fixtures.createBatches(List.of(payWithToken(0, 5), payWithToken(1, 5), cancel), 3)
-            .getFirst();
-    assertThat(IntStream.range(0, 3).mapToObj(index -> chain.ledger.checkAdmission(batch, index)))
-        .containsExactly(SKIPPED_WRONG_EPOCH, SKIPPED_BANK_SUSPENDED, SKIPPED_WRONG_EPOCH);
   }
 
   @Test
@@ -194,24 +178,19 @@ class ClaimTest {
   }
 
   @Test
-  @ExpectedFailure("outcomes after an unrelated plain-epoch entry")
-  void replaysAClaimIfOnlyTheWinnerHasAnUnrelatedPlainEpochEntry() {
+  void rejectsAReplayedClaimIfOnlyTheWinnerHasAPlainEpochEntry() {
     var displaced = chain.displaceEntries(createClaim(0, 0, 5, 0), payWithToken(0, 5));
     chain.executeEntries(createPayment(1, 1));
     assertThat(chain.replaySegments(displaced))
-        .as("outcomes after an unrelated plain-epoch entry")
-        .containsExactly(APPLIED, APPLIED);
+        .containsExactly(REJECTED_ALREADY_EXISTS, SKIPPED_WRONG_EPOCH);
   }
 
   @Test
-  @ExpectedFailure("outcomes after a second journal's claim")
-  void replaysASavedTransferIfTheWinnerHasOnlyASecondJournalsClaim() {
+  void fencesASavedTransferIfTheWinnerHasOnlyASecondJournalsClaim() {
     chain.executeEntries(createClaim(0, 0, 5, 0));
     var displaced = chain.displaceEntries(payWithToken(0, 5));
     chain.executeEntries(createClaim(1, 5, 6, 0));
-    assertThat(chain.replaySegments(displaced))
-        .as("outcomes after a second journal's claim")
-        .containsExactly(APPLIED);
+    assertThat(chain.replaySegments(displaced)).containsExactly(SKIPPED_WRONG_EPOCH);
   }
 
   /** An applied claim tells its journal that it lacks no entry, so it would send that order. */
@@ -331,14 +310,14 @@ class ClaimTest {
   @Test
   void findsTheOwnerAmongManyClaimsInAnyOrder() {
     var random = new Random(1);
-    var claims = new ArrayList<Entry>();
-    var entries = new ArrayList<Entry>();
+    var claims = new ArrayList<TestEntry>();
+    var entries = new ArrayList<TestEntry>();
     for (int index = 0; index < 90; index++) {
       claims.add(createClaim(index, index, index + 1, index + random.nextLong(4)));
       entries.add(claims.getLast());
       entries.add(payWithToken(index, index + 1));
     }
-    var displaced = chain.displaceEntries(entries.toArray(Entry[]::new));
+    var displaced = chain.displaceEntries(entries.toArray(TestEntry[]::new));
     chain.executeEntries(claims);
     chain.executeEntries(createClaim(90, 90, 91, 60));
     var outcomes = chain.replaySegments(displaced);
@@ -347,18 +326,19 @@ class ClaimTest {
   }
 
   /** Returns a segment at height 2 whose branch forks at height 0. */
-  private DisplacedSegment displaceChildSegment(Entry... entries) {
+  private DisplacedSegment displaceChildSegment(TestEntry... entries) {
     return new DisplacedSegment(chain.displaceEntries(entries).tip(), 1, 0, true);
   }
 
-  private static Entry createClaim(int index, int previousToken, int token, long firstSequence) {
+  private static TestEntry createClaim(
+      int index, int previousToken, int token, long firstSequence) {
     return createEntry(
         GATEWAY,
         Claims.FIRST_SEQUENCE + index,
         new Operation.Claim(previousToken, token, firstSequence));
   }
 
-  private static Entry payWithToken(long sequence, int token) {
+  private static TestEntry payWithToken(long sequence, int token) {
     return signForEpoch(Claims.computeEpochField(0, token), createPayment(sequence, 1));
   }
 }

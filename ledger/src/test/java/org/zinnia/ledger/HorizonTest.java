@@ -1,0 +1,219 @@
+package org.zinnia.ledger;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.zinnia.ledger.Fixtures.ADMIN;
+import static org.zinnia.ledger.Fixtures.CANCEL;
+import static org.zinnia.ledger.Fixtures.GATEWAY;
+import static org.zinnia.ledger.Fixtures.PAYEE;
+import static org.zinnia.ledger.Fixtures.createApprovals;
+import static org.zinnia.ledger.Fixtures.createEntry;
+import static org.zinnia.ledger.Fixtures.createKeyedEntry;
+import static org.zinnia.ledger.Fixtures.createKeyedPayment;
+import static org.zinnia.ledger.Fixtures.createTwoGatewayGenesis;
+import static org.zinnia.ledger.Fixtures.listChunks;
+import static org.zinnia.ledger.Fixtures.signForEpoch;
+import static org.zinnia.protocol.entry.Outcome.APPLIED;
+import static org.zinnia.protocol.entry.Outcome.CANCELLED;
+import static org.zinnia.protocol.entry.Outcome.REJECTED_ALREADY_EXISTS;
+import static org.zinnia.protocol.entry.Outcome.REJECTED_MALFORMED;
+import static org.zinnia.protocol.entry.Outcome.SKIPPED_ID_USED;
+import static org.zinnia.protocol.entry.Outcome.SKIPPED_WRONG_HORIZON;
+
+import java.time.Duration;
+import java.util.List;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+import org.zinnia.ledger.api.ReplayPlan;
+import org.zinnia.protocol.block.FullBlock;
+import org.zinnia.protocol.chain.Horizon;
+import org.zinnia.protocol.entry.Operation;
+import org.zinnia.protocol.entry.Retention;
+
+/** The retention is 24 hours and 4 entries, so each block with a result can get a mark. */
+class HorizonTest {
+  private static final long HOUR = Duration.ofHours(1).toMillis();
+  private static final long DAY = 24 * HOUR;
+  private static final Retention RETENTION = new Retention(DAY, 4);
+  private static final TestEntry PAYMENT = createKeyedPayment(GATEWAY, 0, 10, 7);
+
+  private final TestChain chain = new TestChain(createTwoGatewayGenesis(RETENTION));
+  private long nextKey = 1;
+
+  @Test
+  void movesOnlyOnceBothTheTimeAndTheCountHavePassed() {
+    executeCancels(HOUR, 1);
+    executeCancels(100 * DAY, 3);
+    assertThat(chain.ledger.getHorizon()).as("without the count").isEqualTo(Horizon.ZERO);
+    chain.rollBackTo(1);
+    executeCancels(HOUR + DAY, 100);
+    assertThat(chain.ledger.getHorizon()).as("without the time").isEqualTo(Horizon.ZERO);
+
+    executeCancels(HOUR + DAY + 1, 0);
+
+    assertThat(chain.ledger.getHorizon()).isEqualTo(new Horizon(1, 2 * HOUR));
+    assertThat(chain.ledger.getForgottenHeight()).isZero();
+  }
+
+  @Test
+  void movesToTheNewestEligibleMarkAtMostOnceAMinute() {
+    executeCancels(0, 1);
+    executeCancels(HOUR, 1);
+    executeCancels(2 * HOUR, 1);
+    executeCancels(DAY + 2 * HOUR, 4);
+    assertThat(chain.ledger.getHorizon().height()).isEqualTo(2);
+    executeCancels(DAY + 2 * HOUR + 59_999, 0);
+    assertThat(chain.ledger.getHorizon().height()).isEqualTo(2);
+
+    executeCancels(DAY + 2 * HOUR + 60_000, 0);
+
+    assertThat(chain.ledger.getHorizon().height()).isEqualTo(3);
+    assertThat(chain.ledger.getForgottenHeight()).isEqualTo(2);
+  }
+
+  @Test
+  void refusesASignatureBeforeItForgetsTheIdThatItRepeats() {
+    chain.executeEntries(PAYMENT);
+    executeCancels(2 * DAY, 4);
+    assertThat(chain.executeEntries(PAYMENT, PAYMENT.withHorizon(1), PAYMENT.withHorizon(2)))
+        .containsExactly(SKIPPED_ID_USED, SKIPPED_ID_USED, SKIPPED_WRONG_HORIZON);
+    executeCancels(4 * DAY, 4);
+
+    assertThat(chain.ledger.getForgottenHeight()).isOne();
+    assertThat(chain.checkAdmission(PAYMENT)).containsExactly(SKIPPED_WRONG_HORIZON);
+    assertThat(chain.executeEntries(PAYMENT, createEntry(ADMIN, 0, CANCEL)))
+        .containsExactly(SKIPPED_WRONG_HORIZON, CANCELLED);
+    assertThat(chain.executeEntries(PAYMENT.withHorizon(1), PAYMENT.withHorizon(2)))
+        .as("a new signature beyond the retention")
+        .containsExactly(APPLIED, SKIPPED_ID_USED);
+  }
+
+  @Test
+  void followsContentOnlyBlocksWhoseGroupsHadAHorizon() {
+    Ledger follower = chain.restoreLedger(chain.ledger.takeSnapshot());
+    IntStream.range(0, 5).forEach(day -> executeCancels(2 * day * DAY, 4));
+
+    chain.chain.stream()
+        .skip(1)
+        .map(FullBlock::retainResults)
+        .forEach(
+            block -> assertThat(follower.executeCertified(block)).isEqualTo(block.getOutcomes()));
+
+    assertThat(follower.getForgottenHeight()).isEqualTo(3);
+    assertThat(follower.takeSnapshot().getStateRoot()).isEqualTo(chain.getStateRoot());
+  }
+
+  @Test
+  void lowersTheMarksAndTheExpiryTimeOfFalseClocks() {
+    executeCancels(1_000 * DAY, 1);
+    executeCancels(1_002 * DAY, 4);
+    assertThat(chain.ledger.getHorizon()).isEqualTo(new Horizon(1, 1_000 * DAY + HOUR));
+    chain.beginEpoch();
+
+    executeCancels(DAY, 0);
+    assertThat(chain.ledger.getHorizon()).isEqualTo(new Horizon(1, DAY + HOUR));
+    executeCancels(2 * DAY + 1, 4);
+    assertThat(chain.ledger.getHorizon()).isEqualTo(new Horizon(2, DAY + HOUR));
+  }
+
+  @Test
+  void neitherMarksAReplayBlockNorMovesInIt() {
+    executeCancels(0, 1);
+    executeCancels(2 * DAY, 4);
+    var displaced = chain.rollBackTo(1);
+    executeCancels(2 * DAY, 0);
+    chain.replaySegments(displaced);
+    assertThat(chain.ledger.getHorizon()).isEqualTo(Horizon.ZERO);
+
+    executeCancels(10 * DAY, 0);
+    executeCancels(10 * DAY + HOUR, 4);
+
+    assertThat(chain.ledger.getHorizon())
+        .as("the replay has the winner's time, which its orders can exceed")
+        .isEqualTo(new Horizon(1, HOUR));
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void leavesOutASegmentThatForksBelowTheForgottenHeight(boolean isPreparedAhead) {
+    var old = chain.displaceEntries(PAYMENT);
+    chain.executeEntries(PAYMENT);
+    var recent = chain.displaceEntries(createKeyedPayment(GATEWAY, -1, 5, 0));
+    executeCancels(2 * DAY, 4);
+    executeCancels(4 * DAY, 4);
+    var plan =
+        new ReplayPlan(chain.chain.getLast().getHeader(), List.of(old, recent), 0, chain.rules);
+
+    if (isPreparedAhead) {
+      chain.ledger.beginEpoch(new ReplayPreparation(plan, chain::getHeader, chain));
+    } else {
+      chain.blocks.remove(old.tip());
+      chain.ledger.beginEpoch(plan, chain);
+    }
+
+    assertThat(chain.finishReplay()).containsExactly(APPLIED);
+    assertThat(chain.getBalance(PAYEE)).isEqualTo(115);
+  }
+
+  @Test
+  void changesTheRetentionAtAnAdminQuorumAndKeepsTheHighestVersion() {
+    var longer = new Retention(30 * DAY, 4);
+    executeCancels(0, 1);
+    executeCancels(2 * DAY, 4);
+    TestEntry[] approvals = createApprovals(0, new Operation.ApproveRetention(longer, 2));
+    chain.executeEntries(approvals[0], approvals[1]);
+    assertThat(chain.ledger.getRetention()).isEqualTo(RETENTION);
+
+    chain.executeEntries(approvals[2]);
+    executeCancels(20 * DAY, 4);
+
+    assertThat(chain.restoreLedger(chain.ledger.takeSnapshot()).getRetention()).isEqualTo(longer);
+    assertThat(chain.ledger.getHorizon())
+        .as("the larger margin expires no order")
+        .isEqualTo(new Horizon(1, HOUR));
+    assertThat(
+            chain.executeEntries(createApprovals(1, new Operation.ApproveRetention(RETENTION, 1))))
+        .containsOnly(REJECTED_ALREADY_EXISTS);
+    assertThat(
+            chain.executeEntries(
+                createApprovals(2, new Operation.ApproveRetention(new Retention(0, 4), 3))))
+        .containsOnly(REJECTED_MALFORMED);
+    chain.rollBackTo(3);
+    assertThat(chain.ledger.getRetention()).isEqualTo(RETENTION);
+  }
+
+  @Test
+  void keepsTheMarksOfABusyDayInOneChunk() {
+    for (long timeMillis = 0; timeMillis <= DAY + HOUR; timeMillis += 10_000) {
+      executeCancels(timeMillis, 1);
+    }
+
+    assertThat(listChunks(chain.ledger.takeSnapshot())).allMatch(chunk -> chunk.length < 32_768);
+    assertThat(chain.ledger.getHorizon().expiryMillis()).isBetween(2 * HOUR - 180_000, 2 * HOUR);
+  }
+
+  @Test
+  void skipsBalancedBlocksToTheStateOfTheirExecution() {
+    Ledger skipping = chain.restoreLedger(chain.ledger.takeSnapshot());
+    IntStream.rangeClosed(1, 9).forEach(height -> executeCancels(height * DAY, 3));
+
+    skipping.skipBalancedBlocks(9, height -> 3 * height, height -> height * DAY);
+
+    assertThat(skipping.takeSnapshot().getStateRoot()).isEqualTo(chain.getStateRoot());
+    assertThat(skipping.canDecideIds()).isFalse();
+  }
+
+  private void executeCancels(long timeMillis, int count) {
+    chain.timeMillis = timeMillis;
+    var cancels =
+        IntStream.range(0, count)
+            .mapToObj(_ -> createKeyedEntry(GATEWAY, nextKey++, CANCEL))
+            .map(
+                entry ->
+                    signForEpoch(chain.ledger.getEpoch(), entry)
+                        .withHorizon(chain.ledger.getHorizon().height()))
+            .toList();
+    assertThat(chain.executeEntries(cancels)).allMatch(CANCELLED::equals);
+  }
+}
