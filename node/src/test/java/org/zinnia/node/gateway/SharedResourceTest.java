@@ -119,8 +119,9 @@ class SharedResourceTest {
   @Test
   void servesTheFeedsOfTheAdminAndAnotherGatewayWhileOneGatewayHoldsAll() throws Exception {
     var sibling = registerGateway(2);
+    var request = Wire.WatchEventsRequest.newBuilder().setFormatVersion(4).build();
     for (var call : startCalls(gateways.getGateway(2), "WatchEvents", 17)) {
-      call.sendMessage(new byte[0]);
+      call.sendMessage(request.toByteArray());
       call.halfClose();
     }
     assertThat(takeStatus()).contains("has 16 event streams");

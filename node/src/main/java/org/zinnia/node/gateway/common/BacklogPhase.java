@@ -2,8 +2,8 @@ package org.zinnia.node.gateway.common;
 
 /**
  * The time from the start of a write outage until the entries that gateways accumulated in it have
- * been admitted. If the outage closed an epoch, lookups and feeds yield to those entries. Only
- * {@link #isDeferringReads} is thread-safe; the intake thread calls the other methods.
+ * been admitted. If the outage closed an epoch, feeds yield to those entries. Only {@link
+ * #isDeferringReads} is thread-safe; the intake thread calls the other methods.
  */
 public final class BacklogPhase {
   /** Gateways send in round trips, so a queue that is empty for a shorter time may fill again. */
@@ -12,7 +12,6 @@ public final class BacklogPhase {
   /** Well above the latency of an unloaded cluster that spans the world. */
   private static final long BUSY_LATENCY_MILLIS = 1_000;
 
-  /** Below the 45 s after which the client library gives up a lookup. */
   static final long MAXIMUM_DRAIN_MILLIS = 30_000;
 
   /** A small first block commits sooner, so the oldest entries get their receipts sooner. */
@@ -37,7 +36,7 @@ public final class BacklogPhase {
   private boolean hasEarlyBatch;
   private volatile boolean isDeferringReads;
 
-  /** Returns whether lookups must wait, and feeds must slow down. */
+  /** Returns whether feeds must slow down. */
   public boolean isDeferringReads() {
     return isDeferringReads;
   }
@@ -79,21 +78,19 @@ public final class BacklogPhase {
   }
 
   /**
-   * Returns true if this ends the phase. No gateway can postpone that beyond the deadline.
+   * Ends the phase once the load has fallen. No gateway can postpone that beyond the deadline.
    *
    * @param latencyMillis that of recent receipts, which also shows the backlog of other replicas
    */
-  public boolean recordLoad(boolean hasQueuedEntries, long latencyMillis, long nowMillis) {
+  public void recordLoad(boolean hasQueuedEntries, long latencyMillis, long nowMillis) {
     if (hasQueuedEntries || latencyMillis > BUSY_LATENCY_MILLIS) {
       lastBusyMillis = nowMillis;
     }
-    if (state != State.DRAINING
-        || nowMillis < Math.min(deadlineMillis, lastBusyMillis + QUIET_MILLIS)) {
-      return false;
+    if (state == State.DRAINING
+        && nowMillis >= Math.min(deadlineMillis, lastBusyMillis + QUIET_MILLIS)) {
+      state = State.NONE;
+      isDeferringReads = false;
     }
-    state = State.NONE;
-    isDeferringReads = false;
-    return true;
   }
 
   /**

@@ -1,10 +1,13 @@
 package org.zinnia.node.gateway.common;
 
 import com.google.protobuf.ByteString;
+import java.io.UncheckedIOException;
+import org.jspecify.annotations.Nullable;
 import org.zinnia.client.grpc.WireCodec;
 import org.zinnia.consensus.api.ChainHead;
 import org.zinnia.consensus.api.ChainStore;
 import org.zinnia.protocol.chain.BlockHeader;
+import org.zinnia.protocol.chain.BlockId;
 import org.zinnia.protocol.chain.BlockProof;
 import org.zinnia.protocol.chain.Certificate;
 import org.zinnia.protocol.chain.Horizon;
@@ -40,12 +43,21 @@ public final class HorizonProver {
         || head.payments().horizon().equals(horizon)) {
       return false;
     }
-    BlockHeader header = store.getHeader(certificate.getBlockId());
+    BlockHeader header = findHeader(store, certificate.getBlockId());
     if (header == null || header.getHorizon().equals(horizon)) {
       return false;
     }
     horizon = header.getHorizon();
     proof = WireCodec.encodeValue(new BlockProof(header, null, certificate));
     return true;
+  }
+
+  /** The store is closed while the host reloads its replica. */
+  private static @Nullable BlockHeader findHeader(ChainStore store, BlockId id) {
+    try {
+      return store.getHeader(id);
+    } catch (UncheckedIOException _) {
+      return null;
+    }
   }
 }

@@ -142,6 +142,10 @@ final class ReceiptLookup {
 
   private void locateEntry(Request request) {
     EntryKey key = request.entry.getKey();
+    if (key.id().isSequence() && key.id().getSequence() < 0) {
+      addMiss(request, Miss.ABSENT);
+      return;
+    }
     long forgottenHeight = host.getHead().payments().forgottenHeight();
     switch (chain.getResults().getLocator().readEntryHeight(key, forgottenHeight)) {
       case StoreRead.Present<Long>(Long height) -> sweep.addLookup(key.getBank(), height, request);

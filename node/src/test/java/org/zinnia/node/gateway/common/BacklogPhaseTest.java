@@ -11,10 +11,13 @@ class BacklogPhaseTest {
   void defersReadsUntilTheQueueHasBeenEmptyForASecond() {
     resumeAfter(4_000, 1);
 
-    assertThat(phase.recordLoad(true, 0, 6_000)).isFalse();
-    assertThat(phase.recordLoad(false, 0, 6_999)).isFalse();
+    phase.recordLoad(true, 0, 6_000);
+    assertThat(phase.isActive()).isTrue();
+    phase.recordLoad(false, 0, 6_999);
+    assertThat(phase.isActive()).isTrue();
     assertThat(phase.isDeferringReads()).isTrue();
-    assertThat(phase.recordLoad(false, 0, 7_000)).isTrue();
+    phase.recordLoad(false, 0, 7_000);
+    assertThat(phase.isActive()).isFalse();
     assertThat(phase.isDeferringReads()).isFalse();
   }
 
@@ -22,23 +25,28 @@ class BacklogPhaseTest {
   void defersReadsWhileTheBacklogOfOtherReplicasDelaysItsReceipts() {
     resumeAfter(4_000, 1);
 
-    assertThat(phase.recordLoad(false, 1_300, 6_000)).isFalse();
-    assertThat(phase.recordLoad(false, 500, 7_000)).isTrue();
+    phase.recordLoad(false, 1_300, 6_000);
+    assertThat(phase.isActive()).isTrue();
+    phase.recordLoad(false, 500, 7_000);
+    assertThat(phase.isActive()).isFalse();
   }
 
   @Test
   void endsAfterTwiceTheOutageAlthoughAGatewayKeepsTheQueueFull() {
     resumeAfter(4_000, 1);
 
-    assertThat(phase.recordLoad(true, 0, 11_999)).isFalse();
-    assertThat(phase.recordLoad(true, 0, 12_000)).isTrue();
+    phase.recordLoad(true, 0, 11_999);
+    assertThat(phase.isActive()).isTrue();
+    phase.recordLoad(true, 0, 12_000);
+    assertThat(phase.isActive()).isFalse();
   }
 
   @Test
   void boundsThePhaseAfterALongOutage() {
     resumeAfter(3_600_000, 1);
 
-    assertThat(phase.recordLoad(true, 0, 3_600_000 + BacklogPhase.MAXIMUM_DRAIN_MILLIS)).isTrue();
+    phase.recordLoad(true, 0, 3_600_000 + BacklogPhase.MAXIMUM_DRAIN_MILLIS);
+    assertThat(phase.isActive()).isFalse();
   }
 
   @Test

@@ -209,6 +209,32 @@ class BacklogTest {
     assertThat(entry.isPending()).isFalse();
   }
 
+  /**
+   * The admission saw the id in an uncommitted block, which a change of view has abandoned since.
+   */
+  @Test
+  void refusesARepeatWhoseIdIsUnusedAgain() throws InterruptedException {
+    var tasks = new LinkedBlockingQueue<Runnable>();
+    var pending = new PendingTable();
+    var sessions = new SessionTable(new ReplicaViews(host));
+    var responder = new Responder(host, pending, sessions, new FinalProofSender(sessions));
+    var lookup =
+        new ReceiptLookup(host, new ChainAccess(host), responder, tasks::add, tasks::add, null);
+    var repeats = new RepeatResolver(host, pending, responder, lookup, tasks::add);
+    var group = TestGroups.createGroup(session, 1, 1);
+    pending.addGroup(group, PendingEntry.Stage.BATCHED, 0);
+    repeats.resolveUsedEntry(
+        group.entries[0], Admission.decodeGroups(createRequest(1, 2).getGroups(), 0), 0);
+    repeats.flushLookups();
+    runTasks(tasks);
+    assertThat(group.entries[0].isPending()).isTrue();
+    repeats.retryLookups();
+    while (group.entries[0].isPending()) {
+      tasks.take().run();
+    }
+    assertThat(responder.refusals.getCounts()).containsEntry("EXPIRED", 1L);
+  }
+
   @Test
   void pausesLookupsWhileTheIntakeThreadIsBehind() {
     Queue<Runnable> lookupTasks = new ArrayDeque<>();
