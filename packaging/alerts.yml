@@ -97,6 +97,20 @@ groups:
         for: 15m
         labels: {severity: ticket}
         annotations: {summary: The archive is unavailable or returns wrong data., runbook: disk-full}
+      - alert: ZinniaPaymentIndexIncomplete
+        expr: zinnia_payment_index_missing_blocks > 0
+        for: 30m
+        labels: {severity: ticket}
+        annotations:
+          summary: "The payment index lacks {{ $value }} blocks, so the node prepares none."
+          runbook: payment-index
+      - alert: ZinniaPaymentIndexMemory
+        expr: zinnia_payment_index_memory_bytes > 0.5 * zinnia_payment_index_memory_limit_bytes
+        for: 5m
+        labels: {severity: ticket}
+        annotations:
+          summary: The payment index uses over half of the memory outside the heap.
+          runbook: payment-index
       - alert: ZinniaStorageCorruption
         expr: zinnia_storage_corruptions_total > 0
         labels: {severity: ticket}

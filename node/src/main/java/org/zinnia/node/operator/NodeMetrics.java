@@ -51,6 +51,7 @@ public final class NodeMetrics implements ReplicaListener {
     addTransportMetrics(host.getTransport().getCounters());
     new LinkMetrics(registry, host.getTransport()).registerMetrics();
     addStorageMetrics(storage);
+    new PaymentIndexMetrics(registry, host).registerMetrics();
     addGatewayMetrics(gateway);
     addCounter("committed_blocks", "Blocks committed.", committedBlocks::sum);
     addCounter(
@@ -221,6 +222,14 @@ public final class NodeMetrics implements ReplicaListener {
         "storage_postponed_merges",
         "Index merges that lacked disk space or failed.",
         () -> storage.get().getPostponedMergeCount());
+    addCounter(
+        "payment_index_page_reads",
+        "Pages read for repeated keys, and for new ones that a filter has passed.",
+        () -> storage.get().paymentPageReadCount.sum());
+    addCounter(
+        "payment_index_fetched_runs",
+        "Runs of the payment index fetched from other replicas.",
+        () -> storage.get().fetchedPaymentRunCount.sum());
     addCounter(
         "storage_archived_bytes",
         "Bytes moved to the archive.",

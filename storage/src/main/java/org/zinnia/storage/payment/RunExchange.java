@@ -7,6 +7,8 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 import org.zinnia.consensus.api.PaymentRunStore;
 import org.zinnia.protocol.chain.BlockId;
 import org.zinnia.protocol.hash.Digest;
@@ -14,6 +16,8 @@ import org.zinnia.storage.disk.Disk;
 
 /** Serves the runs in use to other replicas, and stores theirs. */
 record RunExchange(RunFiles files, IndexState state, Runnable onChange) implements PaymentRunStore {
+  private static final Logger LOGGER = LoggerFactory.getLogger(RunExchange.class);
+
   /** Bounds the dirty pages of a download, whose writeback delays the syncs of the log. */
   private static final int CHUNKS_PER_SYNC = 16;
 
@@ -102,7 +106,7 @@ record RunExchange(RunFiles files, IndexState state, Runnable onChange) implemen
           file.syncData();
         }
       } catch (IOException exception) {
-        throw new UncheckedIOException("cannot write " + temporaryPath, exception);
+        throw reportFailure("write", exception);
       }
     }
 
@@ -120,7 +124,7 @@ record RunExchange(RunFiles files, IndexState state, Runnable onChange) implemen
         state.addUnconfirmedRun(run);
         onChange.run();
       } catch (IOException exception) {
-        throw new UncheckedIOException("cannot add " + path, exception);
+        throw reportFailure("finish", exception);
       }
     }
 
@@ -129,8 +133,14 @@ record RunExchange(RunFiles files, IndexState state, Runnable onChange) implemen
       try {
         Files.deleteIfExists(temporaryPath);
       } catch (IOException exception) {
-        throw new UncheckedIOException("cannot delete " + temporaryPath, exception);
+        throw reportFailure("delete", exception);
       }
+    }
+
+    private UncheckedIOException reportFailure(String action, IOException cause) {
+      String message = "cannot " + action + " the download of " + path;
+      LOGGER.warn("{}: {}", message, cause.toString());
+      return new UncheckedIOException(message, cause);
     }
 
     private Run openRun() throws IOException {
