@@ -9,8 +9,6 @@ import java.util.List;
 import java.util.Objects;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
-import org.slf4j.Logger;
-import org.slf4j.LoggerFactory;
 import org.zinnia.consensus.api.CertifiedSnapshot;
 import org.zinnia.consensus.api.ChainStore;
 import org.zinnia.consensus.api.PaymentRunStore;
@@ -54,17 +52,11 @@ import org.zinnia.storage.payment.PaymentIndexer;
  * {@link UncheckedIOException} until the store is closed and opened again.
  */
 public final class FileChainStore implements ChainStore, Closeable {
-  private static final Logger LOGGER = LoggerFactory.getLogger(FileChainStore.class);
-
-  /** A start on a full disk archives until this many segments fit. */
-  private static final long ARCHIVE_TARGET_SEGMENT_COUNT = 4;
-
   private final DataDirectory directory;
   private final Digest chainId;
   private final Disk disk;
   private final SegmentFiles segments;
-  private final Archiver archiver;
-  private final int segmentBytes;
+  private final ArchiveMover archiveMover;
   private final SnapshotFiles snapshots;
   private final FailureLatch failures;
   private final MergeTree tree;
@@ -160,22 +152,22 @@ public final class FileChainStore implements ChainStore, Closeable {
             new Archive(disk, options.archive(), directory.getFormatFile()),
             directory.getLogDirectory());
     SequenceFiles sequences = new SequenceFiles(directory.getIndexDirectory(), segments);
-    archiver = new Archiver(directory, segments, sequences);
-    segmentBytes = options.segmentBytes();
+    Archiver archiver = new Archiver(directory, segments, sequences);
+    archiveMover = new ArchiveMover(this, archiver, options);
     snapshots = new SnapshotFiles(directory.getSnapshotDirectory(), disk);
     failures = new FailureLatch(directory.root());
     if (isWritable) {
       disk.createDirectory(directory.root());
       resources.add(DirectoryLock.acquireLock(directory.root()));
       directory.prepareLayout(disk, chainId);
-      archiveForSpace(options);
-      directory.prepareReserve(disk, options.reserveBytes(), segmentBytes);
+      archiveMover.moveFilesForSpace();
+      directory.prepareReserve(disk, options.reserveBytes(), options.segmentBytes());
       if (options.reserveBytes() > 0 || segments.archive().isObjectStore()) {
         archiver.prepareReferenceReserve();
       }
       directory.upgradeFormatFile(disk);
       segments.prepareLog();
-      markArchiveDirectory();
+      archiveMover.markArchiveDirectory();
     }
     TableFiles tableFiles = new TableFiles(directory.getIndexDirectory(), disk);
     List<IndexTable> tables = tableFiles.openTables(segments);
@@ -450,6 +442,9 @@ public final class FileChainStore implements ChainStore, Closeable {
       throws IOException {
     PaymentIndexer indexer = payments;
     if (indexer == null) {
+      if (isClosed) {
+        throw new IOException("store in " + directory.root() + " is closed");
+      }
       indexer = PaymentIndexer.open(disk, directory.getPaymentDirectory(), describeChain(), log);
       resources.add(indexer);
       payments = indexer;
@@ -542,7 +537,7 @@ public final class FileChainStore implements ChainStore, Closeable {
       throw new IllegalStateException("store in " + directory.root() + " is read-only");
     }
     int movedCount = 0;
-    while (archiveNextFile(retainedSegmentCount)) {
+    while (archiveMover.moveNextFile(retainedSegmentCount)) {
       movedCount++;
       blocks.renewArchiveRepairBudget();
     }
@@ -551,16 +546,7 @@ public final class FileChainStore implements ChainStore, Closeable {
 
   /** Throws unless the object store, if there is one, has the log and accepts a small file. */
   public void checkObjectStore() throws IOException {
-    if (segments.archive().isObjectStore()) {
-      try {
-        requireArchivedSegments();
-        archiver.uploadFormatFile();
-        recordBucket();
-      } catch (IOException exception) {
-        getMetrics().archiveFailureCount.increment();
-        throw exception;
-      }
-    }
+    archiveMover.checkObjectStore();
   }
 
   public long getDiskFreeBytes() {
@@ -643,74 +629,12 @@ public final class FileChainStore implements ChainStore, Closeable {
     }
   }
 
-  private boolean archiveNextFile(int retainedSegmentCount) throws IOException {
-    try {
-      Path path;
-      synchronized (this) {
-        path = isClosed ? null : archiver.findNextFile(retainedSegmentCount, segmentBytes);
-      }
-      if (path == null) {
-        return false;
-      }
-      requireArchivedSegments();
-      FailureLatch.FileTask move = segments.archive().prepareMove(path);
-      synchronized (this) {
-        if (isClosed) {
-          return false;
-        }
-        // Only while the store opens, because later the log could take the released space.
-        if (maintenance == null) {
-          archiver.releaseReferenceReserve();
-        }
-        move.run();
-        recordBucket();
-      }
-      return true;
-    } catch (IOException exception) {
-      if (isClosed) {
-        return false;
-      }
-      getMetrics().archiveFailureCount.increment();
-      throw exception;
-    }
+  boolean isClosed() {
+    return isClosed;
   }
 
-  private void requireArchivedSegments() throws IOException {
-    // While the store opens, no index shows a repair.
-    archiver.requireArchivedSegments(
-        segment -> maintenance != null && createScrubber().isSegmentRepaired(segment));
-  }
-
-  /** A full disk must not stop the moves, so a failure is only logged. */
-  private void recordBucket() {
-    try {
-      changeFiles(archiver::recordBucket);
-    } catch (IOException exception) {
-      LOGGER.warn("cannot record the address of the object store: {}", exception.toString());
-    }
-  }
-
-  private void markArchiveDirectory() {
-    try {
-      archiver.markArchiveDirectory();
-    } catch (IOException exception) {
-      LOGGER.warn("cannot mark the archive directory: {}", exception.toString());
-    }
-  }
-
-  /** A start needs free space, so it archives even the segments that would be retained. */
-  private void archiveForSpace(StoreOptions options) {
-    try {
-      while (options.archive() != null
-          && disk.getFreeBytes(directory.root())
-              < ARCHIVE_TARGET_SEGMENT_COUNT * options.segmentBytes()
-          && archiveNextFile(1)) {
-        LOGGER.warn(
-            "moved a segment to {}, because {} is full", options.archive(), directory.root());
-      }
-    } catch (IOException exception) {
-      LOGGER.warn("cannot move segments to {}: {}", options.archive(), exception.toString());
-    }
+  boolean isOpening() {
+    return maintenance == null;
   }
 
   /** A read of a corrupt index page, or of a file that cannot be opened, throws. */

@@ -22,7 +22,7 @@ final class KeyFilter {
 
   static {
     for (int index = 0; index < MASKS.length; index++) {
-      MASKS[index] = 1L << index % Integer.SIZE | 1L << Integer.SIZE + index / Integer.SIZE;
+      MASKS[index] = 1L << (index % Integer.SIZE) | 1L << (Integer.SIZE + index / Integer.SIZE);
     }
   }
 
@@ -116,11 +116,12 @@ final class KeyFilter {
   }
 
   private int findBlockStart(long hash) {
-    return (int) ((hash >>> Integer.SIZE) * blockCount >>> Integer.SIZE) * WORD_COUNT;
+    return (int) (((hash >>> Integer.SIZE) * blockCount) >>> Integer.SIZE) * WORD_COUNT;
   }
 
   private static long getMask(long hash, int word) {
     long product = hash * (word < 4 ? 0x9e3779b97f4a7c15L : 0xd6e8feb86659fd93L);
-    return MASKS[(int) (product << MASK_INDEX_BITS * (word & 3) >>> Long.SIZE - MASK_INDEX_BITS)];
+    return MASKS[
+        (int) (product << (MASK_INDEX_BITS * (word & 3)) >>> (Long.SIZE - MASK_INDEX_BITS))];
   }
 }

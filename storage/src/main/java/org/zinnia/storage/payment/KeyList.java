@@ -75,7 +75,8 @@ final class KeyList {
 
   /** Returns a number that is not negative, and orders two keys unless it is the same for both. */
   long getPrefix(int index) {
-    return (long) getNamespace(index) << POSITION_BITS - 1 | getHigh(index) >>> NAMESPACE_BITS + 1;
+    return (long) getNamespace(index) << (POSITION_BITS - 1)
+        | getHigh(index) >>> (NAMESPACE_BITS + 1);
   }
 
   void clear() {
@@ -168,7 +169,7 @@ final class KeyList {
   private int[] sortIndexes() {
     long indexMask = -1L >>> Long.numberOfLeadingZeros(size | 1);
     long[] prefixes = new long[size];
-    Arrays.setAll(prefixes, index -> getPrefix(index) & ~indexMask | index);
+    Arrays.setAll(prefixes, index -> (getPrefix(index) & ~indexMask) | index);
     Arrays.sort(prefixes);
     int[] indexes = new int[size];
     Arrays.setAll(indexes, rank -> (int) (prefixes[rank] & indexMask));

@@ -71,7 +71,7 @@ final class Page {
           writeField(
               offset,
               positionBytes,
-              position >>> KeyList.LEAF_BITS << leafBits | position & KeyList.LEAF_MASK);
+              position >>> KeyList.LEAF_BITS << leafBits | (position & KeyList.LEAF_MASK));
     }
     int length = offset + Checksums.LENGTH;
     Checksums.writeTrailer(getChecksumSeed(fileOffset), getBytes(), 0, length);
@@ -100,7 +100,7 @@ final class Page {
           namespace,
           firstHigh + readField(offset, highBytes),
           buffer.getLong(offset + highBytes),
-          height << KeyList.LEAF_BITS | position & (1L << leafBits) - 1);
+          height << KeyList.LEAF_BITS | (position & ((1L << leafBits) - 1)));
     }
     return true;
   }
@@ -115,12 +115,12 @@ final class Page {
   }
 
   private int writeField(int offset, int byteCount, long value) {
-    buffer.putLong(offset, value << Long.SIZE - Byte.SIZE * byteCount);
+    buffer.putLong(offset, value << (Long.SIZE - Byte.SIZE * byteCount));
     return offset + byteCount;
   }
 
   private long readField(int offset, int byteCount) {
-    return buffer.getLong(offset) >>> Long.SIZE - Byte.SIZE * byteCount;
+    return buffer.getLong(offset) >>> (Long.SIZE - Byte.SIZE * byteCount);
   }
 
   private static int countBits(long value) {

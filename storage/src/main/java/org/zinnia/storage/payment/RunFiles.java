@@ -184,8 +184,11 @@ public final class RunFiles {
       try {
         file.verifyFrames();
       } catch (CorruptRunException exception) {
-        reportDamage(exception);
-        file.saveSummary(run.getSummary());
+        // A run is closed before its files are deleted.
+        if (!run.isClosed()) {
+          reportDamage(exception);
+          file.saveSummary(run.getSummary());
+        }
       }
     }
   }
@@ -253,6 +256,8 @@ public final class RunFiles {
     Disk.deleteTemporaryFiles(directory);
   }
 
+  /** The run owns the arena. */
+  @SuppressWarnings("MustBeClosedChecker")
   private static Run createRun(RunFactory factory) throws IOException {
     Arena arena = Arena.ofShared();
     try {

@@ -64,7 +64,7 @@ record RunLayout(List<Integer> levelBits) {
       int level, @Nullable Part previous, List<Part> group, long firstHeight) {
     BlockRange range = group.getFirst().range().withEnd(group.getLast().range());
     boolean hasFirstBlock =
-        previous != null && isAdjacent(previous, group.getFirst())
+        (previous != null && isAdjacent(previous, group.getFirst()))
             ? !isSameCell(level, previous.range().lastOffset(), range.firstOffset())
             : range.firstHeight() <= firstHeight;
     return hasFirstBlock && !isSameCell(level, range.firstOffset(), range.endOffset());

@@ -97,9 +97,9 @@ final class RunMerger implements Closeable {
     // Clearing the sign makes END_PREFIX the largest value.
     long difference = (prefixes[second] & Long.MAX_VALUE) - (prefixes[first] & Long.MAX_VALUE);
     if (difference == 0) {
-      difference = compareKeys(second, first);
+      difference = -(long) compareKeys(first, second);
     }
-    int exchange = (first ^ second) & (int) (difference >> Long.SIZE - 1);
+    int exchange = (first ^ second) & (int) (difference >> (Long.SIZE - 1));
     losers[node] = second ^ exchange;
     return first ^ exchange;
   }
