@@ -24,9 +24,6 @@ public final class BranchReader {
 
   private final BlockKeyIndex ownIndex;
 
-  /** Replaces the payment index once the ledger has forgotten the ids above the fork. */
-  private @Nullable BlockKeyIndex replayIndex;
-
   public BranchReader(DisplacedBranch branch, ChainSource chain) {
     this.branch = branch;
     this.chain = chain;
@@ -65,18 +62,6 @@ public final class BranchReader {
     return ownIndex.findResult(key, chain.getResults());
   }
 
-  /**
-   * Returns the present results under this branch's keys. If {@code forgottenHeight} has passed the
-   * fork, the index may lack them, so those of payment ids are as of the end of the replay.
-   */
-  public SurvivingResults createSurvivingResults(long forgottenHeight) {
-    return new SurvivingResults(
-        chain.getResults(),
-        branch.getForkHeight(),
-        Long.MAX_VALUE,
-        () -> forgottenHeight > branch.getForkHeight() ? getReplayIndex() : null);
-  }
-
   private Digest computeHistoryNode(int level, long index) {
     if (((index + 1) << level) - 1 <= branch.getForkHeight()) {
       return chain.getStore().getHistoryNodeOrZero(level, index);
@@ -95,12 +80,5 @@ public final class BranchReader {
       historyNodes.put(key, node);
     }
     return node;
-  }
-
-  private synchronized BlockKeyIndex getReplayIndex() {
-    if (replayIndex == null) {
-      replayIndex = SurvivingResults.createReplayIndex(chain.getStore(), branch);
-    }
-    return replayIndex;
   }
 }

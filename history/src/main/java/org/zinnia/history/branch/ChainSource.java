@@ -24,7 +24,7 @@ public interface ChainSource {
   CompletableFuture<Boolean> runOnCore(Consumer<Replica> task);
 
   default ChainReader createReader(ChainHead head) {
-    return new ChainReader(getStore(), head);
+    return new ChainReader(getResults(), head);
   }
 
   /** Returns null if the block is not provably committed under {@code head}. */

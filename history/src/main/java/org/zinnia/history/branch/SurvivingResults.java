@@ -1,18 +1,13 @@
 package org.zinnia.history.branch;
 
 import java.util.ArrayDeque;
-import java.util.ArrayList;
 import java.util.Deque;
-import java.util.List;
-import java.util.function.Supplier;
+import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 import org.zinnia.history.receipt.BlockKeyIndex;
 import org.zinnia.history.receipt.BlockResults;
 import org.zinnia.history.receipt.ResultReader;
-import org.zinnia.ledger.api.BlockSource;
 import org.zinnia.ledger.api.DataUnavailableException;
-import org.zinnia.protocol.chain.BlockHeader;
-import org.zinnia.protocol.chain.BlockId;
 import org.zinnia.protocol.entry.EntryKey;
 
 /**
@@ -25,8 +20,7 @@ public final class SurvivingResults {
 
   private final ResultReader reader;
   private final long forkHeight;
-  private final long maximumHeight;
-  private final Supplier<@Nullable BlockKeyIndex> findSubstituteIndex;
+  private final Function<EntryKey, ResultReader.@Nullable Result> lookup;
 
   /**
    * The blocks of the last results, newest first. The entries of one displaced block are in few
@@ -34,18 +28,23 @@ public final class SurvivingResults {
    */
   private final Deque<BlockResults> recentBlocks = new ArrayDeque<>();
 
-  /**
-   * @param findSubstituteIndex returns the index to use in place of the payment index, or null
-   */
-  SurvivingResults(
+  private SurvivingResults(
       ResultReader reader,
       long forkHeight,
-      long maximumHeight,
-      Supplier<@Nullable BlockKeyIndex> findSubstituteIndex) {
+      Function<EntryKey, ResultReader.@Nullable Result> lookup) {
     this.reader = reader;
     this.forkHeight = forkHeight;
-    this.maximumHeight = maximumHeight;
-    this.findSubstituteIndex = findSubstituteIndex;
+    this.lookup = lookup;
+  }
+
+  /** Gives the present results. See {@link ResultReader#requireSurvivingResult}. */
+  public static SurvivingResults createCurrent(
+      ResultReader reader, DisplacedBranch branch, long forgottenHeight) {
+    long forkHeight = branch.getForkHeight();
+    return new SurvivingResults(
+        reader,
+        forkHeight,
+        key -> reader.requireSurvivingResult(key, branch.getEpoch(), forkHeight, forgottenHeight));
   }
 
   /** Ignores the blocks above {@code endHeight}, and works without the payment index. */
@@ -53,22 +52,14 @@ public final class SurvivingResults {
       ResultReader reader, DisplacedBranch branch, long endHeight) {
     long forkHeight = branch.getForkHeight();
     BlockKeyIndex index =
-        new BlockKeyIndex(listCommittedIds(reader.getBlocks(), forkHeight, endHeight));
+        BlockKeyIndex.ofCommittedBlocks(reader.getBlocks(), forkHeight, endHeight);
     return new SurvivingResults(
         reader,
         forkHeight,
-        endHeight,
-        () -> reader.getLocator().getLowestPaymentHeight() > forkHeight + 1 ? index : null);
-  }
-
-  /** Returns an index of the committed blocks from the fork to the first one after the replay. */
-  static BlockKeyIndex createReplayIndex(BlockSource blocks, DisplacedBranch branch) {
-    long height = branch.getForkHeight();
-    BlockHeader header;
-    do {
-      header = blocks.requireHeader(requireCommittedId(blocks, ++height));
-    } while (header.epoch() <= branch.getEpoch() || header.hasFlag(BlockHeader.REPLAY));
-    return new BlockKeyIndex(listCommittedIds(blocks, branch.getForkHeight(), height));
+        key ->
+            key.id().isSequence() || reader.getLocator().getLowestPaymentHeight() <= forkHeight + 1
+                ? reader.requireFirstResult(key, forkHeight, endHeight)
+                : index.findResult(key, reader));
   }
 
   ResultReader getReader() {
@@ -83,11 +74,7 @@ public final class SurvivingResults {
         return recent;
       }
     }
-    BlockKeyIndex substitute = key.id().isSequence() ? null : findSubstituteIndex.get();
-    ResultReader.Result result =
-        substitute == null
-            ? reader.requireFirstResult(key, forkHeight, maximumHeight)
-            : substitute.findResult(key, reader);
+    ResultReader.Result result = lookup.apply(key);
     // A block with a higher horizon can have the second use of another id.
     if (result != null && result.getHeader().getHorizon().height() <= forkHeight) {
       recentBlocks.addFirst(result.block());
@@ -96,23 +83,5 @@ public final class SurvivingResults {
       }
     }
     return result;
-  }
-
-  private static List<BlockId> listCommittedIds(
-      BlockSource blocks, long forkHeight, long endHeight) {
-    List<BlockId> ids = new ArrayList<>();
-    for (long height = forkHeight + 1; height <= endHeight; height++) {
-      ids.add(requireCommittedId(blocks, height));
-    }
-    return ids;
-  }
-
-  private static BlockId requireCommittedId(BlockSource blocks, long height) {
-    BlockId id = blocks.getCommittedId(height);
-    if (id == null) {
-      throw new DataUnavailableException(
-          "the replica does not hold the surviving block at height " + height + " yet");
-    }
-    return id;
   }
 }

@@ -16,6 +16,7 @@ import org.zinnia.history.branch.BranchReader;
 import org.zinnia.history.branch.ChainSource;
 import org.zinnia.history.branch.DisplacedBranch;
 import org.zinnia.history.branch.DisplacedEntry;
+import org.zinnia.history.branch.SurvivingResults;
 import org.zinnia.history.receipt.ChainReader;
 import org.zinnia.history.receipt.Disclosure;
 import org.zinnia.history.receipt.ResultReader;
@@ -209,7 +210,8 @@ final class ReversalReader {
             branch.getEpoch(),
             id,
             position.height() == id.height() - 1 ? position.leafIndex() : 0,
-            view.createSurvivingResults(chain.createReader(head).getForgottenHeight()),
+            SurvivingResults.createCurrent(
+                chain.getResults(), branch, chain.createReader(head).getForgottenHeight()),
             isShared ? filter::isOpeningCandidate : filter::isCandidate,
             entry -> {
               if (isShared

@@ -3,9 +3,12 @@ package org.zinnia.history.receipt;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
 import java.util.Arrays;
 import java.util.List;
+import java.util.stream.LongStream;
 import org.jspecify.annotations.Nullable;
+import org.zinnia.consensus.api.Branch;
 import org.zinnia.ledger.api.BlockSource;
 import org.zinnia.ledger.api.DataUnavailableException;
+import org.zinnia.protocol.chain.BlockHeader;
 import org.zinnia.protocol.chain.BlockId;
 import org.zinnia.protocol.entry.EntryKey;
 
@@ -29,6 +32,33 @@ public final class BlockKeyIndex {
     seed = blockIds.isEmpty() ? 0 : blockIds.getLast().hash().word0();
   }
 
+  /**
+   * Returns an index of the committed blocks above {@code forkHeight} and up to {@code endHeight}.
+   * Throws {@link DataUnavailableException}.
+   */
+  public static BlockKeyIndex ofCommittedBlocks(
+      BlockSource blocks, long forkHeight, long endHeight) {
+    return new BlockKeyIndex(
+        LongStream.rangeClosed(forkHeight + 1, endHeight)
+            .mapToObj(height -> requireCommittedId(blocks, height))
+            .toList());
+  }
+
+  /** The same up to the first block after the replay of the change that closed {@code epoch}. */
+  static BlockKeyIndex ofReplay(BlockSource blocks, int epoch, long forkHeight) {
+    long height = forkHeight;
+    BlockHeader header;
+    do {
+      header = blocks.requireHeader(requireCommittedId(blocks, ++height));
+    } while (header.epoch() <= epoch || header.hasFlag(BlockHeader.REPLAY));
+    return ofCommittedBlocks(blocks, forkHeight, height);
+  }
+
+  /** Returns false once a recovery has displaced the last block. */
+  boolean isCommitted(BlockSource blocks) {
+    return Branch.isCommitted(blocks, blockIds.getLast());
+  }
+
   /** Returns the first result under {@code key}. Throws {@link DataUnavailableException}. */
   public ResultReader.@Nullable Result findResult(EntryKey key, ResultReader reader) {
     long[] sorted = getElements(reader.getBlocks());
@@ -48,6 +78,15 @@ public final class BlockKeyIndex {
       }
     }
     return null;
+  }
+
+  private static BlockId requireCommittedId(BlockSource blocks, long height) {
+    BlockId id = blocks.getCommittedId(height);
+    if (id == null) {
+      throw new DataUnavailableException(
+          "the replica does not hold the surviving block at height " + height + " yet");
+    }
+    return id;
   }
 
   private long computePrefix(int owner, long idHigh, long idLow) {

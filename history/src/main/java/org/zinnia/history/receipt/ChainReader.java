@@ -19,6 +19,7 @@ import org.zinnia.protocol.committee.Thresholds;
 import org.zinnia.protocol.entry.EntryId;
 import org.zinnia.protocol.entry.EntryKey;
 import org.zinnia.protocol.epoch.BlockVerdict;
+import org.zinnia.protocol.epoch.Decision;
 import org.zinnia.protocol.epoch.DisplacedSegment;
 import org.zinnia.protocol.epoch.EpochHistory;
 import org.zinnia.protocol.evidence.Proof;
@@ -32,11 +33,21 @@ import org.zinnia.protocol.receipt.ReversalProof;
  * the disk.
  */
 public final class ChainReader {
+  /** A closed epoch's keys can invent a block, so its fork may cost at most 128 MB of index. */
+  private static final long MAXIMUM_UNKNOWN_FORK_ENTRY_COUNT = 1 << 24;
+
   private final ChainStore store;
+  private final ResultReader results;
   private final ChainHead head;
 
   public ChainReader(ChainStore store, ChainHead head) {
-    this.store = store;
+    this(new ResultReader(store), head);
+  }
+
+  /** Uses the store and the caches of {@code results}. */
+  public ChainReader(ResultReader results, ChainHead head) {
+    store = results.getBlocks();
+    this.results = results;
     this.head = head;
   }
 
@@ -105,7 +116,7 @@ public final class ChainReader {
 
   /** Returns null without a provable result. Only {@link #isUnused} tells that there is none. */
   public @Nullable Receipt findReceipt(EntryKey key) {
-    return proveResult(new ResultReader(store).findCommittedResult(key));
+    return proveResult(results.findCommittedResult(key));
   }
 
   /** The same for a sequence number. */
@@ -131,7 +142,7 @@ public final class ChainReader {
 
   /** Like {@link #isUnused}, but also during an epoch change, whose replay can use the key. */
   public boolean isAbsentFromStore(EntryKey key) {
-    return switch (new EntryLocator(store).readEntryHeight(key, getForgottenHeight())) {
+    return switch (results.getLocator().readEntryHeight(key, getForgottenHeight())) {
       case StoreRead.Present<Long> _ -> false;
       case StoreRead.Absent<Long> _ -> true;
       case StoreRead.Unavailable<Long> unavailable ->
@@ -182,11 +193,11 @@ public final class ChainReader {
    */
   private @Nullable Receipt readCurrentReceipt(Receipt displaced) {
     EntryKey key = displaced.content().getKey();
-    ResultReader results = new ResultReader(store);
     ResultReader.Result current =
         key.id().isSequence()
             ? results.findCommittedResult(key)
-            : results.requireFirstResult(key, findUnusedHeight(displaced), Long.MAX_VALUE);
+            : results.requireSurvivingResult(
+                key, displaced.getEpoch(), findUnusedHeight(displaced), getForgottenHeight());
     if (current == null && key.id().isSequence() && !isUnused(key)) {
       throw new DataUnavailableException("the replica cannot tell yet whether " + key + " is used");
     }
@@ -195,16 +206,33 @@ public final class ChainReader {
 
   /**
    * Returns a height, at most that of the fork, above which the id of {@code displaced} was unused
-   * at the fork. It is as high as possible, because the index can lack the forgotten heights.
+   * at the fork. Only a fork beyond the horizon needs the headers of its branch for that.
    */
   private long findUnusedHeight(Receipt displaced) {
     BlockHeader header = displaced.blockProof().header();
-    long forkHeight = header.height() - 1;
-    for (DisplacedSegment segment :
-        head.history().getRecords().get(displaced.getEpoch()).decision().displaced()) {
-      forkHeight = Math.min(forkHeight, segment.forkHeight());
+    Decision decision = head.history().getRecords().get(displaced.getEpoch()).decision();
+    long listedHeight = Math.min(header.height() - 1, decision.winner().height());
+    for (DisplacedSegment segment : decision.displaced()) {
+      listedHeight = Math.min(listedHeight, segment.forkHeight());
     }
-    return Math.min(forkHeight, Math.max(header.getHorizon().height(), getForgottenHeight()));
+    long horizonHeight = Math.max(header.getHorizon().height(), getForgottenHeight());
+    if (horizonHeight <= Math.min(listedHeight, header.checkpointHeight())) {
+      return horizonHeight;
+    }
+    Branch branch = Branch.find(store, header.computeId());
+    if (branch != null) {
+      return branch.forkHeight();
+    }
+    long height =
+        Math.min(listedHeight, Math.max(header.getHorizon().height(), header.checkpointHeight()));
+    BlockId id = store.getCommittedId(height);
+    if (id == null
+        || decision.winner().entryCount() - store.requireHeader(id).entryCount()
+            > MAXIMUM_UNKNOWN_FORK_ENTRY_COUNT) {
+      throw new DataUnavailableException(
+          "the replica cannot search for the displaced id from height " + height);
+    }
+    return height;
   }
 
   /** Returns the proofs against those who forked {@code epoch}, or null if they name too few. */

@@ -5,7 +5,6 @@ import java.util.Arrays;
 import java.util.UUID;
 import org.jspecify.annotations.Nullable;
 import org.zinnia.consensus.api.ChainStore;
-import org.zinnia.ledger.api.BlockSource;
 import org.zinnia.ledger.api.DataUnavailableException;
 import org.zinnia.ledger.api.LogPosition;
 import org.zinnia.protocol.block.FullBlock;
@@ -29,6 +28,10 @@ public final class ResultReader {
   private static final int BLOCK_WEIGHT = 32;
 
   private static final int MAXIMUM_REFERENCE_COUNT = 16_384;
+
+  private static final int MAXIMUM_REPLAY_INDEX_COUNT = 4;
+
+  private record Fork(int epoch, long height) {}
 
   /** One leaf of a block's results tree. */
   public record Result(BlockResults block, int leafIndex) {
@@ -69,12 +72,16 @@ public final class ResultReader {
   private final BoundedCache<BlockId, WeakReference<BlockResults>> references =
       new BoundedCache<>(MAXIMUM_REFERENCE_COUNT, _ -> 1);
 
+  /** For the forks whose heights the payment index can have dropped. */
+  private final BoundedCache<Fork, BlockKeyIndex> replayIndexes =
+      new BoundedCache<>(MAXIMUM_REPLAY_INDEX_COUNT, _ -> 1);
+
   public ResultReader(ChainStore store) {
     blocks = store;
     locator = new EntryLocator(store);
   }
 
-  public BlockSource getBlocks() {
+  public ChainStore getBlocks() {
     return blocks;
   }
 
@@ -140,6 +147,27 @@ public final class ResultReader {
       upperHeight = key.id().isSequence() ? forkHeight : first.getHeader().getHorizon().height();
     }
     return first;
+  }
+
+  /**
+   * Like {@link #requireFirstResult} up to the tip, for a key that the change of {@code epoch} has
+   * displaced. Once {@code forgottenHeight} has passed the fork, this reads the blocks up to the
+   * end of the replay, and misses a result between that end and {@code forgottenHeight}.
+   */
+  public @Nullable Result requireSurvivingResult(
+      EntryKey key, int epoch, long forkHeight, long forgottenHeight) {
+    if (key.id().isSequence() || forgottenHeight <= forkHeight) {
+      return requireFirstResult(key, forkHeight, Long.MAX_VALUE);
+    }
+    Fork fork = new Fork(epoch, forkHeight);
+    BlockKeyIndex index = replayIndexes.getValue(fork);
+    if (index == null || !index.isCommitted(blocks)) {
+      index = BlockKeyIndex.ofReplay(blocks, epoch, forkHeight);
+      replayIndexes.removeValue(fork);
+      replayIndexes.putValue(fork, index);
+    }
+    Result replayed = index.findResult(key, this);
+    return replayed != null ? replayed : requireFirstResult(key, forgottenHeight, Long.MAX_VALUE);
   }
 
   /**

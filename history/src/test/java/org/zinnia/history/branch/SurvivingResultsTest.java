@@ -5,11 +5,8 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import java.util.List;
 import java.util.UUID;
-import java.util.concurrent.CompletableFuture;
-import java.util.function.Consumer;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
-import org.zinnia.consensus.Replica;
 import org.zinnia.consensus.api.ChainStore;
 import org.zinnia.history.TestChain;
 import org.zinnia.history.receipt.ResultReader;
@@ -28,14 +25,14 @@ import org.zinnia.protocol.entry.Outcome;
  * The key "reused" executes at height 1, below the fork at height 2, again in the replay at height
  * 4, and a third time at height 6. The horizon has passed each use before the next.
  */
-class SurvivingResultsTest implements ChainSource {
+class SurvivingResultsTest {
   private static final long FORK_HEIGHT = 2;
   private static final long END_HEIGHT = 5;
 
   private final TestChain chain = new TestChain();
   private final ChainStore store = chain.createStore();
   private final ResultReader reader = new ResultReader(store);
-  private BranchReader view;
+  private DisplacedBranch branch;
 
   @BeforeEach
   void createFork() {
@@ -54,32 +51,31 @@ class SurvivingResultsTest implements ChainSource {
     chain.commitBlock(1, createPayment(0, "late"), Outcome.APPLIED);
     var vote =
         new Vote(Statement.forBlock(StatementKind.COMMIT, displaced), 0, TestChain.SIGNATURE);
-    view =
-        new BranchReader(
-            new DisplacedBranch(vote.toCertificate(), List.of(displaced.computeId()), 0), this);
+    branch = new DisplacedBranch(vote.toCertificate(), List.of(displaced.computeId()), 0);
   }
 
   @Test
   void findsTheFirstUseAboveTheFork() {
-    assertThat(listHeights(view.createSurvivingResults(0))).containsExactly(7L, 4L, -1L, -1L, 5L);
+    assertThat(listHeights(SurvivingResults.createCurrent(reader, branch, 0)))
+        .containsExactly(7L, 4L, -1L, -1L, 5L);
   }
 
   @Test
   void readsTheReplayOnceTheIndexHasDroppedIt() {
     chain.paymentIndex.forgetPayments(END_HEIGHT);
 
-    assertThat(listHeights(view.createSurvivingResults(END_HEIGHT)))
-        .containsExactly(-1L, 4L, -1L, -1L, 5L);
+    assertThat(listHeights(SurvivingResults.createCurrent(reader, branch, END_HEIGHT)))
+        .containsExactly(7L, 4L, -1L, -1L, 5L);
   }
 
   @Test
   void givesTheSameBoundedResultsWithAndWithoutTheIndex() {
-    SurvivingResults results = SurvivingResults.createBounded(reader, view.getBranch(), END_HEIGHT);
+    SurvivingResults results = SurvivingResults.createBounded(reader, branch, END_HEIGHT);
     assertThat(listHeights(results)).containsExactly(-1L, 4L, -1L, -1L, 5L);
 
     chain.paymentIndex.reset(7);
 
-    assertThat(listHeights(SurvivingResults.createBounded(reader, view.getBranch(), END_HEIGHT)))
+    assertThat(listHeights(SurvivingResults.createBounded(reader, branch, END_HEIGHT)))
         .containsExactly(-1L, 4L, -1L, -1L, 5L);
   }
 
@@ -87,7 +83,7 @@ class SurvivingResultsTest implements ChainSource {
   void doesNotMistakeAnIncompleteIndexForAnUnusedId() {
     chain.paymentIndex.reset(7);
 
-    assertThatThrownBy(() -> listHeights(view.createSurvivingResults(0)))
+    assertThatThrownBy(() -> listHeights(SurvivingResults.createCurrent(reader, branch, 0)))
         .isInstanceOf(DataUnavailableException.class);
     assertThatThrownBy(() -> reader.requireCommittedResult(createPayment(0, "late").getKey(), 0))
         .isInstanceOf(DataUnavailableException.class);
@@ -101,21 +97,6 @@ class SurvivingResultsTest implements ChainSource {
         .isEqualTo(5);
     assertThat(reader.requirePaidResult(0, transfer.reference(), 5)).isNull();
     assertThat(reader.requirePaidResult(1, transfer.reference(), 0)).isNull();
-  }
-
-  @Override
-  public ChainStore getStore() {
-    return store;
-  }
-
-  @Override
-  public ResultReader getResults() {
-    return reader;
-  }
-
-  @Override
-  public CompletableFuture<Boolean> runOnCore(Consumer<Replica> task) {
-    return CompletableFuture.failedFuture(new UnsupportedOperationException());
   }
 
   /** Returns -1 for an unused key of bank 0. */
