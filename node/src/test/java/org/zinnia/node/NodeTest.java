@@ -243,7 +243,7 @@ class NodeTest {
         .isEqualTo(cluster.network.banks().get(2).peerAddress());
     assertThat(cluster.sendRequest(0, "/metrics", null).body())
         .contains("zinnia_committed_entries_total 1.0", "zinnia_committee_size 4.0")
-        .contains("zinnia_payment_index_missing_blocks 0.0", "zinnia_payment_index_keys 1.0");
+        .contains("zinnia_payment_index_missing_blocks 0.0", "zinnia_payment_index_runs 0.0");
     waitUntil("UDP", () -> cluster.getJson(0, "/v1/status").at("/network/udp").size() == 3);
     assertThat(cluster.sendRequest(0, "/metrics", null).body())
         .containsPattern("zinnia_link_uses_udp\\{bank=\"2\",peer=\"\\w+\"} 1.0")
