@@ -24,6 +24,7 @@ export const Tag = {
   WAIVER: 11,
   TRANSPORT: 12,
   ADMIN_KEY_RESET: 16,
+  GROUP: 20,
 } as const;
 
 export function prependTag(tag: number, data: Hex): Hex {

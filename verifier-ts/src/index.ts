@@ -5,5 +5,7 @@ export { ENTRY_CONTENT } from "./content.js";
 export { formatReceiptDocument, type VerifiedDocument, verifyDocument } from "./documents.js";
 export { InvalidDocumentError, UnsupportedDocumentError } from "./errors.js";
 export { prependTag, Tag } from "./hashes.js";
+export { type VerifiedHorizon, verifyHorizon } from "./horizon.js";
+export { OPERATION } from "./operation.js";
 export type { ReplicaIdentity } from "./structures.js";
 export { createVerdict, type Verdict } from "./verdict.js";

@@ -219,7 +219,7 @@ const PLAIN_BLOCK_PROOF = defineStructure({
 });
 const HAS_DESCENDANT = 1;
 const HAS_WINNER_PATH = 2;
-const BLOCK_PROOF: Codec<Value<typeof PLAIN_BLOCK_PROOF> & { winner_path?: Hex[] }> = {
+export const BLOCK_PROOF: Codec<Value<typeof PLAIN_BLOCK_PROOF> & { winner_path?: Hex[] }> = {
   parse(json, path) {
     const { winner_path, ...fields } = parseObject(json, path);
     const proof = PLAIN_BLOCK_PROOF.parse(fields, path);
