@@ -250,8 +250,8 @@ class LedgerPropertyTest {
         for (long sequence = 0; sequence < EntryGenerator.SEQUENCE_COUNT; sequence++) {
           var key = PaymentKey.ofId(bank, new EntryId(index, sequence));
           assertThat(
-                  chain.rules.isLegacy() || index == 0
-                      ? gateway != null && gateway.isUsed(sequence)
+                  (chain.rules.isLegacy() || index == 0)
+                      ? (gateway != null && gateway.isUsed(sequence))
                       : chain.paymentIndex.findPayment(key, 0, Long.MAX_VALUE).getIfPresent()
                           != null)
               .isEqualTo(model.getResults(id).containsKey(sequence));

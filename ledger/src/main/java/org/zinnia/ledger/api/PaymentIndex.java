@@ -9,6 +9,8 @@ import org.zinnia.protocol.entry.Batch;
  */
 public interface PaymentIndex {
   /**
+   * How much of the chain the index has.
+   *
    * @param lowestHeight the index covers the committed heights from this one to the tip
    * @param keyCount the number of keys that it holds
    */

@@ -24,6 +24,8 @@ public final class DisplacedBlocks {
   static final int NO_BLOCK = -1;
 
   /**
+   * A segment of the decision.
+   *
    * @param index the segment's position in the decision
    * @param parentBlockIndex the nearest displaced ancestor of its first block, or {@link #NO_BLOCK}
    * @param chainIndex that of the preceding block's segment if that block is {@code
