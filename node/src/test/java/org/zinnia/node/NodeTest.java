@@ -371,7 +371,6 @@ class NodeTest {
     assertThat(received).containsOnly(injected);
   }
 
-  /** Returns an equivocation that names the key of {@code bank} and is signed by {@code signer}. */
   /** Leaves node 0 alone, with proofs against banks 2 and 3. */
   private void startConflict() throws IOException {
     cluster.startAllNodes();
@@ -387,6 +386,7 @@ class NodeTest {
         () -> cluster.getJson(0, "/v1/incidents").at("/incidents/0/culprits").size() == 2);
   }
 
+  /** Returns an equivocation that names the key of {@code bank} and is signed by {@code signer}. */
   private Proof createProof(EpochHistory history, int bank, SigningKey signer) {
     var statements =
         Stream.of(new Digest(1, 0, 0, 0), new Digest(2, 0, 0, 0))
