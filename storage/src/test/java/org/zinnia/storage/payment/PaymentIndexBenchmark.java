@@ -8,12 +8,16 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.SplittableRandom;
+import java.util.function.LongConsumer;
 import org.zinnia.ledger.api.BatchLookup;
 import org.zinnia.ledger.api.LogPosition;
 import org.zinnia.ledger.api.PaymentIndex;
 import org.zinnia.ledger.api.PaymentKey;
 import org.zinnia.protocol.block.FullBlock;
+import org.zinnia.protocol.chain.BlockHeader;
 import org.zinnia.protocol.entry.Batch;
+import org.zinnia.storage.FileChainStore;
+import org.zinnia.storage.TestData;
 import org.zinnia.storage.disk.Disk;
 import org.zinnia.storage.disk.FaultInjector;
 
@@ -26,6 +30,7 @@ public final class PaymentIndexBenchmark {
   private static final int BLOCK_SIZE = 30 * BATCH_SIZE;
   private static final int REPORT_COUNT = 10;
   private static final int HIT_COUNT = 20_000;
+  private static final int STORED_BLOCK_COUNT = 500;
   private static final OperatingSystemMXBean SYSTEM =
       (OperatingSystemMXBean) ManagementFactory.getOperatingSystemMXBean();
 
@@ -36,7 +41,9 @@ public final class PaymentIndexBenchmark {
   private PaymentIndexBenchmark() {}
 
   public static void main(String[] arguments) throws IOException {
-    new PaymentIndexBenchmark().run(Path.of(arguments[0]), Long.parseLong(arguments[1]));
+    Path directory = Path.of(arguments[0]);
+    new PaymentIndexBenchmark().run(directory.resolve("index"), Long.parseLong(arguments[1]));
+    findStoredBlocks(directory.resolve("data"));
   }
 
   private void run(Path directory, long keyCount) throws IOException {
@@ -49,7 +56,7 @@ public final class PaymentIndexBenchmark {
     long startNanos = System.nanoTime();
     try (PaymentIndexer indexer = chain.openIndexer(disk, directory, RunLayout.STANDARD)) {
       System.out.printf("reopen %.2f s%n", (System.nanoTime() - startNanos) / 1e9);
-      findOldKeys(indexer.getIndex());
+      findOldKeys("hit", indexer.getIndex(), transferCount, HIT_COUNT, _ -> {});
     }
   }
 
@@ -63,11 +70,8 @@ public final class PaymentIndexBenchmark {
     long commitNanos = 0;
     while (transferCount < endCount) {
       creationNanos -= getThreadNanos();
-      List<Batch> batches = new ArrayList<>();
-      for (int index = 0; index < BLOCK_SIZE / BATCH_SIZE; index++) {
-        batches.add(PaymentBlocks.createBatch(transferCount, BATCH_SIZE, false));
-        transferCount += BATCH_SIZE;
-      }
+      List<Batch> batches = createBatches(transferCount);
+      transferCount += BLOCK_SIZE;
       FullBlock block = PaymentBlocks.createBlock(chain.getTipHeader(), batches);
       long lookupStartNanos = getThreadNanos();
       creationNanos += lookupStartNanos;
@@ -99,10 +103,39 @@ public final class PaymentIndexBenchmark {
         SYSTEM.getSystemLoadAverage());
   }
 
-  private void findOldKeys(PaymentIndex index) {
+  private static List<Batch> createBatches(long firstNumber) {
+    List<Batch> batches = new ArrayList<>();
+    for (int offset = 0; offset < BLOCK_SIZE; offset += BATCH_SIZE) {
+      batches.add(PaymentBlocks.createBatch(firstNumber + offset, BATCH_SIZE, false));
+    }
+    return batches;
+  }
+
+  /** Times a lookup with the read of its block. The log is written past the page cache. */
+  private static void findStoredBlocks(Path directory) throws IOException {
+    try (FileChainStore store = FileChainStore.open(directory, TestData.CHAIN_ID)) {
+      BlockHeader parent = null;
+      for (long height = 0; height < STORED_BLOCK_COUNT; height++) {
+        FullBlock block = PaymentBlocks.createBlock(parent, createBatches(height * BLOCK_SIZE));
+        parent = block.getHeader();
+        store.commitBlock(parent.computeId(), block);
+      }
+    }
+    try (FileChainStore store = FileChainStore.open(directory, TestData.CHAIN_ID)) {
+      findOldKeys(
+          "hit and block",
+          store.getPaymentIndex(),
+          (long) STORED_BLOCK_COUNT * BLOCK_SIZE,
+          STORED_BLOCK_COUNT,
+          height -> store.readCommittedBlock(height).getIfPresent());
+    }
+  }
+
+  private static void findOldKeys(
+      String name, PaymentIndex index, long transferCount, int hitCount, LongConsumer onHeight) {
     SplittableRandom random = new SplittableRandom();
-    long[] durationsNanos = new long[HIT_COUNT];
-    for (int hit = 0; hit < HIT_COUNT; hit++) {
+    long[] durationsNanos = new long[hitCount];
+    for (int hit = 0; hit < hitCount; hit++) {
       long number = random.nextLong(transferCount);
       PaymentKey key =
           new PaymentKey(
@@ -112,17 +145,19 @@ public final class PaymentIndexBenchmark {
               PaymentBlocks.getWord(number, hit % 2 * 2 + 1));
       long startNanos = System.nanoTime();
       LogPosition position = index.findPayment(key, 0, Long.MAX_VALUE).getIfPresent();
-      durationsNanos[hit] = System.nanoTime() - startNanos;
       if (!new LogPosition(number / BLOCK_SIZE, (int) (number % BLOCK_SIZE)).equals(position)) {
         throw new IllegalStateException("transfer " + number + " has position=" + position);
       }
+      onHeight.accept(position.height());
+      durationsNanos[hit] = System.nanoTime() - startNanos;
     }
     Arrays.sort(durationsNanos);
     System.out.printf(
-        "hit: median %d us, p99 %d us, maximum %d us%n",
-        durationsNanos[HIT_COUNT / 2] / 1000,
-        durationsNanos[HIT_COUNT * 99 / 100] / 1000,
-        durationsNanos[HIT_COUNT - 1] / 1000);
+        "%s: median %d us, p99 %d us, maximum %d us%n",
+        name,
+        durationsNanos[hitCount / 2] / 1000,
+        durationsNanos[hitCount * 99 / 100] / 1000,
+        durationsNanos[hitCount - 1] / 1000);
   }
 
   private static void requireAbsent(PaymentIndex index, Batch batch) {
