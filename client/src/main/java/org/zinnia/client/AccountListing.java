@@ -11,6 +11,7 @@ import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 import org.zinnia.client.grpc.Wire;
 import org.zinnia.client.grpc.WireCodec;
+import org.zinnia.client.read.AccountReading;
 import org.zinnia.protocol.chain.Certificate;
 import org.zinnia.protocol.chain.Statement;
 import org.zinnia.protocol.codec.InvalidDataException;

@@ -3,6 +3,7 @@ package org.zinnia.client;
 import io.netty.channel.EventLoop;
 import io.netty.channel.EventLoopGroup;
 import io.netty.util.concurrent.DefaultThreadFactory;
+import java.security.SecureRandom;
 import java.time.Duration;
 import java.time.InstantSource;
 import java.util.ArrayList;
@@ -11,6 +12,10 @@ import java.util.concurrent.Executor;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.TimeUnit;
+import java.util.function.Supplier;
+import java.util.random.RandomGenerator;
+import org.zinnia.client.connection.NettyLoop;
+import org.zinnia.client.connection.ReplicaChannels;
 import org.zinnia.io.NettyTransport;
 
 /**
@@ -18,8 +23,8 @@ import org.zinnia.io.NettyTransport;
  * own, and so runs the library's logic in simulated time.
  *
  * @param workers for bulk verification, which must not stall a loop
- * @param journalWriter for the journals' blocking writes; may run them on the calling thread
- * @param clock the wall clock, for access tokens and the journal's retention
+ * @param clock the wall clock, for access tokens, deadlines and creation times
+ * @param idRandom returns the calling thread's source of payment ids for orders without a key
  * @param shutdown releases all of these
  * @param isDeterministic for a simulator: the garbage collector empties no cache, so memory grows
  */
@@ -27,8 +32,8 @@ public record ClientEnvironment(
     List<? extends ClientLoop> loops,
     ClientTransport transport,
     Executor workers,
-    Executor journalWriter,
     InstantSource clock,
+    Supplier<RandomGenerator> idRandom,
     Runnable shutdown,
     boolean isDeterministic) {
   /** Returns the environment of a real process, with {@code threadCount} event loops. */
@@ -49,9 +54,8 @@ public record ClientEnvironment(
         loops,
         channels,
         workers,
-        // Its idle threads end by themselves, so a journal can still close after the runtime.
-        Executors.newCachedThreadPool(new DefaultThreadFactory("zinnia-client-journal", true)),
         InstantSource.system(),
+        ThreadLocal.withInitial(SecureRandom::new)::get,
         () -> {
           NettyLoop.requireBlockingAllowed("ClientRuntime.close");
           channels.close();

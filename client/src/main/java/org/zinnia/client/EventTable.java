@@ -8,6 +8,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import org.zinnia.client.grpc.Wire;
+import org.zinnia.client.relay.Sql;
 import org.zinnia.protocol.codec.InvalidDataException;
 import org.zinnia.protocol.entry.Ids;
 import org.zinnia.protocol.entry.Operation;
@@ -47,6 +48,8 @@ public final class EventTable {
   /** {@code batchCount} is the row's version, for optimistic locking. */
   record Position(long batchCount, long completeHeight, Wire.EventCursor cursor) {}
 
+  private static final int FORMAT_VERSION = 1;
+
   private final Digest chainId;
   private final int bank;
 
@@ -65,7 +68,7 @@ public final class EventTable {
         connection,
         "INSERT INTO zinnia_feeds VALUES (?, ?, ?, 0, ?, ?, ?)",
         bank,
-        Sql.FORMAT_VERSION,
+        FORMAT_VERSION,
         chainId.toHex(),
         startHeight,
         startHeight,
@@ -125,7 +128,7 @@ public final class EventTable {
             connection,
             1,
             row -> {
-              Sql.requireChain(row, chainId);
+              Sql.requireChain(row, FORMAT_VERSION, chainId);
               return new Position(
                   row.getLong("batch_count"),
                   row.getLong("complete_height"),

@@ -13,6 +13,9 @@ import java.util.function.Function;
 import javax.sql.DataSource;
 import org.jspecify.annotations.Nullable;
 import org.zinnia.client.grpc.Wire;
+import org.zinnia.client.relay.RelayLoop;
+import org.zinnia.client.relay.Sql;
+import org.zinnia.protocol.codec.InvalidDataException;
 import org.zinnia.protocol.entry.Ids;
 import org.zinnia.protocol.entry.Operation;
 import org.zinnia.protocol.receipt.AccountProof;
@@ -102,7 +105,7 @@ public final class FeedRelay implements AutoCloseable {
   public void run() throws InterruptedException {
     loop.runSteps(
         "the feed relay",
-        runtime,
+        runtime.getCore(),
         () -> pollFeed(cursor -> queries.watchEvents(cursor, false)),
         this::closeFeed);
   }

@@ -11,7 +11,7 @@ public interface GatewayListener {
 
   /**
    * The replica of {@code bank} delivered a verified receipt of this submission: the first, or one
-   * after a recovery. With a journal, the call waits until the receipt is known to be its own.
+   * after a recovery. A receipt that conflicts with the submission is not reported.
    */
   default void onReceipt(Submission submission, Receipt receipt, int bank) {}
 
@@ -23,12 +23,12 @@ public interface GatewayListener {
   /**
    * A recovery displaced the submission's saved receipt. {@code proof} is verified and has the
    * current receipt; its disposition tells whether the outcome changed. If the key is revoked or
-   * the bank suspended, the current receipt can be null; a second call then follows if the number
-   * gets one. A crash can repeat the call. Beyond the bounds for fresh seats, {@code proof} can
-   * name too few culprits for {@link ReversalProof#verify}.
+   * the bank suspended, the current receipt can be null; a second call then follows if the id gets
+   * one. Beyond the bounds for fresh seats, {@code proof} can name too few culprits for {@link
+   * ReversalProof#verify}.
    *
-   * <p>{@code proof} describes one sequence number. The order can still be paid under another one,
-   * so neither refund it nor pay it again before {@link Submission#getFinal} says that it failed.
+   * <p>The order can still be paid, so neither refund it nor pay it again before {@link
+   * Submission#getFinal} says that it failed.
    */
   default void onReversal(Submission submission, ReversalProof proof) {}
 

@@ -17,9 +17,14 @@ import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
+import org.zinnia.client.connection.NettyLoop;
+import org.zinnia.client.connection.RuntimeCore;
 import org.zinnia.client.grpc.GatewayServiceGrpc;
+import org.zinnia.client.grpc.Limits;
 import org.zinnia.client.grpc.Wire;
 import org.zinnia.client.grpc.WireCodec;
+import org.zinnia.client.read.FailureTally;
+import org.zinnia.client.read.FanOut;
 import org.zinnia.protocol.codec.InvalidDataException;
 import org.zinnia.protocol.committee.Committee;
 import org.zinnia.protocol.committee.ReplicaIdentity;
@@ -38,10 +43,12 @@ public final class GovernanceClient {
   private static final int POLLS_PER_REPLICA = 20;
   private static final Duration LOOKUP_TIMEOUT = Duration.ofMillis(POLLS_PER_REPLICA * POLL_MILLIS);
 
-  private final ClientRuntime runtime;
+  private final RuntimeCore runtime;
+  private final QueryClient queries;
 
   public GovernanceClient(ClientRuntime runtime) {
-    this.runtime = runtime;
+    this.runtime = runtime.getCore();
+    queries = new QueryClient(runtime, null);
   }
 
   /**
@@ -98,7 +105,7 @@ public final class GovernanceClient {
         bankIndex++;
         boolean isUnwritable =
             Status.fromThrowable(exception).getCode() == Status.Code.FAILED_PRECONDITION;
-        if (pending.size() > 1 && (isUnwritable || FanOut.isRefusal(exception))) {
+        if (pending.size() > 1 && (isUnwritable || FailureTally.isRefusal(exception))) {
           received = lookUpEntries(bank, pending, deadlineNanos);
         }
       }
@@ -167,7 +174,7 @@ public final class GovernanceClient {
       try {
         receipts.addAll(fetchReceipts(bank, request.build()));
       } catch (StatusRuntimeException | InvalidDataException exception) {
-        if (!FanOut.isRefusal(exception)) {
+        if (!FailureTally.isRefusal(exception)) {
           break;
         }
       }
@@ -189,7 +196,7 @@ public final class GovernanceClient {
             .toList();
     if (receipts.stream()
         .anyMatch(receipt -> receipt.getEpoch() > runtime.getHistory().getEpoch())) {
-      new QueryClient(runtime, null).listEpochs();
+      queries.listEpochs();
     }
     EpochHistory history = runtime.getHistory();
     receipts.forEach(receipt -> receipt.verify(history));

@@ -6,11 +6,16 @@ import java.sql.Connection;
 import java.sql.SQLException;
 import javax.sql.DataSource;
 import org.jspecify.annotations.Nullable;
+import org.slf4j.LoggerFactory;
+import org.zinnia.client.relay.OrderRows;
+import org.zinnia.client.relay.OrderSession;
+import org.zinnia.client.relay.RelayLoop;
+import org.zinnia.protocol.codec.InvalidDataException;
 import org.zinnia.protocol.receipt.Receipt;
 
 /**
  * Sends the open orders of an {@link OrderTable} and stores their final outcomes. Run one on every
- * host. The one with the newest claim sends, and another takes over if it stops.
+ * host. Each sends every open order, and the ledger executes it once.
  */
 public final class OrderRelay implements AutoCloseable {
   private static final long POLL_MILLIS = 20;
@@ -21,9 +26,21 @@ public final class OrderRelay implements AutoCloseable {
      * Runs in the transaction that stores the order's state, which commits once among all relays.
      * It must not commit, and must have no effect outside {@code connection}.
      *
-     * @param receipt final, and of the entry that used the order's number
+     * @param receipt final; in the state CONFLICT, that of the other operation
      */
     void onFinal(Connection connection, Order order, Receipt receipt) throws SQLException;
+
+    /**
+     * Runs in place of {@link #onFinal} for an order that ends as TOO_OLD, and so <b>may be
+     * paid</b>. By default it logs an error.
+     */
+    default void onTooOld(Connection connection, Order order) throws SQLException {
+      LoggerFactory.getLogger(OrderRelay.class)
+          .error(
+              "order \"{}\" of {} is too old to decide, and may be paid; look for it in an account statement",
+              order.idempotencyKey(),
+              order.createdAt());
+    }
   }
 
   private final ClientRuntime runtime;
@@ -31,14 +48,11 @@ public final class OrderRelay implements AutoCloseable {
   private final DataSource database;
   private final Handler handler;
   private final RelayLoop loop = new RelayLoop();
-  private final TakeoverPolicy policy = new TakeoverPolicy();
-  private final VerifiedOrderCache verifiedOrders = new VerifiedOrderCache();
-  private final LastOrderFile lastOrder;
+  private final OrderRows rows;
   private @Nullable OrderSession session;
 
   /**
-   * @param epochsFile this host's file for {@link ClientRuntime#persistEpochs}; a file beside it
-   *     records the newest order
+   * @param epochsFile this host's file for {@link ClientRuntime#persistEpochs}
    * @param database a connection pool
    */
   public OrderRelay(
@@ -53,23 +67,19 @@ public final class OrderRelay implements AutoCloseable {
     this.database = database;
     this.handler = handler;
     runtime.persistEpochs(epochsFile);
-    lastOrder =
-        new LastOrderFile(epochsFile, runtime.getHistory().getChainId(), credentials.gatewayId());
+    rows = new OrderRows(runtime.getHistory().getChainId(), credentials.gatewayId());
   }
 
   /**
    * Runs until {@link #close}. It retries after an {@link SQLException} and through an outage of
    * the log. An unchecked exception of the handler ends it.
    *
-   * @throws JournalBehindException if the database lacks an order that a relay has seen, or has a
-   *     row that a relay has seen as deleted. It first fences all hosts, unless that makes no
-   *     progress for 10 s. A lost order of another gateway of the database also ends it, without a
-   *     fence.
-   * @throws InvalidDataException if the database is of another chain, or the key is refused
+   * @throws InvalidDataException if the database is of another chain or an older release, or if the
+   *     replicas refuse the key
    * @throws UnavailableException if an epoch has two successors
    */
   public void run() throws InterruptedException {
-    loop.runSteps("the order relay", runtime, this::pollDatabase, this::closeSession);
+    loop.runSteps("the order relay", runtime.getCore(), this::pollDatabase, this::closeSession);
   }
 
   /** Makes {@link #run} return. Entries that were sent may still execute. Any thread. */
@@ -81,13 +91,10 @@ public final class OrderRelay implements AutoCloseable {
   /** One step of {@link #run}. It does not wait for the log. */
   long pollDatabase() throws SQLException {
     if (session == null) {
-      session =
-          new OrderSession(
-              runtime, credentials, database, handler, lastOrder, verifiedOrders, policy);
+      GatewayClient client = GatewayClient.builder(runtime, credentials).open();
+      session = new OrderSession(runtime.getCore(), rows, client, database, handler);
     }
-    if (!session.pollDatabase()) {
-      closeSession();
-    }
+    session.pollDatabase();
     return POLL_MILLIS;
   }
 

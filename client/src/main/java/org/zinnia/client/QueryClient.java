@@ -17,9 +17,11 @@ import java.util.NavigableSet;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.TreeSet;
+import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.CompletionException;
+import java.util.concurrent.ExecutionException;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.TimeoutException;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Function;
@@ -27,9 +29,22 @@ import java.util.function.Supplier;
 import java.util.function.ToLongFunction;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
+import org.zinnia.client.connection.Caller;
+import org.zinnia.client.connection.NettyLoop;
+import org.zinnia.client.connection.RuntimeCore;
+import org.zinnia.client.feed.FeedMode;
+import org.zinnia.client.feed.FeedTracker;
+import org.zinnia.client.feed.GrpcFeedTransport;
 import org.zinnia.client.grpc.GatewayServiceGrpc;
 import org.zinnia.client.grpc.Wire;
 import org.zinnia.client.grpc.WireCodec;
+import org.zinnia.client.read.AccountReading;
+import org.zinnia.client.read.AdminSequenceSearch;
+import org.zinnia.client.read.ClosedCheckpointCheck;
+import org.zinnia.client.read.FanOut;
+import org.zinnia.client.read.PaymentFinder;
+import org.zinnia.client.read.QueryRouter;
+import org.zinnia.client.read.TimeSearch;
 import org.zinnia.protocol.chain.BlockHeader;
 import org.zinnia.protocol.chain.BlockProof;
 import org.zinnia.protocol.chain.Certificate;
@@ -38,6 +53,8 @@ import org.zinnia.protocol.codec.InvalidDataException;
 import org.zinnia.protocol.committee.Committee;
 import org.zinnia.protocol.committee.Thresholds;
 import org.zinnia.protocol.crypto.PublicKey;
+import org.zinnia.protocol.entry.EntryId;
+import org.zinnia.protocol.entry.EntryKey;
 import org.zinnia.protocol.entry.GatewayLimits;
 import org.zinnia.protocol.entry.Ids;
 import org.zinnia.protocol.epoch.BlockVerdict;
@@ -91,10 +108,11 @@ public final class QueryClient {
   private record FinalHeight(
       long height, long upperBound, boolean isCurrent, long supporterCount, boolean hasQuorum) {}
 
-  private final ClientRuntime runtime;
+  private final RuntimeCore runtime;
   private final @Nullable Credentials credentials;
   private final Caller caller;
   private final QueryRouter router;
+  private final PaymentFinder finder;
   private final @Nullable Integer onlyBank;
 
   /** The committed height at the last {@link #awaitCheckpoint}. A checkpoint below it is stale. */
@@ -107,16 +125,17 @@ public final class QueryClient {
 
   /** Without {@code credentials}, transfers, gateways, accounts and events cannot be read. */
   public QueryClient(ClientRuntime runtime, @Nullable Credentials credentials) {
-    this(runtime, credentials, null);
+    this(runtime.getCore(), credentials, null);
   }
 
   private QueryClient(
-      ClientRuntime runtime, @Nullable Credentials credentials, @Nullable Integer onlyBank) {
+      RuntimeCore runtime, @Nullable Credentials credentials, @Nullable Integer onlyBank) {
     this.runtime = runtime;
     this.credentials = credentials;
     this.caller = new Caller(runtime, credentials);
     this.onlyBank = onlyBank;
     router = new QueryRouter(caller, credentials, onlyBank);
+    finder = new PaymentFinder(caller, router::listNearBanks, /* isPinned= */ onlyBank != null);
   }
 
   /** Returns a client that asks only the replica of {@code bank}, even if that is excluded. */
@@ -244,38 +263,77 @@ public final class QueryClient {
     return proofs;
   }
 
+  /** Looks the key up among the ids of the caller's bank that the ledger retains. */
+  public PaymentLookup findPayment(String idempotencyKey) {
+    return findPayment(EntryId.fromKey(idempotencyKey));
+  }
+
+  /**
+   * Like {@link #findPayment(String)}, for an order that the ledger may have forgotten. Replicas
+   * then also search what remains of their older index.
+   */
+  public PaymentLookup findPayment(String idempotencyKey, Instant createdAt) {
+    return findPayment(EntryId.fromKey(idempotencyKey), createdAt);
+  }
+
+  /** Like {@link #findPayment(String)}, for the payment id itself. */
+  public PaymentLookup findPayment(EntryId id) {
+    return findPayment(id, null);
+  }
+
+  /** Like {@link #findPayment(String, Instant)}, for the payment id itself. */
+  public PaymentLookup findPayment(EntryId id, @Nullable Instant createdAt) {
+    return awaitLookup(() -> finder.findPayments(List.of(id), createdAt != null)).getFirst();
+  }
+
+  /** Like {@link #findPayment(String)}, with one lookup for each key in the same order. */
+  public List<PaymentLookup> findPayments(List<String> idempotencyKeys) {
+    return findPayments(idempotencyKeys, null);
+  }
+
+  /** Like {@link #findPayment(String, Instant)}, with one lookup for each key in the same order. */
+  public List<PaymentLookup> findPayments(
+      List<String> idempotencyKeys, @Nullable Instant createdAt) {
+    List<EntryId> ids = idempotencyKeys.stream().map(EntryId::fromKey).toList();
+    return awaitLookup(() -> finder.findPayments(ids, createdAt != null));
+  }
+
+  /** Finds the applied transfer to the caller's bank under each id of {@code payingBank}. */
+  public List<PaymentLookup> findReceivedPayments(int payingBank, List<EntryId> ids) {
+    return awaitLookup(() -> finder.findReceivedPayments(payingBank, ids));
+  }
+
+  /** Finds the applied transfers with {@code reference} that the bank has sent or received. */
+  public PaymentLookup findPaymentByReference(UUID reference) {
+    return findPaymentsByReference(List.of(reference)).getFirst();
+  }
+
+  /** Like {@link #findPaymentByReference}, with one lookup for each reference in the same order. */
+  public List<PaymentLookup> findPaymentsByReference(List<UUID> references) {
+    return awaitLookup(() -> finder.findPaymentsByReference(references));
+  }
+
   /**
    * Returns the verified receipt, or null if no replica has one, which leaves the outcome unknown.
    * The disposition and previous outcome are in {@code response}, unverified.
    */
-  public @Nullable TransferReading getTransfer(int gatewayId, long sequence) {
+  public @Nullable TransferReading getTransfer(int gatewayId, EntryId id) {
     router.refreshEpochs();
-    Wire.GetTransferRequest request =
-        Wire.GetTransferRequest.newBuilder()
-            .setKnownEpoch(router.getEpoch())
-            .setGatewayId(gatewayId)
-            .setSequence(sequence)
-            .setWithWinnerPaths(true)
-            .build();
+    EntryKey key = EntryKey.of(gatewayId, id);
+    Wire.GetTransferRequest request = PaymentFinder.createTransferRequest(runtime, key).build();
     return router
         .createFanOut(
             GatewayServiceGrpc.getGetTransferMethod(), request, Wire.GetTransferResponse::getView)
         .findAnswer(
             response -> {
-              if (response.getReceipt().isEmpty()) {
-                return null;
-              }
-              Receipt receipt = WireCodec.decodeValue(response.getReceipt(), Receipt::read);
-              receipt.verify(runtime.getHistory());
-              InvalidDataException.require(
-                  receipt.content().gatewayId() == gatewayId
-                      && receipt.content().sequence() == sequence,
-                  "the receipt is for another gateway or sequence number");
-              // A closed epoch's certificate alone says nothing about the surviving history.
-              return runtime.isInHistory(receipt.blockProof())
-                  ? new TransferReading(receipt, response)
-                  : null;
+              Receipt receipt = PaymentFinder.verifyTransfer(runtime, response, key);
+              return receipt == null ? null : new TransferReading(receipt, response);
             });
+  }
+
+  /** Like the other overload, for an admin entry or an entry of format versions 1 to 3. */
+  public @Nullable TransferReading getTransfer(int gatewayId, long sequence) {
+    return getTransfer(gatewayId, EntryId.ofSequence(sequence));
   }
 
   /** A verified receipt, and the response that carried it. */
@@ -379,24 +437,21 @@ public final class QueryClient {
   }
 
   /**
-   * Returns the number after the gateway's highest used one, for a client without a journal; for an
-   * admin identity, its lowest unused one. It asks every replica, also after {@link #atBank}, and
-   * the faulty ones cannot raise the result. It waits up to 5 s for the highest number to commit,
-   * and is unavailable while reads are stale.
+   * Returns the lowest unused sequence number of an admin identity. It asks every replica, also
+   * after {@link #atBank}, and the faulty ones cannot raise the result. It waits up to 5 s for the
+   * highest number to commit, and is unavailable while reads are stale.
    */
-  public long findNextSequence(int gatewayId) {
-    NettyLoop.requireBlockingAllowed("a QueryClient call");
-    try {
-      return CompletableFuture.completedFuture(gatewayId)
-          .thenComposeAsync(id -> SequenceSurvey.surveyReplicas(caller, id, 0), caller.getLoop())
-          .orTimeout(6 * FanOut.CALL_TIMEOUT_MILLIS, TimeUnit.MILLISECONDS)
-          .join()
-          .nextSequence();
-    } catch (CompletionException exception) {
-      throw exception.getCause() instanceof InvalidDataException refusal
-          ? refusal
-          : new UnavailableException(Caller.describeFailure(exception));
+  public long findNextSequence(int adminId) {
+    if (Ids.getGatewayIndex(adminId) != 0) {
+      throw new IllegalArgumentException(
+          "adminId=%s is a gateway, which has payment ids and no sequence numbers"
+              .formatted(Ids.formatGatewayId(adminId)));
     }
+    NettyLoop.requireBlockingAllowed("a QueryClient call");
+    return awaitResult(
+        CompletableFuture.completedFuture(adminId)
+            .thenComposeAsync(
+                id -> AdminSequenceSearch.findNextSequence(caller, id), caller.getLoop()));
   }
 
   /**
@@ -631,7 +686,32 @@ public final class QueryClient {
         .getLoop()
         .execute(() -> runtime.getDistances().surveyReplicas(caller, runtime.getNowMillis()));
     return new EventFeed(
-        new GrpcFeedTransport(runtime, caller), router::listFeedBanks, tracker, mode);
+        new GrpcFeedTransport(runtime, caller), router::listNearBanks, tracker, mode);
+  }
+
+  private <T> T awaitLookup(Supplier<CompletableFuture<T>> lookup) {
+    if (credentials == null) {
+      throw new IllegalStateException("a lookup of payments needs credentials");
+    }
+    NettyLoop.requireBlockingAllowed("a QueryClient call");
+    router.refreshEpochs();
+    return awaitResult(lookup.get());
+  }
+
+  /** Each call of {@code future} has a timeout, but a closed runtime completes none. */
+  private <T> T awaitResult(CompletableFuture<T> future) {
+    while (!caller.getLoop().isClosed()) {
+      try {
+        return Uninterruptibles.getUninterruptibly(future, 1, TimeUnit.SECONDS);
+      } catch (TimeoutException exception) {
+        continue;
+      } catch (ExecutionException exception) {
+        throw exception.getCause() instanceof RuntimeException failure
+            ? failure
+            : new UnavailableException(Caller.describeFailure(exception));
+      }
+    }
+    throw new UnavailableException("the client runtime is closed");
   }
 
   private int getFaultBound() {

@@ -11,11 +11,14 @@ import org.zinnia.protocol.receipt.Receipt;
  * @param receipt verified; null if the outcome is unknown
  * @param disposition set if a recovery displaced an earlier receipt
  * @param previousOutcome the outcome on that earlier receipt
+ * @param payingReceipt for the reason DUPLICATE_REPAYMENT, the verified receipt that paid the
+ *     reference; null if the ledger has forgotten that payment since
  */
 public record SubmissionResult(
     @Nullable Receipt receipt,
     @Nullable Disposition disposition,
-    @Nullable Outcome previousOutcome) {
+    @Nullable Outcome previousOutcome,
+    @Nullable Receipt payingReceipt) {
   public static final SubmissionResult UNKNOWN = new SubmissionResult(null, null, null);
 
   public enum Kind {
@@ -31,8 +34,11 @@ public record SubmissionResult(
     FINAL
   }
 
-  SubmissionResult withReceipt(@Nullable Receipt newReceipt) {
-    return new SubmissionResult(newReceipt, disposition, previousOutcome);
+  public SubmissionResult(
+      @Nullable Receipt receipt,
+      @Nullable Disposition disposition,
+      @Nullable Outcome previousOutcome) {
+    this(receipt, disposition, previousOutcome, null);
   }
 
   public Kind getOutcome() {

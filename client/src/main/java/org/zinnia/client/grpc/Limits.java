@@ -2,7 +2,10 @@ package org.zinnia.client.grpc;
 
 /** The sizes that both ends of the gateway API enforce. */
 public final class Limits {
-  /** For the entries of one request, and separately for its lookups. */
+  /** The {@code format_version} of a submit stream and of a feed. */
+  public static final int FORMAT_VERSION = 4;
+
+  /** For the entries of one request, and for the ids or references of one lookup. */
   public static final int MAXIMUM_REQUEST_ENTRY_COUNT = 4096;
 
   /** Entries of one gateway that one replica holds without a receipt. */

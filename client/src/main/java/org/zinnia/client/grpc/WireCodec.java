@@ -3,6 +3,7 @@ package org.zinnia.client.grpc;
 import com.google.protobuf.ByteString;
 import com.google.protobuf.UnsafeByteOperations;
 import java.util.ArrayList;
+import java.util.Collection;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -11,10 +12,12 @@ import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 import org.zinnia.protocol.chain.BlockProof;
 import org.zinnia.protocol.codec.ByteReader;
+import org.zinnia.protocol.codec.ByteWriter;
 import org.zinnia.protocol.codec.Encodable;
 import org.zinnia.protocol.codec.InvalidDataException;
 import org.zinnia.protocol.entry.Disposition;
 import org.zinnia.protocol.entry.EntryContent;
+import org.zinnia.protocol.entry.EntryId;
 import org.zinnia.protocol.entry.Ids;
 import org.zinnia.protocol.entry.Outcome;
 import org.zinnia.protocol.epoch.DisplacedSegment;
@@ -39,6 +42,18 @@ public final class WireCodec {
 
   public static <T> T decodeValue(ByteString bytes, Function<ByteReader, T> decoder) {
     return ByteReader.decode(bytes.asReadOnlyByteBuffer(), decoder);
+  }
+
+  /** Returns the concatenation of {@code ids}. */
+  public static ByteString encodeIds(Collection<EntryId> ids) {
+    ByteWriter writer = new ByteWriter(ids.size() * EntryId.LENGTH);
+    ids.forEach(writer::write);
+    return UnsafeByteOperations.unsafeWrap(writer.toBuffer());
+  }
+
+  public static List<EntryId> decodeIds(ByteString bytes) {
+    return decodeValue(
+        bytes, reader -> reader.readElements(bytes.size() / EntryId.LENGTH, EntryId::read));
   }
 
   public static List<Proof> decodeProofs(List<ByteString> proofs) {

@@ -1,0 +1,29 @@
+package org.zinnia.client;
+
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+import org.zinnia.protocol.receipt.Receipt;
+
+/**
+ * The answer to a lookup. Finding nothing proves nothing: only a final cancel or rejection makes it
+ * safe to pay another way.
+ *
+ * @param receipts verified, and saved or final. A key has at most one. Each bank can pay a
+ *     reference once; the caller's own payment comes first, and then the newest.
+ * @param height the height up to which the answering replicas have searched; unverified
+ */
+public record PaymentLookup(List<Receipt> receipts, long height) {
+  public PaymentLookup {
+    receipts = List.copyOf(receipts);
+  }
+
+  /** Returns the first of {@link #receipts}, or null if none was found. */
+  public @Nullable Receipt receipt() {
+    return receipts.isEmpty() ? null : receipts.getFirst();
+  }
+
+  /** Returns the outcome and finality of {@link #receipt}; UNKNOWN if none was found. */
+  public SubmissionResult getResult() {
+    return new SubmissionResult(receipt(), null, null);
+  }
+}

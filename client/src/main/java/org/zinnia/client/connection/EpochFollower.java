@@ -1,0 +1,161 @@
+package org.zinnia.client.connection;
+
+import com.google.protobuf.ByteString;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.concurrent.ConcurrentHashMap;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+import org.zinnia.client.grpc.Wire;
+import org.zinnia.client.grpc.WireCodec;
+import org.zinnia.protocol.codec.InvalidDataException;
+import org.zinnia.protocol.crypto.SignatureVerifier;
+import org.zinnia.protocol.document.TrustFile;
+import org.zinnia.protocol.epoch.EpochHistory;
+import org.zinnia.protocol.epoch.EpochRecord;
+import org.zinnia.protocol.epoch.TrustState;
+
+/** The epoch records that a runtime has verified, and their copies on disk. Thread-safe. */
+public final class EpochFollower {
+  private static final Logger LOGGER = LoggerFactory.getLogger(EpochFollower.class);
+  private static final long COMPARISON_INTERVAL_MILLIS = 10_000;
+  private static final long REFRESH_INTERVAL_MILLIS = 1_000;
+
+  /** How long a timeout counts, unless the replica answers. */
+  private static final long UNRESPONSIVE_INTERVAL_MILLIS = 60_000;
+
+  private final EpochHistory anchor;
+  private final Map<Path, TrustFile> files = new LinkedHashMap<>();
+  private final Map<Integer, Long> nextComparisonMillis = new HashMap<>();
+  private final Map<Integer, Long> unresponsiveUntilMillis = new ConcurrentHashMap<>();
+  private volatile TrustState state;
+  private volatile long nextRefreshMillis;
+  private volatile long nextPartialRefreshMillis;
+
+  EpochFollower(EpochHistory anchor) {
+    this.anchor = anchor;
+    state = TrustState.of(anchor);
+    registerReplicaKeys();
+  }
+
+  TrustState getState() {
+    return state;
+  }
+
+  /** Adopts the records in {@code path}, and stores every verified one there from now on. */
+  public synchronized void addFile(Path path) throws IOException {
+    TrustFile file = TrustFile.open(anchor, path);
+    replaceState(state.mergeStored(file.getState().encode()));
+    files.put(path, file);
+    storeRecords(state.getHistory().getRecords());
+    Optional.ofNullable(state.getConflictingRecord()).map(List::of).ifPresent(this::storeRecords);
+  }
+
+  public synchronized void readFile(Path path) throws IOException {
+    replaceState(TrustFile.readState(state, path));
+  }
+
+  /** Throws {@link InvalidDataException} at the first invalid record. */
+  synchronized void acceptRecords(List<ByteString> records) {
+    TrustState next = state;
+    List<EpochRecord> accepted = new ArrayList<>();
+    try {
+      for (ByteString bytes : records) {
+        EpochRecord record = WireCodec.decodeValue(bytes, EpochRecord::read);
+        next = next.acceptRecord(record);
+        accepted.add(record);
+      }
+    } finally {
+      if (next != state) {
+        storeRecords(accepted);
+        replaceState(next);
+      }
+    }
+  }
+
+  /** Returns whether {@code view} claims another decision for an epoch that is known here. */
+  public boolean isContradictedBy(Wire.ReplicaView view) {
+    List<EpochRecord> records = state.getHistory().getRecords();
+    return !view.getDecisionHash().isEmpty()
+        && view.getEpoch() > 0
+        && view.getEpoch() <= records.size()
+        && !view.getDecisionHash()
+            .equals(WireCodec.encodeDecisionHash(records.get(view.getEpoch() - 1)));
+  }
+
+  /** Returns whether a quorum of replicas has just been asked for newer records. */
+  public boolean isRefreshed(long nowMillis) {
+    return nowMillis < nextRefreshMillis;
+  }
+
+  public void recordRefresh(long nowMillis) {
+    nextRefreshMillis = nowMillis + REFRESH_INTERVAL_MILLIS;
+  }
+
+  /** Returns whether the responsive replicas have just been asked for newer records. */
+  public boolean isPartiallyRefreshed(long nowMillis) {
+    return nowMillis < nextPartialRefreshMillis || isRefreshed(nowMillis);
+  }
+
+  public void recordPartialRefresh(long nowMillis) {
+    nextPartialRefreshMillis = nowMillis + REFRESH_INTERVAL_MILLIS;
+  }
+
+  /** Returns whether the last request for the records of {@code bank} has recently timed out. */
+  public boolean isUnresponsive(int bank, long nowMillis) {
+    return nowMillis < unresponsiveUntilMillis.getOrDefault(bank, Long.MIN_VALUE);
+  }
+
+  public void recordTimeout(int bank, long nowMillis) {
+    unresponsiveUntilMillis.put(bank, nowMillis + UNRESPONSIVE_INTERVAL_MILLIS);
+  }
+
+  public void recordResponse(int bank) {
+    unresponsiveUntilMillis.remove(bank);
+  }
+
+  /** Limits how often a replica's claim makes this process fetch its records. */
+  synchronized boolean claimComparison(int bank, long nowMillis) {
+    boolean isDue = nowMillis >= nextComparisonMillis.getOrDefault(bank, 0L);
+    if (isDue) {
+      nextComparisonMillis.put(bank, nowMillis + COMPARISON_INTERVAL_MILLIS);
+    }
+    return isDue;
+  }
+
+  /** A process that cannot store a record is still safer with it than without. */
+  private void storeRecords(List<EpochRecord> records) {
+    files.forEach(
+        (path, file) -> {
+          try {
+            file.acceptRecords(records);
+          } catch (IOException | InvalidDataException exception) {
+            LOGGER.error("cannot store the epoch records in {}: {}", path, exception.toString());
+          }
+        });
+  }
+
+  private void replaceState(TrustState next) {
+    if (next.findAlarm() != null && next.getConflictingRecord() != state.getConflictingRecord()) {
+      LOGGER.error("{}", next.findAlarm());
+    }
+    state = next;
+    registerReplicaKeys();
+  }
+
+  private void registerReplicaKeys() {
+    EpochHistory history = state.getHistory();
+    SignatureVerifier verifier = history.getVerifier().signatureVerifier();
+    history
+        .getCommittee()
+        .getSeats()
+        .values()
+        .forEach(replica -> verifier.registerKey(replica.replicaKey()));
+  }
+}

@@ -1,0 +1,548 @@
+package org.zinnia.client.connection;
+
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.Collections;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.SplittableRandom;
+import java.util.function.Consumer;
+import java.util.function.IntPredicate;
+import java.util.function.LongSupplier;
+import java.util.function.Predicate;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+import org.zinnia.client.grpc.Wire;
+import org.zinnia.protocol.committee.BankSet;
+import org.zinnia.protocol.committee.Committee;
+import org.zinnia.protocol.entry.Ids;
+import org.zinnia.protocol.epoch.EpochHistory;
+
+/**
+ * Finds a replica to submit through: a preferred one, or else the nearest. It probes a few at once,
+ * so a silent one costs little time, and it sends no entries, so an outage causes no retry storm.
+ */
+public final class ReplicaSelector {
+  private static final int PARALLEL_PROBE_COUNT = 3;
+  private static final long MINIMUM_BACKOFF_MILLIS = 200;
+  private static final long MAXIMUM_BACKOFF_MILLIS = 1_500;
+  private static final long RETURN_INTERVAL_MILLIS = 10_000;
+
+  /** Outlasts a shared probe answer from before the connection failed. */
+  private static final long DISCONNECT_SUSPENSION_MILLIS = 1_000;
+
+  private static final long FAULT_SUSPENSION_MILLIS = 10_000;
+  private static final int MAXIMUM_SUSPENSION_DOUBLINGS = 5;
+  private static final long MINIMUM_BUSY_SUSPENSION_MILLIS = 30_000;
+  private static final long MAXIMUM_BUSY_SUSPENSION_MILLIS = 60_000;
+
+  /** If no other replica is found in this time, the one that redirected is asked again. */
+  private static final long REDIRECT_SEARCH_MILLIS = 3_000;
+
+  /** A search that lasts this long probes the suspended replicas too. */
+  private static final long SUSPENDED_SEARCH_DELAY_MILLIS = 3_000;
+
+  /** Longer at a standby, because in an epoch change only faulty replicas claim to be writable. */
+  private static final long STANDBY_SUSPENDED_SEARCH_DELAY_MILLIS = 60_000;
+
+  /**
+   * After an outage the replicas become writable one after another, so the first choice may be far.
+   */
+  private static final long FIRST_RETURN_INTERVAL_MILLIS = 1_000;
+
+  /** How long a replica may remain in an epoch change that another has finished. */
+  private static final long STANDBY_GRACE_MILLIS = 600;
+
+  /** About half a second at the peak, which covers the age of a shared probe. */
+  private static final int MAXIMUM_LAG_BLOCK_COUNT = 8;
+
+  private static final int COMPARISON_PROBE_COUNT = 6;
+
+  /** All the replicas of one site may be faulty, so a comparison samples two distance groups. */
+  private static final int COMPARISON_PROBES_PER_GROUP = 3;
+
+  /** No single replica's claim makes a client leave its own. */
+  private static final int FASTER_REPLICA_COUNT = 2;
+
+  private static final long COMPARISON_INTERVAL_MILLIS = 500;
+  private static final long COMPARISON_MARGIN_MILLIS = 300;
+
+  /** A farther link that loses packets carries less than a replica over its capacity does. */
+  private static final long MAXIMUM_SPREAD_ROUND_TRIP_MILLIS = 100;
+
+  private static final long FIRST_SPREAD_INTERVAL_MILLIS = 400;
+
+  /** Receives the results of probes, on the client's loop. */
+  public interface Handler {
+    void onReplicaFound(int bank);
+
+    /** No probed replica is writable, and that of {@code bank} is changing the epoch. */
+    void onStandbyFound(int bank, Wire.ReplicaState state);
+
+    void onProbeRefused(int bank, Wire.ReplicaState state, String cause);
+  }
+
+  private final Caller caller;
+  private final Handler handler;
+  private final List<Integer> order;
+  private final long[] suspendedUntilMillis;
+  private final byte[] faultCounts;
+  private final int preferredCount;
+  private @Nullable ProbeRound round;
+  private @Nullable ProbeRound previousRound;
+  private @Nullable ProbeRound spreadRound;
+  private int cursor;
+  private long nextSpreadMillis;
+  private long spreadIntervalMillis = FIRST_SPREAD_INTERVAL_MILLIS;
+  private long nextSearchMillis;
+  private long searchStartMillis = Long.MAX_VALUE;
+  private long nextReturnMillis;
+  private long nextComparisonMillis;
+  private long backoffMillis = MINIMUM_BACKOFF_MILLIS;
+  private long returnIntervalMillis = RETURN_INTERVAL_MILLIS;
+
+  /** When the client stops waiting for its standby, or -1 while no other replica is writable. */
+  private long standbyDeadlineMillis = -1;
+
+  /** The bank whose redirect started the current search, or -1. */
+  private int redirectingBank = -1;
+
+  private long redirectMillis;
+
+  /** How many replicas the client has left for a fault since its oldest entry advanced. */
+  private int consecutiveFaultCount;
+
+  /** The banks of those faults, each once, with the latest fault last. */
+  private final List<Integer> faultyBanks = new ArrayList<>();
+
+  /**
+   * {@code order} has each bank once; the first is the home. The first {@code preferredCount} keep
+   * their order, and the others are ranked by distance.
+   */
+  public ReplicaSelector(Caller caller, Handler handler, List<Integer> order, int preferredCount) {
+    this.caller = caller;
+    this.handler = handler;
+    this.order = order;
+    this.preferredCount = preferredCount;
+    suspendedUntilMillis = new long[order.size()];
+    faultCounts = new byte[order.size()];
+  }
+
+  /**
+   * Returns {@code preferred} and then the other banks, shuffled so that failover spreads the load.
+   */
+  public static List<Integer> completeOrder(List<Integer> preferred, int bankCount, long seed) {
+    List<Integer> banks = new ArrayList<>(IntStream.range(0, bankCount).boxed().toList());
+    if (!banks.containsAll(preferred)) {
+      throw new IllegalArgumentException(
+          "banks " + preferred + " are not all in 0.." + (bankCount - 1));
+    }
+    Collections.shuffle(banks, new SplittableRandom(seed));
+    return Stream.concat(preferred.stream(), banks.stream()).distinct().toList();
+  }
+
+  /** The gateway's own bank can have joined after the newest epoch of {@code history}. */
+  public static int countBanks(EpochHistory history, int gatewayId) {
+    return Math.clamp(
+        Ids.getGatewayBank(gatewayId) + 1, history.getBankCount(), Ids.MAXIMUM_BANK_COUNT);
+  }
+
+  /** Returns whether a correct replica in {@code state} will be writable when the others are. */
+  public static boolean isChangingEpoch(Wire.ReplicaState state) {
+    return state == Wire.ReplicaState.REPLICA_STATE_CONFLICT
+        || state == Wire.ReplicaState.REPLICA_STATE_RECOVERING
+        || state == Wire.ReplicaState.REPLICA_STATE_RECONFIGURING;
+  }
+
+  /**
+   * Returns the banks with a seat that are not suspended, or all with a seat if all are suspended,
+   * best first.
+   */
+  public List<Integer> listCandidates(long nowMillis) {
+    return groupCandidates(-1, nowMillis).stream().flatMap(List::stream).toList();
+  }
+
+  /**
+   * Probes replicas other than {@code currentBank}, unless the last search is too recent.
+   *
+   * @param isStandby whether the current replica is changing the epoch
+   */
+  public void searchReplicas(int currentBank, boolean isStandby, long nowMillis) {
+    if (nowMillis < nextSearchMillis) {
+      return;
+    }
+    nextSearchMillis = nowMillis + addJitter(backoffMillis);
+    backoffMillis = Math.min(2 * backoffMillis, MAXIMUM_BACKOFF_MILLIS);
+    if (redirectingBank >= 0 && nowMillis - redirectMillis >= REDIRECT_SEARCH_MILLIS) {
+      suspendedUntilMillis[redirectingBank] = 0;
+    }
+    List<Integer> others = listOthers(currentBank, nowMillis);
+    List<Integer> banks =
+        new ArrayList<>(consecutiveFaultCount > 1 ? rankByFaults(others, -1) : others);
+    searchStartMillis = Math.min(searchStartMillis, nowMillis);
+    if (nowMillis - searchStartMillis
+        >= (isStandby ? STANDBY_SUSPENDED_SEARCH_DELAY_MILLIS : SUSPENDED_SEARCH_DELAY_MILLIS)) {
+      BankSet seats = caller.getRuntime().getHistory().getCommittee().getBanks();
+      order.stream()
+          .filter(bank -> seats.contains(bank) && bank != currentBank && !others.contains(bank))
+          .sorted(Comparator.comparingLong(bank -> suspendedUntilMillis[bank]))
+          .forEach(banks::add);
+    }
+    ProbeRound search = startRound(banks, probes -> selectReplica(probes, isStandby));
+    search.probeBest(PARALLEL_PROBE_COUNT);
+    search.probeOther(cursor++);
+    search.probeFrom(others.size());
+  }
+
+  /**
+   * From time to time, probes the replicas that are preferred to the current one, or nearer. One
+   * that is still far below {@code receiptHeight} is writable, but would deliver its receipts late.
+   */
+  public void searchBetter(int currentBank, long receiptHeight, long nowMillis) {
+    if (currentBank == order.getFirst() || nowMillis < nextReturnMillis) {
+      return;
+    }
+    returnIntervalMillis = Math.min(2 * returnIntervalMillis, RETURN_INTERVAL_MILLIS);
+    nextReturnMillis = nowMillis + addJitter(returnIntervalMillis);
+    List<Integer> better =
+        groupCandidates(currentBank, nowMillis).stream()
+            .takeWhile(group -> !group.contains(currentBank))
+            .flatMap(List::stream)
+            .toList();
+    Consumer<ProbeRound> selectBetter =
+        probes ->
+            probes.listAnswers(answer -> isCaughtUp(answer, receiptHeight)).stream()
+                .filter(
+                    answer ->
+                        hasCapacity(answer) || (isNear(answer.bank()) && !isNear(currentBank)))
+                .findFirst()
+                .ifPresent(this::connectReplica);
+    startRound(better, selectBetter).probeBest(PARALLEL_PROBE_COUNT);
+  }
+
+  /**
+   * Leaves a replica that is over its capacity for a near one that is not. This also happens during
+   * an epoch change, when nothing is in flight. A move restarts the timeouts, so it suspends the
+   * replica as a timeout would: faulty replicas cannot pass a client back and forth.
+   */
+  public void searchFreeCapacity(
+      int currentBank, boolean isWritable, long receiptHeight, long nowMillis) {
+    if (isPreferred(currentBank) || nowMillis < nextSpreadMillis) {
+      return;
+    }
+    boolean hasPaused =
+        nextSpreadMillis == 0 || nowMillis - nextSpreadMillis > RETURN_INTERVAL_MILLIS;
+    spreadIntervalMillis =
+        hasPaused
+            ? FIRST_SPREAD_INTERVAL_MILLIS
+            : Math.min(2 * spreadIntervalMillis, RETURN_INTERVAL_MILLIS);
+    nextSpreadMillis = nowMillis + addJitter(spreadIntervalMillis);
+    List<Integer> near = listOthers(currentBank, nowMillis).stream().filter(this::isNear).toList();
+    Predicate<ProbeRound.Answer> isEquallyReady =
+        answer ->
+            isCaughtUp(answer, receiptHeight)
+                || (!isWritable
+                    && isCurrent(answer)
+                    && isChangingEpoch(answer.response().getView().getState()));
+    Consumer<ProbeRound> selectUnderloaded =
+        probes ->
+            probes.listAnswers(isEquallyReady).stream()
+                .filter(this::hasCapacity)
+                .findFirst()
+                .ifPresent(
+                    answer -> {
+                      suspendReplica(currentBank, caller.getLoop().getNowMillis());
+                      connectReplica(answer);
+                    });
+    if (spreadRound != null) {
+      spreadRound.stop();
+    }
+    spreadRound = new ProbeRound(caller, near, selectUnderloaded, (bank, failure) -> {});
+    spreadRound.probeBest(COMPARISON_PROBE_COUNT);
+  }
+
+  /**
+   * Leaves {@code currentBank} if half of the probed replicas deliver receipts in much less than
+   * {@code waitMillis}. A few always do while the cluster is short of processors, and clients that
+   * followed those would overload each in turn. Most of the near replicas can be faulty, but not
+   * half of all. So the sample is random after {@code timeoutMillis}, when its idle replicas count
+   * too, and after a failover that has not helped.
+   */
+  public void searchFaster(
+      int currentBank, LongSupplier waitMillis, long timeoutMillis, long nowMillis) {
+    if (nowMillis < nextComparisonMillis) {
+      return;
+    }
+    nextComparisonMillis = nowMillis + COMPARISON_INTERVAL_MILLIS;
+    boolean isOverdue = waitMillis.getAsLong() > timeoutMillis;
+    Consumer<ProbeRound> selectFaster =
+        probes -> {
+          List<ProbeRound.Answer> faster =
+              probes.listAnswers(answer -> isFaster(answer, waitMillis.getAsLong()));
+          List<ProbeRound.Answer> alternatives =
+              probes.listAnswers(
+                  answer -> faster.contains(answer) || (isOverdue && isIdle(answer)));
+          if (faster.size() >= FASTER_REPLICA_COUNT
+              && 2 * alternatives.size() >= probes.getProbeCount()) {
+            recordFault(currentBank, caller.getLoop().getNowMillis());
+            connectReplica(selectAnswer(faster, this::isNear));
+          } else if (!faster.isEmpty()
+              && !probes.isAwaitingAnswers()
+              && probes.getProbeCount() < 2 * COMPARISON_PROBE_COUNT) {
+            // The cluster seems to commit, and the other near replicas may be faulty too.
+            probes.probeBest(COMPARISON_PROBE_COUNT);
+          }
+        };
+    List<Integer> banks = new ArrayList<>(sampleGroups(currentBank, nowMillis));
+    if (isOverdue || consecutiveFaultCount > 0) {
+      Collections.shuffle(banks, caller.getLoop().getRandom());
+    }
+    startRound(consecutiveFaultCount > 0 ? rankByFaults(banks, currentBank) : banks, selectFaster)
+        .probeBest(COMPARISON_PROBE_COUNT);
+  }
+
+  /** Avoids a replica that has asked for that. */
+  public void recordBusy(int bank, long requestedMillis, long nowMillis) {
+    redirectingBank = bank;
+    redirectMillis = nowMillis;
+    suspendedUntilMillis[bank] =
+        nowMillis
+            + Math.clamp(
+                requestedMillis, MINIMUM_BUSY_SUSPENSION_MILLIS, MAXIMUM_BUSY_SUSPENSION_MILLIS);
+  }
+
+  /** Ignores the probes that are outstanding. */
+  public void stopSearch(long nowMillis) {
+    Stream.of(round, previousRound, spreadRound).filter(Objects::nonNull).forEach(ProbeRound::stop);
+    round = null;
+    previousRound = null;
+    spreadRound = null;
+    standbyDeadlineMillis = -1;
+    searchStartMillis = Long.MAX_VALUE;
+    redirectingBank = -1;
+    nextReturnMillis = nowMillis + addJitter(returnIntervalMillis);
+  }
+
+  /** An honest refusal usually holds at every replica, so the next search need not hurry. */
+  public void postponeSearch(long nowMillis) {
+    nextSearchMillis =
+        Math.max(nextSearchMillis, nowMillis + addJitter(MAXIMUM_BACKOFF_MILLIS / 2));
+  }
+
+  public void recordProgress() {
+    consecutiveFaultCount = 0;
+    faultyBanks.clear();
+    backoffMillis = MINIMUM_BACKOFF_MILLIS;
+  }
+
+  public void recordDisconnect(int bank, long nowMillis) {
+    suspendedUntilMillis[bank] =
+        Math.max(suspendedUntilMillis[bank], nowMillis + DISCONNECT_SUSPENSION_MILLIS);
+  }
+
+  /** Records a timeout, a permanent refusal or invalid data. */
+  public void recordFault(int bank, long nowMillis) {
+    consecutiveFaultCount++;
+    faultyBanks.remove(Integer.valueOf(bank));
+    faultyBanks.add(bank);
+    suspendReplica(bank, nowMillis);
+  }
+
+  /** Each repetition doubles the suspension. */
+  private void suspendReplica(int bank, long nowMillis) {
+    if (nowMillis - suspendedUntilMillis[bank]
+        > FAULT_SUSPENSION_MILLIS << MAXIMUM_SUSPENSION_DOUBLINGS) {
+      faultCounts[bank] = 0;
+    }
+    suspendedUntilMillis[bank] = nowMillis + (FAULT_SUSPENSION_MILLIS << faultCounts[bank]);
+    faultCounts[bank] = (byte) Math.min(faultCounts[bank] + 1, MAXIMUM_SUSPENSION_DOUBLINGS);
+  }
+
+  /** Timeouts during a conflict say nothing about the replicas that remain after it. */
+  public void clearSuspensions() {
+    Arrays.fill(suspendedUntilMillis, 0);
+    Arrays.fill(faultCounts, (byte) 0);
+    consecutiveFaultCount = 0;
+    faultyBanks.clear();
+    nextSearchMillis = 0;
+    nextSpreadMillis = 0;
+    backoffMillis = MINIMUM_BACKOFF_MILLIS;
+    returnIntervalMillis = FIRST_RETURN_INTERVAL_MILLIS;
+  }
+
+  /** {@code currentBank} is included even if it is suspended. */
+  private List<List<Integer>> groupCandidates(int currentBank, long nowMillis) {
+    BankSet seats = caller.getRuntime().getHistory().getCommittee().getBanks();
+    List<Integer> seated = order.stream().filter(seats::contains).toList();
+    List<Integer> available =
+        seated.stream()
+            .filter(bank -> bank == currentBank || suspendedUntilMillis[bank] <= nowMillis)
+            .toList();
+    Map<Boolean, List<Integer>> byPreference =
+        (available.isEmpty() ? seated : available)
+            .stream().collect(Collectors.partitioningBy(this::isPreferred));
+    return Stream.concat(
+            byPreference.getOrDefault(true, List.of()).stream().map(List::of),
+            caller
+                .getRuntime()
+                .getDistances()
+                .groupByDistance(caller, byPreference.getOrDefault(false, List.of()))
+                .stream())
+        .toList();
+  }
+
+  private List<Integer> listOthers(int currentBank, long nowMillis) {
+    return listCandidates(nowMillis).stream().filter(bank -> bank != currentBank).toList();
+  }
+
+  /** Returns the other candidates: the first few of every distance group, and then the rest. */
+  private List<Integer> sampleGroups(int currentBank, long nowMillis) {
+    Stream<Integer> samples =
+        groupCandidates(-1, nowMillis).stream()
+            .flatMap(
+                group ->
+                    group.stream()
+                        .filter(bank -> bank != currentBank)
+                        .limit(COMPARISON_PROBES_PER_GROUP));
+    return Stream.concat(samples, listOthers(currentBank, nowMillis).stream()).distinct().toList();
+  }
+
+  /**
+   * Sorts {@code banks} by the fault count of their distance group, in which {@code slowBank}
+   * counts too, and puts {@link #faultyBanks} last. After failovers that did not help, the client
+   * would otherwise alternate between the nearest faulty sites.
+   */
+  private List<Integer> rankByFaults(List<Integer> banks, int slowBank) {
+    long[] siteFaultCounts = new long[order.size()];
+    for (List<Integer> site : caller.getRuntime().getDistances().groupByDistance(caller, order)) {
+      long count =
+          site.stream().filter(bank -> bank == slowBank || faultyBanks.contains(bank)).count();
+      site.forEach(bank -> siteFaultCounts[bank] = isPreferred(bank) ? 0 : count);
+    }
+    return banks.stream()
+        .sorted(
+            Comparator.<Integer>comparingInt(faultyBanks::indexOf)
+                .thenComparingLong(bank -> siteFaultCounts[bank]))
+        .toList();
+  }
+
+  /** The last round continues, because a far replica's answer can take longer than the backoff. */
+  private ProbeRound startRound(List<Integer> banks, Consumer<ProbeRound> onProgress) {
+    if (previousRound != null) {
+      previousRound.stop();
+    }
+    previousRound = round;
+    round =
+        new ProbeRound(
+            caller,
+            banks,
+            onProgress,
+            (bank, failure) ->
+                handler.onProbeRefused(
+                    bank,
+                    Wire.ReplicaState.REPLICA_STATE_UNSPECIFIED,
+                    Caller.describeFailure(failure)));
+    return round;
+  }
+
+  private void selectReplica(ProbeRound probes, boolean isStandby) {
+    long nowMillis = caller.getLoop().getNowMillis();
+    List<ProbeRound.Answer> usable = probes.listAnswers(this::isUsable);
+    if (usable.isEmpty()) {
+      if (!isStandby && !probes.isAwaitingAnswers()) {
+        selectStandby(probes);
+      }
+    } else if (isStandby && standbyDeadlineMillis < 0) {
+      standbyDeadlineMillis = nowMillis + STANDBY_GRACE_MILLIS;
+      nextSearchMillis = standbyDeadlineMillis;
+    } else if (!isStandby || nowMillis >= standbyDeadlineMillis) {
+      // A backlog's receipts share their proofs, so a far link carries them. The client returns
+      // later.
+      ProbeRound.Answer selected = selectAnswer(usable, bank -> isStandby || isNear(bank));
+      if (hasCapacity(selected) || !probes.isAwaitingAnswers()) {
+        connectReplica(selected);
+      }
+    }
+  }
+
+  /** Returns the best answer, unless that replica lacks capacity and an alternative has some. */
+  private ProbeRound.Answer selectAnswer(
+      List<ProbeRound.Answer> answers, IntPredicate isAlternative) {
+    ProbeRound.Answer best = answers.getFirst();
+    return answers.stream()
+        .filter(
+            answer ->
+                hasCapacity(answer)
+                    && (answer.bank() == best.bank() || isAlternative.test(answer.bank())))
+        .findFirst()
+        .orElse(best);
+  }
+
+  private void connectReplica(ProbeRound.Answer answer) {
+    if (answer.response().getWritable()) {
+      handler.onReplicaFound(answer.bank());
+    } else {
+      handler.onStandbyFound(answer.bank(), answer.response().getView().getState());
+    }
+  }
+
+  private void selectStandby(ProbeRound probes) {
+    for (ProbeRound.Answer answer : probes.listAnswers(this::isCurrent)) {
+      Wire.ReplicaState state = answer.response().getView().getState();
+      handler.onProbeRefused(answer.bank(), state, "not writable: " + state);
+      if (isChangingEpoch(state)) {
+        handler.onStandbyFound(answer.bank(), state);
+        return;
+      }
+    }
+  }
+
+  private boolean isFaster(ProbeRound.Answer answer, long waitMillis) {
+    long latencyMillis = Integer.toUnsignedLong(answer.response().getReceiptLatencyMillis());
+    long roundTripMillis =
+        caller.getRuntime().getDistances().getRoundTripMillis(caller, answer.bank());
+    return isUsable(answer)
+        && latencyMillis > 0
+        && waitMillis - 2 * latencyMillis - COMPARISON_MARGIN_MILLIS > roundTripMillis;
+  }
+
+  private boolean isIdle(ProbeRound.Answer answer) {
+    return isUsable(answer) && answer.response().getReceiptLatencyMillis() == 0;
+  }
+
+  private boolean isCaughtUp(ProbeRound.Answer answer, long receiptHeight) {
+    return isUsable(answer)
+        && answer.response().getView().getHeight() >= receiptHeight - MAXIMUM_LAG_BLOCK_COUNT;
+  }
+
+  private boolean hasCapacity(ProbeRound.Answer answer) {
+    return !answer.response().getAtCapacity() || isPreferred(answer.bank());
+  }
+
+  private boolean isPreferred(int bank) {
+    return order.subList(0, preferredCount).contains(bank);
+  }
+
+  private boolean isNear(int bank) {
+    return caller.getRuntime().getDistances().getRoundTripMillis(caller, bank)
+        <= MAXIMUM_SPREAD_ROUND_TRIP_MILLIS;
+  }
+
+  private boolean isUsable(ProbeRound.Answer answer) {
+    return answer.response().getWritable() && isCurrent(answer);
+  }
+
+  private boolean isCurrent(ProbeRound.Answer answer) {
+    Committee committee = caller.getRuntime().getHistory().getCommittee();
+    return answer.response().getView().getEpoch() == committee.getEpoch()
+        && committee.getBanks().contains(answer.bank());
+  }
+
+  private long addJitter(long millis) {
+    return millis / 2 + caller.getLoop().getRandom().nextLong(millis);
+  }
+}

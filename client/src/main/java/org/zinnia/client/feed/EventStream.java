@@ -1,0 +1,121 @@
+package org.zinnia.client.feed;
+
+import org.jspecify.annotations.Nullable;
+import org.zinnia.client.UnavailableException;
+import org.zinnia.client.grpc.Limits;
+import org.zinnia.client.grpc.Wire;
+import org.zinnia.protocol.codec.InvalidDataException;
+import org.zinnia.protocol.epoch.EpochHistory;
+
+/** The verified events of one bank from one replica, and whether it keeps up. Not thread-safe. */
+public final class EventStream implements AutoCloseable {
+  /** A replica sends a batch at least every 2 s, and an idle chain has a block every 400 ms. */
+  public static final long STALL_TIMEOUT_MILLIS = 15_000;
+
+  private static final long BEHIND_TIMEOUT_MILLIS = 2_000;
+
+  /** A caller's own pause is no stall, so the replica must also have sent this many batches. */
+  private static final int STALL_BATCH_COUNT = 3;
+
+  private final FeedTransport transport;
+  private final int replicaBank;
+  private final int epoch;
+  private final FeedVerifier verifier;
+  private final FeedTransport.Call call;
+  private long progressMillis;
+  private int idleBatchCount;
+  private boolean isBehind;
+  private boolean lacksReversals;
+
+  /** The start of the first poll since the last batch. Only a poll requests the next batch. */
+  private @Nullable Long requestMillis;
+
+  public EventStream(
+      FeedTransport transport, int replicaBank, Wire.EventCursor position, FeedMode mode) {
+    this.transport = transport;
+    this.replicaBank = replicaBank;
+    epoch = transport.getHistory().getEpoch();
+    verifier = new FeedVerifier(position, mode);
+    progressMillis = transport.getTimeMillis();
+    call =
+        transport.startCall(
+            replicaBank,
+            Wire.WatchEventsRequest.newBuilder()
+                .setKnownEpoch(epoch)
+                .setCursor(position)
+                .setFormatVersion(Limits.FORMAT_VERSION)
+                .setIncludeSaved(mode == FeedMode.SAVED)
+                .setIncludeOpenings(mode == FeedMode.WITH_OPENINGS)
+                .setIncludeRejected(mode == FeedMode.WITH_REJECTED)
+                .setWithWinnerPaths(true)
+                .setWithSharedPaths(true)
+                .setWithWithdrawalHeight(true)
+                .build());
+  }
+
+  public int getReplicaBank() {
+    return replicaBank;
+  }
+
+  /** Returns whether the stream failed because the replica cannot reverse delivered events. */
+  public boolean lacksReversals() {
+    return lacksReversals;
+  }
+
+  /** See {@link FeedVerifier#isDisplaceable}. */
+  public boolean isDisplaceable() {
+    return verifier.isDisplaceable(transport.getHistory());
+  }
+
+  /** Returns whether the replica keeps sending batches that do not advance the feed. */
+  public boolean isStalled() {
+    return idleBatchCount >= STALL_BATCH_COUNT
+        && transport.getTimeMillis() - progressMillis
+            >= (isBehind ? BEHIND_TIMEOUT_MILLIS : STALL_TIMEOUT_MILLIS);
+  }
+
+  /**
+   * Returns null after the timeout, and once a newer epoch is known, which needs a new stream.
+   * Closes the stream if it throws {@link UnavailableException}.
+   */
+  public FeedVerifier.@Nullable VerifiedBatch pollBatch(long timeoutMillis)
+      throws InterruptedException {
+    try {
+      long startMillis = requestMillis == null ? transport.getTimeMillis() : requestMillis;
+      Wire.EventBatch batch = call.pollBatch(timeoutMillis);
+      requestMillis = batch == null ? startMillis : null;
+      if (batch == null && transport.getTimeMillis() - startMillis >= STALL_TIMEOUT_MILLIS) {
+        throw new UnavailableException("no batch for " + STALL_TIMEOUT_MILLIS / 1000 + " s");
+      }
+      return batch == null ? null : verifyBatch(batch);
+    } catch (UnavailableException | InvalidDataException exception) {
+      close();
+      throw new UnavailableException("replica " + replicaBank + ": " + exception.getMessage());
+    }
+  }
+
+  @Override
+  public void close() {
+    call.cancel();
+  }
+
+  private FeedVerifier.@Nullable VerifiedBatch verifyBatch(Wire.EventBatch batch) {
+    transport.acceptView(replicaBank, batch.getView());
+    EpochHistory history = transport.getHistory();
+    if (history.getEpoch() != epoch) {
+      return null;
+    }
+    if (batch.hasWithdrawAboveHeight()) {
+      InvalidDataException.require(
+          isDisplaceable(),
+          "withdraw_above_height is set, but the cursor has no saved block of a closed epoch");
+      lacksReversals = true;
+      throw new UnavailableException("it lacks the blocks or the culprits of displaced events");
+    }
+    FeedVerifier.VerifiedBatch verified = verifier.verifyBatch(batch, history);
+    isBehind = verified.isBehind();
+    idleBatchCount = verified.isProgress() ? 0 : idleBatchCount + 1;
+    progressMillis = verified.isProgress() ? transport.getTimeMillis() : progressMillis;
+    return verified;
+  }
+}

@@ -1,0 +1,125 @@
+package org.zinnia.client.feed;
+
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Queue;
+import org.zinnia.client.LostBranchException;
+import org.zinnia.client.UnavailableException;
+import org.zinnia.client.grpc.Wire;
+import org.zinnia.client.grpc.WireCodec;
+import org.zinnia.protocol.chain.BlockProof;
+import org.zinnia.protocol.codec.InvalidDataException;
+import org.zinnia.protocol.epoch.BlockVerdict;
+import org.zinnia.protocol.epoch.EpochHistory;
+import org.zinnia.protocol.receipt.Receipt;
+import org.zinnia.protocol.receipt.ReversalProof;
+
+/**
+ * Presents a feed's events to a replica that cannot list their reversals, until each is proven
+ * final or displaced. Not thread-safe.
+ */
+public final class EventWithdrawal {
+  private static final int MAXIMUM_CALL_COUNT = 16;
+
+  private final FeedTransport transport;
+  private final int replicaBank;
+  private final List<Receipt> events;
+  private final UnavailableException cause;
+  private final Queue<FeedTransport.ReceiptCall> calls = new ArrayDeque<>();
+  private final List<ReversalProof> reversals = new ArrayList<>();
+  private int resolvedCount;
+  private long survivingHeight;
+
+  /**
+   * @param cause what the feed throws if this fails. After a {@link LostBranchException}, the
+   *     replica has had its time to find culprits, and a reversal needs none.
+   */
+  public EventWithdrawal(
+      FeedTransport transport, int replicaBank, List<Receipt> events, UnavailableException cause) {
+    this.transport = transport;
+    this.replicaBank = replicaBank;
+    this.events = events;
+    this.cause = cause;
+  }
+
+  public int getReplicaBank() {
+    return replicaBank;
+  }
+
+  public List<ReversalProof> getReversals() {
+    return List.copyOf(reversals);
+  }
+
+  /** Returns the height of the last event that is final, or 0. */
+  public long getSurvivingHeight() {
+    return survivingHeight;
+  }
+
+  /** Returns whether every event is resolved. Throws the cause if one cannot be. */
+  public boolean pollReplica(long timeoutMillis) throws InterruptedException {
+    try {
+      while (resolvedCount < events.size()) {
+        while (calls.size() < MAXIMUM_CALL_COUNT && resolvedCount + calls.size() < events.size()) {
+          calls.add(startCall(events.get(resolvedCount + calls.size())));
+        }
+        Wire.SubmitReceiptResponse response = calls.element().pollResponse(timeoutMillis);
+        if (response == null) {
+          return false;
+        }
+        calls.remove();
+        resolveEvent(events.get(resolvedCount++), response);
+      }
+    } catch (UnavailableException | InvalidDataException exception) {
+      cause.addSuppressed(exception);
+      throw cause;
+    }
+    if (reversals.isEmpty() && !(cause instanceof LostBranchException)) {
+      throw cause;
+    }
+    return true;
+  }
+
+  private FeedTransport.ReceiptCall startCall(Receipt event) {
+    return transport.submitReceipt(
+        replicaBank,
+        Wire.SubmitReceiptRequest.newBuilder()
+            .setKnownEpoch(transport.getHistory().getEpoch())
+            .setReceipt(WireCodec.encodeValue(event))
+            .setWithWinnerPaths(true)
+            .setAcceptsMissingCulprits(cause instanceof LostBranchException)
+            .build());
+  }
+
+  private void resolveEvent(Receipt event, Wire.SubmitReceiptResponse response) {
+    transport.acceptView(replicaBank, response.getView());
+    EpochHistory history = transport.getHistory();
+    if (!response.hasReversalProof()) {
+      // The feed goes back below this block, so it would miss a later displacement.
+      BlockProof proof = WireCodec.decodeValue(response.getBlockProof(), BlockProof::read);
+      InvalidDataException.require(
+          proof.header().equals(event.blockProof().header())
+              && history.verifyBlockProof(proof) == BlockVerdict.FINAL,
+          "the block at height %d is not proven final",
+          proof.header().height());
+      survivingHeight = Math.max(survivingHeight, proof.header().height());
+      return;
+    }
+    ReversalProof answer = WireCodec.decodeValue(response.getReversalProof(), ReversalProof::read);
+    Receipt current = answer.current();
+    ReversalProof reversal =
+        new ReversalProof(event, answer.displacement(), answer.proofs(), current);
+    if (cause instanceof LostBranchException) {
+      reversal.verifyWithoutCulpritBound(history);
+    } else {
+      reversal.verify(history);
+    }
+    FeedVerifier.requireSurvivingReceipt(current, history);
+    // The proofs of the culprits are large, and the same for all events.
+    boolean isShared = !reversals.isEmpty() && reversals.getLast().proofs().equals(answer.proofs());
+    reversals.add(
+        isShared
+            ? new ReversalProof(event, answer.displacement(), reversals.getLast().proofs(), current)
+            : reversal);
+  }
+}

@@ -1,0 +1,380 @@
+package org.zinnia.client.feed;
+
+import com.google.common.hash.HashFunction;
+import com.google.common.hash.Hashing;
+import com.google.protobuf.ByteString;
+import java.util.List;
+import java.util.Objects;
+import java.util.Set;
+import java.util.random.RandomGenerator;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+import org.zinnia.client.EventId;
+import org.zinnia.client.grpc.Wire;
+import org.zinnia.client.grpc.WireCodec;
+import org.zinnia.protocol.chain.BlockHeader;
+import org.zinnia.protocol.chain.BlockId;
+import org.zinnia.protocol.codec.InvalidDataException;
+import org.zinnia.protocol.committee.BankSet;
+import org.zinnia.protocol.entry.Operation;
+import org.zinnia.protocol.entry.Outcome;
+import org.zinnia.protocol.epoch.Decision;
+import org.zinnia.protocol.epoch.DisplacedSegment;
+import org.zinnia.protocol.epoch.EpochHistory;
+import org.zinnia.protocol.evidence.Proof;
+import org.zinnia.protocol.hash.Digest;
+import org.zinnia.protocol.receipt.Receipt;
+import org.zinnia.protocol.receipt.ReversalProof;
+
+/**
+ * What a feed has delivered, and how much of that a trusted replica has confirmed. All of it is in
+ * the cursor, whose size does not depend on the number of events.
+ *
+ * <p>A mark is a position with a keyed sum over the events up to it, which no replica can compute.
+ * An audit reads from the confirmed mark at a trusted replica, without delivering anything. If it
+ * reaches the delivered mark with another sum, a replica omitted something, and the feed goes back.
+ * It goes back to the marks of closed epochs first: a replica withdraws the events of a branch that
+ * the recovery missed only if it gets a cursor on that branch. Not thread-safe.
+ */
+public final class FeedTracker {
+  /** About 16 minutes at the peak. The older of two anchors is at least this far back. */
+  static final long ANCHOR_INTERVAL_BLOCK_COUNT = 16_384;
+
+  private static final byte EVENT = 0;
+  private static final byte REVERSAL = 1;
+
+  /** The sum counts the transfers up to the height of {@code target}. */
+  private record Audit(Wire.FeedState.Mark target, long sum) {}
+
+  private final Wire.FeedState.Builder state;
+  private final HashFunction hash;
+  private Wire.FeedState.Mark confirmed;
+  private @Nullable Audit audit;
+
+  /** The last block with delivered events, once a reversal has shown that it is displaced. */
+  private ByteString withdrawnBlock = ByteString.EMPTY;
+
+  private int withdrawnEpoch;
+
+  /** Consecutive events are of one block, whose header is hashed once. */
+  private @Nullable BlockHeader lastHeader;
+
+  private Digest lastBlockHash = Digest.ZERO;
+
+  /**
+   * Throws {@link InvalidDataException} if {@code cursor} is of another chain or bank.
+   *
+   * @param random gives the key of a new feed
+   */
+  public FeedTracker(
+      Wire.EventCursor cursor, EpochHistory history, int bank, RandomGenerator random) {
+    WireCodec.requireCursorOwner(cursor, history.getChainId(), bank);
+    Wire.EventCursor position =
+        cursor.toBuilder()
+            .clearFeedState()
+            .setChainId(WireCodec.encodeValue(history.getChainId()))
+            .setBank(bank)
+            .setHeight(Math.max(cursor.getHeight(), cursor.getStartHeight()))
+            .build();
+    state = cursor.getFeedState().toBuilder();
+    if (!cursor.hasFeedState()) {
+      state.setMayRepeatLegacyEvents(true);
+    }
+    confirmed = createMark(position, state.getConfirmedSum());
+    if (state.getAnchorsCount() == 0) {
+      state.setKeyLow(random.nextLong()).setKeyHigh(random.nextLong()).addAnchors(confirmed);
+      state.setCheckedEpoch(history.getEpoch());
+    }
+    hash = Hashing.sipHash24(state.getKeyLow(), state.getKeyHigh());
+  }
+
+  public Wire.EventCursor createCursor() {
+    return confirmed.getPosition().toBuilder()
+        .setFeedState(state.setConfirmedSum(confirmed.getSum()))
+        .build();
+  }
+
+  public Wire.EventCursor getDeliveredPosition() {
+    return getDelivered().getPosition();
+  }
+
+  /**
+   * Returns a cursor for a new feed that has no event above the confirmed final height. A higher
+   * start_height would also omit the reversals of every branch that ends at or below it.
+   */
+  public Wire.EventCursor createRestartCursor(int epoch) {
+    Wire.EventCursor position = confirmed.getPosition();
+    long height = Math.max(position.getFinalHeight(), position.getStartHeight());
+    return Wire.EventCursor.newBuilder()
+        .setChainId(position.getChainId())
+        .setBank(position.getBank())
+        .setEpoch(epoch)
+        .setStartHeight(position.getStartHeight())
+        .setHeight(height)
+        .setFinalHeight(height)
+        .addAllSegments(position.getSegmentsList())
+        .build();
+  }
+
+  /** The same for a caller that withdraws the events itself, and opens a new feed. */
+  public Wire.EventCursor createLostBranchCursor(int epoch) {
+    return createRestartCursor(epoch).toBuilder()
+        .setFeedState(
+            Wire.FeedState.newBuilder()
+                .setWithdrawalEpoch(epoch)
+                .setMayRepeatLegacyEvents(state.getMayRepeatLegacyEvents()))
+        .build();
+  }
+
+  /**
+   * Continues from {@code cursor}, a result of {@link #createRestartCursor}. The caller keeps the
+   * events up to {@code repeatedHeight}, and has withdrawn the later ones. Reversals can repeat at
+   * any height, and at any later time.
+   */
+  public void restartFeed(Wire.EventCursor cursor, long repeatedHeight) {
+    confirmed = createMark(cursor, 0);
+    audit = null;
+    state.clearDelivered().clearClosedEpochMarks().clearConfirmingBanks();
+    state.setWithdrawalEpoch(cursor.getEpoch());
+    state.clearAnchors().addAnchors(confirmed).setRepeatedHeight(Math.max(1, repeatedHeight));
+  }
+
+  /** Returns a height above which no event has been delivered. */
+  public long getMaximumHeight() {
+    long height = Math.max(getDeliveredPosition().getHeight(), state.getRepeatedHeight());
+    for (Wire.FeedState.Mark mark : state.getClosedEpochMarksList()) {
+      height = Math.max(height, mark.getPosition().getHeight());
+    }
+    return height;
+  }
+
+  /**
+   * Returns whether the feed is passing again over blocks that it has delivered, or {@code batch}
+   * can reverse events that the caller has withdrawn already.
+   */
+  public boolean isRepeating(FeedVerifier.VerifiedBatch batch) {
+    return state.getRepeatedHeight() > 0
+        || (state.getMayRepeatLegacyEvents() && hasLegacyEvent(batch))
+        || (!batch.transfers().isEmpty()
+            && batch.transfers().getFirst().blockProof().header().height()
+                <= state.getOmissionHeight())
+        || batch.reversals().stream()
+            .anyMatch(
+                reversal -> reversal.displacedReceipt().getEpoch() < state.getWithdrawalEpoch());
+  }
+
+  /**
+   * Returns whether the block of the reversals in {@code batch} can have been delivered under
+   * another tip. A replica that lacks that tip's branch cannot tell. All replicas divide the
+   * branches that the decisions list in the same way.
+   */
+  public boolean overlapsOtherBranch(FeedVerifier.VerifiedBatch batch, EpochHistory history) {
+    if (batch.reversals().isEmpty()) {
+      return false;
+    }
+    Receipt first = batch.reversals().getFirst().displacedReceipt();
+    long parentHeight = first.blockProof().header().height() - 1;
+    ByteString tip = WireCodec.encodeValue(first.blockProof().certificate().getBlockId().hash());
+    Set<ByteString> listedTips = FeedVerifier.collectListedTips(history);
+    return getDeliveredPosition().getSegmentsList().stream()
+        .filter(segment -> !segment.getTipHash().equals(tip))
+        .filter(segment -> !listedTips.containsAll(List.of(tip, segment.getTipHash())))
+        .anyMatch(
+            segment ->
+                segment.getHeight() == parentHeight
+                    ? segment.getLeafIndex() > first.leafIndex()
+                    : segment.getHeight() > parentHeight);
+  }
+
+  /**
+   * Call this before {@link #isRepeating} for {@code batch}. Nothing proves that a recovery has
+   * displaced the final blocks that a replica passes again.
+   */
+  public void detectRewind(FeedVerifier.VerifiedBatch batch, EpochHistory history) {
+    Wire.EventCursor delivered = getDeliveredPosition();
+    if (!batch.reversals().isEmpty()) {
+      BlockHeader header = batch.reversals().getFirst().displacedReceipt().blockProof().header();
+      if (WireCodec.encodeValue(header.computeId()).equals(delivered.getEventBlock())) {
+        withdrawnBlock = delivered.getEventBlock();
+        withdrawnEpoch = header.epoch();
+      }
+    }
+    long firstHeight =
+        batch.transfers().isEmpty()
+            ? batch.position().getHeight() + 1
+            : batch.transfers().getFirst().blockProof().header().height();
+    if (firstHeight <= delivered.getHeight()) {
+      long retainedHeight = computeRetainedHeight(delivered, history);
+      if (firstHeight <= retainedHeight) {
+        state.setRepeatedHeight(Math.max(state.getRepeatedHeight(), retainedHeight));
+      }
+    }
+  }
+
+  /** Withdraws the confirmations of replicas that a new epoch record proves faulty. */
+  public void distrustProvenReplicas(EpochHistory history) {
+    for (int epoch = state.getCheckedEpoch(); epoch < history.getEpoch(); epoch++) {
+      BankSet proven =
+          history
+              .getCommittee(epoch)
+              .findBanks(Proof.collectKeys(history.getRecords().get(epoch).getAllProofs()));
+      if (state.getConfirmingBanksList().stream().anyMatch(proven::contains)) {
+        state.setDelivered(getDelivered()).clearConfirmingBanks();
+        confirmed = state.getAnchors(0);
+        state.clearAnchors().addAnchors(confirmed);
+      }
+      state.setCheckedEpoch(epoch + 1);
+    }
+  }
+
+  /** Records the delivery of {@code batch}, which must continue from the delivered position. */
+  public void recordBatch(FeedVerifier.VerifiedBatch batch, int replicaBank, boolean isTrusted) {
+    Wire.EventCursor position = batch.position();
+    Wire.EventCursor previous = getDeliveredPosition();
+    // The events of a lost branch are withdrawn down to the final height, which is only a claim.
+    if (position.getFinalHeight() > previous.getFinalHeight()
+        ? !isTrusted
+        : position.getHeight() > previous.getHeight()
+            && position.getEpoch() == previous.getEpoch()) {
+      position = position.toBuilder().setFinalHeight(previous.getFinalHeight()).build();
+    }
+    Wire.FeedState.Mark mark =
+        createMark(position, getDelivered().getSum() + computeSum(batch, Long.MAX_VALUE));
+    if (batch.isSettled() && batch.position().getHeight() >= state.getRepeatedHeight()) {
+      state.clearRepeatedHeight();
+    }
+    if (!isTrusted
+        && state.hasDelivered()
+        && batch.position().getEpoch() > getDeliveredPosition().getEpoch()) {
+      state.addClosedEpochMarks(state.getDelivered());
+    }
+    if (isTrusted && !state.getConfirmingBanksList().contains(replicaBank)) {
+      state.addConfirmingBanks(replicaBank);
+    }
+    if (isTrusted && !state.hasDelivered()) {
+      confirmMark(mark);
+    } else {
+      state.setDelivered(mark);
+    }
+  }
+
+  public boolean hasUnconfirmedEvents() {
+    return state.hasDelivered();
+  }
+
+  /**
+   * Returns the position from which the audit reads. The last recorded batch must be settled, and
+   * from the trusted replica that supplies every batch until the audit ends. A new epoch needs a
+   * new audit.
+   */
+  public Wire.EventCursor startAudit() {
+    audit = new Audit(getDelivered(), confirmed.getSum());
+    return confirmed.getPosition();
+  }
+
+  public enum AuditResult {
+    CONTINUING,
+    CONFIRMED,
+    /** The delivered position has returned to that of a closed epoch, or to the confirmed one. */
+    OMISSION_FOUND
+  }
+
+  public AuditResult recordAuditBatch(FeedVerifier.VerifiedBatch batch) {
+    Audit running = Objects.requireNonNull(audit, "no audit has started");
+    Wire.EventCursor target = running.target.getPosition();
+    long sum = running.sum + computeSum(batch, target.getHeight());
+    audit = new Audit(running.target, sum);
+    if (!batch.isSettled() || batch.position().getHeight() < target.getHeight()) {
+      return AuditResult.CONTINUING;
+    }
+    Wire.FeedState.Mark delivered = getDelivered();
+    state.clearDelivered();
+    if (sum == running.target.getSum()) {
+      state.clearClosedEpochMarks();
+      confirmMark(delivered);
+      return AuditResult.CONFIRMED;
+    }
+    int lastIndex = state.getClosedEpochMarksCount() - 1;
+    if (lastIndex >= 0) {
+      state.setDelivered(state.getClosedEpochMarks(lastIndex)).removeClosedEpochMarks(lastIndex);
+    }
+    state.setRepeatedHeight(
+        Math.max(Math.max(1, state.getRepeatedHeight()), delivered.getPosition().getHeight()));
+    state.setOmissionHeight(Math.max(state.getOmissionHeight(), state.getRepeatedHeight()));
+    // The auditing replica can get a displaced branch at any time after the second pass.
+    state.setWithdrawalEpoch(
+        Math.max(state.getWithdrawalEpoch(), delivered.getPosition().getEpoch()));
+    return AuditResult.OMISSION_FOUND;
+  }
+
+  /**
+   * Returns a height above which the caller holds no delivered event. A cursor's final height does
+   * not suffice, because it is a replica's claim.
+   */
+  private long computeRetainedHeight(Wire.EventCursor delivered, EpochHistory history) {
+    if (delivered.getEventBlock().isEmpty() || delivered.getBlockProof().isEmpty()) {
+      return delivered.getFinalHeight();
+    }
+    long height = WireCodec.decodeValue(delivered.getEventBlock(), BlockId::read).height();
+    if (delivered.getEventBlock().equals(withdrawnBlock)) {
+      Decision decision = history.getRecords().get(withdrawnEpoch).decision();
+      height = Math.min(height, decision.winner().height());
+      for (DisplacedSegment segment : decision.displaced()) {
+        height = Math.min(height, segment.forkHeight());
+      }
+    }
+    return Math.max(height, delivered.getFinalHeight());
+  }
+
+  private static boolean hasLegacyEvent(FeedVerifier.VerifiedBatch batch) {
+    return Stream.concat(
+            batch.transfers().stream(),
+            batch.reversals().stream().map(ReversalProof::displacedReceipt))
+        .anyMatch(receipt -> receipt.blockProof().header().isLegacy());
+  }
+
+  private Wire.FeedState.Mark getDelivered() {
+    return state.hasDelivered() ? state.getDelivered() : confirmed;
+  }
+
+  private void confirmMark(Wire.FeedState.Mark mark) {
+    confirmed = mark;
+    Wire.FeedState.Mark newest = state.getAnchorsList().getLast();
+    if (mark.getPosition().getHeight() - newest.getPosition().getHeight()
+        >= ANCHOR_INTERVAL_BLOCK_COUNT) {
+      state.clearAnchors().addAnchors(newest).addAnchors(mark);
+    }
+  }
+
+  /** A withdrawn event cancels out, so the sum is the same whichever branches a feed passed. */
+  private long computeSum(FeedVerifier.VerifiedBatch batch, long maximumHeight) {
+    long sum = 0;
+    for (Receipt receipt : batch.transfers()) {
+      sum +=
+          receipt.blockProof().header().height() <= maximumHeight ? hashEvent(EVENT, receipt) : 0;
+    }
+    for (ReversalProof reversal : batch.reversals()) {
+      Receipt displaced = reversal.displacedReceipt();
+      boolean isEvent =
+          displaced.outcome() == Outcome.APPLIED
+              && displaced.content().operation() instanceof Operation.Transfer;
+      sum += hashEvent(REVERSAL, displaced);
+      sum -= isEvent && batch.withdrawsEvents() ? hashEvent(EVENT, displaced) : 0;
+    }
+    return sum;
+  }
+
+  private long hashEvent(byte kind, Receipt receipt) {
+    BlockHeader header = receipt.blockProof().header();
+    if (!header.equals(lastHeader)) {
+      lastHeader = header;
+      lastBlockHash = header.computeId().hash();
+    }
+    EventId id = new EventId(receipt.content().getKey(), lastBlockHash);
+    return hash.newHasher().putByte(kind).putBytes(id.encode()).hash().asLong();
+  }
+
+  private static Wire.FeedState.Mark createMark(Wire.EventCursor position, long sum) {
+    return Wire.FeedState.Mark.newBuilder().setPosition(position).setSum(sum).build();
+  }
+}

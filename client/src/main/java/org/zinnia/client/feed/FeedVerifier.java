@@ -1,0 +1,356 @@
+package org.zinnia.client.feed;
+
+import com.google.protobuf.ByteString;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.IdentityHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import org.jspecify.annotations.Nullable;
+import org.zinnia.client.grpc.Wire;
+import org.zinnia.client.grpc.WireCodec;
+import org.zinnia.protocol.chain.BlockHeader;
+import org.zinnia.protocol.chain.BlockId;
+import org.zinnia.protocol.chain.BlockProof;
+import org.zinnia.protocol.codec.InvalidDataException;
+import org.zinnia.protocol.entry.AccountOpening;
+import org.zinnia.protocol.entry.EntryKey;
+import org.zinnia.protocol.entry.Ids;
+import org.zinnia.protocol.entry.Operation;
+import org.zinnia.protocol.entry.Outcome;
+import org.zinnia.protocol.epoch.BlockVerdict;
+import org.zinnia.protocol.epoch.EpochHistory;
+import org.zinnia.protocol.epoch.EpochRecord;
+import org.zinnia.protocol.evidence.Proof;
+import org.zinnia.protocol.hash.Digest;
+import org.zinnia.protocol.hash.PathCache;
+import org.zinnia.protocol.receipt.Receipt;
+import org.zinnia.protocol.receipt.ReversalProof;
+
+/**
+ * Verifies the batches of one call in order, and drops the events that repeat. It builds the next
+ * position from what a batch proves, so no claim of a replica moves it beyond the certified blocks.
+ */
+public final class FeedVerifier {
+  static final int MAXIMUM_UNLISTED_SEGMENT_COUNT = 128;
+
+  /**
+   * @param withdrawsEvents whether the feed has delivered the events of {@code reversals}
+   * @param isBehind whether another replica is likely to have more
+   * @param reversedBlockCount the number of displaced blocks passed since the previous batch
+   */
+  public record VerifiedBatch(
+      List<Receipt> transfers,
+      List<ReversalProof> reversals,
+      boolean withdrawsEvents,
+      Wire.EventCursor position,
+      Wire.EventBatch.Reversals reversalState,
+      boolean isStale,
+      boolean isBehind,
+      boolean isProgress,
+      long reversedBlockCount) {
+
+    /** Returns whether the position is on the replica's history, after its provable reversals. */
+    public boolean isSettled() {
+      return !isStale && reversalState != Wire.EventBatch.Reversals.REVERSALS_REMAINING;
+    }
+  }
+
+  /** {@code tip} is null unless the feed has openings, which recur for each branch. */
+  private record ReversedBlock(BlockHeader header, @Nullable BlockId tip) {}
+
+  private final FeedMode mode;
+  private final Map<ReversedBlock, Integer> reversedLeafIndexes = new HashMap<>();
+  private final PathCache pathCache = new PathCache();
+  private final ReversalProgress reversalProgress = new ReversalProgress();
+  private Wire.EventCursor position;
+
+  /** {@code position} must name the caller's bank. */
+  FeedVerifier(Wire.EventCursor position, FeedMode mode) {
+    this.position = position;
+    this.mode = mode;
+  }
+
+  /** Throws {@link InvalidDataException} if the batch is invalid. */
+  VerifiedBatch verifyBatch(Wire.EventBatch batch, EpochHistory history) {
+    Wire.ReplicaView view = batch.getView();
+    if (view.getEpoch() < Math.max(history.getEpoch(), position.getEpoch())) {
+      // Its blocks may be displaced, and their reversals already delivered.
+      return new VerifiedBatch(
+          List.of(),
+          List.of(),
+          false,
+          position,
+          Wire.EventBatch.Reversals.REVERSALS_REMAINING,
+          true,
+          true,
+          false,
+          0);
+    }
+    InvalidDataException.require(
+        view.getEpoch() == history.getEpoch(),
+        "the batch lacks the records up to epoch %d",
+        view.getEpoch());
+    List<Receipt> transfers = verifyTransfers(batch.getBlocksList(), history);
+    List<ReversalProof> reversals =
+        batch.hasDisplaced() ? verifyReversals(batch.getDisplaced(), history) : List.of();
+    Wire.EventCursor previous = position;
+    position = computePosition(batch, transfers, history);
+    long reversedBlockCount = reversalProgress.recordBatch(batch, position, history);
+    return new VerifiedBatch(
+        transfers,
+        reversals,
+        batch.getDisplaced().getWithdrawsEvents(),
+        position,
+        batch.getReversals(),
+        view.getStale(),
+        WireCodec.isBehind(view),
+        reversedBlockCount > 0
+            || !reversals.isEmpty()
+            || position.getHeight() != previous.getHeight(),
+        reversedBlockCount);
+  }
+
+  /** Returns whether a recovery in {@code history} can have displaced saved events of this feed. */
+  boolean isDisplaceable(EpochHistory history) {
+    // After a restart, the cursor can be of an epoch that no replica has supplied yet.
+    return mode == FeedMode.SAVED
+        && position.getEpoch() <= history.getEpoch()
+        && computeSettledHeight(history) < position.getHeight();
+  }
+
+  /** Throws if the verified {@code current} receipt of a reversal can be displaced itself. */
+  static void requireSurvivingReceipt(@Nullable Receipt current, EpochHistory history) {
+    InvalidDataException.require(
+        current == null
+            || history.classifyBlockProof(current.blockProof())
+                != BlockVerdict.CERTIFIED_IN_CLOSED_EPOCH,
+        "a current receipt is certified only in a closed epoch");
+  }
+
+  private List<Receipt> verifyTransfers(List<Wire.BlockReceipts> blocks, EpochHistory history) {
+    List<Receipt> transfers = new ArrayList<>();
+    long lastHeight = computeSettledHeight(history);
+    int lastLeafIndex = Integer.MAX_VALUE;
+    for (Wire.BlockReceipts block : blocks) {
+      BlockProof proof = verifyDeliverable(block.getBlockProof(), history);
+      long height = proof.header().height();
+      for (Receipt receipt : verifyReceipts(block, proof)) {
+        InvalidDataException.require(
+            isEvent(receipt), "an event is not an applied transfer of bank %d", position.getBank());
+        if (height > lastHeight || (height == lastHeight && receipt.leafIndex() > lastLeafIndex)) {
+          transfers.add(receipt);
+          lastHeight = height;
+          lastLeafIndex = receipt.leafIndex();
+        }
+      }
+    }
+    return transfers;
+  }
+
+  private List<ReversalProof> verifyReversals(Wire.DisplacedBlock block, EpochHistory history) {
+    Map<EntryKey, Receipt> currentReceipts = new HashMap<>();
+    for (Wire.BlockReceipts current : block.getCurrentList()) {
+      verifyReceipts(current, WireCodec.decodeValue(current.getBlockProof(), BlockProof::read))
+          .forEach(receipt -> currentReceipts.put(receipt.content().getKey(), receipt));
+    }
+    ReversalProof.Displacement displacement = WireCodec.decodeDisplacement(block.getDisplacement());
+    List<Proof> proofs = WireCodec.decodeProofs(block.getProofsList());
+    BlockProof blockProof =
+        WireCodec.decodeValue(block.getReceipts().getBlockProof(), BlockProof::read);
+    Set<BlockProof> verifiedProofs = Collections.newSetFromMap(new IdentityHashMap<>());
+    ReversedBlock key =
+        new ReversedBlock(
+            blockProof.header(),
+            mode == FeedMode.WITH_OPENINGS ? blockProof.certificate().getBlockId() : null);
+    List<ReversalProof> reversals = new ArrayList<>();
+    for (Receipt displaced : verifyReceipts(block.getReceipts(), blockProof)) {
+      InvalidDataException.require(
+          isTransferOfBank(displaced)
+              || Ids.getGatewayBank(displaced.content().gatewayId()) == position.getBank()
+              || (mode == FeedMode.WITH_OPENINGS
+                  && AccountOpening.isOfBank(
+                      displaced.content().operation(), displaced.outcome(), position.getBank())),
+          "a reversal is not of an entry of bank %d",
+          position.getBank());
+      Receipt current = currentReceipts.get(displaced.content().getKey());
+      ReversalProof reversal = new ReversalProof(displaced, displacement, proofs, current);
+      // All else that these verify is the same for the block's receipts.
+      if (verifiedProofs.add(blockProof)) {
+        reversal.verify(history);
+      }
+      if (current != null && verifiedProofs.add(current.blockProof())) {
+        reversal.verifyCurrentReceipt(history);
+        requireSurvivingReceipt(current, history);
+      }
+      if (displaced.leafIndex() > reversedLeafIndexes.getOrDefault(key, -1)) {
+        reversedLeafIndexes.put(key, displaced.leafIndex());
+        reversals.add(reversal);
+      }
+    }
+    return reversals;
+  }
+
+  private Wire.EventCursor computePosition(
+      Wire.EventBatch batch, List<Receipt> transfers, EpochHistory history) {
+    Wire.EventCursor claimed = batch.getCursor();
+    Wire.EventCursor.Builder next = position.toBuilder().setEpoch(history.getEpoch());
+    copySegments(claimed, next, history);
+    long settledHeight = computeSettledHeight(history);
+    BlockProof lastEvent = transfers.isEmpty() ? null : transfers.getLast().blockProof();
+    BlockProof proof = lastEvent;
+    if (!claimed.getBlockProof().isEmpty()
+        && !claimed.getBlockHash().equals(position.getBlockHash())
+        && (lastEvent == null || claimed.getHeight() > lastEvent.header().height())) {
+      proof = verifyDeliverable(claimed.getBlockProof(), history);
+    }
+    boolean canRewind = settledHeight < position.getHeight();
+    if (proof != null
+        && proof.header().height() >= (canRewind ? settledHeight : settledHeight + 1)
+        && (lastEvent == null || proof.header().height() >= lastEvent.header().height())) {
+      verifyOneBranch(batch, transfers, proof, !canRewind);
+      BlockId id = proof.header().computeId();
+      next.setHeight(id.height())
+          .setBlockHash(WireCodec.encodeValue(id.hash()))
+          .setBlockProof(WireCodec.encodeValue(proof))
+          .setFinalHeight(Math.clamp(claimed.getFinalHeight(), 0, id.height()));
+      if (lastEvent != null || canRewind) {
+        next.setEventBlock(
+            WireCodec.encodeValue(lastEvent == null ? id : lastEvent.header().computeId()));
+      }
+    } else if (canRewind
+        && lastEvent == null
+        && settledHeight == position.getStartHeight()
+        && claimed.getHeight() == settledHeight) {
+      next.setHeight(settledHeight).clearBlockHash().clearBlockProof().clearEventBlock();
+    } else {
+      InvalidDataException.require(lastEvent == null, "the cursor precedes the batch's events");
+    }
+    return next.build();
+  }
+
+  /**
+   * The cursor's certificate is the only one that the feed keeps, so it must cover every delivered
+   * event. Otherwise a replica could move the feed to another branch of a fork, and no honest one
+   * would learn which events to withdraw.
+   */
+  private void verifyOneBranch(
+      Wire.EventBatch batch, List<Receipt> transfers, BlockProof tip, boolean extendsPosition) {
+    if (extendsPosition
+        && position.getHeight() > position.getStartHeight()
+        && !position.getBlockHash().isEmpty()) {
+      verifyAncestor(
+          batch,
+          tip,
+          new BlockId(
+              position.getHeight(), WireCodec.decodeValue(position.getBlockHash(), Digest::read)),
+          position.getBlockProof().isEmpty()
+              ? null
+              : WireCodec.decodeValue(position.getBlockProof(), BlockProof::read));
+    }
+    for (BlockProof proof : Receipt.listBlockProofs(transfers)) {
+      verifyAncestor(batch, tip, proof.header().computeId(), proof);
+    }
+  }
+
+  private static void verifyAncestor(
+      Wire.EventBatch batch, BlockProof tip, BlockId id, @Nullable BlockProof proof) {
+    if (!tip.impliesAncestor(id, proof)) {
+      InvalidDataException.require(
+          batch.containsAncestorPaths(id.height()),
+          "the block at height %d is not shown to extend the one at height %d",
+          tip.header().height(),
+          id.height());
+      tip.header()
+          .verifyAncestor(id, WireCodec.decodePath(batch.getAncestorPathsOrThrow(id.height())));
+    }
+  }
+
+  /**
+   * Returns the height up to which no recovery in {@code history} has undone the position. Beyond
+   * the bound for finality, one can undo final blocks too, and its record need not list them.
+   */
+  private long computeSettledHeight(EpochHistory history) {
+    long height = position.getHeight();
+    if (!position.getBlockProof().isEmpty()) {
+      BlockProof proof = WireCodec.decodeValue(position.getBlockProof(), BlockProof::read);
+      height =
+          history.classifyBlockProof(proof) == BlockVerdict.CERTIFIED_IN_CLOSED_EPOCH ? 0 : height;
+    } else if (!position.getBlockHash().isEmpty()) {
+      height = position.getFinalHeight();
+    }
+    return Math.max(position.getStartHeight(), height);
+  }
+
+  private BlockProof verifyDeliverable(ByteString bytes, EpochHistory history) {
+    BlockProof proof = WireCodec.decodeValue(bytes, BlockProof::read);
+    BlockVerdict verdict = history.verifyBlockProof(proof);
+    InvalidDataException.require(
+        verdict == BlockVerdict.FINAL || (verdict == BlockVerdict.SAVED && mode == FeedMode.SAVED),
+        "the block at height %d is only %s",
+        proof.header().height(),
+        verdict);
+    return proof;
+  }
+
+  private boolean isEvent(Receipt receipt) {
+    return receipt.outcome() == Outcome.APPLIED
+        ? isTransferOfBank(receipt)
+        : mode == FeedMode.WITH_REJECTED
+            && receipt.content().operation() instanceof Operation.Transfer
+            && receipt.content().getKey().getBank() == position.getBank();
+  }
+
+  private boolean isTransferOfBank(Receipt receipt) {
+    return receipt.content().operation() instanceof Operation.Transfer transfer
+        && (Ids.getAccountBank(transfer.debitAccount()) == position.getBank()
+            || Ids.getAccountBank(transfer.creditAccount()) == position.getBank());
+  }
+
+  /**
+   * Nothing proves these, and an honest replica returns the invented ones of a faulty one. So of
+   * those that no decision lists, only the last are kept. A dropped one can only repeat reversals.
+   */
+  private static void copySegments(
+      Wire.EventCursor claimed, Wire.EventCursor.Builder next, EpochHistory history) {
+    Set<ByteString> listedTips = collectListedTips(history);
+    List<Wire.EventCursor.SegmentPosition> kept = new ArrayList<>();
+    int unlistedCount = 0;
+    for (Wire.EventCursor.SegmentPosition segment : claimed.getSegmentsList().reversed()) {
+      if (segment.getLeafIndex() >= 0
+          && (listedTips.remove(segment.getTipHash())
+              || unlistedCount++ < MAXIMUM_UNLISTED_SEGMENT_COUNT)) {
+        kept.add(segment);
+      }
+    }
+    next.clearSegments();
+    for (Wire.EventCursor.SegmentPosition segment : kept.reversed()) {
+      next.addSegmentsBuilder()
+          .setTipHash(
+              WireCodec.encodeValue(WireCodec.decodeValue(segment.getTipHash(), Digest::read)))
+          .setHeight(segment.getHeight())
+          .setLeafIndex(segment.getLeafIndex());
+    }
+  }
+
+  /** Returns a mutable set of the tip hashes of the displaced segments that the decisions list. */
+  static Set<ByteString> collectListedTips(EpochHistory history) {
+    Set<ByteString> listedTips = new HashSet<>();
+    for (EpochRecord record : history.getRecords()) {
+      record
+          .decision()
+          .displaced()
+          .forEach(segment -> listedTips.add(WireCodec.encodeValue(segment.tip().hash())));
+    }
+    return listedTips;
+  }
+
+  private List<Receipt> verifyReceipts(Wire.BlockReceipts block, BlockProof proof) {
+    List<Receipt> receipts = WireCodec.decodeResults(block, proof);
+    receipts.forEach(receipt -> receipt.verifyInclusion(pathCache));
+    return receipts;
+  }
+}

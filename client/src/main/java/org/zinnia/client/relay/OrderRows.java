@@ -1,0 +1,201 @@
+package org.zinnia.client.relay;
+
+import java.nio.ByteBuffer;
+import java.sql.Connection;
+import java.sql.ResultSet;
+import java.sql.SQLException;
+import java.time.Instant;
+import java.util.HexFormat;
+import java.util.List;
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
+import org.zinnia.client.Order;
+import org.zinnia.client.OrderTable;
+import org.zinnia.protocol.codec.ByteReader;
+import org.zinnia.protocol.codec.InvalidDataException;
+import org.zinnia.protocol.entry.Ids;
+import org.zinnia.protocol.entry.Operation;
+import org.zinnia.protocol.hash.Digest;
+
+/**
+ * The statements for one gateway's rows of an {@link OrderTable}. Thread-safe; it never commits.
+ */
+public final class OrderRows {
+  /** The layout of {@link OrderTable#SCHEMA}. Releases up to 0.3.0 have version 1. */
+  private static final int FORMAT_VERSION = 2;
+
+  private static final String SELECT_OPEN_ORDERS =
+      "SELECT * FROM zinnia_orders WHERE gateway_id = ? AND state = 'OPEN' AND %s ORDER BY order_number";
+
+  /** {@code number} ascends in the order in which the gateway's orders were committed. */
+  record Row(long number, Order order) {}
+
+  private final Digest chainId;
+  private final int gatewayId;
+
+  public OrderRows(Digest chainId, int gatewayId) {
+    if (Ids.getGatewayIndex(gatewayId) == 0) {
+      throw new IllegalArgumentException(
+          "gatewayId=%s is an admin identity, which has no idempotency keys"
+              .formatted(Ids.formatGatewayId(gatewayId)));
+    }
+    this.chainId = chainId;
+    this.gatewayId = gatewayId;
+  }
+
+  /**
+   * Throws {@link InvalidDataException} if the tables are of an older release. It reads no row, so
+   * it conflicts with no other transaction.
+   */
+  public static void requireCurrentSchema(Connection connection) throws SQLException {
+    InvalidDataException.require(
+        !Sql.listColumns(connection, "zinnia_gateways").contains("next_sequence"),
+        "the order table is of release 0.3.0 or earlier (format_version=1), and its orders may be paid under sequence numbers; migrate it with `zinnia journal import` before this release uses it");
+  }
+
+  public void addGateway(Connection connection) throws SQLException {
+    Sql.executeUpdate(
+        connection,
+        "INSERT INTO zinnia_gateways VALUES (?, ?, ?, 0)",
+        gatewayId,
+        FORMAT_VERSION,
+        chainId.toHex());
+  }
+
+  /** Locks the gateway's row until the commit, and reserves {@code count} order numbers. */
+  public void reserveNumbers(Connection connection, long count) throws SQLException {
+    Sql.updateContendedRow(
+        connection,
+        "gateway " + gatewayId,
+        "UPDATE zinnia_gateways SET next_order_number = next_order_number + ? WHERE gateway_id = ?",
+        count,
+        gatewayId);
+  }
+
+  /** Throws {@link InvalidDataException} unless the gateway's row exists and is of this chain. */
+  public long readNextNumber(Connection connection) throws SQLException {
+    List<Long> numbers =
+        Sql.queryRows(
+            connection,
+            1,
+            row -> {
+              Sql.requireChain(row, FORMAT_VERSION, chainId);
+              return row.getLong("next_order_number");
+            },
+            "SELECT * FROM zinnia_gateways WHERE gateway_id = ?",
+            gatewayId);
+    InvalidDataException.require(
+        !numbers.isEmpty(),
+        "zinnia_gateways has no row for gateway %s; call addGateway",
+        Ids.formatGatewayId(gatewayId));
+    return numbers.getFirst();
+  }
+
+  public void insertOrder(
+      Connection connection, long number, String key, Operation operation, Instant createdAt)
+      throws SQLException {
+    Sql.executeUpdate(
+        connection,
+        "INSERT INTO zinnia_orders VALUES (?, ?, ?, ?, ?, ?, 0, 'OPEN')",
+        key,
+        gatewayId,
+        number,
+        formatOperation(operation),
+        createdAt.toEpochMilli(),
+        operation instanceof Operation.Transfer transfer
+            ? Objects.requireNonNullElse(transfer.notAfterMillis(), Long.MAX_VALUE)
+            : Long.MAX_VALUE);
+  }
+
+  /** Gives the open orders of {@code otherGatewayId} to this gateway, and returns their count. */
+  public int adoptOrders(Connection connection, int otherGatewayId) throws SQLException {
+    OrderRows other = new OrderRows(chainId, otherGatewayId);
+    other.reserveNumbers(connection, 0);
+    long count = other.readNextNumber(connection);
+    reserveNumbers(connection, count);
+    return Sql.executeUpdate(
+        connection,
+        "UPDATE zinnia_orders SET gateway_id = ?, order_number = order_number + ? WHERE gateway_id = ? AND state = 'OPEN'",
+        gatewayId,
+        readNextNumber(connection) - count,
+        otherGatewayId);
+  }
+
+  /** Returns the order of any gateway. */
+  public @Nullable Order findOrder(Connection connection, String key) throws SQLException {
+    List<Row> rows =
+        Sql.queryRows(
+            connection,
+            1,
+            OrderRows::readRow,
+            "SELECT * FROM zinnia_orders WHERE idempotency_key = ?",
+            key);
+    return rows.isEmpty() ? null : rows.getFirst().order;
+  }
+
+  public boolean requestCancel(Connection connection, String key) throws SQLException {
+    return Sql.updateSharedRow(
+            connection,
+            "UPDATE zinnia_orders SET is_cancel_requested = 1 WHERE idempotency_key = ? AND state = 'OPEN'",
+            key)
+        == 1;
+  }
+
+  /** Returns the first {@code maximumCount} open orders from {@code startNumber} on. */
+  List<Row> listOpenOrders(Connection connection, long startNumber, int maximumCount)
+      throws SQLException {
+    return Sql.queryRows(
+        connection,
+        maximumCount,
+        OrderRows::readRow,
+        SELECT_OPEN_ORDERS.formatted("order_number >= ?"),
+        gatewayId,
+        startNumber);
+  }
+
+  /** Returns the first open orders that have a cancel request, or are late at {@code now}. */
+  List<Row> listOrdersToCancel(Connection connection, Instant now, int maximumCount)
+      throws SQLException {
+    return Sql.queryRows(
+        connection,
+        maximumCount,
+        OrderRows::readRow,
+        SELECT_OPEN_ORDERS.formatted("(is_cancel_requested = 1 OR not_after_millis < ?)"),
+        gatewayId,
+        now.toEpochMilli());
+  }
+
+  /**
+   * Stores the state of {@code order}. Returns false if another relay has done that, or if the
+   * database has lost the order. Its key can then belong to another one.
+   */
+  boolean finishOrder(Connection connection, Order order) throws SQLException {
+    return Sql.executeUpdate(
+            connection,
+            "UPDATE zinnia_orders SET state = ? WHERE idempotency_key = ? AND gateway_id = ? AND operation = ? AND created_millis = ? AND state = 'OPEN'",
+            order.state().name(),
+            order.idempotencyKey(),
+            gatewayId,
+            formatOperation(order.operation()),
+            order.createdAt().toEpochMilli())
+        == 1;
+  }
+
+  private static String formatOperation(Operation operation) {
+    return HexFormat.of().formatHex(operation.encode());
+  }
+
+  private static Row readRow(ResultSet row) throws SQLException {
+    return new Row(
+        row.getLong("order_number"),
+        new Order(
+            row.getString("idempotency_key"),
+            row.getInt("gateway_id"),
+            ByteReader.decode(
+                ByteBuffer.wrap(HexFormat.of().parseHex(row.getString("operation"))),
+                Operation::read),
+            Instant.ofEpochMilli(row.getLong("created_millis")),
+            row.getInt("is_cancel_requested") != 0,
+            Order.State.valueOf(row.getString("state"))));
+  }
+}

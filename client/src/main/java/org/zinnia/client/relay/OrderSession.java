@@ -1,0 +1,242 @@
+package org.zinnia.client.relay;
+
+import java.sql.Connection;
+import java.sql.SQLException;
+import java.time.Instant;
+import java.util.Comparator;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.SequencedMap;
+import java.util.concurrent.Future;
+import javax.sql.DataSource;
+import org.jspecify.annotations.Nullable;
+import org.zinnia.client.GatewayClient;
+import org.zinnia.client.Order;
+import org.zinnia.client.OrderRelay;
+import org.zinnia.client.OrderTooOldException;
+import org.zinnia.client.PaymentConflictException;
+import org.zinnia.client.PaymentLookup;
+import org.zinnia.client.Submission;
+import org.zinnia.client.SubmissionResult;
+import org.zinnia.client.UnavailableException;
+import org.zinnia.client.connection.Caller;
+import org.zinnia.client.connection.RuntimeCore;
+import org.zinnia.client.submit.SubmissionRequest;
+import org.zinnia.io.ThrottledLog;
+import org.zinnia.protocol.codec.InvalidDataException;
+import org.zinnia.protocol.receipt.Receipt;
+
+/**
+ * The state of an {@link OrderRelay} between two failures. It passes the open orders to a {@link
+ * GatewayClient}, and stores their final results.
+ */
+public final class OrderSession implements AutoCloseable {
+  private static final ThrottledLog LOG = new ThrottledLog(OrderSession.class);
+  private static final int WINDOW_SIZE = 32_768;
+  private static final int TRANSACTION_ORDER_COUNT = 1_024;
+  private static final long CANCEL_POLL_MILLIS = 250;
+
+  /** A restored database can have open orders below the cursor, so that restarts this often. */
+  private static final long RESCAN_INTERVAL_MILLIS = 2_000;
+
+  /** How long the relay gets no result before it asks whether its key is still valid. */
+  private static final long KEY_CHECK_INTERVAL_MILLIS = 2_000;
+
+  private record SentOrder(long number, Order order, Submission submission) {}
+
+  /** {@code receipt} is null exactly in the state TOO_OLD. */
+  private record FinalOrder(Order order, @Nullable Receipt receipt) {}
+
+  private final RuntimeCore runtime;
+  private final GatewayClient client;
+  private final DataSource database;
+  private final OrderRelay.Handler handler;
+  private final OrderRows rows;
+
+  /** By idempotency key, in the order of submission. */
+  private final SequencedMap<String, SentOrder> sentOrders = new LinkedHashMap<>();
+
+  /** Numbers commit in ascending order, because each transaction locks the gateway's row. */
+  private long cursor;
+
+  /** The number of results in the next transaction. A long one loses every conflict. */
+  private int groupSize = TRANSACTION_ORDER_COUNT;
+
+  private @Nullable Future<PaymentLookup> keyCheck;
+  private long nextRescanMillis;
+  private long nextCancelPollMillis;
+  private long nextKeyCheckMillis;
+
+  /** The session closes {@code client}. */
+  public OrderSession(
+      RuntimeCore runtime,
+      OrderRows rows,
+      GatewayClient client,
+      DataSource database,
+      OrderRelay.Handler handler) {
+    this.runtime = runtime;
+    this.client = client;
+    this.database = database;
+    this.handler = handler;
+    this.rows = rows;
+  }
+
+  /** Does not wait for the log. */
+  public void pollDatabase() throws SQLException {
+    long nowMillis = runtime.getNowMillis();
+    if (nowMillis >= nextRescanMillis) {
+      nextRescanMillis = nowMillis + RESCAN_INTERVAL_MILLIS;
+      cursor = 0;
+    }
+    storeResults(nowMillis);
+    submitOpenOrders();
+    if (nowMillis >= nextCancelPollMillis && !sentOrders.isEmpty()) {
+      nextCancelPollMillis = nowMillis + CANCEL_POLL_MILLIS;
+      // These include the orders beyond the window, which a suspension keeps full.
+      Instant now = runtime.getClock().instant();
+      for (OrderRows.Row row :
+          readRows(connection -> rows.listOrdersToCancel(connection, now, WINDOW_SIZE))) {
+        submitOrder(row, /* isCancel= */ true);
+      }
+    }
+    checkKey(nowMillis);
+  }
+
+  @Override
+  public void close() {
+    client.close();
+  }
+
+  private void submitOpenOrders() throws SQLException {
+    int count = cursor == 0 ? WINDOW_SIZE : WINDOW_SIZE - sentOrders.size();
+    if (count > 0) {
+      for (OrderRows.Row row :
+          readRows(connection -> rows.listOpenOrders(connection, cursor, count))) {
+        submitOrder(row, row.order().isCancelRequested());
+        cursor = row.number() + 1;
+      }
+    }
+  }
+
+  /** Each read checks the chain, because each connection can lead to another database. */
+  private List<OrderRows.Row> readRows(Sql.SqlFunction<Connection, List<OrderRows.Row>> query)
+      throws SQLException {
+    return Sql.runTransaction(
+        database,
+        connection -> {
+          OrderRows.requireCurrentSchema(connection);
+          rows.readNextNumber(connection);
+          return query.apply(connection);
+        });
+  }
+
+  private void submitOrder(OrderRows.Row row, boolean isCancel) {
+    Order order = row.order();
+    String key = order.idempotencyKey();
+    SentOrder sent = sentOrders.get(key);
+    if (sent != null) {
+      if (isCancel && !sent.submission.isCancelRequested()) {
+        client.cancel(sent.submission);
+      }
+    } else if (SubmissionRequest.isInFuture(order.createdAt(), runtime.getClock().instant())) {
+      LOG.atWarn()
+          .addKeyValue("idempotency_key", key)
+          .addKeyValue("created_at", order.createdAt())
+          .log("an order waits, because its creation time is over a minute in the future");
+    } else {
+      Submission submission =
+          isCancel
+              ? client.cancel(key, order.operation(), order.createdAt())
+              : client.submit(key, order.operation(), order.createdAt());
+      sentOrders.put(key, new SentOrder(row.number(), order, submission));
+    }
+  }
+
+  private void storeResults(long nowMillis) throws SQLException {
+    List<FinalOrder> finished =
+        sentOrders.values().stream()
+            .filter(sent -> sent.submission.isFinalResultDone())
+            // Every relay locks the rows in this order, so two do not deadlock on them.
+            .sorted(Comparator.comparingLong(SentOrder::number))
+            .map(OrderSession::createFinalOrder)
+            .toList();
+    if (sentOrders.isEmpty() || !finished.isEmpty()) {
+      nextKeyCheckMillis = nowMillis + KEY_CHECK_INTERVAL_MILLIS;
+    }
+    for (int index = 0; index < finished.size(); ) {
+      List<FinalOrder> remaining = finished.subList(index, finished.size());
+      List<FinalOrder> group =
+          Sql.runTransaction(database, connection -> storeGroup(connection, remaining));
+      groupSize = Math.min(TRANSACTION_ORDER_COUNT, 2 * group.size());
+      group.forEach(next -> sentOrders.remove(next.order.idempotencyKey()));
+      index += group.size();
+    }
+  }
+
+  /** Returns the first of {@code remaining}, which it has stored. */
+  private List<FinalOrder> storeGroup(Connection connection, List<FinalOrder> remaining)
+      throws SQLException {
+    List<FinalOrder> group = remaining.subList(0, Math.min(groupSize, remaining.size()));
+    // This applies to the next attempt, unless the transaction commits.
+    groupSize = Math.max(1, group.size() / 4);
+    Sql.setIdleTimeout(connection);
+    Order first = null;
+    for (FinalOrder next : group) {
+      if (rows.finishOrder(connection, next.order)) {
+        first = first == null ? next.order : first;
+        if (next.receipt == null) {
+          handler.onTooOld(connection, next.order);
+        } else {
+          handler.onFinal(connection, next.order, next.receipt);
+        }
+      }
+    }
+    // The handler may have deleted the row.
+    Order stored = first == null ? null : rows.findOrder(connection, first.idempotencyKey());
+    Sql.requireNoRollback(stored == null || stored.state() != Order.State.OPEN);
+    return group;
+  }
+
+  /** Throws {@link UnavailableException} if the order must stay open. */
+  private static FinalOrder createFinalOrder(SentOrder sent) {
+    Future<SubmissionResult> future = sent.submission.getFinal();
+    if (future.state() == Future.State.SUCCESS) {
+      SubmissionResult result = future.resultNow();
+      return new FinalOrder(
+          finishOrder(sent, Order.State.valueOf(result.getOutcome().name())), result.receipt());
+    }
+    return switch (future.state() == Future.State.FAILED ? future.exceptionNow() : null) {
+      case PaymentConflictException conflict ->
+          new FinalOrder(finishOrder(sent, Order.State.CONFLICT), conflict.getReceipt());
+      case OrderTooOldException unused ->
+          new FinalOrder(finishOrder(sent, Order.State.TOO_OLD), null);
+      case null -> throw new UnavailableException("a recovery has displaced a final receipt");
+      case Throwable failure -> throw new UnavailableException(Caller.describeFailure(failure));
+    };
+  }
+
+  private static Order finishOrder(SentOrder sent, Order.State state) {
+    Order order = sent.order;
+    return new Order(
+        order.idempotencyKey(),
+        order.gatewayId(),
+        order.operation(),
+        order.createdAt(),
+        sent.submission.isCancelRequested(),
+        state);
+  }
+
+  /** The client retries after any refusal of its key, so only a lookup shows a revocation. */
+  private void checkKey(long nowMillis) {
+    if (keyCheck == null && nowMillis >= nextKeyCheckMillis && !sentOrders.isEmpty()) {
+      keyCheck = client.findPayment(sentOrders.firstEntry().getKey());
+    } else if (keyCheck != null && keyCheck.isDone()) {
+      if (keyCheck.state() == Future.State.FAILED
+          && keyCheck.exceptionNow() instanceof InvalidDataException refusal) {
+        throw refusal;
+      }
+      keyCheck = null;
+      nextKeyCheckMillis = nowMillis + KEY_CHECK_INTERVAL_MILLIS;
+    }
+  }
+}

@@ -1,0 +1,37 @@
+package org.zinnia.client.submit;
+
+/** The recent time from sending an entry to its receipt, and the intervals that follow from it. */
+final class ReceiptLatency {
+  private static final int SMOOTHING_DIVISOR = 8;
+  private static final int TIMEOUT_FACTOR = 3;
+
+  /** Above the latency of an unloaded cluster that spans the world. */
+  private static final long PACING_THRESHOLD_MILLIS = 500;
+
+  private static final long MAXIMUM_REQUEST_INTERVAL_MILLIS = 120;
+
+  private long meanMillis;
+
+  /** Follows a rise at once and a fall slowly. */
+  private long peakMillis;
+
+  void recordSample(long sampleMillis) {
+    meanMillis += (sampleMillis - meanMillis) / SMOOTHING_DIVISOR;
+    peakMillis =
+        Math.max(sampleMillis, peakMillis + (sampleMillis - peakMillis) / SMOOTHING_DIVISOR);
+  }
+
+  /** Under overload every replica is slow, and a failover only adds handshakes and duplicates. */
+  long getMinimumTimeoutMillis() {
+    return TIMEOUT_FACTOR * peakMillis;
+  }
+
+  /**
+   * Slow receipts usually mean that a machine is short of CPU. A message costs more than its
+   * entries, so requests are then spaced out; see journal/gateway-path.md.
+   */
+  long getRequestIntervalMillis() {
+    return Math.clamp(
+        (meanMillis - PACING_THRESHOLD_MILLIS) / 2, 0, MAXIMUM_REQUEST_INTERVAL_MILLIS);
+  }
+}

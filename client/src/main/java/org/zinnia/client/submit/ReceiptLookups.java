@@ -1,0 +1,159 @@
+package org.zinnia.client.submit;
+
+import java.time.Instant;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
+import org.zinnia.client.ClientLoop;
+import org.zinnia.client.OrderTooOldException;
+import org.zinnia.client.connection.Caller;
+import org.zinnia.client.connection.RuntimeCore;
+import org.zinnia.client.read.PaymentFinder;
+import org.zinnia.client.read.ReplicaSearch;
+import org.zinnia.client.submit.TrackedSubmission.State;
+import org.zinnia.protocol.chain.Horizon;
+import org.zinnia.protocol.receipt.Receipt;
+
+/**
+ * Finds the receipts that the submit stream does not deliver: those of expired orders, and the
+ * linked ones of {@link ReceiptMatcher#needsLink}. Runs on the client's loop.
+ */
+final class ReceiptLookups {
+  private static final int BATCH_SIZE = 1_024;
+
+  interface Handler {
+    void onReceipt(TrackedSubmission submission, Delivery delivery);
+
+    void onFailure(TrackedSubmission submission, RuntimeException failure);
+
+    /** {@code linked} is null only if the ledger has forgotten the payment of a final duplicate. */
+    void onLinkedReceipt(TrackedSubmission submission, @Nullable Receipt linked);
+  }
+
+  private final RuntimeCore runtime;
+  private final PaymentFinder finder;
+  private final Handler handler;
+  private final BatchedLookups<ReplicaSearch.Answer> expiredOrders;
+  private final BatchedLookups<ReplicaSearch.Answer> imports;
+  private final BatchedLookups<ReplicaSearch.Answer> savedDuplicates;
+  private final BatchedLookups<ReplicaSearch.Answer> finalDuplicates;
+  private Horizon horizon = Horizon.ZERO;
+
+  ReceiptLookups(Caller caller, PaymentFinder finder, Handler handler) {
+    runtime = caller.getRuntime();
+    this.finder = finder;
+    this.handler = handler;
+    ClientLoop loop = caller.getLoop();
+    expiredOrders =
+        new BatchedLookups<>(
+            loop,
+            BATCH_SIZE,
+            submission -> submission.getState() == State.EXPIRED,
+            this::findExpiredOrders,
+            this::acceptExpiredOrder);
+    imports =
+        new BatchedLookups<>(
+            loop,
+            PaymentFinder.IMPORT_BATCH_SIZE,
+            submission ->
+                isLinking(submission) && PaymentFinder.isAppliedImport(getReceipt(submission)),
+            batch -> finder.findOldEntries(batch.stream().map(ReceiptLookups::getReceipt).toList()),
+            this::acceptOldEntry);
+    savedDuplicates = createDuplicateLookups(loop, State.SAVED);
+    finalDuplicates = createDuplicateLookups(loop, State.LINKING);
+  }
+
+  void findExpiredOrder(TrackedSubmission submission, Horizon expiring) {
+    horizon = expiring;
+    expiredOrders.addSubmission(submission);
+  }
+
+  /** The linked receipt is final if {@code submission} is in the state LINKING. */
+  void findLinkedReceipt(TrackedSubmission submission) {
+    if (!ReceiptMatcher.isDuplicate(getReceipt(submission))) {
+      imports.addSubmission(submission);
+    } else if (submission.getState() == State.SAVED) {
+      savedDuplicates.addSubmission(submission);
+    } else {
+      finalDuplicates.addSubmission(submission);
+    }
+  }
+
+  private BatchedLookups<ReplicaSearch.Answer> createDuplicateLookups(
+      ClientLoop loop, State state) {
+    return new BatchedLookups<>(
+        loop,
+        BATCH_SIZE,
+        submission ->
+            submission.getState() == state && ReceiptMatcher.isDuplicate(getReceipt(submission)),
+        batch ->
+            finder.findPayingReceipts(
+                batch.stream().map(next -> PaymentFinder.getReference(getReceipt(next))).toList(),
+                /* requiresFinal= */ state == State.LINKING),
+        this::acceptPayingReceipt);
+  }
+
+  private CompletableFuture<List<ReplicaSearch.Answer>> findExpiredOrders(
+      List<TrackedSubmission> batch) {
+    return finder.findIds(
+        batch.stream().map(TrackedSubmission::getId).toList(), /* includesForgotten= */ true);
+  }
+
+  private boolean acceptExpiredOrder(TrackedSubmission submission, ReplicaSearch.Answer answer) {
+    if (answer.receipts().isEmpty()) {
+      handler.onFailure(submission, createTooOldException(submission, answer.height()));
+    } else {
+      handler.onReceipt(
+          submission,
+          Delivery.ofVerifiedReceipt(runtime, answer.receipts().getFirst(), answer.bank()));
+    }
+    return true;
+  }
+
+  private OrderTooOldException createTooOldException(TrackedSubmission submission, long height) {
+    Instant expiry = Instant.ofEpochMilli(horizon.expiryMillis());
+    return new OrderTooOldException(
+        submission.getCreatedAt() == null
+            ? "%s was not cancelled, and may be paid: the ledger forgets the orders created until %s, so a cancel needs the order's creation time"
+                .formatted(submission, expiry)
+            : "%s is too old to decide, and may be paid: it was created at %s, the ledger forgets the orders created until %s, and no replica has found it up to height %d; look for it in an account statement"
+                .formatted(submission, submission.getCreatedAt(), expiry, height));
+  }
+
+  private boolean acceptOldEntry(TrackedSubmission submission, ReplicaSearch.Answer answer) {
+    boolean isFound =
+        !answer.receipts().isEmpty()
+            && answer
+                .receipts()
+                .getFirst()
+                .content()
+                .getKey()
+                .equals(PaymentFinder.getOldKey(getReceipt(submission)));
+    if (isFound) {
+      handler.onLinkedReceipt(submission, answer.receipts().getFirst());
+    }
+    return isFound;
+  }
+
+  /** A replica of another branch can lack the payment that a saved duplicate repeats. */
+  private boolean acceptPayingReceipt(TrackedSubmission submission, ReplicaSearch.Answer answer) {
+    Receipt paying = answer.receipts().isEmpty() ? null : answer.receipts().getFirst();
+    boolean isAnswered =
+        paying == null
+            ? submission.getState() == State.LINKING && answer.isAbsenceConfirmed()
+            : PaymentFinder.getReference(paying)
+                .equals(PaymentFinder.getReference(getReceipt(submission)));
+    if (isAnswered) {
+      handler.onLinkedReceipt(submission, paying);
+    }
+    return isAnswered;
+  }
+
+  private static boolean isLinking(TrackedSubmission submission) {
+    return submission.getState() == State.SAVED || submission.getState() == State.LINKING;
+  }
+
+  private static Receipt getReceipt(TrackedSubmission submission) {
+    return submission.getDelivery().receipt();
+  }
+}

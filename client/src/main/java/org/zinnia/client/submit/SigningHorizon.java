@@ -1,0 +1,63 @@
+package org.zinnia.client.submit;
+
+import org.jspecify.annotations.Nullable;
+import org.zinnia.client.connection.RuntimeCore;
+import org.zinnia.client.grpc.Wire;
+import org.zinnia.client.grpc.WireCodec;
+import org.zinnia.protocol.chain.BlockProof;
+import org.zinnia.protocol.chain.Horizon;
+import org.zinnia.protocol.codec.InvalidDataException;
+import org.zinnia.protocol.epoch.EpochHistory;
+
+/**
+ * The horizon that a client signs, and with it the expiry time. Both come from one header, which is
+ * committed in the signed epoch or is its start: the keys of a closed epoch could forge any other.
+ * An outdated header is safe, because the ledger skips a group whose horizon it has forgotten.
+ */
+final class SigningHorizon {
+  private final RuntimeCore runtime;
+  private Horizon newest = Horizon.ZERO;
+
+  /** The epoch of {@link #newest}, or -1 until a replica has responded. */
+  private int epoch = -1;
+
+  SigningHorizon(RuntimeCore runtime) {
+    this.runtime = runtime;
+  }
+
+  /** Returns whether the ledger may have forgotten the id of {@code submission}. */
+  static boolean isExpired(TrackedSubmission submission, Horizon horizon) {
+    return horizon.height() > 0
+        && submission.getCreatedMillis() <= horizon.expiryMillis()
+        && !submission.getId().isSequence();
+  }
+
+  /** Throws {@link InvalidDataException} if the response has an invalid horizon proof. */
+  void acceptResponse(Wire.SubmitResponse response) {
+    EpochHistory history = runtime.getHistory();
+    BlockProof proof =
+        response.getHorizonProof().isEmpty()
+            ? null
+            : WireCodec.decodeValue(response.getHorizonProof(), BlockProof::read);
+    Horizon horizon = selectHorizon(history);
+    if (proof != null
+        && proof.certificate().statement().epoch() == history.getEpoch()
+        && proof.header().getHorizon().height() > horizon.height()) {
+      runtime.getBlocks().verifyBlock(proof, history);
+      horizon = proof.header().getHorizon();
+    }
+    newest = horizon;
+    epoch = history.getEpoch();
+  }
+
+  /** Returns the horizon for the newest epoch of {@code history}, or null before any response. */
+  @Nullable Horizon findHorizon(EpochHistory history) {
+    return epoch < 0 ? null : selectHorizon(history);
+  }
+
+  private Horizon selectHorizon(EpochHistory history) {
+    return epoch == history.getEpoch()
+        ? newest
+        : history.getStartHeader(history.getEpoch()).getHorizon();
+  }
+}

@@ -1,0 +1,189 @@
+package org.zinnia.client.submit;
+
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.concurrent.RejectedExecutionException;
+import org.jspecify.annotations.Nullable;
+import org.zinnia.client.UnavailableException;
+import org.zinnia.protocol.entry.EntryId;
+import org.zinnia.protocol.entry.Operation;
+import org.zinnia.protocol.receipt.Receipt;
+
+/**
+ * The open submissions of a client. Those with one id form a list, of which only the first is sent.
+ * Thread-safe.
+ */
+final class SubmissionRegistry {
+  static final int MAXIMUM_SUBMISSION_COUNT = 1 << 20;
+
+  private final int gatewayId;
+  private final Runnable onChange;
+  private final Map<EntryId, TrackedSubmission> firstById = new HashMap<>();
+
+  /** Watches, and admin entries without a number. */
+  private final Set<TrackedSubmission> unindexed = new HashSet<>();
+
+  /** Those that have become the first of their id, or are cancelled, and the loop has not seen. */
+  private List<TrackedSubmission> changes = new ArrayList<>();
+
+  private long nextNumber;
+  private int submissionCount;
+  private @Nullable String closeCause;
+
+  /** {@code onChange} runs under the lock, when {@link #takeChanges} stops being empty. */
+  SubmissionRegistry(int gatewayId, Runnable onChange) {
+    this.gatewayId = gatewayId;
+    this.onChange = onChange;
+  }
+
+  /** Returns the open submission that {@code request} repeats, or else a new one. */
+  synchronized TrackedSubmission registerRequest(SubmissionRequest request) {
+    requireOpen();
+    TrackedSubmission first = request.id() == null ? null : firstById.get(request.id());
+    TrackedSubmission submission = first;
+    while (submission != null
+        && !(request.operation() instanceof Operation.Cancel)
+        && !submission.getOperation().equals(request.operation())) {
+      submission = submission.nextWithId;
+    }
+    if (submission == null) {
+      requireCapacity();
+      submission = new TrackedSubmission(nextNumber++, gatewayId, request);
+      addSubmission(submission);
+    } else {
+      submission.mergeRequest(request);
+    }
+    if (first != null && request.isCancel()) {
+      requestCancel(submission);
+    }
+    return submission;
+  }
+
+  synchronized TrackedSubmission registerWatch(Receipt receipt) {
+    requireOpen();
+    requireCapacity();
+    TrackedSubmission submission = new TrackedSubmission(nextNumber++, receipt);
+    addSubmission(submission);
+    return submission;
+  }
+
+  /** Cancels the id, so this applies to every open submission that has it. */
+  synchronized void requestCancel(TrackedSubmission submission) {
+    submission.requestCancel();
+    TrackedSubmission first = submission.hasId() ? firstById.get(submission.getId()) : null;
+    if (first != null) {
+      for (TrackedSubmission next = first; next != null; next = next.nextWithId) {
+        next.requestCancel();
+      }
+      recordChange(first);
+    }
+  }
+
+  /** Gives an admin entry the lowest number from {@code sequence} on that is not open. */
+  synchronized void assignSequence(TrackedSubmission submission, long sequence) {
+    removeSubmission(submission);
+    while (firstById.containsKey(EntryId.ofSequence(sequence))) {
+      sequence++;
+    }
+    submission.setId(EntryId.ofSequence(sequence));
+    addSubmission(submission);
+  }
+
+  /** Adds a new submission, or one whose final receipt is displaced. */
+  synchronized void addSubmission(TrackedSubmission submission) {
+    submissionCount++;
+    TrackedSubmission last = null;
+    if (isIndexed(submission)) {
+      last = firstById.putIfAbsent(submission.getId(), submission);
+    } else {
+      unindexed.add(submission);
+    }
+    if (last == null) {
+      recordChange(submission);
+      return;
+    }
+    while (last.nextWithId != null) {
+      last = last.nextWithId;
+    }
+    last.nextWithId = submission;
+    if (last.isCancelRequested()) {
+      submission.requestCancel();
+    }
+  }
+
+  /** {@code submission} must be the first with its id. The next one starts. */
+  synchronized void removeSubmission(TrackedSubmission submission) {
+    submissionCount--;
+    TrackedSubmission next = submission.nextWithId;
+    submission.nextWithId = null;
+    if (!isIndexed(submission)) {
+      unindexed.remove(submission);
+    } else if (next == null) {
+      firstById.remove(submission.getId());
+    } else {
+      firstById.put(submission.getId(), next);
+      recordChange(next);
+    }
+  }
+
+  synchronized List<TrackedSubmission> takeChanges() {
+    List<TrackedSubmission> taken = changes;
+    changes = new ArrayList<>();
+    return taken;
+  }
+
+  synchronized int getSubmissionCount() {
+    return submissionCount;
+  }
+
+  /** Returns the open submissions in the order of submission. */
+  synchronized List<TrackedSubmission> listSubmissions() {
+    List<TrackedSubmission> open = new ArrayList<>(unindexed);
+    for (TrackedSubmission first : firstById.values()) {
+      for (TrackedSubmission next = first; next != null; next = next.nextWithId) {
+        open.add(next);
+      }
+    }
+    open.sort(Comparator.comparingLong(submission -> submission.number));
+    return open;
+  }
+
+  /** Refuses further submissions and returns the open ones. */
+  synchronized List<TrackedSubmission> close(String cause) {
+    closeCause = cause;
+    return listSubmissions();
+  }
+
+  private static boolean isIndexed(TrackedSubmission submission) {
+    return submission.hasId() && !submission.isWatch();
+  }
+
+  private void recordChange(TrackedSubmission submission) {
+    changes.add(submission);
+    if (changes.size() == 1) {
+      onChange.run();
+    }
+  }
+
+  private void requireOpen() {
+    if (closeCause != null) {
+      throw createRejection(closeCause);
+    }
+  }
+
+  private void requireCapacity() {
+    if (submissionCount >= MAXIMUM_SUBMISSION_COUNT) {
+      throw createRejection(submissionCount + " submissions are not final");
+    }
+  }
+
+  private static RejectedExecutionException createRejection(String cause) {
+    return new RejectedExecutionException(
+        "nothing was submitted: " + cause, new UnavailableException(cause));
+  }
+}
