@@ -14,10 +14,14 @@ import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Collections;
+import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Random;
 import java.util.Set;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -36,6 +40,7 @@ import org.zinnia.node.TestNetwork;
 import org.zinnia.protocol.crypto.Signature;
 import org.zinnia.protocol.entry.Entry;
 import org.zinnia.protocol.entry.EntryContent;
+import org.zinnia.protocol.entry.EntryId;
 import org.zinnia.protocol.entry.EntryKey;
 import org.zinnia.protocol.entry.GatewayLimits;
 import org.zinnia.protocol.entry.Group;
@@ -151,6 +156,59 @@ class SubmitStreamTest {
         .map(Receipt::outcome)
         .containsExactly(Outcome.APPLIED, Outcome.APPLIED);
     assertThat(listSkips()).containsExactly(Outcome.SKIPPED_ID_USED);
+  }
+
+  /** Four streams on two replicas send random, overlapping groups of transfers and cancels. */
+  @Test
+  void answersEachEntryOnceAndGivesEachIdOneResult() throws Exception {
+    Credentials sibling = gateways.registerGateway(cluster, 0, 2, 0);
+    List<Credentials> senders = List.of(payer, payer, sibling, sibling);
+    List<RawStream> streams =
+        IntStream.range(0, 4)
+            .mapToObj(index -> new RawStream(cluster.network, index / 3, senders.get(index)))
+            .toList();
+    var random = new Random(1);
+    Map<EntryId, Receipt> results = new HashMap<>();
+    try {
+      for (int round = 1; round <= 60; round++) {
+        List<List<Long>> sentNumbers = new ArrayList<>();
+        for (int index = 0; index < streams.size(); index++) {
+          Group[] groups = new Group[1 + random.nextInt(6)];
+          for (int position = 0; position < groups.length; position++) {
+            Operation[] operations =
+                repeatOperation(random.nextInt(4) == 0 ? CANCEL : TRANSFER, 1 + random.nextInt(3));
+            groups[position] =
+                gateways.signGroup(
+                    senders.get(index), 20L * round + random.nextInt(25), operations);
+          }
+          streams.get(index).sendRound(round, groups);
+          sentNumbers.add(
+              Stream.of(groups)
+                  .flatMap(group -> group.items().stream())
+                  .map(item -> item.id().low())
+                  .toList());
+        }
+        for (int index = 0; index < streams.size(); index++) {
+          var answers = streams.get(index).readAnswers(sentNumbers.get(index).size());
+          List<Long> answeredNumbers = new ArrayList<>(listIds(answers));
+          answers
+              .getRefusalsList()
+              .forEach(refusal -> answeredNumbers.addAll(SubmitMessages.listNumbers(refusal)));
+          assertThat(answeredNumbers).containsExactlyInAnyOrderElementsOf(sentNumbers.get(index));
+          for (Receipt receipt : listReceipts(answers)) {
+            Receipt first = results.computeIfAbsent(receipt.content().id(), _ -> receipt);
+            assertThat(receipt.withBlockProof(first.blockProof())).isEqualTo(first);
+          }
+        }
+      }
+    } finally {
+      streams.forEach(RawStream::close);
+    }
+    long appliedCount =
+        results.values().stream().filter(receipt -> receipt.outcome() == Outcome.APPLIED).count();
+    assertThat(appliedCount).isPositive();
+    cluster.waitForBalance(
+        0, Ids.createAccountId(1, 1), TestNetwork.OPENING_BALANCE + appliedCount);
   }
 
   @Test
