@@ -6,7 +6,7 @@
 
 **First fix.** `UetrSearch` reads the bank's final debits since the message's `CreDtTm`. That missed a payment that was not final yet, two commands that searched at the same moment, and a message that was created again with a later `CreDtTm`.
 
-**Fix.** The command first sends a [reservation](../docs/ledger.md#reservations) for each new UETR, and the transfer only if that applied. The ledger keeps each bank's newest 1,048,576, so the log's order decides.
+**Fix.** The command first sends a [reservation](../docs/ledger-legacy.md#reservations) for each new UETR, and the transfer only if that applied. The ledger keeps each bank's newest 1,048,576, so the log's order decides.
 The command waits until the reservation is final, because both branches of a fork can save one. `--wait saved` gives that up. The search stays, for payments that have no reservation.
 
 | Option | Why it was not built |

@@ -69,7 +69,11 @@ class ArchitectureTest {
         .should()
         .dependOnClassesThat()
         .resideInAnyPackage(
-            "org.zinnia.ledger.state", "org.zinnia.ledger.execution", "org.zinnia.ledger.replay")
+            "org.zinnia.ledger.state..",
+            "org.zinnia.ledger.payments",
+            "org.zinnia.ledger.execution",
+            "org.zinnia.ledger.replay",
+            "org.zinnia.ledger.legacy")
         .check(CLASSES);
   }
 }

@@ -60,15 +60,22 @@ public final class RecentKeys {
     }
   }
 
-  /** Loads the newest segment's slots, in a loop short enough to overlap the cache misses. */
+  /**
+   * Loads the slots of the two newest segments, in a loop short enough to overlap the cache misses.
+   * A recent lookup covers the others.
+   */
   public void prefetchKeys(Batch batch, int startIndex, int endIndex) {
     if (segments.isEmpty()) {
       return;
     }
-    KeySegment segment = segments.getLast();
+    KeySegment last = segments.getLast();
+    KeySegment previous = segments.get(Math.max(0, segments.size() - 2));
     int sum = 0;
     for (int index = startIndex; index < endIndex; index++) {
-      sum += segment.loadSlot(hashId(batch, index)) + segment.loadSlot(hashReference(batch, index));
+      long idHash = hashId(batch, index);
+      long referenceHash = hashReference(batch, index);
+      sum += last.loadSlot(idHash) + last.loadSlot(referenceHash);
+      sum += previous.loadSlot(idHash) + previous.loadSlot(referenceHash);
     }
     prefetchSum = sum;
   }
