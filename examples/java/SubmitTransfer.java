@@ -20,10 +20,8 @@ public final class SubmitTransfer {
         new Operation.Transfer(
             Ids.createAccountId(1, 0), Ids.createAccountId(2, 4), 12_50, reference);
     try (ClientRuntime runtime = new ClientRuntime(Documents.readAnchor(Path.of("genesis.json")));
-        GatewayClient client =
-            GatewayClient.builder(runtime, credentials)
-                .setJournalDirectory(Path.of("keys/gateway-1-1.key.journal"))
-                .open()) {
+        GatewayClient client = GatewayClient.builder(runtime, credentials).open()) {
+      // Any gateway of bank 1 can repeat this key, and gets the same receipt.
       SubmissionResult result =
           client.submit("invoice-7731", transfer).awaitFinal(Duration.ofMinutes(2));
       System.out.println(result.getOutcome() + " " + result.getFinality());

@@ -3,11 +3,11 @@
 import assert from "node:assert/strict";
 import { execFileSync, spawn } from "node:child_process";
 import { once } from "node:events";
-import { mkdtempSync, readFileSync, rmSync, statSync, writeFileSync } from "node:fs";
+import { mkdtempSync, readFileSync, rmSync, writeFileSync } from "node:fs";
 import { tmpdir } from "node:os";
 import { join } from "node:path";
 import { after, before, test } from "node:test";
-import { setTimeout } from "node:timers/promises";
+import { setImmediate } from "node:timers/promises";
 import { fileURLToPath } from "node:url";
 import { verifyGenesis } from "zinnia-verifier";
 import { connectToReplica } from "../src/connection.js";
@@ -74,6 +74,10 @@ test("the TypeScript example pays once if it runs twice, and Java accepts its re
     assert.match(runProgram(process.execPath, script), /^APPLIED (SAVED|FINAL)$/);
   }
   assert.equal(getDebitedAmount(2, 0), 1250);
+  assert.equal(
+    runAsGateway(2, "transfer", "get", "--idempotency-key=invoice-17").outcome,
+    "APPLIED",
+  );
   assert.match(runProgram(ZINNIA, "verify", "receipt.json", "--genesis=genesis.json"), /^VALID/);
 });
 
@@ -93,6 +97,8 @@ test("the example payment files settle", () => {
     `--settlement-accounts=${files}settlement-accounts.csv`,
     "--status-report=report.xml",
   ];
+  const original = "--from=1:1 --to=0:2 --amount=8000 --reference=3f2b8c1e5d474a96b0c37e19d6a4f825";
+  runAsGateway(1, "transfer", "submit", ...original.split(" "));
   for (const file of ["payments.csv", "pacs.008.xml", "pacs.009.xml", "pacs.004.xml"]) {
     const options = file.endsWith(".xml") ? messageOptions : [];
     runAsGateway(
@@ -110,7 +116,7 @@ test("the example payment files settle", () => {
 });
 
 test("a payment file pays once if its first submission is killed half way", async () => {
-  const rowCount = 10_000;
+  const rowCount = 100_000;
   const rows = Array.from({ length: rowCount }, (_, index) => `p${index},9,TESTZZZ0000,9,0.01,USD`);
   const header = "id,debit_index,credit_bic,credit_index,amount,currency";
   writeFileSync(join(directory, "large.csv"), [header, ...rows].join("\n"));
@@ -121,13 +127,8 @@ test("a payment file pays once if its first submission is killed half way", asyn
     stdio: "ignore",
   });
   const exit = once(first, "exit");
-  // Receipts enter the journal too, so it passes this size only after some transfers are applied.
-  const journal = join(directory, "keys/gateway-3-1.key.journal/journal");
-  while (
-    first.exitCode === null &&
-    (statSync(journal, { throwIfNoEntry: false })?.size ?? 0) < 1_500_000
-  ) {
-    await setTimeout(5);
+  while (first.exitCode === null && getDebitedAmount(3, 9) === 0) {
+    await setImmediate();
   }
   first.kill("SIGKILL");
   assert.deepEqual(await exit, [null, "SIGKILL"]);

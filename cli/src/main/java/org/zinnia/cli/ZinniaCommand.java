@@ -14,6 +14,7 @@ import org.zinnia.cli.consortium.GenesisCommand;
 import org.zinnia.cli.consortium.KeyCommand;
 import org.zinnia.cli.consortium.MemberCommand;
 import org.zinnia.cli.consortium.ProposalCommand;
+import org.zinnia.cli.journal.JournalCommand;
 import org.zinnia.cli.operations.BackupCommand;
 import org.zinnia.cli.operations.NodeCommand;
 import org.zinnia.cli.operations.StatusCommand;
@@ -38,6 +39,7 @@ import picocli.CommandLine.Option;
       ProposalCommand.class,
       AccountCommand.class,
       TransferCommand.class,
+      JournalCommand.class,
       VerifyCommand.class,
       ReceiptCommand.class,
       TrustCommand.class,

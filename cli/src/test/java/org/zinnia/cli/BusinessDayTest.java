@@ -197,9 +197,9 @@ class BusinessDayTest {
                 .get("finality")
                 .asString())
         .isEqualTo("FINAL");
-    banks.assertError(3, find + formatCaller(2), "has no final, applied transfer");
+    banks.assertError(3, find + formatCaller(2), "no transfer with the reference");
     banks.assertError(
-        3, find + " --to " + startTime + formatCaller(0), "has no final, applied transfer");
+        3, find + " --to " + startTime + formatCaller(0), "no transfer with the reference");
   }
 
   @ParameterizedTest

@@ -17,11 +17,8 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
-import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.params.provider.ValueSource;
 import org.zinnia.client.grpc.Wire;
 import org.zinnia.protocol.entry.KeyPossession;
-import org.zinnia.testing.ExpectedFailure;
 import tools.jackson.databind.JsonNode;
 
 /** Bank 0 runs commands on the branch that loses, because it has fewer entries. */
@@ -29,6 +26,7 @@ import tools.jackson.databind.JsonNode;
 class CommandsAcrossForkTest {
   private static final String CALLER = GENESIS + " --gateway 0:1 --key @bank0/gateway.key";
   private static final String ADMIN = " --admin-key @bank0/admin.key" + GENESIS;
+  private static final String GET = "transfer get --idempotency-key invoice-17" + CALLER;
   private static final String SAVED = " --wait saved --timeout 120";
   private static final String OTHER_BANKS_ENTRIES =
       "account create 1:10 --currency EUR --count 5 --admin-key @bank1/admin.key" + GENESIS + SAVED;
@@ -49,9 +47,8 @@ class CommandsAcrossForkTest {
 
   /** The branch has three of four replicas, so the cancel does not become final. */
   @Test
-  @ExpectedFailure("the outcome of the repeated cancel")
-  void reportsTheSavedCancelOfANumberThatTheJournalLacks() throws IOException {
-    String cancel = "transfer cancel 0 --wait saved --first-sequence 1" + CALLER;
+  void reportsTheSavedCancelOfAKeyThatThisHostNeverSent() throws IOException {
+    String cancel = "transfer cancel --idempotency-key invoice-17 --wait saved" + CALLER;
     new ForkedConsortium(banks, directory)
         .runBranch(
             0,
@@ -59,7 +56,7 @@ class CommandsAcrossForkTest {
               TestConsortium.waitUntil(
                   () -> {
                     banks.runJson(3, cancel + " --timeout 2");
-                    JsonNode transfer = banks.runJson(3, "transfer get 0 --timeout 1" + CALLER);
+                    JsonNode transfer = banks.runJson(3, GET + " --timeout 1");
                     return transfer.path("outcome").asString().equals("CANCELLED");
                   });
 
@@ -69,54 +66,38 @@ class CommandsAcrossForkTest {
             });
   }
 
-  @ParameterizedTest
-  @ValueSource(booleans = {true, false})
-  void invitesNoSecondPaymentAfterACancelOnTheDisplacedBranch(boolean hasPendingOrder)
-      throws IOException {
+  @Test
+  void invitesNoSecondPaymentAfterACancelOnTheDisplacedBranch() throws IOException {
     var fork = new ForkedConsortium(banks, directory);
-    // The winner has the signed transfer. The second journal stands for a receipt that was lost.
     fork.runBranch(
         1,
         () -> {
           banks.runJson(
               0,
-              "transfer submit --from 0:0 --to 1:0 --amount 400 --idempotency-key invoice-17 --journal @unseen"
+              "transfer submit --from 0:0 --to 1:0 --amount 400 --idempotency-key invoice-17"
                   + CALLER
                   + SAVED);
           banks.runJson(0, OTHER_BANKS_ENTRIES);
         });
-    if (hasPendingOrder) {
-      JournalCommandsTest.writePendingTransfer(directory, "bank0/gateway.key", "invoice-17", 400);
-    }
-    String cancel =
-        "transfer cancel 0 --wait saved" + (hasPendingOrder ? "" : " --first-sequence 1") + CALLER;
+    String cancel = "transfer cancel --idempotency-key invoice-17 --wait saved" + CALLER;
     fork.runBranch(
         0,
         () -> {
           TestConsortium.waitUntil(
-              () -> {
-                JsonNode result = banks.runJson(3, cancel + " --timeout 2");
-                if (!hasPendingOrder) {
-                  // Without a journal entry for the number, the cancel reports only a final
-                  // outcome.
-                  result = banks.runJson(3, "transfer get 0 --timeout 1" + CALLER);
-                }
-                return result.path("outcome").asString().equals("CANCELLED");
-              });
-          assertThat(
+              () ->
                   banks
-                      .runJson(3, "transfer get 0 --timeout 1" + CALLER)
-                      .get("finality")
-                      .asString())
+                      .runJson(3, cancel + " --timeout 2")
+                      .path("outcome")
+                      .asString()
+                      .equals("CANCELLED"));
+          assertThat(banks.runJson(3, GET + " --timeout 1").get("finality").asString())
               .isEqualTo("SAVED");
         });
     fork.recoverFromFork();
 
     JsonNode repeated = banks.runJson(1, cancel + " --timeout 120");
     assertThat(repeated.get("outcome").asString()).isEqualTo("APPLIED");
-    if (hasPendingOrder) {
-      assertThat(repeated.get("previous_outcome").asString()).isEqualTo("CANCELLED");
-    }
+    assertThat(repeated.get("previous_outcome").asString()).isEqualTo("CANCELLED");
     assertThat(banks.runJson(0, "account get 0:0" + CALLER).get("balance").asString())
         .isEqualTo("600");
     var reversals = banks.runJson(0, "transfer reversals @reversals" + CALLER);
@@ -143,7 +124,8 @@ class CommandsAcrossForkTest {
     banks.generateKey("bank0/second.key");
     banks.runJson(0, "gateway add 0:2 --public-key @bank0/second.key" + ADMIN);
     String payment =
-        "transfer submit --from 0:0 --to 1:0 --amount 500 --idempotency-key invoice-17"
+        "transfer submit --from 0:0 --to 1:0 --amount 500 --idempotency-key invoice-17 --reference "
+            + PayingBank.REFERENCE
             + CALLER
             + SAVED;
     String drain =
@@ -160,11 +142,16 @@ class CommandsAcrossForkTest {
         1, () -> List.of(drain, drain, drain).forEach(command -> banks.runJson(0, command)));
     fork.recoverFromFork();
 
-    assertThat(banks.runJson(1, "transfer get 0" + CALLER).get("disposition").asString())
-        .isEqualTo("REVERTED");
+    assertThat(banks.runJson(1, GET).get("disposition").asString()).isEqualTo("REVERTED");
     assertThat(banks.runJson(1, payment).get("outcome").asString()).isEqualTo("REJECTED");
     banks.runJson(1, file);
     assertThat(directory.resolve("file.csv.results.csv")).content().contains("a,RJCT,REJECTED");
+    JsonNode attempts =
+        banks.runJson(
+            1,
+            "transfer find --from 2020-01-01 --receipts @found " + PayingBank.REFERENCE + CALLER);
+    assertThat(attempts.findValuesAsString("outcome")).containsExactly("REJECTED", "REVERTED");
+    banks.runJson(0, "verify " + attempts.at("/transfers/1/reversal_file").asString() + GENESIS);
     assertThat(directory.resolve("genesis.json.epochs")).isNotEmptyFile();
   }
 

@@ -84,8 +84,7 @@ class DiskProceduresTest {
     // A checkpoint of four seats needs every signature.
     payFinally(3);
     TestConsortium.waitUntil(() -> banks.getHost(NODE).getStatus().lowestHeight() == 0);
-    assertThat(banks.runJson(0, "log verify" + CONFIG).get("entry_count").asInt())
-        .isEqualTo(3 * TestConsortium.ENTRIES_PER_SUBMIT);
+    assertThat(banks.runJson(0, "log verify" + CONFIG).get("entry_count").asInt()).isEqualTo(3);
   }
 
   @Test
@@ -109,8 +108,7 @@ class DiskProceduresTest {
     banks.stopNode(NODE);
     moveAway("bank3/data");
     banks.runJson(0, "backup restore @backup" + CONFIG);
-    assertThat(banks.runJson(0, "log verify" + CONFIG).get("entry_count").asInt())
-        .isEqualTo(2 * TestConsortium.ENTRIES_PER_SUBMIT);
+    assertThat(banks.runJson(0, "log verify" + CONFIG).get("entry_count").asInt()).isEqualTo(2);
   }
 
   @Test
@@ -256,8 +254,8 @@ class DiskProceduresTest {
             "backup export-accounts @backup --receipts @receipts --output @balances.csv"
                 + TestConsortium.GENESIS);
     assertThat(exported.get("receipt_count").asInt()).isOne();
-    // One transfer and the claims of both commands have no receipt file.
-    assertThat(exported.get("missing_entry_count").asInt()).isEqualTo(3);
+    // One transfer has no receipt file.
+    assertThat(exported.get("missing_entry_count").asInt()).isOne();
     Path forged = directory.resolve("receipts/copy.json");
     Files.writeString(forged, Files.readString(forged).replace("\"20\"", "\"21\""));
     assertThat(

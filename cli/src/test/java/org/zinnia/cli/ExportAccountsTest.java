@@ -206,13 +206,12 @@ class ExportAccountsTest {
     for (int bank = 0; bank < 2; bank++) {
       String payment =
           submit.replace("--amount 7", "--amount " + (7 + bank))
-              + TestConsortium.formatEach(
-                  "--first-sequence 0 --journal @journal%d --receipt @receipt%d.json", bank);
+              + TestConsortium.formatEach("--receipt @receipt%d.json", bank);
       fork.runBranch(
           bank,
           () -> {
             banks.runJson(0, payment);
-            fork.waitUntilCommitted(TestConsortium.ENTRIES_PER_SUBMIT);
+            fork.waitUntilCommitted(1);
           });
       CommandRun.execute(
           directory,

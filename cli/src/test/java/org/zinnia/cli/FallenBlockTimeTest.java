@@ -48,7 +48,7 @@ class FallenBlockTimeTest {
       assertAll(
           () ->
               assertThat(banks.runJson(0, FIND + range).get("transfers")).containsExactly(transfer),
-          () -> banks.assertError(3, FIND + " --to " + time, "has no final, applied transfer"),
+          () -> banks.assertError(3, FIND + " --to " + time, "no transfer with the reference"),
           () -> banks.assertError(1, STATEMENT + range, "omit the transfer at height " + height),
           () ->
               banks.assertError(

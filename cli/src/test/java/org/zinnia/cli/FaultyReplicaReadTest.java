@@ -46,7 +46,7 @@ class FaultyReplicaReadTest {
     banks = new TestConsortium(directory);
     banks.startChain();
     for (int amount : List.of(1, 20, 300)) {
-      submitCredit("--to 0:0 --amount " + amount);
+      submitCredit("--to 0:0 --amount " + amount + " --idempotency-key credit-" + amount);
     }
     credits = banks.runJson(0, "account statement 0:0" + CALLER).get("transfers");
     for (String machine : List.of("bank0", "bank1", "bank2", "bank3")) {
@@ -175,24 +175,19 @@ class FaultyReplicaReadTest {
     assertThat(run.output()).containsIgnoringCase(command.endsWith("csv") ? ",true" : "stale");
   }
 
-  @ParameterizedTest
-  @ValueSource(strings = {"transfer get 0", "transfer prove-unused 900 --output @unused.json"})
-  void marksAStaleReadOfASequenceNumber(String command) {
+  @Test
+  void marksAStaleReadOfAKey() {
     var view = Wire.ReplicaView.newBuilder().setStale(true).build();
     proxies.getFirst().editor =
         message ->
-            switch (message) {
-              case Wire.GetTransferResponse response ->
-                  response.toBuilder().mergeView(view).build();
-              case Wire.GetGatewayResponse response -> response.toBuilder().mergeView(view).build();
-              default -> message;
-            };
+            message instanceof Wire.GetTransferResponse response
+                ? response.toBuilder().mergeView(view).build()
+                : message;
 
     JsonNode result =
         banks.runJson(
             0,
-            command
-                + " --replica 0 --gateway 3:1 --key @bank3/gateway.key"
+            "transfer get --idempotency-key credit-1 --replica 0 --gateway 3:1 --key @bank3/gateway.key"
                 + TestConsortium.GENESIS);
 
     assertThat(result.path("stale").asBoolean(false)).isTrue();

@@ -33,10 +33,9 @@ class ForkTest {
       int payee = listReversals(banks, 0).isEmpty() ? 1 : 0;
       assertThat(listReversals(banks, payee)).hasSize(1);
       assertThat(listReversals(banks, 1 - payee)).isEmpty();
-      // The winner's claim fences the other journal, so the replay skips its transfer.
       assertThat(directory.resolve("reversals" + payee + "/changed-payments.csv"))
           .content()
-          .contains("NOT_EXECUTED,0,2,1,", ",EUR,-1000,");
+          .contains("INSUFFICIENT_FUNDS", ",EUR,-1000,");
       assertThat(directory.resolve("reversals" + payee + "/changed-payments.camt.054.xml"))
           .content()
           .contains("10.00</Amt><CdtDbtInd>DBIT</CdtDbtInd><RvslInd>true");
@@ -100,12 +99,9 @@ class ForkTest {
   private void spendTwice(TestConsortium banks) throws IOException {
     var fork = new ForkedConsortium(banks, directory);
     for (int payee = 0; payee < 2; payee++) {
-      // A shared journal would show the first branch's receipt to the second, and end the fork.
       String payment =
           "transfer submit --from 2:0 --amount 1000 --wait saved --timeout 120"
-              + TestConsortium.formatEach(
-                  "--to %d:0 --journal @journal%d --first-sequence %d --receipt @receipt%d.json",
-                  payee);
+              + TestConsortium.formatEach("--to %d:0 --receipt @receipt%d.json", payee);
       fork.runBranch(payee, () -> banks.runJson(0, payment + formatCaller(2)));
     }
     fork.recoverFromFork();

@@ -249,8 +249,9 @@ class MemberControlsTest {
     Files.writeString(accounts, Files.readString(accounts) + "BANKDEF4,EUR,0\n");
     banks.runJson(0, submit);
 
-    assertThat(banks.runJson(0, "transfer get 0" + GATEWAY).get("operation").toString())
-        .contains("\"4:0\"");
+    assertThat(
+            banks.runJson(0, "account statement 0:1" + GATEWAY).findValuesAsString("counterparty"))
+        .containsExactly("4:0");
   }
 
   @Test

@@ -20,7 +20,7 @@ class OutputFilesTest {
   void replacesOnlyAFileOfTheSameKind() throws IOException {
     try (var banks = new TestConsortium(directory)) {
       banks.startChain();
-      banks.runJson(0, SUBMIT + " --receipt @receipt.json");
+      banks.runJson(0, SUBMIT + " --idempotency-key order --receipt @receipt.json");
       Files.writeString(
           directory.resolve("payments.csv"),
           "id,debit_index,credit_bic,credit_index,amount,currency\nfirst,0,BANKDEF1,0,0.01,EUR\n");
@@ -32,7 +32,7 @@ class OutputFilesTest {
       for (String command :
           List.of(
               SUBMIT + " --receipt",
-              "transfer get 0" + GATEWAY + " --receipt",
+              "transfer get --idempotency-key order" + GATEWAY + " --receipt",
               "transfer submit @payments.csv" + GATEWAY + " --results",
               "receipt finalize @receipt.json" + GENESIS + " --output",
               "trust export" + GENESIS)) {

@@ -43,7 +43,7 @@ class ProcessEnvironmentTest {
     CommandRun run =
         CommandRun.execute(directory, SUBMIT + "--reference eb6305c9-1f7f-49de-aed0-16487c27b42");
 
-    assertThat(run.errorOutput()).contains("is not a UUID of 8-4-4-4-12");
+    assertThat(run.errorOutput()).contains("is not a UUID of 32 or 8-4-4-4-12");
     assertThat(run.exitCode()).isOne();
   }
 

@@ -69,11 +69,11 @@ class SigningKeyProviderTest {
               Ids.createGatewayId(0, 1), KeyFiles.read(directory.resolve("bank0/gateway.key")));
       var transfer =
           new Operation.Transfer(
-              Ids.createAccountId(0, 0), Ids.createAccountId(1, 0), 1, new UUID(0, 1));
+              Ids.createAccountId(0, 0), Ids.createAccountId(1, 0), 1, new UUID(0, 0));
       TestTokenProvider.FAILING_KEYS.add("bank0/gateway.key");
       try (var runtime =
               new ClientRuntime(Documents.readAnchor(directory.resolve("genesis.json")));
-          var client = GatewayClient.builder(runtime, credentials).setFirstSequence(0).open()) {
+          var client = GatewayClient.builder(runtime, credentials).open()) {
         // First the access token cannot be signed, and then an entry on an open stream.
         for (int round = 0; round < 2; round++) {
           TestTokenProvider.FAILING_KEYS.add("bank0/gateway.key");

@@ -12,6 +12,7 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
+import org.zinnia.cli.base.FileTrees;
 import org.zinnia.io.PortRanges;
 import org.zinnia.node.Node;
 import org.zinnia.node.config.NodeConfig;
@@ -25,6 +26,7 @@ import org.zinnia.protocol.document.GenesisDocument;
 import org.zinnia.protocol.document.KeyFiles;
 import org.zinnia.protocol.document.MemberDocument;
 import org.zinnia.protocol.entry.Currency;
+import org.zinnia.protocol.entry.EntryId;
 import tools.jackson.databind.JsonNode;
 
 /** Uses the commands as an operator does, against a committee of one in-process node. */
@@ -93,14 +95,17 @@ class SingleBankTest {
 
     assertThat(runJson(0, submit).get("outcome").asString()).isEqualTo("APPLIED");
     JsonNode repeated = runJson(0, submit + " --wait final");
-    assertThat(repeated.get("sequence").asString()).isEqualTo("0");
+    assertThat(repeated.get("id").asString()).isEqualTo(EntryId.fromKey("first").toHex());
     assertThat(repeated.get("finality").asString()).isEqualTo("FINAL");
     assertThat(runJson(1, submit.replace("30", "31")).get("error").asString())
         .contains("different operation");
     assertThat(runJson(0, "account get 0:1" + CALLER).get("balance").asString()).isEqualTo("130");
     assertThat(runJson(0, "account get 0:0 --proof" + CALLER).get("balance").asString())
         .isEqualTo("70");
-    assertThat(runJson(0, "transfer get 0" + CALLER).at("/operation/amount").asString())
+    assertThat(
+            runJson(0, "transfer get --idempotency-key first" + CALLER)
+                .at("/operation/amount")
+                .asString())
         .isEqualTo("30");
     assertThat(runJson(0, "evidence submit @receipt.json" + CONFIG).get("culprits")).isEmpty();
     assertThat(runJson(0, "evidence submit @receipt.json --genesis @genesis.json").get("culprits"))
@@ -123,17 +128,20 @@ class SingleBankTest {
     assertThat(rejected.get("outcome").asString()).isEqualTo("REJECTED");
     assertThat(rejected.get("reason").asString()).isEqualTo("INSUFFICIENT_FUNDS");
 
-    // Number 1 has the abort, which is the outcome of no order.
-    runJson(3, "transfer get 1" + CALLER);
-    assertThat(runJson(1, "transfer cancel 1" + CALLER).get("error").asString())
-        .contains("nothing was cancelled");
-    assertThat(runJson(3, "transfer get 2" + CALLER).get("outcome").asString())
-        .isEqualTo("UNKNOWN");
-    JournalCommandsTest.writePendingTransfer(directory, "gateway.key", "pending", 1);
-    assertThat(runJson(0, "transfer cancel 2" + CALLER).get("outcome").asString())
+    String key = " --idempotency-key unsent" + CALLER;
+    assertThat(runJson(3, "transfer get" + key).get("outcome").asString()).isEqualTo("UNKNOWN");
+    assertThat(runJson(0, "transfer cancel" + key).get("outcome").asString())
         .isEqualTo("CANCELLED");
-    assertThat(runJson(1, "transfer cancel 0" + CALLER).get("outcome").asString())
+    assertThat(
+            runJson(
+                    1,
+                    "transfer cancel"
+                        + key.replace("unsent", rejected.get("idempotency_key").asString()))
+                .get("outcome")
+                .asString())
         .isEqualTo("REJECTED");
+    assertThat(runJson(3, "transfer get 0" + CALLER).get("outcome").asString())
+        .isEqualTo("UNKNOWN");
     assertThat(runJson(1, "account get 0:9" + CALLER).get("error").asString())
         .contains("does not exist");
     assertThat(
@@ -202,16 +210,15 @@ class SingleBankTest {
     runJson(1, submit + " --amount 71 --idempotency-key second");
 
     assertThat(directory.resolve("backup").toFile().list())
-        .containsExactlyInAnyOrder("FORMAT", "MANIFEST", "index", "log", "snapshots");
-    assertThat(runJson(0, "log verify" + backup).get("entry_count").asInt())
-        .isEqualTo(TestConsortium.ENTRIES_PER_SUBMIT);
+        .containsExactlyInAnyOrder("FORMAT", "MANIFEST", "index", "log", "payments", "snapshots");
+    assertThat(runJson(0, "log verify" + backup).get("entry_count").asInt()).isEqualTo(1);
     assertThat(runJson(0, "log compare @backup @node/node.toml").get("identical").asBoolean())
         .isTrue();
     runJson(0, "log export @entries.csv" + CONFIG);
     assertThat(Files.readString(directory.resolve("entries.csv")))
         .containsSubsequence(
             "height,",
-            ",APPLIED,0,1,0,transfer,",
+            ",APPLIED,0,1,," + EntryId.fromKey("first") + ",transfer,",
             ",0,0,0,1,30,FINAL\r\n",
             "REJECTED_INSUFFICIENT_FUNDS");
     runJson(1, "log export @entries.csv" + CONFIG);
@@ -229,6 +236,20 @@ class SingleBankTest {
     content[100] ^= 1;
     Files.write(segment, content);
     assertThat(runJson(1, "backup verify @backup").get("error").asString()).contains("corrupt");
+  }
+
+  @Test
+  void buildsTheIndexUnlessANodeOfThisVersionIsRunning() throws IOException {
+    runJson(
+        0,
+        "transfer submit --from 0:0 --to 0:1 --amount 1 --reference "
+            + PayingBank.REFERENCE
+            + CALLER);
+    runJson(3, "node index" + CONFIG);
+    node.close();
+    FileTrees.deleteTree(directory.resolve("node/data/payments"));
+
+    assertThat(runJson(0, "node index" + CONFIG).get("key_count").asInt()).isEqualTo(2);
   }
 
   @Test

@@ -30,9 +30,6 @@ import tools.jackson.databind.JsonNode;
  * files.
  */
 final class TestConsortium implements AutoCloseable {
-  /** A claim and a transfer. */
-  static final int ENTRIES_PER_SUBMIT = 2;
-
   static final int BANK_COUNT = 4;
   static final String GENESIS = " --genesis @genesis.json";
   private static final Duration TIMEOUT = Duration.ofMinutes(2);
@@ -82,6 +79,10 @@ final class TestConsortium implements AutoCloseable {
    * bank.
    */
   void createDraft() throws IOException {
+    createDraft("");
+  }
+
+  void createDraft(String extraArguments) throws IOException {
     var accounts = new StringBuilder("bic,index,count,currency,balance_minor_units\n");
     var gateways = new StringBuilder("bic,index,public_key\n");
     for (int bank = 0; bank < BANK_COUNT; bank++) {
@@ -100,6 +101,7 @@ final class TestConsortium implements AutoCloseable {
     runJson(
         0,
         "genesis create --name test --accounts @accounts.csv --gateways @gateways.csv --output @draft.json"
+            + extraArguments
             + formatEach("@bank%d/member.json", 0, 1, 2, 3));
   }
 

@@ -11,8 +11,6 @@ import java.util.Objects;
 import java.util.concurrent.CompletionException;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.RejectedExecutionException;
-import org.zinnia.client.AmbiguousTransferException;
-import org.zinnia.client.SequenceConflictException;
 import org.zinnia.client.UnavailableException;
 import org.zinnia.protocol.codec.InvalidDataException;
 import org.zinnia.protocol.document.Documents;
@@ -91,11 +89,15 @@ public final class CommandRunner {
 
   private static int reportUsageError(ParameterException exception, String[] arguments) {
     CommandLine commandLine = exception.getCommandLine();
+    String advice = RemovedNames.findAdvice(List.of(arguments));
     reportError(
         commandLine,
-        new CommandException(ExitCodes.USAGE, String.valueOf(exception.getMessage())),
+        new CommandException(
+            ExitCodes.USAGE, advice == null ? String.valueOf(exception.getMessage()) : advice),
         List.of(arguments));
-    UnmatchedArgumentException.printSuggestions(exception, commandLine.getErr());
+    if (advice == null) {
+      UnmatchedArgumentException.printSuggestions(exception, commandLine.getErr());
+    }
     commandLine
         .getErr()
         .println("Run '" + commandLine.getCommandSpec().qualifiedName() + " --help' for usage.");
@@ -138,8 +140,7 @@ public final class CommandRunner {
         Objects.requireNonNullElse(exception.getMessage(), exception.getClass().getSimpleName());
     return switch (exception) {
       case CommandException error -> error;
-      case AmbiguousTransferException _ -> new CommandException(ExitCodes.UNAVAILABLE, message);
-      case InvalidDataException _, IllegalArgumentException _, SequenceConflictException _ ->
+      case InvalidDataException _, IllegalArgumentException _ ->
           new CommandException(ExitCodes.INVALID, message);
       case NoSuchFileException _ ->
           new CommandException(ExitCodes.USAGE, message + ": no such file or directory");

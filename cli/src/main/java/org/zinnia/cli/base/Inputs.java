@@ -4,14 +4,17 @@ import java.io.IOException;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Path;
 import java.text.Normalizer;
+import java.time.Duration;
 import java.time.Instant;
 import java.time.format.DateTimeFormatter;
 import java.time.format.DateTimeFormatterBuilder;
 import java.time.format.DateTimeParseException;
 import java.time.format.ResolverStyle;
+import java.time.temporal.ChronoUnit;
 import java.util.HexFormat;
 import java.util.Locale;
 import java.util.UUID;
+import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import org.zinnia.protocol.codec.InvalidDataException;
 import org.zinnia.protocol.crypto.LibraryVerifier;
@@ -25,6 +28,7 @@ public final class Inputs {
   private static final Pattern HYPHENATED_UUID =
       Pattern.compile("\\p{XDigit}{8}(-\\p{XDigit}{4}){3}-\\p{XDigit}{12}");
   private static final Pattern PLAIN_UUID = Pattern.compile("\\p{XDigit}{32}");
+  private static final Pattern DURATION = Pattern.compile("([1-9][0-9]{0,8})([smhd])");
   private static final DateTimeFormatter TIME_FORMAT =
       new DateTimeFormatterBuilder()
           .append(DateTimeFormatter.ISO_LOCAL_DATE_TIME)
@@ -64,6 +68,32 @@ public final class Inputs {
           "%s \"%s\" is not a time with an offset, such as 2027-01-07T18:00+01:00 or 2027-01-07T17:00:00Z"
               .formatted(name, text));
     }
+  }
+
+  /** A creation time in the future would extend the order's life beyond the ledger's retention. */
+  public static Instant requirePastTime(String name, Instant time) {
+    Instant now = Instant.now();
+    InvalidDataException.require(
+        !time.isAfter(now.plus(Duration.ofMinutes(1))),
+        "%s %s is over a minute after this machine's time %s",
+        name,
+        time,
+        now);
+    return time;
+  }
+
+  public static Duration parseDuration(String name, String text) {
+    Matcher matcher = DURATION.matcher(text);
+    InvalidDataException.require(
+        matcher.matches(), "%s \"%s\" is not a length such as 90s, 15m, 1h or 1d", name, text);
+    ChronoUnit unit =
+        switch (matcher.group(2)) {
+          case "s" -> ChronoUnit.SECONDS;
+          case "m" -> ChronoUnit.MINUTES;
+          case "h" -> ChronoUnit.HOURS;
+          default -> ChronoUnit.DAYS;
+        };
+    return Duration.of(Long.parseLong(matcher.group(1)), unit);
   }
 
   /** Also accepts a UUID without hyphens, which is how it fits a camt message's TxId. */

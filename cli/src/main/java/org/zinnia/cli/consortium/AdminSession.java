@@ -16,8 +16,8 @@ import org.zinnia.client.ClientRuntime;
 import org.zinnia.client.Credentials;
 import org.zinnia.client.GatewayClient;
 import org.zinnia.client.GovernanceClient;
+import org.zinnia.client.PaymentConflictException;
 import org.zinnia.client.QueryClient;
-import org.zinnia.client.SequenceConflictException;
 import org.zinnia.client.Submission;
 import org.zinnia.client.SubmissionResult;
 import org.zinnia.client.UnavailableException;
@@ -64,27 +64,28 @@ final class AdminSession {
     long firstSequence = findUnusedSequence();
     operations.forEach(this::requireKnownTarget);
     List<Result> results = new ArrayList<>();
-    List<GatewayClient> clients = new ArrayList<>(List.of(openClient(firstSequence)));
-    try {
-      List<Submission> submissions =
-          new ArrayList<>(operations.stream().map(clients.getFirst()::submit).toList());
+    try (GatewayClient client = GatewayClient.builder(runtime, credentials).open()) {
+      List<Submission> submissions = new ArrayList<>();
+      for (Operation operation : operations) {
+        submissions.add(client.submitAdminEntry(firstSequence + submissions.size(), operation));
+      }
       // A rotation's outcome covers its proof, whose receipts the replaced key cannot fetch.
       submissions.removeIf(
           submission -> submission.getContent().operation() instanceof Operation.ProveAdminKey);
       wait.awaitSubmissions(submissions, progress, () -> relayRotation(submissions.getLast()));
-      while (submissions.stream().anyMatch(AdminSession::hasLostNumber)) {
+      for (int attempt = 1; submissions.stream().anyMatch(AdminSession::hasLostNumber); attempt++) {
         progress.accept("Another entry has used a sequence number; signing again.");
         // A concurrent command stays ahead of every survey. A random number costs an interval.
         long sequence =
-            clients.size() == 1
+            attempt == 1
                 ? Math.max(firstSequence + operations.size(), findUnusedSequence())
                 : createRandomSequence();
-        clients.add(openClient(sequence));
-        submissions.replaceAll(
-            submission ->
-                hasLostNumber(submission)
-                    ? clients.getLast().submit(submission.getContent().operation())
-                    : submission);
+        for (int index = 0; index < submissions.size(); index++) {
+          if (hasLostNumber(submissions.get(index))) {
+            submissions.set(
+                index, client.submitAdminEntry(sequence++, submissions.get(index).getOperation()));
+          }
+        }
         wait.awaitSubmissions(submissions, progress, () -> relayRotation(submissions.getLast()));
       }
       for (Submission submission : submissions) {
@@ -99,11 +100,9 @@ final class AdminSession {
                     operations.getFirst() instanceof Operation.LimitGateway
                         ? " until it is applied and final"
                         : "; if this attempt survived, the next is rejected as already done",
-                    clients.getLast().getStatus().lastError()));
+                    client.getStatus().lastError()));
         return results;
       }
-    } finally {
-      clients.forEach(GatewayClient::close);
     }
     if (results.stream().anyMatch(this::precedesEndOfReplay)) {
       verifyResultsAfterReplay(results);
@@ -150,10 +149,6 @@ final class AdminSession {
         > Thresholds.getFaultBound(committee.getSize());
   }
 
-  private GatewayClient openClient(long firstSequence) {
-    return GatewayClient.builder(runtime, credentials).setFirstSequence(firstSequence).open();
-  }
-
   /** The ledger gives no receipt for the revocation of an id that is not registered. */
   private void requireKnownTarget(Operation operation) {
     if (operation instanceof Operation.RevokeGateway(int gatewayId)) {
@@ -168,7 +163,7 @@ final class AdminSession {
     CompletableFuture<SubmissionResult> result = submission.getFinal();
     return switch (result.state()) {
       case SUCCESS -> result.resultNow().getOutcome() == SubmissionResult.Kind.CANCELLED;
-      case FAILED -> result.exceptionNow() instanceof SequenceConflictException;
+      case FAILED -> result.exceptionNow() instanceof PaymentConflictException;
       case RUNNING, CANCELLED -> false;
     };
   }

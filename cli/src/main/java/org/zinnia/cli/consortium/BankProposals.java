@@ -22,7 +22,7 @@ import picocli.CommandLine.Parameters;
 final class BankProposals {
   private static final String FILES = " --genesis genesis.json --output proposal.json";
   private static final String NEW_EPOCH =
-      "It is a committee change: it pauses writes for a few seconds, and gateways of version 0.1.0 cannot follow it.";
+      "It is a committee change: it pauses writes for a few seconds.";
 
   private BankProposals() {}
 
@@ -166,7 +166,7 @@ final class BankProposals {
   @Command(
       name = "enable-deadlines",
       description =
-          "Propose to allow transfers with a deadline on a chain that version 0.1.0 started. Upgrade every gateway first.",
+          "Propose to allow transfers with a deadline on a chain that version 0.1.0 started.",
       footer = "  zinnia proposal create enable-deadlines" + FILES)
   static final class EnableDeadlines extends LedgerDecision {
     @Override

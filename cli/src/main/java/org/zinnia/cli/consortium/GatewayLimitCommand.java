@@ -1,11 +1,9 @@
 package org.zinnia.cli.consortium;
 
 import java.io.IOException;
-import java.time.Duration;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Locale;
-import java.util.Map;
 import java.util.Objects;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
@@ -13,6 +11,7 @@ import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.zinnia.cli.base.CommandException;
 import org.zinnia.cli.base.ExitCodes;
+import org.zinnia.cli.base.Inputs;
 import org.zinnia.protocol.codec.InvalidDataException;
 import org.zinnia.protocol.entry.GatewayLimits;
 import org.zinnia.protocol.entry.Ids;
@@ -35,17 +34,6 @@ import tools.jackson.databind.node.ObjectNode;
     })
 final class GatewayLimitCommand extends AdminEntryCommand {
   private static final Pattern RANGE = Pattern.compile("([0-9]{1,10})(?:-([0-9]{1,10}))?");
-  private static final Pattern PERIOD = Pattern.compile("([1-9][0-9]{0,8})([smhd])");
-  private static final Map<String, Duration> UNITS =
-      Map.of(
-          "s",
-          Duration.ofSeconds(1),
-          "m",
-          Duration.ofMinutes(1),
-          "h",
-          Duration.ofHours(1),
-          "d",
-          Duration.ofDays(1));
   private static final int DEFAULT_PERIOD_SECONDS = 86_400;
   private static final long LAST_INDEX = 0xffff_ffffL;
 
@@ -195,12 +183,7 @@ final class GatewayLimitCommand extends AdminEntryCommand {
   }
 
   private static int parsePeriod(String text) {
-    Matcher matcher = PERIOD.matcher(text);
-    InvalidDataException.require(
-        matcher.matches(), "--period \"%s\" is not a length such as 90s, 15m, 1h or 1d", text);
-    long seconds =
-        Objects.requireNonNull(UNITS.get(matcher.group(2))).toSeconds()
-            * Long.parseLong(matcher.group(1));
+    long seconds = Inputs.parseDuration("--period", text).toSeconds();
     InvalidDataException.require(
         seconds <= Integer.MAX_VALUE, "--period %s exceeds 68 years", text);
     return (int) seconds;

@@ -25,6 +25,7 @@ import org.zinnia.protocol.document.GenesisDocument;
 import org.zinnia.protocol.document.MemberDocument;
 import org.zinnia.protocol.document.TrustAnchorDocument;
 import org.zinnia.protocol.file.DurableFiles;
+import picocli.CommandLine.ArgGroup;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
@@ -120,6 +121,11 @@ public final class GenesisCommand extends BaseCommand {
         description = "Separates the CSV columns. Default: the header's comma, semicolon or tab.")
     private @Nullable Character delimiter;
 
+    @ArgGroup(
+        exclusive = false,
+        heading = "The retention of payment ids, by default 24h and 1073741824 entries:%n")
+    private @Nullable RetentionOptions retention;
+
     @Mixin private OutputOption output;
 
     @Override
@@ -134,7 +140,8 @@ public final class GenesisCommand extends BaseCommand {
               name,
               members,
               gatewayFile == null ? List.of() : tables.readGateways(gatewayFile),
-              accountFile == null ? List.of() : tables.readAccounts(accountFile));
+              accountFile == null ? List.of() : tables.readAccounts(accountFile),
+              retention == null ? null : retention.parseRetention());
       GenesisValidator.validate(genesis, LibraryVerifier.INSTANCE);
       GenesisDocument document = GenesisDocument.of(genesis);
       byte[] content = Documents.format(document);

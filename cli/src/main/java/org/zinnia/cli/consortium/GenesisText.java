@@ -10,6 +10,7 @@ import org.zinnia.protocol.committee.Genesis;
 import org.zinnia.protocol.committee.Member;
 import org.zinnia.protocol.committee.Thresholds;
 import org.zinnia.protocol.document.Findings;
+import org.zinnia.protocol.document.ProposalText;
 import org.zinnia.protocol.entry.Ids;
 
 /** Says in plain language what a bank approves by signing a genesis. */
@@ -31,6 +32,7 @@ public record GenesisText(Genesis genesis) {
                 toleratedStopCount == 0
                     ? "one stopped replica stops both"
                     : toleratedStopCount + 1 + " stopped replicas stop both"));
+    lines.add(ProposalText.describeRetention(genesis.getRetention()));
     for (int bank = 0; bank < size; bank++) {
       describeBank(bank, bank == detailedBank, lines);
     }

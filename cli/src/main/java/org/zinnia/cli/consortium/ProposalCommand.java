@@ -99,6 +99,7 @@ public final class ProposalCommand extends BaseCommand {
           switch (proposal) {
             case Proposal.Decide(_, Operation.ApproveSuspension change) -> change.versionMillis();
             case Proposal.Decide(_, Operation.ApproveCreditLimit change) -> change.versionMillis();
+            case Proposal.Decide(_, Operation.ApproveRetention change) -> change.versionMillis();
             default -> 0;
           };
       Instant now = Instant.now();

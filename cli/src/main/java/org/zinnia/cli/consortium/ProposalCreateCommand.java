@@ -24,6 +24,7 @@ import org.zinnia.protocol.document.IdParser;
 import org.zinnia.protocol.document.MemberDocument;
 import org.zinnia.protocol.document.Proposal;
 import org.zinnia.protocol.document.SeatDocument;
+import org.zinnia.protocol.entry.Operation;
 import org.zinnia.protocol.epoch.EpochHistory;
 import org.zinnia.protocol.epoch.SeatChange;
 import org.zinnia.protocol.evidence.Proof;
@@ -46,6 +47,7 @@ import picocli.CommandLine.Parameters;
       BankProposals.SuspendBank.class,
       BankProposals.ResumeBank.class,
       BankProposals.SetCreditLimit.class,
+      ProposalCreateCommand.SetRetention.class,
       BankProposals.EnableDeadlines.class
     },
     footer =
@@ -214,6 +216,25 @@ final class ProposalCreateCommand extends BaseCommand {
           IdParser.parseAccountId(account),
           Inputs.parseCurrency(currencyCode),
           creditLimit);
+    }
+  }
+
+  @Command(
+      name = "retention",
+      description = {
+        "Propose how long the ledger remembers idempotency keys and references.",
+        "It forgets one only when both the time and the count of entries have passed."
+      },
+      footer = {
+        "  zinnia proposal create retention --retention-time 7d --retention-entries 2000000000 \\",
+        "    --genesis genesis.json --output proposal.json"
+      })
+  static final class SetRetention extends BankProposals.LedgerDecision {
+    @Mixin private RetentionOptions retention;
+
+    @Override
+    Operation createApproval(long nowMillis) {
+      return new Operation.ApproveRetention(retention.parseRetention(), nowMillis);
     }
   }
 }

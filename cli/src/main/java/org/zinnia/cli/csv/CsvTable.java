@@ -95,7 +95,9 @@ public record CsvTable(
                 .readValues(input)) {
       for (; rows.hasNextValue(); rowNumber++) {
         List<String> cells = Arrays.stream(rows.nextValue()).map(String::strip).toList();
-        if (cells.stream().allMatch(String::isEmpty)) {
+        // Excel reads the delimiter from a first line such as "sep=;".
+        if (cells.stream().allMatch(String::isEmpty)
+            || (rowNumber == 1 && cells.getFirst().equals("sep="))) {
           continue;
         }
         if (header.isEmpty()) {

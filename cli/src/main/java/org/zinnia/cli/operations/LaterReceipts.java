@@ -9,10 +9,14 @@ import java.util.Map;
 import java.util.NavigableMap;
 import java.util.TreeMap;
 import java.util.stream.Stream;
+import org.zinnia.cli.base.CommandException;
+import org.zinnia.cli.base.ExitCodes;
 import org.zinnia.cli.consortium.SignedFiles;
 import org.zinnia.consensus.api.Branch;
 import org.zinnia.history.audit.StoredChain;
+import org.zinnia.history.receipt.EntryLocator;
 import org.zinnia.ledger.api.GatewayState;
+import org.zinnia.ledger.api.StoreRead;
 import org.zinnia.ledger.snapshot.LedgerSnapshot;
 import org.zinnia.protocol.chain.BlockHeader;
 import org.zinnia.protocol.chain.BlockId;
@@ -21,6 +25,7 @@ import org.zinnia.protocol.chain.Certificate;
 import org.zinnia.protocol.codec.InvalidDataException;
 import org.zinnia.protocol.document.Documents;
 import org.zinnia.protocol.document.ReceiptDocument;
+import org.zinnia.protocol.entry.EntryKey;
 import org.zinnia.protocol.entry.Outcome;
 import org.zinnia.protocol.epoch.BlockVerdict;
 import org.zinnia.protocol.epoch.EpochHistory;
@@ -28,19 +33,13 @@ import org.zinnia.protocol.receipt.Receipt;
 
 /** Verifies the receipts of blocks above a backup, and applies each entry once to its accounts. */
 final class LaterReceipts {
-  private record EntryId(int gatewayId, long sequence) {
-    EntryId(Receipt receipt) {
-      this(receipt.content().gatewayId(), receipt.content().sequence());
-    }
-  }
-
   private final StoredChain chain;
   private final EpochHistory history;
   private final LedgerSnapshot state;
   private final BlockHeader backupTip;
   private final LaterAccounts accounts;
   private final NavigableMap<Long, BlockHeader> headers = new TreeMap<>();
-  private final Map<EntryId, Long> entryHeights = new HashMap<>();
+  private final Map<EntryKey, Long> entryHeights = new HashMap<>();
   private final Map<Path, Receipt> unprovenReceipts = new LinkedHashMap<>();
 
   private LaterReceipts(StoredChain chain, EpochHistory history) {
@@ -164,13 +163,11 @@ final class LaterReceipts {
             : !ClosedEpochBlocks.isKept(history, proof))) {
       return false;
     }
-    GatewayState sender = state.getGateway(receipt.content().gatewayId());
     InvalidDataException.require(
-        header.height() > backupTip.height()
-            && (sender == null || !sender.isUsed(receipt.content().sequence())),
+        header.height() > backupTip.height() && !isUsedInBackup(receipt.content().getKey()),
         "the block at height %d contradicts the backup, so the log has forked; use the backup and receipts of one branch",
         header.height());
-    Long knownHeight = entryHeights.putIfAbsent(new EntryId(receipt), header.height());
+    Long knownHeight = entryHeights.putIfAbsent(receipt.content().getKey(), header.height());
     Map.Entry<Long, BlockHeader> higher = headers.higherEntry(header.height());
     InvalidDataException.require(
         canExtend(headers.floorEntry(header.height()).getValue(), header)
@@ -185,6 +182,23 @@ final class LaterReceipts {
     return true;
   }
 
+  private boolean isUsedInBackup(EntryKey key) {
+    if (key.id().isSequence()) {
+      GatewayState sender = state.getGateway(key.owner());
+      return sender != null && sender.isUsed(key.id().getSequence());
+    }
+    return switch (new EntryLocator(chain.store())
+        .readEntryHeight(key, state.getForgottenHeight() + 1, backupTip.height())) {
+      case StoreRead.Present<Long> _ -> true;
+      case StoreRead.Absent<Long> _ -> false;
+      case StoreRead.Unavailable<Long>(_, String description) ->
+          throw new CommandException(
+              ExitCodes.UNAVAILABLE,
+              "the backup cannot show whether payment id %s is used: %s"
+                  .formatted(key, description));
+    };
+  }
+
   private static boolean canExtend(BlockHeader lower, BlockHeader higher) {
     if (lower.height() == higher.height()) {
       return lower.equals(higher);
@@ -197,7 +211,7 @@ final class LaterReceipts {
   private void requireOtherReceipt(Path file, Receipt receipt) {
     BlockId id = receipt.blockProof().header().computeId();
     InvalidDataException.require(
-        entryHeights.containsKey(new EntryId(receipt)),
+        entryHeights.containsKey(receipt.content().getKey()),
         "%s: nothing shows that the block at height %d survived the end of epoch %d. %s",
         file,
         id.height(),

@@ -36,7 +36,8 @@ import picocli.CommandLine.Option;
       NodeCommand.Init.class,
       NodeCommand.Start.class,
       NodeCommand.Rejoin.class,
-      NodeScrubCommand.class
+      NodeScrubCommand.class,
+      NodeIndexCommand.class
     },
     footer = "  zinnia node start --config bank0/node.toml")
 public final class NodeCommand extends BaseCommand {

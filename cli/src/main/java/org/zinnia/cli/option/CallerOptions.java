@@ -74,10 +74,6 @@ public final class CallerOptions {
             List.of(Objects.requireNonNullElse(replicaBank, Ids.getGatewayBank(getGatewayId()))));
   }
 
-  public Path getDefaultJournal() {
-    return Path.of(keyFile + ".journal");
-  }
-
   /** Returns how many replicas must confirm what has no proof. --replica trusts one. */
   public int countRequiredReplicas(ClientRuntime runtime) {
     return replicaBank == null

@@ -30,13 +30,6 @@ public final class WaitOptions {
     return Duration.ofSeconds(timeoutSeconds);
   }
 
-  /** Returns options with the same timeout that accept only a final receipt. */
-  public WaitOptions createFinalOptions() {
-    WaitOptions options = new WaitOptions();
-    options.timeoutSeconds = timeoutSeconds;
-    return options;
-  }
-
   /** An outcome that invites another payment is settled only when no recovery can change it. */
   public boolean isSettled(SubmissionResult result) {
     return result.getFinality() == SubmissionResult.Finality.FINAL

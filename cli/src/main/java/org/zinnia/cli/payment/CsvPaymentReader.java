@@ -3,13 +3,15 @@ package org.zinnia.cli.payment;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.Currency;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
+import java.util.UUID;
 import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 import org.zinnia.cli.base.Inputs;
 import org.zinnia.cli.csv.CsvTable;
 import org.zinnia.protocol.codec.InvalidDataException;
-import org.zinnia.protocol.entry.Ids;
 import org.zinnia.protocol.entry.Operation;
 
 /**
@@ -17,17 +19,33 @@ import org.zinnia.protocol.entry.Operation;
  * "0:75" into the time of day "1:15".
  */
 public record CsvPaymentReader(
-    BankDirectory banks, int gatewayId, @Nullable Character delimiter, boolean hasDecimalComma) {
+    BankDirectory banks, int bank, @Nullable Character delimiter, boolean hasDecimalComma) {
   private static final Pattern SCIENTIFIC_NOTATION =
       Pattern.compile("[0-9]([.,][0-9]+)?[Ee]\\+[0-9]+");
 
   public List<Payment> readPayments(Path file) throws IOException {
     PaymentList payments = new PaymentList();
+    Map<UUID, String> idsByReference = new HashMap<>();
     new CsvTable(
             List.of("id", "debit_index", "credit_bic", "credit_index", "amount", "currency"),
             List.of("reference", "not_after"),
             delimiter)
-        .visitRows(file, row -> payments.addPayment(parsePayment(row)));
+        .visitRows(
+            file,
+            row -> {
+              Payment payment = parsePayment(row);
+              payments.addPayment(payment);
+              UUID reference = payment.transfer().reference();
+              String earlierId =
+                  reference.equals(Payment.NO_REFERENCE)
+                      ? null
+                      : idsByReference.putIfAbsent(reference, payment.id());
+              InvalidDataException.require(
+                  earlierId == null,
+                  "\"%s\" and \"%s\" have the same reference",
+                  earlierId,
+                  payment.id());
+            });
     InvalidDataException.require(payments.getCount() > 0, "%s has no transfers", file);
     return payments.listPayments();
   }
@@ -38,20 +56,21 @@ public record CsvPaymentReader(
     String reference = row.cells().getOrDefault("reference", "");
     Operation.Transfer transfer =
         new Operation.Transfer(
-            BankDirectory.parseAccount(row, Ids.getGatewayBank(gatewayId), "debit_index"),
+            BankDirectory.parseAccount(row, bank, "debit_index"),
             BankDirectory.parseAccount(
                 row, banks.findBank(row.getText("credit_bic")), "credit_index"),
             Amounts.parseCell(row.getText("amount"), hasDecimalComma, currency),
             reference.isEmpty()
-                ? Payment.deriveReference(gatewayId, id)
-                : Inputs.parseReference("reference", reference));
+                ? Payment.NO_REFERENCE
+                : Payment.requireReference(
+                    "reference", Inputs.parseReference("reference", reference)));
     String notAfter = row.cells().getOrDefault("not_after", "");
     return new Payment(
         id,
         id,
-        null,
         notAfter.isEmpty() ? transfer : Payment.addDeadline(transfer, "not_after", notAfter),
         currency,
+        null,
         null);
   }
 

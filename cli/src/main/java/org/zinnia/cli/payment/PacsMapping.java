@@ -1,6 +1,5 @@
 package org.zinnia.cli.payment;
 
-import com.google.common.collect.Comparators;
 import java.math.BigDecimal;
 import java.nio.charset.StandardCharsets;
 import java.time.Instant;
@@ -28,7 +27,7 @@ import org.zinnia.protocol.entry.Operation;
 import org.zinnia.protocol.hash.Digest;
 
 /** Maps the transactions of one message to transfers, by the rules of docs/payment-files.md. */
-record PacsMapping(BankDirectory banks, int gatewayId, PacsKind kind, XmlFields header) {
+record PacsMapping(BankDirectory banks, PacsKind kind, XmlFields header) {
 
   private static final Pattern LEDGER_ACCOUNT = Pattern.compile("[0-9]+\\s*:\\s*[0-9]+");
   private static final Pattern PLACEHOLDER =
@@ -47,7 +46,8 @@ record PacsMapping(BankDirectory banks, int gatewayId, PacsKind kind, XmlFields 
         });
   }
 
-  Payment createPayment(XmlFields transaction) {
+  /** {@code originalGroup} is a pacs.004's OrgnlGrpInf, or empty. */
+  Payment createPayment(XmlFields transaction, XmlFields originalGroup) {
     checkSettlementDate(transaction.hasElement("IntrBkSttlmDt") ? transaction : header);
     String amountElement = kind.amountElement();
     BigDecimal amount = Amounts.parseXmlDecimal(amountElement, transaction.getText(amountElement));
@@ -62,32 +62,50 @@ record PacsMapping(BankDirectory banks, int gatewayId, PacsKind kind, XmlFields 
     String key = deriveIdempotencyKey(transaction, identification, isUnnamedReturn);
     String formerKey =
         isUnnamedReturn ? deriveIdempotencyKey(transaction, identification, false) : null;
+    long debitAccount = findAccount(transaction, kind.debit(), currency);
+    long creditAccount = findAccount(transaction, kind.credit(), currency);
+    UUID uetr =
+        identification.uetr() == null
+            ? null
+            : Payment.requireReference("UETR", Inputs.parseUetr(identification.uetr()));
+    UUID reference = Objects.requireNonNullElse(uetr, Payment.NO_REFERENCE);
+    Payment.ReturnDetails returnDetails = null;
+    if (kind.isReturn() && uetr != null) {
+      reference = Payment.deriveReturnReference(uetr);
+      returnDetails = new Payment.ReturnDetails(uetr, List.of(), formerKey);
+    } else if (kind.isReturn()) {
+      String digest = hashOriginalIdentifiers(transaction, originalGroup, identification);
+      reference = Payment.deriveReturnReference(Ids.getAccountBank(creditAccount) + ":" + digest);
+      returnDetails =
+          new Payment.ReturnDetails(
+              null,
+              List.of(
+                  PacsKind.CUSTOMER_TRANSFER.name() + ":" + digest,
+                  PacsKind.INSTITUTION_TRANSFER.name() + ":" + digest),
+              null);
+    }
     Operation.Transfer transfer =
         new Operation.Transfer(
-            findAccount(transaction, kind.debit(), currency),
-            findAccount(transaction, kind.credit(), currency),
-            Amounts.convertToMinorUnits(amount, currency),
-            deriveReference(identification, key));
+            debitAccount, creditAccount, Amounts.convertToMinorUnits(amount, currency), reference);
     String id =
         Objects.requireNonNullElse(
             identification.transactionId(),
             Objects.requireNonNullElse(
                 identification.instructionId(), identification.endToEndId()));
-    return new Payment(id, key, formerKey, transfer, currency, identification);
+    return new Payment(id, key, transfer, currency, identification, returnDetails);
   }
 
-  /** A time without an offset is local or UTC, whichever is earlier. */
+  /** A time without an offset is read in the zone that makes it earliest, so every host agrees. */
   Instant parseCreationTime() {
     String text = header.getText("CreDtTm");
     try {
       TemporalAccessor time =
           DateTimeFormatter.ISO_DATE_TIME.withResolverStyle(ResolverStyle.SMART).parse(text);
-      if (time.isSupported(ChronoField.OFFSET_SECONDS)) {
-        return Instant.from(time);
-      }
-      LocalDateTime local = LocalDateTime.from(time);
-      return Comparators.min(
-          local.toInstant(ZoneOffset.UTC), local.atZone(ZoneId.systemDefault()).toInstant());
+      return Inputs.requirePastTime(
+          "CreDtTm",
+          time.isSupported(ChronoField.OFFSET_SECONDS)
+              ? Instant.from(time)
+              : LocalDateTime.from(time).toInstant(ZoneOffset.ofHours(14)));
     } catch (DateTimeParseException exception) {
       throw new InvalidDataException(
           "CreDtTm is \"" + text + "\"; expected a time such as 2027-01-07T18:00:00+01:00");
@@ -109,12 +127,15 @@ record PacsMapping(BankDirectory banks, int gatewayId, PacsKind kind, XmlFields 
         transaction.findText("OrgnlUETR"));
   }
 
-  private UUID deriveReference(Payment.Identification identification, String key) {
-    if (identification.uetr() == null) {
-      return Payment.deriveReference(gatewayId, key);
-    }
-    UUID uetr = Inputs.parseUetr(identification.uetr());
-    return kind.isReturn() ? Payment.deriveReturnReference(uetr) : uetr;
+  /** Returns the digest in the idempotency key that the original has if it lacks a UETR. */
+  private static String hashOriginalIdentifiers(
+      XmlFields transaction, XmlFields originalGroup, Payment.Identification identification) {
+    String transactionId = transaction.findIdentifier("OrgnlTxId");
+    String messageId =
+        transaction.hasElement("OrgnlGrpInf")
+            ? transaction.findIdentifier("OrgnlGrpInf/OrgnlMsgId")
+            : originalGroup.findIdentifier("OrgnlMsgId");
+    return hashIdentifiers(transactionId == null ? messageId : null, identification, transactionId);
   }
 
   /** The totals reveal a file that lost, gained or changed a transaction. */
@@ -195,15 +216,26 @@ record PacsMapping(BankDirectory banks, int gatewayId, PacsKind kind, XmlFields 
             text);
       }
     }
+    boolean hasMessageId = (!isUnique && uetr == null) || needsMessageId;
+    return kind.name()
+        + ":"
+        + hashIdentifiers(
+            hasMessageId ? header.getIdentifier("MsgId") : null, identification, transactionId);
+  }
+
+  private static String hashIdentifiers(
+      @Nullable String messageId,
+      Payment.Identification identification,
+      @Nullable String transactionId) {
     String parts =
         String.join(
             "\0",
-            (isUnique || uetr != null) && !needsMessageId ? "" : header.getIdentifier("MsgId"),
+            Objects.toString(messageId, ""),
             Objects.toString(identification.instructionId(), ""),
             identification.endToEndId(),
-            transactionId,
-            uetr == null ? "" : uetr.toLowerCase(Locale.ROOT));
-    return kind.name() + ":" + Digest.compute(parts.getBytes(StandardCharsets.UTF_8)).toHex();
+            Objects.toString(transactionId, ""),
+            Objects.toString(identification.uetr(), "").toLowerCase(Locale.ROOT));
+    return Digest.compute(parts.getBytes(StandardCharsets.UTF_8)).toHex();
   }
 
   private long findAccount(XmlFields transaction, PacsKind.Side side, Currency currency) {

@@ -21,7 +21,7 @@ import org.jspecify.annotations.Nullable;
 import org.zinnia.protocol.codec.InvalidDataException;
 
 /** Reads the one payment message of a file, which may be inside any envelope. */
-public record PacsReader(BankDirectory banks, int gatewayId) {
+public record PacsReader(BankDirectory banks) {
   private static final long MAXIMUM_FILE_BYTES = 1L << 30;
   private static final int MINIMUM_VERSION = 7;
 
@@ -106,18 +106,21 @@ public record PacsReader(BankDirectory banks, int gatewayId) {
         MessageTypes.findTypes(name.group(1), kind, Integer.parseInt(name.group(3)));
     XmlFieldReader fieldReader = new XmlFieldReader(reader, name.group(), types.message);
     XmlFields header = fieldReader.readElement(types.findChildType("GrpHdr"));
-    PacsMapping mapping = new PacsMapping(banks, gatewayId, kind, header);
+    PacsMapping mapping = new PacsMapping(banks, kind, header);
     Class<?> transactionType = types.findChildType(kind.transactionElement());
+    XmlFields originalGroup = new XmlFields();
     PaymentList payments = new PaymentList();
     while (skipToTag(reader) == XMLStreamConstants.START_ELEMENT) {
       String element = reader.getLocalName();
       if (element.equals("SplmtryData") || (kind.isReturn() && element.equals("OrgnlGrpInf"))) {
-        fieldReader.readElement(types.findChildType(element));
+        XmlFields fields = fieldReader.readElement(types.findChildType(element));
+        originalGroup = element.equals("OrgnlGrpInf") ? fields : originalGroup;
         continue;
       }
       requireElement(reader, kind.transactionElement());
       try {
-        payments.addPayment(mapping.createPayment(fieldReader.readElement(transactionType)));
+        payments.addPayment(
+            mapping.createPayment(fieldReader.readElement(transactionType), originalGroup));
       } catch (InvalidDataException exception) {
         throw new InvalidDataException(
             "transaction " + (payments.getCount() + 1) + ": " + exception.getMessage());

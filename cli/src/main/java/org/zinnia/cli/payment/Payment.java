@@ -9,24 +9,26 @@ import org.jspecify.annotations.Nullable;
 import org.zinnia.cli.base.Inputs;
 import org.zinnia.client.GatewayClient;
 import org.zinnia.protocol.codec.InvalidDataException;
+import org.zinnia.protocol.entry.EntryContent;
 import org.zinnia.protocol.entry.Operation;
 
 /**
- * One validated transfer of a payment file.
+ * One validated transfer of a payment file. Nothing in it depends on the gateway that sends it.
  *
  * @param id names the transfer in messages and results
- * @param formerKey the key that 0.2.0 gave the transaction, if that differs
  * @param currency the currency that the file states; the log's transfer has that of its accounts
  * @param identification null unless the file is an ISO 20022 message
+ * @param returnDetails null unless the file is a pacs.004
  */
 public record Payment(
     String id,
     String idempotencyKey,
-    @Nullable String formerKey,
     Operation.Transfer transfer,
     Currency currency,
-    @Nullable Identification identification) {
-  static final String ALIAS_PREFIX = "alias:";
+    @Nullable Identification identification,
+    @Nullable ReturnDetails returnDetails) {
+  /** The nil UUID, which the ledger lets any number of transfers have. */
+  public static final UUID NO_REFERENCE = new UUID(0, 0);
 
   /**
    * The children of the ISO 20022 element PmtId. A return has those of the returned payment, with
@@ -39,63 +41,41 @@ public record Payment(
       @Nullable String uetr) {}
 
   /**
-   * Keeps the former key if the journal has it, its reservation or its abort, so that the payment
-   * is recognized as repeated, unless another journal has reserved and decided the new key, or
-   * another transaction continues the former key.
+   * How the log knows a return's original payment: by its UETR, or else by its idempotency key.
+   *
+   * @param originalKeys without a UETR, the original's key as a pacs.008 and as a pacs.009
+   * @param formerKey the key that version 0.2.0 gave the return itself, if that differs
    */
-  Payment selectKey(GatewayClient client) {
-    if (formerKey == null) {
-      return this;
+  public record ReturnDetails(
+      @Nullable UUID originalUetr, List<String> originalKeys, @Nullable String formerKey) {}
+
+  @Nullable String getFormerKey() {
+    return returnDetails == null ? null : returnDetails.formerKey;
+  }
+
+  /** Returns whether {@code content}, which has used this payment's key, has other values. */
+  boolean conflictsWith(EntryContent content) {
+    if (content.operation() instanceof Operation.Transfer executed) {
+      return !executed.equals(transfer) && !executed.equals(createLegacyTransfer(content));
     }
-    boolean isNewKeyRefused = client.isHeldByOtherKey(idempotencyKey, transfer.reference());
-    boolean isFormerKeyRefused = client.isHeldByOtherKey(formerKey, transfer.reference());
-    boolean isNewKeyHolder = isFormerKeyRefused && !isNewKeyRefused;
-    Payment formerPayment = new Payment(id, formerKey, null, transfer, currency, identification);
-    if (!isNewKeyHolder && isFormerKeyAborted(client)) {
-      return formerPayment;
-    }
-    if ((isNewKeyHolder && client.findSubmission(idempotencyKey, transfer) != null)
-        || client.isHeldByOtherKey(ALIAS_PREFIX + idempotencyKey, deriveAliasReference())) {
-      return this;
-    }
-    return client.findSubmission(formerKey) != null || (isNewKeyRefused && !isFormerKeyRefused)
-        ? formerPayment
-        : this;
+    return !(content.operation() instanceof Operation.Cancel
+        || content.operation() instanceof Operation.Import);
   }
 
-  /**
-   * Returns the reservation that makes {@link #formerKey}, which transactions with different MsgId
-   * share, an alias of {@link #idempotencyKey} alone. No transfer has its key or its reference.
-   */
-  Operation.Reservation createAliasReservation(GatewayClient client) {
-    return client.createReservation(
-        ALIAS_PREFIX + idempotencyKey, deriveAliasReference(), /* isOnlyAttempt= */ false);
-  }
-
-  private UUID deriveAliasReference() {
-    return UUID.nameUUIDFromBytes((ALIAS_PREFIX + formerKey).getBytes(StandardCharsets.UTF_8));
-  }
-
-  /** Returns whether the journal has a submission, an abort or a reservation of either key. */
-  boolean hasKnownKey(GatewayClient client) {
-    List<String> keys =
-        formerKey == null ? List.of(idempotencyKey) : List.of(idempotencyKey, formerKey);
-    return keys.stream()
-            .anyMatch(key -> client.isKeyAborted(key) || client.findSubmission(key) != null)
-        || !client.findReservedReferences(keys).isEmpty();
-  }
-
-  boolean isFormerKeyAborted(GatewayClient client) {
-    return formerKey != null && client.isKeyAborted(formerKey);
-  }
-
-  boolean hasUetr() {
-    return identification != null && identification.uetr() != null;
-  }
-
-  /** Returns the reference of a transfer that states none. It must not vary between retries. */
-  public static UUID deriveReference(int gatewayId, String idempotencyKey) {
-    return GatewayClient.deriveReference(gatewayId, idempotencyKey);
+  /** Up to version 0.3.0, a transfer that stated no reference got one of its gateway. */
+  private Operation.Transfer createLegacyTransfer(EntryContent content) {
+    boolean hasStatedReference =
+        identification == null
+            ? !transfer.reference().equals(NO_REFERENCE)
+            : identification.uetr != null;
+    return hasStatedReference || !content.id().isSequence()
+        ? transfer
+        : new Operation.Transfer(
+            transfer.debitAccount(),
+            transfer.creditAccount(),
+            transfer.amount(),
+            GatewayClient.deriveReference(content.gatewayId(), idempotencyKey),
+            transfer.notAfterMillis());
   }
 
   /**
@@ -103,7 +83,21 @@ public record Payment(
    * itself, because an intermediary sends both the payment and its return.
    */
   public static UUID deriveReturnReference(UUID uetr) {
-    return UUID.nameUUIDFromBytes(("pacs.004:" + uetr).getBytes(StandardCharsets.UTF_8));
+    return deriveReturnReference(uetr.toString());
+  }
+
+  /** Every return of one original has this reference, so the ledger pays at most one of them. */
+  static UUID deriveReturnReference(String originalName) {
+    return UUID.nameUUIDFromBytes(("pacs.004:" + originalName).getBytes(StandardCharsets.UTF_8));
+  }
+
+  /** A user who states a reference relies on the ledger to pay it once. */
+  public static UUID requireReference(String name, UUID reference) {
+    InvalidDataException.require(
+        !reference.equals(NO_REFERENCE),
+        "%s is the nil UUID, which names no payment; omit it",
+        name);
+    return reference;
   }
 
   /** Refuses a time without an offset, and a date alone, which could mean its start or its end. */

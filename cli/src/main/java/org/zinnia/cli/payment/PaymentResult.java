@@ -3,10 +3,16 @@ package org.zinnia.cli.payment;
 import org.jspecify.annotations.Nullable;
 import org.zinnia.client.SubmissionResult;
 
-/** What a run did with one payment of a file. */
-public sealed interface PaymentResult {
+/**
+ * What is known about one payment of a file.
+ *
+ * @param isRepeated whether the log had a result before this run
+ * @param result has no receipt if there is a {@code failure}
+ */
+public record PaymentResult(
+    Payment payment, boolean isRepeated, SubmissionResult result, @Nullable Failure failure) {
   /** The ISO 20022 transaction status codes in use. */
-  enum Status {
+  public enum Status {
     /** Applied and final. */
     ACSC,
     /** Applied and saved. */
@@ -17,69 +23,32 @@ public sealed interface PaymentResult {
     RJCT
   }
 
-  /** {@code isRepeated} is true if the journal had the payment before this run. */
-  record Submitted(Payment payment, long sequence, boolean isRepeated, SubmissionResult result)
-      implements PaymentResult {
-    @Override
-    public SubmissionResult.Kind getOutcome() {
-      return result.getOutcome();
-    }
-
-    @Override
-    public @Nullable String getReason() {
-      return result.getReason();
-    }
-
-    @Override
-    public boolean isFinal() {
-      return result.getFinality() == SubmissionResult.Finality.FINAL;
-    }
+  /** Why a payment will get no receipt. */
+  public enum Failure {
+    /** A concurrent order with other values has finally used the key, so this one is not paid. */
+    KEY_CONFLICT,
+    /** The ledger may have forgotten the key, so the outcome stays unknown. */
+    TOO_OLD
   }
 
-  /** A payment that was not sent, and so has no sequence number and no receipt. */
-  record Unsent(Payment payment, Cause cause) implements PaymentResult {
-    @Override
-    public boolean isRepeated() {
-      return false;
-    }
-
-    @Override
-    public SubmissionResult.Kind getOutcome() {
-      return isFinal() ? SubmissionResult.Kind.REJECTED : SubmissionResult.Kind.UNKNOWN;
-    }
-
-    @Override
-    public @Nullable String getReason() {
-      return isFinal() ? cause.name() : null;
-    }
-
-    @Override
-    public boolean isFinal() {
-      return cause != Cause.UNCHECKED_UETR;
-    }
+  public static PaymentResult createUnknown(Payment payment) {
+    return new PaymentResult(payment, false, SubmissionResult.UNKNOWN, null);
   }
 
-  enum Cause {
-    /** Another transaction has the UETR. */
-    DUPLICATE_UETR,
-    /** Another transaction has reserved the UETR, and may not have paid it. */
-    RESERVED_UETR,
-    /** It is unknown whether another host has sent the UETR or reference, or for which order. */
-    UNCHECKED_UETR
+  public SubmissionResult.Kind getOutcome() {
+    return failure == Failure.KEY_CONFLICT ? SubmissionResult.Kind.REJECTED : result.getOutcome();
   }
 
-  Payment payment();
+  public @Nullable String getReason() {
+    return failure == null ? result.getReason() : failure.name();
+  }
 
-  boolean isRepeated();
+  public boolean isFinal() {
+    return failure == Failure.KEY_CONFLICT
+        || result.getFinality() == SubmissionResult.Finality.FINAL;
+  }
 
-  SubmissionResult.Kind getOutcome();
-
-  /** Returns null unless the payment is rejected. */
-  @Nullable String getReason();
-
-  boolean isFinal();
-
-  default Status getStatus() {
+  public Status getStatus() {
     if (getOutcome() == SubmissionResult.Kind.APPLIED) {
       return isFinal() ? Status.ACSC : Status.ACSP;
     }

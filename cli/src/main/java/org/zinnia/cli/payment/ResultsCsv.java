@@ -4,8 +4,10 @@ import java.io.IOException;
 import java.io.Writer;
 import java.util.List;
 import java.util.Objects;
+import java.util.UUID;
 import org.zinnia.client.SubmissionResult;
 import org.zinnia.node.report.CsvWriter;
+import org.zinnia.protocol.entry.EntryId;
 import org.zinnia.protocol.receipt.Receipt;
 import tools.jackson.core.JacksonException;
 import tools.jackson.databind.SequenceWriter;
@@ -25,9 +27,10 @@ public final class ResultsCsv {
           "amount",
           "currency",
           "reference",
-          "sequence",
+          "payment_id",
           "height",
-          "repeated");
+          "repeated",
+          "idempotency_key");
 
   private ResultsCsv() {}
 
@@ -47,8 +50,8 @@ public final class ResultsCsv {
 
   private static List<String> formatRow(PaymentResult row) {
     Payment payment = row.payment();
-    PaymentResult.Submitted submitted = row instanceof PaymentResult.Submitted sent ? sent : null;
-    SubmissionResult result = submitted == null ? SubmissionResult.UNKNOWN : submitted.result();
+    SubmissionResult result = row.result();
+    UUID reference = payment.transfer().reference();
     Receipt receipt = result.receipt();
     return List.of(
         CsvWriter.escapeFormula(payment.id()),
@@ -59,9 +62,10 @@ public final class ResultsCsv {
         Objects.toString(result.disposition(), ""),
         Amounts.convertToDecimal(payment.transfer().amount(), payment.currency()).toPlainString(),
         payment.currency().getCurrencyCode(),
-        payment.transfer().reference().toString(),
-        submitted == null || submitted.sequence() < 0 ? "" : Long.toString(submitted.sequence()),
+        reference.equals(Payment.NO_REFERENCE) ? "" : reference.toString(),
+        EntryId.fromKey(payment.idempotencyKey()).toHex(),
         receipt == null ? "" : Long.toString(receipt.blockProof().header().height()),
-        Boolean.toString(row.isRepeated()));
+        Boolean.toString(row.isRepeated()),
+        CsvWriter.escapeFormula(payment.idempotencyKey()));
   }
 }

@@ -11,7 +11,7 @@ import javax.xml.stream.XMLOutputFactory;
 import javax.xml.stream.XMLStreamException;
 import javax.xml.stream.XMLStreamWriter;
 import org.jspecify.annotations.Nullable;
-import org.zinnia.protocol.entry.Ids;
+import org.zinnia.node.report.CamtWriter;
 import org.zinnia.protocol.entry.Outcome;
 import org.zinnia.protocol.receipt.Receipt;
 
@@ -72,27 +72,16 @@ public final class StatusReport {
     writeField("OrgnlTxId", identification.transactionId());
     writeField("OrgnlUETR", validUetr);
     writeField("TxSts", result.getStatus().name());
-    switch (result) {
-      case PaymentResult.Unsent unsent -> {
-        if (unsent.isFinal()) {
-          writeReason("AM05", unsent.cause().name());
-        }
+    Receipt receipt = result.result().receipt();
+    if (result.failure() != null) {
+      writeReason(result.isFinal() ? "AM05" : "NARR", result.failure().name());
+    } else if (receipt != null) {
+      if (result.getStatus() == PaymentResult.Status.RJCT) {
+        writeReason(getReasonCode(receipt.outcome()), receipt.outcome().name());
       }
-      case PaymentResult.Submitted submitted -> writeReceipt(submitted);
+      writeField("ClrSysRef", CamtWriter.formatClearingReference(receipt.content()));
     }
     writer.writeEndElement();
-  }
-
-  private void writeReceipt(PaymentResult.Submitted result) throws XMLStreamException {
-    Receipt receipt = result.result().receipt();
-    if (receipt == null) {
-      return;
-    }
-    if (result.getStatus() == PaymentResult.Status.RJCT) {
-      writeReason(getReasonCode(receipt.outcome()), receipt.outcome().name());
-    }
-    writeField(
-        "ClrSysRef", Ids.formatGatewayId(receipt.content().gatewayId()) + "/" + result.sequence());
   }
 
   private void writeReason(String code, String description) throws XMLStreamException {

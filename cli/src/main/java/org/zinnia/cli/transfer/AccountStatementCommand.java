@@ -127,7 +127,12 @@ final class AccountStatementCommand extends BaseCommand {
             range.from == null
                 ? List.<HeightRange>of()
                 : overlap.listEarlierRanges(openingHeight)) {
-          new ComparedScan(client, earlier.startHeight(), earlier.endHeight(), this::printProgress)
+          new ComparedScan(
+                  client,
+                  /* includesRejected= */ false,
+                  earlier.startHeight(),
+                  earlier.endHeight(),
+                  this::printProgress)
               .visitTransfers(
                   caller.listReplicas(runtime),
                   caller.countRequiredReplicas(runtime),
@@ -135,7 +140,12 @@ final class AccountStatementCommand extends BaseCommand {
         }
         // It reads on to the checkpoint, because only there the balances have a proof.
         List<Integer> replicaBanks =
-            new ComparedScan(client, openingHeight, checkpoint.height, this::printProgress)
+            new ComparedScan(
+                    client,
+                    /* includesRejected= */ false,
+                    openingHeight,
+                    checkpoint.height,
+                    this::printProgress)
                 .visitTransfers(
                     caller.listReplicas(runtime),
                     caller.countRequiredReplicas(runtime),

@@ -18,16 +18,24 @@ import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import org.zinnia.cli.base.CommandException;
 import org.zinnia.cli.base.ExitCodes;
+import org.zinnia.client.EventFeed;
 import org.zinnia.client.QueryClient;
 import org.zinnia.client.UnavailableException;
+import org.zinnia.client.grpc.Wire;
 import org.zinnia.protocol.receipt.Receipt;
 
 /**
  * Reads the bank's final transfers above {@code startHeight} and up to {@code endHeight} from
  * several replicas at once. Each transfer has a proof, but the list's completeness has none.
+ *
+ * @param includesRejected whether the list also has the bank's own transfers that were not applied
  */
 record ComparedScan(
-    QueryClient client, long startHeight, long endHeight, Consumer<String> printProgress) {
+    QueryClient client,
+    boolean includesRejected,
+    long startHeight,
+    long endHeight,
+    Consumer<String> printProgress) {
   /** {@code digest} is null after a failure. */
   private record Reading(int bank, @Nullable HashCode digest, String failure) {}
 
@@ -100,10 +108,15 @@ record ComparedScan(
     return readings;
   }
 
+  private EventFeed openFeed(QueryClient replica) {
+    Wire.EventCursor cursor = Wire.EventCursor.newBuilder().setStartHeight(startHeight).build();
+    return includesRejected ? replica.watchAttempts(cursor) : replica.watchEvents(cursor, false);
+  }
+
   private Reading readReplica(int bank, @Nullable Consumer<Receipt> visitor)
       throws InterruptedException {
     Hasher hasher = Hashing.sha256().newHasher();
-    try (FeedScan feed = new FeedScan(client.atBank(bank), startHeight)) {
+    try (FeedScan feed = new FeedScan(openFeed(client.atBank(bank)), startHeight)) {
       feed.visitTransfers(
           endHeight,
           visitor == null ? _ -> {} : printProgress,

@@ -6,8 +6,6 @@ import org.zinnia.cli.base.CommandException;
 import org.zinnia.cli.base.ExitCodes;
 import org.zinnia.cli.base.ThrottledProgress;
 import org.zinnia.client.EventFeed;
-import org.zinnia.client.QueryClient;
-import org.zinnia.client.grpc.Wire;
 import org.zinnia.protocol.receipt.Receipt;
 
 /** Reads final events that one replica claims to hold already, within a {@link ScanDeadline}. */
@@ -17,13 +15,6 @@ final class FeedScan implements AutoCloseable {
   private long height;
   private long blockCount;
 
-  FeedScan(QueryClient client, long startHeight) {
-    this(
-        client.watchEvents(
-            Wire.EventCursor.newBuilder().setStartHeight(startHeight).build(), false),
-        startHeight);
-  }
-
   /** Takes over {@code feed}, which starts above {@code startHeight}. */
   FeedScan(EventFeed feed, long startHeight) {
     this.feed = feed;
@@ -31,7 +22,7 @@ final class FeedScan implements AutoCloseable {
     blockCount = startHeight;
   }
 
-  /** Passes on each applied transfer above the start and up to {@code endHeight}, in log order. */
+  /** Passes on each transfer above the start and up to {@code endHeight}, in log order. */
   void visitTransfers(long endHeight, Consumer<String> printProgress, Consumer<Receipt> visitor)
       throws InterruptedException {
     long startHeight = height;

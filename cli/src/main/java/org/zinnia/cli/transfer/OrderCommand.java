@@ -49,16 +49,14 @@ abstract class OrderCommand extends ResultCommand {
       SubmissionResult.Kind successKind)
       throws IOException, InterruptedException {
     wait.awaitSubmissions(List.of(submission), this::printProgress);
-    Receipt payingReceipt = submission.getCurrentResult().payingReceipt();
-    if (PaymentRun.findFailure(submission) instanceof PaymentConflictException conflict) {
-      if (!conflict.isReferenceConflict()) {
-        throw new InvalidDataException(
-            "the idempotency key \"%s\" was used for a different operation: %s"
-                .formatted(key, PaymentRun.describeEntry(conflict.getReceipt())));
-      }
-      payingReceipt = conflict.getReceipt();
+    if (PaymentRun.findFailure(submission) instanceof PaymentConflictException conflict
+        && !conflict.isReferenceConflict()) {
+      throw new InvalidDataException(
+          "the idempotency key \"%s\" was used for a different operation: %s"
+              .formatted(key, PaymentRun.describeEntry(conflict.getReceipt())));
     }
-    SubmissionResult result = submission.getCurrentResult();
+    SubmissionResult result = PaymentRun.getResult(submission);
+    Receipt payingReceipt = result.payingReceipt();
     ObjectNode json = formatResult(submission.getId(), key, result);
     putRecoveryClaim(runtime, json, result);
     if (payingReceipt != null) {
@@ -90,8 +88,7 @@ abstract class OrderCommand extends ResultCommand {
           "Nothing was sent for an order that is too old to decide (%s). A cancel needs the order's --created-at. Beyond the retention, search for it with 'zinnia transfer find --from' or 'zinnia account statement' before you pay again."
               .formatted(failure.getMessage());
       case SubmissionRefusedException _ ->
-          "The replicas refuse it (%s), and an earlier attempt may have executed. %s"
-              .formatted(failure.getMessage(), advice);
+          "The outcome is unknown, because %s. %s".formatted(failure.getMessage(), advice);
       case null, default -> {
         String lastError = client.getStatus().lastError();
         yield "An outcome is unknown or not final%s, and the entry may still execute. %s"

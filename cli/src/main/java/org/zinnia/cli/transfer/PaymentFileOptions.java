@@ -4,6 +4,7 @@ import java.io.IOException;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Instant;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Locale;
@@ -23,17 +24,43 @@ import org.zinnia.cli.payment.ResultsCsv;
 import org.zinnia.cli.payment.StatusReport;
 import org.zinnia.protocol.committee.Member;
 import org.zinnia.protocol.file.DurableFiles;
+import picocli.CommandLine.ITypeConverter;
 import picocli.CommandLine.Option;
 import picocli.CommandLine.Parameters;
+import picocli.CommandLine.TypeConversionException;
 import tools.jackson.databind.node.ObjectNode;
 
 /** The options that name a payment file and the files for its results. */
 final class PaymentFileOptions {
-  /** {@code message} is null for a CSV file. */
-  record Content(List<Payment> payments, @Nullable PacsMessage message) {}
+  /**
+   * The transfers of a file.
+   *
+   * @param message null for a CSV file
+   * @param createdAt null for a CSV file without --created-at
+   */
+  record Content(
+      List<Payment> payments, @Nullable PacsMessage message, @Nullable Instant createdAt) {
+    Instant getSubmissionTime() {
+      return createdAt == null ? Instant.now() : createdAt;
+    }
+  }
+
+  /** 'transfer cancel' of version 0.3.0 took sequence numbers in this position. */
+  static final class FileConverter implements ITypeConverter<Path> {
+    @Override
+    public Path convert(String text) {
+      if (text.matches("[0-9]+") && Files.notExists(Path.of(text))) {
+        throw new TypeConversionException(
+            text
+                + " is no file, and a transfer has no sequence number; name it by --idempotency-key");
+      }
+      return Path.of(text);
+    }
+  }
 
   @Parameters(
       paramLabel = "FILE",
+      converter = FileConverter.class,
       description =
           "A pacs.008, pacs.009 or pacs.004 message if the name ends in .xml, otherwise CSV.")
   private Path file;
@@ -70,10 +97,12 @@ final class PaymentFileOptions {
 
   @Option(
       names = "--dry-run",
-      description = "Validate the file and print its totals. Send nothing.")
+      description =
+          "Validate the file, compare it with the log and print its totals. Send nothing.")
   boolean isDryRun;
 
-  Content readContent(List<Member> members, int gatewayId) throws IOException {
+  Content readContent(List<Member> members, int bank, @Nullable Instant statedTime)
+      throws IOException {
     BankDirectory banks = new BankDirectory(members);
     if (!isXml()) {
       if (settlementAccountsFile != null || statusReportFile != null) {
@@ -82,14 +111,19 @@ final class PaymentFileOptions {
             "--settlement-accounts and --status-report need a FILE that ends in .xml");
       }
       return new Content(
-          new CsvPaymentReader(banks, gatewayId, delimiter, hasDecimalComma).readPayments(file),
-          null);
+          new CsvPaymentReader(banks, bank, delimiter, hasDecimalComma).readPayments(file),
+          null,
+          statedTime);
+    }
+    if (statedTime != null) {
+      throw new CommandException(
+          ExitCodes.USAGE, "--created-at is not for a message, whose creation time is its CreDtTm");
     }
     if (settlementAccountsFile != null) {
       banks.readSettlementAccounts(settlementAccountsFile, delimiter);
     }
-    PacsMessage message = new PacsReader(banks, gatewayId).readMessage(file);
-    return new Content(message.payments(), message);
+    PacsMessage message = new PacsReader(banks).readMessage(file);
+    return new Content(message.payments(), message, message.creationTime());
   }
 
   /** Detects an unusable output path while nothing has been paid. */

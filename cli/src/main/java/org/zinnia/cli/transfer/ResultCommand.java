@@ -2,22 +2,30 @@ package org.zinnia.cli.transfer;
 
 import java.io.IOException;
 import java.nio.file.Path;
+import java.time.Instant;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 import org.zinnia.cli.base.BaseCommand;
 import org.zinnia.cli.base.CommandException;
-import org.zinnia.cli.base.ExitCodes;
 import org.zinnia.cli.base.FieldTable;
+import org.zinnia.cli.base.Inputs;
 import org.zinnia.cli.option.CallerOptions;
 import org.zinnia.cli.option.WaitOptions;
 import org.zinnia.client.ClientRuntime;
-import org.zinnia.client.Submission;
+import org.zinnia.client.QueryClient;
 import org.zinnia.client.SubmissionResult;
+import org.zinnia.client.UnavailableException;
+import org.zinnia.client.grpc.Wire;
+import org.zinnia.protocol.chain.BlockHeader;
 import org.zinnia.protocol.codec.InvalidDataException;
 import org.zinnia.protocol.document.Documents;
 import org.zinnia.protocol.document.ReceiptDocument;
 import org.zinnia.protocol.document.RecordMapper;
+import org.zinnia.protocol.entry.EntryContent;
+import org.zinnia.protocol.entry.EntryId;
 import org.zinnia.protocol.entry.Ids;
+import org.zinnia.protocol.entry.Operation;
+import org.zinnia.protocol.entry.Outcome;
 import org.zinnia.protocol.receipt.Receipt;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
@@ -32,6 +40,8 @@ abstract class ResultCommand extends BaseCommand {
 
   @Mixin WaitOptions wait;
 
+  @Mixin CreationTimeOption creationTime;
+
   @Option(
       names = "--receipt",
       converter = ReceiptFileConverter.class,
@@ -39,77 +49,125 @@ abstract class ResultCommand extends BaseCommand {
       description = "Write the receipt, for 'zinnia verify'.")
   @Nullable Path receiptFile;
 
-  /** The entry, and what a recovery did to an earlier receipt for it, if anything. */
-  record EntryFields(
-      int gatewayId,
-      long sequence,
-      @Nullable String idempotencyKey,
-      @Nullable String disposition,
-      @Nullable String previousOutcome) {}
-
-  /** Prints the outcome, writes the receipt if requested, and returns the exit code. */
-  final int reportResult(
-      ClientRuntime runtime,
-      EntryFields entry,
-      SubmissionResult result,
-      SubmissionResult.Kind successKind) {
-    return reportResult(runtime, formatResult(entry, result), result, successKind);
-  }
-
-  /** The same for a command that has added fields to those of {@link #formatResult}. */
+  /** Prints {@code json}, writes the receipt if requested, and returns the exit code. */
   final int reportResult(
       ClientRuntime runtime,
       ObjectNode json,
       SubmissionResult result,
       SubmissionResult.Kind successKind) {
     printResult(json, FieldTable.formatFields(json));
-    writeRequestedReceipt(runtime, result);
-    int exitCode = wait.selectExitCode(result, successKind);
-    if (exitCode == ExitCodes.INVALID && !json.hasNonNull("idempotency_key")) {
-      printProgress(
-          "If the gateway has had another journal, this can be another order with the same number. Before you pay again, repeat 'submit' with the same idempotency key.");
-    }
-    return exitCode;
-  }
-
-  final void writeRequestedReceipt(ClientRuntime runtime, SubmissionResult result) {
     Receipt receipt = result.receipt();
     if (receipt != null && receiptFile != null) {
       writeReceipt(receiptFile, ReceiptDocument.of(receipt, runtime.getHistory()));
     }
+    return wait.selectExitCode(result, successKind);
+  }
+
+  /**
+   * Throws if the replicas refuse the caller, or none is reachable. A client would retry silently.
+   *
+   * @param key any idempotency key
+   */
+  static void checkCredentials(QueryClient queries, String key, int refusalExitCode) {
+    try {
+      queries.findPayment(key);
+    } catch (InvalidDataException exception) {
+      throw describeRefusal(refusalExitCode, exception);
+    } catch (UnavailableException exception) {
+      // An outage can end within the command's timeout.
+      queries.getStatus();
+    }
+  }
+
+  static String parseKey(String text) {
+    return Inputs.parseIdentifier("--idempotency-key", text);
   }
 
   /** Describes the replicas' refusal of the caller's credentials. */
   static CommandException describeRefusal(int exitCode, InvalidDataException refusal) {
     return new CommandException(
         exitCode,
-        "%s. Nothing was sent now, and an earlier attempt may have executed. If the gateway is revoked, 'zinnia transfer pending' lists its numbers, and 'zinnia transfer get --sender' with this --journal and another key of the bank proves their outcomes"
+        "%s. Nothing was sent now, and an earlier attempt may have executed. If the gateway is revoked, repeat the command through another gateway of the bank"
             .formatted(refusal.getMessage()));
   }
 
-  /** Returns null for {@link Submission#NO_SEQUENCE}. */
-  static @Nullable String formatSequence(long sequence) {
-    return sequence == Submission.NO_SEQUENCE ? null : Long.toString(sequence);
-  }
-
-  static ObjectNode formatResult(EntryFields entry, SubmissionResult result) {
+  /** {@code gateway} is the receipt's, which can be any gateway of the bank. */
+  static ObjectNode formatResult(EntryId id, @Nullable String key, SubmissionResult result) {
     Receipt receipt = result.receipt();
+    Outcome previous = result.previousOutcome();
     ObjectNode json =
         createObject()
             .put("outcome", result.getOutcome().name())
             .put("reason", result.getReason())
             .put("finality", Objects.toString(result.getFinality(), null))
-            .put("disposition", entry.disposition)
-            .put("previous_outcome", entry.previousOutcome)
-            .put("gateway", Ids.formatGatewayId(entry.gatewayId))
-            .put("sequence", formatSequence(entry.sequence))
-            .put("idempotency_key", entry.idempotencyKey);
+            .put("disposition", Objects.toString(result.disposition(), null))
+            .put(
+                "previous_outcome",
+                previous == null ? null : previous.isRejected() ? "REJECTED" : previous.name())
+            .put("idempotency_key", key);
+    putId(json, id);
     if (receipt != null) {
-      json.put("epoch", receipt.blockProof().header().epoch())
+      // An imported key has the receipt of an entry with a sequence number.
+      putId(json, receipt.content().id());
+      json.put("gateway", Ids.formatGatewayId(receipt.content().gatewayId()))
+          .put("epoch", receipt.blockProof().header().epoch())
           .put("height", receipt.blockProof().header().height())
           .set("operation", RecordMapper.toJson(receipt.content().operation()));
     }
     return json;
+  }
+
+  /** {@code receipt} must have a transfer. */
+  static ObjectNode describeTransfer(Receipt receipt) {
+    Operation.Transfer transfer = (Operation.Transfer) receipt.content().operation();
+    BlockHeader header = receipt.blockProof().header();
+    SubmissionResult result = new SubmissionResult(receipt, null, null);
+    ObjectNode json =
+        createObject().put("gateway", Ids.formatGatewayId(receipt.content().gatewayId()));
+    putId(json, receipt.content().id());
+    return json.put("from", Ids.formatAccountId(transfer.debitAccount()))
+        .put("to", Ids.formatAccountId(transfer.creditAccount()))
+        .put("amount", Long.toString(transfer.amount()))
+        .put("reference", transfer.reference().toString())
+        .put("outcome", result.getOutcome().name())
+        .put("reason", result.getReason())
+        .put("finality", String.valueOf(result.getFinality()))
+        .put("height", header.height())
+        .put("time", Instant.ofEpochMilli(header.timestampMillis()).toString());
+  }
+
+  private static void putId(ObjectNode json, EntryId id) {
+    json.put(id.isSequence() ? "sequence" : "id", id.toString());
+  }
+
+  /**
+   * Adds what a recovery did to a receipt that an earlier command may have printed. No process
+   * keeps that receipt, so this is one replica's claim.
+   */
+  final void putRecoveryClaim(ClientRuntime runtime, ObjectNode json, SubmissionResult result)
+      throws IOException {
+    Receipt receipt = result.receipt();
+    if (receipt == null || result.disposition() != null || runtime.getHistory().getEpoch() == 0) {
+      return;
+    }
+    EntryContent content = receipt.content();
+    try {
+      QueryClient.TransferReading reading =
+          caller.createQueryClient(runtime).getTransfer(content.gatewayId(), content.id());
+      if (reading != null) {
+        putRecoveryClaim(json, reading.response());
+      }
+    } catch (UnavailableException | InvalidDataException exception) {
+      printProgress(
+          "No replica says whether a recovery changed this outcome: " + exception.getMessage());
+    }
+  }
+
+  static void putRecoveryClaim(ObjectNode json, Wire.GetTransferResponse response) {
+    if (response.getDisposition() != Wire.Disposition.DISPOSITION_UNSPECIFIED) {
+      json.put("disposition", response.getDisposition().name().replace("DISPOSITION_", ""))
+          .put("previous_outcome", response.getPreviousOutcome().name().replace("OUTCOME_", ""));
+    }
   }
 
   /** The exit code reports the entry, so a file error must not look like a rejection. */

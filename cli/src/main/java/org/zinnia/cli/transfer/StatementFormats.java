@@ -15,6 +15,7 @@ import org.zinnia.node.report.CamtWriter;
 import org.zinnia.node.report.CsvWriter;
 import org.zinnia.protocol.codec.InvalidDataException;
 import org.zinnia.protocol.entry.Currency;
+import org.zinnia.protocol.entry.EntryId;
 import org.zinnia.protocol.entry.Ids;
 import tools.jackson.databind.JsonNode;
 import tools.jackson.databind.node.JsonNodeFactory;
@@ -49,6 +50,7 @@ record StatementFormats(
           "gateway_bank",
           "gateway_index",
           "sequence",
+          "id",
           "stale");
 
   /** Says what is proven and what is trusted. */
@@ -94,6 +96,7 @@ record StatementFormats(
     for (StatementSpool.Account account : accounts) {
       writeRow(writer, account, List.of("OPENING", openingHeight, account.openingBalance));
       for (StatementSpool.Line line : account) {
+        EntryId id = line.content().id();
         writeRow(
             writer,
             account,
@@ -108,7 +111,8 @@ record StatementFormats(
                 line.getTransfer().reference().toString(),
                 Ids.getGatewayBank(line.content().gatewayId()),
                 Ids.getGatewayIndex(line.content().gatewayId()),
-                line.content().sequence()));
+                id.isSequence() ? id.getSequence() : "",
+                id.isSequence() ? "" : id.toHex()));
       }
       writeRow(writer, account, List.of("CLOSING", closingHeight, account.closingBalance));
     }

@@ -18,6 +18,7 @@ import java.util.UUID;
 import org.jspecify.annotations.Nullable;
 import org.zinnia.protocol.chain.BlockHeader;
 import org.zinnia.protocol.entry.EntryContent;
+import org.zinnia.protocol.entry.EntryId;
 import org.zinnia.protocol.entry.Operation;
 import org.zinnia.protocol.receipt.AccountProof;
 import org.zinnia.protocol.receipt.Receipt;
@@ -27,7 +28,7 @@ import org.zinnia.protocol.receipt.Receipt;
  * after the last one. Each account's lines form a linked list, so memory does not grow with them.
  */
 final class StatementSpool implements Closeable {
-  private static final int RECORD_LENGTH = 9 * Long.BYTES + Integer.BYTES + 1;
+  private static final int RECORD_LENGTH = 10 * Long.BYTES + Integer.BYTES + 1;
   private static final long NO_OFFSET = -1;
 
   /** One side of a transfer, with the account's balance after it. */
@@ -159,7 +160,8 @@ final class StatementSpool implements Closeable {
         .putLong(line.height)
         .putLong(line.time.toEpochMilli())
         .putInt(line.content.gatewayId())
-        .putLong(line.content.sequence())
+        .putLong(line.content.id().high())
+        .putLong(line.content.id().low())
         .putLong(transfer.debitAccount())
         .putLong(transfer.creditAccount())
         .putLong(transfer.amount())
@@ -173,7 +175,7 @@ final class StatementSpool implements Closeable {
     long height = record.getLong();
     Instant time = Instant.ofEpochMilli(record.getLong());
     int gatewayId = record.getInt();
-    long sequence = record.getLong();
+    EntryId id = new EntryId(record.getLong(), record.getLong());
     Operation.Transfer transfer =
         new Operation.Transfer(
             record.getLong(),
@@ -182,8 +184,7 @@ final class StatementSpool implements Closeable {
             new UUID(record.getLong(), record.getLong()));
     boolean isDebit = record.get() == 1;
     long balance = previousBalance + (isDebit ? -transfer.amount() : transfer.amount());
-    return new Line(
-        height, time, new EntryContent(gatewayId, sequence, transfer), isDebit, balance);
+    return new Line(height, time, new EntryContent(gatewayId, id, transfer), isDebit, balance);
   }
 
   private void writeBytes(ByteBuffer bytes, long offset) {

@@ -10,10 +10,9 @@ import picocli.CommandLine.Command;
       TransferSubmitCommand.class,
       TransferGetCommand.class,
       TransferFindCommand.class,
-      TransferPendingCommand.class,
       TransferCancelCommand.class,
-      TransferProveUnusedCommand.class,
       TransferReversalsCommand.class
     },
-    footer = "  zinnia transfer get 0 --genesis genesis.json --gateway 0:1 --key gateway.key")
+    footer =
+        "  zinnia transfer get --idempotency-key invoice-17 --genesis genesis.json --gateway 0:1 --key gateway.key")
 public final class TransferCommand extends BaseCommand {}

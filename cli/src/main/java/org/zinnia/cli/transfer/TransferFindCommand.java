@@ -5,11 +5,11 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.time.Instant;
-import java.time.temporal.ChronoUnit;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
 import java.util.UUID;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 import org.zinnia.cli.base.BaseCommand;
 import org.zinnia.cli.base.CommandException;
@@ -21,26 +21,33 @@ import org.zinnia.cli.payment.Payment;
 import org.zinnia.cli.transfer.TimeOverlap.HeightRange;
 import org.zinnia.client.ClientRuntime;
 import org.zinnia.client.QueryClient;
-import org.zinnia.protocol.chain.BlockHeader;
+import org.zinnia.node.report.ChangedPayment;
 import org.zinnia.protocol.codec.InvalidDataException;
+import org.zinnia.protocol.document.Document;
 import org.zinnia.protocol.document.Documents;
 import org.zinnia.protocol.document.ReceiptDocument;
+import org.zinnia.protocol.document.ReversalDocument;
+import org.zinnia.protocol.entry.Disposition;
 import org.zinnia.protocol.entry.EntryContent;
 import org.zinnia.protocol.entry.Ids;
 import org.zinnia.protocol.entry.Operation;
+import org.zinnia.protocol.entry.Outcome;
 import org.zinnia.protocol.receipt.Receipt;
+import org.zinnia.protocol.receipt.ReversalProof;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
 import picocli.CommandLine.Parameters;
+import tools.jackson.databind.JsonNode;
 import tools.jackson.databind.node.ArrayNode;
 import tools.jackson.databind.node.ObjectNode;
 
 @Command(
     name = "find",
     description = {
-      "Find the final, applied transfers with a reference that the caller's bank sent or received.",
-      "Without --from it searches 24 hours. Each result is verified, and more replicas than may be faulty confirm the list."
+      "Find the transfers with a reference that the caller's bank has paid or received. Each result is verified.",
+      "With --from or --to it reads the blocks of that time instead of the index, and also finds the bank's rejected and reverted attempts.",
+      "Exit code 0: one is applied and final. 1: the range has only failed attempts. 3: none is found or final."
     },
     footer =
         "  zinnia transfer find eb6305c9-1f7f-49de-aed0-16487c27b42d --genesis genesis.json --gateway 0:1 --key gateway.key")
@@ -50,7 +57,13 @@ final class TransferFindCommand extends BaseCommand {
   /** The payer chooses the reference, and can repeat it. */
   private static final int MAXIMUM_MATCH_COUNT = 10_000;
 
-  @Parameters(paramLabel = "REFERENCE", description = "A UUID, such as a UETR.")
+  /** {@code isComplete} is false if some reverted attempts may be missing. */
+  private record Matches(
+      List<Receipt> receipts, List<ReversalProof> reversals, boolean isComplete) {}
+
+  @Parameters(
+      paramLabel = "REFERENCE",
+      description = "A UUID, such as a UETR, with or without hyphens.")
   private String reference;
 
   @Option(
@@ -63,107 +76,155 @@ final class TransferFindCommand extends BaseCommand {
   @Option(
       names = "--receipts",
       paramLabel = "DIR",
-      description = "Write each receipt there, for 'zinnia verify'.")
+      description = "Write each receipt or reversal proof there, for 'zinnia verify'.")
   private @Nullable Path receiptDirectory;
 
   @Mixin private CallerOptions caller;
 
   @Override
   public Integer call() throws IOException, InterruptedException {
-    UUID statedReference = Inputs.parseReference("reference", reference);
+    UUID statedReference =
+        Payment.requireReference("reference", Inputs.parseReference("reference", reference));
     UUID expectedReference =
         isReturn ? Payment.deriveReturnReference(statedReference) : statedReference;
     range.checkOrder();
-    Instant start =
-        range.from != null
-            ? range.from
-            : Objects.requireNonNullElseGet(
-                    range.to, () -> Instant.now().truncatedTo(ChronoUnit.SECONDS))
-                .minus(DEFAULT_RANGE);
     try (ClientRuntime runtime = caller.createRuntime()) {
       QueryClient client = caller.createQueryClient(runtime);
-      long startHeight = TimeRange.findStartHeight(client, start);
-      long finalHeight = client.findFinalHeight();
-      long endHeight = Math.min(finalHeight, range.findEndHeight(client, finalHeight));
-      List<Receipt> receipts = new ArrayList<>();
-      TimeOverlap overlap =
-          TimeOverlap.create(runtime, client, start.toEpochMilli(), range.getEndMillis());
-      for (HeightRange heights :
-          overlap.listCoveringRanges(new HeightRange(startHeight, endHeight), finalHeight)) {
-        int previousCount = receipts.size();
-        new ComparedScan(client, heights.startHeight(), heights.endHeight(), this::printProgress)
-            .visitTransfers(
-                caller.listReplicas(runtime),
-                caller.countRequiredReplicas(runtime),
-                () -> {
-                  receipts.subList(previousCount, receipts.size()).clear();
-                  return receipt -> addMatch(receipts, receipt, expectedReference, overlap);
-                });
-      }
-      if (receipts.isEmpty()) {
+      Matches matches =
+          range.from == null && range.to == null
+              ? new Matches(
+                  client.findPaymentByReference(expectedReference).receipts(), List.of(), true)
+              : scanRange(runtime, client, expectedReference);
+      if (matches.receipts.isEmpty() && matches.reversals.isEmpty()) {
         throw new CommandException(
             ExitCodes.UNAVAILABLE,
-            "the range from %s has no final, applied transfer with reference %s; it may be earlier (see --from), pending or rejected"
-                .formatted(start, expectedReference));
+            "no transfer with the reference %s was found, which proves nothing: it may be pending, %s"
+                .formatted(
+                    expectedReference,
+                    range.from == null && range.to == null
+                        ? "rejected, or beyond the retention (see --from)"
+                        : "or outside the range"));
       }
-      ObjectNode json = createObject();
-      ArrayNode transfers = json.putArray("transfers");
-      List<String> lines = new ArrayList<>();
-      for (Receipt receipt : receipts) {
-        ObjectNode transfer =
-            describeTransfer(receipt).put("receipt_file", writeReceipt(receipt, runtime));
-        transfers.add(transfer);
-        lines.addAll(FieldTable.formatFields(transfer));
-        lines.add("");
-      }
-      printResult(json, lines);
-    }
-    return ExitCodes.SUCCESS;
-  }
-
-  private static void addMatch(
-      List<Receipt> receipts, Receipt receipt, UUID expectedReference, TimeOverlap overlap) {
-    if (receipt.content().operation() instanceof Operation.Transfer transfer
-        && transfer.reference().equals(expectedReference)
-        && overlap.containsTime(receipt.blockProof().header().timestampMillis())) {
-      InvalidDataException.require(
-          receipts.size() < MAXIMUM_MATCH_COUNT,
-          "more than %d transfers have the reference; narrow --from and --to",
-          MAXIMUM_MATCH_COUNT);
-      receipts.add(receipt);
+      return reportMatches(runtime, matches);
     }
   }
 
-  private @Nullable String writeReceipt(Receipt receipt, ClientRuntime runtime) throws IOException {
+  private Matches scanRange(ClientRuntime runtime, QueryClient client, UUID expectedReference)
+      throws IOException, InterruptedException {
+    Instant start =
+        range.from != null ? range.from : Objects.requireNonNull(range.to).minus(DEFAULT_RANGE);
+    long startHeight = TimeRange.findStartHeight(client, start);
+    long finalHeight = client.findFinalHeight();
+    long endHeight = Math.min(finalHeight, range.findEndHeight(client, finalHeight));
+    TimeOverlap overlap =
+        TimeOverlap.create(runtime, client, start.toEpochMilli(), range.getEndMillis());
+    Predicate<Receipt> isMatch =
+        receipt ->
+            receipt.content().operation() instanceof Operation.Transfer transfer
+                && transfer.reference().equals(expectedReference)
+                && overlap.containsTime(receipt.blockProof().header().timestampMillis());
+    List<Receipt> receipts = new ArrayList<>();
+    for (HeightRange heights :
+        overlap.listCoveringRanges(new HeightRange(startHeight, endHeight), finalHeight)) {
+      int previousCount = receipts.size();
+      new ComparedScan(
+              client,
+              /* includesRejected= */ true,
+              heights.startHeight(),
+              heights.endHeight(),
+              this::printProgress)
+          .visitTransfers(
+              caller.listReplicas(runtime),
+              caller.countRequiredReplicas(runtime),
+              () -> {
+                receipts.subList(previousCount, receipts.size()).clear();
+                return receipt -> {
+                  if (isMatch.test(receipt)) {
+                    addMatch(receipts, receipt);
+                  }
+                };
+              });
+    }
+    List<ReversalProof> reversals = new ArrayList<>();
+    boolean isComplete =
+        runtime.getHistory().getEpoch() == 0
+            || new ReversalScan(runtime, caller, client, this::printProgress)
+                .visitReversals(
+                    () -> proof -> isMatch.test(proof.displacedReceipt()),
+                    proof -> addMatch(reversals, proof));
+    return new Matches(receipts, reversals, isComplete);
+  }
+
+  private static <T> void addMatch(List<T> matches, T match) {
+    InvalidDataException.require(
+        matches.size() < MAXIMUM_MATCH_COUNT,
+        "more than %d transfers have the reference; narrow --from and --to",
+        MAXIMUM_MATCH_COUNT);
+    matches.add(match);
+  }
+
+  private int reportMatches(ClientRuntime runtime, Matches matches) throws IOException {
+    ObjectNode json = createObject();
+    ArrayNode transfers = json.putArray("transfers");
+    for (Receipt receipt : matches.receipts) {
+      transfers.add(
+          ResultCommand.describeTransfer(receipt)
+              .put(
+                  "receipt_file",
+                  writeDocument(
+                      formatFileName(receipt.content()),
+                      ReceiptDocument.of(receipt, runtime.getHistory()))));
+    }
+    for (ReversalProof proof : matches.reversals) {
+      ObjectNode transfer = ResultCommand.describeTransfer(proof.displacedReceipt());
+      transfer.set("previous_outcome", transfer.get("outcome"));
+      transfers.add(
+          transfer
+              .put("outcome", Disposition.REVERTED.name())
+              .putNull("finality")
+              .put(
+                  "reversal_file",
+                  writeDocument(
+                      ChangedPayment.formatProofFileName(proof.displacedReceipt()),
+                      ReversalDocument.of(proof, runtime.getHistory()))));
+    }
+    List<String> lines = new ArrayList<>();
+    for (JsonNode transfer : transfers) {
+      lines.addAll(FieldTable.formatFields(transfer));
+      lines.add("");
+    }
+    printResult(json, lines);
+    if (!matches.isComplete) {
+      printProgress(
+          "Too few replicas confirm the list of reverted attempts, so it may be incomplete.");
+    }
+    List<Receipt> payments =
+        matches.receipts.stream().filter(receipt -> receipt.outcome() == Outcome.APPLIED).toList();
+    if (payments.stream().anyMatch(receipt -> receipt.blockProof().isFinal())) {
+      return ExitCodes.SUCCESS;
+    }
+    printProgress(
+        payments.isEmpty()
+            ? "Another attempt can be outside the range or still execute. The ledger pays a reference once, so keep it if you pay again."
+            : ResultCommand.NOT_FINAL_ADVICE);
+    return payments.isEmpty() ? ExitCodes.INVALID : ExitCodes.UNAVAILABLE;
+  }
+
+  private static String formatFileName(EntryContent content) {
+    return "receipt-%d-%d-%s.json"
+        .formatted(
+            Ids.getGatewayBank(content.gatewayId()),
+            Ids.getGatewayIndex(content.gatewayId()),
+            content.id());
+  }
+
+  /** Returns the file's path, or null without --receipts. */
+  private @Nullable String writeDocument(String name, Document document) throws IOException {
     if (receiptDirectory == null) {
       return null;
     }
-    EntryContent content = receipt.content();
-    Path file =
-        Files.createDirectories(receiptDirectory)
-            .resolve(
-                "receipt-%d-%d-%d.json"
-                    .formatted(
-                        Ids.getGatewayBank(content.gatewayId()),
-                        Ids.getGatewayIndex(content.gatewayId()),
-                        content.sequence()));
-    Documents.write(file, ReceiptDocument.of(receipt, runtime.getHistory()));
+    Path file = Files.createDirectories(receiptDirectory).resolve(name);
+    Documents.write(file, document);
     return file.toString();
-  }
-
-  private static ObjectNode describeTransfer(Receipt receipt) {
-    Operation.Transfer transfer = (Operation.Transfer) receipt.content().operation();
-    BlockHeader header = receipt.blockProof().header();
-    return createObject()
-        .put("gateway", Ids.formatGatewayId(receipt.content().gatewayId()))
-        .put("sequence", Long.toString(receipt.content().sequence()))
-        .put("from", Ids.formatAccountId(transfer.debitAccount()))
-        .put("to", Ids.formatAccountId(transfer.creditAccount()))
-        .put("amount", Long.toString(transfer.amount()))
-        .put("reference", transfer.reference().toString())
-        .put("outcome", receipt.outcome().name())
-        .put("finality", "FINAL")
-        .put("height", header.height())
-        .put("time", Instant.ofEpochMilli(header.timestampMillis()).toString());
   }
 }

@@ -1,27 +1,22 @@
 package org.zinnia.cli.transfer;
 
 import java.io.IOException;
-import java.nio.file.Files;
-import java.nio.file.Path;
-import java.util.Objects;
+import java.time.Instant;
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 import org.zinnia.cli.base.CommandException;
 import org.zinnia.cli.base.ExitCodes;
-import org.zinnia.cli.base.FieldTable;
-import org.zinnia.cli.payment.Reservations;
 import org.zinnia.client.ClientRuntime;
 import org.zinnia.client.QueryClient;
 import org.zinnia.client.SubmissionResult;
 import org.zinnia.client.grpc.Wire;
-import org.zinnia.client.journal.JournalEntry;
-import org.zinnia.client.journal.SequenceAssignments;
-import org.zinnia.protocol.chain.Statement;
 import org.zinnia.protocol.codec.InvalidDataException;
 import org.zinnia.protocol.document.IdParser;
-import org.zinnia.protocol.entry.Abort;
-import org.zinnia.protocol.entry.EntryContent;
+import org.zinnia.protocol.entry.EntryId;
+import org.zinnia.protocol.entry.EntryKey;
 import org.zinnia.protocol.entry.Ids;
 import org.zinnia.protocol.entry.Operation;
+import org.zinnia.protocol.receipt.Receipt;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Option;
 import picocli.CommandLine.Parameters;
@@ -30,49 +25,64 @@ import tools.jackson.databind.node.ObjectNode;
 @Command(
     name = "get",
     description = {
-      "Show the verified outcome of one of the gateway's sequence numbers.",
-      "Exit code 0: applied. 1: rejected or cancelled, and final. 3: the outcome is unknown or not final, or the journal gave the number to another order."
+      "Show the verified outcome of an idempotency key or an id, through any gateway of the bank. It sends nothing.",
+      "Exit code 0: applied. 1: rejected or cancelled, and final. 3: not found, which proves nothing, or not final."
     },
-    footer = "  zinnia transfer get 0 --genesis genesis.json --gateway 0:1 --key gateway.key")
+    footer =
+        "  zinnia transfer get --idempotency-key invoice-17 --genesis genesis.json --gateway 0:1 --key gateway.key")
 final class TransferGetCommand extends ResultCommand {
   private static final long POLL_MILLIS = 250;
 
-  @Parameters(paramLabel = "SEQUENCE", description = "The sequence number that 'submit' printed.")
-  private Long sequence;
+  @Option(
+      names = "--idempotency-key",
+      paramLabel = "TEXT",
+      description = "The key of 'submit', or of a results file's row.")
+  private @Nullable String idempotencyKey;
+
+  @Parameters(
+      paramLabel = "ID",
+      arity = "0..1",
+      description =
+          "A payment id, a ClrSysRef, or the sequence number of an admin entry or of a transfer of version 0.3.0 or earlier.")
+  private @Nullable String idText;
 
   @Option(
       names = "--sender",
       paramLabel = "BANK:INDEX",
-      description =
-          "The gateway that sent it, such as a revoked one of the caller's bank. Default: the caller.")
+      description = "The gateway that sent ID. Default: the caller.")
   private @Nullable String sender;
-
-  @Option(
-      names = "--journal",
-      paramLabel = "DIR",
-      description =
-          "The journal that assigned the number. It is only read, and may be in use. Default: the key file's name with .journal, if that exists and the caller is the sender.")
-  private @Nullable Path journalDirectory;
 
   @Override
   public Integer call() throws IOException, InterruptedException {
-    InvalidDataException.require(sequence >= 0, "sequence number %d is negative", sequence);
-    int gatewayId = sender == null ? caller.getGatewayId() : IdParser.parseGatewayId(sender);
+    EntryKey key = parseEntryKey();
+    Instant createdAt = creationTime.parseTime();
     try (ClientRuntime runtime = caller.createRuntime()) {
       QueryClient queries = caller.createQueryClient(runtime);
       try {
-        return reportTransfer(runtime, queries, gatewayId);
+        return reportTransfer(runtime, queries, key, createdAt);
       } catch (InvalidDataException exception) {
         throw describeRefusal(ExitCodes.UNAVAILABLE, exception);
       }
     }
   }
 
-  private int reportTransfer(ClientRuntime runtime, QueryClient queries, int gatewayId)
-      throws InterruptedException {
+  private EntryKey parseEntryKey() {
+    int gatewayId = sender == null ? caller.getGatewayId() : IdParser.parseGatewayId(sender);
+    if (idempotencyKey != null && idText == null) {
+      return EntryKey.of(gatewayId, EntryId.fromKey(parseKey(idempotencyKey)));
+    }
+    if (idText != null && idempotencyKey == null) {
+      return EntryKeyParser.parseEntryKey(idText, gatewayId);
+    }
+    throw new CommandException(ExitCodes.USAGE, "expected either --idempotency-key or ID");
+  }
+
+  private int reportTransfer(
+      ClientRuntime runtime, QueryClient queries, EntryKey key, @Nullable Instant createdAt)
+      throws IOException, InterruptedException {
     long deadlineNanos = System.nanoTime() + wait.getTimeout().toNanos();
-    QueryClient.TransferReading reading = queries.getTransfer(gatewayId, sequence);
-    SubmissionResult result = createResult(reading);
+    Reading reading = readEntry(queries, key, createdAt);
+    SubmissionResult result = reading.result;
     while (result.receipt() != null
         && !wait.isSettled(result)
         && System.nanoTime() - deadlineNanos < 0) {
@@ -84,126 +94,53 @@ final class TransferGetCommand extends ResultCommand {
           && status.inHistory().blockProof().isFinal()) {
         result = new SubmissionResult(status.inHistory(), null, null);
       } else if (result.receipt().getEpoch() < runtime.getHistory().getEpoch()) {
-        reading = queries.getTransfer(gatewayId, sequence);
-        result = createResult(reading);
+        reading = readEntry(queries, key, createdAt);
+        result = reading.result;
       }
     }
-    Wire.GetTransferResponse response =
-        reading == null ? Wire.GetTransferResponse.getDefaultInstance() : reading.response();
-    EntryFields entry =
-        response.getDisposition() == Wire.Disposition.DISPOSITION_UNSPECIFIED
-            ? new EntryFields(gatewayId, sequence, null, null, null)
-            : new EntryFields(
-                gatewayId,
-                sequence,
-                null,
-                response.getDisposition().name().replace("DISPOSITION_", ""),
-                response.getPreviousOutcome().name().replace("OUTCOME_", ""));
-    QueryClient.UnusedProof proof =
-        reading == null && gatewayId != caller.getGatewayId()
-            ? queries.proveUnused(gatewayId, sequence)
-            : null;
-    if (proof != null) {
-      return reportUnused(entry, proof);
-    }
-    ObjectNode json = formatResult(entry, result);
-    if (reading != null) {
-      json.put("stale", response.getView().getStale());
-    }
-    JournalEntry order =
-        result.receipt() == null ? null : findConflictingOrder(runtime, result.receipt().content());
-    if (order != null) {
-      return reportConflict(runtime, order, json, result);
+    ObjectNode json = formatResult(key.id(), idempotencyKey, result);
+    if (reading.response != null) {
+      putRecoveryClaim(json, reading.response);
+      json.put("stale", reading.response.getView().getStale());
     }
     int exitCode = reportResult(runtime, json, result, SubmissionResult.Kind.APPLIED);
-    if (exitCode == ExitCodes.UNAVAILABLE && result.receipt() != null) {
-      printProgress(NOT_FINAL_ADVICE);
-    }
-    if (result.receipt() != null
-        && (Abort.fromOperation(result.receipt().content().operation()) != null
-            || result.receipt().content().operation() instanceof Operation.Reservation)) {
+    Receipt receipt = result.receipt();
+    if (key.id().isSequence() && Ids.getGatewayIndex(key.owner()) != 0) {
       printProgress(
-          "This number has no transfer. An order that had it may be paid under another one, so do not pay again; repeat its 'submit' with the same idempotency key.");
-      return ExitCodes.UNAVAILABLE;
+          "Only transfers of version 0.3.0 or earlier have a sequence number, and it can belong to another order after a failover. Ask by --idempotency-key before you pay again.");
+      boolean isPaid =
+          receipt != null
+              && receipt.content().operation() instanceof Operation.Transfer
+              && exitCode == ExitCodes.SUCCESS;
+      return isPaid ? ExitCodes.SUCCESS : ExitCodes.UNAVAILABLE;
+    }
+    if (exitCode == ExitCodes.UNAVAILABLE) {
+      printProgress(
+          receipt == null
+              ? "The log has no such entry yet, or has forgotten it (see --created-at). It may still execute; only a final 'zinnia transfer cancel' makes it safe to pay another way."
+              : NOT_FINAL_ADVICE);
     }
     return exitCode;
   }
 
-  private Path getJournalDirectory() {
-    return Objects.requireNonNullElseGet(journalDirectory, caller::getDefaultJournal);
-  }
+  /** {@code response} has one replica's claims about the entry. */
+  private record Reading(SubmissionResult result, Wire.@Nullable GetTransferResponse response) {}
 
-  /** The command needs no journal, so only an unreadable --journal is an error. */
-  private @Nullable JournalEntry findConflictingOrder(
-      ClientRuntime runtime, EntryContent executed) {
-    if (journalDirectory == null && executed.gatewayId() != caller.getGatewayId()) {
-      if (Ids.getGatewayIndex(executed.gatewayId()) != 0) {
-        printProgress(
-            "Warning: after a failover, this entry can be another order than the one that had the number. Pass the sender's --journal to compare them.");
-      }
-      return null;
+  private Reading readEntry(QueryClient queries, EntryKey key, @Nullable Instant createdAt) {
+    if (!key.id().isSequence() && key.getBank() != Ids.getGatewayBank(caller.getGatewayId())) {
+      return new Reading(
+          queries.findReceivedPayments(key.getBank(), List.of(key.id())).getFirst().getResult(),
+          null);
     }
-    if (journalDirectory == null && Files.notExists(getJournalDirectory())) {
-      return null;
+    QueryClient.TransferReading reading =
+        queries.getTransfer(key.id().isSequence() ? key.owner() : caller.getGatewayId(), key.id());
+    Receipt receipt = reading == null ? null : reading.receipt();
+    if (!key.id().isSequence()
+        && (receipt == null || receipt.content().operation() instanceof Operation.Import)) {
+      // This also follows an import, and searches the archive for an order with a creation time.
+      return new Reading(queries.findPayment(key.id(), createdAt).getResult(), null);
     }
-    try {
-      return SequenceAssignments.findConflictingOrder(
-          getJournalDirectory(), runtime.getHistory().getChainId(), executed);
-    } catch (IOException exception) {
-      String message =
-          exception.getMessage() + ". The log's entry was not compared with the journal's order";
-      if (journalDirectory != null) {
-        throw new CommandException(ExitCodes.UNAVAILABLE, message);
-      }
-      printProgress("Warning: " + message + ".");
-      return null;
-    }
-  }
-
-  /** The outcome of {@code order} is unknown, so {@code logEntry} is printed as a nested object. */
-  private int reportConflict(
-      ClientRuntime runtime, JournalEntry order, ObjectNode logEntry, SubmissionResult result) {
-    EntryFields fields =
-        new EntryFields(order.content().gatewayId(), sequence, order.idempotencyKey(), null, null);
-    ObjectNode json = formatResult(fields, SubmissionResult.UNKNOWN);
-    json.set("log_entry", logEntry);
-    printResult(json, FieldTable.formatFields(json));
-    writeRequestedReceipt(runtime, result);
-    printProgress(
-        "The journal in %s gave sequence number %d to an order whose outcome log_entry does not show: that entry can be another order. Do not pay again; %s."
-            .formatted(getJournalDirectory(), sequence, describeNextStep(order.content())));
-    return ExitCodes.UNAVAILABLE;
-  }
-
-  private String describeNextStep(EntryContent order) {
-    if (order.gatewayId() == caller.getGatewayId()
-        || !(order.operation() instanceof Operation.Transfer transfer)) {
-      return "repeat 'submit' with the same gateway and idempotency key";
-    }
-    return transfer.reference().equals(Reservations.NIL_UUID)
-        ? "it has no reference, so only the journals of that gateway's other hosts can show whether it is paid"
-        : "another gateway does not know its key, so search with 'zinnia transfer find %s'"
-            .formatted(transfer.reference());
-  }
-
-  /** There is no receipt, since nothing executed. */
-  private int reportUnused(EntryFields entry, QueryClient.UnusedProof proof) {
-    Statement checkpoint = proof.checkpoint().statement();
-    ObjectNode json =
-        formatResult(entry, SubmissionResult.UNKNOWN)
-            .put("outcome", SubmissionResult.Kind.REJECTED.name())
-            .put("reason", "GATEWAY_REVOKED")
-            .put("finality", SubmissionResult.Finality.FINAL.name())
-            .put("epoch", checkpoint.epoch())
-            .put("height", checkpoint.getHeight())
-            .put("stale", proof.isStale());
-    printResult(json, FieldTable.formatFields(json));
-    printProgress(
-        "At this checkpoint the gateway is revoked and the number unused, so it can never execute. It has no receipt; 'zinnia transfer prove-unused' writes the proof.");
-    return ExitCodes.INVALID;
-  }
-
-  private static SubmissionResult createResult(QueryClient.@Nullable TransferReading reading) {
-    return new SubmissionResult(reading == null ? null : reading.receipt(), null, null);
+    return new Reading(
+        new SubmissionResult(receipt, null, null), reading == null ? null : reading.response());
   }
 }

@@ -11,15 +11,11 @@ import java.util.List;
 import java.util.Set;
 import java.util.function.Consumer;
 import org.zinnia.cli.base.BaseCommand;
-import org.zinnia.cli.base.CommandException;
 import org.zinnia.cli.base.ExitCodes;
 import org.zinnia.cli.base.FieldTable;
-import org.zinnia.cli.base.ThrottledProgress;
 import org.zinnia.cli.option.CallerOptions;
 import org.zinnia.client.ClientRuntime;
-import org.zinnia.client.EventFeed;
 import org.zinnia.client.QueryClient;
-import org.zinnia.client.UnavailableException;
 import org.zinnia.node.report.ChangedPayment;
 import org.zinnia.node.report.ChangedPayments;
 import org.zinnia.protocol.document.Documents;
@@ -50,10 +46,6 @@ final class TransferReversalsCommand extends BaseCommand {
   @Mixin private CallerOptions caller;
 
   private record Listing(Set<String> proofFiles, ChangedPayments payments, boolean isComplete) {}
-
-  private interface ProofVisitor {
-    void visitProof(ReversalProof proof) throws IOException;
-  }
 
   @Override
   public Integer call() throws IOException, InterruptedException {
@@ -120,70 +112,24 @@ final class TransferReversalsCommand extends BaseCommand {
             Ids.getGatewayBank(caller.getGatewayId()),
             runtime.getHistory().getGenesis(),
             new AccountCurrencies(runtime.getHistory().getGenesis(), client)::findCurrency);
-    ReversalTally tally = new ReversalTally(caller.countMajority(runtime));
-    List<Integer> banks = caller.listReplicas(runtime);
-    List<RuntimeException> failures = new ArrayList<>();
-    boolean isOwnListIncomplete = false;
-    for (int index = 0; index < banks.size() && !tally.isComplete(); index++) {
-      int bank = banks.get(index);
-      Consumer<ReversalProof> openingTracker = payments.createOpeningTracker();
-      ProofVisitor visitor =
-          proof -> {
-            openingTracker.accept(proof);
-            if (payments.isEntryOfBank(proof) && tally.addProof(bank, proof)) {
-              Path file =
-                  directory.resolve(ChangedPayment.formatProofFileName(proof.displacedReceipt()));
-              Documents.write(file, ReversalDocument.of(proof, runtime.getHistory()));
-              files.add(file.toString());
-              payments.addProof(proof);
-            }
-          };
-      try {
-        if (visitProofs(client.atBank(bank), visitor)) {
-          tally.completeList(bank);
-        } else {
-          isOwnListIncomplete |= bank == Ids.getGatewayBank(caller.getGatewayId());
-        }
-      } catch (UnavailableException | CommandException exception) {
-        failures.add(exception);
-      }
-    }
-    if (failures.size() == banks.size()) {
-      throw failures.getFirst();
-    }
-    return new Listing(files, payments, tally.isComplete() && !isOwnListIncomplete);
-  }
-
-  /**
-   * Returns whether the replica's list is complete. A final feed has only the reverted entries and
-   * the openings, and delivers them before its first block.
-   */
-  private boolean visitProofs(QueryClient client, ProofVisitor visitor)
-      throws IOException, InterruptedException {
-    ThrottledProgress progress = new ThrottledProgress(this::printProgress);
-    long proofCount = 0;
-    try (FeedScan feed = new FeedScan(client.watchEventsWithOpenings(), 0)) {
-      EventFeed.Batch batch;
-      do {
-        batch = feed.readBatch();
-        if (batch.isStale()) {
-          throw new CommandException(
-              ExitCodes.UNAVAILABLE,
-              "the replica has not finished its epoch change, or is cut off; repeat the command when it is ACTIVE");
-        }
-        for (ReversalProof proof : batch.reversals()) {
-          try {
-            visitor.visitProof(proof);
-          } catch (UnavailableException | CommandException exception) {
-            // This is no failure of the replica, and the next one's list would not repeat the
-            // entry.
-            throw new IOException(exception.getMessage(), exception);
-          }
-        }
-        proofCount += batch.reversals().size();
-        progress.accept("Read " + proofCount + " proofs from replica " + batch.replicaBank());
-      } while (batch.hasMoreReversals() && batch.completeHeight() == 0);
-      return !batch.hasMoreReversals();
-    }
+    boolean isComplete =
+        new ReversalScan(runtime, caller, client, this::printProgress)
+            .visitReversals(
+                () -> {
+                  Consumer<ReversalProof> openingTracker = payments.createOpeningTracker();
+                  return proof -> {
+                    openingTracker.accept(proof);
+                    return payments.isEntryOfBank(proof);
+                  };
+                },
+                proof -> {
+                  Path file =
+                      directory.resolve(
+                          ChangedPayment.formatProofFileName(proof.displacedReceipt()));
+                  Documents.write(file, ReversalDocument.of(proof, runtime.getHistory()));
+                  files.add(file.toString());
+                  payments.addProof(proof);
+                });
+    return new Listing(files, payments, isComplete);
   }
 }

@@ -6,10 +6,13 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import com.prowidesoftware.swift.model.mx.MxPacs00200110;
 import java.io.IOException;
 import java.io.StringWriter;
+import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Instant;
+import java.util.ArrayList;
 import java.util.List;
+import java.util.UUID;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.BeforeEach;
@@ -18,11 +21,11 @@ import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.zinnia.client.SubmissionResult;
 import org.zinnia.protocol.codec.InvalidDataException;
 import org.zinnia.protocol.committee.Member;
 import org.zinnia.protocol.committee.ReplicaIdentity;
 import org.zinnia.protocol.crypto.PublicKey;
+import org.zinnia.protocol.entry.EntryContent;
 import org.zinnia.protocol.entry.Ids;
 import org.zinnia.protocol.entry.Operation;
 
@@ -196,6 +199,9 @@ class PaymentReadersTest {
           <CdtrAgtAcct>        | <CdtrAgtAcct xmlns="x">| unexpected element
           2:7                  | 3:7                    | not an account of the settling agent
           2:7                  | 2: 7                   | not of the form bank:index
+          Tm>2025              | Tm>2999                | over a minute after
+          3f2b8c1e-5d47-4a09-b6e3-71c0a9d2f458 | 00000000-0000-0000-0000-000000000000 | nil UUID
+          3f2b8c1e-5d47-4a09-b6e3-71c0a9d2f458 | 3f2b8c1e5d474a09b6e371c0a9d2f458 | not a UUID
           Dt>2025              | Dt>2999                | in the future
           f458<                | f45<                   | not a UUID
           pacs.008.001.08      | pacs.008.001.02        | too old
@@ -332,6 +338,7 @@ class PaymentReadersTest {
 
     assertThat(readCsv("\t\n" + (HEADER + rows).replace(",", delimiter), false))
         .isEqualTo(readCsv(HEADER + rows, false));
+    assertThat(readCsv(("sep=,\n" + HEADER + rows).replace(",", delimiter), false)).hasSize(1);
   }
 
   @Test
@@ -376,7 +383,6 @@ class PaymentReadersTest {
 
     assertThat(resent.idempotencyKey()).isEqualTo(first.idempotencyKey());
     assertThat(second.idempotencyKey()).isNotEqualTo(first.idempotencyKey());
-    assertThat(second.hasUetr()).isTrue();
     assertThat(second.transfer().reference())
         .isEqualTo(first.transfer().reference())
         .hasToString("769b7f15-7b2f-3a8e-8805-e8748b3a3b3f");
@@ -399,6 +405,65 @@ class PaymentReadersTest {
       assertThatThrownBy(() -> readMessage(returned.replaceFirst("<OrgnlUETR>.*", "")))
           .hasMessageContaining("Id is \"" + placeholder + "\"");
     }
+  }
+
+  @Test
+  void readsACreationTimeWithoutAnOffsetAsTheEarliestInstant() throws IOException {
+    Path file =
+        Files.writeString(
+            directory.resolve("file.xml"), readExample("pacs.008.xml").replace(":00Z", ":00"));
+
+    assertThat(new PacsReader(banks).readMessage(file).creationTime())
+        .isEqualTo(Instant.parse("2025-03-02T19:30:00Z"));
+  }
+
+  /** Version 0.3.0 printed these keys, and an import finds them only under the same hashes. */
+  @Test
+  void keepsTheKeysOfReleasedVersions() throws IOException {
+    String returned = readExample("pacs.004.xml");
+    String unnamed = returned.replaceFirst("<RtrId>.*", "");
+    List<Payment> payments = new ArrayList<>(readMessage(readExample("pacs.008.xml")));
+    for (String message : List.of(returned, returned.replaceFirst("<OrgnlUETR>.*", ""), unnamed)) {
+      payments.addAll(readMessage(message));
+    }
+
+    assertThat(payments)
+        .extracting(Payment::idempotencyKey)
+        .containsExactly(
+            "pacs.008:bfc05d37fdc1870ecdc9c8000f93bdd8f8302a74a6d6ff4c1a96c66aacc3173e",
+            "pacs.008:c8cf47a8f9b6ace8d64be989477a9f11c429665a9239cd20c02488fe7ddc7938",
+            "pacs.004:4cf1cad1735d6e5f4ca4d4b6cc979d00f77e38274d836ccc6cd579cca4605aaa",
+            "pacs.004:f15d21a3e292abe57e1fb3d4c17135c264d639d589fd06096a91fb83439c0234",
+            "pacs.004:eff75ea61a1b3ad6e42ebfac1d7fa1ba01eb216097c27e1912c83e7dd29177c6");
+  }
+
+  @Test
+  void matchesAMissingReferenceWithTheOneThatAnOldGatewayDerived() throws IOException {
+    String text = "reference," + HEADER + "%s,a,1,BANKDEFF,2,1,EUR";
+    Payment stated = readCsv(text.formatted(new UUID(1, 1)), false).getFirst();
+    List<Payment> unstated =
+        List.of(
+            readCsv(text.formatted(""), false).getFirst(),
+            readMessage(readExample("pacs.009.xml")).getFirst(),
+            readMessage(readExample("pacs.004.xml").replaceFirst("<OrgnlUETR>.*", "")).getFirst());
+
+    assertThat(stated.conflictsWith(createLegacyContent(stated, 0))).isTrue();
+    assertThat(unstated)
+        .noneMatch(payment -> payment.conflictsWith(createLegacyContent(payment, 0)))
+        .allMatch(payment -> payment.conflictsWith(createLegacyContent(payment, 1)));
+  }
+
+  private static EntryContent createLegacyContent(Payment payment, long extraAmount) {
+    Operation.Transfer transfer = payment.transfer();
+    byte[] name = ("7:" + payment.idempotencyKey()).getBytes(StandardCharsets.UTF_8);
+    return new EntryContent(
+        7,
+        0,
+        new Operation.Transfer(
+            transfer.debitAccount(),
+            transfer.creditAccount(),
+            transfer.amount() + extraAmount,
+            UUID.nameUUIDFromBytes(name)));
   }
 
   @Test
@@ -438,10 +503,7 @@ class PaymentReadersTest {
     StatusReport.writeResults(
         report,
         new PacsMessage("pacs.008.001.08", "M", Instant.EPOCH, payments),
-        payments.stream()
-            .<PaymentResult>map(
-                payment -> new PaymentResult.Submitted(payment, 0, false, SubmissionResult.UNKNOWN))
-            .toList());
+        payments.stream().map(PaymentResult::createUnknown).toList());
 
     var statuses = MxPacs00200110.parse(report.toString()).getFIToFIPmtStsRpt().getTxInfAndSts();
     assertThat(statuses.getFirst().getOrgnlEndToEndId()).isEqualTo("𠮷田&1");
@@ -463,12 +525,12 @@ class PaymentReadersTest {
   }
 
   private List<Payment> readCsv(String text, boolean hasDecimalComma) throws IOException {
-    return new CsvPaymentReader(banks, 1, null, hasDecimalComma)
+    return new CsvPaymentReader(banks, 0, null, hasDecimalComma)
         .readPayments(Files.writeString(directory.resolve("file.csv"), text));
   }
 
   private List<Payment> readMessage(String text) throws IOException {
-    return new PacsReader(banks, 1)
+    return new PacsReader(banks)
         .readMessage(Files.writeString(directory.resolve("file.xml"), text))
         .payments();
   }

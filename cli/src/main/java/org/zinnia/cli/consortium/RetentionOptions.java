@@ -1,0 +1,35 @@
+package org.zinnia.cli.consortium;
+
+import org.zinnia.cli.base.Inputs;
+import org.zinnia.protocol.codec.InvalidDataException;
+import org.zinnia.protocol.entry.Retention;
+import picocli.CommandLine.Option;
+
+/** How long the ledger remembers payment ids and references. */
+final class RetentionOptions {
+  @Option(
+      names = "--retention-time",
+      required = true,
+      paramLabel = "LENGTH",
+      description = "An id is kept for at least this long, such as 36h or 7d.")
+  private String time;
+
+  @Option(
+      names = "--retention-entries",
+      required = true,
+      paramLabel = "N",
+      description = "An id is also kept until this many later entries have executed.")
+  private long entryCount;
+
+  Retention parseRetention() {
+    Retention retention =
+        new Retention(Inputs.parseDuration("--retention-time", time).toMillis(), entryCount);
+    InvalidDataException.require(
+        retention.isValid(),
+        "--retention-time %s or --retention-entries %d is outside 1..%d milliseconds or entries",
+        time,
+        entryCount,
+        Retention.MAXIMUM_VALUE);
+    return retention;
+  }
+}

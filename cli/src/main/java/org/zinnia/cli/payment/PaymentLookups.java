@@ -1,0 +1,80 @@
+package org.zinnia.cli.payment;
+
+import com.google.common.collect.Lists;
+import java.time.Duration;
+import java.time.Instant;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.UUID;
+import java.util.function.Consumer;
+import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
+import org.zinnia.cli.base.ThrottledProgress;
+import org.zinnia.client.PaymentLookup;
+import org.zinnia.client.QueryClient;
+import org.zinnia.client.UnavailableException;
+import org.zinnia.protocol.entry.EntryId;
+
+/**
+ * Looks up the keys or references of a whole file. Each method returns one result for each
+ * argument, and throws {@link UnavailableException} after {@code timeout} without progress.
+ */
+public record PaymentLookups(QueryClient queries, Duration timeout, Consumer<String> progress) {
+  private static final int CHUNK_SIZE = 4096;
+  private static final long RETRY_MILLIS = 250;
+
+  /** With {@code createdAt}, replicas also search for keys that the ledger has forgotten. */
+  List<PaymentLookup> findOwnPayments(List<String> keys, @Nullable Instant createdAt)
+      throws InterruptedException {
+    return lookUpChunks(keys, chunk -> queries.findPayments(chunk, createdAt));
+  }
+
+  /** Returns the final transfers that the bank has sent or received with each reference. */
+  List<PaymentLookup> findFinalReferences(List<UUID> references) throws InterruptedException {
+    return lookUpChunks(references, chunk -> requireFinal(queries.findPaymentsByReference(chunk)));
+  }
+
+  /** Returns the final transfer, if any, that {@code payingBank} has paid to this bank. */
+  List<PaymentLookup> findFinalCredits(int payingBank, List<String> keys)
+      throws InterruptedException {
+    return lookUpChunks(
+        Lists.transform(keys, EntryId::fromKey),
+        ids -> requireFinal(queries.findReceivedPayments(payingBank, ids)));
+  }
+
+  private static List<PaymentLookup> requireFinal(List<PaymentLookup> lookups) {
+    if (!lookups.stream()
+        .flatMap(lookup -> lookup.receipts().stream())
+        .allMatch(receipt -> receipt.blockProof().isFinal())) {
+      throw new UnavailableException("the original payment of a return is not final");
+    }
+    return lookups;
+  }
+
+  private <K> List<PaymentLookup> lookUpChunks(
+      List<K> arguments, Function<List<K>, List<PaymentLookup>> lookUp)
+      throws InterruptedException {
+    ThrottledProgress throttled = new ThrottledProgress(progress);
+    List<PaymentLookup> results = new ArrayList<>(arguments.size());
+    for (List<K> chunk : Lists.partition(arguments, CHUNK_SIZE)) {
+      results.addAll(lookUpChunk(chunk, lookUp));
+      throttled.accept("%d of %d looked up".formatted(results.size(), arguments.size()));
+    }
+    return results;
+  }
+
+  private <K> List<PaymentLookup> lookUpChunk(
+      List<K> chunk, Function<List<K>, List<PaymentLookup>> lookUp) throws InterruptedException {
+    long deadlineNanos = System.nanoTime() + timeout.toNanos();
+    while (true) {
+      try {
+        return lookUp.apply(chunk);
+      } catch (UnavailableException exception) {
+        if (System.nanoTime() - deadlineNanos >= 0) {
+          throw exception;
+        }
+      }
+      Thread.sleep(RETRY_MILLIS);
+    }
+  }
+}

@@ -1,0 +1,126 @@
+package org.zinnia.cli;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.zinnia.cli.PayingBank.ADMIN;
+import static org.zinnia.cli.PayingBank.CALLER;
+import static org.zinnia.cli.PayingBank.REFERENCE;
+import static org.zinnia.cli.PayingBank.XML;
+import static org.zinnia.cli.TestConsortium.GENESIS;
+
+import java.io.IOException;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.time.Instant;
+import java.util.List;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+import tools.jackson.databind.JsonNode;
+
+/** The chain keeps a payment id for an hour and two later entries. */
+@Timeout(600)
+class RetentionTest {
+  private static final String RETENTION = " --retention-time 1h --retention-entries 2";
+  private static final String SUBMIT =
+      "transfer submit --from 0:0 --to 1:0 --amount 8 --timeout 120" + CALLER;
+
+  @TempDir Path directory;
+  private TestConsortium banks;
+  private PayingBank bank;
+
+  @BeforeEach
+  void createConsortium() {
+    banks = new TestConsortium(directory);
+    bank = new PayingBank(banks, directory);
+  }
+
+  @AfterEach
+  void stopChain() throws IOException {
+    banks.close();
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {true, false})
+  void neitherPaysNorCancelsAnOrderBeyondTheRetention(boolean isInGenesis) throws IOException {
+    Instant createdAt = Instant.now().minus(Duration.ofHours(12));
+    banks.setClocks(createdAt.plusSeconds(1));
+    banks.createDraft(isInGenesis ? RETENTION : "");
+    banks.startChainFromDraft();
+    String order = " --idempotency-key order --created-at " + createdAt;
+    String message =
+        PayingBank.createMessageWithOneUetr("FIRST")
+            .replaceFirst("<CreDtTm>[^<]*", "<CreDtTm>" + createdAt);
+    bank.writeMessage(message);
+    JsonNode first = banks.runJson(0, SUBMIT + order);
+    banks.runJson(0, "transfer submit" + XML + CALLER);
+    if (isInGenesis) {
+      assertThat(banks.runJson(0, "genesis verify @genesis.json").toString())
+          .contains("for 1h, and until 2 later entries");
+    } else {
+      FallenBlockTimeTest.advanceClocks(banks, Instant.now());
+      decideRetention();
+    }
+
+    forgetPayments(Instant.now());
+
+    // The replicas' index still has the forgotten block, so a dated lookup finds the first receipt.
+    assertThat(banks.runJson(0, SUBMIT + order).get("height")).isEqualTo(first.get("height"));
+    assertThat(banks.runJson(1, "transfer cancel" + order + CALLER).get("height"))
+        .isEqualTo(first.get("height"));
+    assertThat(banks.runJson(0, "transfer get" + order + CALLER).get("height"))
+        .isEqualTo(first.get("height"));
+    assertThat(banks.runJson(0, "transfer submit" + XML + CALLER).get("repeated_count").asInt())
+        .isOne();
+    bank.writeMessage(message.replace("FIRST", "UNSENT"));
+    String unsentOrder = " --idempotency-key unsent --created-at " + createdAt;
+    for (String command :
+        List.of(
+            SUBMIT + unsentOrder,
+            "transfer cancel" + unsentOrder + CALLER,
+            "transfer cancel --idempotency-key unsent" + CALLER,
+            "transfer submit" + XML + CALLER,
+            "transfer cancel" + XML + CALLER)) {
+      CommandRun run = CommandRun.execute(directory, command);
+      assertThat(run.exitCode()).as("%s: %s", command, run).isEqualTo(3);
+      assertThat(run.errorOutput()).contains("too old to decide");
+    }
+    bank.assertStatuses("PDNG NARR");
+    bank.assertBalance(1000 - 8 - 250);
+    banks.runJson(0, "transfer find " + REFERENCE + " --from 2020-01-01" + CALLER);
+  }
+
+  private void decideRetention() {
+    assertThat(
+            banks
+                .runJson(
+                    0, "proposal create retention --output @proposal.json" + RETENTION + GENESIS)
+                .toString())
+        .contains("for 1h, and until 2 later entries");
+    banks.signProposal("proposal.json", 0, 1, 2);
+    banks.runJson(0, "proposal submit @proposal.json" + GENESIS);
+  }
+
+  /** Executes entries and advances the clocks, until the earlier blocks are forgotten. */
+  private void forgetPayments(Instant startTime) {
+    long height = banks.getHost("bank0").getStatus().committedTip().height();
+    Instant time = startTime;
+    for (int index = 0; findLowestForgottenHeight() < height; index++) {
+      assertThat(index).as("moves of the clocks").isLessThan(10);
+      banks.runJson(
+          0, "account create 0:%d --count 3 --currency EUR%s".formatted(10 + 3 * index, ADMIN));
+      time = time.plus(Duration.ofMinutes(61));
+      FallenBlockTimeTest.advanceClocks(banks, time);
+    }
+  }
+
+  private long findLowestForgottenHeight() {
+    return banks
+        .streamSigningNodes(0)
+        .mapToLong(status -> status.payments().forgottenHeight())
+        .min()
+        .orElse(0);
+  }
+}
