@@ -466,7 +466,7 @@ final class StatusTracker {
           "Writes are refused until "
               + committee.getSupermajority()
               + " replicas have made the upgrade to format version 4 final.",
-          "If this lasts, run `zinnia status --all`, and start the new release on the replicas that are missing.");
+          "If this lasts, run `zinnia status --all --config node.toml`, and start the new release on the replicas that are missing.");
     }
     // Gossip can carry finality across a broken link.
     if (unreachable.size() > committee.getSize() - committee.getSupermajority()
