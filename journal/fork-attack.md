@@ -46,3 +46,10 @@ malicious, 1 s of jitter and pauses of up to 4 s.
 
 **Cost.** The shared view is now at least two above the last common one. With 31 replicas and 500 ms of jitter,
 the first conflicting commits came after 7 to 12 s, against 5 to 10 s.
+
+## A delayed side
+
+The first side used to wait in the shared view for the second. After 13 s it reached its view limit and refused the proposal, and the attack stopped for good.
+Now both wait in the view before it, where a timeout does no harm: the first side enters once the second is there, and the second follows.
+
+The first version of this stalled with 20 seats. The second side's signer built the timeout certificate from votes that were meant for the first side, and never sent its own. It now gives that certificate to the whole side.

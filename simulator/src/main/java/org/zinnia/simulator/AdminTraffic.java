@@ -9,17 +9,18 @@ import java.util.stream.IntStream;
 import org.zinnia.consensus.Replica;
 import org.zinnia.ledger.api.Account;
 import org.zinnia.protocol.crypto.SigningKey;
-import org.zinnia.protocol.entry.Batch;
 import org.zinnia.protocol.entry.Currency;
-import org.zinnia.protocol.entry.Entry;
 import org.zinnia.protocol.entry.EntryContent;
+import org.zinnia.protocol.entry.EntryId;
 import org.zinnia.protocol.entry.GatewayLimits;
+import org.zinnia.protocol.entry.Group;
 import org.zinnia.protocol.entry.Ids;
 import org.zinnia.protocol.entry.KeyPossession;
 import org.zinnia.protocol.entry.Operation;
 import org.zinnia.protocol.epoch.EpochHistory;
 import org.zinnia.simulator.world.Cluster;
 import org.zinnia.simulator.world.FakeSignatures;
+import org.zinnia.simulator.world.GroupSigner;
 import org.zinnia.simulator.world.Host;
 import org.zinnia.simulator.world.SimulatedConsortium;
 import org.zinnia.simulator.world.SimulatedGateway;
@@ -48,9 +49,9 @@ final class AdminTraffic {
   private final List<Integer> gatewayIds = new ArrayList<>();
   private int nextGatewayIndex = 1;
   private long nextSequence;
+  private long transferCount;
   private long nextFundingMillis;
   private boolean isSuspended;
-  private boolean isStopped;
 
   AdminTraffic(Cluster cluster) {
     this.cluster = cluster;
@@ -58,28 +59,11 @@ final class AdminTraffic {
     home = RandomChoices.selectElement(random, cluster.getHonestHosts());
   }
 
-  void startTraffic() {
-    cluster
-        .getScheduler()
-        .scheduleAfter(
-            random.nextInt(200, 1_200),
-            () -> {
-              if (!isStopped) {
-                sendEntries();
-                startTraffic();
-              }
-            });
-  }
-
-  void stopTraffic() {
-    isStopped = true;
-  }
-
-  private void sendEntries() {
-    if (!isAcceptingEntries(home)) {
+  void sendEntries() {
+    if (!GroupSigner.isAcceptingGroups(home)) {
       return;
     }
-    List<Entry> entries = new ArrayList<>();
+    List<Group> entries = new ArrayList<>();
     Account account = home.getReplica().readAccount(ACCOUNT_ID).account();
     if (account == null) {
       entries.add(
@@ -103,7 +87,7 @@ final class AdminTraffic {
     for (int count = random.nextInt(1, 4); count > 0; count--) {
       entries.add(signTransfer(gatewayId));
     }
-    List<Entry> approvals = random.nextInt(isSuspended ? 2 : 6) == 0 ? signDecision() : List.of();
+    List<Group> approvals = random.nextInt(isSuspended ? 2 : 6) == 0 ? signDecision() : List.of();
     entries.addAll(approvals);
     if (random.nextInt(3) == 0) {
       gatewayIds.remove(/* element */ gatewayId);
@@ -114,13 +98,14 @@ final class AdminTraffic {
       KeyPossession.createRotation(cluster.getGenesisHistory().getChainId(), BANK, key)
           .forEach(operation -> entries.add(signEntry(ADMIN_ID, operation)));
     }
-    submitEntries(home, entries);
+    GroupSigner.submitGroups(home, entries);
     Host other = RandomChoices.selectElement(random, cluster.getHonestHosts());
-    if (isAcceptingEntries(other)) {
-      Entry copy =
+    if (GroupSigner.isAcceptingGroups(other)) {
+      Group copy =
           random.nextBoolean() ? entries.getLast() : RandomChoices.selectElement(random, entries);
-      List<Entry> copies = !approvals.isEmpty() && random.nextBoolean() ? approvals : List.of(copy);
-      submitEntries(other, random.nextInt(4) == 0 ? List.of(signTransfer(gatewayId)) : copies);
+      List<Group> copies = !approvals.isEmpty() && random.nextBoolean() ? approvals : List.of(copy);
+      GroupSigner.submitGroups(
+          other, random.nextInt(4) == 0 ? List.of(signTransfer(gatewayId)) : copies);
     }
   }
 
@@ -138,7 +123,7 @@ final class AdminTraffic {
   }
 
   /** Returns every bank's approval of a suspension, a resumption or a credit limit. */
-  private List<Entry> signDecision() {
+  private List<Group> signDecision() {
     long nowMillis = cluster.getScheduler().getTimeMillis();
     boolean changesSuspension = isSuspended || random.nextBoolean();
     isSuspended ^= changesSuspension;
@@ -164,47 +149,33 @@ final class AdminTraffic {
     }
   }
 
-  private Entry signTransfer(int gatewayId) {
+  /** Sometimes it has the id of the entry before, which another gateway can have sent. */
+  private Group signTransfer(int gatewayId) {
     Long notAfterMillis =
         random.nextBoolean() ? cluster.getWallClockMillis() + random.nextInt(1_000) : null;
-    return signEntry(
-        gatewayId,
+    long number = random.nextInt(4) == 0 ? transferCount : ++transferCount;
+    Operation transfer =
         new Operation.Transfer(
-            ACCOUNT_ID, ACCOUNT_ID, 1, new UUID(gatewayId, nextSequence), notAfterMillis));
+            ACCOUNT_ID, ACCOUNT_ID, 1, new UUID(gatewayId, number), notAfterMillis);
+    return GroupSigner.signGroup(
+        home, gatewayId, List.of(new Group.Item(new EntryId(-1, number), transfer)));
   }
 
-  /** All senders draw from one counter, so no number is used for two entries. */
-  private Entry signEntry(int senderId, Operation operation) {
+  /** All admins draw from one counter, so no number is used for two entries. */
+  private Group signEntry(int senderId, Operation operation) {
     Replica replica = home.getReplica();
     SigningKey key =
-        Ids.getGatewayIndex(senderId) == 0
-            ? FakeSignatures.toSigningKey(
-                Objects.requireNonNull(replica.getGatewayKeys().getKey(senderId)))
-            : SimulatedConsortium.getGatewayKey(senderId);
+        FakeSignatures.toSigningKey(
+            Objects.requireNonNull(replica.getGatewayKeys().getKey(senderId)));
     EpochHistory history = replica.getHead().history();
-    return Entry.sign(
+    return Group.sign(
         history.getChainId(),
         history.getEpoch(),
+        0,
         new EntryContent(
             senderId,
             nextSequence++ + (Ids.getGatewayBank(senderId) == BANK ? 0 : FOREIGN_SEQUENCE_OFFSET),
             operation),
         key);
-  }
-
-  private static boolean isAcceptingEntries(Host host) {
-    return host.isResponsive()
-        && host.getReplica().getStatus().isWritable()
-        && host.getReplica().getBank() >= 0;
-  }
-
-  private static void submitEntries(Host host, List<Entry> entries) {
-    host.callReplica(
-        replica -> {
-          Batch batch =
-              Batch.ofLegacyEntries(replica.getStatus().epoch(), replica.getBank(), entries);
-          replica.getGatewayKeys().checkSignatures(batch);
-          replica.submitBatch(batch);
-        });
   }
 }

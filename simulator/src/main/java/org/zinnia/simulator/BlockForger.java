@@ -97,7 +97,7 @@ public final class BlockForger {
             parent.checkpointHeight(),
             BlockHeader.CURRENT_RULES | (isLastInView ? BlockHeader.LAST_IN_VIEW : 0),
             parent.timestampMillis() + delayMillis,
-            null);
+            parent.getHorizon());
     return new Block(header, EntryPayload.EMPTY, justify);
   }
 }

@@ -1,8 +1,6 @@
 package org.zinnia.simulator;
 
 import java.util.List;
-import java.util.Set;
-import java.util.TreeSet;
 import java.util.stream.IntStream;
 import org.zinnia.simulator.gateway.FeedConsumer;
 import org.zinnia.simulator.gateway.GatewayNetwork;
@@ -36,16 +34,6 @@ final class ClientScenario implements AutoCloseable {
             .filter(cluster.getHonestBanks()::contains)
             .mapToObj(bank -> new FeedConsumer(network, bank))
             .toList();
-  }
-
-  /** Returns the names of the payer's actions and of the feeds' incidents that have occurred. */
-  Set<String> listCoveredPaths() {
-    Set<String> paths = new TreeSet<>();
-    payer.getActions().forEach(action -> paths.add(action.name()));
-    feedConsumers.forEach(
-        feedConsumer ->
-            feedConsumer.getIncidents().forEach(incident -> paths.add(incident.name())));
-    return paths;
   }
 
   void endFaults() {
@@ -84,7 +72,7 @@ final class ClientScenario implements AutoCloseable {
 
   private boolean isComplete(boolean hasFinality) {
     ClientAudit audit = createAudit();
-    return (!hasFinality || payer.listOpenOrders().isEmpty())
+    return (!hasFinality || payer.listOpenRequests().isEmpty())
         && feedConsumers.stream()
             .allMatch(feedConsumer -> audit.findDifference(feedConsumer, hasFinality) == null);
   }

@@ -68,7 +68,7 @@ final class RandomFaults {
   }
 
   private void applyRandomFault() {
-    switch (random.nextInt(16)) {
+    switch (random.nextInt(17)) {
       case 0 -> crashHosts(List.of(selectHonestHost()));
       case 1 -> crashHosts(cluster.getHosts(selectSomeBanks().intersect(cluster.getHonestBanks())));
       case 2 -> crashHosts(random.nextBoolean() ? cluster.getHonestHosts() : List.of(findLeader()));
@@ -87,6 +87,7 @@ final class RandomFaults {
       case 8, 9 -> filterVotes();
       case 10, 11 -> damageDisk();
       case 12 -> corruptBlock();
+      case 13 -> losePaymentIndexes();
       default -> simulation.healNetwork();
     }
   }
@@ -174,6 +175,22 @@ final class RandomFaults {
           backups
               .getOrDefault(host.getBank(), new MemoryDisk(null))
               .copyWithSignerState(signerState));
+    }
+  }
+
+  /** Any number of replicas can lose it, because each can rebuild it from its own blocks. */
+  private void losePaymentIndexes() {
+    for (Host host : cluster.getHosts(selectSomeBanks().intersect(cluster.getHonestBanks()))) {
+      MemoryDisk disk = host.getDisk();
+      cluster.getTrace().recordEvent(host, "the payment index is lost");
+      cluster.getCoverage().countEvent("INDEX_LOST");
+      disk.setPaymentIndexLost(true);
+      if (random.nextBoolean()) {
+        crashHosts(List.of(host));
+      }
+      cluster
+          .getScheduler()
+          .scheduleAfter(random.nextInt(15_000), () -> disk.setPaymentIndexLost(false));
     }
   }
 

@@ -3,7 +3,6 @@ package org.zinnia.simulator;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
-import java.util.Set;
 import java.util.SplittableRandom;
 import java.util.random.RandomGenerator;
 import java.util.stream.IntStream;
@@ -13,6 +12,7 @@ import org.zinnia.protocol.committee.BankSet;
 import org.zinnia.protocol.committee.Committee;
 import org.zinnia.protocol.committee.Thresholds;
 import org.zinnia.protocol.entry.Disposition;
+import org.zinnia.protocol.entry.Retention;
 import org.zinnia.protocol.epoch.SeatChange;
 import org.zinnia.simulator.adversary.AdversaryCommand;
 import org.zinnia.simulator.adversary.ForkMode;
@@ -31,13 +31,15 @@ public final class RandomScenario {
   private static final int FLOOD_RATE = 10;
   private static final long STEP_TIMEOUT_MILLIS = 20_000;
 
+  /** Its margin of 150 s exceeds what a leader can hold block time back. */
+  private static final long RETENTION_MILLIS = 3_600_000;
+
   private final Simulation simulation;
   private final Cluster cluster;
   private final RandomGenerator random;
   private final RandomFaults faults;
   private final BankSet malicious;
   private String attack = "none";
-  private Set<String> clientPaths = Set.of();
 
   RandomScenario(Simulation simulation) {
     this.simulation = simulation;
@@ -86,7 +88,10 @@ public final class RandomScenario {
         RandomChoices.selectElement(random, List.of(5, 40, 150)),
         !isLarge && random.nextInt(8) == 0,
         GovernanceScenario.createPlan(random, size, malicious),
-        random.nextBoolean());
+        random.nextBoolean(),
+        random.nextInt(3) == 0
+            ? new Retention(RETENTION_MILLIS, 1L << random.nextInt(1, 9))
+            : null);
   }
 
   /** Returns the name of the first attack, or "none". */
@@ -107,23 +112,15 @@ public final class RandomScenario {
       if (dispositions != null) {
         clients.auditClients();
       }
-      clientPaths = clients.listCoveredPaths();
+
       return dispositions;
     }
   }
 
-  /** Returns the result of {@link ClientScenario#listCoveredPaths}. */
-  Set<String> getClientPaths() {
-    return clientPaths;
-  }
-
   private void runFaults() {
     cluster.setTransferRate(TRANSFER_RATE);
-    AdminTraffic adminTraffic = new AdminTraffic(cluster);
-    if (random.nextBoolean()) {
-      adminTraffic.startTraffic();
-      simulation.getGovernanceDriver().enableBankChanges();
-    }
+    BackgroundTraffic traffic = new BackgroundTraffic(simulation);
+    traffic.startTraffic();
     if (!malicious.isEmpty() && random.nextBoolean()) {
       simulation.getNetwork().addPermanentFilter(new ReportInflater(cluster));
     }
@@ -138,10 +135,12 @@ public final class RandomScenario {
       if (choice == 0) {
         runRetiredKeyAttack();
       }
-      if (choice < 2 || runTimedAttack()) {
+      // A skip of the clocks costs a view, which the bounds on pauses do not allow for.
+      if (choice < 2 || cluster.getOptions().retention() != null || runTimedAttack()) {
         runWithinFaultBound();
       }
     } else if (malicious.size() <= Thresholds.getMaximumFreshSeats(getCommittee().getSize())
+        && cluster.getOptions().retention() == null
         && random.nextInt(12) == 0) {
       // Only more seats than the fault bound can make a replica join their timeouts.
       simulation.runUntilCommitted(3);
@@ -157,7 +156,7 @@ public final class RandomScenario {
         faults.damageDisplacedBlocks();
       }
     }
-    adminTraffic.stopTraffic();
+    traffic.stopTraffic();
   }
 
   /** With enough unproven accomplices the next epoch forks too. Otherwise old disks come back. */
@@ -321,7 +320,7 @@ public final class RandomScenario {
    */
   private boolean settleCluster() {
     simulation.healNetwork();
-    cluster.getHonestHosts().forEach(Host::startReplica);
+    simulation.restoreHonestHosts();
     return simulation.tryRunUntil(
         () ->
             cluster.getHonestHosts().stream()

@@ -19,6 +19,7 @@ import org.zinnia.protocol.chain.BlockHeader;
 import org.zinnia.protocol.chain.BlockId;
 import org.zinnia.protocol.chain.BlockProof;
 import org.zinnia.protocol.chain.Certificate;
+import org.zinnia.protocol.chain.Horizon;
 import org.zinnia.protocol.chain.Instance;
 import org.zinnia.protocol.chain.Rank;
 import org.zinnia.protocol.chain.Statement;
@@ -26,9 +27,10 @@ import org.zinnia.protocol.chain.StatementKind;
 import org.zinnia.protocol.chain.Vote;
 import org.zinnia.protocol.committee.BankSet;
 import org.zinnia.protocol.crypto.Signature;
+import org.zinnia.protocol.document.Verdict;
 import org.zinnia.protocol.entry.Batch;
-import org.zinnia.protocol.entry.Entry;
-import org.zinnia.protocol.entry.EntryContent;
+import org.zinnia.protocol.entry.EntryId;
+import org.zinnia.protocol.entry.Group;
 import org.zinnia.protocol.entry.Ids;
 import org.zinnia.protocol.entry.Operation;
 import org.zinnia.protocol.epoch.Decision;
@@ -207,7 +209,7 @@ public final class RetiredKeyAttacker {
             0,
             BlockHeader.CURRENT_RULES,
             0,
-            null);
+            Horizon.ZERO);
     Certificate certificate =
         simulation.signCertificate(allBanks, Statement.forBlock(StatementKind.COMMIT, header));
     return new EpochRecord(
@@ -278,16 +280,16 @@ public final class RetiredKeyAttacker {
   }
 
   private Batch createUnsignedBatch(int epoch) {
-    EntryContent content =
-        new EntryContent(
-            Ids.createGatewayId(0, 1),
-            777,
+    Group.Item item =
+        new Group.Item(
+            new EntryId(-3, 777),
             new Operation.Transfer(
                 Ids.createAccountId(0, 0), Ids.createAccountId(1, 0), 1, new UUID(0, 1)));
-    return Batch.ofLegacyEntries(
+    Signature signature = Signature.of(new byte[Signature.LENGTH]);
+    return Batch.of(
         epoch,
         senderBank,
-        List.of(new Entry(epoch, content, Signature.of(new byte[Signature.LENGTH]))));
+        List.of(new Group(epoch, Ids.createGatewayId(0, 1), 0, List.of(item), signature)));
   }
 
   private @Nullable Statement awaitVote(Predicate<Statement> condition) {

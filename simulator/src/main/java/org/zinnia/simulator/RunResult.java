@@ -2,11 +2,11 @@ package org.zinnia.simulator;
 
 import java.util.Arrays;
 import java.util.Map;
-import java.util.Set;
 import java.util.function.Consumer;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 import org.zinnia.protocol.entry.Disposition;
+import org.zinnia.simulator.invariant.HistoryCoverage;
 import org.zinnia.simulator.invariant.Invariant;
 import org.zinnia.simulator.invariant.InvariantViolation;
 import org.zinnia.simulator.world.Cluster;
@@ -17,14 +17,14 @@ import org.zinnia.simulator.world.Trace;
  * What one seeded run did.
  *
  * @param attack the fork mode that was tried, "twins" or "none"
- * @param clientPaths the payer's actions and the feeds' incidents that occurred
+ * @param coverage how often each fault, action of a client and outcome occurred
  * @param dispositions the counts of displaced receipts, or null if writes did not resume
  * @param report the violation with its stack trace and the final statuses; empty if there is none
  */
 public record RunResult(
     ClusterOptions options,
     String attack,
-    Set<String> clientPaths,
+    Map<String, Long> coverage,
     boolean hasForked,
     boolean hasNeededWaiver,
     int epochChangeCount,
@@ -44,6 +44,7 @@ public record RunResult(
     InvariantViolation violation = null;
     try {
       dispositions = scenario.runScript();
+      HistoryCoverage.countEvents(cluster);
     } catch (InvariantViolation broken) {
       violation = broken;
     } catch (RuntimeException | StackOverflowError exception) {
@@ -56,7 +57,7 @@ public record RunResult(
     return new RunResult(
         options,
         scenario.getAttack(),
-        scenario.getClientPaths(),
+        cluster.getCoverage().getCounts(),
         simulation.getMonitor().hasForked(),
         simulation.hasNeededWaiver(),
         simulation.getMonitor().getEpochChangeCount(),

@@ -294,6 +294,14 @@ public final class Simulation {
     getNetwork().releaseHeldMessages();
   }
 
+  /** Starts every honest replica that is stopped, and rebuilds the lost payment indexes. */
+  void restoreHonestHosts() {
+    for (Host host : cluster.getHonestHosts()) {
+      host.getDisk().setPaymentIndexLost(false);
+      host.startReplica();
+    }
+  }
+
   /**
    * Heals the network, starts every honest replica, replaces the load by one last transfer of each
    * gateway, presents all receipts, and checks the invariants of the final state.
@@ -303,7 +311,7 @@ public final class Simulation {
    */
   public @Nullable Map<Disposition, Integer> finishRun() {
     healNetwork();
-    cluster.getHonestHosts().forEach(Host::startReplica);
+    restoreHonestHosts();
     cluster.setTransferRate(0);
     cluster.getGateways().forEach(SimulatedGateway::createTransfer);
     recordHiddenCommits();

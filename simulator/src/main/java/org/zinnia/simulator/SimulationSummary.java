@@ -18,6 +18,7 @@ public final class SimulationSummary {
       new TreeMap<>(Comparator.comparingInt(Group::replicas).thenComparingInt(Group::malicious));
   private final NavigableMap<Long, RunResult> failures = new TreeMap<>();
   private final Map<String, Long> forksByAttack = new TreeMap<>();
+  private final Map<String, Long> runsByEvent = new TreeMap<>();
   private long runCount;
 
   private record Group(int replicas, int malicious) {}
@@ -41,6 +42,7 @@ public final class SimulationSummary {
       counts.merge(disposition.name().toLowerCase(Locale.ROOT), count, Long::sum);
     }
     counts.merge("seconds", result.simulatedMillis() / 1000, Long::sum);
+    result.coverage().keySet().forEach(event -> runsByEvent.merge(event, 1L, Long::sum));
     if (result.hasForked()) {
       forksByAttack.merge(result.attack(), 1L, Long::sum);
     }
@@ -60,6 +62,11 @@ public final class SimulationSummary {
 
   public synchronized Map<String, Long> getForksByAttack() {
     return new TreeMap<>(forksByAttack);
+  }
+
+  /** Returns the number of runs in which each event of {@link RunResult#coverage} occurred. */
+  public synchronized Map<String, Long> getRunsByEvent() {
+    return new TreeMap<>(runsByEvent);
   }
 
   /** Returns one row for each pair of replica count and malicious count. */

@@ -12,8 +12,8 @@ import org.zinnia.simulator.adversary.ForkMode;
 import org.zinnia.simulator.world.ClusterOptions;
 
 /**
- * Both branches of a fork reject one transfer, so the replay looks up its number. Replica 0 misses
- * the recovery, and its entry index is in an object store that stays down. Six seats remain.
+ * Both branches of a fork reject one transfer, so the replay looks up its id. Replica 0 misses the
+ * recovery, and its sequence index is in an object store that stays down. Six seats remain.
  */
 class ArchivedIndexReplayTest {
   private static final BankSet MALICIOUS = BankSet.of(6, 7, 8, 9);
@@ -32,7 +32,7 @@ class ArchivedIndexReplayTest {
     assertSameHistory();
   }
 
-  /** Each side rejects one payment that the other applies, and pays it again under a new number. */
+  /** Each side rejects one payment that the other applies, and pays it again under a new id. */
   @Test
   void rejectsARepaymentWhoseOriginalIsInTheArchivedIndex() {
     recoverWithoutTheFirstReplica(
@@ -45,25 +45,25 @@ class ArchivedIndexReplayTest {
     simulation.runUntil(() -> hasRecovered(0), 30_000);
 
     long winnerHeight = simulation.getCluster().getNewestHistory().getStartHeader(1).height();
-    long sequence = listOutcomes(2_001, 1, winnerHeight).isEmpty() ? 2_000 : 3_000;
+    long number = listOutcomes(2_001, 1, winnerHeight).isEmpty() ? 2_000 : 3_000;
     long tipHeight = simulation.getStatus(0).committedTip().height();
 
-    assertThat(listOutcomes(sequence, 1, winnerHeight)).containsExactly(Outcome.APPLIED);
+    assertThat(listOutcomes(number, 1, winnerHeight)).containsExactly(Outcome.APPLIED);
     // A skipped entry has no result.
-    assertThat(listOutcomes(sequence, winnerHeight + 1, tipHeight)).isEmpty();
-    assertThat(listOutcomes(sequence + 1, 1, tipHeight))
+    assertThat(listOutcomes(number, winnerHeight + 1, tipHeight)).isEmpty();
+    assertThat(listOutcomes(number + 1, 1, tipHeight))
         .containsExactly(Outcome.REJECTED_DUPLICATE_REPAYMENT);
     assertSameHistory();
   }
 
-  private void commitRepayment(int bank, long rejectedSequence, long appliedSequence) {
-    ReplayCaseTest.commitTransfer(simulation, bank, rejectedSequence, 1L << 40, rejectedSequence);
-    ReplayCaseTest.commitTransfer(simulation, bank, rejectedSequence + 1, 1, rejectedSequence);
-    ReplayCaseTest.commitTransfer(simulation, bank, appliedSequence, 1, appliedSequence);
+  private void commitRepayment(int bank, long rejectedNumber, long appliedNumber) {
+    ReplayCaseTest.commitTransfer(simulation, bank, rejectedNumber, 1L << 40, rejectedNumber);
+    ReplayCaseTest.commitTransfer(simulation, bank, rejectedNumber + 1, 1, rejectedNumber);
+    ReplayCaseTest.commitTransfer(simulation, bank, appliedNumber, 1, appliedNumber);
   }
 
-  /** Returns the outcomes of {@code sequence} in the committed blocks of replica 0. */
-  private List<Outcome> listOutcomes(long sequence, long firstHeight, long lastHeight) {
+  /** Returns the outcomes of {@code number} in the committed blocks of replica 0. */
+  private List<Outcome> listOutcomes(long number, long firstHeight, long lastHeight) {
     List<Outcome> outcomes = new ArrayList<>();
     for (long height = firstHeight; height <= lastHeight; height++) {
       simulation
@@ -72,7 +72,7 @@ class ArchivedIndexReplayTest {
           .getCommittedBlock(height)
           .visitResults(
               (batch, index, outcome, _) -> {
-                if (batch.getSequence(index) == sequence) {
+                if (batch.getIdLow(index) == number) {
                   outcomes.add(outcome);
                 }
               });

@@ -8,7 +8,9 @@ import java.util.Set;
 import java.util.stream.Collectors;
 import org.zinnia.consensus.message.DisseminationMessage.BatchMessage;
 import org.zinnia.consensus.message.Message;
+import org.zinnia.protocol.codec.ByteReader;
 import org.zinnia.protocol.committee.BankSet;
+import org.zinnia.protocol.document.Verdict;
 import org.zinnia.protocol.entry.Batch;
 import org.zinnia.protocol.hash.Digest;
 import org.zinnia.simulator.world.Host;
@@ -71,10 +73,9 @@ final class BatchBandwidthModel implements MessageFilter {
               BYTES_PER_STEP
                   / Math.max(outboundCounts.get(link.sender), inboundCounts.get(link.receiver));
           while (!queue.messages.isEmpty()
-              && queue.creditBytes
-                  >= queue.messages.element().batch().getLegacyEntryBytes().length) {
+              && queue.creditBytes >= queue.messages.element().batch().getEncodedLength()) {
             BatchMessage message = queue.messages.remove();
-            queue.creditBytes -= message.batch().getLegacyEntryBytes().length;
+            queue.creditBytes -= message.batch().getEncodedLength();
             deliverBatch(link, message);
             // A server holds requests while its link is full, and acknowledgements cancel them.
             queue.messages.removeIf(next -> next.isRequested() && isDelivered(link, next));
@@ -92,8 +93,7 @@ final class BatchBandwidthModel implements MessageFilter {
     Batch batch = message.batch();
     deliveries.add(new Delivery(link.receiver, batch.getDigest()));
     copiedEntryCount += message.isRequested() ? batch.getEntryCount() : 0;
-    Batch copy =
-        Batch.decodeLegacyEntries(batch.getEpoch(), batch.getOrigin(), batch.getLegacyEntryBytes());
+    Batch copy = ByteReader.decode(batch.encode(), Batch::read);
     isInjecting = true;
     simulation.injectMessage(
         link.sender,

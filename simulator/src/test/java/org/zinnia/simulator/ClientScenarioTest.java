@@ -16,12 +16,12 @@ class ClientScenarioTest {
   @Test
   void reachesEveryActionOfThePayerAndEveryIncidentOfTheFeed() {
     Set<String> remaining = new TreeSet<>();
-    Stream.of(Payer.Action.values()).map(Payer.Action::name).forEach(remaining::add);
+    Stream.of(Payer.Action.values()).map(action -> "PAYER_" + action).forEach(remaining::add);
     Stream.of(
             FeedConsumer.Incident.FAILOVER,
             FeedConsumer.Incident.REVERSAL,
             FeedConsumer.Incident.OMISSION)
-        .map(FeedConsumer.Incident::name)
+        .map(incident -> "FEED_" + incident)
         .forEach(remaining::add);
 
     for (long seed = 1_000; seed < MAXIMUM_SEED && !remaining.isEmpty(); seed++) {
@@ -29,7 +29,7 @@ class ClientScenarioTest {
       if (options.hasLibraryClients()) {
         var result = RunResult.executeRun(options, Trace.Level.OFF, _ -> {});
         assertThat(result.report()).as(result.formatCommand()).isEmpty();
-        remaining.removeAll(result.clientPaths());
+        remaining.removeAll(result.coverage().keySet());
       }
     }
 

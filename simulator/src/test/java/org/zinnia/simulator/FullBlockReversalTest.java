@@ -22,8 +22,8 @@ import org.zinnia.protocol.chain.StatementKind;
 import org.zinnia.protocol.committee.BankSet;
 import org.zinnia.protocol.crypto.Signature;
 import org.zinnia.protocol.entry.Batch;
-import org.zinnia.protocol.entry.Entry;
-import org.zinnia.protocol.entry.EntryContent;
+import org.zinnia.protocol.entry.EntryId;
+import org.zinnia.protocol.entry.Group;
 import org.zinnia.protocol.entry.Ids;
 import org.zinnia.protocol.entry.Operation;
 import org.zinnia.protocol.hash.MerkleFrontier;
@@ -50,7 +50,7 @@ class FullBlockReversalTest {
         .putDocument(
             LateCertificates.DOCUMENT_NAME, LateCertificates.encodeDocument(List.of(certificate)));
 
-    List<Long> sequences = new ArrayList<>();
+    List<Long> numbers = new ArrayList<>();
     FeedCursor cursor = FeedCursor.createStart(0);
     FeedBatch batch;
     do {
@@ -61,23 +61,25 @@ class FullBlockReversalTest {
           .isLessThan(Limits.MAXIMUM_RESPONSE_BYTES);
       batch
           .reversals()
-          .forEach(proof -> sequences.add(proof.displacedReceipt().content().sequence()));
+          .forEach(proof -> numbers.add(proof.displacedReceipt().content().id().low()));
     } while (batch.state() == FeedBatch.State.REVERSING);
 
-    assertThat(sequences).isEqualTo(LongStream.range(0, ENTRY_COUNT).boxed().toList());
+    assertThat(numbers).isEqualTo(LongStream.range(0, ENTRY_COUNT).boxed().toList());
   }
 
   private static FullBlock forgeCredits(MemoryDisk disk) {
     var transfer =
         new Operation.Transfer(
             Ids.createAccountId(2, 0), Ids.createAccountId(PAYEE, 0), 1, new UUID(0, 1));
-    List<Entry> entries =
+    List<Group> entries =
         IntStream.range(0, ENTRY_COUNT)
             .mapToObj(
                 index ->
-                    new Entry(
+                    new Group(
                         0,
-                        new EntryContent(GATEWAY_ID, index, transfer),
+                        GATEWAY_ID,
+                        0,
+                        List.of(new Group.Item(new EntryId(-1, index), transfer)),
                         Signature.of(new byte[Signature.LENGTH])))
             .toList();
     return BlockForger.createChild(
@@ -85,7 +87,7 @@ class FullBlockReversalTest {
         MerkleFrontier.load(disk::getHistoryNodeOrZero, 3),
         0,
         Lists.partition(entries, Batch.MAXIMUM_ENTRY_COUNT).stream()
-            .map(part -> Batch.ofLegacyEntries(0, 2, part))
+            .map(part -> Batch.of(0, 2, part))
             .toList());
   }
 }

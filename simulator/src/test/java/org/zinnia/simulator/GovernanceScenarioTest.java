@@ -66,6 +66,7 @@ class GovernanceScenarioTest {
         30,
         false,
         plan,
-        false);
+        false,
+        null);
   }
 }

@@ -2,7 +2,6 @@ package org.zinnia.simulator;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Collections;
@@ -21,8 +20,8 @@ import org.zinnia.protocol.chain.Statement;
 import org.zinnia.protocol.chain.StatementKind;
 import org.zinnia.protocol.committee.BankSet;
 import org.zinnia.protocol.entry.Batch;
-import org.zinnia.protocol.entry.Entry;
 import org.zinnia.protocol.entry.Outcome;
+import org.zinnia.simulator.adversary.Forgery;
 import org.zinnia.simulator.world.ClusterOptions;
 import org.zinnia.simulator.world.MessageFilter.Verdict;
 
@@ -134,13 +133,8 @@ class JunkBatchTest {
     return simulation.getTimeMillis() - startMillis;
   }
 
-  /** The entries are signed for epoch 7, so each is skipped without a signature check. */
   private static Batch createJunkBatch(int origin, int entryCount, int nonce) {
-    ByteBuffer entries = ByteBuffer.allocate(entryCount * Entry.LENGTH);
-    for (int index = 0; index < entryCount; index++) {
-      entries.putInt(index * Entry.LENGTH, 7).putInt(index * Entry.LENGTH + 8, nonce);
-    }
-    return Batch.decodeLegacyEntries(0, origin, entries.array());
+    return Forgery.createJunkBatch(0, origin, entryCount, nonce);
   }
 
   private static Block replacePayload(Block block, EntryPayload payload) {

@@ -23,8 +23,8 @@ import org.zinnia.protocol.chain.StatementKind;
 import org.zinnia.protocol.committee.BankSet;
 import org.zinnia.protocol.crypto.Signature;
 import org.zinnia.protocol.entry.Batch;
-import org.zinnia.protocol.entry.Entry;
-import org.zinnia.protocol.entry.EntryContent;
+import org.zinnia.protocol.entry.EntryId;
+import org.zinnia.protocol.entry.Group;
 import org.zinnia.protocol.entry.Ids;
 import org.zinnia.protocol.entry.Operation;
 import org.zinnia.protocol.hash.MerkleFrontier;
@@ -38,7 +38,7 @@ class OverlappingBranchFeedTest {
   private static final int PARENT_ENTRY_COUNT = 2100;
 
   private final Simulation simulation = Clusters.startForkedCluster(1);
-  private final List<Long> sequences = new ArrayList<>();
+  private final List<Long> numbers = new ArrayList<>();
   private FeedCursor cursor = FeedCursor.createStart(0);
   private Host host;
   private FullBlock parent;
@@ -98,15 +98,15 @@ class OverlappingBranchFeedTest {
   }
 
   private void assertDeliveredOnce(int entryCount) {
-    assertThat(sequences.size()).isEqualTo(entryCount);
-    assertThat(sequences).isEqualTo(LongStream.range(0, entryCount).boxed().toList());
+    assertThat(numbers.size()).isEqualTo(entryCount);
+    assertThat(numbers).isEqualTo(LongStream.range(0, entryCount).boxed().toList());
   }
 
   private void readFirstReversals() {
-    while (sequences.isEmpty()) {
+    while (numbers.isEmpty()) {
       assertThat(readBatch()).isEqualTo(FeedBatch.State.REVERSING);
     }
-    assertThat(sequences.size()).isLessThan(PARENT_ENTRY_COUNT);
+    assertThat(numbers.size()).isLessThan(PARENT_ENTRY_COUNT);
   }
 
   private void readAllReversals() {
@@ -120,9 +120,7 @@ class OverlappingBranchFeedTest {
     FeedReader feed = host.openFeed(new FeedFilter(PAYEE, false), cursor);
     FeedBatch batch = feed.readBatch(host.getReplica().getHead());
     cursor = feed.getCursor();
-    batch
-        .reversals()
-        .forEach(proof -> sequences.add(proof.displacedReceipt().content().sequence()));
+    batch.reversals().forEach(proof -> numbers.add(proof.displacedReceipt().content().id().low()));
     return batch.state();
   }
 
@@ -137,19 +135,25 @@ class OverlappingBranchFeedTest {
   }
 
   private FullBlock storeChild(
-      Block parentBlock, MerkleFrontier history, long firstSequence, int entryCount) {
+      Block parentBlock, MerkleFrontier history, long firstNumber, int entryCount) {
     var credit =
         new Operation.Transfer(
             Ids.createAccountId(2, 0), Ids.createAccountId(PAYEE, 0), 1, new UUID(0, 1));
-    List<Entry> entries =
-        LongStream.range(firstSequence, firstSequence + entryCount)
-            .mapToObj(sequence -> new EntryContent(Ids.createGatewayId(2, 100), sequence, credit))
-            .map(content -> new Entry(0, content, Signature.of(new byte[Signature.LENGTH])))
+    List<Group> entries =
+        LongStream.range(firstNumber, firstNumber + entryCount)
+            .mapToObj(number -> new Group.Item(new EntryId(-1, number), credit))
+            .map(
+                item ->
+                    new Group(
+                        0,
+                        Ids.createGatewayId(2, 100),
+                        0,
+                        List.of(item),
+                        Signature.of(new byte[Signature.LENGTH])))
             .toList();
     List<Batch> batches =
         Lists.transform(
-            Lists.partition(entries, Batch.MAXIMUM_ENTRY_COUNT),
-            part -> Batch.ofLegacyEntries(0, 2, part));
+            Lists.partition(entries, Batch.MAXIMUM_ENTRY_COUNT), part -> Batch.of(0, 2, part));
     FullBlock block = BlockForger.createChild(parentBlock, history, 0, List.copyOf(batches));
     host.getDisk().putBlock(block.getHeader().computeId(), block);
     return block;

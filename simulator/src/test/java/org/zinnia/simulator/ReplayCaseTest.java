@@ -5,8 +5,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 import java.util.List;
 import java.util.UUID;
 import org.junit.jupiter.api.Test;
-import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.params.provider.ValueSource;
 import org.zinnia.consensus.api.Branch;
 import org.zinnia.consensus.api.ReplicaConfig;
 import org.zinnia.consensus.api.ReplicaState;
@@ -17,58 +15,69 @@ import org.zinnia.consensus.message.OrderingMessage;
 import org.zinnia.consensus.message.SyncMessage;
 import org.zinnia.protocol.chain.BlockId;
 import org.zinnia.protocol.committee.BankSet;
-import org.zinnia.protocol.entry.Batch;
 import org.zinnia.protocol.entry.Disposition;
-import org.zinnia.protocol.entry.Entry;
-import org.zinnia.protocol.entry.EntryContent;
 import org.zinnia.protocol.entry.Ids;
 import org.zinnia.protocol.entry.Operation;
 import org.zinnia.simulator.adversary.AdversaryCommand;
 import org.zinnia.simulator.adversary.ForkMode;
+import org.zinnia.simulator.faultcases.Entries;
 import org.zinnia.simulator.world.ClusterOptions;
 import org.zinnia.simulator.world.MemoryDisk;
 import org.zinnia.simulator.world.MessageFilter.Verdict;
-import org.zinnia.simulator.world.SimulatedConsortium;
 
 /**
  * Replays that lack a block. Replicas 0 and 1 certify checkpoints during the fork, so their branch
- * wins. Both branches reject one transfer, which makes the replay read the winner too.
+ * wins. Both branches reject one transfer, so the replay needs the ids of the winner too.
  */
 class ReplayCaseTest {
-  private static final long REJECTED_SEQUENCE = 1_000;
+  private static final long REJECTED_NUMBER = 1_000;
 
   private final Simulation simulation = startForkedCluster();
 
-  @ParameterizedTest
-  @ValueSource(booleans = {false, true})
-  void fetchesABlockThatBecomesCorruptDuringTheReplay(boolean isWinnerBlock) {
+  @Test
+  void fetchesADisplacedBlockThatBecomesCorruptDuringTheReplay() {
+    commitRejectedTransfer(simulation, 0);
+    BlockId displacedId = commitRejectedTransfer(simulation, 2);
+    simulation.runFor(6_000);
+    healFork();
+    var disk = simulation.getHost(1).getDisk();
+
+    // The replay is derived as soon as both branches are stored.
+    simulation.runUntil(() -> disk.hasBlock(displacedId), 30_000);
+    disk.damageRecord(displacedId);
+    assertThat(simulation.getStatus(1).epoch()).isZero();
+    holdRequests(1, displacedId);
+    simulation.runUntil(() -> simulation.getStatus(1).epoch() == 1, 30_000);
+    simulation.runFor(3_000);
+    assertThat(simulation.getStatus(1).isStale()).isTrue();
+    assertThat(disk.hasBlock(displacedId)).isFalse();
+    simulation.healNetwork();
+
+    simulation.runUntilCommitted(3);
+    assertThat(disk.hasBlock(displacedId)).isTrue();
+    assertThat(simulation.finishRun()).containsKey(Disposition.REPLAYED);
+  }
+
+  @Test
+  void replaysWithoutACorruptWinnerBlockWhoseIdsAreIndexed() {
     BlockId winnerId = commitRejectedTransfer(simulation, 0);
     BlockId displacedId = commitRejectedTransfer(simulation, 2);
     simulation.runFor(6_000);
     healFork();
     var disk = simulation.getHost(1).getDisk();
-    BlockId corruptId = isWinnerBlock ? winnerId : displacedId;
-    // The replay is derived as soon as both branches are stored. No peer asks for the winner then.
-    if (isWinnerBlock) {
-      holdRequests(1, displacedId);
-      simulation.runUntil(() -> simulation.getHost(2).getDisk().hasBlock(winnerId), 30_000);
-      disk.corruptBlock(winnerId);
-      healFork();
-    } else {
-      simulation.runUntil(() -> disk.hasBlock(displacedId), 30_000);
-      disk.damageRecord(displacedId);
-    }
+    holdRequests(1, displacedId);
+    simulation.runUntil(() -> simulation.getHost(2).getDisk().hasBlock(winnerId), 30_000);
+    disk.corruptBlock(winnerId);
+    healFork();
     assertThat(simulation.getStatus(1).epoch()).isZero();
-    holdRequests(1, corruptId);
-    simulation.runUntil(() -> simulation.getStatus(1).epoch() == 1, 30_000);
-    simulation.runFor(3_000);
-    assertThat(simulation.getStatus(1).isStale()).isTrue();
-    assertThat(disk.hasBlock(corruptId)).isFalse();
-    simulation.healNetwork();
+    holdRequests(1, winnerId);
 
-    simulation.runUntilCommitted(3);
-    assertThat(disk.hasBlock(corruptId)).isTrue();
+    simulation.runUntil(
+        () -> simulation.getStatus(1).epoch() == 1 && simulation.getStatus(1).isWritable(), 30_000);
+
+    assertThat(disk.hasBlock(winnerId)).isFalse();
     assertThat(simulation.finishRun()).containsKey(Disposition.REPLAYED);
+    assertThat(disk.hasBlock(winnerId)).isTrue();
   }
 
   /** After a restart no copy of the ledger has read the block, so the replay itself finds it. */
@@ -168,14 +177,14 @@ class ReplayCaseTest {
 
   /** Returns the block in which the side of {@code bank} rejects a transfer without funds. */
   static BlockId commitRejectedTransfer(Simulation simulation, int bank) {
-    return commitTransfer(simulation, bank, REJECTED_SEQUENCE, 1L << 40, REJECTED_SEQUENCE);
+    return commitTransfer(simulation, bank, REJECTED_NUMBER, 1L << 40, REJECTED_NUMBER);
   }
 
   /**
    * Returns the block in which the side of {@code bank} executes a transfer of the first gateway.
    */
   static BlockId commitTransfer(
-      Simulation simulation, int bank, long sequence, long amount, long reference) {
+      Simulation simulation, int bank, long number, long amount, long reference) {
     int gatewayId = simulation.getCluster().getGateways().getFirst().getGatewayId();
     var transfer =
         new Operation.Transfer(
@@ -183,20 +192,11 @@ class ReplayCaseTest {
             Ids.createAccountId(Ids.getGatewayBank(gatewayId), 1),
             amount,
             new UUID(0, reference));
-    var entry =
-        Entry.sign(
-            simulation.getCluster().getGenesisHistory().getChainId(),
-            0,
-            new EntryContent(gatewayId, sequence, transfer),
-            SimulatedConsortium.getGatewayKey(gatewayId));
+    var content = Entries.createContent(gatewayId, number, transfer);
     var host = simulation.getHost(bank);
-    host.callReplica(
-        replica ->
-            assertThat(replica.submitBatch(Batch.ofLegacyEntries(0, bank, List.of(entry))))
-                .isTrue());
-    var disk = host.getDisk();
-    simulation.runUntil(() -> disk.findEntryHeight(gatewayId, sequence) >= 0, 30_000);
-    return disk.getCommittedId(disk.findEntryHeight(gatewayId, sequence));
+    Entries.submitEntries(host, List.of(Entries.signEntry(host, 0, content)));
+    simulation.runUntil(() -> Entries.findHeight(host, content) >= 0, 30_000);
+    return host.getDisk().getCommittedId(Entries.findHeight(host, content));
   }
 
   /** Two reports are sufficient here. This makes that of replica 2 one of them. */

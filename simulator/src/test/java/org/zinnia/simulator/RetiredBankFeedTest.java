@@ -17,7 +17,15 @@ class RetiredBankFeedTest {
     var simulation =
         Clusters.startCluster(
             new ClusterOptions(
-                seed, 7, BankSet.EMPTY, ClusterOptions.DEFAULT_CONFIG, 30, false, null, true));
+                seed,
+                7,
+                BankSet.EMPTY,
+                ClusterOptions.DEFAULT_CONFIG,
+                30,
+                false,
+                null,
+                true,
+                null));
     try (var clients = new ClientScenario(simulation)) {
       simulation.runFor(5_000);
       simulation.getGovernanceDriver().submitChange(0, List.of(new SeatChange(0, null)));

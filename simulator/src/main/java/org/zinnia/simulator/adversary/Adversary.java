@@ -98,7 +98,7 @@ public final class Adversary {
       case CENSOR -> new Censorship(context, output, command);
       case SLOW_LEADER, EDGE_LEADER -> new SlowLeadership(context, output, command);
       case STARVE_COMMITS -> new CommitStarvation(context, output, command);
-      case JUNK_BATCHES, UNEQUAL_JUNK, WITHHELD_JUNK, FORGED_JUNK ->
+      case JUNK_BATCHES, UNEQUAL_JUNK, WITHHELD_JUNK, FORGED_JUNK, REPEATED_JUNK ->
           new JunkBatches(context, output, command);
       case COSTLY_ENTRIES -> new CostlyEntries(context, output, command);
       case NO_VOTES -> new VoteWithholding(context, output);

@@ -8,8 +8,8 @@ import org.zinnia.consensus.message.Message;
 import org.zinnia.protocol.crypto.PublicKey;
 import org.zinnia.protocol.crypto.SigningKey;
 import org.zinnia.protocol.entry.Batch;
-import org.zinnia.protocol.entry.Entry;
 import org.zinnia.protocol.entry.EntryContent;
+import org.zinnia.protocol.entry.Group;
 import org.zinnia.protocol.entry.Ids;
 import org.zinnia.protocol.entry.Operation;
 import org.zinnia.protocol.epoch.EpochHistory;
@@ -41,7 +41,7 @@ final class CostlyEntries extends Misbehavior {
     }
     EpochHistory history = context.getHead().history();
     SigningKey key = context.getAdminKey();
-    List<Entry> entries = new ArrayList<>();
+    List<Group> entries = new ArrayList<>();
     while (entries.size() < entryCount) {
       sequence -= 2;
       Operation operation =
@@ -49,10 +49,9 @@ final class CostlyEntries extends Misbehavior {
               ? new Operation.RotateAdminKey(key.getPublicKey())
               : new Operation.Cancel();
       EntryContent content = new EntryContent(Ids.createAdminId(bank), sequence, operation);
-      entries.add(Entry.sign(history.getChainId(), history.getEpoch(), content, key));
+      entries.add(Group.sign(history.getChainId(), history.getEpoch(), 0, content, key));
     }
     sendAltered(
-        context.getAllPeers(),
-        new BatchMessage(Batch.ofLegacyEntries(history.getEpoch(), bank, entries)));
+        context.getAllPeers(), new BatchMessage(Batch.of(history.getEpoch(), bank, entries)));
   }
 }

@@ -2,11 +2,17 @@ package org.zinnia.simulator.adversary;
 
 import java.nio.ByteBuffer;
 import java.util.Arrays;
+import java.util.Collections;
+import java.util.List;
+import java.util.stream.IntStream;
 import org.zinnia.protocol.chain.BlockHeader;
 import org.zinnia.protocol.chain.Statement;
 import org.zinnia.protocol.codec.ByteWriter;
+import org.zinnia.protocol.crypto.Signature;
 import org.zinnia.protocol.entry.Batch;
-import org.zinnia.protocol.entry.Entry;
+import org.zinnia.protocol.entry.EntryId;
+import org.zinnia.protocol.entry.Group;
+import org.zinnia.protocol.entry.Operation;
 import org.zinnia.protocol.hash.Digest;
 
 /** Altered copies of protocol values. */
@@ -57,12 +63,23 @@ public final class Forgery {
     return copy;
   }
 
-  /** The entries are of a later epoch, so each is skipped without a signature check. */
-  public static Batch createJunkBatch(int epoch, int origin, int entryCount, long nonce) {
-    ByteBuffer entries = ByteBuffer.allocate(entryCount * Entry.LENGTH);
-    for (int offset = 0; offset < entries.capacity(); offset += Entry.LENGTH) {
-      entries.putInt(offset, epoch + 1).putLong(offset + 2 * Integer.BYTES, nonce);
+  /** Returns a copy of {@code batch} whose last signature is invalid. */
+  public static Batch corruptBatch(Batch batch) {
+    if (batch.isLegacy()) {
+      return Batch.decodeLegacyEntries(
+          batch.getEpoch(), batch.getOrigin(), flipLastBit(batch.getLegacyEntryBytes()));
     }
-    return Batch.decodeLegacyEntries(epoch, origin, entries.array());
+    ByteWriter groups = new ByteWriter();
+    IntStream.range(0, batch.getGroupCount()).mapToObj(batch::getGroup).forEach(groups::write);
+    return Batch.decodeGroups(
+        batch.getEpoch(), batch.getOrigin(), ByteBuffer.wrap(flipLastBit(groups.toBytes())));
+  }
+
+  /** Each entry is a group of a later epoch, so it is skipped without a signature check. */
+  public static Batch createJunkBatch(int epoch, int origin, int entryCount, long nonce) {
+    Group.Item item = new Group.Item(new EntryId(1, nonce), new Operation.Cancel());
+    Group group =
+        new Group(epoch + 1, 0, 0, List.of(item), Signature.of(new byte[Signature.LENGTH]));
+    return Batch.of(epoch, origin, Collections.nCopies(entryCount, group));
   }
 }

@@ -16,6 +16,7 @@ import org.zinnia.protocol.crypto.PublicKey;
 import org.zinnia.protocol.entry.Batch;
 import org.zinnia.protocol.entry.Entry;
 import org.zinnia.protocol.entry.EntryContent;
+import org.zinnia.protocol.entry.Group;
 import org.zinnia.protocol.entry.Ids;
 import org.zinnia.protocol.entry.Operation;
 import org.zinnia.protocol.epoch.EpochHistory;
@@ -36,6 +37,7 @@ final class JunkBatches extends LeaderMisbehavior {
 
   private final AdversaryCommand.Misbehave command;
   private final Map<Digest, Long> backlogMillis = new LinkedHashMap<>();
+  private final RepeatedGroups repeatedGroups = new RepeatedGroups();
   private @Nullable Batch firstBatch;
   private long nonce;
 
@@ -57,6 +59,11 @@ final class JunkBatches extends LeaderMisbehavior {
   @Override
   boolean acceptInbound(PublicKey peer, Message message) {
     observeProposal(message);
+    if (command.mode() == MisbehaviorMode.REPEATED_JUNK
+        && message instanceof BatchMessage received
+        && !command.accomplices().contains(received.batch().getOrigin())) {
+      repeatedGroups.observeBatch(received.batch());
+    }
     return !(isWithheld() && message instanceof BatchRequest);
   }
 
@@ -94,9 +101,13 @@ final class JunkBatches extends LeaderMisbehavior {
   private Batch sendNewBatch(int entryCount) {
     int epoch = context.getCommittee().getEpoch();
     Batch batch =
-        command.mode() == MisbehaviorMode.FORGED_JUNK
-            ? createForgedBatch(entryCount)
-            : Forgery.createJunkBatch(epoch, context.getBank(), entryCount, nonce++);
+        switch (command.mode()) {
+          case FORGED_JUNK -> createForgedBatch(entryCount);
+          case REPEATED_JUNK ->
+              repeatedGroups.createBatch(
+                  Forgery.createJunkBatch(epoch, context.getBank(), 1, nonce++), entryCount);
+          default -> Forgery.createJunkBatch(epoch, context.getBank(), entryCount, nonce++);
+        };
     backlogMillis.put(batch.getDigest(), context.getTimeMillis());
     sendBatch(batch);
     return batch;
@@ -112,12 +123,12 @@ final class JunkBatches extends LeaderMisbehavior {
             history.getEpoch(),
             new EntryContent(adminId, 0, new Operation.Cancel()),
             context.getAdminKey());
-    List<Entry> entries =
+    List<Group> entries =
         Stream.generate(() -> new EntryContent(adminId, nonce++, new Operation.Cancel()))
             .limit(entryCount)
-            .map(content -> new Entry(signed.epoch(), content, signed.signature()))
+            .map(content -> Group.of(new Entry(signed.epoch(), content, signed.signature())))
             .toList();
-    return Batch.ofLegacyEntries(history.getEpoch(), context.getBank(), entries);
+    return Batch.of(history.getEpoch(), context.getBank(), entries);
   }
 
   private void sendBatch(Batch batch) {

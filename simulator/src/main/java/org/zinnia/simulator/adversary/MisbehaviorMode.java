@@ -44,7 +44,9 @@ public enum MisbehaviorMode {
   /** Keeps a backlog of the largest batches, in which each entry fails its signature check. */
   FORGED_JUNK,
   /** Delays each proposal by as much as lets it keep the lead, and sends it only to a quorum. */
-  EDGE_LEADER;
+  EDGE_LEADER,
+  /** Keeps a backlog of the largest batches, which repeat valid groups whose ids are used. */
+  REPEATED_JUNK;
 
   public static MisbehaviorMode parseName(String name) {
     return ModeNames.parseName(values(), name);

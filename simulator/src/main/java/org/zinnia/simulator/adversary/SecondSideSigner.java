@@ -244,8 +244,12 @@ final class SecondSideSigner {
       }
     } else if (viewEntry != null && votedView < view && newViewView < view) {
       newViewView = view;
-      BankSet leader = BankSet.of(context.getLeader(view)).intersect(plan.secondSide());
-      context.sendToBanks(leader, new OrderingMessage.NewView(viewEntry, commonPrepare));
+      // The timeouts that start the shared view can all have gone to the first side.
+      BankSet receivers =
+          views.isSharedView(view)
+              ? plan.secondSide()
+              : BankSet.of(context.getLeader(view)).intersect(plan.secondSide());
+      context.sendToBanks(receivers, new OrderingMessage.NewView(viewEntry, commonPrepare));
     }
   }
 

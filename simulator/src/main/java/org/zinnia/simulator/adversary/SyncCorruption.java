@@ -14,7 +14,6 @@ import org.zinnia.protocol.chain.BlockHeader;
 import org.zinnia.protocol.chain.BlockId;
 import org.zinnia.protocol.codec.ByteReader;
 import org.zinnia.protocol.crypto.PublicKey;
-import org.zinnia.protocol.entry.Batch;
 import org.zinnia.protocol.hash.Digest;
 import org.zinnia.protocol.hash.Merkle;
 
@@ -131,15 +130,7 @@ final class SyncCorruption extends Misbehavior {
           new Block(Forgery.changeTimestamp(block.header()), block.payload(), block.justify()),
           List.of());
     }
-    return new FullBlock(
-        block,
-        changeLast(
-            original.batches(),
-            batch ->
-                Batch.decodeLegacyEntries(
-                    batch.getEpoch(),
-                    batch.getOrigin(),
-                    Forgery.flipLastBit(batch.getLegacyEntryBytes()))));
+    return new FullBlock(block, changeLast(original.batches(), Forgery::corruptBatch));
   }
 
   private static <T> List<T> changeLast(List<T> elements, UnaryOperator<T> change) {

@@ -6,9 +6,7 @@ import io.grpc.ClientCall;
 import io.grpc.MethodDescriptor;
 import java.time.Instant;
 import java.time.InstantSource;
-import java.util.ArrayDeque;
 import java.util.List;
-import java.util.Queue;
 import java.util.function.IntSupplier;
 import java.util.function.Supplier;
 import java.util.random.RandomGenerator;
@@ -28,13 +26,12 @@ import org.zinnia.simulator.world.SimulatedConsortium;
 
 /** One run of a program with the client library, from its start to its crash. */
 final class ClientProcess implements ClientLoop, ClientTransport {
-  private static final int MAXIMUM_SYNC_MILLIS = 30;
 
   private final GatewayNetwork network;
   private final Scheduler scheduler;
   private final IntSupplier sideIndex;
   private final ClientRuntime runtime;
-  private final Queue<Runnable> journalWrites = new ArrayDeque<>();
+
   private boolean isInBlockingCall;
   private boolean isTerminated;
 
@@ -51,8 +48,8 @@ final class ClientProcess implements ClientLoop, ClientTransport {
                 List.of(this),
                 this,
                 this,
-                this::queueJournalWrite,
                 clock,
+                this::getRandom,
                 () -> {},
                 /* isDeterministic= */ true),
             LinkShaper.NONE);
@@ -70,10 +67,9 @@ final class ClientProcess implements ClientLoop, ClientTransport {
     return sideIndex.getAsInt();
   }
 
-  /** Drops all later events, and completes the journal's writes so that it can be closed. */
+  /** Drops all later events. */
   void terminate() {
     isTerminated = true;
-    runJournalWrites();
   }
 
   /** Runs a blocking call in one instant, without delays. Returns null if no replica answers it. */
@@ -167,19 +163,4 @@ final class ClientProcess implements ClientLoop, ClientTransport {
 
   @Override
   public void resetBackoff(ReplicaIdentity replica) {}
-
-  private void queueJournalWrite(Runnable write) {
-    journalWrites.add(write);
-    if (isTerminated) {
-      runJournalWrites();
-    } else {
-      scheduleAfter(getRandom().nextInt(MAXIMUM_SYNC_MILLIS), this::runJournalWrites);
-    }
-  }
-
-  private void runJournalWrites() {
-    while (!journalWrites.isEmpty()) {
-      journalWrites.remove().run();
-    }
-  }
 }

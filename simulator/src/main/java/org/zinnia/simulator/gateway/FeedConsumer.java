@@ -2,7 +2,6 @@ package org.zinnia.simulator.gateway;
 
 import java.util.ArrayList;
 import java.util.Collections;
-import java.util.EnumSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -41,7 +40,6 @@ public final class FeedConsumer {
   /** The height of each booked event. */
   private final Map<EventId, Long> books = new LinkedHashMap<>();
 
-  private final Set<Incident> incidents = EnumSet.noneOf(Incident.class);
   private final List<EventId> repeatedEvents = new ArrayList<>();
   private Wire.EventCursor cursor = Wire.EventCursor.getDefaultInstance();
   private int sideIndex;
@@ -83,10 +81,6 @@ public final class FeedConsumer {
     return Collections.unmodifiableList(repeatedEvents);
   }
 
-  public Set<Incident> getIncidents() {
-    return Collections.unmodifiableSet(incidents);
-  }
-
   /** Describes the last batch or failure. */
   public String getStatus() {
     return status;
@@ -117,7 +111,7 @@ public final class FeedConsumer {
   private void bookBatch(EventFeed.Batch batch) {
     for (ReversalProof reversal : batch.reversals()) {
       if (books.remove(EventId.of(reversal)) != null) {
-        incidents.add(Incident.REVERSAL);
+        countIncident(Incident.REVERSAL);
       }
     }
     for (Receipt receipt : batch.transfers()) {
@@ -127,10 +121,10 @@ public final class FeedConsumer {
       }
     }
     if (batch.failoverReason() != null) {
-      incidents.add(Incident.FAILOVER);
+      countIncident(Incident.FAILOVER);
     }
     if (batch.mayRepeat()) {
-      incidents.add(Incident.OMISSION);
+      countIncident(Incident.OMISSION);
     }
 
     cursor = batch.cursor();
@@ -149,13 +143,17 @@ public final class FeedConsumer {
     network.getCluster().getTrace().record(Trace.Level.COMMITS, this, () -> status);
   }
 
+  private void countIncident(Incident incident) {
+    network.getCluster().getCoverage().countEvent("FEED_" + incident);
+  }
+
   private void handleRefusal(String reason) {
     status = reason;
     network.getCluster().getTrace().record(Trace.Level.COMMITS, this, () -> status);
   }
 
   private void withdrawEvents(LostBranchException exception) {
-    incidents.add(Incident.MISSING_BRANCH);
+    countIncident(Incident.MISSING_BRANCH);
     books.values().removeIf(height -> height > exception.getHeight());
     cursor = exception.getCursor();
     feed.close();

@@ -1,82 +1,70 @@
 package org.zinnia.simulator.gateway;
 
-import java.time.Duration;
+import java.time.Instant;
 import java.util.ArrayList;
 import java.util.Collections;
-import java.util.EnumSet;
 import java.util.List;
-import java.util.Objects;
-import java.util.Set;
 import java.util.UUID;
-import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.Future;
-import java.util.concurrent.RejectedExecutionException;
+import java.util.function.Function;
 import java.util.random.RandomGenerator;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
-import org.zinnia.client.ClientStatus;
 import org.zinnia.client.GatewayClient;
-import org.zinnia.client.GatewayListener;
-import org.zinnia.client.JournalBehindException;
+import org.zinnia.client.PaymentLookup;
 import org.zinnia.client.QueryClient;
-import org.zinnia.client.SequenceConflictException;
-import org.zinnia.client.Submission;
-import org.zinnia.client.SubmissionResult;
-import org.zinnia.client.UnavailableException;
-import org.zinnia.protocol.codec.InvalidDataException;
-import org.zinnia.protocol.entry.EntryContent;
+import org.zinnia.protocol.entry.EntryId;
+import org.zinnia.protocol.entry.GatewayLimits;
 import org.zinnia.protocol.entry.Ids;
 import org.zinnia.protocol.entry.Operation;
-import org.zinnia.protocol.entry.Outcome;
-import org.zinnia.protocol.epoch.BlockVerdict;
 import org.zinnia.protocol.receipt.Receipt;
-import org.zinnia.protocol.receipt.ReversalProof;
 import org.zinnia.simulator.world.Cluster;
 import org.zinnia.simulator.world.SimulatedConsortium;
-import org.zinnia.simulator.world.Trace;
 
 /**
- * A program that pays through the client library and does, at random, all that docs/gateway.md
- * allows.
+ * A bank's application, whose hosts share an order table and two gateways. At random, they do all
+ * that docs/gateway.md allows.
  */
 public final class Payer implements AutoCloseable {
-  /** What a payer can do besides submitting an order once. */
+  /** What can happen besides one submission of an order and its receipt. */
   public enum Action {
-    CANCEL,
-    PAY_AGAIN,
+    SUBMIT_FILE,
     REPEAT_KEY,
+    CANCEL,
+    /** Uses a new key after each earlier one has failed. */
+    PAY_AGAIN,
+    /** Uses a new key at any time, and relies on the reference. */
+    REPEAT_REFERENCE,
     RESTART,
-    LOSE_JOURNAL,
-    /** Continues on the other host, while this one keeps sending its open orders. */
-    FAIL_OVER,
-    FAIL_BACK,
+    WATCH_RECEIPT,
     REVOKE,
-    PROVE_UNUSED,
-    RECEIVE_REVERSAL
+    MAKE_READ_ONLY,
+    RECEIVE_REVERSAL,
+    RECEIVE_DUPLICATE,
+    RECEIVE_CONFLICT,
+    /** Gets the receipt of the bank's other gateway. */
+    RECEIVE_FOREIGN_RECEIPT,
+    RECEIVE_TOO_OLD,
+    RECEIVE_REFUSAL
   }
 
-  /** The host that the application does not use at present. */
-  private record OtherHost(JournalDirectory journal, ClientProcess process, GatewayClient client) {}
-
-  private static final int MAXIMUM_TICK_MILLIS = 500;
+  private static final int HOST_COUNT = 3;
+  private static final int MAXIMUM_TICK_MILLIS = 400;
   private static final int MAXIMUM_AMOUNT = 80;
   private static final int MAXIMUM_OPEN_COUNT = 12;
+  private static final int MAXIMUM_FILE_SIZE = 24;
+  private static final UUID NIL_REFERENCE = new UUID(0, 0);
 
   private final GatewayNetwork network;
   private final Cluster cluster;
   private final RandomGenerator random;
   private final int bank;
-  private final boolean losesJournals;
+  private final List<PayerHost> hosts = new ArrayList<>();
   private final List<PaymentOrder> orders = new ArrayList<>();
-  private final Set<Action> actions = EnumSet.noneOf(Action.class);
   private final List<String> wrongAnswers = new ArrayList<>();
-  private JournalDirectory journal = new JournalDirectory();
-  private int gatewayId;
-  private int sideIndex;
-  private ClientProcess process;
-  private GatewayClient client;
-  private @Nullable OtherHost otherHost;
-  private int hostIndex;
-  private int tickGeneration;
+
+  /** The process that revokes or limits the first gateway, once it has started. */
+  private @Nullable ClientProcess admin;
+
   private boolean isActive = true;
 
   public Payer(GatewayNetwork network) {
@@ -84,28 +72,36 @@ public final class Payer implements AutoCloseable {
     cluster = network.getCluster();
     random = network.getRandom();
     bank = random.nextInt(SimulatedConsortium.TRADING_BANK_COUNT);
-    losesJournals = random.nextBoolean();
-    gatewayId = SimulatedConsortium.getLibraryGatewayId(bank, 0);
-    process = createProcess();
-    client = openClient();
+    for (int index = 0; index < HOST_COUNT; index++) {
+      hosts.add(startHost(index));
+    }
     scheduleTick();
   }
 
-  /** From now on it only waits for the outcomes of its open orders. */
+  /** From now on it only waits for results, and moves off a gateway that may not pay. */
   public void stopOrders() {
     isActive = false;
+    for (int index = 0; index < HOST_COUNT && admin != null; index++) {
+      if (hosts.get(index).getGatewayId() != getGatewayId(1)) {
+        restartHost(index);
+      }
+    }
+  }
+
+  public int getBank() {
+    return bank;
   }
 
   public List<PaymentOrder> getOrders() {
     return Collections.unmodifiableList(orders);
   }
 
-  public List<PaymentOrder> listOpenOrders() {
-    return orders.stream().filter(order -> order.state == PaymentOrder.State.OPEN).toList();
-  }
-
-  public Set<Action> getActions() {
-    return Collections.unmodifiableSet(actions);
+  /** Describes each call and each key that has no result. */
+  public List<String> listOpenRequests() {
+    return Stream.concat(
+            hosts.stream().flatMap(host -> host.listOpenCalls().stream()),
+            orders.stream().flatMap(order -> order.listOpenKeys().stream()))
+        .toList();
   }
 
   /** Returns the results that were wrong by the client's own knowledge. */
@@ -113,332 +109,160 @@ public final class Payer implements AutoCloseable {
     return Collections.unmodifiableList(wrongAnswers);
   }
 
-  public ClientStatus getStatus() {
-    return client.getStatus();
-  }
-
   /** Asks as a new process that knows only the genesis, like a command. */
-  public @Nullable Receipt readTransfer(EntryContent content) {
-    ClientProcess command = new ClientProcess(network, () -> sideIndex);
-    return readReceipt(command, content.gatewayId(), content.sequence());
+  public @Nullable Receipt findReceipt(Function<QueryClient, PaymentLookup> query) {
+    ClientProcess command = new ClientProcess(network, () -> 0);
+    QueryClient queries =
+        new QueryClient(command.getRuntime(), ClientProcess.createCredentials(getGatewayId(1)));
+    PaymentLookup lookup = command.callBlocking(() -> query.apply(queries));
+    command.terminate();
+    return lookup == null ? null : lookup.receipt();
   }
 
   @Override
   public void close() {
-    if (otherHost != null) {
-      otherHost.process.terminate();
-      otherHost.client.close();
-      otherHost.journal.close();
-    }
-    process.terminate();
-    client.close();
-    journal.close();
-  }
-
-  /** The two hosts are on different sides of a split. */
-  private ClientProcess createProcess() {
-    int index = hostIndex;
-    return new ClientProcess(network, () -> sideIndex ^ index);
+    hosts.forEach(PayerHost::close);
   }
 
   private void scheduleTick() {
-    int generation = ++tickGeneration;
-    process.scheduleAfter(
-        random.nextInt(1, MAXIMUM_TICK_MILLIS),
-        () -> {
-          if (generation == tickGeneration) {
-            runTick();
-          }
-        });
+    cluster.getScheduler().scheduleAfter(random.nextInt(1, MAXIMUM_TICK_MILLIS), this::runTick);
   }
 
   private void runTick() {
     scheduleTick();
-    try {
-      client.awaitJournalCheck(Duration.ZERO);
-    } catch (JournalBehindException exception) {
-      recordStop(exception);
-      return;
-    } catch (InvalidDataException exception) {
-      cluster.getTrace().recordEvent(this, "refused: " + exception.getMessage());
-    } catch (InterruptedException exception) {
-      Thread.currentThread().interrupt();
-    }
-    if (process.getRuntime().findEpochConflict() != null) {
-      return;
-    }
-    try {
-      listOpenOrders().forEach(this::followOrder);
-      if (isActive) {
-        runRandomAction();
+    for (int index = 0; index < HOST_COUNT; index++) {
+      hosts.get(index).pollCalls();
+      if (hosts.get(index).isRefused()) {
+        restartHost(index);
       }
-    } catch (RejectedExecutionException exception) {
-      recordStop(exception);
+    }
+    List<PaymentOrder> open =
+        orders.stream().filter(order -> !order.listOpenKeys().isEmpty()).toList();
+    open.forEach(this::resumeOrder);
+    if (isActive) {
+      runRandomAction(random.nextInt(HOST_COUNT), open);
     }
   }
 
-  private void runRandomAction() {
-    List<PaymentOrder> open = listOpenOrders();
+  private void resumeOrder(PaymentOrder order) {
+    for (String key : order.listOpenKeys()) {
+      if (hosts.stream().noneMatch(host -> host.isFollowing(key))) {
+        selectElement(hosts).startCall(PayerHost.Kind.SUBMIT, order, key);
+      }
+    }
+  }
+
+  private void runRandomAction(int hostIndex, List<PaymentOrder> open) {
+    PayerHost host = hosts.get(hostIndex);
     int draw = random.nextInt(100);
-    if (draw < 45 && open.size() < MAXIMUM_OPEN_COUNT) {
-      createOrder();
-    } else if (draw < 60 && !open.isEmpty()) {
-      cancelOrder(open.get(random.nextBoolean() ? open.size() - 1 : random.nextInt(open.size())));
-    } else if (draw < 70) {
-      sideIndex = 1 - sideIndex;
-    } else if (draw < 78 && !orders.isEmpty()) {
-      repeatKey(orders.get(random.nextInt(orders.size())));
-    } else if (draw < 82) {
-      restartProcess(Action.RESTART, false);
+    if (orders.isEmpty() || (draw < 30 && open.size() < MAXIMUM_OPEN_COUNT)) {
+      submitOrders(host, draw < 2 ? random.nextInt(2, MAXIMUM_FILE_SIZE) : 1);
     } else if (draw < 85) {
-      journal.takeBackup();
-    } else if (draw < 93 && losesJournals) {
-      switchHost();
-    } else if (draw < 99 && losesJournals) {
-      restartProcess(Action.LOSE_JOURNAL, true);
-    } else if (draw == 99
-        && !losesJournals
-        && !hasRevoked()
-        && !cluster.getOptions().malicious().contains(bank)) {
-      restartProcess(Action.REVOKE, false);
+      boolean isOpen = !open.isEmpty() && random.nextBoolean();
+      repeatOrder(
+          host,
+          isOpen && random.nextBoolean() ? open.getLast() : selectElement(isOpen ? open : orders));
+    } else if (draw < 92) {
+      host.switchSide();
+    } else if (draw < 99) {
+      restartHost(hostIndex);
+    } else if (admin == null && !cluster.getOptions().malicious().contains(bank)) {
+      withdrawGateway(host);
     }
   }
 
-  private void createOrder() {
-    PaymentOrder order =
-        new PaymentOrder(
-            new Operation.Transfer(
-                Ids.createAccountId(bank, random.nextInt(SimulatedConsortium.ACCOUNTS_PER_BANK)),
-                Ids.createAccountId(
-                    random.nextInt(SimulatedConsortium.TRADING_BANK_COUNT),
-                    random.nextInt(SimulatedConsortium.ACCOUNTS_PER_BANK)),
-                1 + random.nextInt(MAXIMUM_AMOUNT),
-                new UUID(-1, orders.size()),
-                random.nextInt(4) == 0
-                    ? cluster.getWallClockMillis() + random.nextInt(3_000)
-                    : null),
-            gatewayId);
-    orders.add(order);
-    submitOrder(order);
+  private void submitOrders(PayerHost host, int orderCount) {
+    if (orderCount > 1) {
+      host.recordAction(Action.SUBMIT_FILE, orderCount);
+    }
+    for (int count = 0; count < orderCount; count++) {
+      Operation.Transfer transfer =
+          new Operation.Transfer(
+              Ids.createAccountId(bank, random.nextInt(SimulatedConsortium.ACCOUNTS_PER_BANK)),
+              Ids.createAccountId(
+                  random.nextInt(SimulatedConsortium.TRADING_BANK_COUNT),
+                  random.nextInt(SimulatedConsortium.ACCOUNTS_PER_BANK)),
+              1 + random.nextInt(random.nextBoolean() ? 5 : MAXIMUM_AMOUNT),
+              random.nextInt(3) == 0 ? NIL_REFERENCE : new UUID(-1, orders.size()),
+              random.nextInt(4) == 0 ? cluster.getWallClockMillis() + random.nextInt(3_000) : null);
+      PaymentOrder order =
+          new PaymentOrder(
+              orders.size(), transfer, Instant.ofEpochMilli(cluster.getOrderTimeMillis()));
+      orders.add(order);
+      host.startCall(PayerHost.Kind.SUBMIT, order, order.getKeys().getFirst());
+    }
   }
 
-  private void submitOrder(PaymentOrder order) {
-    order.state = PaymentOrder.State.OPEN;
-    order.gatewayId = gatewayId;
-    order.submission = client.submit(order.toString(), order.transfer);
-    order.sequence = order.submission.getSequence();
-    cluster
-        .getTrace()
-        .record(Trace.Level.COMMITS, this, () -> "submitted " + order + " as #" + order.sequence);
+  private void repeatOrder(PayerHost host, PaymentOrder order) {
+    String key = selectElement(order.getKeys());
+    int draw = random.nextInt(10);
+    if (order.hasFailed() && draw < 6) {
+      host.recordAction(Action.PAY_AGAIN, order);
+      host.startCall(PayerHost.Kind.SUBMIT, order, order.addKey());
+    } else if (draw < 2 && !order.getTransfer().reference().equals(NIL_REFERENCE)) {
+      host.recordAction(Action.REPEAT_REFERENCE, order);
+      host.startCall(PayerHost.Kind.SUBMIT, order, order.addKey());
+    } else if (draw < 5) {
+      host.recordAction(Action.CANCEL, key);
+      host.startCall(PayerHost.Kind.CANCEL, order, key);
+    } else if (draw == 9 && order.findAnswer(key) != null) {
+      host.startCall(PayerHost.Kind.CHANGE, order, key);
+    } else {
+      host.recordAction(Action.REPEAT_KEY, key);
+      host.startCall(PayerHost.Kind.SUBMIT, order, key);
+    }
   }
 
-  private void cancelOrder(PaymentOrder order) {
-    if (order.gatewayId == gatewayId) {
-      recordAction(Action.CANCEL, order);
-      try {
-        order.submission = client.cancel(order.sequence);
-      } catch (IllegalArgumentException ambiguous) {
-        client.cancel(Objects.requireNonNull(order.submission));
+  private void restartHost(int index) {
+    hosts.get(index).close();
+    PayerHost host = startHost(index);
+    hosts.set(index, host);
+    host.recordAction(Action.RESTART, Ids.formatGatewayId(host.getGatewayId()));
+    for (PaymentOrder order : orders) {
+      Receipt saved = order.getSavedReceipt();
+      for (String key : order.listOpenKeys()) {
+        if (saved != null && saved.content().id().equals(EntryId.fromKey(key))) {
+          host.recordAction(Action.WATCH_RECEIPT, key);
+          host.startCall(PayerHost.Kind.WATCH, order, key);
+        }
       }
     }
   }
 
-  /** Idempotency keys do not carry over to another gateway. */
-  private void repeatKey(PaymentOrder order) {
-    if (order.gatewayId == gatewayId) {
-      recordAction(Action.REPEAT_KEY, order);
-      submitOrder(order);
-    }
+  private PayerHost startHost(int index) {
+    int gatewayIndex = admin == null ? random.nextInt(2) : 1;
+    return new PayerHost(network, index, getGatewayId(gatewayIndex), wrongAnswers::add);
   }
 
-  private void followOrder(PaymentOrder order) {
-    Submission submission = order.submission;
-    if (order.gatewayId != gatewayId || submission == null) {
-      followRevokedOrder(order);
-      return;
-    }
-    Receipt current = submission.getCurrentResult().receipt();
-    if (current != null
-        && !current.blockProof().isFinal()
-        && process.getRuntime().getHistory().classifyBlockProof(current.blockProof())
-            == BlockVerdict.CERTIFIED_IN_CLOSED_EPOCH
-        && current.getEpoch() < client.getStatus().epoch()) {
-      wrongAnswers.add(
-          "at %d ms, %s is %s by a saved receipt of closed epoch %d"
-              .formatted(process.getNowMillis(), order, current.outcome(), current.getEpoch()));
-    }
-    CompletableFuture<SubmissionResult> result = submission.getFinal();
-    if (result.state() == Future.State.SUCCESS) {
-      acceptFinalReceipt(order, Objects.requireNonNull(result.resultNow().receipt()));
-    } else if (result.isDone() && result.exceptionNow() instanceof SequenceConflictException) {
-      payAgain(order);
-    } else if (result.isDone()) {
-      submitOrder(order);
-    }
+  /** The hosts of the first gateway keep sending until they restart. */
+  private void withdrawGateway(PayerHost host) {
+    boolean isRevoking = random.nextBoolean();
+    host.recordAction(isRevoking ? Action.REVOKE : Action.MAKE_READ_ONLY, getGatewayId(0));
+    int sideIndex = random.nextInt(2);
+    admin = new ClientProcess(network, () -> sideIndex);
+    GatewayLimits readOnly =
+        new GatewayLimits(
+            1,
+            GatewayLimits.Role.READ_ONLY,
+            0,
+            1,
+            GatewayLimits.NO_LIMIT,
+            GatewayLimits.NO_LIMIT,
+            0);
+    GatewayClient.builder(
+            admin.getRuntime(), ClientProcess.createCredentials(Ids.createAdminId(bank)))
+        .open()
+        .submit(
+            isRevoking
+                ? new Operation.RevokeGateway(getGatewayId(0))
+                : new Operation.LimitGateway(getGatewayId(0), readOnly));
   }
 
-  private void followRevokedOrder(PaymentOrder order) {
-    order.sequence = Objects.requireNonNull(order.submission).getContent().sequence();
-    if (order.sequence == Submission.NO_SEQUENCE) {
-      payAgain(order);
-      return;
-    }
-    Receipt receipt = readReceipt(process, order.gatewayId, order.sequence);
-    if (receipt != null && receipt.blockProof().isFinal()) {
-      acceptFinalReceipt(order, receipt);
-    } else if (receipt == null
-        && process.callBlocking(
-                () -> createQueries(process).proveUnused(order.gatewayId, order.sequence))
-            != null) {
-      recordAction(Action.PROVE_UNUSED, order);
-      payAgain(order);
-    }
+  private int getGatewayId(int index) {
+    return SimulatedConsortium.getLibraryGatewayId(bank, index);
   }
 
-  private void acceptFinalReceipt(PaymentOrder order, Receipt receipt) {
-    cluster
-        .getTrace()
-        .record(
-            Trace.Level.COMMITS,
-            this,
-            () ->
-                "%s is final as #%d: %s"
-                    .formatted(order, receipt.content().sequence(), receipt.outcome()));
-    order.finalReceipts.add(receipt);
-    if (receipt.outcome() == Outcome.APPLIED) {
-      order.state = PaymentOrder.State.PAID;
-    } else if (isActive && random.nextInt(3) > 0) {
-      payAgain(order);
-    } else {
-      order.state = PaymentOrder.State.UNPAID;
-    }
-  }
-
-  private void payAgain(PaymentOrder order) {
-    order.attemptCount++;
-    recordAction(Action.PAY_AGAIN, order);
-    submitOrder(order);
-  }
-
-  /** Only two records that close one epoch differently may stop this payer's client. */
-  private void recordStop(RuntimeException exception) {
-    if (process.getRuntime().findEpochConflict() == null) {
-      wrongAnswers.add(
-          "at %d ms, the client stopped: %s"
-              .formatted(process.getNowMillis(), exception.getMessage()));
-    }
-    tickGeneration++;
-  }
-
-  private void restartProcess(Action action, boolean losesJournal) {
-    recordAction(action, "gateway " + Ids.formatGatewayId(gatewayId));
-    journal.loseQueuedWrites();
-    process.terminate();
-    client.close();
-    if (losesJournal) {
-      journal.restoreBackup();
-      cluster.recordSecondJournal(gatewayId);
-    } else if (action == Action.REVOKE) {
-      journal.close();
-      journal = new JournalDirectory();
-      gatewayId = SimulatedConsortium.getLibraryGatewayId(bank, 1);
-    }
-    if (!startProcess()) {
-      return;
-    }
-    if (hasRevoked()) {
-      // Every attempt has the admin's first number, so it executes once.
-      GatewayClient.builder(
-              process.getRuntime(), ClientProcess.createCredentials(Ids.createAdminId(bank)))
-          .open()
-          .submit(new Operation.RevokeGateway(SimulatedConsortium.getLibraryGatewayId(bank, 0)));
-    }
-    resumeOrders(losesJournal);
-  }
-
-  private void switchHost() {
-    OtherHost next = otherHost;
-    otherHost = new OtherHost(journal, process, client);
-    hostIndex = 1 - hostIndex;
-    recordAction(hostIndex == 0 ? Action.FAIL_BACK : Action.FAIL_OVER, "host " + hostIndex);
-    if (next == null) {
-      journal = journal.copyBackup();
-      cluster.recordSecondJournal(gatewayId);
-    } else {
-      journal = next.journal;
-      process = next.process;
-      client = next.client;
-    }
-    if (next != null || startProcess()) {
-      try {
-        resumeOrders(true);
-      } catch (RejectedExecutionException exception) {
-        recordStop(exception);
-      }
-    }
-  }
-
-  /** Returns false if the client cannot open. */
-  private boolean startProcess() {
-    process = createProcess();
-    try {
-      client = openClient();
-      return true;
-    } catch (UnavailableException exception) {
-      cluster.getTrace().recordEvent(this, "stopped: " + exception.getMessage());
-      tickGeneration++;
-      return false;
-    }
-  }
-
-  private void resumeOrders(boolean repeatsFinished) {
-    List<PaymentOrder> repeated = new ArrayList<>(orders);
-    Collections.shuffle(repeated, random);
-    repeated.stream()
-        .filter(
-            order ->
-                order.state == PaymentOrder.State.OPEN || (repeatsFinished && random.nextBoolean()))
-        .forEach(this::repeatKey);
-    scheduleTick();
-  }
-
-  private GatewayClient openClient() {
-    GatewayListener listener =
-        new GatewayListener() {
-          @Override
-          public void onReversal(Submission submission, ReversalProof proof) {
-            recordAction(
-                Action.RECEIVE_REVERSAL,
-                "#" + submission.getSequence() + " " + proof.getDisposition());
-          }
-        };
-    return GatewayClient.builder(process.getRuntime(), ClientProcess.createCredentials(gatewayId))
-        .setJournalDirectory(journal.getPath())
-        .setListener(listener)
-        .open();
-  }
-
-  private @Nullable Receipt readReceipt(ClientProcess reader, int senderId, long sequence) {
-    QueryClient.TransferReading reading =
-        reader.callBlocking(() -> createQueries(reader).getTransfer(senderId, sequence));
-    return reading == null ? null : reading.receipt();
-  }
-
-  private QueryClient createQueries(ClientProcess reader) {
-    return new QueryClient(reader.getRuntime(), ClientProcess.createCredentials(gatewayId));
-  }
-
-  private boolean hasRevoked() {
-    return gatewayId != SimulatedConsortium.getLibraryGatewayId(bank, 0);
-  }
-
-  private void recordAction(Action action, Object subject) {
-    actions.add(action);
-    cluster.getTrace().record(Trace.Level.COMMITS, this, () -> action + " " + subject);
-  }
-
-  @Override
-  public String toString() {
-    return "payer";
+  private <T> T selectElement(List<T> elements) {
+    return elements.get(random.nextInt(elements.size()));
   }
 }

@@ -1,23 +1,30 @@
 package org.zinnia.simulator.gateway;
 
+import com.google.protobuf.ByteString;
 import java.util.ArrayList;
 import java.util.EnumSet;
-import java.util.HashMap;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.random.RandomGenerator;
+import java.util.stream.IntStream;
 import org.zinnia.client.grpc.Wire;
 import org.zinnia.client.grpc.WireCodec;
+import org.zinnia.node.gateway.common.Admission;
 import org.zinnia.protocol.chain.BlockHeader;
 import org.zinnia.protocol.chain.BlockProof;
 import org.zinnia.protocol.chain.Certificate;
+import org.zinnia.protocol.chain.Horizon;
 import org.zinnia.protocol.chain.Instance;
 import org.zinnia.protocol.chain.Rank;
 import org.zinnia.protocol.chain.Statement;
 import org.zinnia.protocol.chain.StatementKind;
-import org.zinnia.protocol.entry.Entry;
+import org.zinnia.protocol.entry.Batch;
 import org.zinnia.protocol.entry.EntryContent;
+import org.zinnia.protocol.entry.EntryId;
+import org.zinnia.protocol.entry.EntryKey;
+import org.zinnia.protocol.entry.Operation;
 import org.zinnia.protocol.entry.Outcome;
 import org.zinnia.protocol.epoch.EpochHistory;
 import org.zinnia.protocol.hash.Digest;
@@ -34,10 +41,12 @@ final class ResponseForger {
     HIDDEN_EPOCH,
     FALSE_REFUSAL,
     WITHHELD_RECEIPT,
-    /** Sends the first receipt of a number again, which a recovery may have displaced. */
+    /** Sends the first receipt of an id again, which a recovery may have displaced. */
     OLD_RECEIPT,
     /** Sends a final rejection under the keys of an epoch that the caller knows to be closed. */
     FORGED_RECEIPT,
+    /** Sends no horizon, an outdated one, or one that the keys of a closed epoch have signed. */
+    FALSE_HORIZON,
     FALSE_NUMBERS,
     FALSE_RESOLUTION,
     OMITTED_EVENT,
@@ -49,7 +58,8 @@ final class ResponseForger {
   private final Cluster cluster;
   private final RandomGenerator random;
   private final double lieProbability;
-  private final Map<List<Long>, Receipt> firstReceipts = new HashMap<>();
+  private final Map<EntryKey, Receipt> firstReceipts = new LinkedHashMap<>();
+  private ByteString firstHorizonProof = ByteString.EMPTY;
 
   ResponseForger(Cluster cluster, RandomGenerator random) {
     this.cluster = cluster;
@@ -72,19 +82,27 @@ final class ResponseForger {
 
   void recordResponse(Object response) {
     if (response instanceof Wire.SubmitResponse submitted) {
+      if (firstHorizonProof.isEmpty()) {
+        firstHorizonProof = submitted.getHorizonProof();
+      }
       for (Wire.BlockReceipts block : submitted.getBlocksList()) {
         Receipt receipt =
             WireCodec.decodeResult(
                 block.getResults(0),
                 WireCodec.decodeValue(block.getBlockProof(), BlockProof::read));
-        firstReceipts.putIfAbsent(
-            List.of((long) receipt.content().gatewayId(), receipt.content().sequence()), receipt);
+        firstReceipts.putIfAbsent(receipt.content().getKey(), receipt);
       }
     }
   }
 
   private Receipt forgeRejection(EntryContent content) {
     Outcome outcome = Outcome.REJECTED_INSUFFICIENT_FUNDS;
+    return new Receipt(
+        content, outcome, 0, List.of(), forgeBlockProof(content.hashResult(outcome)));
+  }
+
+  /** Returns a final block of epoch 0, by whose horizon every order is too old. */
+  private BlockProof forgeBlockProof(Digest resultsRoot) {
     EpochHistory genesis = cluster.getGenesisHistory();
     BlockHeader header =
         new BlockHeader(
@@ -97,14 +115,14 @@ final class ResponseForger {
             Rank.ZERO,
             Digest.ZERO,
             Digest.ZERO,
-            content.hashResult(outcome),
+            resultsRoot,
             1,
             Digest.ZERO,
             1,
             0,
+            BlockHeader.CURRENT_RULES,
             0,
-            0,
-            null);
+            new Horizon(1, 1L << 50));
     Statement statement =
         Statement.forAttestation(0, header.computeId(), Digest.ZERO)
             .withKind(StatementKind.CONFIRM);
@@ -115,7 +133,7 @@ final class ResponseForger {
             bank ->
                 SimulatedConsortium.getReplicaKey(bank)
                     .sign(statement.createSignedBytes(genesis.getChainId())));
-    return new Receipt(content, outcome, 0, List.of(), new BlockProof(header, null, certificate));
+    return new BlockProof(header, null, certificate);
   }
 
   /** The lies of one call. */
@@ -123,7 +141,7 @@ final class ResponseForger {
     private final Host host;
     private final Set<ResponseFault> faults;
     private final List<EntryContent> submitted = new ArrayList<>();
-    private final List<Long> lookups = new ArrayList<>();
+    private int round;
     private Object request = Wire.GetStatusRequest.getDefaultInstance();
     private int knownEpoch;
 
@@ -138,13 +156,16 @@ final class ResponseForger {
       com.google.protobuf.Message message = (com.google.protobuf.Message) next;
       knownEpoch =
           (Integer) message.getField(message.getDescriptorForType().findFieldByName("known_epoch"));
-      if (next instanceof Wire.SubmitRequest submit) {
-        lookups.addAll(submit.getLookupSequencesList());
-        for (int offset = 0; offset < submit.getEntries().size(); offset += Entry.LENGTH) {
-          submitted.add(
-              WireCodec.decodeValue(
-                      submit.getEntries().substring(offset, offset + Entry.LENGTH), Entry::read)
-                  .content());
+      if (next instanceof Wire.SubmitRequest submit && !submit.getGroups().isEmpty()) {
+        round = submit.getRound();
+        Batch batch = Admission.decodeGroups(submit.getGroups(), 0);
+        IntStream.range(0, batch.getEntryCount())
+            .mapToObj(batch::getContent)
+            .forEach(submitted::add);
+        if (faults.contains(ResponseFault.SILENCE)) {
+          IntStream.range(0, batch.getGroupCount())
+              .mapToObj(batch::getGroup)
+              .forEach(cluster::addWithheldGroup);
         }
       }
       return !faults.contains(ResponseFault.SILENCE)
@@ -166,6 +187,8 @@ final class ResponseForger {
             alterNumbers(answer.toBuilder().setView(alterView(answer.getView())));
         case Wire.GetTransferResponse answer ->
             alterTransfer(answer.toBuilder().setView(alterView(answer.getView())));
+        case Wire.FindPaymentsResponse answer ->
+            alterPayments(answer.toBuilder().setView(alterView(answer.getView())));
         case Wire.ResolveBlocksResponse answer ->
             alterResolutions(answer.toBuilder().setView(alterView(answer.getView())));
         case Wire.EventBatch answer ->
@@ -187,10 +210,16 @@ final class ResponseForger {
     private Wire.SubmitResponse alterReceipts(Wire.SubmitResponse.Builder response) {
       if (faults.contains(ResponseFault.WITHHELD_RECEIPT)
           || faults.contains(ResponseFault.FALSE_REFUSAL)) {
-        response.clearBlocks().clearFinalProofs().addAllUnusedSequences(lookups);
+        response.clearBlocks().clearFinalProofs();
+      }
+      if (faults.contains(ResponseFault.FALSE_HORIZON)) {
+        response.setHorizonProof(
+            knownEpoch > 0 && random.nextBoolean()
+                ? WireCodec.encodeValue(forgeBlockProof(Digest.ZERO))
+                : firstHorizonProof);
       }
       for (EntryContent content : submitted) {
-        Receipt old = firstReceipts.get(List.of((long) content.gatewayId(), content.sequence()));
+        Receipt old = firstReceipts.get(content.getKey());
         if (faults.contains(ResponseFault.FORGED_RECEIPT) && knownEpoch > 0) {
           response.addBlocks(0, SubmitEndpoint.encodeReceipt(forgeRejection(content)));
         } else if (faults.contains(ResponseFault.OLD_RECEIPT) && old != null) {
@@ -198,19 +227,23 @@ final class ResponseForger {
         } else if (faults.contains(ResponseFault.FALSE_REFUSAL)) {
           response
               .addRefusalsBuilder()
-              .addSequences(content.sequence())
+              .setIds(WireCodec.encodeValue(content.id()))
+              .setRound(round)
               .setReasonValue(
-                  random.nextInt(Wire.Refusal.Reason.REASON_INVALID_SIGNATURE_VALUE + 1))
+                  random.nextInt(Wire.Refusal.Reason.REASON_WRONG_IMPORT_PHASE_VALUE + 1))
               .setRetryable(random.nextInt(4) > 0)
               .setRetryAfterMillis(1 << random.nextInt(20));
         }
       }
       submitted.clear();
-      lookups.clear();
+
       return response.build();
     }
 
-    /** More replicas than the fault bound would delay the journal's check, so only one inflates. */
+    /**
+     * More replicas than the fault bound would delay an admin's choice of a number, so only one
+     * inflates.
+     */
     private Wire.GetGatewayResponse alterNumbers(Wire.GetGatewayResponse.Builder response) {
       if (faults.contains(ResponseFault.FALSE_NUMBERS)) {
         response.clearGateways();
@@ -223,8 +256,11 @@ final class ResponseForger {
     }
 
     private Wire.GetTransferResponse alterTransfer(Wire.GetTransferResponse.Builder response) {
-      Wire.GetTransferRequest query = (Wire.GetTransferRequest) request;
-      Receipt old = firstReceipts.get(List.of((long) query.getGatewayId(), query.getSequence()));
+      Receipt old =
+          response.getReceipt().isEmpty()
+              ? null
+              : firstReceipts.get(
+                  WireCodec.decodeValue(response.getReceipt(), Receipt::read).content().getKey());
       if (faults.contains(ResponseFault.WITHHELD_RECEIPT)) {
         response.clearReceipt();
       } else if (old != null && faults.contains(ResponseFault.FORGED_RECEIPT) && knownEpoch > 0) {
@@ -233,6 +269,37 @@ final class ResponseForger {
         response.setReceipt(WireCodec.encodeValue(old));
       }
       return response.build();
+    }
+
+    private Wire.FindPaymentsResponse alterPayments(Wire.FindPaymentsResponse.Builder response) {
+      if (faults.contains(ResponseFault.WITHHELD_RECEIPT)) {
+        response.clearBlocks();
+      }
+      Wire.FindPaymentsRequest query = (Wire.FindPaymentsRequest) request;
+      for (Receipt old : firstReceipts.values()) {
+        if (!isRequested(query, old.content())) {
+          continue;
+        }
+        if (faults.contains(ResponseFault.FORGED_RECEIPT) && knownEpoch > 0) {
+          response.addBlocks(0, SubmitEndpoint.encodeReceipt(forgeRejection(old.content())));
+        } else if (faults.contains(ResponseFault.OLD_RECEIPT)) {
+          response.addBlocks(0, SubmitEndpoint.encodeReceipt(old));
+        }
+      }
+      return response.build();
+    }
+
+    /** Matches a query for one id or one reference. */
+    private static boolean isRequested(Wire.FindPaymentsRequest query, EntryContent content) {
+      return query.getIds().equals(WireCodec.encodeValue(content.id()))
+          || (content.operation() instanceof Operation.Transfer transfer
+              && query
+                  .getReferences()
+                  .equals(
+                      WireCodec.encodeValue(
+                          new EntryId(
+                              transfer.reference().getMostSignificantBits(),
+                              transfer.reference().getLeastSignificantBits()))));
     }
 
     private Wire.ResolveBlocksResponse alterResolutions(

@@ -2,16 +2,19 @@ package org.zinnia.simulator.invariant;
 
 import com.google.common.collect.Sets;
 import java.util.ArrayList;
-import java.util.Collections;
-import java.util.Comparator;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Set;
+import java.util.UUID;
+import java.util.function.Predicate;
+import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 import org.zinnia.client.EventId;
 import org.zinnia.protocol.block.FullBlock;
 import org.zinnia.protocol.chain.BlockId;
 import org.zinnia.protocol.entry.EntryContent;
+import org.zinnia.protocol.entry.EntryId;
+import org.zinnia.protocol.entry.EntryKey;
 import org.zinnia.protocol.entry.Ids;
 import org.zinnia.protocol.entry.Operation;
 import org.zinnia.protocol.entry.Outcome;
@@ -25,7 +28,12 @@ import org.zinnia.simulator.world.Host;
 
 /** Compares what a payer and a feed consumer believe with the history, once that has converged. */
 public final class ClientAudit {
-  private record Execution(EntryContent content, Outcome outcome, BlockId block) {}
+  private record Execution(EntryContent content, Outcome outcome, BlockId block) {
+    static Execution of(Receipt receipt) {
+      return new Execution(
+          receipt.content(), receipt.outcome(), receipt.blockProof().header().computeId());
+    }
+  }
 
   private final ClusterOptions options;
   private final List<Execution> executions = new ArrayList<>();
@@ -33,8 +41,7 @@ public final class ClientAudit {
   /** Reads the longest honest history. */
   public ClientAudit(Cluster cluster) {
     options = cluster.getOptions();
-    Host reference =
-        Collections.max(cluster.getHonestHosts(), Comparator.comparingLong(FinalAudit::getHeight));
+    Host reference = FinalAudit.findLongestHistory(cluster.getHonestHosts());
     for (long height = 1; height <= FinalAudit.getHeight(reference); height++) {
       FullBlock block = reference.getDisk().getCommittedBlock(height);
       if (block != null) {
@@ -50,39 +57,37 @@ public final class ClientAudit {
   public void checkOrders(Payer payer) {
     Invariant.PAYER_GETS_THE_SURVIVING_OUTCOME.check(
         options, payer.getWrongAnswers().isEmpty(), () -> payer.getWrongAnswers().getFirst());
-    for (PaymentOrder order : payer.getOrders()) {
-      for (Receipt receipt : order.getFinalReceipts()) {
-        Invariant.PAYER_GETS_THE_SURVIVING_OUTCOME.check(
-            options,
-            isInHistory(receipt),
-            () ->
-                "the history lacks the final outcome %s of %s".formatted(receipt.outcome(), order));
-      }
-      checkPayments(order);
-    }
+    payer.getOrders().forEach(order -> checkOrder(payer.getBank(), order));
   }
 
-  /** Reads the last attempt of some orders as a command would. */
+  /** Looks up the last key and the reference of each order, as a command would. */
   public void checkReads(Payer payer) {
     for (PaymentOrder order : payer.getOrders()) {
-      if (!order.getFinalReceipts().isEmpty()) {
-        Receipt receipt = payer.readTransfer(order.getFinalReceipts().getLast().content());
-        Invariant.PAYER_GETS_THE_SURVIVING_OUTCOME.check(
-            options,
-            receipt == null || isInHistory(receipt),
-            () -> "a read of %s gave a displaced receipt".formatted(order));
+      String key = order.getKeys().getLast();
+      checkLookup(
+          order,
+          payer.findReceipt(queries -> queries.findPayment(key)),
+          receipt -> receipt.content().id().equals(EntryId.fromKey(key)));
+      UUID reference = order.getTransfer().reference();
+      if (reference.getMostSignificantBits() != 0) {
+        checkLookup(
+            order,
+            payer.findReceipt(queries -> queries.findPaymentByReference(reference)),
+            receipt ->
+                receipt.outcome() == Outcome.APPLIED
+                    && receipt.content().operation().equals(order.getTransfer()));
       }
     }
   }
 
   /** Call this after a time in which the log was writable and reached finality. */
   public void checkNoOrderIsOpen(Payer payer) {
+    List<String> open = payer.listOpenRequests();
     Invariant.PAYER_GETS_THE_SURVIVING_OUTCOME.check(
         options,
-        payer.listOpenOrders().isEmpty(),
+        open.isEmpty(),
         () ->
-            "%s have no final outcome, with %s"
-                .formatted(payer.listOpenOrders(), payer.getStatus()));
+            "%d requests have no final result, such as %s".formatted(open.size(), open.getFirst()));
   }
 
   /**
@@ -128,31 +133,49 @@ public final class ClientAudit {
                 .formatted(feedConsumer.getRepeatedEvents().getFirst()));
   }
 
-  private void checkPayments(PaymentOrder order) {
-    List<Long> sequences =
-        executions.stream()
-            .filter(
-                execution ->
-                    execution.outcome == Outcome.APPLIED
-                        && execution.content.operation().equals(order.getTransfer()))
-            .map(execution -> execution.content.sequence())
-            .toList();
+  private void checkOrder(int bank, PaymentOrder order) {
+    Set<EntryKey> keys =
+        order.getKeys().stream()
+            .map(key -> new EntryKey(bank, EntryId.fromKey(key)))
+            .collect(Collectors.toSet());
+    List<Execution> own =
+        executions.stream().filter(execution -> keys.contains(execution.content.getKey())).toList();
     Invariant.NOTHING_IS_PAID_TWICE.check(
         options,
-        sequences.size() <= 1,
-        () -> "%s is applied under the numbers %s".formatted(order, sequences));
-    Invariant.PAYER_GETS_THE_SURVIVING_OUTCOME.check(
-        options,
-        order.getState()
-            != (sequences.isEmpty() ? PaymentOrder.State.PAID : PaymentOrder.State.UNPAID),
-        () ->
-            "%s is %s, and is applied under the numbers %s"
-                .formatted(order, order.getState(), sequences));
+        own.stream().filter(execution -> execution.outcome == Outcome.APPLIED).count() <= 1,
+        () -> "%s has the results %s".formatted(order, own));
+    for (PaymentOrder.Answer answer : order.getAnswers()) {
+      EntryKey key = new EntryKey(bank, EntryId.fromKey(answer.key()));
+      List<Execution> uses =
+          own.stream().filter(execution -> execution.content.getKey().equals(key)).toList();
+      Invariant.PAYER_GETS_THE_SURVIVING_OUTCOME.check(
+          options,
+          answer.receipt().blockProof().isFinal()
+              && uses.equals(List.of(Execution.of(answer.receipt()))),
+          () ->
+              "%s has the final result %s, but the history has %s"
+                  .formatted(answer.key(), Execution.of(answer.receipt()), uses));
+      Receipt paying = answer.payingReceipt();
+      boolean isDuplicate = answer.receipt().outcome() == Outcome.REJECTED_DUPLICATE_REPAYMENT;
+      Invariant.PAYER_GETS_THE_SURVIVING_OUTCOME.check(
+          options,
+          !isDuplicate
+              || own.stream()
+                  .anyMatch(
+                      execution ->
+                          execution.outcome == Outcome.APPLIED
+                              && (paying == null || execution.equals(Execution.of(paying)))),
+          () ->
+              "%s is a duplicate of %s, but the history has %s"
+                  .formatted(answer.key(), paying, own));
+    }
   }
 
-  private boolean isInHistory(Receipt receipt) {
-    return executions.contains(
-        new Execution(
-            receipt.content(), receipt.outcome(), receipt.blockProof().header().computeId()));
+  private void checkLookup(
+      PaymentOrder order, @Nullable Receipt receipt, Predicate<Receipt> isMatch) {
+    Invariant.PAYER_GETS_THE_SURVIVING_OUTCOME.check(
+        options,
+        receipt == null || (isMatch.test(receipt) && executions.contains(Execution.of(receipt))),
+        () -> "a lookup of %s gave %s".formatted(order, receipt));
   }
 }

@@ -30,6 +30,7 @@ import org.zinnia.protocol.committee.Thresholds;
 import org.zinnia.protocol.crypto.PublicKey;
 import org.zinnia.protocol.entry.Disposition;
 import org.zinnia.protocol.entry.EntryContent;
+import org.zinnia.protocol.entry.EntryKey;
 import org.zinnia.protocol.entry.Ids;
 import org.zinnia.protocol.entry.Operation;
 import org.zinnia.protocol.entry.Outcome;
@@ -42,6 +43,7 @@ import org.zinnia.protocol.receipt.ReversalProof;
 import org.zinnia.simulator.world.Cluster;
 import org.zinnia.simulator.world.ClusterOptions;
 import org.zinnia.simulator.world.Host;
+import org.zinnia.simulator.world.MemoryDisk;
 import org.zinnia.simulator.world.SimulatedGateway;
 import org.zinnia.simulator.world.Trace;
 
@@ -240,7 +242,7 @@ public final class FinalAudit {
 
   /** The same, but a history with {@code requiredEntryCount} entries may be a prefix of another. */
   public void checkConvergence(long requiredEntryCount) {
-    Host reference = Collections.max(hosts, Comparator.comparingLong(FinalAudit::getHeight));
+    Host reference = findLongestHistory(hosts);
     long entryCount = Math.min(requiredEntryCount, getEntryCount(reference));
     for (Host host : hosts) {
       boolean isIdentical =
@@ -301,25 +303,23 @@ public final class FinalAudit {
     BlockHeader header = receipt.blockProof().header();
     EntryContent content = receipt.content();
     String name =
-        "receipt of gateway %s #%d in epoch %d at height %d"
-            .formatted(
-                Ids.formatGatewayId(content.gatewayId()),
-                content.sequence(),
-                header.epoch(),
-                header.height());
+        "receipt of %s in epoch %d at height %d"
+            .formatted(content.getKey(), header.epoch(), header.height());
+    long forgottenHeight = host.getReplica().getHead().payments().forgottenHeight();
     if (isInHistory(host, header)) {
-      Receipt current = host.createReader().findReceipt(content.gatewayId(), content.sequence());
+      Receipt current = host.createReader().findReceipt(content.getKey());
       Invariant.LEDGER_IS_CORRECT.check(
           options,
-          current != null
-              && current.content().equals(content)
-              && current.outcome() == receipt.outcome(),
+          current == null
+              ? header.height() <= forgottenHeight
+              : current.content().equals(content) && current.outcome() == receipt.outcome(),
           () -> "%s answers the %s with %s".formatted(host, name, current));
       return;
     }
     Invariant.SAVED_TRANSFER_IS_NEVER_REVERTED.check(
         options, false, () -> "the %s is not in the history of %s".formatted(name, host));
     ReversalProof proof = host.createReader().findReversalProof(receipt);
+
     try {
       InvalidDataException.require(proof != null, "it has none");
       Objects.requireNonNull(proof).verify(host.getReplica().getHead().history());
@@ -336,7 +336,8 @@ public final class FinalAudit {
         proof != null
             && (proof.current() != null
                 || isSkippedAfterRotation(host, receipt)
-                || isSkippedAsLate(host, receipt)),
+                || isSkippedAsLate(host, receipt)
+                || isBeyondRetention(host, receipt)),
         () -> "%s has no current entry for the %s".formatted(host, name));
   }
 
@@ -385,6 +386,29 @@ public final class FinalAudit {
             .anyMatch(reset -> reset.bank() == bank);
   }
 
+  /** A replay leaves out a segment that forks below the winner's forgotten height. */
+  private static boolean isBeyondRetention(Host host, Receipt receipt) {
+    List<EpochRecord> records = host.getReplica().getHead().history().getRecords();
+    Branch branch = Branch.find(host.getDisk(), receipt.blockProof().header().computeId());
+    return branch != null
+        && receipt.getEpoch() < records.size()
+        && branch.forkHeight()
+            < findForgottenHeight(
+                host.getDisk(), records.get(receipt.getEpoch()).decision().winner().height());
+  }
+
+  /** Returns the horizon before the last move in the committed blocks up to {@code height}. */
+  static long findForgottenHeight(MemoryDisk disk, long height) {
+    return LongStream.iterate(height, lower -> lower > 0, lower -> lower - 1)
+        .mapToObj(disk::getCommittedBlock)
+        .filter(block -> block != null && !block.getHeader().isLegacy())
+        .mapToLong(block -> block.getHeader().getHorizon().height())
+        .distinct()
+        .skip(1)
+        .findFirst()
+        .orElse(0);
+  }
+
   /** Such a replay also skips a transfer whose deadline is before the winner's time. */
   private static boolean isSkippedAsLate(Host host, Receipt receipt) {
     EpochHistory history = host.getReplica().getHead().history();
@@ -418,6 +442,7 @@ public final class FinalAudit {
   }
 
   private void checkLedger(Host reference) {
+    Set<EntryKey> orderKeys = new HashSet<>();
     LedgerModel model = new LedgerModel(options, cluster.getGenesisHistory().getGenesis());
     for (long height = 0; height <= getHeight(reference); height++) {
       FullBlock block = reference.getDisk().getCommittedBlock(height);
@@ -431,6 +456,8 @@ public final class FinalAudit {
           !SafetyMonitor.hasUnsignedResult(block),
           () -> reference + " has committed an unsigned entry");
       model.applyBlock(block);
+      block.visitResults(
+          (batch, index, _, _) -> checkOrderIsNew(batch.getContent(index), orderKeys));
     }
     BlockId tip = reference.getDisk().getCommittedTip();
     for (Host host : hosts) {
@@ -439,6 +466,15 @@ public final class FinalAudit {
         model.checkBalances(host);
       }
     }
+  }
+
+  /** An order of a simulated gateway executes once, even after the ledger has forgotten it. */
+  private void checkOrderIsNew(EntryContent content, Set<EntryKey> orderKeys) {
+    Invariant.NOTHING_IS_PAID_TWICE.check(
+        options,
+        cluster.getGateways().stream().noneMatch(gateway -> gateway.isOwnOrder(content))
+            || orderKeys.add(content.getKey()),
+        () -> content + " has executed twice");
   }
 
   /** Looks for two blocks of one epoch and height among the honest histories and the receipts. */
@@ -504,6 +540,10 @@ public final class FinalAudit {
   private static long getConfirmedHeight(Host host) {
     Certificate confirmed = host.getReplica().getHead().blockConfirmation();
     return confirmed == null ? 0 : confirmed.getRank().height();
+  }
+
+  static Host findLongestHistory(List<Host> hosts) {
+    return Collections.max(hosts, Comparator.comparingLong(FinalAudit::getHeight));
   }
 
   static long getHeight(Host host) {

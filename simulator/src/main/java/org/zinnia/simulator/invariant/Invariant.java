@@ -60,8 +60,12 @@ public enum Invariant {
    * A replica that knows of a conflict refuses writes and serves stale reads from its checkpoint.
    */
   CONFLICT_REFUSES_WRITES(size -> size),
-  /** Receipts verify, each number executes once, and balances match an independent calculation. */
+  /** Receipts verify, and ids, references, roles and balances match an independent model. */
   LEDGER_IS_CORRECT(size -> Thresholds.getQuorum(size) - 1),
+  /** The horizon passes only blocks beyond both bounds of the retention, and does not stall. */
+  RETENTION_HOLDS(size -> Thresholds.getQuorum(size) - 1),
+  /** A replay applies only what a displaced block applied. */
+  DISPLACED_FAILURE_IS_NOT_PAID(Invariant::getSupermajorityBound),
   /** A decision's proven seat is in the next committee only with a fresh machine. */
   PROVEN_SEAT_IS_EXCLUDED(size -> size),
   /** No change on the winner that is not attested voids an entry of a commit-certified branch. */
@@ -80,10 +84,7 @@ public enum Invariant {
    * signature.
    */
   RESET_TAKES_NO_SEAT(Invariant::getSupermajorityBound),
-  /**
-   * A replay reads the divergent suffix, and one committed block for each displaced rejection and
-   * for each number of a displaced claim that both branches have used.
-   */
+  /** A replay reads the divergent suffix, and no committed block for an id or a reference. */
   REPLAY_COST_IS_BOUNDED(Invariant::getSupermajorityBound),
   /** A payer who follows the documentation pays no order twice. */
   NOTHING_IS_PAID_TWICE(Invariant::getSupermajorityBound),

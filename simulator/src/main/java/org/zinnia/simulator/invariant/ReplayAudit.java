@@ -1,15 +1,16 @@
 package org.zinnia.simulator.invariant;
 
+import com.google.common.collect.ArrayListMultimap;
+import com.google.common.collect.ListMultimap;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.HashMap;
 import java.util.HashSet;
-import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Optional;
 import java.util.Set;
 import java.util.function.Predicate;
+import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.zinnia.ledger.Ledger;
@@ -18,8 +19,8 @@ import org.zinnia.protocol.block.FullBlock;
 import org.zinnia.protocol.chain.BlockHeader;
 import org.zinnia.protocol.chain.BlockId;
 import org.zinnia.protocol.committee.Committee;
-import org.zinnia.protocol.entry.Claims;
 import org.zinnia.protocol.entry.EntryContent;
+import org.zinnia.protocol.entry.EntryKey;
 import org.zinnia.protocol.entry.GatewayLimits;
 import org.zinnia.protocol.entry.Ids;
 import org.zinnia.protocol.entry.Operation;
@@ -38,7 +39,6 @@ import org.zinnia.simulator.world.MemoryDisk;
  * Checks the replays of one honest replica's history: whose authority applied, and what they read.
  */
 final class ReplayAudit implements BlockSource {
-  private record EntryId(int gatewayId, long sequence) {}
 
   private record Result(BlockHeader header, EntryContent content, Outcome outcome) {}
 
@@ -48,7 +48,12 @@ final class ReplayAudit implements BlockSource {
   private final EpochHistory history;
   private final List<EpochRecord> records;
   private final Ledger ledger;
-  private final Map<EntryId, Result> results = new LinkedHashMap<>();
+  private final List<Result> results = new ArrayList<>();
+  private final ListMultimap<EntryKey, Result> resultsByKey = ArrayListMultimap.create();
+
+  /** The forgotten height at the end of each closed epoch. */
+  private final List<Long> forgottenHeights = new ArrayList<>();
+
   private long committedReadCount;
 
   /** {@code reference} must hold every committed block. */
@@ -80,6 +85,7 @@ final class ReplayAudit implements BlockSource {
     records.forEach(record -> checkSavedEntries(record));
     records.forEach(record -> checkAttestedLimits(record));
     checkFinalRevocations(checkpoints);
+    checkReplayedOutcomes();
   }
 
   @Override
@@ -129,10 +135,14 @@ final class ReplayAudit implements BlockSource {
       while (ledger.getEpoch() < block.getHeader().epoch()) {
         EpochRecord record = records.get(ledger.getEpoch());
         readLimit += computeReadLimit(record);
+        forgottenHeights.add(FinalAudit.findForgottenHeight(disk, ledger.getHeight()));
         ledger.beginEpoch(record, history, this);
       }
       ledger.executeCertified(block);
-      listResults(block).forEach(result -> results.put(getId(result), result));
+      for (Result result : listResults(block)) {
+        results.add(result);
+        resultsByKey.put(result.content.getKey(), result);
+      }
     }
     long limit = readLimit;
     Invariant.REPLAY_COST_IS_BOUNDED.check(
@@ -143,26 +153,17 @@ final class ReplayAudit implements BlockSource {
                 .formatted(committedReadCount, limit));
   }
 
-  /** A replay that waits for an earlier one cannot use the index of entries. */
   private long computeReadLimit(EpochRecord record) {
     Decision decision = record.decision();
-    long limit = computeCopyReadLimit(decision);
+    long limit = 0;
     for (DisplacedSegment segment : decision.displaced()) {
       long winnerHeight = decision.winner().height();
-      limit +=
-          listResults(segment).stream().filter(result -> result.outcome != Outcome.APPLIED).count();
+
       limit +=
           isPresumedSaved(history, record, segment)
               ? winnerHeight - Math.max(segment.forkHeight(), decision.findAttestedHeight())
               : 0;
-      limit += ledger.isReplaying() ? winnerHeight - segment.forkHeight() : 0;
-      limit +=
-          results.values().stream()
-              .filter(
-                  result ->
-                      result.header.height() > segment.forkHeight()
-                          && result.content.operation() instanceof Operation.Claim)
-              .count();
+
       // The attested limits of a gateway whose limits changed again are only in a block.
       boolean hasLaterLimit =
           hasApplied(
@@ -177,55 +178,17 @@ final class ReplayAudit implements BlockSource {
     return limit;
   }
 
-  /**
-   * Allows one read of each block of the winner that has the number of a displaced entry which a
-   * displaced claim covers. A replay that waits for an earlier one scans the winner once more.
-   */
-  private long computeCopyReadLimit(Decision decision) {
-    List<Result> displaced =
-        decision.displaced().stream().flatMap(segment -> listResults(segment).stream()).toList();
-    Map<Integer, Long> firstSequences = new HashMap<>();
-    for (Result result : displaced) {
-      if (result.outcome == Outcome.APPLIED
-          && !results.containsKey(getId(result))
-          && result.content.operation() instanceof Operation.Claim claim) {
-        firstSequences.merge(result.content.gatewayId(), claim.firstSequence(), Math::min);
-      }
-    }
-    long blockCount =
-        displaced.stream()
-            .map(ReplayAudit::getId)
-            .filter(
-                id ->
-                    id.sequence >= firstSequences.getOrDefault(id.gatewayId, Long.MAX_VALUE)
-                        && id.sequence < Claims.FIRST_SEQUENCE)
-            .flatMap(id -> Stream.ofNullable(results.get(id)))
-            .map(copy -> copy.header.height())
-            .distinct()
-            .count();
-    if (firstSequences.isEmpty() || !ledger.isReplaying()) {
-      return blockCount;
-    }
-    long forkHeight =
-        decision.displaced().stream().mapToLong(DisplacedSegment::forkHeight).min().orElseThrow();
-    return blockCount + decision.winner().height() - forkHeight;
-  }
-
   private void checkSavedEntries(EpochRecord record) {
     Decision decision = record.decision();
     for (DisplacedSegment segment : decision.displaced()) {
-      for (Result saved :
-          isPresumedSaved(history, record, segment) ? listResults(segment) : List.<Result>of()) {
-        Result current = results.get(getId(saved));
+      for (Result saved : listSavedResults(record, segment)) {
+        Result current = findCurrent(record, saved);
         boolean isKept =
             switch (saved.content.operation()) {
               case Operation.RevokeGateway(int gatewayId) -> isRevoked(gatewayId);
               case Operation.RotateAdminKey _ -> true;
               default ->
                   !lacksAuthority(saved, current)
-                      || (current == null
-                          && cluster.hasSecondJournal(saved.content.gatewayId())
-                          && hasAnotherOwner(saved))
                       || hasWithdrawal(
                           saved.content.gatewayId(),
                           current,
@@ -246,41 +209,6 @@ final class ReplayAudit implements BlockSource {
   }
 
   /**
-   * Returns whether the history gives the number of {@code saved} to another claim than its branch
-   * did.
-   */
-  private boolean hasAnotherOwner(Result saved) {
-    List<Result> branch = new ArrayList<>();
-    for (BlockId id = saved.header.computeId();
-        id.height() > 0;
-        id = requireBlock(id).getHeader().getParentId()) {
-      branch.addAll(0, listResults(requireBlock(id)));
-    }
-    List<Result> surviving =
-        results.values().stream()
-            .filter(
-                result ->
-                    result.header.epoch() <= saved.header.epoch()
-                        || result.header.hasFlag(BlockHeader.REPLAY))
-            .toList();
-    return !findOwner(branch, saved.content).equals(findOwner(surviving, saved.content));
-  }
-
-  private static Optional<Operation> findOwner(List<Result> chain, EntryContent content) {
-    return chain.reversed().stream()
-        .filter(
-            result ->
-                result.outcome == Outcome.APPLIED
-                    && result.content.gatewayId() == content.gatewayId())
-        .map(result -> result.content.operation())
-        .filter(
-            operation ->
-                operation instanceof Operation.Claim claim
-                    && claim.firstSequence() <= content.sequence())
-        .findFirst();
-  }
-
-  /**
    * A limit can also reject a copy on the winner or on another displaced branch, and that outcome
    * stays.
    */
@@ -294,7 +222,7 @@ final class ReplayAudit implements BlockSource {
         && records.stream()
                 .flatMap(record -> record.decision().displaced().stream())
                 .flatMap(segment -> listResults(segment).stream())
-                .filter(other -> getId(other).equals(getId(saved)))
+                .filter(other -> other.content.getKey().equals(saved.content.getKey()))
                 .count()
             == 1;
   }
@@ -334,7 +262,7 @@ final class ReplayAudit implements BlockSource {
    * Returns the applied entries above {@code startHeight} and up to {@code endHeight}, in order.
    */
   private Stream<EntryContent> streamApplied(long startHeight, long endHeight) {
-    return results.values().stream()
+    return results.stream()
         .filter(
             result ->
                 result.header.height() > startHeight
@@ -357,9 +285,8 @@ final class ReplayAudit implements BlockSource {
                   limits.put(limit.gatewayId(), limit.limits());
                 }
               });
-      for (Result saved :
-          isPresumedSaved(history, record, segment) ? listResults(segment) : List.<Result>of()) {
-        Result current = results.get(getId(saved));
+      for (Result saved : listSavedResults(record, segment)) {
+        Result current = findCurrent(record, saved);
         GatewayLimits attested = limits.get(saved.content.gatewayId());
         Invariant.CONTROLS_HOLD.check(
             options,
@@ -367,6 +294,7 @@ final class ReplayAudit implements BlockSource {
                 || current == null
                 || current.outcome != Outcome.APPLIED
                 || !current.header.hasFlag(BlockHeader.REPLAY)
+                || !current.content.equals(saved.content)
                 || !(current.content.operation() instanceof Operation.Transfer transfer)
                 || ControlAudit.permitsTransfer(attested, transfer),
             () -> "%s is replayed despite the attested %s".formatted(saved.content, attested));
@@ -387,17 +315,14 @@ final class ReplayAudit implements BlockSource {
       }
     }
     Set<Integer> revokedIds = new HashSet<>();
-    for (Result result : results.values()) {
+    for (Result result : results) {
       if (result.outcome != Outcome.APPLIED) {
         continue;
       }
-      // It only tells the replay whose entries the later ones are, and each of those is checked.
-      boolean isReplayedClaim =
-          result.content.operation() instanceof Operation.Claim
-              && result.header.hasFlag(BlockHeader.REPLAY);
+
       Invariant.FINAL_REVOCATION_HOLDS.check(
           options,
-          isReplayedClaim || !revokedIds.contains(result.content.gatewayId()),
+          !revokedIds.contains(result.content.gatewayId()),
           () ->
               "%s is applied at height %d, after a final revocation"
                   .formatted(result.content, result.header.height()));
@@ -411,6 +336,48 @@ final class ReplayAudit implements BlockSource {
             () -> "gateway " + Ids.formatGatewayId(gatewayId) + " is valid again");
       }
     }
+  }
+
+  private void checkReplayedOutcomes() {
+    Set<EntryContent> applied =
+        records.stream()
+            .flatMap(record -> record.decision().displaced().stream())
+            .flatMap(segment -> listResults(segment).stream())
+            .filter(result -> result.outcome == Outcome.APPLIED)
+            .map(Result::content)
+            .collect(Collectors.toSet());
+    for (Result result : results) {
+      Invariant.DISPLACED_FAILURE_IS_NOT_PAID.check(
+          options,
+          result.outcome != Outcome.APPLIED
+              || !result.header.hasFlag(BlockHeader.REPLAY)
+              || applied.contains(result.content),
+          () ->
+              "%s is applied by the replay at height %d, but by no displaced block"
+                  .formatted(result.content, result.header.height()));
+    }
+  }
+
+  /** Returns the results of {@code segment} that are presumed saved, and that its replay has. */
+  private List<Result> listSavedResults(EpochRecord record, DisplacedSegment segment) {
+    int epoch = record.getClosedEpoch();
+    return isPresumedSaved(history, record, segment)
+            && epoch < forgottenHeights.size()
+            && segment.forkHeight() >= forgottenHeights.get(epoch)
+        ? listResults(segment).stream()
+            .filter(result -> result.header.isLegacy() == record.blockProof().header().isLegacy())
+            .toList()
+        : List.of();
+  }
+
+  /** Returns the first use of the id of {@code saved} that the replay has not forgotten. */
+  private @Nullable Result findCurrent(EpochRecord record, Result saved) {
+    long forgottenHeight =
+        saved.content.id().isSequence() ? 0 : forgottenHeights.get(record.getClosedEpoch());
+    return resultsByKey.get(saved.content.getKey()).stream()
+        .filter(result -> result.header.height() > forgottenHeight)
+        .findFirst()
+        .orElse(null);
   }
 
   private boolean isRevoked(int gatewayId) {
@@ -433,9 +400,5 @@ final class ReplayAudit implements BlockSource {
         (batch, index, outcome, _) ->
             found.add(new Result(block.getHeader(), batch.getContent(index), outcome)));
     return found;
-  }
-
-  private static EntryId getId(Result result) {
-    return new EntryId(result.content.gatewayId(), result.content.sequence());
   }
 }

@@ -232,7 +232,12 @@ public final class SafetyMonitor implements ClusterObserver {
   /** The final audit checks a content-only block, once its signatures are backfilled. */
   static boolean hasUnsignedResult(FullBlock block) {
     List<Signature> signatures = new ArrayList<>();
-    block.visitResults((batch, index, _, _) -> signatures.add(batch.getEntry(index).signature()));
+    byte[] bytes = new byte[Signature.LENGTH];
+    block.visitResults(
+        (batch, index, _, _) -> {
+          batch.copySignature(batch.getGroupIndex(index), bytes, 0);
+          signatures.add(Signature.of(bytes));
+        });
     return !block.getHeader().hasFlag(BlockHeader.REPLAY)
         && !block.isContentOnly()
         && signatures.contains(Signature.of(new byte[Signature.LENGTH]));

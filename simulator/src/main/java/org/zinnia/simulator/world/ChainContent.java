@@ -11,8 +11,11 @@ import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
 import org.zinnia.consensus.api.CertifiedSnapshot;
 import org.zinnia.consensus.api.RestartSnapshot;
+import org.zinnia.ledger.api.MemoryPaymentIndex;
 import org.zinnia.protocol.block.FullBlock;
 import org.zinnia.protocol.chain.BlockId;
+import org.zinnia.protocol.entry.EntryId;
+import org.zinnia.protocol.entry.EntryKey;
 import org.zinnia.protocol.hash.Digest;
 import org.zinnia.protocol.hash.Merkle;
 import org.zinnia.protocol.hash.MerkleFrontier;
@@ -26,15 +29,19 @@ final class ChainContent {
   final Set<BlockId> damagedRecords = new HashSet<>();
   final NavigableMap<Long, BlockId> committedIds = new TreeMap<>();
   final Map<String, byte[]> documents = new HashMap<>();
+  final MemoryPaymentIndex payments = new MemoryPaymentIndex();
   @Nullable CertifiedSnapshot snapshot;
   @Nullable RestartSnapshot restartSnapshot;
   boolean needsSnapshot = true;
-  private final Map<EntryId, Long> entryHeights = new HashMap<>();
+  private final Map<EntryKey, Long> entryHeights = new HashMap<>();
+
+  /** What {@link #payments} was built from. Unlike {@link #blocks}, it has no corrupt block. */
+  private final NavigableMap<Long, FullBlock> indexedBlocks = new TreeMap<>();
+
   private final Map<NodeId, Digest> historyNodes = new HashMap<>();
 
   private @Nullable ChainContent replaced;
-
-  private record EntryId(int gatewayId, long sequence) {}
+  private long forgottenHeight = -1;
 
   private record NodeId(int level, long index) {
     long getLastHeight() {
@@ -64,13 +71,17 @@ final class ChainContent {
   }
 
   void joinReplacedChain() {
-    copyChain(Objects.requireNonNull(replaced), committedIds.firstKey() - 1);
+    long lastHeight = committedIds.firstKey() - 1;
+    copyChain(Objects.requireNonNull(replaced), lastHeight);
+    indexedBlocks.headMap(lastHeight, true).descendingMap().values().forEach(this::addPayments);
     replaced = null;
   }
 
   void rollBack(long height) {
     checkUsage(committedIds.containsKey(height), "rollBack", height);
     committedIds.tailMap(height, false).clear();
+    indexedBlocks.tailMap(height, false).clear();
+    payments.rollBack(height);
     entryHeights.values().removeIf(entryHeight -> entryHeight > height);
     historyNodes.keySet().removeIf(node -> node.getLastHeight() > height);
   }
@@ -82,6 +93,8 @@ final class ChainContent {
     replaced.copyChain(this, Long.MAX_VALUE);
     committedIds.clear();
     entryHeights.clear();
+    indexedBlocks.clear();
+    payments.reset(id.height());
     historyNodes.clear();
     needsSnapshot = true;
     Iterator<Digest> peaks = history.peaks().iterator();
@@ -93,12 +106,17 @@ final class ChainContent {
     addCommitted(id, block);
   }
 
+  void forgetPayments(long height) {
+    forgottenHeight = Math.max(forgottenHeight, height);
+    payments.forgetPayments(height);
+  }
+
   @Nullable BlockId getTip() {
     return committedIds.isEmpty() ? null : committedIds.lastEntry().getValue();
   }
 
   long findEntryHeight(int gatewayId, long sequence) {
-    return entryHeights.getOrDefault(new EntryId(gatewayId, sequence), -1L);
+    return entryHeights.getOrDefault(EntryKey.of(gatewayId, EntryId.ofSequence(sequence)), -1L);
   }
 
   @Nullable Digest getHistoryNode(int level, long index) {
@@ -124,14 +142,25 @@ final class ChainContent {
   private void addCommitted(BlockId id, FullBlock block) {
     blocks.put(id, block);
     committedIds.put(id.height(), id);
+    indexedBlocks.put(id.height(), block);
+    addPayments(block);
     block.visitResults(
-        (batch, index, _, _) ->
-            entryHeights.put(
-                new EntryId(batch.getGatewayId(index), batch.getSequence(index)), id.height()));
+        (batch, index, _, _) -> {
+          if (batch.hasSequence(index)) {
+            entryHeights.put(batch.getKey(index), id.height());
+          }
+        });
+  }
+
+  private void addPayments(FullBlock block) {
+    if (block.getHeader().height() > forgottenHeight) {
+      payments.addBlock(block);
+    }
   }
 
   private void copyChain(ChainContent source, long lastHeight) {
     committedIds.putAll(source.committedIds.headMap(lastHeight, true));
+    indexedBlocks.putAll(source.indexedBlocks.headMap(lastHeight, true));
     source.entryHeights.forEach(
         (entry, height) -> {
           if (height <= lastHeight) {

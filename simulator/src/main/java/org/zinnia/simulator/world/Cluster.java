@@ -1,9 +1,9 @@
 package org.zinnia.simulator.world;
 
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Collections;
-import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
 import java.util.SplittableRandom;
@@ -17,10 +17,12 @@ import org.zinnia.consensus.signer.SignerState;
 import org.zinnia.protocol.chain.BlockHeader;
 import org.zinnia.protocol.chain.BlockId;
 import org.zinnia.protocol.chain.Certificate;
+import org.zinnia.protocol.chain.Horizon;
 import org.zinnia.protocol.committee.BankSet;
 import org.zinnia.protocol.committee.Genesis;
 import org.zinnia.protocol.crypto.PublicKey;
 import org.zinnia.protocol.crypto.SigningKey;
+import org.zinnia.protocol.entry.Group;
 import org.zinnia.protocol.entry.Ids;
 import org.zinnia.protocol.epoch.EpochHistory;
 import org.zinnia.protocol.epoch.FormerSeats;
@@ -44,11 +46,15 @@ public final class Cluster {
   private final List<SimulatedGateway> gateways = new ArrayList<>();
   private final List<AdversaryEvent> adversaryEvents = new ArrayList<>();
   private final List<Receipt> hiddenReceipts = new ArrayList<>();
-  private final Set<Integer> gatewaysWithSecondJournal = new HashSet<>();
+  private final List<Group> withheldGroups = new ArrayList<>();
+  private final Coverage coverage = new Coverage();
   private EpochHistory anchor;
   private EpochHistory newestHistory;
   private @Nullable Host activeHost;
   private double transferProbability;
+  private double withholdingProbability;
+  private long skippedMillis;
+  private Horizon highestHorizon = Horizon.ZERO;
 
   /** Creates one stopped host for each bank, with a new disk. */
   public Cluster(
@@ -61,9 +67,9 @@ public final class Cluster {
     random = new SplittableRandom(options.seed());
     trace = new Trace(traceLevel, scheduler, traceOutput);
     network = new Network(scheduler, random, trace, options);
-    genesisHistory =
-        SimulatedConsortium.createHistory(
-            options.seed(), options.replicaCount(), options.hasLibraryClients());
+    genesisHistory = SimulatedConsortium.createHistory(options);
+    // Time 0 is the expiry time of a horizon that has not moved.
+    skippedMillis = options.retention() == null ? 0 : Duration.ofDays(1).toMillis();
     anchor = genesisHistory;
     newestHistory = genesisHistory;
     for (int bank = 0; bank < options.replicaCount(); bank++) {
@@ -100,14 +106,64 @@ public final class Cluster {
         disk.copyWithSignerState(disk.getSignerState()));
   }
 
-  /** The gateway has continued from a copied, old or empty journal. */
-  public void recordSecondJournal(int gatewayId) {
-    gatewaysWithSecondJournal.add(gatewayId);
+  /** Sets how often a replica keeps the groups of a simulated gateway instead of batching them. */
+  public void setWithholdingProbability(double probability) {
+    withholdingProbability = probability;
   }
 
-  /** Returns whether a claim may fence entries of the gateway. */
-  public boolean hasSecondJournal(int gatewayId) {
-    return gatewaysWithSecondJournal.contains(gatewayId);
+  boolean drawWithholding() {
+    return withholdingProbability > 0 && random.nextDouble() < withholdingProbability;
+  }
+
+  /** Records a signed group that a replica has received and has not batched. */
+  public void addWithheldGroup(Group group) {
+    withheldGroups.add(group);
+  }
+
+  public List<Group> getWithheldGroups() {
+    return Collections.unmodifiableList(withheldGroups);
+  }
+
+  public Coverage getCoverage() {
+    return coverage;
+  }
+
+  /** Adds {@code durationMillis} to every wall clock. No timer expires because of it. */
+  public void advanceWallClocks(long durationMillis) {
+    trace.recordEvent("script", "all clocks skip " + durationMillis + " ms");
+    skippedMillis += durationMillis;
+  }
+
+  /** Returns the time of a wall clock without an offset. */
+  long getBaseClockMillis() {
+    return scheduler.getTimeMillis() + skippedMillis;
+  }
+
+  /**
+   * Returns the creation time of a new order. Block time follows a skip of the clocks with a delay,
+   * so this is at most the committed block time of each responsive honest replica.
+   */
+  public long getOrderTimeMillis() {
+    long timeMillis = getBaseClockMillis();
+    for (Host host : options.retention() == null ? List.<Host>of() : getHonestHosts()) {
+      BlockHeader header = host.isResponsive() ? findTipHeader(host) : null;
+      if (header != null && header.height() > 0) {
+        timeMillis = Math.min(timeMillis, header.timestampMillis());
+      }
+    }
+    return timeMillis;
+  }
+
+  /** Returns the highest height and the latest expiry time of any committed block's horizon. */
+  public Horizon getHighestHorizon() {
+    return highestHorizon;
+  }
+
+  void recordHorizon(Horizon horizon) {
+    highestHorizon =
+        new Horizon(
+            Math.max(highestHorizon.height(), horizon.height()),
+            Math.max(highestHorizon.expiryMillis(), horizon.expiryMillis()));
   }
 
   /** Sets the mean number of new transfers a second of each gateway, at most about 3. */
@@ -169,11 +225,9 @@ public final class Cluster {
    * keeps pace with the latest block time of any honest replica, and never falls.
    */
   public long getWallClockMillis() {
-    long nowMillis = scheduler.getTimeMillis();
+    long nowMillis = getBaseClockMillis();
     for (Host host : getHonestHosts()) {
-      BlockId tip = host.getDisk().getCommittedTip();
-      BlockHeader header =
-          tip == null || !host.getDisk().isIntact(tip) ? null : host.getDisk().getHeader(tip);
+      BlockHeader header = findTipHeader(host);
       if (header != null) {
         wallClockOffsetMillis =
             Math.max(wallClockOffsetMillis, header.timestampMillis() - nowMillis);
@@ -269,6 +323,11 @@ public final class Cluster {
     } else {
       trace.record(Trace.Level.COMMITS, host, event::toString);
     }
+  }
+
+  private static @Nullable BlockHeader findTipHeader(Host host) {
+    BlockId tip = host.getDisk().getCommittedTip();
+    return tip == null || !host.getDisk().isIntact(tip) ? null : host.getDisk().getHeader(tip);
   }
 
   private void scheduleGateway(SimulatedGateway gateway) {

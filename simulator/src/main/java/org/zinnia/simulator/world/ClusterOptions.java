@@ -3,6 +3,7 @@ package org.zinnia.simulator.world;
 import org.jspecify.annotations.Nullable;
 import org.zinnia.consensus.api.ReplicaConfig;
 import org.zinnia.protocol.committee.BankSet;
+import org.zinnia.protocol.entry.Retention;
 
 /**
  * The fixed properties of one simulated cluster.
@@ -12,6 +13,7 @@ import org.zinnia.protocol.committee.BankSet;
  * @param isEncodingMessages whether messages pass through the wire codec, which is slower
  * @param governance null unless a random run has several committee changes or waivers
  * @param hasLibraryClients whether the genesis has gateways for a payer and feed consumers
+ * @param retention null for the default, which no run reaches
  */
 public record ClusterOptions(
     long seed,
@@ -21,7 +23,8 @@ public record ClusterOptions(
     int maximumDelayMillis,
     boolean isEncodingMessages,
     @Nullable GovernancePlan governance,
-    boolean hasLibraryClients) {
+    boolean hasLibraryClients,
+    @Nullable Retention retention) {
   /** Long intervals keep the number of events in a simulated second low. */
   public static final ReplicaConfig DEFAULT_CONFIG =
       new ReplicaConfig(150, 400, 1_500, 300, 2_000, 400, 4_096, 1 << 20);
@@ -34,7 +37,15 @@ public record ClusterOptions(
       int maximumDelayMillis,
       boolean isEncodingMessages) {
     this(
-        seed, replicaCount, malicious, config, maximumDelayMillis, isEncodingMessages, null, false);
+        seed,
+        replicaCount,
+        malicious,
+        config,
+        maximumDelayMillis,
+        isEncodingMessages,
+        null,
+        false,
+        null);
   }
 
   public ClusterOptions(long seed, int replicaCount, BankSet malicious) {
@@ -50,6 +61,20 @@ public record ClusterOptions(
         maximumDelayMillis,
         isEncodingMessages,
         governance,
-        hasLibraryClients);
+        hasLibraryClients,
+        retention);
+  }
+
+  public ClusterOptions withRetention(Retention otherRetention) {
+    return new ClusterOptions(
+        seed,
+        replicaCount,
+        malicious,
+        config,
+        maximumDelayMillis,
+        isEncodingMessages,
+        governance,
+        hasLibraryClients,
+        otherRetention);
   }
 }

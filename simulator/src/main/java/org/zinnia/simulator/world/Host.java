@@ -53,6 +53,7 @@ public final class Host {
     this.disk = disk;
 
     config = cluster.getOptions().config();
+    wallClockOffsetMillis = cluster.getOptions().retention() == null ? null : 0L;
     isMalicious =
         cluster.getOptions().malicious().contains(bank)
             && transportKey.equals(SimulatedConsortium.getTransportKey(bank));
@@ -96,7 +97,7 @@ public final class Host {
     disk = otherDisk;
   }
 
-  /** Sets the wall clock to the simulated time plus an offset. By default each start draws one. */
+  /** By default each start draws an offset, and in a run with a retention it is 0. */
   public void setWallClockOffsetMillis(long offsetMillis) {
     wallClockOffsetMillis = offsetMillis;
   }

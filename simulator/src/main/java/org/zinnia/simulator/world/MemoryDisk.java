@@ -15,6 +15,7 @@ import org.jspecify.annotations.Nullable;
 import org.zinnia.consensus.api.CertifiedSnapshot;
 import org.zinnia.consensus.api.ChainStore;
 import org.zinnia.consensus.api.RestartSnapshot;
+import org.zinnia.ledger.api.PaymentIndex;
 import org.zinnia.ledger.api.StoreRead;
 import org.zinnia.ledger.snapshot.LedgerSnapshot;
 import org.zinnia.protocol.block.FullBlock;
@@ -33,6 +34,7 @@ public final class MemoryDisk implements ChainStore {
   private final Set<BlockId> detectedDamage = new LinkedHashSet<>();
   private final Set<BlockId> readIds = new HashSet<>();
   private ChainContent content = new ChainContent();
+  private final LosablePaymentIndex paymentIndex = new LosablePaymentIndex(() -> content);
   private final Map<BlockId, Integer> writeCountsAfterPut = new HashMap<>();
   private int durableWriteCount;
   private int stallMillis;
@@ -295,6 +297,16 @@ public final class MemoryDisk implements ChainStore {
         ? new StoreRead.Unavailable<>(
             StoreRead.Cause.ARCHIVE_MISSING, "the entry index is archived")
         : ChainStore.super.readEntryHeight(gatewayId, sequence, firstHeight);
+  }
+
+  @Override
+  public PaymentIndex getPaymentIndex() {
+    return paymentIndex;
+  }
+
+  /** A lost payment index answers no lookup, also after a crash, until it is rebuilt. */
+  public void setPaymentIndexLost(boolean isLost) {
+    paymentIndex.setLost(isLost);
   }
 
   /** An archived entry index is in an object store that does not answer. */

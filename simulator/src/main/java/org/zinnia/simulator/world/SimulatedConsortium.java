@@ -42,10 +42,10 @@ public final class SimulatedConsortium {
     return Ids.createGatewayId(bank, GATEWAYS_PER_BANK + 1 + index);
   }
 
-  /** {@code seed} enters the chain id, and so the order of leaders. */
-  static EpochHistory createHistory(long seed, int replicaCount, boolean hasLibraryClients) {
+  /** The seed enters the chain id, and so the order of leaders. */
+  static EpochHistory createHistory(ClusterOptions options) {
     List<Member> members = new ArrayList<>();
-    for (int bank = 0; bank < replicaCount; bank++) {
+    for (int bank = 0; bank < options.replicaCount(); bank++) {
       String host = "bank" + bank + ".invalid";
       members.add(
           new Member(
@@ -61,7 +61,9 @@ public final class SimulatedConsortium {
     List<Genesis.Gateway> gateways = new ArrayList<>();
     List<Genesis.AccountRange> accounts = new ArrayList<>();
     for (int bank = 0; bank < TRADING_BANK_COUNT; bank++) {
-      for (int index = 1; index <= GATEWAYS_PER_BANK * (hasLibraryClients ? 2 : 1); index++) {
+      for (int index = 1;
+          index <= GATEWAYS_PER_BANK * (options.hasLibraryClients() ? 2 : 1);
+          index++) {
         int gatewayId = Ids.createGatewayId(bank, index);
         gateways.add(new Genesis.Gateway(gatewayId, getGatewayKey(gatewayId).getPublicKey()));
       }
@@ -74,6 +76,8 @@ public final class SimulatedConsortium {
               0));
     }
     return new EpochHistory(
-        new Genesis("simulation " + seed, members, gateways, accounts), new FakeSignatures());
+        new Genesis(
+            "simulation " + options.seed(), members, gateways, accounts, options.retention()),
+        new FakeSignatures());
   }
 }

@@ -1,10 +1,11 @@
 package org.zinnia.simulator.world;
 
+import com.google.common.collect.Lists;
 import java.util.ArrayList;
 import java.util.Collections;
+import java.util.LinkedHashMap;
 import java.util.List;
-import java.util.NavigableMap;
-import java.util.TreeMap;
+import java.util.Map;
 import java.util.UUID;
 import java.util.random.RandomGenerator;
 import java.util.stream.IntStream;
@@ -12,17 +13,20 @@ import org.jspecify.annotations.Nullable;
 import org.zinnia.consensus.api.ReplicaState;
 import org.zinnia.consensus.api.ReplicaStatus;
 import org.zinnia.history.receipt.ChainReader;
-import org.zinnia.protocol.crypto.SigningKey;
+import org.zinnia.protocol.chain.Horizon;
 import org.zinnia.protocol.entry.Batch;
-import org.zinnia.protocol.entry.Entry;
 import org.zinnia.protocol.entry.EntryContent;
+import org.zinnia.protocol.entry.EntryId;
+import org.zinnia.protocol.entry.EntryKey;
+import org.zinnia.protocol.entry.Group;
 import org.zinnia.protocol.entry.Ids;
 import org.zinnia.protocol.entry.Operation;
 import org.zinnia.protocol.receipt.Receipt;
 
 /**
  * A bank's gateway. It retries each transfer until it holds a receipt, and never afterwards, so a
- * saved transfer that the log loses stays lost. It reads from honest replicas only.
+ * saved transfer that the log loses stays lost. It reads from honest replicas only, and abandons a
+ * transfer that the expiry time has reached.
  */
 public final class SimulatedGateway {
   private static final long RETRY_MILLIS = 2_500;
@@ -30,18 +34,17 @@ public final class SimulatedGateway {
 
   private final Cluster cluster;
   private final int gatewayId;
-  private final SigningKey key;
-  private final NavigableMap<Long, PendingEntry> pendingEntries = new TreeMap<>();
+
+  private final Map<EntryId, PendingEntry> pendingEntries = new LinkedHashMap<>();
   private final List<Receipt> receipts = new ArrayList<>();
   private @Nullable List<Host> reachableHosts;
-  private long nextSequence;
+  private long orderCount;
 
-  private record PendingEntry(EntryContent content, long retryMillis) {}
+  private record PendingEntry(EntryContent content, long createdMillis, long retryMillis) {}
 
   SimulatedGateway(Cluster cluster, int gatewayId) {
     this.cluster = cluster;
     this.gatewayId = gatewayId;
-    key = SimulatedConsortium.getGatewayKey(gatewayId);
   }
 
   /** Limits the gateway to {@code hosts}; null lets it reach all. */
@@ -66,18 +69,25 @@ public final class SimulatedGateway {
                 random.nextInt(SimulatedConsortium.TRADING_BANK_COUNT),
                 random.nextInt(SimulatedConsortium.ACCOUNTS_PER_BANK)),
             1 + random.nextInt(MAXIMUM_AMOUNT),
-            new UUID(gatewayId, nextSequence)));
+            new UUID(gatewayId, orderCount)));
   }
 
   public void addOperation(Operation operation) {
+    EntryId id = new EntryId(gatewayId, orderCount++);
     pendingEntries.put(
-        nextSequence, new PendingEntry(new EntryContent(gatewayId, nextSequence, operation), 0));
-    nextSequence++;
+        id,
+        new PendingEntry(
+            new EntryContent(gatewayId, id, operation), cluster.getOrderTimeMillis(), 0));
   }
 
   /** Takes a receipt that the gateway does not present by itself. */
   void addWithheldReceipt(Receipt receipt) {
-    pendingEntries.remove(receipt.content().sequence());
+    pendingEntries.remove(receipt.content().id());
+  }
+
+  /** Returns whether {@code content} is an order of this gateway. */
+  public boolean isOwnOrder(EntryContent content) {
+    return content.id().high() == gatewayId;
   }
 
   public int getGatewayId() {
@@ -111,14 +121,14 @@ public final class SimulatedGateway {
       collectReceipts(host);
     }
     if ((status.isWritable() || status.isReplayDerived()) && host.getReplica().getBank() >= 0) {
-      submitEntries(host, status.epoch());
+      submitEntries(host);
     }
   }
 
   private void collectReceipts(Host host) {
     ChainReader reader = host.createReader();
-    for (long sequence : List.copyOf(pendingEntries.keySet())) {
-      Receipt receipt = reader.findReceipt(gatewayId, sequence);
+    for (EntryId id : List.copyOf(pendingEntries.keySet())) {
+      Receipt receipt = reader.findReceipt(EntryKey.of(gatewayId, id));
       if (receipt != null) {
         cluster
             .getTrace()
@@ -126,38 +136,50 @@ public final class SimulatedGateway {
                 Trace.Level.COMMITS,
                 this,
                 () ->
-                    "saved #%d %s at height %d by %s"
+                    "saved %s %s at height %d by %s"
                         .formatted(
-                            sequence,
-                            receipt.outcome(),
-                            receipt.blockProof().header().height(),
-                            host));
-        pendingEntries.remove(sequence);
+                            id, receipt.outcome(), receipt.blockProof().header().height(), host));
+        pendingEntries.remove(id);
         receipts.add(receipt);
         cluster.getObserver().onReceiptServed(host, receipt);
       }
     }
   }
 
-  private void submitEntries(Host host, int epoch) {
+  private void submitEntries(Host host) {
     long nowMillis = cluster.getScheduler().getTimeMillis();
-    List<Entry> entries = new ArrayList<>();
-    for (PendingEntry pending : pendingEntries.values()) {
-      if (pending.retryMillis <= nowMillis) {
-        entries.add(
-            Entry.sign(cluster.getGenesisHistory().getChainId(), epoch, pending.content, key));
-      }
+    Horizon horizon = host.getReplica().getHead().payments().horizon();
+    pendingEntries
+        .values()
+        .removeIf(
+            pending -> horizon.height() > 0 && pending.createdMillis <= horizon.expiryMillis());
+    List<PendingEntry> due =
+        pendingEntries.values().stream()
+            .filter(pending -> pending.retryMillis <= nowMillis)
+            .toList();
+    if (due.isEmpty()) {
+      return;
     }
-    if (entries.isEmpty()) {
+    List<Group.Item> items =
+        due.stream()
+            .map(pending -> new Group.Item(pending.content.id(), pending.content.operation()))
+            .toList();
+    List<Group> groups =
+        Lists.partition(items, Group.MAXIMUM_ITEM_COUNT).stream()
+            .map(part -> GroupSigner.signGroup(host, gatewayId, part))
+            .toList();
+    if (cluster.drawWithholding()) {
+      groups.forEach(cluster::addWithheldGroup);
+      scheduleRetries(due);
       return;
     }
     host.callReplica(
         replica -> {
-          Batch batch = Batch.ofLegacyEntries(epoch, replica.getBank(), entries);
+          Batch batch = Batch.of(groups.getFirst().epoch(), replica.getBank(), groups);
           replica.getGatewayKeys().checkSignatures(batch);
           // Like the node's batcher, which answers an executed entry with a lookup.
           boolean hasAdmissibleEntry =
-              IntStream.range(0, entries.size())
+              IntStream.range(0, items.size())
                   .anyMatch(index -> replica.checkAdmission(batch, index) == null);
           if (hasAdmissibleEntry && replica.submitBatch(batch)) {
             cluster
@@ -168,16 +190,21 @@ public final class SimulatedGateway {
                     () ->
                         "submitted %s to %s as %s"
                             .formatted(
-                                entries.stream().map(entry -> entry.content().sequence()).toList(),
+                                items.stream().map(item -> item.id().low()).toList(),
                                 host,
                                 batch.getDigest()));
-            entries.forEach(
-                entry ->
-                    pendingEntries.put(
-                        entry.content().sequence(),
-                        new PendingEntry(entry.content(), nowMillis + RETRY_MILLIS)));
+            scheduleRetries(due);
           }
         });
+  }
+
+  private void scheduleRetries(List<PendingEntry> entries) {
+    long retryMillis = cluster.getScheduler().getTimeMillis() + RETRY_MILLIS;
+    for (PendingEntry pending : entries) {
+      pendingEntries.put(
+          pending.content.id(),
+          new PendingEntry(pending.content, pending.createdMillis, retryMillis));
+    }
   }
 
   @Override

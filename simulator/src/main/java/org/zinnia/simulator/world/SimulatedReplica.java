@@ -167,7 +167,7 @@ final class SimulatedReplica implements Environment, ReplicaListener {
 
   @Override
   public long getWallClockMillis() {
-    return scheduler.getTimeMillis()
+    return cluster.getBaseClockMillis()
         + Objects.requireNonNullElse(host.getWallClockOffsetMillis(), clockOffsetMillis);
   }
 
@@ -245,6 +245,7 @@ final class SimulatedReplica implements Environment, ReplicaListener {
   @Override
   public void onBlockCommitted(FullBlock block, @Nullable MerkleTree results) {
     BlockHeader header = block.getHeader();
+    cluster.recordHorizon(header.getHorizon());
     trace.record(
         Trace.Level.COMMITS,
         host,
@@ -295,6 +296,7 @@ final class SimulatedReplica implements Environment, ReplicaListener {
 
   @Override
   public void onViewTimedOut(long view, int leader, TimeoutReason reason) {
+    cluster.getCoverage().countEvent("TIMEOUT_" + reason);
     trace.record(
         Trace.Level.COMMITS,
         host,

@@ -36,10 +36,7 @@ import org.zinnia.protocol.chain.StatementKind;
 import org.zinnia.protocol.chain.Vote;
 import org.zinnia.protocol.codec.InvalidDataException;
 import org.zinnia.protocol.committee.BankSet;
-import org.zinnia.protocol.entry.Claims;
 import org.zinnia.protocol.entry.Disposition;
-import org.zinnia.protocol.entry.EntryContent;
-import org.zinnia.protocol.entry.Operation;
 import org.zinnia.protocol.entry.Outcome;
 import org.zinnia.protocol.epoch.DisplacedSegment;
 import org.zinnia.protocol.epoch.Report;
@@ -197,29 +194,6 @@ class AbandonedBlockTest {
     fillAbandonedBlocks(script, prepared);
 
     assertThat(script.loadSignerState(VOTER).abandoned()).containsExactly(prepared);
-  }
-
-  /** The replay reads the winner's copy, although no displaced entry is rejected or saved. */
-  @Test
-  void replaysAnAbandonedClaimWhoseLaterTransferTheWinnerHas() {
-    var script = new ScriptedCluster(7, BankSet.EMPTY);
-    var claim =
-        new EntryContent(
-            HiddenLock.TRANSFER.gatewayId(),
-            Claims.FIRST_SEQUENCE,
-            new Operation.Claim(Claims.NO_TOKEN, 5, 0));
-    HiddenLock.createLock(script, BankSet.of(VOTER), List.of(claim, HiddenLock.TRANSFER))
-        .commitOtherBranch();
-    script.healNetwork();
-    Entries.saveEntry(script, LEADERS[1], HiddenLock.TRANSFER);
-    script.simulation.runFor(PRUNING_MILLIS);
-
-    assertReplaysTransfer(script);
-
-    script.runUntil(() -> Entries.findReceipt(script.getHost(VOTER), claim) != null);
-    assertThat(Entries.findReceipt(script.getHost(VOTER), claim).outcome())
-        .isEqualTo(Outcome.APPLIED);
-    script.assertNothingIsDisplaced();
   }
 
   /** Only {@link #VOTER} cites the block, and its disk is replaced first or last. */

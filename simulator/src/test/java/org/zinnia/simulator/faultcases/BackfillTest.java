@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import java.util.List;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.zinnia.consensus.api.ReplicaState;
 import org.zinnia.consensus.message.GossipMessage;
 import org.zinnia.consensus.message.SyncMessage;
 import org.zinnia.protocol.committee.BankSet;
@@ -75,6 +76,8 @@ class BackfillTest {
     host.crashReplica();
     script.restartWithDisk(TARGET, new MemoryDisk(host.getDisk().getSignerState()));
     script.runUntilAll(
-        BankSet.of(TARGET), status -> status.lowestHeight() > citedHeight && status.isSigning());
+        BankSet.of(TARGET),
+        status -> status.lowestHeight() > citedHeight && status.state() == ReplicaState.ACTIVE);
+    assertThat(script.getStatus(TARGET).hasCompleteIndex()).isFalse();
   }
 }

@@ -41,8 +41,8 @@ class BatchOrderTest {
           return false;
         });
 
-    for (int sequence = 0; sequence < BATCH_COUNT; sequence++) {
-      var transfer = Entries.createTransfer(Ids.createGatewayId(0, 1), sequence, 1, 10);
+    for (int number = 0; number < BATCH_COUNT; number++) {
+      var transfer = Entries.createTransfer(Ids.createGatewayId(0, 1), number, 1, 10);
       Entries.submitEntries(origin, List.of(Entries.signEntry(origin, 0, transfer)));
       script.simulation.runFor(20);
     }

@@ -15,7 +15,6 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.Consumer;
@@ -56,17 +55,18 @@ import org.zinnia.protocol.chain.EntryPayload;
 import org.zinnia.protocol.chain.Instance;
 import org.zinnia.protocol.codec.InvalidDataException;
 import org.zinnia.protocol.committee.BankSet;
-import org.zinnia.protocol.entry.Batch;
-import org.zinnia.protocol.entry.Entry;
+import org.zinnia.protocol.entry.Currency;
 import org.zinnia.protocol.entry.EntryContent;
 import org.zinnia.protocol.entry.Ids;
 import org.zinnia.protocol.entry.Operation;
 import org.zinnia.protocol.epoch.EpochHistory;
 import org.zinnia.protocol.receipt.Receipt;
+import org.zinnia.simulator.adversary.Forgery;
 import org.zinnia.simulator.invariant.StoredBlocks;
 import org.zinnia.simulator.world.ClusterOptions;
 import org.zinnia.simulator.world.Host;
 import org.zinnia.simulator.world.MemoryDisk;
+import org.zinnia.simulator.world.SimulatedConsortium;
 import org.zinnia.storage.FileChainStore;
 import org.zinnia.storage.archive.Archive;
 import org.zinnia.storage.archive.ArchiveLocation;
@@ -193,7 +193,7 @@ class ContentTransferTest {
   void verifiesALogWhoseDisplacedBranchExceedsTheUndoLog(@TempDir Path directory)
       throws IOException {
     var host = script.getHost(TwinFork.DISPLACED);
-    int gatewayId = Ids.createGatewayId(1, 2);
+    int gatewayId = Ids.createAdminId(1);
     int batchEntryCount = UndoLog.RETAINED_ACTION_COUNT / UndoLog.RETAINED_BLOCK_COUNT + 1;
     for (long index = 0; index < UndoLog.RETAINED_BLOCK_COUNT + 2; index++) {
       long endSequence = (index + 1) * batchEntryCount;
@@ -205,10 +205,10 @@ class ContentTransferTest {
                       new EntryContent(
                           gatewayId,
                           sequence,
-                          new Operation.Reservation(
-                              new UUID(1, sequence),
-                              new UUID(2, sequence),
-                              Operation.Reservation.ONLY_ATTEMPT)))
+                          new Operation.OpenAccount(
+                              Ids.createAccountId(
+                                  1, SimulatedConsortium.ACCOUNTS_PER_BANK + (int) sequence),
+                              Currency.parseCode("EUR"))))
               .map(content -> Entries.signEntry(host, 0, content))
               .toList());
       script.runUntil(() -> host.getDisk().findEntryHeight(gatewayId, endSequence - 1) >= 0);
@@ -533,13 +533,8 @@ class ContentTransferTest {
   }
 
   private static FullBlock corruptSignatures(FullBlock block) {
-    List<Batch> batches = new ArrayList<>();
-    for (Batch batch : block.batches()) {
-      byte[] entries = batch.getLegacyEntryBytes().clone();
-      entries[Entry.UNSIGNED_LENGTH] ^= 1;
-      batches.add(Batch.decodeLegacyEntries(batch.getEpoch(), batch.getOrigin(), entries));
-    }
-    return new FullBlock(block.block(), batches);
+    return new FullBlock(
+        block.block(), block.batches().stream().map(Forgery::corruptBatch).toList());
   }
 
   /** Copies the blocks of a replica of the losing side to files. */

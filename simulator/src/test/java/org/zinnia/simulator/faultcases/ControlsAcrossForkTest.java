@@ -10,9 +10,9 @@ import org.zinnia.ledger.api.LedgerLimits;
 import org.zinnia.ledger.state.UndoLog;
 import org.zinnia.protocol.chain.BlockHeader;
 import org.zinnia.protocol.committee.BankSet;
-import org.zinnia.protocol.entry.Entry;
 import org.zinnia.protocol.entry.EntryContent;
 import org.zinnia.protocol.entry.GatewayLimits;
+import org.zinnia.protocol.entry.Group;
 import org.zinnia.protocol.entry.Ids;
 import org.zinnia.protocol.entry.Operation;
 import org.zinnia.protocol.entry.Outcome;
@@ -44,12 +44,11 @@ class ControlsAcrossForkTest {
     startFork();
     long notAfterMillis = simulation.getCluster().getWallClockMillis() + 5_000;
     var content =
-        new EntryContent(
-            GATEWAY, 1_000, new Operation.Transfer(0, 0, 1, new UUID(1, 1), notAfterMillis));
-    Entry entry = Entries.signEntry(loser, 0, content);
+        Entries.createContent(
+            GATEWAY, 1_000, new Operation.Transfer(0, 0, 1, new UUID(-1, 1), notAfterMillis));
+    Group entry = Entries.signEntry(loser, 0, content);
     Entries.submitEntries(loser, List.of(entry));
-    simulation.runUntil(
-        () -> loser.getDisk().findEntryHeight(GATEWAY, content.sequence()) >= 0, TIMEOUT_MILLIS);
+    simulation.runUntil(() -> Entries.findHeight(loser, content) >= 0, TIMEOUT_MILLIS);
     simulation.runFor(8_000);
     Entries.submitEntries(simulation.getHost(0), List.of(entry));
     simulation.runFor(2_000);
@@ -74,7 +73,7 @@ class ControlsAcrossForkTest {
                     / SimulatedConsortium.TRADING_BANK_COUNT)
             + 30;
     for (int round = 0; round < roundCount; round++) {
-      List<Entry> entries = new ArrayList<>();
+      List<Group> entries = new ArrayList<>();
       for (int bank = 0; bank < SimulatedConsortium.TRADING_BANK_COUNT; bank++) {
         for (int sequence = round * entriesPerBank;
             sequence < (round + 1) * entriesPerBank;
@@ -99,7 +98,7 @@ class ControlsAcrossForkTest {
         }
       }
       Entries.submitEntries(loser, entries);
-      EntryContent last = entries.getLast().content();
+      EntryContent last = entries.getLast().getContent(0);
       simulation.runUntil(
           () -> loser.getDisk().findEntryHeight(last.gatewayId(), last.sequence()) >= 0,
           TIMEOUT_MILLIS);

@@ -46,8 +46,7 @@ class EarlyBatchTest {
     script.runUntilAll(HONEST, ReplicaStatus::isReplayDerived);
     Batch resubmitted = createBatch(1, DISPLACED);
     host.getReplica().getGatewayKeys().checkSignatures(resubmitted);
-    assertThat(host.getReplica().checkAdmission(resubmitted, 0))
-        .isEqualTo(Outcome.SKIPPED_SEQUENCE_USED);
+    assertThat(host.getReplica().checkAdmission(resubmitted, 0)).isEqualTo(Outcome.SKIPPED_ID_USED);
 
     Entries.submitEntries(host, List.of(Entries.signEntry(host, 1, NEW)));
     script.simulation.runFor(500);
@@ -84,7 +83,6 @@ class EarlyBatchTest {
   }
 
   private Batch createBatch(int epoch, EntryContent content) {
-    return Batch.ofLegacyEntries(
-        epoch, host.getBank(), List.of(Entries.signEntry(host, epoch, content)));
+    return Batch.of(epoch, host.getBank(), List.of(Entries.signEntry(host, epoch, content)));
   }
 }

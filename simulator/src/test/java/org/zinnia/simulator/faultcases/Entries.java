@@ -7,12 +7,18 @@ import java.util.Objects;
 import java.util.UUID;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
+import org.zinnia.consensus.api.ChainHead;
 import org.zinnia.consensus.api.ReplicaStatus;
+import org.zinnia.ledger.api.LogPosition;
+import org.zinnia.ledger.api.PaymentKey;
+import org.zinnia.ledger.api.StoreRead;
 import org.zinnia.protocol.committee.BankSet;
 import org.zinnia.protocol.crypto.SigningKey;
 import org.zinnia.protocol.entry.Batch;
-import org.zinnia.protocol.entry.Entry;
 import org.zinnia.protocol.entry.EntryContent;
+import org.zinnia.protocol.entry.EntryId;
+import org.zinnia.protocol.entry.EntryKey;
+import org.zinnia.protocol.entry.Group;
 import org.zinnia.protocol.entry.Ids;
 import org.zinnia.protocol.entry.Operation;
 import org.zinnia.protocol.receipt.Receipt;
@@ -21,39 +27,51 @@ import org.zinnia.simulator.world.Host;
 import org.zinnia.simulator.world.SimulatedConsortium;
 
 /** Chosen ledger entries, submitted without a simulated gateway. */
-final class Entries {
+public final class Entries {
   private Entries() {}
 
+  /**
+   * An admin identity gets {@code number} as its sequence number, and a gateway an id of its own.
+   */
+  public static EntryContent createContent(int gatewayId, long number, Operation operation) {
+    EntryId id =
+        Ids.getGatewayIndex(gatewayId) == 0
+            ? EntryId.ofSequence(number)
+            : new EntryId(~(long) gatewayId << 8, number);
+    return new EntryContent(gatewayId, id, operation);
+  }
+
   /** Debits account 0 of the gateway's bank, and credits account 1 of {@code payeeBank}. */
-  static EntryContent createTransfer(int gatewayId, long sequence, int payeeBank, long amount) {
-    return new EntryContent(
+  static EntryContent createTransfer(int gatewayId, long number, int payeeBank, long amount) {
+    return createContent(
         gatewayId,
-        sequence,
+        number,
         new Operation.Transfer(
             Ids.createAccountId(Ids.getGatewayBank(gatewayId), 0),
             Ids.createAccountId(payeeBank, 1),
             amount,
-            new UUID(gatewayId, amount)));
+            new UUID(~(long) gatewayId << 8, number)));
   }
 
-  static Entry signEntry(Host host, int epoch, EntryContent content) {
+  public static Group signEntry(Host host, int epoch, EntryContent content) {
     return signEntry(host, epoch, content, SimulatedConsortium.getGatewayKey(content.gatewayId()));
   }
 
-  static Entry signEntry(Host host, int epoch, EntryContent content, SigningKey key) {
-    return Entry.sign(host.getReplica().getHead().history().getChainId(), epoch, content, key);
+  static Group signEntry(Host host, int epoch, EntryContent content, SigningKey key) {
+    ChainHead head = host.getReplica().getHead();
+    long horizonHeight = content.id().isSequence() ? 0 : head.payments().horizon().height();
+    return Group.sign(head.history().getChainId(), epoch, horizonHeight, content, key);
   }
 
   /** Submits one batch to a writable replica, and returns it. */
-  static Batch submitEntries(Host host, List<Entry> entries) {
-    Batch batch =
-        Batch.ofLegacyEntries(host.getReplica().getStatus().epoch(), host.getBank(), entries);
+  public static Batch submitEntries(Host host, List<Group> entries) {
+    Batch batch = Batch.of(host.getReplica().getStatus().epoch(), host.getBank(), entries);
     host.callReplica(replica -> assertThat(replica.submitBatch(batch)).isTrue());
     return batch;
   }
 
-  /** Submits {@code entry} as a gateway does, again and again until its number has a receipt. */
-  static Receipt saveEntry(ScriptedCluster script, int bank, Entry entry) {
+  /** Submits {@code entry} as a gateway does, again and again until its id has a receipt. */
+  static Receipt saveEntry(ScriptedCluster script, int bank, Group entry) {
     Host host = script.getHost(bank);
     long deadlineMillis = script.simulation.getTimeMillis() + ScriptedCluster.TIMEOUT_MILLIS;
     do {
@@ -61,8 +79,8 @@ final class Entries {
       script.runUntilAll(BankSet.of(bank), ReplicaStatus::isWritable);
       submitEntries(host, List.of(entry));
     } while (!script.simulation.tryRunUntil(
-        () -> findReceipt(host, entry.content()) != null, 10_000));
-    return Objects.requireNonNull(findReceipt(host, entry.content()));
+        () -> findReceipt(host, entry.getContent(0)) != null, 10_000));
+    return Objects.requireNonNull(findReceipt(host, entry.getContent(0)));
   }
 
   static Receipt saveEntry(ScriptedCluster script, int bank, EntryContent content) {
@@ -70,24 +88,38 @@ final class Entries {
         script, bank, signEntry(script.getHost(bank), script.getStatus(bank).epoch(), content));
   }
 
-  /** Adds {@code entryCount} cancellations of one gateway, from sequence number 0, to the log. */
+  /** Adds {@code entryCount} cancellations of one gateway to the log. */
   static void saveCancellations(ScriptedCluster script, int bank, int gatewayId, int entryCount) {
     Host host = script.getHost(bank);
     for (int start = 0; start < entryCount; start += 1_000) {
-      List<Entry> entries =
+      List<Group> entries =
           IntStream.range(start, Math.min(entryCount, start + 1_000))
-              .mapToObj(sequence -> new EntryContent(gatewayId, sequence, new Operation.Cancel()))
+              .mapToObj(number -> createContent(gatewayId, number, new Operation.Cancel()))
               .map(content -> signEntry(host, 0, content))
               .toList();
       script.runUntilAll(BankSet.of(bank), ReplicaStatus::isWritable);
       submitEntries(host, entries);
-      long lastSequence = entries.getLast().content().sequence();
-      script.runUntil(() -> host.getDisk().findEntryHeight(gatewayId, lastSequence) >= 0);
+      EntryContent last = entries.getLast().getContent(0);
+      script.runUntil(() -> findHeight(host, last) >= 0);
     }
   }
 
   static @Nullable Receipt findReceipt(Host host, EntryContent content) {
-    return host.createReader().findReceipt(content.gatewayId(), content.sequence());
+    return host.createReader().findReceipt(content.getKey());
+  }
+
+  /** Returns the height of the committed block that has used the id of {@code content}, or -1. */
+  public static long findHeight(Host host, EntryContent content) {
+    EntryKey key = content.getKey();
+    if (key.id().isSequence()) {
+      return host.getDisk().findEntryHeight(content.gatewayId(), content.sequence());
+    }
+    return host.getDisk()
+                .getPaymentIndex()
+                .findPayment(PaymentKey.ofId(key.getBank(), key.id()), 1, Long.MAX_VALUE)
+            instanceof StoreRead.Present<LogPosition>(LogPosition position)
+        ? position.height()
+        : -1;
   }
 
   /** Runs until {@code bank} answers {@code receipt} with a reversal proof, and verifies it. */

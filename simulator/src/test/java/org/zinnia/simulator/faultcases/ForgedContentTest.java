@@ -14,7 +14,7 @@ import org.zinnia.protocol.block.FullBlock;
 import org.zinnia.protocol.chain.BlockId;
 import org.zinnia.protocol.committee.BankSet;
 import org.zinnia.protocol.entry.Batch;
-import org.zinnia.protocol.entry.Entry;
+import org.zinnia.protocol.entry.Group;
 import org.zinnia.protocol.entry.Ids;
 import org.zinnia.simulator.world.Host;
 
@@ -63,12 +63,19 @@ class ForgedContentTest {
         block.batches().stream()
             .map(
                 batch ->
-                    Batch.ofLegacyEntries(
+                    Batch.of(
                         batch.getEpoch(),
                         3,
-                        IntStream.range(0, batch.getEntryCount())
-                            .mapToObj(batch::getEntry)
-                            .map(entry -> new Entry(entryEpoch, entry.content(), entry.signature()))
+                        IntStream.range(0, batch.getGroupCount())
+                            .mapToObj(batch::getGroup)
+                            .map(
+                                group ->
+                                    new Group(
+                                        entryEpoch,
+                                        group.gatewayId(),
+                                        0,
+                                        group.items(),
+                                        group.signature()))
                             .toList()))
             .toList();
     return new FullBlock(block.block(), batches);

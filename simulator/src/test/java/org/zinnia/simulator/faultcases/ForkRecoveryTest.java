@@ -21,7 +21,7 @@ import org.zinnia.protocol.chain.Instance;
 import org.zinnia.protocol.committee.BankSet;
 import org.zinnia.protocol.entry.Batch;
 import org.zinnia.protocol.entry.Disposition;
-import org.zinnia.protocol.entry.Entry;
+import org.zinnia.protocol.entry.Group;
 import org.zinnia.protocol.entry.Ids;
 import org.zinnia.protocol.evidence.Proof;
 import org.zinnia.protocol.receipt.Receipt;
@@ -43,10 +43,8 @@ class ForkRecoveryTest {
     script.runUntilAll(honest, ReplicaStatus::isStale);
 
     for (Host host : script.cluster.getHonestHosts()) {
-      Entry entry = Entries.signEntry(host, 0, HiddenLock.TRANSFER);
-      assertThat(
-              host.getReplica()
-                  .submitBatch(Batch.ofLegacyEntries(0, host.getBank(), List.of(entry))))
+      Group entry = Entries.signEntry(host, 0, HiddenLock.TRANSFER);
+      assertThat(host.getReplica().submitBatch(Batch.of(0, host.getBank(), List.of(entry))))
           .isFalse();
       assertThat(host.getReplica().readAccount(Ids.createAccountId(0, 0)).isStale()).isTrue();
     }

@@ -43,7 +43,8 @@ class ForkReplayTest {
     Receipt rejection = Entries.saveEntry(script, TwinFork.DISPLACED, payment);
     Entries.saveEntry(script, TwinFork.DISPLACED, createFunding(1));
     Receipt repayment =
-        Entries.saveEntry(script, TwinFork.DISPLACED, Entries.createTransfer(PAYER, 1, 2, 150));
+        Entries.saveEntry(
+            script, TwinFork.DISPLACED, Entries.createContent(PAYER, 1, payment.operation()));
     Entries.saveEntry(script, TwinFork.WINNER, createFunding(2));
     assertThat(Entries.saveEntry(script, TwinFork.WINNER, payment).outcome())
         .isEqualTo(Outcome.APPLIED);
@@ -57,7 +58,7 @@ class ForkReplayTest {
   }
 
   @Test
-  void revertsThePaymentWhoseNumberTheWinnerUsedForAnotherPayee() {
+  void revertsThePaymentWhoseIdTheWinnerUsedForAnotherPayee() {
     TwinFork fork = TwinFork.startFork(script);
     Receipt displaced =
         Entries.saveEntry(script, TwinFork.DISPLACED, Entries.createTransfer(PAYER, 0, 1, 30));
@@ -139,8 +140,7 @@ class ForkReplayTest {
       Host host = script.getHost(1);
       Batch batch = Entries.submitEntries(host, List.of(Entries.signEntry(host, 0, retry)));
       script.simulation.runUntilCommitted(5);
-      assertThat(host.getReplica().checkAdmission(batch, 0))
-          .isEqualTo(Outcome.SKIPPED_SEQUENCE_USED);
+      assertThat(host.getReplica().checkAdmission(batch, 0)).isEqualTo(Outcome.SKIPPED_ID_USED);
       assertThat(Entries.findReceipt(host, retry))
           .extracting(Receipt::content, Receipt::outcome)
           .containsExactly(rejection.content(), Outcome.REJECTED_INSUFFICIENT_FUNDS);
@@ -235,7 +235,7 @@ class ForkReplayTest {
 
   /** Moves the opening balance of an account of {@code bank} to the payer's account. */
   private static EntryContent createFunding(int bank) {
-    return new EntryContent(
+    return Entries.createContent(
         Ids.createGatewayId(bank, 1),
         0,
         new Operation.Transfer(

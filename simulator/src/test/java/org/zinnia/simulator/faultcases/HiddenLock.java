@@ -122,6 +122,11 @@ record HiddenLock(
 
   /** Returns a verified receipt for {@link #TRANSFER} that no honest replica has seen. */
   Receipt createReceipt() {
+    return createReceipt(TRANSFER);
+  }
+
+  /** The same for {@code content}, the only entry of the parent. */
+  Receipt createReceipt(EntryContent content) {
     BlockHeader header = Objects.requireNonNull(parent);
     MemoryDisk disk = script.getHost(voters.toArray()[0]).getDisk();
     List<Digest> path =
@@ -132,7 +137,7 @@ record HiddenLock(
             header,
             new BlockProof.Descendant(block, Objects.requireNonNull(path)),
             createCommitCertificate());
-    var receipt = new Receipt(TRANSFER, Outcome.APPLIED, 0, List.of(), proof);
+    var receipt = new Receipt(content, Outcome.APPLIED, 0, List.of(), proof);
     receipt.verify(script.cluster.getGenesisHistory());
     return receipt;
   }

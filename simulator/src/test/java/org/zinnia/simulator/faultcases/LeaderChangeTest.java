@@ -23,7 +23,6 @@ import org.zinnia.protocol.chain.Statement;
 import org.zinnia.protocol.chain.StatementKind;
 import org.zinnia.protocol.chain.Vote;
 import org.zinnia.protocol.committee.BankSet;
-import org.zinnia.protocol.entry.EntryContent;
 import org.zinnia.protocol.entry.Ids;
 import org.zinnia.protocol.entry.Operation;
 import org.zinnia.protocol.hash.Digest;
@@ -317,7 +316,7 @@ class LeaderChangeTest {
         (sender, _, message) ->
             sender.getBank() != LEADERS[4] && message instanceof OrderingMessage.Proposal);
     script.delayMessages(
-        1_500,
+        1_300,
         (sender, _, message) ->
             sender.getBank() == LEADERS[4] && message instanceof OrderingMessage.Proposal);
     script.runUntilAll(script.getBanks(), status -> status.leader() == LEADERS[4]);
@@ -325,6 +324,7 @@ class LeaderChangeTest {
     assertThat(script.getStatus(WITNESS).leader()).isEqualTo(LEADERS[4]);
 
     script.simulation.runUntil(() -> script.getStatus(WITNESS).leader() == LEADERS[5], 15_000);
+    assertThat(script.cluster.getCoverage().getCounts()).containsKey("TIMEOUT_RAISED_BACKOFF");
   }
 
   /** The faulty replicas are near everyone, and with some near honest ones they form a quorum. */
@@ -421,7 +421,7 @@ class LeaderChangeTest {
             receiver.getBank() == WITNESS
                 && (message instanceof OrderingMessage.Proposal
                     || message instanceof OrderingMessage.ProposalResponse));
-    var content = new EntryContent(Ids.createGatewayId(0, 1), 0, new Operation.Cancel());
+    var content = Entries.createContent(Ids.createGatewayId(0, 1), 0, new Operation.Cancel());
     Entries.submitEntries(origin, List.of(Entries.signEntry(origin, 0, content)));
     script.simulation.runFor(300);
 
@@ -448,7 +448,7 @@ class LeaderChangeTest {
           return false;
         });
     Host origin = script.getHost(WITNESS);
-    var content = new EntryContent(Ids.createGatewayId(0, 1), 0, new Operation.Cancel());
+    var content = Entries.createContent(Ids.createGatewayId(0, 1), 0, new Operation.Cancel());
     Entries.submitEntries(origin, List.of(Entries.signEntry(origin, 0, content)));
     script.simulation.runFor(1_200);
     script.simulation.moveLeadTo(LEADERS[1]);

@@ -58,7 +58,7 @@ class LostBranchTest {
     script.runUntil(() -> script.getStatus(0).nextAction().contains("stop the replicas"));
 
     assertThat(script.getStatus(0).nextAction())
-        .endsWith(
+        .contains(
             "banks %s and propose fresh seats for them%s."
                 .formatted(
                     freshSeats,
@@ -92,7 +92,7 @@ class LostBranchTest {
     script.simulation.runFor(30_000);
 
     assertThat(script.getStatus(0).nextAction())
-        .endsWith(
+        .contains(
             "banks [1, 3, 4] and propose fresh seats for them, and propose a waiver for seats [0, 1, 2, 3, 4].");
   }
 

@@ -31,7 +31,6 @@ import org.zinnia.protocol.chain.StatementKind;
 import org.zinnia.protocol.chain.Vote;
 import org.zinnia.protocol.committee.BankSet;
 import org.zinnia.protocol.entry.Batch;
-import org.zinnia.protocol.entry.EntryContent;
 import org.zinnia.protocol.entry.Ids;
 import org.zinnia.protocol.entry.Operation;
 import org.zinnia.protocol.hash.Digest;
@@ -167,7 +166,7 @@ class PacemakerTest {
     int entryCount = 0;
     while (script.getStatus(origin).view() < 1 + 3L * replicaCount) {
       var content =
-          new EntryContent(Ids.createGatewayId(0, 1), entryCount++, new Operation.Cancel());
+          Entries.createContent(Ids.createGatewayId(0, 1), entryCount++, new Operation.Cancel());
       Entries.submitEntries(host, List.of(Entries.signEntry(host, 0, content)));
       script.simulation.runFor(200);
     }
@@ -200,8 +199,8 @@ class PacemakerTest {
     script.simulation.runUntilCommitted(1);
     Host host = script.getHost(origin);
     for (int index = 0; hasBacklog && index < 200; index++) {
-      var content = new EntryContent(Ids.createGatewayId(1, 1), index, new Operation.Cancel());
-      Batch batch = Batch.ofLegacyEntries(0, origin, List.of(Entries.signEntry(host, 0, content)));
+      var content = Entries.createContent(Ids.createGatewayId(1, 1), index, new Operation.Cancel());
+      Batch batch = Batch.of(0, origin, List.of(Entries.signEntry(host, 0, content)));
       script.injectMessage(
           origin, BankSet.of(leaders[1]), new DisseminationMessage.BatchMessage(batch));
     }
@@ -211,7 +210,7 @@ class PacemakerTest {
                 && message.isBulk()
                 && !holders.union(malicious).contains(receiver.getBank()));
 
-    var content = new EntryContent(Ids.createGatewayId(0, 1), 0, new Operation.Cancel());
+    var content = Entries.createContent(Ids.createGatewayId(0, 1), 0, new Operation.Cancel());
     Entries.submitEntries(host, List.of(Entries.signEntry(host, 0, content)));
     script.runUntilAll(holders, status -> status.view() > 1);
 
@@ -263,7 +262,7 @@ class PacemakerTest {
                     && delayed.contains(receiver.getBank())
                     && script.simulation.getTimeMillis() < endMillis));
     Host origin = script.getHost(LEADERS[6]);
-    var content = new EntryContent(Ids.createGatewayId(0, 1), 0, new Operation.Cancel());
+    var content = Entries.createContent(Ids.createGatewayId(0, 1), 0, new Operation.Cancel());
     Entries.submitEntries(origin, List.of(Entries.signEntry(origin, 0, content)));
     script.simulation.runFor(39_000);
     assertThat(script.getStatus(LEADERS[6]).entryCount()).isZero();

@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import java.lang.reflect.RecordComponent;
 import java.util.function.UnaryOperator;
+import org.zinnia.protocol.chain.Horizon;
 import org.zinnia.protocol.chain.Rank;
 import org.zinnia.protocol.hash.Digest;
 
@@ -27,6 +28,7 @@ final class Records {
       case Boolean flag -> !flag;
       case Digest digest -> Digest.compute(digest.encode());
       case Rank rank -> new Rank(rank.view() + 100, rank.height());
+      case Horizon horizon -> new Horizon(horizon.height() + 1, horizon.expiryMillis());
       case Enum<?> constant ->
           constant.getDeclaringClass().getEnumConstants()[constant.ordinal() ^ 1];
       default -> throw new IllegalArgumentException("value=" + value + " has an unsupported type");

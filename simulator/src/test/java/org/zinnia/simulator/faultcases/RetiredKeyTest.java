@@ -436,7 +436,7 @@ class RetiredKeyTest {
         0,
         parent.flags(),
         0,
-        null);
+        parent.horizon());
   }
 
   private RetiredKeyAttacker retireKeys() {

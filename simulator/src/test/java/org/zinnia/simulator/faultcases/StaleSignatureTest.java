@@ -13,8 +13,8 @@ import org.zinnia.ledger.api.LedgerLimits;
 import org.zinnia.protocol.committee.BankSet;
 import org.zinnia.protocol.crypto.SigningKey;
 import org.zinnia.protocol.entry.Batch;
-import org.zinnia.protocol.entry.Entry;
 import org.zinnia.protocol.entry.EntryContent;
+import org.zinnia.protocol.entry.Group;
 import org.zinnia.protocol.entry.Ids;
 import org.zinnia.protocol.entry.KeyPossession;
 import org.zinnia.protocol.entry.Operation;
@@ -40,7 +40,7 @@ class StaleSignatureTest {
     script.simulation.runUntilCommitted(2);
     int sender = rotatesAdminKey ? ADMIN : Ids.createGatewayId(0, 9);
     SigningKey key = FakeSignatures.createKey("new key");
-    List<Entry> entries = new ArrayList<>();
+    List<Group> entries = new ArrayList<>();
     List<Operation> operations =
         rotatesAdminKey
             ? KeyPossession.createRotation(script.cluster.getGenesisHistory().getChainId(), 0, key)
@@ -51,15 +51,15 @@ class StaleSignatureTest {
               new EntryContent(ADMIN, entries.size(), operation),
               SimulatedConsortium.getGatewayKey(ADMIN)));
     }
-    for (int sequence = entries.size(); sequence < BATCH_COUNT * BATCH_SIZE; sequence++) {
-      entries.add(signEntry(new EntryContent(sender, sequence, new Operation.Cancel()), key));
+    for (int number = entries.size(); number < BATCH_COUNT * BATCH_SIZE; number++) {
+      entries.add(signEntry(Entries.createContent(sender, number, new Operation.Cancel()), key));
     }
     script.delayMessages(200, (_, _, message) -> message instanceof OrderingMessage.Proposal);
     // The batches fill more than one block.
     for (int index = 0; index < BATCH_COUNT; index++) {
       Host origin = script.getHost(index % 4);
       Batch batch =
-          Batch.ofLegacyEntries(
+          Batch.of(
               0, origin.getBank(), entries.subList(index * BATCH_SIZE, (index + 1) * BATCH_SIZE));
       origin.getReplica().getGatewayKeys().checkSignatures(batch);
       origin.callReplica(replica -> assertThat(replica.submitBatch(batch)).isTrue());
@@ -75,7 +75,7 @@ class StaleSignatureTest {
         () ->
             script.cluster.getHonestHosts().stream()
                 .allMatch(
-                    host -> host.createReader().findReceipt(sender, entries.size() - 1) != null));
+                    host -> Entries.findReceipt(host, entries.getLast().getContent(0)) != null));
 
     for (Host host : script.cluster.getHonestHosts()) {
       assertThat(host.getReplica().getStatus().entryCount()).isGreaterThan(BATCH_SIZE);
@@ -87,14 +87,14 @@ class StaleSignatureTest {
   @Test
   void verifiesInTheBackgroundABatchThatWasNotCheckedOnArrival() {
     script.simulation.runUntilCommitted(2);
-    List<Entry> entries = new ArrayList<>();
-    for (int sequence = 0; sequence < BATCH_SIZE; sequence++) {
+    List<Group> entries = new ArrayList<>();
+    for (int number = 0; number < BATCH_SIZE; number++) {
       entries.add(
           signEntry(
-              new EntryContent(ADMIN, sequence, new Operation.Cancel()),
+              new EntryContent(ADMIN, number, new Operation.Cancel()),
               SimulatedConsortium.getGatewayKey(ADMIN)));
     }
-    Batch batch = Batch.ofLegacyEntries(0, 0, entries);
+    Batch batch = Batch.of(0, 0, entries);
     Host host = script.getHost(0);
     host.callReplica(replica -> assertThat(replica.submitBatch(batch)).isTrue());
 
@@ -103,7 +103,7 @@ class StaleSignatureTest {
     assertThat(host.getReplica().getGatewayKeys().getInlineCheckCount()).isZero();
   }
 
-  private Entry signEntry(EntryContent content, SigningKey key) {
-    return Entry.sign(script.cluster.getGenesisHistory().getChainId(), 0, content, key);
+  private Group signEntry(EntryContent content, SigningKey key) {
+    return Group.sign(script.cluster.getGenesisHistory().getChainId(), 0, 0, content, key);
   }
 }

@@ -74,14 +74,14 @@ class SyncTest {
     var script = startCluster(Trace.Level.MESSAGES);
     script.getHost(0).setSpaceForBackfill(false);
     script.restartWithDisk(0, new MemoryDisk(null));
-    script.runUntilAll(TARGET, status -> status.lowestHeight() > 0 && status.isSigning());
+    script.runUntilAll(TARGET, status -> status.lowestHeight() > 0 && status.isWritable());
     long lowestHeight = script.getStatus(0).lowestHeight();
 
     script.runUnderLoad(20);
     assertThat(script.getStatus(0).lowestHeight()).isEqualTo(lowestHeight);
 
     script.getHost(0).setSpaceForBackfill(true);
-    script.runUntilAll(TARGET, status -> status.lowestHeight() == 0);
+    script.runUntilAll(TARGET, status -> status.lowestHeight() == 0 && status.isSigning());
   }
 
   @Test

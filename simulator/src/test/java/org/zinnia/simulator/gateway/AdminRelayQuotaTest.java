@@ -16,6 +16,7 @@ import org.zinnia.protocol.entry.Entry;
 import org.zinnia.protocol.entry.EntryContent;
 import org.zinnia.protocol.entry.EntryId;
 import org.zinnia.protocol.entry.EntryKey;
+import org.zinnia.protocol.entry.Group;
 import org.zinnia.protocol.entry.Ids;
 import org.zinnia.protocol.entry.Operation;
 import org.zinnia.simulator.Clusters;
@@ -41,7 +42,7 @@ class AdminRelayQuotaTest {
     }
 
     assertThat(api.replica.getSubmissionCapacity()).as("the submission window").isPositive();
-    Batch batch = Batch.ofLegacyEntries(0, 0, signCancels(5, 1));
+    Batch batch = Batch.of(0, 0, List.of(Group.of(signCancels(5, 1).getFirst())));
     assertThat(api.host.callReplica(replica -> replica.submitBatch(batch)).join())
         .as("the pool takes another bank's batch")
         .isTrue();

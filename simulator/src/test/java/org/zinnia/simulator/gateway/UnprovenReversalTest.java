@@ -22,8 +22,8 @@ import org.zinnia.client.UnavailableException;
 import org.zinnia.client.grpc.Wire;
 import org.zinnia.protocol.committee.BankSet;
 import org.zinnia.protocol.entry.Batch;
-import org.zinnia.protocol.entry.Entry;
 import org.zinnia.protocol.entry.EntryContent;
+import org.zinnia.protocol.entry.Group;
 import org.zinnia.protocol.entry.Ids;
 import org.zinnia.protocol.entry.Operation;
 import org.zinnia.protocol.entry.Outcome;
@@ -45,7 +45,10 @@ class UnprovenReversalTest {
   private static final BankSet DESTROYED = BankSet.of(2, 3, 4, 5, 6);
   private static final Operation TRANSFER =
       new Operation.Transfer(
-          Ids.createAccountId(2, 0), Ids.createAccountId(1, 1), 10, new UUID(1, 1));
+          Ids.createAccountId(2, 0),
+          Ids.createAccountId(1, 1),
+          10,
+          /* reference= */ new UUID(0, 0));
 
   private final Simulation simulation =
       new Simulation(
@@ -57,7 +60,8 @@ class UnprovenReversalTest {
               30,
               /* isEncodingMessages= */ false,
               new GovernancePlan(BankSet.of(2, 3, 4), /* hasWaiver= */ true),
-              /* hasLibraryClients= */ true));
+              /* hasLibraryClients= */ true,
+              /* retention= */ null));
   private final GatewayNetwork network = new GatewayNetwork(simulation.getCluster());
   private final ClientProcess process = new ClientProcess(network, () -> 0);
   private final List<ReversalProof> reversals = new ArrayList<>();
@@ -88,10 +92,11 @@ class UnprovenReversalTest {
     Receipt saved = saveTransfer().getCurrentResult().receipt();
     replaceDestroyedReplicas();
     int adminId = Ids.createAdminId(2);
-    Entry revocation =
-        Entry.sign(
+    Group revocation =
+        Group.sign(
             process.getRuntime().getHistory().getChainId(),
             2,
+            0,
             new EntryContent(adminId, 0, new Operation.RevokeGateway(saved.content().gatewayId())),
             SimulatedConsortium.getGatewayKey(adminId));
 
@@ -99,8 +104,7 @@ class UnprovenReversalTest {
         .getHost(0)
         .callReplica(
             replica ->
-                assertThat(replica.submitBatch(Batch.ofLegacyEntries(2, 0, List.of(revocation))))
-                    .isTrue());
+                assertThat(replica.submitBatch(Batch.of(2, 0, List.of(revocation)))).isTrue());
     simulation.runUntil(() -> !reversals.isEmpty(), TIMEOUT_MILLIS);
 
     assertThat(reversals).extracting(EventId::of).containsExactly(EventId.of(saved));
@@ -150,7 +154,6 @@ class UnprovenReversalTest {
         GatewayClient.builder(
                 process.getRuntime(),
                 ClientProcess.createCredentials(SimulatedConsortium.getLibraryGatewayId(2, 0)))
-            .setFirstSequence(0)
             .setListener(listener)
             .open();
     simulation.runUntil(client.submit(TRANSFER).getFinal()::isDone, TIMEOUT_MILLIS);

@@ -18,8 +18,8 @@ import org.zinnia.protocol.crypto.PublicKey;
 import org.zinnia.protocol.crypto.Signature;
 import org.zinnia.protocol.crypto.SigningKey;
 import org.zinnia.protocol.entry.Batch;
-import org.zinnia.protocol.entry.Entry;
 import org.zinnia.protocol.entry.EntryContent;
+import org.zinnia.protocol.entry.Group;
 import org.zinnia.protocol.entry.Ids;
 import org.zinnia.protocol.entry.KeyPossession;
 import org.zinnia.protocol.epoch.AdminSignature;
@@ -153,13 +153,15 @@ final class GovernanceSteps {
     host.callReplica(
         replica -> {
           Batch batch =
-              Batch.ofLegacyEntries(
+              Batch.of(
                   epoch,
                   bank,
                   IntStream.range(0, rotation.size())
                       .mapToObj(
                           sequence -> new EntryContent(adminId, sequence, rotation.get(sequence)))
-                      .map(content -> Entry.sign(chainId, epoch, content, getGenesisAdminKey(bank)))
+                      .map(
+                          content ->
+                              Group.sign(chainId, epoch, 0, content, getGenesisAdminKey(bank)))
                       .toList());
           replica.getGatewayKeys().checkSignatures(batch);
           assertThat(replica.submitBatch(batch)).isTrue();

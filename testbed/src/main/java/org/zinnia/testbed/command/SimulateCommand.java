@@ -84,6 +84,7 @@ public final class SimulateCommand extends BaseCommand {
     lines.add(formatRow(rows.getFirst().keySet()));
     rows.forEach(row -> lines.add(formatRow(row.values())));
     lines.add("Forks by attack: " + summary.getForksByAttack());
+    lines.add("Runs by event: " + summary.getRunsByEvent());
     printResult(createJson(summary), lines);
     return summary.listFailures().isEmpty() ? ExitCodes.SUCCESS : ExitCodes.INVALID;
   }
@@ -159,6 +160,7 @@ public final class SimulateCommand extends BaseCommand {
     ArrayNode groups = json.putArray("groups");
     summary.listRows().forEach(row -> row.forEach(groups.addObject()::put));
     summary.getForksByAttack().forEach(json.putObject("forks_by_attack")::put);
+    summary.getRunsByEvent().forEach(json.putObject("runs_by_event")::put);
     ArrayNode failures = json.putArray("failures");
     for (RunResult failure : summary.listFailures()) {
       failures

@@ -1,0 +1,134 @@
+package org.zinnia.simulator.invariant;
+
+import java.util.NavigableMap;
+import java.util.TreeMap;
+import org.zinnia.protocol.chain.BlockHeader;
+import org.zinnia.protocol.chain.Horizon;
+import org.zinnia.protocol.entry.Retention;
+import org.zinnia.simulator.world.ClusterOptions;
+
+/**
+ * Checks the horizon of each header against the retention. The rules leave open which blocks have a
+ * mark, so it checks that each move is allowed and that the horizon does not fall behind.
+ */
+final class HorizonModel {
+  private static final long MOVE_INTERVAL_MILLIS = 60_000;
+  private static final int MARK_COUNT = 128;
+  private static final int MARGIN_DIVISOR = 24;
+
+  /** A block outside a replay. {@code timeMillis} is the lowest block time since. */
+  private record Candidate(long entryCount, long timeMillis) {}
+
+  private final ClusterOptions options;
+  private final Retention retention;
+
+  /** The blocks above the horizon, by height. */
+  private final NavigableMap<Long, Candidate> candidates = new TreeMap<>();
+
+  private Horizon horizon = Horizon.ZERO;
+  private Candidate horizonBlock = new Candidate(0, 0);
+  private long forgottenHeight;
+  private long moveMillis = Long.MIN_VALUE / 2;
+  private long lastTimeMillis;
+
+  HorizonModel(ClusterOptions options, Retention retention) {
+    this.options = options;
+    this.retention = retention;
+  }
+
+  /** Returns the previous horizon, at or below which the next block ignores ids and references. */
+  long getForgottenHeight() {
+    return forgottenHeight;
+  }
+
+  boolean isValidHorizon(long height) {
+    return forgottenHeight <= height && height <= horizon.height();
+  }
+
+  void applyBlock(BlockHeader header) {
+    if (header.isLegacy()) {
+      return;
+    }
+    Horizon next = header.getHorizon();
+    if (header.hasFlag(BlockHeader.REPLAY)) {
+      checkRule(header, next.equals(horizon), "a replay does not move the horizon");
+      return;
+    }
+    long timeMillis = header.timestampMillis();
+    if (timeMillis < lastTimeMillis) {
+      candidates.replaceAll(
+          (_, block) -> new Candidate(block.entryCount, Math.min(block.timeMillis, timeMillis)));
+      moveMillis = Math.min(moveMillis, timeMillis);
+    }
+    lastTimeMillis = timeMillis;
+    if (next.height() != horizon.height()) {
+      applyMove(header);
+    } else {
+      checkRule(header, next.expiryMillis() <= horizon.expiryMillis(), "only a move adds time");
+      checkRule(
+          header,
+          timeMillis - moveMillis <= MOVE_INTERVAL_MILLIS || !hasEligibleMark(header),
+          "the horizon moves to an eligible mark");
+    }
+    horizon = next;
+    candidates.put(header.height(), new Candidate(header.entryCount(), timeMillis));
+  }
+
+  private void applyMove(BlockHeader header) {
+    Horizon next = header.getHorizon();
+    Candidate block = candidates.get(next.height());
+    if (block == null || !isEligible(block, header)) {
+      checkRule(header, false, "the horizon passes only old blocks outside a replay: " + block);
+      return;
+    }
+    checkRule(
+        header,
+        next.expiryMillis() == block.timeMillis + retention.minimumMillis() / MARGIN_DIVISOR,
+        "the expiry time follows from " + block);
+    checkRule(
+        header,
+        header.timestampMillis() - moveMillis >= MOVE_INTERVAL_MILLIS,
+        "the horizon moves at most once a minute");
+    forgottenHeight = horizon.height();
+    horizonBlock = block;
+    moveMillis = header.timestampMillis();
+    candidates.headMap(next.height(), true).clear();
+    checkRule(header, !hasEligibleMark(header), "the horizon moves to the newest eligible mark");
+  }
+
+  /** A block that is two intervals of entries and of time above the horizon follows a mark. */
+  private boolean hasEligibleMark(BlockHeader header) {
+    long markedCount =
+        horizonBlock.entryCount + 2 * Math.ceilDiv(retention.minimumEntryCount(), MARK_COUNT);
+    long markedMillis =
+        horizonBlock.timeMillis + 2 * Math.ceilDiv(retention.minimumMillis(), MARK_COUNT);
+    return header.entryCount() - markedCount >= retention.minimumEntryCount()
+        && candidates.values().stream()
+            .anyMatch(
+                block ->
+                    block.entryCount >= markedCount
+                        && block.timeMillis >= markedMillis
+                        && isEligible(block, header));
+  }
+
+  private boolean isEligible(Candidate block, BlockHeader header) {
+    return header.timestampMillis() - block.timeMillis > retention.minimumMillis()
+        && header.entryCount() - block.entryCount >= retention.minimumEntryCount();
+  }
+
+  private void checkRule(BlockHeader header, boolean isKept, String rule) {
+    Invariant.RETENTION_HOLDS.check(
+        options,
+        isKept,
+        () ->
+            "%s, but height=%d with timeMillis=%d and entryCount=%d has %s after %s, under %s"
+                .formatted(
+                    rule,
+                    header.height(),
+                    header.timestampMillis(),
+                    header.entryCount(),
+                    header.getHorizon(),
+                    horizon,
+                    retention));
+  }
+}
