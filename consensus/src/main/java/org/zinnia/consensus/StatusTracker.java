@@ -422,6 +422,18 @@ final class StatusTracker {
     return diagnoseSigning(unreachable);
   }
 
+  private String describeDecliningSeats() {
+    BankSet seats =
+        context
+            .getPeers()
+            .findSeats(peer -> peer.getState() != null && peer.getState().isDeclining());
+    return seats.isEmpty()
+        ? ""
+        : " Banks "
+            + seats
+            + " decline to lead, as a replica does while it lacks its payment index, catches up or cannot sign.";
+  }
+
   private boolean hasReachableQuorum(BankSet unreachable) {
     Committee committee = context.getCommittee();
     return committee.getSize() - epochs.getProvenSeats().size() - unreachable.size()

@@ -10,6 +10,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 import org.zinnia.consensus.LockstepCluster.Host;
+import org.zinnia.consensus.api.ReplicaState;
 import org.zinnia.consensus.api.ReplicaStatus;
 import org.zinnia.consensus.message.SyncMessage;
 import org.zinnia.protocol.chain.Rank;
@@ -54,7 +55,8 @@ class PaymentIndexTest {
     Group repeat = cluster.signGroup(origin, List.of(cluster.createTransfer(7), paid));
     damageIndex(quorum.getLast());
     cluster.submitGroups(origin, List.of(repeat));
-    cluster.runFor(3_000);
+    cluster.waitUntil(quorum, host -> host.getStatus().state() == ReplicaState.NO_QUORUM);
+    assertThat(origin.getStatus().nextAction()).contains("Banks [4] decline to lead");
     assertThat(quorum).allMatch(host -> host.readPayeeBalance() == 105);
 
     quorum.getLast().store.getPaymentIndex().damagedBelowHeight = 0;
