@@ -417,7 +417,8 @@ final class StatusTracker {
       return new Diagnosis(
           ReplicaState.NO_QUORUM,
           "Enough replicas are reachable, but too few vote in time. Nobody is accused.",
-          "Run `zinnia status --all --config node.toml` to find the replicas that are not signing; writes resume by themselves.");
+          "Run `zinnia status --all --config node.toml` to find the replicas that are not signing; writes resume by themselves."
+              + describeDecliningSeats());
     }
     return diagnoseSigning(unreachable);
   }
