@@ -60,14 +60,14 @@ final class ConflictCheck {
     }
     verdicts.checkUnconditionalCase(
         Promise.CONFLICT_READS_ARE_STALE,
-        read.isStale(),
+        read.view().isOfCheckpoint(),
         () -> read + " came during a conflict and is not stale");
     if (!bounds.isBeyondFinalityBound(freeze.first().epoch())
         || freeze.last().checkpointHeight() >= freeze.first().checkpointHeight()) {
       verdicts.checkCase(
           Promise.CONFLICT_READS_ARE_STALE,
-          read.height() >= freeze.first().checkpointHeight()
-              && read.height() <= freeze.last().checkpointHeight(),
+          read.view().height() >= freeze.first().checkpointHeight()
+              && read.view().height() <= freeze.last().checkpointHeight(),
           () ->
               "%s came during a conflict with certified checkpoints at heights %d to %d"
                   .formatted(
@@ -75,7 +75,7 @@ final class ConflictCheck {
       long lowestHeight = findLowestCheckpointHeight(read.requestMicros());
       verdicts.checkCase(
           Promise.CONFLICT_READS_ARE_STALE,
-          read.height() >= lowestHeight,
+          read.view().height() >= lowestHeight,
           () ->
               "%s is older than the checkpoint at height %d, which every replica that never restarted had"
                   .formatted(read, lowestHeight));
@@ -85,10 +85,10 @@ final class ConflictCheck {
   /** The state between a winner and the end of its replay lacks saved transfers. */
   void checkReplays(Map<Integer, Long> lastReplayHeights, List<TrafficRecord.Read> reads) {
     for (TrafficRecord.Read read : reads) {
-      if (read.height() < lastReplayHeights.getOrDefault(read.epoch(), 0L)) {
+      if (read.view().height() < lastReplayHeights.getOrDefault(read.view().epoch(), 0L)) {
         verdicts.checkCase(
             Promise.CONFLICT_READS_ARE_STALE,
-            read.isStale(),
+            read.view().isOfCheckpoint(),
             () -> read + " precedes the end of the replay and is not stale");
       }
     }

@@ -3,8 +3,8 @@ package org.zinnia.testbed.check;
 import java.util.HashMap;
 import java.util.Map;
 import org.zinnia.protocol.chain.BlockHeader;
-import org.zinnia.protocol.entry.Entry;
 import org.zinnia.testbed.record.ExportedBlock;
+import org.zinnia.testbed.scenario.ClusterShape;
 
 /** Measures the blocks of all branches above each epoch's fork. Takes blocks in export order. */
 final class DivergenceCounter {
@@ -20,11 +20,14 @@ final class DivergenceCounter {
     }
     if (header.height()
         >= lowestDisplacedHeightByEpoch.getOrDefault(header.epoch(), Long.MAX_VALUE)) {
-      byteCount += block.evidenceBytes() + (long) header.resultCount() * Entry.LENGTH;
+      byteCount +=
+          block.evidenceBytes() + (long) header.resultCount() * ClusterShape.TRANSFER_LENGTH;
     }
   }
 
-  /** Counts headers, certificates and the entries that were not skipped. */
+  /**
+   * Counts headers, certificates and the entries that were not skipped, each as if signed alone.
+   */
   long getByteCount() {
     return byteCount;
   }

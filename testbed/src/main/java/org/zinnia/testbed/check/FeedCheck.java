@@ -24,7 +24,7 @@ final class FeedCheck {
   /** How much later than the feed of saved events the final feed may deliver a reversal. */
   private static final long REVERSAL_DELAY_MICROS = 10_000_000;
 
-  private static final int SEQUENCE_BIT_COUNT = 40;
+  private static final int NUMBER_BIT_COUNT = 40;
 
   private final int bank;
   private final boolean isFinalFeed;
@@ -48,7 +48,7 @@ final class FeedCheck {
   }
 
   void addEvent(TrafficRecord.FeedEvent event) {
-    long key = createKey(event.gateway(), event.sequence());
+    long key = createKey(event.gateway(), event.orderNumber());
     BlockEvents block =
         blocks.computeIfAbsent(
             event.block().id(),
@@ -108,7 +108,8 @@ final class FeedCheck {
                   && !listedBlocks.contains(id);
           for (Long2LongMap.Entry reversal : savedBlock.reversalMicros.long2LongEntrySet()) {
             long key = reversal.getLongKey();
-            TransferTable.Row transfer = transfers.findTransfer(getGateway(key), getSequence(key));
+            TransferTable.Row transfer =
+                transfers.findTransfer(getGateway(key), getOrderNumber(key));
             if (transfer != null
                 && transfer.hasFlag(TransferTable.Flag.HAS_REVERSAL_PROOF)
                 && savedBlock.epoch < highestEpoch
@@ -139,7 +140,8 @@ final class FeedCheck {
             BlockEvents delivered = blocks.get(block);
             boolean isDelivered =
                 delivered != null
-                    && delivered.events.remove(createKey(transfer.gateway(), transfer.sequence()));
+                    && delivered.events.remove(
+                        createKey(transfer.gateway(), transfer.orderNumber()));
             verdicts.checkCase(
                 Promise.FEED_MATCHES_HISTORY,
                 isDelivered || !isDue,
@@ -155,20 +157,20 @@ final class FeedCheck {
                 Promise.FEED_MATCHES_HISTORY,
                 ("the feed of bank %d never withdrew transfer %d of gateway %d in block %s, which"
                         + " is not applied in the history")
-                    .formatted(bank, getSequence(key), getGateway(key), id));
+                    .formatted(bank, getOrderNumber(key), getGateway(key), id));
           }
         });
   }
 
-  private static long createKey(int gateway, long sequence) {
-    return (long) gateway << SEQUENCE_BIT_COUNT | sequence;
+  private static long createKey(int gateway, long orderNumber) {
+    return (long) gateway << NUMBER_BIT_COUNT | orderNumber;
   }
 
   private static int getGateway(long key) {
-    return (int) (key >>> SEQUENCE_BIT_COUNT);
+    return (int) (key >>> NUMBER_BIT_COUNT);
   }
 
-  private static long getSequence(long key) {
-    return key & ((1L << SEQUENCE_BIT_COUNT) - 1);
+  private static long getOrderNumber(long key) {
+    return key & ((1L << NUMBER_BIT_COUNT) - 1);
   }
 }

@@ -54,15 +54,6 @@ final class GatewayLog {
     }
   }
 
-  void visitReceipts(Consumer<TrafficRecord.Saved> visitor) throws IOException {
-    visitRecords(
-        record -> {
-          if (record instanceof TrafficRecord.Saved saved) {
-            visitor.accept(saved);
-          }
-        });
-  }
-
   TransferTable getTransfers() {
     return transfers;
   }
@@ -115,10 +106,16 @@ final class GatewayLog {
       case TrafficRecord.Sent sent -> {
         if (!transfers.addTransfer(sent)) {
           verdicts.addViolation(
-              Promise.LEDGER_IS_CORRECT, "the sequence number of " + sent + " was used twice");
+              Promise.LEDGER_IS_CORRECT, "the order of " + sent + " was created twice");
         }
       }
-      case TrafficRecord.Saved _, TrafficRecord.Finalized _, TrafficRecord.FinalityStatus _ -> {}
+      case TrafficRecord.Saved _,
+          TrafficRecord.Finalized _,
+          TrafficRecord.FinalityStatus _,
+          TrafficRecord.Repeated _,
+          TrafficRecord.RepeatResult _,
+          TrafficRecord.Failed _,
+          TrafficRecord.Lookup _ -> {}
       case TrafficRecord.Refused refused -> {
         refusalCounts.merge(refused.state(), (long) refused.transferCount(), Long::sum);
         if (honestReplicas.contains(refused.replica())) {

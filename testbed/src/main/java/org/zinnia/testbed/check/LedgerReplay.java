@@ -36,7 +36,6 @@ final class LedgerReplay {
 
   private final long[] balances;
   private final Deque<TrafficRecord.Read> reads;
-  private final long[] usedSequenceCounts;
   private final Map<Integer, Long> lastReplayHeights = new HashMap<>();
   private long height;
   private long lastTransferHeight;
@@ -58,7 +57,7 @@ final class LedgerReplay {
     this.verdicts = verdicts;
     this.reads =
         reads.stream()
-            .sorted(Comparator.comparingLong(TrafficRecord.Read::height))
+            .sorted(Comparator.comparingLong(read -> read.view().height()))
             .collect(Collectors.toCollection(ArrayDeque::new));
     for (EpochRecord record : chain.epochRecords()) {
       record
@@ -72,8 +71,6 @@ final class LedgerReplay {
     height = shape.getHistoryHeight() - 1;
     balances = new long[shape.accountCount()];
     Arrays.fill(balances, shape.openingBalance());
-    usedSequenceCounts = new long[shape.gatewayCount()];
-    Arrays.fill(usedSequenceCounts, shape.getHistorySequenceCount());
   }
 
   void executeBlock(ExportedBlock block) {
@@ -97,7 +94,7 @@ final class LedgerReplay {
       executeResult(header, result);
       lastTransferHeight = height;
     }
-    while (!reads.isEmpty() && reads.getFirst().height() <= height) {
+    while (!reads.isEmpty() && reads.getFirst().view().height() <= height) {
       checkRead(reads.removeFirst(), header);
     }
   }
@@ -112,12 +109,22 @@ final class LedgerReplay {
     return lastReplayHeights;
   }
 
+  /** Returns whether a replica can have had another block than the history at {@code height}. */
+  boolean mayBeOfOtherBranch(long blockHeight) {
+    return displacedHeights.values().stream().anyMatch(heights -> heights.contains(blockHeight))
+        || chain.epochRecords().stream()
+            .anyMatch(
+                record ->
+                    bounds.mayMissBranch(record.getClosedEpoch())
+                        && blockHeight > record.decision().findAttestedHeight());
+  }
+
   long getLastTransferHeight() {
     return lastTransferHeight;
   }
 
   private void noteDisplacedResult(BlockHeader header, ExportedBlock.Result result) {
-    TransferTable.Row transfer = transfers.findTransfer(result.gateway(), result.sequence());
+    TransferTable.Row transfer = transfers.findTransfer(result.gateway(), result.orderNumber());
     if (transfer != null) {
       conflictCheck.checkAcceptance(transfer, result.origin(), header);
       if (result.outcome() == Outcome.REJECTED_INSUFFICIENT_FUNDS) {
@@ -127,7 +134,7 @@ final class LedgerReplay {
   }
 
   private void executeResult(BlockHeader header, ExportedBlock.Result result) {
-    TransferTable.Row transfer = transfers.findTransfer(result.gateway(), result.sequence());
+    TransferTable.Row transfer = transfers.findTransfer(result.gateway(), result.orderNumber());
     // ReceiptCheck decides whether the gateway had a reason to cancel.
     boolean isCancel = result.outcome() == Outcome.CANCELLED;
     if (transfer == null || !(isCancel || transfer.hasContent(result))) {
@@ -144,7 +151,6 @@ final class LedgerReplay {
           () -> transfer + " executed at heights " + transfer.getHeight() + " and " + height);
     }
     transfer.setExecution(height, result.outcome());
-    usedSequenceCounts[result.gateway()]++;
     if (header.hasFlag(BlockHeader.REPLAY)) {
       transfer.setFlag(TransferTable.Flag.IN_REPLAY_BLOCK);
     }
@@ -186,15 +192,17 @@ final class LedgerReplay {
    * already know the next epoch.
    */
   private boolean mayBeDisplaced(TrafficRecord.Read read) {
-    return read.isStale()
-        ? mayDisplaceCheckpoint(read.epoch(), read.height())
-            || mayDisplaceCheckpoint(read.epoch() - 1, read.height())
-        : getDisplacedHeights(read.epoch()).contains(read.height()) || mayBeOfLostBranch(read);
+    return read.view().isOfCheckpoint()
+        ? mayDisplaceCheckpoint(read.view().epoch(), read.view().height())
+            || mayDisplaceCheckpoint(read.view().epoch() - 1, read.view().height())
+        : getDisplacedHeights(read.view().epoch()).contains(read.view().height())
+            || mayBeOfLostBranch(read);
   }
 
   private boolean mayBeOfLostBranch(TrafficRecord.Read read) {
-    return bounds.wasOnLostBranch(read.replica(), read.epoch())
-        && read.height() > chain.epochRecords().get(read.epoch()).decision().findAttestedHeight();
+    return bounds.wasOnLostBranch(read.replica(), read.view().epoch())
+        && read.view().height()
+            > chain.epochRecords().get(read.view().epoch()).decision().findAttestedHeight();
   }
 
   private boolean mayDisplaceCheckpoint(int epoch, long checkpointHeight) {
@@ -210,7 +218,7 @@ final class LedgerReplay {
     if (mayBeDisplaced(read)) {
       return;
     }
-    if (read.isStale()) {
+    if (read.view().isOfCheckpoint()) {
       verdicts.checkCase(
           Promise.CONFLICT_READS_ARE_STALE,
           height == 0 || header.isCheckpoint(),
@@ -220,7 +228,8 @@ final class LedgerReplay {
   }
 
   private void checkValue(TrafficRecord.Read read) {
-    Promise promise = read.isStale() ? Promise.CONFLICT_READS_ARE_STALE : Promise.LEDGER_IS_CORRECT;
+    Promise promise =
+        read.view().isOfCheckpoint() ? Promise.CONFLICT_READS_ARE_STALE : Promise.LEDGER_IS_CORRECT;
     switch (read) {
       case TrafficRecord.BalanceRead balanceRead -> {
         long expected = balances[balanceRead.account()];
@@ -229,16 +238,9 @@ final class LedgerReplay {
             balanceRead.balance() == expected,
             () -> read + " differs from the balance " + expected);
       }
-      case TrafficRecord.GatewayRead gatewayRead -> {
-        long expected = usedSequenceCounts[gatewayRead.gateway()];
-        // A current answer also counts the numbers of uncommitted blocks.
-        verdicts.checkCase(
-            promise,
-            read.isStale()
-                ? gatewayRead.usedCount() == expected
-                : gatewayRead.usedCount() >= expected,
-            () -> read + " differs from the count of used sequence numbers " + expected);
-      }
+      case TrafficRecord.GatewayRead gatewayRead ->
+          verdicts.checkCase(
+              promise, gatewayRead.isRegistered(), () -> read + " lacks a gateway of the genesis");
     }
   }
 }

@@ -17,6 +17,8 @@ public enum Promise {
   HISTORY_IS_IDENTICAL("All running honest replicas expose one identical, gap-free history."),
   LEDGER_IS_CORRECT(
       "Each executed transfer was sent, executes once, and has the outcome of an independent replay. Reads return that replay's balances."),
+  ORDER_HAS_ONE_RESULT(
+      "A gateway that repeats, cancels or looks up an order gets the result that the history has for it."),
   FEED_MATCHES_HISTORY(
       "A bank's event feed, less its reversals, is exactly the bank's applied transfers."),
   REFUSALS_ARE_RETRYABLE("An honest replica refuses a valid transfer only as retryable."),

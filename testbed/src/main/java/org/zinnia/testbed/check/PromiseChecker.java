@@ -73,12 +73,23 @@ public final class PromiseChecker {
     ExclusionCheck exclusions = new ExclusionCheck(input, histories, timelines, verdicts);
     log.visitRecords(this::noteRecordTime);
     FaultBounds bounds = new FaultBounds(input, exclusions.getHistory(), window, timelines);
-    replayHistory(histories, bounds);
+    RepeatCheck repeats =
+        new RepeatCheck(log.getTransfers(), replayHistory(histories, bounds), bounds, verdicts);
     ReceiptCheck receipts = new ReceiptCheck(log, chain, exclusions.getHistory(), bounds, verdicts);
-    log.visitReceipts(receipts::checkReceipt);
-    receipts.checkAccounting(
-        log.getUnaccountedCount(),
-        isCheckpointExpected(exclusions.getHistory(), running, histories.getReferenceReplica()));
+    log.visitRecords(
+        record -> {
+          if (record instanceof TrafficRecord.Saved saved) {
+            receipts.checkReceipt(saved);
+          } else {
+            repeats.checkRecord(record);
+          }
+        });
+    boolean isCheckpointExpected =
+        isCheckpointExpected(exclusions.getHistory(), running, histories.getReferenceReplica());
+    receipts.checkAccounting(log.getUnaccountedCount(), isCheckpointExpected);
+    if (isCheckpointExpected) {
+      repeats.checkEveryRepeatIsAnswered();
+    }
     checkLiveness(running);
     SeatChangeCheck seatChanges =
         new SeatChangeCheck(input, exclusions.getHistory(), timelines, verdicts);
@@ -179,7 +190,8 @@ public final class PromiseChecker {
   private void noteReceiptTime(TrafficRecord.Saved saved) {
     finality.addReceipt(saved);
     firstReceiptMicros.merge(saved.block(), saved.timeMicros(), Math::min);
-    TransferTable.Row transfer = log.getTransfers().findTransfer(saved.gateway(), saved.sequence());
+    TransferTable.Row transfer =
+        log.getTransfers().findTransfer(saved.gateway(), saved.orderNumber());
     feedLag.addReceipt(saved);
     if (transfer != null
         && (transfer.getSavedMicros() == 0 || saved.timeMicros() < transfer.getSavedMicros())) {
@@ -201,7 +213,8 @@ public final class PromiseChecker {
     return times;
   }
 
-  private void replayHistory(HistoryCheck histories, FaultBounds bounds) throws IOException {
+  private LedgerReplay replayHistory(HistoryCheck histories, FaultBounds bounds)
+      throws IOException {
     ChainExport chain = histories.getReferenceChain();
     ConflictCheck conflicts = new ConflictCheck(input.getHonestReplicas(), timelines, verdicts);
     List<TrafficRecord.Read> reads =
@@ -227,6 +240,7 @@ public final class PromiseChecker {
     conflicts.checkReplays(replay.getLastReplayHeights(), reads);
     evidenceBytes += chain.getAllProofs().stream().mapToInt(proof -> proof.encode().length).sum();
     histories.checkTips(replay.getLastTransferHeight());
+    return replay;
   }
 
   /**

@@ -41,7 +41,7 @@ final class ReceiptCheck {
 
   /** Requires that the history has been replayed into the transfer table. */
   void checkReceipt(TrafficRecord.Saved saved) {
-    TransferTable.Row transfer = transfers.findTransfer(saved.gateway(), saved.sequence());
+    TransferTable.Row transfer = transfers.findTransfer(saved.gateway(), saved.orderNumber());
     TrafficRecord.CertifiedBlock block = saved.block();
     if (transfer == null) {
       verdicts.addViolation(Promise.LEDGER_IS_CORRECT, "no gateway sent the transfer of " + saved);
@@ -72,7 +72,9 @@ final class ReceiptCheck {
             verdicts.checkCase(
                 Promise.LEDGER_IS_CORRECT,
                 transfer.hasFlag(TransferTable.Flag.MAY_BE_CANCELLED),
-                () -> transfer + " is cancelled, and had no rejection that a recovery may miss");
+                () ->
+                    transfer
+                        + " is cancelled without a request, and had no rejection that a recovery may miss");
           }
           if (transfer.hasFlag(TransferTable.Flag.HAS_DISPLACED_RECEIPT)) {
             verdicts.checkCase(
@@ -160,7 +162,7 @@ final class ReceiptCheck {
         Promise.REVERSAL_HAS_PROOF,
         isProven,
         () -> reversed + " must name more than f seats of its epoch, all of them malicious");
-    TransferTable.Row transfer = transfers.findTransfer(reversed.gateway(), reversed.sequence());
+    TransferTable.Row transfer = transfers.findTransfer(reversed.gateway(), reversed.orderNumber());
     if (isProven && transfer != null) {
       transfer.setFlag(TransferTable.Flag.HAS_REVERSAL_PROOF);
     }

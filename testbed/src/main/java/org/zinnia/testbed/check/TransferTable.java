@@ -9,7 +9,7 @@ import org.zinnia.testbed.record.ExportedBlock;
 import org.zinnia.testbed.record.TrafficRecord;
 import org.zinnia.testbed.scenario.ClusterShape;
 
-/** Every sent transfer by gateway and sequence number, in 40 bytes each. */
+/** Every sent transfer by the gateway and number of its order, in 40 bytes each. */
 final class TransferTable {
   private static final int MAXIMUM_ROW_COUNT = 1 << 27;
   private static final Outcome[] OUTCOMES = Outcome.values();
@@ -28,25 +28,27 @@ final class TransferTable {
     HAS_DISPLACED_RECEIPT,
     HAS_CURRENT_RECEIPT,
     IN_REPLAY_BLOCK,
-    /** Its gateway holds a rejection in a block that the recovery was allowed to miss. */
+    /** A gateway has sent a cancel, or holds a rejection that the recovery was allowed to miss. */
     MAY_BE_CANCELLED,
     /** A displaced block rejected the transfer, so a replay rejects it whatever the balance. */
-    REJECTED_WHEN_DISPLACED
+    REJECTED_WHEN_DISPLACED,
+    IS_REPEATED,
+    HAS_REPEAT_RESULT
   }
 
   private final long[][] rowsByGateway;
 
-  /** The lower sequence numbers belong to the generated history. */
-  private final long firstSequence;
+  /** The lower numbers belong to the generated history. */
+  private final long firstNumber;
 
   TransferTable(ClusterShape shape) {
     rowsByGateway = new long[shape.gatewayCount()][0];
-    firstSequence = shape.getHistorySequenceCount();
+    firstNumber = shape.getHistoryOrderCount();
   }
 
-  /** Returns false, and changes nothing, if the sequence number was sent before. */
+  /** Returns false, and changes nothing, if the order was sent before. */
   boolean addTransfer(TrafficRecord.Sent sent) {
-    long index = sent.sequence() - firstSequence;
+    long index = sent.orderNumber() - firstNumber;
     if (sent.gateway() < 0
         || sent.gateway() >= rowsByGateway.length
         || index < 0
@@ -69,21 +71,21 @@ final class TransferTable {
   }
 
   /** Returns null if no gateway record shows that this transfer was sent. */
-  @Nullable Row findTransfer(int gateway, long sequence) {
-    if (gateway < 0 || gateway >= rowsByGateway.length || sequence < firstSequence) {
+  @Nullable Row findTransfer(int gateway, long orderNumber) {
+    if (gateway < 0 || gateway >= rowsByGateway.length || orderNumber < firstNumber) {
       return null;
     }
     long[] rows = rowsByGateway[gateway];
-    long index = sequence - firstSequence;
+    long index = orderNumber - firstNumber;
     boolean wasSent =
         index < rows.length / ROW_LENGTH && rows[(int) index * ROW_LENGTH + SENT_MICROS] != 0;
-    return wasSent ? new Row(gateway, sequence, rows, (int) index * ROW_LENGTH) : null;
+    return wasSent ? new Row(gateway, orderNumber, rows, (int) index * ROW_LENGTH) : null;
   }
 
   void visitTransfers(Consumer<Row> visitor) {
     for (int gateway = 0; gateway < rowsByGateway.length; gateway++) {
       for (int index = 0; index < rowsByGateway[gateway].length / ROW_LENGTH; index++) {
-        Row row = findTransfer(gateway, firstSequence + index);
+        Row row = findTransfer(gateway, firstNumber + index);
         if (row != null) {
           visitor.accept(row);
         }
@@ -96,7 +98,7 @@ final class TransferTable {
   }
 
   /** A view of one transfer, valid until the next {@link #addTransfer}. */
-  record Row(int gateway, long sequence, long[] rows, int offset) {
+  record Row(int gateway, long orderNumber, long[] rows, int offset) {
     long getSentMicros() {
       return getField(SENT_MICROS);
     }
@@ -146,7 +148,7 @@ final class TransferTable {
 
     @Override
     public String toString() {
-      return "transfer " + sequence + " of gateway " + gateway;
+      return "transfer " + orderNumber + " of gateway " + gateway;
     }
 
     private long getField(int field) {

@@ -2,9 +2,7 @@ package org.zinnia.testbed.cluster;
 
 import java.io.IOException;
 import java.util.ArrayList;
-import java.util.HashMap;
 import java.util.List;
-import java.util.Map;
 import java.util.SplittableRandom;
 import java.util.UUID;
 import java.util.random.RandomGenerator;
@@ -17,6 +15,7 @@ import org.zinnia.protocol.chain.BlockId;
 import org.zinnia.protocol.chain.Certificate;
 import org.zinnia.protocol.chain.CertificateVerifier;
 import org.zinnia.protocol.chain.EntryPayload;
+import org.zinnia.protocol.chain.Horizon;
 import org.zinnia.protocol.chain.Instance;
 import org.zinnia.protocol.chain.Statement;
 import org.zinnia.protocol.chain.StatementKind;
@@ -27,8 +26,9 @@ import org.zinnia.protocol.committee.Genesis;
 import org.zinnia.protocol.committee.Thresholds;
 import org.zinnia.protocol.crypto.LibraryVerifier;
 import org.zinnia.protocol.entry.Batch;
-import org.zinnia.protocol.entry.Entry;
 import org.zinnia.protocol.entry.EntryContent;
+import org.zinnia.protocol.entry.EntryId;
+import org.zinnia.protocol.entry.Group;
 import org.zinnia.protocol.entry.Ids;
 import org.zinnia.protocol.entry.Operation;
 import org.zinnia.protocol.entry.ResultsTree;
@@ -40,6 +40,7 @@ import org.zinnia.testbed.layout.ClusterDirectory;
 import org.zinnia.testbed.layout.ClusterSpecification;
 import org.zinnia.testbed.layout.TestKeys;
 import org.zinnia.testbed.scenario.ClusterShape;
+import org.zinnia.testbed.scenario.Order;
 
 /**
  * The blocks of a valid history, with real signatures and certificates. Each transfer is followed
@@ -111,7 +112,7 @@ final class HistoryBlocks {
   private static long selectSnapshotHeight(ClusterShape shape) {
     long distance =
         StoreOptions.DEFAULTS.snapshotIntervalBytes()
-            / (2L * Entry.LENGTH * ClusterShape.HISTORY_PAIRS_PER_BLOCK);
+            / (2L * ClusterShape.TRANSFER_LENGTH * ClusterShape.HISTORY_PAIRS_PER_BLOCK);
     return Math.floorDiv(shape.getHistoryHeight() - distance, BLOCKS_PER_VIEW) * BLOCKS_PER_VIEW;
   }
 
@@ -119,34 +120,30 @@ final class HistoryBlocks {
   Ledger createLedger(long height) {
     Ledger ledger =
         Ledger.fromGenesis(genesis, new CertificateVerifier(chainId, LibraryVerifier.INSTANCE));
-    Map<Integer, Long> sequenceCounts = new HashMap<>();
-    for (int gateway = 0; gateway < shape.gatewayCount(); gateway++) {
-      sequenceCounts.put(
-          shape.toGatewayId(gateway),
-          2 * Math.ceilDiv(countPairs(height) - gateway, shape.gatewayCount()));
-    }
-    ledger.skipBalancedBlocks(height, sequenceCounts);
+    ledger.skipBalancedBlocks(
+        height, blockHeight -> 2 * countPairs(blockHeight), HistoryBlocks::getTimeMillis);
     return ledger;
   }
 
   /** The last block is empty, so that the checker's replay can start from it. */
   Content signContent(long height) {
     RandomGenerator random = new SplittableRandom(height);
-    List<Entry> entries = new ArrayList<>();
+    List<Group> entries = new ArrayList<>();
     for (long pair = countPairs(height - 1); pair < countPairs(height); pair++) {
       int gateway = (int) (pair % shape.gatewayCount());
       int bank = shape.getBank(gateway);
       long firstAccount = Ids.createAccountId(bank, random.nextInt(shape.countAccounts(bank)));
       long secondAccount = Ids.createAccountId(bank, random.nextInt(shape.countAccounts(bank)));
       long amount = 1 + random.nextLong(Math.clamp(shape.openingBalance(), 1, 1000));
-      long sequence = 2 * (pair / shape.gatewayCount());
-      entries.add(signTransfer(gateway, sequence, firstAccount, secondAccount, amount));
-      entries.add(signTransfer(gateway, sequence + 1, secondAccount, firstAccount, amount));
+      long number = 2 * (pair / shape.gatewayCount());
+      entries.add(signTransfer(new Order(gateway, number), firstAccount, secondAccount, amount));
+      entries.add(
+          signTransfer(new Order(gateway, number + 1), secondAccount, firstAccount, amount));
     }
     List<Batch> batches =
         entries.isEmpty()
             ? List.of()
-            : List.of(Batch.ofLegacyEntries(0, (int) (height % shape.replicaCount()), entries));
+            : List.of(Batch.of(0, (int) (height % shape.replicaCount()), entries));
     // Code 0 is APPLIED.
     byte[] outcomes = new byte[entries.size()];
     EntryPayload payload =
@@ -176,9 +173,9 @@ final class HistoryBlocks {
         tip.history.computeRoot(),
         parent.entryCount() + summary.entryCount,
         isLastInView ? height : parent.checkpointHeight(),
-        isLastInView ? BlockHeader.LAST_IN_VIEW : 0,
-        height * BLOCK_INTERVAL_MILLIS,
-        null);
+        BlockHeader.CURRENT_RULES | (isLastInView ? BlockHeader.LAST_IN_VIEW : 0),
+        getTimeMillis(height),
+        Horizon.ZERO);
   }
 
   FullBlock createBlock(Tip tip, Content content) {
@@ -203,19 +200,21 @@ final class HistoryBlocks {
         bank -> replicaKeys.get(bank).sign(message));
   }
 
+  /** The whole history is younger than the retention, so its horizon never moves. */
+  private static long getTimeMillis(long height) {
+    return height * BLOCK_INTERVAL_MILLIS;
+  }
+
   private long countPairs(long height) {
     return Math.min(height * ClusterShape.HISTORY_PAIRS_PER_BLOCK, shape.getHistoryPairCount());
   }
 
-  private Entry signTransfer(
-      int gateway, long sequence, long debitAccount, long creditAccount, long amount) {
+  private Group signTransfer(Order order, long debitAccount, long creditAccount, long amount) {
+    EntryId id = order.computeId();
     Operation transfer =
-        new Operation.Transfer(debitAccount, creditAccount, amount, new UUID(gateway, sequence));
-    return Entry.sign(
-        chainId,
-        0,
-        new EntryContent(shape.toGatewayId(gateway), sequence, transfer),
-        gatewayKeys.get(gateway));
+        new Operation.Transfer(debitAccount, creditAccount, amount, new UUID(id.low(), id.high()));
+    EntryContent content = new EntryContent(shape.toGatewayId(order.gateway()), id, transfer);
+    return Group.sign(chainId, 0, 0, content, gatewayKeys.get(order.gateway()));
   }
 
   private static List<FixedNonceKey> deriveKeys(TestKeys keys, TestKeys.Role role, int count) {

@@ -32,6 +32,7 @@ import org.zinnia.testbed.record.ChainExport;
 import org.zinnia.testbed.record.ExportedBlock;
 import org.zinnia.testbed.record.StatusSample;
 import org.zinnia.testbed.scenario.ClusterShape;
+import org.zinnia.testbed.scenario.Order;
 
 /** Copies what the checker needs from replicas' stores, which it opens read-only. */
 public record HistoryExporter(ClusterDirectory cluster, ClusterShape shape) {
@@ -139,18 +140,21 @@ public record HistoryExporter(ClusterDirectory cluster, ClusterShape shape) {
     block.verifyContent();
     List<ExportedBlock.Result> results = new ArrayList<>();
     block.visitResults(
-        (batch, index, outcome, _) ->
-            results.add(
-                new ExportedBlock.Result(
-                    batch.isTransfer(index) || outcome == Outcome.CANCELLED
-                        ? shape.toGatewayNumber(batch.getGatewayId(index))
-                        : -1,
-                    batch.getSequence(index),
-                    shape.toAccountNumber(batch.getDebitAccount(index)),
-                    shape.toAccountNumber(batch.getCreditAccount(index)),
-                    batch.getAmount(index),
-                    outcome,
-                    batch.getOrigin())));
+        (batch, index, outcome, _) -> {
+          Order order =
+              batch.isTransfer(index) || outcome == Outcome.CANCELLED
+                  ? Order.fromEntry(shape, batch.getGatewayId(index), batch.getId(index))
+                  : null;
+          results.add(
+              new ExportedBlock.Result(
+                  order == null ? -1 : order.gateway(),
+                  order == null ? batch.getIdLow(index) : order.number(),
+                  shape.toAccountNumber(batch.getDebitAccount(index)),
+                  shape.toAccountNumber(batch.getCreditAccount(index)),
+                  batch.getAmount(index),
+                  outcome,
+                  batch.getOrigin()));
+        });
     int evidenceBytes =
         new ByteWriter()
             .write(block.getHeader())

@@ -14,11 +14,11 @@ import org.zinnia.cli.base.ExitCodes;
 import org.zinnia.client.ClientRuntime;
 import org.zinnia.client.Credentials;
 import org.zinnia.client.QueryClient;
-import org.zinnia.protocol.entry.Ids;
 import org.zinnia.testbed.layout.ClusterDirectory;
 import org.zinnia.testbed.layout.ClusterSpecification;
 import org.zinnia.testbed.layout.TestKeys;
 import org.zinnia.testbed.scenario.ClusterShape;
+import org.zinnia.testbed.scenario.Order;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
@@ -56,14 +56,14 @@ public final class LookupCommand extends BaseCommand {
       description = "Only this many of each gateway's last transfers. Default: all.")
   private @Nullable Long recentCount;
 
-  private record Reader(int gatewayId, QueryClient client) {}
+  private record Reader(int gateway, QueryClient client) {}
 
   @Override
   public Integer call() throws IOException {
     ClusterDirectory cluster = clusterOption.getCluster();
     ClusterSpecification specification = cluster.readSpecification();
-    long sequenceCount = specification.shape().getHistorySequenceCount();
-    if (sequenceCount == 0) {
+    long orderCount = specification.shape().getHistoryOrderCount();
+    if (orderCount == 0) {
       throw new CommandException(
           ExitCodes.USAGE, cluster.directory() + " was created without --history-bytes");
     }
@@ -77,8 +77,8 @@ public final class LookupCommand extends BaseCommand {
       if (readers.isEmpty()) {
         throw new CommandException(ExitCodes.USAGE, "bank " + bank + " has no gateway");
       }
-      measureLookups(readers, sequenceCount, warmupCount);
-      printLatencies(measureLookups(readers, sequenceCount, lookupCount));
+      measureLookups(readers, orderCount, warmupCount);
+      printLatencies(measureLookups(readers, orderCount, lookupCount));
     }
     return ExitCodes.SUCCESS;
   }
@@ -95,26 +95,27 @@ public final class LookupCommand extends BaseCommand {
               Credentials credentials =
                   new Credentials(id, keys.deriveKey(TestKeys.Role.GATEWAY, gateway));
               return new Reader(
-                  id, new QueryClient(runtime, credentials).atBank(shape.getBank(gateway)));
+                  gateway, new QueryClient(runtime, credentials).atBank(shape.getBank(gateway)));
             })
         .toList();
   }
 
   /** Returns the latencies in microseconds. */
-  private Histogram measureLookups(List<Reader> readers, long sequenceCount, int count) {
+  private Histogram measureLookups(List<Reader> readers, long orderCount, int count) {
     RandomGenerator random = ThreadLocalRandom.current();
     Histogram latencies = new Histogram(3);
     for (int index = 0; index < count; index++) {
       Reader reader = readers.get(index % readers.size());
-      long sequence =
+      long number =
           random.nextLong(
-              recentCount == null ? 0 : Math.max(0, sequenceCount - recentCount), sequenceCount);
+              recentCount == null ? 0 : Math.max(0, orderCount - recentCount), orderCount);
       long startNanos = System.nanoTime();
-      if (reader.client.getTransfer(reader.gatewayId, sequence) == null) {
+      if (reader.client.findPayment(new Order(reader.gateway, number).computeId()).receipt()
+          == null) {
         throw new CommandException(
             ExitCodes.INVALID,
-            "transfer %d of gateway %s has no receipt at its bank's replica"
-                .formatted(sequence, Ids.formatGatewayId(reader.gatewayId)));
+            "transfer %d of gateway %d has no receipt at its bank's replica"
+                .formatted(number, reader.gateway));
       }
       latencies.recordValue((System.nanoTime() - startNanos) / 1000);
     }

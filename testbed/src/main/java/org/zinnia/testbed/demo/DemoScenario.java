@@ -19,6 +19,7 @@ public final class DemoScenario {
   private static final List<BankSet> SIDES =
       List.of(
           BankSet.of(0, 5, 8, 12, 15, 19, 22, 26, 29), BankSet.of(2, 7, 10, 13, 17, 20, 24, 27));
+  private static final double REPEAT_SHARE = 0.01;
   private static final int REPLICA_COUNT = 31;
   private static final int FULL_SPEED_CORE_COUNT = 32;
 
@@ -43,7 +44,8 @@ public final class DemoScenario {
         WanProfile.load("reference", Path.of("")),
         timingScale,
         LoadProfile.createSteady(
-            rate, healSeconds + Math.rint(15 + 10 * pace), Math.rint(15 + 5 * pace)),
+                rate, healSeconds + Math.rint(15 + 10 * pace), Math.rint(15 + 5 * pace))
+            .withRepeatShare(REPEAT_SHARE),
         ScenarioParser.DEFAULT_DRAIN_SECONDS * pace,
         /* isAudited= */ false,
         List.of(

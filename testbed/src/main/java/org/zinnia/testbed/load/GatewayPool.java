@@ -11,18 +11,20 @@ import java.util.concurrent.ExecutionException;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.Future;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.DoubleFunction;
+import java.util.function.LongPredicate;
 import java.util.stream.Collectors;
 import org.zinnia.client.ClientRuntime;
 import org.zinnia.client.Credentials;
 import org.zinnia.client.GatewayClient;
 import org.zinnia.client.QueryClient;
 import org.zinnia.client.UnavailableException;
-import org.zinnia.client.grpc.Wire;
 import org.zinnia.protocol.epoch.EpochHistory;
 import org.zinnia.testbed.layout.ClusterSpecification;
 import org.zinnia.testbed.layout.TestKeys;
 import org.zinnia.testbed.scenario.ClusterShape;
+import org.zinnia.testbed.scenario.Order;
 import org.zinnia.testbed.scenario.Scenario;
 import org.zinnia.testbed.wan.NetworkState;
 
@@ -39,7 +41,7 @@ final class GatewayPool implements AutoCloseable {
   private final List<ClientRuntime> runtimes = new ArrayList<>();
   private final Map<Integer, Identity> identities = new HashMap<>();
 
-  private record Identity(int gateway, Credentials credentials, long firstSequence) {}
+  private record Identity(int gateway, Credentials credentials, AtomicLong nextOrderNumber) {}
 
   /** {@code runtimeFactory} takes the share of the gateways that the runtime will serve. */
   GatewayPool(
@@ -61,7 +63,7 @@ final class GatewayPool implements AutoCloseable {
     }
   }
 
-  /** Derives the keys and asks the cluster for each gateway's next sequence number. */
+  /** Derives the keys and asks the cluster for each gateway's next order number. */
   void loadIdentities() throws InterruptedException, ExecutionException {
     ExecutorService executor =
         Executors.newFixedThreadPool(CONCURRENT_QUERY_COUNT, Thread.ofVirtual().factory());
@@ -92,8 +94,16 @@ final class GatewayPool implements AutoCloseable {
 
   GatewayClient.Builder createClientBuilder(int gateway) {
     Identity identity = Objects.requireNonNull(identities.get(gateway));
-    return GatewayClient.builder(getRuntime(gateway), identity.credentials)
-        .setFirstSequence(identity.firstSequence);
+    return GatewayClient.builder(getRuntime(gateway), identity.credentials);
+  }
+
+  Order createOrder(int gateway) {
+    return new Order(gateway, getNextOrderNumber(gateway).getAndIncrement());
+  }
+
+  /** Returns the order that is {@code age} before the gateway's last one. It need not exist. */
+  Order getRecentOrder(int gateway, int age) {
+    return new Order(gateway, getNextOrderNumber(gateway).get() - 1 - age);
   }
 
   QueryClient createQueryClient(int gateway) {
@@ -117,6 +127,10 @@ final class GatewayPool implements AutoCloseable {
     runtimes.forEach(ClientRuntime::close);
   }
 
+  private AtomicLong getNextOrderNumber(int gateway) {
+    return Objects.requireNonNull(identities.get(gateway)).nextOrderNumber;
+  }
+
   private Credentials deriveCredentials(int gateway) {
     return new Credentials(
         shape.toGatewayId(gateway), keys.deriveKey(TestKeys.Role.GATEWAY, gateway));
@@ -138,13 +152,8 @@ final class GatewayPool implements AutoCloseable {
     QueryClient client = new QueryClient(getRuntime(gateway), credentials);
     for (int attempt = 1; ; attempt++) {
       try {
-        long firstSequence =
-            client.getGateway(credentials.gatewayId()).getGatewaysList().stream()
-                .flatMap(state -> state.getUsedSequencesList().stream())
-                .mapToLong(Wire.Gateway.Interval::getEnd)
-                .max()
-                .orElse(0);
-        return new Identity(gateway, credentials, firstSequence);
+        return new Identity(
+            gateway, credentials, new AtomicLong(findUnusedNumber(client, gateway)));
       } catch (UnavailableException exception) {
         if (attempt == ATTEMPT_COUNT) {
           throw exception;
@@ -152,5 +161,20 @@ final class GatewayPool implements AutoCloseable {
         Thread.sleep(RETRY_MILLIS);
       }
     }
+  }
+
+  /** Searches past the orders of the generated history and of earlier loads. */
+  private long findUnusedNumber(QueryClient client, int gateway) {
+    LongPredicate isUsed =
+        number -> client.findPayment(new Order(gateway, number).computeId()).receipt() != null;
+    long used = shape.getHistoryOrderCount() - 1;
+    long step = 1;
+    for (; isUsed.test(used + step); step *= 2) {
+      used += step;
+    }
+    for (step /= 2; step > 0; step /= 2) {
+      used += isUsed.test(used + step) ? step : 0;
+    }
+    return used + 1;
   }
 }

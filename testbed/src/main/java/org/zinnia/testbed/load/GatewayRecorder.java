@@ -7,6 +7,8 @@ import java.nio.charset.StandardCharsets;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
+import java.util.concurrent.CompletionException;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.LongAdder;
 import java.util.function.Supplier;
@@ -17,6 +19,7 @@ import org.jspecify.annotations.Nullable;
 import org.zinnia.client.EventFeed;
 import org.zinnia.client.GatewayListener;
 import org.zinnia.client.Submission;
+import org.zinnia.client.UnavailableException;
 import org.zinnia.client.grpc.Wire;
 import org.zinnia.consensus.api.ReplicaState;
 import org.zinnia.protocol.chain.BlockHeader;
@@ -25,6 +28,7 @@ import org.zinnia.protocol.committee.BankSet;
 import org.zinnia.protocol.committee.Committee;
 import org.zinnia.protocol.entry.Disposition;
 import org.zinnia.protocol.entry.EntryContent;
+import org.zinnia.protocol.entry.EntryId;
 import org.zinnia.protocol.epoch.EpochHistory;
 import org.zinnia.protocol.evidence.Proof;
 import org.zinnia.protocol.receipt.Receipt;
@@ -33,11 +37,14 @@ import org.zinnia.testbed.record.TrafficRecord;
 import org.zinnia.testbed.record.TrafficRecordWriter;
 import org.zinnia.testbed.record.WallClock;
 import org.zinnia.testbed.scenario.ClusterShape;
+import org.zinnia.testbed.scenario.Order;
 import org.zinnia.testbed.scenario.TransferRequest;
 
 /** Records what the gateways of one shard send and receive. Thread-safe. */
 final class GatewayRecorder implements GatewayListener, Closeable {
   private static final long SAMPLE_INTERVAL_MICROS = 2_000_000;
+
+  private static final Order UNKNOWN_ORDER = new Order(-1, 0);
 
   private final ClusterShape shape;
   private final Supplier<EpochHistory> historySource;
@@ -79,13 +86,13 @@ final class GatewayRecorder implements GatewayListener, Closeable {
     writer.writeRecord(record);
   }
 
-  void recordSubmission(long scheduledMicros, TransferRequest request, long sequence) {
+  void recordSubmission(long scheduledMicros, TransferRequest request, long orderNumber) {
     submittedCount.increment();
     writer.writeRecord(
         new TrafficRecord.Sent(
             scheduledMicros,
             request.gateway(),
-            sequence,
+            orderNumber,
             request.debitAccount(),
             request.creditAccount(),
             request.amount()));
@@ -94,12 +101,12 @@ final class GatewayRecorder implements GatewayListener, Closeable {
   /** {@code receipt} must be verified. */
   void recordReceipt(Receipt receipt) {
     long nowMicros = WallClock.getMicros();
-    EntryContent content = receipt.content();
+    Order order = findOrder(receipt);
     writer.writeRecord(
         new TrafficRecord.Saved(
             nowMicros,
-            shape.toGatewayNumber(content.gatewayId()),
-            content.sequence(),
+            order.gateway(),
+            order.number(),
             describeBlock(receipt.blockProof()),
             receipt.outcome()));
     if (nowMicros >= nextSampleMicros) {
@@ -111,16 +118,36 @@ final class GatewayRecorder implements GatewayListener, Closeable {
   /** {@code proof} must be verified. */
   void recordReversal(ReversalProof proof) {
     if (proof.current() != null && proof.getDisposition() == Disposition.REVERTED) {
-      EntryContent content = proof.displacedReceipt().content();
+      Order order = findOrder(proof.displacedReceipt());
       revertedCount.increment();
       samples.addReversal(proof);
       writer.writeRecord(
           new TrafficRecord.Reversed(
               WallClock.getMicros(),
-              shape.toGatewayNumber(content.gatewayId()),
-              content.sequence(),
+              order.gateway(),
+              order.number(),
               proof.displacedReceipt().getEpoch(),
               findCulprits(proof.proofs(), proof.displacedReceipt().getEpoch())));
+    }
+  }
+
+  void recordRepeatResult(Order order, Receipt receipt) {
+    writer.writeRecord(
+        new TrafficRecord.RepeatResult(
+            WallClock.getMicros(),
+            order.gateway(),
+            order.number(),
+            describeBlock(receipt.blockProof()),
+            receipt.outcome()));
+  }
+
+  /** A client that stops fails its submissions as unavailable, which is no result. */
+  void recordFailure(Order order, Throwable failure) {
+    Throwable cause = failure instanceof CompletionException ? failure.getCause() : failure;
+    if (!(cause instanceof UnavailableException)) {
+      writer.writeRecord(
+          new TrafficRecord.Failed(
+              WallClock.getMicros(), order.gateway(), order.number(), String.valueOf(cause)));
     }
   }
 
@@ -200,7 +227,7 @@ final class GatewayRecorder implements GatewayListener, Closeable {
                 WallClock.getMicros(),
                 bank,
                 state,
-                refusal.getSequencesCount(),
+                refusal.getIds().size() / EntryId.LENGTH,
                 refusal.getRetryable()));
       }
     }
@@ -217,16 +244,24 @@ final class GatewayRecorder implements GatewayListener, Closeable {
       boolean isReversal,
       boolean isFinalFeed,
       boolean isFromOwnReceipt) {
+    Order order = findOrder(receipt);
     writer.writeRecord(
         new TrafficRecord.FeedEvent(
             WallClock.getMicros(),
             bank,
-            shape.toGatewayNumber(receipt.content().gatewayId()),
-            receipt.content().sequence(),
+            order.gateway(),
+            order.number(),
             describeBlock(receipt.blockProof()),
             isReversal,
             isFinalFeed,
             isFromOwnReceipt));
+  }
+
+  /** The checker reports gateway -1 as an entry that nobody has sent. */
+  private Order findOrder(Receipt receipt) {
+    EntryContent content = receipt.content();
+    return Objects.requireNonNullElse(
+        Order.fromEntry(shape, content.gatewayId(), content.id()), UNKNOWN_ORDER);
   }
 
   private TrafficRecord.CertifiedBlock describeBlock(BlockProof proof) {

@@ -3,6 +3,7 @@ package org.zinnia.testbed.load;
 import java.io.Closeable;
 import java.io.IOException;
 import java.time.Duration;
+import java.time.Instant;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
@@ -37,6 +38,7 @@ import org.zinnia.testbed.scenario.ClusterShape;
 import org.zinnia.testbed.scenario.Event;
 import org.zinnia.testbed.scenario.EventPlayer;
 import org.zinnia.testbed.scenario.LoadProfile;
+import org.zinnia.testbed.scenario.Order;
 import org.zinnia.testbed.scenario.Scenario;
 import org.zinnia.testbed.scenario.TransferRequest;
 
@@ -83,7 +85,8 @@ public final class LoadGenerator implements Closeable {
   /** {@code latencies} are in microseconds and exclude the warm-up, as does {@code cpuMicros}. */
   public record Summary(Counts counts, Histogram latencies, long cpuMicros) {}
 
-  private record Session(String name, GatewayRecorder recorder, EventPlayer player) {}
+  private record Session(
+      String name, GatewayRecorder recorder, OrderRepeater repeater, EventPlayer player) {}
 
   /** {@code threadCount} is the number of client event loops; 0 derives it from the rate. */
   public LoadGenerator(ClusterDirectory cluster, Scenario scenario, Shard shard, int threadCount)
@@ -146,20 +149,24 @@ public final class LoadGenerator implements Closeable {
           pool.createClientBuilder(gateway)
               .setListener(recorder)
               .setReceiptTimeout(receiptTimeout)
+              .setGroupLimit(profile.groupLimit())
               .open());
     }
     EventPlayer.Handler handler = event -> applyEvent(event, recorder);
+    OrderRepeater repeater =
+        new OrderRepeater(scenario, Map.copyOf(clients), recorder, started.loadEndMicros());
     session =
         new Session(
             name,
             recorder,
+            repeater,
             leader == null
                 ? new EventPlayer(scenario, startMicros, handler)
                 : new EventPlayer(leader, handler));
-    tasks.add(startTask(() -> sendTransfers(startMicros, recorder)));
+    tasks.add(startTask(() -> sendTransfers(startMicros, recorder, repeater)));
     tasks.add(startTask(() -> measureCpu(started)));
     long readIntervalMillis = scenario.scaleTimeout(READ_INTERVAL_MILLIS * shard.count());
-    startTask(() -> new ReadProbe(scenario.shape(), pool, recorder).runReads(readIntervalMillis));
+    startTask(() -> new ReadProbe(scenario, pool, recorder).runReads(readIntervalMillis));
     startTask(new FinalityProbe(Map.copyOf(clients), recorder)::recordStatuses);
     // Gateway number b is the first gateway of bank b.
     for (int bank : scenario.getSavedFeedBanks().filter(clients::containsKey).toArray()) {
@@ -196,7 +203,8 @@ public final class LoadGenerator implements Closeable {
    * known. Throws the failure of any of the generator's threads.
    */
   public boolean isDrained() throws InterruptedException, ExecutionException {
-    boolean isSent = getSession().player.isFinished();
+    boolean isSent =
+        getSession().player.isFinished() && !getSession().repeater.hasScheduledRepeat();
     for (Future<?> task : tasks) {
       if (task.isDone()) {
         task.get();
@@ -285,7 +293,7 @@ public final class LoadGenerator implements Closeable {
     }
   }
 
-  private void sendTransfers(long startMicros, GatewayRecorder recorder)
+  private void sendTransfers(long startMicros, GatewayRecorder recorder, OrderRepeater repeater)
       throws IOException, InterruptedException {
     ClusterShape shape = scenario.shape();
     RandomGenerator references = new SplittableRandom(startMicros + shard.index());
@@ -297,18 +305,30 @@ public final class LoadGenerator implements Closeable {
         // Waking once a millisecond costs half a millisecond of latency and saves most system
         // calls.
         WallClock.sleepUntil(Math.ceilDiv(scheduledMicros, PACING_MICROS) * PACING_MICROS);
+        Order order = pool.createOrder(request.gateway());
+        Operation transfer =
+            new Operation.Transfer(
+                shape.toAccountId(request.debitAccount()),
+                shape.toAccountId(request.creditAccount()),
+                request.amount(),
+                new UUID(references.nextLong(), references.nextLong()));
+        Instant createdAt = Instant.ofEpochMilli(scheduledMicros / 1000);
         Submission submission =
-            Objects.requireNonNull(clients.get(request.gateway()))
-                .submit(
-                    new Operation.Transfer(
-                        shape.toAccountId(request.debitAccount()),
-                        shape.toAccountId(request.creditAccount()),
-                        request.amount(),
-                        new UUID(references.nextLong(), references.nextLong())));
-        recorder.recordSubmission(scheduledMicros, request, submission.getSequence());
+            Objects.requireNonNull(clients.get(order.gateway()))
+                .submit(order.computeId(), transfer, createdAt);
+        recorder.recordSubmission(scheduledMicros, request, order.number());
         submission.getSaved().thenRun(() -> recorder.recordLatency(scheduledMicros));
-        int gateway = request.gateway();
-        submission.getFinal().thenRun(() -> recorder.recordFinalLatency(scheduledMicros, gateway));
+        submission
+            .getFinal()
+            .whenComplete(
+                (_, failure) -> {
+                  if (failure == null) {
+                    recorder.recordFinalLatency(scheduledMicros, order.gateway());
+                  } else {
+                    recorder.recordFailure(order, failure);
+                  }
+                });
+        repeater.offerOrder(order, transfer, createdAt);
       }
     } catch (RejectedExecutionException exception) {
       // The checker decides whether the scenario permits two successors.

@@ -5,6 +5,7 @@ import java.util.concurrent.RejectedExecutionException;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.random.RandomGenerator;
 import org.jspecify.annotations.Nullable;
+import org.zinnia.client.PaymentLookup;
 import org.zinnia.client.QueryClient;
 import org.zinnia.client.UnavailableException;
 import org.zinnia.client.grpc.Wire;
@@ -12,10 +13,16 @@ import org.zinnia.protocol.codec.InvalidDataException;
 import org.zinnia.testbed.record.TrafficRecord;
 import org.zinnia.testbed.record.WallClock;
 import org.zinnia.testbed.scenario.ClusterShape;
+import org.zinnia.testbed.scenario.Order;
+import org.zinnia.testbed.scenario.Scenario;
 
-/** Reads busy accounts and gateways from random replicas, so that the checker can test reads. */
-record ReadProbe(ClusterShape shape, GatewayPool pool, GatewayRecorder recorder) {
+/**
+ * Reads busy accounts, gateways and recent orders from random replicas, so that the checker can
+ * test reads.
+ */
+record ReadProbe(Scenario scenario, GatewayPool pool, GatewayRecorder recorder) {
   private static final int BUSY_ACCOUNT_COUNT = 16;
+  private static final int RECENT_ORDER_COUNT = 16;
   private static final Set<Wire.ReplicaState> CUT_OFF_STATES =
       Set.of(Wire.ReplicaState.REPLICA_STATE_NO_QUORUM, Wire.ReplicaState.REPLICA_STATE_EXCLUDED);
 
@@ -30,10 +37,14 @@ record ReadProbe(ClusterShape shape, GatewayPool pool, GatewayRecorder recorder)
   private void recordRead() {
     RandomGenerator random = ThreadLocalRandom.current();
     int gateway = pool.getGateways()[random.nextInt(pool.getGateways().length)];
-    int replica = random.nextInt(shape.replicaCount());
+    int replica = random.nextInt(scenario.shape().replicaCount());
     try {
       TrafficRecord read =
-          random.nextInt(4) == 0 ? readGateway(gateway, replica) : readBalance(gateway, replica);
+          switch (random.nextInt(5)) {
+            case 0 -> readGateway(gateway, replica);
+            case 1 -> lookUpOrder(gateway, replica);
+            default -> readBalance(gateway, replica);
+          };
       if (read != null) {
         recorder.writeRecord(read);
       }
@@ -44,6 +55,7 @@ record ReadProbe(ClusterShape shape, GatewayPool pool, GatewayRecorder recorder)
   }
 
   private TrafficRecord readBalance(int gateway, int replica) {
+    ClusterShape shape = scenario.shape();
     int bank = shape.getBank(gateway);
     int account =
         bank
@@ -53,45 +65,40 @@ record ReadProbe(ClusterShape shape, GatewayPool pool, GatewayRecorder recorder)
     long requestMicros = WallClock.getMicros();
     QueryClient client = pool.createQueryClient(gateway).atBank(replica);
     Wire.GetAccountResponse response = client.getAccount(shape.toAccountId(account));
-    Wire.ReplicaView view = response.getView();
-    // A cut-off replica also marks its newest state as stale. That is checked like a current one.
-    boolean isOfCheckpoint =
-        view.getStale()
-            && (!CUT_OFF_STATES.contains(view.getState())
-                || view.getHeight() == client.getStatus().getCheckpointHeight());
+    TrafficRecord.ReadView view = describeView(response.getView(), client);
+    long balance = response.hasAccount() ? response.getAccount().getBalance() : -1;
     return new TrafficRecord.BalanceRead(
-        WallClock.getMicros(),
-        requestMicros,
-        replica,
-        account,
-        response.hasAccount() ? response.getAccount().getBalance() : -1,
-        view.getEpoch(),
-        view.getHeight(),
-        isOfCheckpoint);
+        WallClock.getMicros(), requestMicros, replica, view, account, balance);
   }
 
-  private @Nullable TrafficRecord readGateway(int gateway, int replica) {
+  private TrafficRecord readGateway(int gateway, int replica) {
     long requestMicros = WallClock.getMicros();
-    Wire.GetGatewayResponse response =
-        pool.createQueryClient(gateway).atBank(replica).getGateway(shape.toGatewayId(gateway));
-    long usedCount =
-        response.getGatewaysList().stream()
-            .flatMap(state -> state.getUsedSequencesList().stream())
-            .mapToLong(interval -> interval.getEnd() - interval.getStart())
-            .sum();
-    Wire.ReplicaView view = response.getView();
-    // Only in these states can a stale answer be the replica's newest state, not a checkpoint.
-    if (view.getStale() && CUT_OFF_STATES.contains(view.getState())) {
+    QueryClient client = pool.createQueryClient(gateway).atBank(replica);
+    Wire.GetGatewayResponse response = client.getGateway(scenario.shape().toGatewayId(gateway));
+    TrafficRecord.ReadView view = describeView(response.getView(), client);
+    boolean isRegistered =
+        response.getGatewaysCount() == 1 && !response.getGateways(0).getRevoked();
+    return new TrafficRecord.GatewayRead(
+        WallClock.getMicros(), requestMicros, replica, view, gateway, isRegistered);
+  }
+
+  private @Nullable TrafficRecord lookUpOrder(int gateway, int replica) {
+    if (scenario.getMaliciousReplicas().contains(replica)) {
       return null;
     }
-    return new TrafficRecord.GatewayRead(
-        WallClock.getMicros(),
-        requestMicros,
-        replica,
-        gateway,
-        usedCount,
+    Order order =
+        pool.getRecentOrder(gateway, ThreadLocalRandom.current().nextInt(RECENT_ORDER_COUNT));
+    PaymentLookup lookup =
+        pool.createQueryClient(gateway).atBank(replica).findPayment(order.computeId());
+    return new TrafficRecord.Lookup(
+        WallClock.getMicros(), gateway, order.number(), lookup.height(), lookup.receipt() != null);
+  }
+
+  private static TrafficRecord.ReadView describeView(Wire.ReplicaView view, QueryClient client) {
+    return new TrafficRecord.ReadView(
         view.getEpoch(),
         view.getHeight(),
-        view.getStale());
+        view.getStale(),
+        CUT_OFF_STATES.contains(view.getState()) ? client.getStatus().getCheckpointHeight() : -1);
   }
 }

@@ -59,7 +59,7 @@ final class ReceiptSamples {
     return "transfer-"
         + Ids.formatGatewayId(content.gatewayId()).replace(':', '-')
         + "-"
-        + content.sequence()
+        + content.id()
         + ".json";
   }
 }

@@ -18,18 +18,18 @@ import org.zinnia.protocol.entry.Outcome;
  */
 public record ExportedBlock(
     BlockHeader header, boolean isDisplaced, int evidenceBytes, List<Result> results) {
-  private static final String FORMAT = "zinnia-block-export-1";
+  private static final String FORMAT = "zinnia-block-export-2";
   private static final Outcome[] OUTCOMES = Outcome.values();
 
   /**
-   * Numbers are testbed numbers; {@code gateway} is -1 unless this is a test gateway's transfer or
-   * cancel.
+   * Numbers are testbed numbers; {@code gateway} is that of the order, or -1 unless this is an
+   * order's transfer or cancel.
    *
    * @param origin the replica that accepted the entry from its gateway
    */
   public record Result(
       int gateway,
-      long sequence,
+      long orderNumber,
       int debitAccount,
       int creditAccount,
       long amount,
@@ -79,7 +79,7 @@ public record ExportedBlock(
     for (Result result : results) {
       output
           .writeNumber(result.gateway)
-          .writeNumber(result.sequence)
+          .writeNumber(result.orderNumber)
           .writeNumber(result.debitAccount)
           .writeNumber(result.creditAccount)
           .writeNumber(result.amount)

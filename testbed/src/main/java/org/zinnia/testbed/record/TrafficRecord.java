@@ -5,7 +5,10 @@ import org.zinnia.protocol.chain.BlockId;
 import org.zinnia.protocol.committee.BankSet;
 import org.zinnia.protocol.entry.Outcome;
 
-/** One request or response of a gateway. Gateways and accounts are testbed numbers. */
+/**
+ * One request or response of a gateway. Gateways and accounts are testbed numbers. A {@code
+ * gateway} and an {@code orderNumber} name an order, whichever gateway of the bank has sent it.
+ */
 public sealed interface TrafficRecord {
   long timeMicros();
 
@@ -25,11 +28,34 @@ public sealed interface TrafficRecord {
 
   /** {@code timeMicros} is the scheduled time, however late the transfer really left. */
   record Sent(
-      long timeMicros, int gateway, long sequence, int debitAccount, int creditAccount, long amount)
+      long timeMicros,
+      int gateway,
+      long orderNumber,
+      int debitAccount,
+      int creditAccount,
+      long amount)
       implements TrafficRecord {}
 
   /** A verified receipt. A transfer gets a second one if a recovery moves it to another block. */
-  record Saved(long timeMicros, int gateway, long sequence, CertifiedBlock block, Outcome outcome)
+  record Saved(
+      long timeMicros, int gateway, long orderNumber, CertifiedBlock block, Outcome outcome)
+      implements TrafficRecord {}
+
+  /** Another gateway of the bank has repeated or cancelled the order. */
+  record Repeated(long timeMicros, int gateway, long orderNumber, boolean isCancel)
+      implements TrafficRecord {}
+
+  /** The final receipt that such a gateway has got. */
+  record RepeatResult(
+      long timeMicros, int gateway, long orderNumber, CertifiedBlock block, Outcome outcome)
+      implements TrafficRecord {}
+
+  /** A submission has ended with an exception, such as a conflict, while its client was open. */
+  record Failed(long timeMicros, int gateway, long orderNumber, String message)
+      implements TrafficRecord {}
+
+  /** An honest replica has searched the blocks up to {@code height} for the order's id. */
+  record Lookup(long timeMicros, int gateway, long orderNumber, long height, boolean isFound)
       implements TrafficRecord {}
 
   /** One replica refused {@code transferCount} transfers of one gateway. */
@@ -46,7 +72,7 @@ public sealed interface TrafficRecord {
       long timeMicros,
       int bank,
       int gateway,
-      long sequence,
+      long orderNumber,
       CertifiedBlock block,
       boolean isReversal,
       boolean isFinalFeed,
@@ -58,8 +84,21 @@ public sealed interface TrafficRecord {
       implements TrafficRecord {}
 
   /** A reversal proof for a changed outcome, against seats of the displaced block's epoch. */
-  record Reversed(long timeMicros, int gateway, long sequence, int epoch, BankSet culprits)
+  record Reversed(long timeMicros, int gateway, long orderNumber, int epoch, BankSet culprits)
       implements TrafficRecord {}
+
+  /**
+   * What a replica says about the state from which it has answered.
+   *
+   * @param checkpointHeight from its status, if it is cut off: without a quorum, or excluded.
+   *     Otherwise -1.
+   */
+  record ReadView(int epoch, long height, boolean isStale, long checkpointHeight) {
+    /** A replica that is cut off also marks its newest state as stale. */
+    public boolean isOfCheckpoint() {
+      return isStale && (checkpointHeight < 0 || height == checkpointHeight);
+    }
+  }
 
   /** One replica's answer to a query that was sent at {@code requestMicros}. */
   sealed interface Read extends TrafficRecord {
@@ -67,34 +106,20 @@ public sealed interface TrafficRecord {
 
     int replica();
 
-    int epoch();
-
-    long height();
-
-    boolean isStale();
+    ReadView view();
   }
 
-  /** {@code usedCount} is how many of the gateway's sequence numbers are used. */
   record GatewayRead(
       long timeMicros,
       long requestMicros,
       int replica,
+      ReadView view,
       int gateway,
-      long usedCount,
-      int epoch,
-      long height,
-      boolean isStale)
+      boolean isRegistered)
       implements Read {}
 
   record BalanceRead(
-      long timeMicros,
-      long requestMicros,
-      int replica,
-      int account,
-      long balance,
-      int epoch,
-      long height,
-      boolean isStale)
+      long timeMicros, long requestMicros, int replica, ReadView view, int account, long balance)
       implements Read {}
 
   /**

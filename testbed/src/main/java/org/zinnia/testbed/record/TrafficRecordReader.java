@@ -17,18 +17,6 @@ public final class TrafficRecordReader {
   private static final Outcome[] OUTCOMES = Outcome.values();
   private static final ReplicaState[] STATES = ReplicaState.values();
 
-  private interface ReadConstructor {
-    TrafficRecord.Read createRead(
-        long timeMicros,
-        long requestMicros,
-        int replica,
-        int key,
-        long value,
-        int epoch,
-        long height,
-        boolean isStale);
-  }
-
   private final VarintInput input;
   private final List<TrafficRecord.CertifiedBlock> blocks = new ArrayList<>();
   private long timeMicros;
@@ -55,16 +43,9 @@ public final class TrafficRecordReader {
     return blocks.get(blocks.size() - 1 - input.readIndex(blocks.size()));
   }
 
-  private TrafficRecord.Read decodeRead(ReadConstructor constructor) throws IOException {
-    return constructor.createRead(
-        timeMicros,
-        input.readNumber(),
-        input.readInt(),
-        input.readInt(),
-        input.readNumber(),
-        input.readInt(),
-        input.readNumber(),
-        input.readBoolean());
+  private TrafficRecord.ReadView readView() throws IOException {
+    return new TrafficRecord.ReadView(
+        input.readInt(), input.readNumber(), input.readBoolean(), input.readNumber());
   }
 
   private TrafficRecord readRecord() throws IOException {
@@ -113,7 +94,37 @@ public final class TrafficRecordReader {
       case FEED_CURSOR ->
           new TrafficRecord.FeedCursor(
               timeMicros, input.readInt(), input.readNumber(), input.readBoolean());
-      case GATEWAY_READ -> decodeRead(TrafficRecord.GatewayRead::new);
+      case GATEWAY_READ ->
+          new TrafficRecord.GatewayRead(
+              timeMicros,
+              input.readNumber(),
+              input.readInt(),
+              readView(),
+              input.readInt(),
+              input.readBoolean());
+      case REPEATED ->
+          new TrafficRecord.Repeated(
+              timeMicros, input.readInt(), input.readNumber(), input.readBoolean());
+      case REPEAT_RESULT ->
+          new TrafficRecord.RepeatResult(
+              timeMicros,
+              input.readInt(),
+              input.readNumber(),
+              readBlock(),
+              input.readEnum(OUTCOMES));
+      case FAILED ->
+          new TrafficRecord.Failed(
+              timeMicros,
+              input.readInt(),
+              input.readNumber(),
+              input.readValue(reader -> reader.readString("message", Integer.MAX_VALUE)));
+      case LOOKUP ->
+          new TrafficRecord.Lookup(
+              timeMicros,
+              input.readInt(),
+              input.readNumber(),
+              input.readNumber(),
+              input.readBoolean());
       case REVERSED ->
           new TrafficRecord.Reversed(
               timeMicros,
@@ -121,7 +132,14 @@ public final class TrafficRecordReader {
               input.readNumber(),
               input.readInt(),
               input.readValue(BankSet::read));
-      case BALANCE_READ -> decodeRead(TrafficRecord.BalanceRead::new);
+      case BALANCE_READ ->
+          new TrafficRecord.BalanceRead(
+              timeMicros,
+              input.readNumber(),
+              input.readInt(),
+              readView(),
+              input.readInt(),
+              input.readNumber());
       case FINISHED -> new TrafficRecord.Finished(timeMicros, input.readNumber(), input.readInt());
       case BLOCK -> {
         blocks.add(

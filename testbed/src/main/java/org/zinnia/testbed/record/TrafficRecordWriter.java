@@ -8,7 +8,7 @@ import java.util.Map;
 
 /** Writes about 33 bytes for a transfer with its receipt. Thread-safe. */
 public final class TrafficRecordWriter implements Closeable {
-  static final String FORMAT = "zinnia-gateway-records-7";
+  static final String FORMAT = "zinnia-gateway-records-8";
 
   /** Ordinals are part of the format. {@code BLOCK} defines the next block index. */
   enum Tag {
@@ -24,7 +24,11 @@ public final class TrafficRecordWriter implements Closeable {
     FEED_CURSOR,
     GATEWAY_READ,
     FINALIZED,
-    FINALITY_STATUS
+    FINALITY_STATUS,
+    REPEATED,
+    REPEAT_RESULT,
+    FAILED,
+    LOOKUP
   }
 
   private final VarintOutput output;
@@ -51,7 +55,7 @@ public final class TrafficRecordWriter implements Closeable {
       case TrafficRecord.Sent sent ->
           writeTag(Tag.SENT, record)
               .writeNumber(sent.gateway())
-              .writeNumber(sent.sequence())
+              .writeNumber(sent.orderNumber())
               .writeNumber(sent.debitAccount())
               .writeNumber(sent.creditAccount())
               .writeNumber(sent.amount());
@@ -59,7 +63,7 @@ public final class TrafficRecordWriter implements Closeable {
         int blockIndex = defineBlock(saved.block(), record);
         writeTag(Tag.SAVED, record)
             .writeNumber(saved.gateway())
-            .writeNumber(saved.sequence())
+            .writeNumber(saved.orderNumber())
             .writeNumber(blockIndexes.size() - 1 - blockIndex)
             .writeNumber(saved.outcome().ordinal());
       }
@@ -82,7 +86,7 @@ public final class TrafficRecordWriter implements Closeable {
         writeTag(Tag.FEED_EVENT, record)
             .writeNumber(event.bank())
             .writeNumber(event.gateway())
-            .writeNumber(event.sequence())
+            .writeNumber(event.orderNumber())
             .writeNumber(blockIndexes.size() - 1 - blockIndex)
             .writeBoolean(event.isReversal())
             .writeBoolean(event.isFinalFeed())
@@ -96,13 +100,39 @@ public final class TrafficRecordWriter implements Closeable {
       case TrafficRecord.Reversed reversed ->
           writeTag(Tag.REVERSED, record)
               .writeNumber(reversed.gateway())
-              .writeNumber(reversed.sequence())
+              .writeNumber(reversed.orderNumber())
               .writeNumber(reversed.epoch())
               .writeValue(reversed.culprits());
       case TrafficRecord.BalanceRead read ->
-          writeRead(Tag.BALANCE_READ, read, read.account(), read.balance());
+          writeRead(Tag.BALANCE_READ, read).writeNumber(read.account()).writeNumber(read.balance());
       case TrafficRecord.GatewayRead read ->
-          writeRead(Tag.GATEWAY_READ, read, read.gateway(), read.usedCount());
+          writeRead(Tag.GATEWAY_READ, read)
+              .writeNumber(read.gateway())
+              .writeBoolean(read.isRegistered());
+      case TrafficRecord.Repeated repeated ->
+          writeTag(Tag.REPEATED, record)
+              .writeNumber(repeated.gateway())
+              .writeNumber(repeated.orderNumber())
+              .writeBoolean(repeated.isCancel());
+      case TrafficRecord.RepeatResult result -> {
+        int blockIndex = defineBlock(result.block(), record);
+        writeTag(Tag.REPEAT_RESULT, record)
+            .writeNumber(result.gateway())
+            .writeNumber(result.orderNumber())
+            .writeNumber(blockIndexes.size() - 1 - blockIndex)
+            .writeNumber(result.outcome().ordinal());
+      }
+      case TrafficRecord.Failed failed ->
+          writeTag(Tag.FAILED, record)
+              .writeNumber(failed.gateway())
+              .writeNumber(failed.orderNumber())
+              .writeValue(writer -> writer.writeString(failed.message()));
+      case TrafficRecord.Lookup lookup ->
+          writeTag(Tag.LOOKUP, record)
+              .writeNumber(lookup.gateway())
+              .writeNumber(lookup.orderNumber())
+              .writeNumber(lookup.height())
+              .writeBoolean(lookup.isFound());
       case TrafficRecord.Finished finished ->
           writeTag(Tag.FINISHED, record)
               .writeNumber(finished.cpuMicros())
@@ -118,15 +148,14 @@ public final class TrafficRecordWriter implements Closeable {
     }
   }
 
-  private void writeRead(Tag tag, TrafficRecord.Read read, int key, long value) {
-    writeTag(tag, read)
+  private VarintOutput writeRead(Tag tag, TrafficRecord.Read read) {
+    return writeTag(tag, read)
         .writeNumber(read.requestMicros())
         .writeNumber(read.replica())
-        .writeNumber(key)
-        .writeNumber(value)
-        .writeNumber(read.epoch())
-        .writeNumber(read.height())
-        .writeBoolean(read.isStale());
+        .writeNumber(read.view().epoch())
+        .writeNumber(read.view().height())
+        .writeBoolean(read.view().isStale())
+        .writeNumber(read.view().checkpointHeight());
   }
 
   private int defineBlock(TrafficRecord.CertifiedBlock block, TrafficRecord record) {

@@ -4,7 +4,8 @@ import java.util.stream.IntStream;
 import org.zinnia.protocol.codec.InvalidDataException;
 import org.zinnia.protocol.committee.BankSet;
 import org.zinnia.protocol.committee.Genesis;
-import org.zinnia.protocol.entry.Entry;
+import org.zinnia.protocol.crypto.Signature;
+import org.zinnia.protocol.entry.Group;
 import org.zinnia.protocol.entry.Ids;
 
 /**
@@ -18,6 +19,13 @@ public record ClusterShape(
   public static final int MINIMUM_REPLICA_COUNT = 4;
   public static final int MAXIMUM_ACCOUNT_COUNT = 100_000_000;
 
+  /** The blocks of a larger history would span more than the default retention. */
+  private static final long MAXIMUM_HISTORY_BYTES = 700_000_000_000L;
+
+  /** The encoded length of a transfer that is signed alone. */
+  public static final int TRANSFER_LENGTH =
+      Group.HEADER_LENGTH + Group.Item.LENGTH + Signature.LENGTH;
+
   /**
    * A generated history consists of pairs of transfers, in blocks as large as those at peak load.
    */
@@ -28,20 +36,20 @@ public record ClusterShape(
   }
 
   public ClusterShape {
-    requireRange("history_bytes", historyBytes, 0, 1L << 42);
+    requireRange("history_bytes", historyBytes, 0, MAXIMUM_HISTORY_BYTES);
     requireRange("replicas", replicaCount, MINIMUM_REPLICA_COUNT, Ids.MAXIMUM_BANK_COUNT);
     requireRange("gateways", gatewayCount, 1, Genesis.MAXIMUM_GATEWAY_COUNT);
     requireRange("accounts", accountCount, replicaCount, MAXIMUM_ACCOUNT_COUNT);
     requireRange("opening_balance", openingBalance, 0, Long.MAX_VALUE / accountCount);
   }
 
-  /** Returns how many sequence numbers of each gateway the generated history uses. */
-  public long getHistorySequenceCount() {
-    return 2 * Math.ceilDiv(historyBytes, 2L * Entry.LENGTH * gatewayCount);
+  /** Returns how many orders of each gateway the generated history has. */
+  public long getHistoryOrderCount() {
+    return 2 * Math.ceilDiv(historyBytes, 2L * TRANSFER_LENGTH * gatewayCount);
   }
 
   public long getHistoryPairCount() {
-    return getHistorySequenceCount() / 2 * gatewayCount;
+    return getHistoryOrderCount() / 2 * gatewayCount;
   }
 
   /** Returns the height of the empty block that ends the generated history, or 0. */

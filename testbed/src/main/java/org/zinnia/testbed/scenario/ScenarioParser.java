@@ -6,6 +6,7 @@ import java.nio.file.Path;
 import java.util.List;
 import java.util.Objects;
 import org.zinnia.protocol.codec.InvalidDataException;
+import org.zinnia.protocol.entry.Group;
 
 /** Reads scenario files. An unknown key or a value out of range is an error that names it. */
 public final class ScenarioParser {
@@ -64,7 +65,9 @@ public final class ScenarioParser {
         "seed",
         "hot_bank_share",
         "hot_account_share",
-        "burst");
+        "burst",
+        "group_limit",
+        "repeat_share");
     return new LoadProfile(
         readPositive(load.getField("rate"), 10_000_000),
         readPositive(load.getField("duration_s"), MAXIMUM_SECONDS),
@@ -74,13 +77,15 @@ public final class ScenarioParser {
         load.readOptional("hot_bank_share", 0.0, field -> field.readDouble(0, 1)),
         load.readOptional("hot_account_share", 0.0, field -> field.readDouble(0, 1)),
         load.readOptional("burst", LoadProfile.Burst.NONE, ScenarioParser::readBurst),
+        readGroupLimit(load),
+        readRepeatShare(load),
         null);
   }
 
   /** Reads the whole trace once, so that a bad row is reported before any replica starts. */
   private static LoadProfile readTraceLoad(JsonFields load, Path directory, ClusterShape shape)
       throws IOException {
-    load.requireKeys("trace", "warmup_s");
+    load.requireKeys("trace", "warmup_s", "group_limit", "repeat_share");
     Path file = directory.resolve(load.getField("trace").readString());
     long rowCount = 0;
     double endSeconds = 0;
@@ -102,7 +107,20 @@ public final class ScenarioParser {
         0,
         0,
         LoadProfile.Burst.NONE,
+        readGroupLimit(load),
+        readRepeatShare(load),
         file);
+  }
+
+  private static int readGroupLimit(JsonFields load) {
+    return load.readOptional(
+        "group_limit",
+        Group.MAXIMUM_ITEM_COUNT,
+        field -> field.readInt(1, Group.MAXIMUM_ITEM_COUNT));
+  }
+
+  private static double readRepeatShare(JsonFields load) {
+    return load.readOptional("repeat_share", 0.0, field -> field.readDouble(0, 1));
   }
 
   private static LoadProfile.Burst readBurst(JsonFields field) {

@@ -34,7 +34,7 @@ class PromiseCheckerTest {
   private static final String SCENARIO =
       """
       {"replicas": 4, "gateways": 16, "accounts": 40, "opening_balance": 2000, "wan": "reference", "timing_scale": 2, "audit": true,
-       "load": {"rate": 100, "duration_s": 24, "warmup_s": 4},
+       "load": {"rate": 100, "duration_s": 24, "warmup_s": 4, "repeat_share": 0.05},
        "events": [
          {"at_s": 1, "action": "fork", "mode": "same-view", "malicious": [1, 3], "sides": [[0], [2]]},
          {"at_s": 21, "action": "heal"},
@@ -209,6 +209,7 @@ class PromiseCheckerTest {
             .toList()
             .getLast();
     editor.replaceResult(replayed, changeResult(replayed, replayed.amount(), Outcome.CANCELLED));
+    editor.editGatewayRecords(record -> record instanceof TrafficRecord.Repeated ? null : record);
     assertViolation(Promise.LEDGER_IS_CORRECT, "is cancelled");
   }
 
@@ -277,11 +278,9 @@ class PromiseCheckerTest {
                     read.timeMicros(),
                     read.requestMicros(),
                     read.replica(),
+                    read.view(),
                     read.account(),
-                    read.balance() + 1,
-                    read.epoch(),
-                    read.height(),
-                    read.isStale())
+                    read.balance() + 1)
                 : record);
     assertViolation(Promise.LEDGER_IS_CORRECT, "differs from the balance");
   }
@@ -294,7 +293,7 @@ class PromiseCheckerTest {
                 ? new TrafficRecord.Reversed(
                     reversed.timeMicros(),
                     reversed.gateway(),
-                    reversed.sequence(),
+                    reversed.orderNumber(),
                     reversed.epoch(),
                     BankSet.of(1))
                 : record);
@@ -309,7 +308,7 @@ class PromiseCheckerTest {
                 ? new TrafficRecord.Reversed(
                     reversed.timeMicros(),
                     reversed.gateway(),
-                    reversed.sequence(),
+                    reversed.orderNumber(),
                     1,
                     reversed.culprits())
                 : record);
@@ -326,7 +325,9 @@ class PromiseCheckerTest {
   void findsAPendingTransfer() throws IOException {
     editor.editGatewayRecords(
         record ->
-            record instanceof TrafficRecord.Saved saved && saved.sequence() == 0 ? null : record);
+            record instanceof TrafficRecord.Saved saved && saved.orderNumber() == 0
+                ? null
+                : record);
     assertViolation(Promise.EVERY_TRANSFER_IS_SAVED, "has no receipt");
   }
 
@@ -369,7 +370,7 @@ class PromiseCheckerTest {
   void findsAFeedThatOmitsAnEvent() throws IOException {
     editor.editGatewayRecords(
         record ->
-            record instanceof TrafficRecord.FeedEvent event && event.sequence() == 0
+            record instanceof TrafficRecord.FeedEvent event && event.orderNumber() == 0
                 ? null
                 : record);
     assertViolation(Promise.FEED_MATCHES_HISTORY, "lacks transfer 0");
@@ -403,7 +404,7 @@ class PromiseCheckerTest {
                     event.timeMicros(),
                     event.bank(),
                     event.gateway(),
-                    event.sequence(),
+                    event.orderNumber(),
                     new TrafficRecord.CertifiedBlock(block.id(), 1, block.isReplay(), true),
                     false,
                     true,
@@ -415,21 +416,56 @@ class PromiseCheckerTest {
   }
 
   @Test
-  void findsAStaleGatewayReadWithLiveState() throws IOException {
+  void findsAStaleReadWithLiveState() throws IOException {
     editor.editGatewayRecords(
         record ->
-            record instanceof TrafficRecord.GatewayRead read
-                ? new TrafficRecord.GatewayRead(
+            record instanceof TrafficRecord.BalanceRead read
+                ? new TrafficRecord.BalanceRead(
                     read.timeMicros(),
                     read.requestMicros(),
                     read.replica(),
-                    read.gateway(),
-                    5,
-                    0,
-                    0,
-                    true)
+                    new TrafficRecord.ReadView(0, 0, true, -1),
+                    read.account(),
+                    5)
                 : record);
-    assertViolation(Promise.CONFLICT_READS_ARE_STALE, "usedCount=5");
+    assertViolation(Promise.CONFLICT_READS_ARE_STALE, "balance=5");
+  }
+
+  @Test
+  void findsARepeatWithAnotherResult() throws IOException {
+    editor.editGatewayRecords(
+        record ->
+            record instanceof TrafficRecord.RepeatResult result
+                ? new TrafficRecord.RepeatResult(
+                    result.timeMicros(),
+                    result.gateway(),
+                    result.orderNumber(),
+                    result.block(),
+                    Outcome.CANCELLED)
+                : record);
+    assertViolation(Promise.ORDER_HAS_ONE_RESULT, "differs from the history");
+  }
+
+  @Test
+  void findsARepeatWithoutAResult() throws IOException {
+    editor.editGatewayRecords(
+        record -> record instanceof TrafficRecord.RepeatResult ? null : record);
+    assertViolation(Promise.ORDER_HAS_ONE_RESULT, "has no final result");
+  }
+
+  @Test
+  void findsALookupThatMissesAnOrder() throws IOException {
+    editor.editGatewayRecords(
+        record ->
+            record instanceof TrafficRecord.Lookup lookup
+                ? new TrafficRecord.Lookup(
+                    lookup.timeMicros(),
+                    lookup.gateway(),
+                    lookup.orderNumber(),
+                    lookup.height(),
+                    false)
+                : record);
+    assertViolation(Promise.ORDER_HAS_ONE_RESULT, "misses the execution");
   }
 
   @Test
@@ -438,16 +474,14 @@ class PromiseCheckerTest {
     // Reads during the conflict would fill the ten reported violations with another message.
     editor.editGatewayRecords(
         record ->
-            record instanceof TrafficRecord.BalanceRead read && !read.isStale()
+            record instanceof TrafficRecord.BalanceRead read && !read.view().isStale()
                 ? new TrafficRecord.BalanceRead(
                     read.timeMicros(),
                     read.requestMicros(),
                     read.replica(),
+                    new TrafficRecord.ReadView(1, winnerHeight, false, -1),
                     read.account(),
-                    read.balance(),
-                    1,
-                    winnerHeight,
-                    false)
+                    read.balance())
                 : record);
     assertViolation(Promise.CONFLICT_READS_ARE_STALE, "precedes the end of the replay");
   }
@@ -547,7 +581,7 @@ class PromiseCheckerTest {
       ExportedBlock.Result result, long amount, Outcome outcome) {
     return new ExportedBlock.Result(
         result.gateway(),
-        result.sequence(),
+        result.orderNumber(),
         result.debitAccount(),
         result.creditAccount(),
         amount,

@@ -80,7 +80,7 @@ class ArchivedHistoryTest {
     deleteEveryObject();
     String config = "--config=" + cluster.getConfigFile(0);
     String dir = "--dir=" + cluster.directory();
-    long entryCount = SHAPE.getHistorySequenceCount() * SHAPE.gatewayCount();
+    long entryCount = SHAPE.getHistoryOrderCount() * SHAPE.gatewayCount();
 
     var verdict = runCommand(new ZinniaCommand(), 0, "log", "verify", config);
     assertThat(verdict.get("entry_count").asLong()).isEqualTo(entryCount);

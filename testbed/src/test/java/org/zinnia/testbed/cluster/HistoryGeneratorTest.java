@@ -16,7 +16,6 @@ import org.zinnia.node.config.NodeConfig;
 import org.zinnia.protocol.chain.Certificate;
 import org.zinnia.protocol.codec.ByteReader;
 import org.zinnia.protocol.crypto.LibraryVerifier;
-import org.zinnia.protocol.entry.Entry;
 import org.zinnia.protocol.entry.ResultsTree;
 import org.zinnia.protocol.epoch.EpochHistory;
 import org.zinnia.protocol.hash.MerkleFrontier;
@@ -69,8 +68,8 @@ class HistoryGeneratorTest {
           .isEqualTo(ledger.takeSnapshot().getStateRoot());
     }
     assertThat(parent.entryCount())
-        .isEqualTo(SHAPE.getHistorySequenceCount() * SHAPE.gatewayCount())
-        .isGreaterThanOrEqualTo(SHAPE.historyBytes() / Entry.LENGTH);
+        .isEqualTo(SHAPE.getHistoryOrderCount() * SHAPE.gatewayCount())
+        .isGreaterThanOrEqualTo(SHAPE.historyBytes() / ClusterShape.TRANSFER_LENGTH);
     assertThat(ledger.getAccount(SHAPE.toAccountId(3)).balance()).isEqualTo(SHAPE.openingBalance());
   }
 

@@ -65,7 +65,8 @@ class WorkloadTest {
   void appliesTheHotSharesAndBurstsAtTheSameMeanRate() throws IOException {
     var requests =
         listRequests(
-            new LoadProfile(10_000, 10, 0, 0, 1, 0.4, 0.5, new LoadProfile.Burst(2, 0.5), null),
+            new LoadProfile(
+                10_000, 10, 0, 0, 1, 0.4, 0.5, new LoadProfile.Burst(2, 0.5), 1, 0, null),
             Shard.ALL);
     assertThat(requests.size()).isCloseTo(100_000, withinPercentage(2));
     assertThat(requests).allMatch(request -> request.offsetMicros() % 2_000_000 <= 500_000);

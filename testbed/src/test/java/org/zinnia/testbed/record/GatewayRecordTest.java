@@ -33,9 +33,15 @@ class GatewayRecordTest {
             new TrafficRecord.Saved(1001, 1, 4, first, Outcome.APPLIED),
             new TrafficRecord.Refused(1002, 30, ReplicaState.CONFLICT, 12, true),
             new TrafficRecord.FeedCursor(1002, 30, 77, true),
-            new TrafficRecord.GatewayRead(5, 4, 3, 2, 7, 1, 9, true),
+            new TrafficRecord.GatewayRead(
+                5, 4, 3, new TrafficRecord.ReadView(1, 9, true, 7), 2, true),
+            new TrafficRecord.Repeated(1002, 1, 2, true),
+            new TrafficRecord.RepeatResult(1002, 1, 2, first, Outcome.CANCELLED),
+            new TrafficRecord.Failed(1002, 1, 2, "conflict"),
+            new TrafficRecord.Lookup(1002, 1, 2, 44, true),
             new TrafficRecord.Reversed(1003, 1, 2, 3, BankSet.of(1, 99)),
-            new TrafficRecord.BalanceRead(1004, 990, 3, 17, -1, 1, 44, true),
+            new TrafficRecord.BalanceRead(
+                1004, 990, 3, new TrafficRecord.ReadView(1, 44, true, -1), 17, -1),
             new TrafficRecord.Finished(1005, 77, 2));
     var file = directory.resolve("a.records");
     try (var writer = new TrafficRecordWriter(file)) {
