@@ -10,7 +10,6 @@ import java.time.Duration;
 import java.util.Arrays;
 import java.util.HexFormat;
 import java.util.List;
-import java.util.Map;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.AfterEach;
@@ -136,7 +135,7 @@ class BackupCommandTest {
     banks.stopNode("bank0");
     EpochHistory history = Documents.readAnchor(directory.resolve("genesis.json"));
     Ledger ledger = Ledger.fromGenesis(history.getGenesis(), history.getVerifier());
-    ledger.skipBalancedBlocks(checkpoint.getRank().height(), Map.of());
+    ledger.skipBalancedBlocks(checkpoint.getRank().height(), _ -> 0, _ -> 0);
     LedgerSnapshot unpaidState = ledger.takeSnapshot();
     String forgedHex =
         HexFormat.of()

@@ -8,7 +8,6 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.Map;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -326,7 +325,7 @@ class ExportAccountsTest {
   private void createForgedBackup(Certificate real) throws IOException {
     EpochHistory history = Documents.readAnchor(directory.resolve("genesis.json"));
     Ledger unpaid = Ledger.fromGenesis(history.getGenesis(), history.getVerifier());
-    unpaid.skipBalancedBlocks(real.getRank().height(), Map.of());
+    unpaid.skipBalancedBlocks(real.getRank().height(), _ -> 0, _ -> 0);
     Statement statement =
         Statement.forAttestation(0, real.getBlockId(), unpaid.takeSnapshot().getStateRoot())
             .withKind(StatementKind.CONFIRM);

@@ -2,10 +2,8 @@ package org.zinnia.ledger;
 
 import java.util.Collections;
 import java.util.List;
-import java.util.Map;
 import java.util.function.LongUnaryOperator;
 import java.util.function.Supplier;
-import java.util.stream.LongStream;
 import org.jspecify.annotations.Nullable;
 import org.zinnia.ledger.api.Account;
 import org.zinnia.ledger.api.BatchLookup;
@@ -290,20 +288,6 @@ public final class Ledger {
         block.getHeader().timestampMillis(),
         RuleVersion.of(block.getHeader()),
         BlockVerdicts.fromOutcomes(block.getOutcomes(), payments));
-  }
-
-  /**
-   * Advances a genesis ledger to {@code newHeight}, as blocks of version 3 would whose transfers
-   * leave every balance as it was. A generated history needs this to be built in parts.
-   *
-   * @param sequenceCounts how many numbers from 0 those blocks use, by gateway id
-   */
-  public void skipBalancedBlocks(long newHeight, Map<Integer, Long> sequenceCounts) {
-    sequenceCounts.forEach(
-        (gatewayId, count) ->
-            LongStream.range(0, count).forEach(state.getGateway(gatewayId)::consumeSequence));
-    height = newHeight;
-    lowestHeight = newHeight;
   }
 
   /**
