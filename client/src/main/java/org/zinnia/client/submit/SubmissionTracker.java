@@ -237,7 +237,7 @@ public final class SubmissionTracker {
     Receipt receipt = submission.getWatchedReceipt();
     if (submission.getOpenReversal() != null) {
       submission.enterState(State.DISPLACED);
-    } else if (receipt.getEpoch() > runtime.getHistory().getEpoch()) {
+    } else if (getRequiredEpoch(receipt.blockProof()) > runtime.getHistory().getEpoch()) {
       earlyWatches.add(submission);
     } else {
       TrackedBlock block;
@@ -254,6 +254,11 @@ public final class SubmissionTracker {
         auditor.presentElsewhere(receipt, sender.getBank(), caller.getLoop().getNowMillis());
       }
     }
+  }
+
+  /** A winner path leads to the record that closes the epoch of the certificate. */
+  private static int getRequiredEpoch(BlockProof proof) {
+    return proof.certificate().statement().epoch() + (proof.winnerPath() == null ? 0 : 1);
   }
 
   private void acceptReceipt(TrackedSubmission submission, Delivery delivery) {

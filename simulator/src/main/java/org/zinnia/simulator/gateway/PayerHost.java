@@ -196,7 +196,8 @@ final class PayerHost implements AutoCloseable {
     }
     if (receipt.outcome() == Outcome.REJECTED_DUPLICATE_REPAYMENT
         && call.kind == Kind.SUBMIT
-        && result.payingReceipt() == null) {
+        && result.payingReceipt() == null
+        && !isExpired(call.order)) {
       reportWrongAnswer(call, "is a duplicate without the receipt that paid it");
     }
     if (result.payingReceipt() != null) {
@@ -210,13 +211,11 @@ final class PayerHost implements AutoCloseable {
 
   private void acceptFailure(Call call, Throwable failure) {
     switch (failure) {
-      case PaymentConflictException conflict when call.kind == Kind.CHANGE -> {
+      case PaymentConflictException conflict when isChanged(call) -> {
         recordAction(Payer.Action.RECEIVE_CONFLICT, call.key);
         call.order.addAnswer(new PaymentOrder.Answer(call.key, conflict.getReceipt(), null));
       }
-      case OrderTooOldException _
-          when call.order.getCreatedAt().toEpochMilli()
-              <= cluster.getHighestHorizon().expiryMillis() -> {
+      case OrderTooOldException _ when isExpired(call.order) -> {
         recordAction(Payer.Action.RECEIVE_TOO_OLD, call.key);
         call.order.markTooOld();
       }
@@ -226,6 +225,17 @@ final class PayerHost implements AutoCloseable {
       }
       default -> reportWrongAnswer(call, "failed with " + failure);
     }
+  }
+
+  /** A cancel of a key gives its open submission, which can be a changed one. */
+  private static boolean isChanged(Call call) {
+    return call.submission.getOperation() instanceof Operation.Transfer transfer
+        && !transfer.equals(call.order.getTransfer());
+  }
+
+  /** Returns whether the ledger may have forgotten the order. */
+  private boolean isExpired(PaymentOrder order) {
+    return order.getCreatedAt().toEpochMilli() <= cluster.getHighestHorizon().expiryMillis();
   }
 
   private void reportWrongAnswer(Call call, String description) {
