@@ -14,8 +14,8 @@ class ClientScenarioTest {
   private static final int MAXIMUM_SEED = 2_000;
 
   @Test
-  void reachesEveryActionOfThePayerAndEveryIncidentOfTheFeed() {
-    Set<String> remaining = new TreeSet<>();
+  void reachesEveryActionOfThePayerEveryIncidentOfTheFeedAndEveryPaymentFault() {
+Set<String> remaining = new TreeSet<>(List.of("COPIED_GROUP", "WITHHELD_GROUP", "FULL_GROUP", "INDEX_LOST", "FALSE_CLOCK", "IDS_FORGOTTEN", "FORGOTTEN_ID_REUSED", "SKIPPED_WRONG_HORIZON", "SKIPPED_NOT_AUTHORIZED", "REPLAY_SKIPPED_ID_USED", "REPLAY_REJECTED_DUPLICATE_REPAYMENT", "REPLAY_SKIPPED_REFERENCE_UNPAID"));
     Stream.of(Payer.Action.values()).map(action -> "PAYER_" + action).forEach(remaining::add);
     Stream.of(
             FeedConsumer.Incident.FAILOVER,

@@ -49,7 +49,20 @@ class JunkBatchTest {
     assertThat(saveMillis).isLessThan(2_000);
   }
 
-  /** A batch is repeated within one block, or in the next, after a valid first use. */
+  @Test
+void savesATransferWithinTwoSecondsBehindBatchesOfUsedIds() {
+Simulation simulation = startSimulation(7, BankSet.of(FAULTY_BANK));
+simulation.setMisbehavior(BankSet.of(FAULTY_BANK), new AdversaryCommand.Misbehave(MisbehaviorMode.REPEATED_JUNK));
+measureSaveMillis(simulation);
+simulation.runFor(5_000);
+
+assertThat(measureSaveMillis(simulation)).isLessThan(2_000);
+
+HistoryCoverage.countEvents(simulation.getCluster());
+assertThat(simulation.getCluster().getCoverage().getCounts()).containsEntry("APPLIED", 2L).hasEntrySatisfying("SKIPPED_ID_USED", count -> assertThat(count).isGreaterThan(8_000));
+}
+
+/** A batch is repeated within one block, or in the next, after a valid first use. */
   @ParameterizedTest
   @CsvSource({"8, 1, 0", "2, 1, 0", "1, 20, 1"})
   void refusesBlocksThatRepeatOneBatch(int copyCount, int blockCount, int expectedBlockCount) {
