@@ -13,14 +13,10 @@ import java.util.UUID;
 import java.util.stream.IntStream;
 import java.util.zip.ZipEntry;
 import java.util.zip.ZipOutputStream;
-import org.zinnia.client.journal.ClientJournal;
-import org.zinnia.client.journal.JournalEntry;
-import org.zinnia.client.journal.Retention;
 import org.zinnia.consensus.message.Message;
 import org.zinnia.consensus.message.SyncMessage;
 import org.zinnia.history.audit.BundleExporter;
 import org.zinnia.history.audit.StoredChain;
-import org.zinnia.history.receipt.ChainReader;
 import org.zinnia.node.TestCluster;
 import org.zinnia.node.TestNetwork;
 import org.zinnia.node.hook.MessageInterceptor;
@@ -29,19 +25,15 @@ import org.zinnia.protocol.block.FullBlock;
 import org.zinnia.protocol.committee.Genesis;
 import org.zinnia.protocol.committee.Member;
 import org.zinnia.protocol.crypto.PublicKey;
-import org.zinnia.protocol.entry.Claims;
-import org.zinnia.protocol.entry.Disposition;
 import org.zinnia.protocol.entry.EntryContent;
 import org.zinnia.protocol.entry.GatewayLimits;
 import org.zinnia.protocol.entry.Ids;
 import org.zinnia.protocol.entry.Operation;
-import org.zinnia.protocol.entry.Outcome;
+import org.zinnia.protocol.entry.Retention;
 import org.zinnia.protocol.epoch.AdminSignature;
 import org.zinnia.protocol.epoch.BankChanges;
 import org.zinnia.protocol.epoch.CommitteeChange;
 import org.zinnia.protocol.epoch.EpochHistory;
-import org.zinnia.protocol.hash.Digest;
-import org.zinnia.protocol.receipt.Receipt;
 import org.zinnia.storage.Backup;
 import org.zinnia.storage.FileChainStore;
 import org.zinnia.transport.api.SocketHook;
@@ -57,7 +49,7 @@ final class FormatFixtureGenerator {
   static final GatewayLimits LIMITS =
       new GatewayLimits(1, GatewayLimits.Role.FUNDING, 0, 1, 50, 70, 86_400);
 
-  static final Operation.Claim CLAIM = new Operation.Claim(Claims.NO_TOKEN, 5, 8);
+  static final Retention RETENTION = new Retention(172_800_000, 1L << 31);
 
   /** Keeps the blocks of the other branch content-only. */
   private static final NodeHooks WITHOUT_BACKFILL =
@@ -87,14 +79,7 @@ final class FormatFixtureGenerator {
       genesis = cluster.network.genesis();
       TestNetwork.waitUntil(
           "the summary", () -> cluster.getJson(0, "/v1/incidents/0").hasNonNull("summary"));
-      var host = cluster.getHost(0);
-      RecoveredCluster.commitEntries(
-          cluster, 0, List.of(new EntryContent(GATEWAY_ID, Claims.FIRST_SEQUENCE, CLAIM)));
       commitControls(cluster);
-      writeJournal(
-          nodeDirectory.resolve("journal"),
-          genesis.computeChainId(),
-          new ChainReader(host.getStore(), host.getHead()));
       changeBanks(cluster);
       saveSnapshot(cluster, dataDirectory.resolve("snapshots"));
     }
@@ -107,7 +92,7 @@ final class FormatFixtureGenerator {
         var bundle = Files.newOutputStream(nodeDirectory.resolve("incident.bundle"))) {
       new BundleExporter(chain, 0).writeBundle(bundle, _ -> {});
     }
-    writeArchive(nodeDirectory, arguments[1], "genesis.json", "data", "signer", "journal");
+    writeArchive(nodeDirectory, arguments[1], "genesis.json", "data", "signer");
     writeArchive(
         nodeDirectory, arguments[1].replace(".zip", "-exports.zip"), "backup", "incident.bundle");
   }
@@ -123,10 +108,15 @@ final class FormatFixtureGenerator {
     entries.add(
         new EntryContent(
             Ids.createAdminId(1), 2, new Operation.LimitGateway(LIMITED_GATEWAY_ID, LIMITS)));
+    for (int bank = 1; bank < 4; bank++) {
+      entries.add(
+          new EntryContent(
+              Ids.createAdminId(bank), 3, new Operation.ApproveRetention(RETENTION, 1)));
+    }
     var transfer =
         new Operation.Transfer(FUNDING_ACCOUNT_ID, Ids.createAccountId(2, 0), 40, new UUID(0, 0));
     entries.add(
-        new EntryContent(
+        TestNetwork.createPayment(
             LIMITED_GATEWAY_ID, 1, transfer.withDeadline(Instant.parse("2999-01-01T00:00:00Z"))));
     RecoveredCluster.commitEntries(cluster, 0, entries);
   }
@@ -185,26 +175,6 @@ final class FormatFixtureGenerator {
     TestNetwork.waitUntil(
         "a snapshot",
         () -> snapshotDirectory.toFile().list((_, name) -> name.endsWith(".snapshot")).length > 0);
-  }
-
-  /** Writes a final, a saved and an unanswered submission, and an applied claim. */
-  private static void writeJournal(Path directory, Digest chainId, ChainReader chain) {
-    Receipt replayed = chain.findReceipt(GATEWAY_ID, 0);
-    Receipt saved = chain.findReceipt(GATEWAY_ID, 2);
-    var unanswered = RecoveredCluster.createTransfer(7, "0:0", "1:1", 5);
-    var entries =
-        List.of(
-            new JournalEntry(
-                "final", replayed.content(), false, null, Disposition.REPLAYED, Outcome.APPLIED, 1),
-            new JournalEntry(
-                "saved", saved.content(), false, saved, null, null, JournalEntry.NOT_FINAL),
-            new JournalEntry(null, unanswered, true, null, null, null, JournalEntry.NOT_FINAL));
-    try (var journal = ClientJournal.open(directory, chainId, GATEWAY_ID, Retention.DEFAULT)) {
-      entries.forEach(entry -> journal.appendEntry(entry, () -> {}));
-      Receipt claim = chain.findReceipt(GATEWAY_ID, Claims.FIRST_SEQUENCE);
-      journal.appendEntry(
-          JournalEntry.createClaim(journal.allocateId(), claim.content(), claim), () -> {});
-    }
   }
 
   private static void writeArchive(Path directory, String archiveFile, String... names)

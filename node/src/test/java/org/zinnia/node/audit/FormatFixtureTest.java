@@ -1,7 +1,6 @@
 package org.zinnia.node.audit;
 
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.zinnia.node.audit.FormatFixtureGenerator.CLAIM;
 import static org.zinnia.node.audit.FormatFixtureGenerator.FUNDING_ACCOUNT_ID;
 import static org.zinnia.node.audit.FormatFixtureGenerator.GATEWAY_ID;
 import static org.zinnia.node.audit.FormatFixtureGenerator.LIMITED_GATEWAY_ID;
@@ -21,9 +20,6 @@ import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.Parameter;
 import org.junit.jupiter.params.ParameterizedClass;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.zinnia.client.journal.ClientJournal;
-import org.zinnia.client.journal.JournalEntry;
-import org.zinnia.client.journal.Retention;
 import org.zinnia.consensus.Replica;
 import org.zinnia.consensus.api.Environment;
 import org.zinnia.consensus.api.ReplicaConfig;
@@ -39,6 +35,7 @@ import org.zinnia.history.audit.StoredChain;
 import org.zinnia.history.incident.Timeline;
 import org.zinnia.history.receipt.ChainReader;
 import org.zinnia.node.FixtureArchives;
+import org.zinnia.node.TestNetwork;
 import org.zinnia.protocol.chain.StatementKind;
 import org.zinnia.protocol.codec.ByteReader;
 import org.zinnia.protocol.committee.BankSet;
@@ -48,11 +45,12 @@ import org.zinnia.protocol.crypto.PublicKey;
 import org.zinnia.protocol.document.Culprit;
 import org.zinnia.protocol.document.Documents;
 import org.zinnia.protocol.entry.Claims;
-import org.zinnia.protocol.entry.Disposition;
-import org.zinnia.protocol.entry.EntryContent;
+import org.zinnia.protocol.entry.EntryId;
+import org.zinnia.protocol.entry.EntryKey;
 import org.zinnia.protocol.entry.GatewayLimits;
 import org.zinnia.protocol.entry.Ids;
 import org.zinnia.protocol.entry.Outcome;
+import org.zinnia.protocol.entry.Retention;
 import org.zinnia.protocol.epoch.EpochHistory;
 import org.zinnia.protocol.epoch.TrustState;
 import org.zinnia.protocol.receipt.BankControls.GatewayControl;
@@ -67,11 +65,13 @@ import org.zinnia.storage.signer.FileSignerStore;
  * exports archive holds the output of {@code backup create} and {@code incident export} for its
  * data. Version 2 also has content-only blocks, each kind of ledger control, and a second epoch
  * change, which adds a bank and resets an admin key. Version 3 has the same under rule version 3,
- * and a claim.
+ * and a claim. Version 4 has payment ids, their index and a changed retention.
  */
 @ParameterizedClass
-@ValueSource(ints = {1, 2, 3})
+@ValueSource(ints = {1, 2, 3, 4})
 class FormatFixtureTest {
+  private static final int CLAIM_TOKEN = 5;
+
   @Parameter int version;
   @TempDir Path directory;
   private Genesis genesis;
@@ -122,7 +122,11 @@ class FormatFixtureTest {
       assertThat(replica.getStatus().provenFaulty()).isEqualTo(BankSet.of(2, 3));
       assertThat(replica.readAccount(Ids.createAccountId(0, 0)).account().balance())
           .isEqualTo(199_987);
-      assertThat(new ChainReader(store, replica.getHead()).findReceipt(GATEWAY_ID, 3).outcome())
+      EntryId id = version < 4 ? EntryId.ofSequence(3) : TestNetwork.createPaymentId(3);
+      assertThat(
+              new ChainReader(store, replica.getHead())
+                  .findReceipt(EntryKey.of(GATEWAY_ID, id))
+                  .outcome())
           .isEqualTo(Outcome.REJECTED_INSUFFICIENT_FUNDS);
       assertThat(store.getMetrics().getCorruptionCount()).isZero();
     }
@@ -149,8 +153,11 @@ class FormatFixtureTest {
           .isEqualTo(hasControls ? 9 : 0);
       assertThat(snapshot.createState().getBanks()).hasSize(hasControls ? 5 : 4);
       assertThat(snapshot.createState().hasDeadlines()).isEqualTo(hasControls);
+      assertThat(snapshot.getRetention())
+          .isEqualTo(version < 4 ? Retention.DEFAULT : FormatFixtureGenerator.RETENTION);
+      assertThat(snapshot.isImportComplete(0)).isEqualTo(version >= 4);
       assertThat(snapshot.getGateway(GATEWAY_ID).claims().token())
-          .isEqualTo(version > 2 ? CLAIM.token() : Claims.NO_TOKEN);
+          .isEqualTo(version == 3 ? CLAIM_TOKEN : Claims.NO_TOKEN);
     }
   }
 
@@ -203,29 +210,6 @@ class FormatFixtureTest {
     try (var chain = StoredChain.open(directory.resolve("data"), null, genesis)) {
       ChainChecker.verifyCertificate(state.main().lock(), StatementKind.PREPARE, chain.history());
       assertThat(chain.store().hasBlock(state.main().lock().getBlockId())).isTrue();
-    }
-  }
-
-  @Test
-  void opensTheClientJournal() {
-    try (var journal =
-        ClientJournal.open(
-            directory.resolve("journal"),
-            genesis.computeChainId(),
-            GATEWAY_ID,
-            Retention.DEFAULT)) {
-      assertThat(journal.getNextSequence()).isEqualTo(8);
-      assertThat(journal.findEntry("final").disposition()).isEqualTo(Disposition.REPLAYED);
-      assertThat(journal.findEntry("saved").receipt().content())
-          .isEqualTo(
-              new EntryContent(
-                  GATEWAY_ID, 2, RecoveredCluster.createTransfer(2, "0:0", "1:1", 3).operation()));
-      assertThat(journal.listOpenEntries())
-          .map(JournalEntry::isCancelRequested)
-          .containsExactly(false, true);
-      assertThat(journal.listClaims())
-          .map(entry -> entry.receipt().content().operation())
-          .isEqualTo(version > 2 ? List.of(CLAIM) : List.of());
     }
   }
 

@@ -71,7 +71,8 @@ class ConfirmedReadTest {
       int gatewayId = credentials.gatewayId();
       isDelivered = message -> !(message instanceof GossipMessage.ReadIndexResponse);
 
-      try (var feed = queries.watchEvents(Wire.EventCursor.getDefaultInstance(), true)) {
+      try (var feed = queries.watchEvents(Wire.EventCursor.getDefaultInstance(), true);
+          var stream = new RawStream(cluster.network, 0, credentials)) {
         List<Callable<Boolean>> reads =
             List.of(
                 () -> queries.getAccount(ACCOUNT_ID).getView().getStale(),
@@ -79,7 +80,18 @@ class ConfirmedReadTest {
                 () -> queries.listProvenAccounts().isStale(),
                 () -> queries.getGateway(gatewayId).getView().getStale(),
                 () -> queries.listGateways().getView().getStale(),
-                () -> queries.getTransfer(gatewayId, 0).response().getView().getStale(),
+                () ->
+                    queries
+                        .getTransfer(gatewayId, TestNetwork.createPaymentId(0))
+                        .response()
+                        .getView()
+                        .getStale(),
+                () ->
+                    stream
+                        .stub
+                        .findPayments(Wire.FindPaymentsRequest.getDefaultInstance())
+                        .getView()
+                        .getStale(),
                 () -> feed.readBatch().isStale());
         for (var isStale : threads.invokeAll(reads)) {
           assertThat(isStale.get()).isTrue();

@@ -9,7 +9,6 @@ import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Predicate;
-import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
@@ -17,8 +16,8 @@ import org.zinnia.client.ClientRuntime;
 import org.zinnia.client.EventFeed;
 import org.zinnia.client.GatewayClient;
 import org.zinnia.client.LinkShaper;
+import org.zinnia.client.PaymentConflictException;
 import org.zinnia.client.QueryClient;
-import org.zinnia.client.SequenceConflictException;
 import org.zinnia.client.Submission;
 import org.zinnia.client.grpc.Wire;
 import org.zinnia.history.receipt.ChainReader;
@@ -28,6 +27,7 @@ import org.zinnia.node.host.ReplicaHost;
 import org.zinnia.protocol.committee.BankSet;
 import org.zinnia.protocol.crypto.LibraryVerifier;
 import org.zinnia.protocol.entry.Disposition;
+import org.zinnia.protocol.entry.EntryId;
 import org.zinnia.protocol.epoch.EpochHistory;
 import org.zinnia.protocol.evidence.Proof;
 import org.zinnia.protocol.receipt.Receipt;
@@ -57,7 +57,7 @@ class GatewayRecoveryTest {
       try (var payer = GatewayClient.builder(runtime, gateways.getGateway(0)).open()) {
         var submissions = new ArrayList<Submission>();
         for (long amount : List.of(REPLAYED_AMOUNT, REVERTED_AMOUNT, KEPT_AMOUNT)) {
-          submissions.add(payer.submit(createTransfer(0, 1, amount)));
+          submissions.add(payer.submit("order-" + amount, createTransfer(0, 1, amount)));
           submissions.getLast().getSaved().get();
         }
         Receipt reverted = submissions.get(1).getSaved().get().receipt();
@@ -76,11 +76,11 @@ class GatewayRecoveryTest {
         assertThat(submissions.get(0).getFinal().get().disposition())
             .isEqualTo(Disposition.REPLAYED);
         assertThatThrownBy(submissions.get(1).getFinal()::get)
-            .hasCauseInstanceOf(SequenceConflictException.class);
+            .hasCauseInstanceOf(PaymentConflictException.class);
         assertThat(submissions.get(2).getFinal().get().disposition()).isEqualTo(Disposition.KEPT);
         assertThat(runtime.getHistory().getCommittee().getBanks()).isEqualTo(BankSet.of(0, 1));
         assertThatThrownBy(submissions.get(1).getSaved()::get)
-            .hasCauseInstanceOf(SequenceConflictException.class);
+            .hasCauseInstanceOf(PaymentConflictException.class);
         checkReads(runtime, reverted);
         checkFeeds(payee, displacedCursor);
       }
@@ -88,8 +88,8 @@ class GatewayRecoveryTest {
   }
 
   /**
-   * The second branch has more entries, so it wins. It uses the reverted transfer's number to pay
-   * bank 2.
+   * The second branch has more entries, so it wins. It uses the reverted transfer's key to pay bank
+   * 2.
    */
   private void commitSecondBranch() throws Exception {
     ReplicaHost firstHost = cluster.getHost(0);
@@ -100,17 +100,14 @@ class GatewayRecoveryTest {
     try (var runtime = new ClientRuntime(cluster.network.genesis());
         var client =
             GatewayClient.builder(runtime, gateways.getGateway(0))
-                .setFirstSequence(1)
                 .setFailoverOrder(List.of(1))
                 .open()) {
       var submissions =
-          Stream.of(
-                  createTransfer(0, 2, 9),
-                  createTransfer(0, 1, KEPT_AMOUNT),
-                  createTransfer(0, 2, 10),
-                  createTransfer(0, 2, 11))
-              .map(client::submit)
-              .toList();
+          List.of(
+              client.submit("order-" + REVERTED_AMOUNT, createTransfer(0, 2, 9)),
+              client.submit("order-" + KEPT_AMOUNT, createTransfer(0, 1, KEPT_AMOUNT)),
+              client.submit("undisplaced", createTransfer(0, 2, 10)),
+              client.submit(createTransfer(0, 2, 11)));
       submissions.forEach(submission -> submission.getSaved().join());
     }
     waitUntil("the second branch", () -> cluster.getHost(1).getStatus().entryCount() == 4);
@@ -119,10 +116,14 @@ class GatewayRecoveryTest {
   private void checkReads(ClientRuntime runtime, Receipt reverted) {
     var owner = new QueryClient(runtime, gateways.getAdmin(0));
     var response =
-        owner.getTransfer(reverted.content().gatewayId(), reverted.content().sequence()).response();
+        owner.getTransfer(reverted.content().gatewayId(), reverted.content().id()).response();
     assertThat(response.getDisposition()).isEqualTo(Wire.Disposition.DISPOSITION_REVERTED);
     assertThat(response.getPreviousOutcome()).isEqualTo(Wire.Outcome.OUTCOME_APPLIED);
-    assertThat(owner.getTransfer(reverted.content().gatewayId(), 3).response().getDisposition())
+    assertThat(
+            owner
+                .getTransfer(reverted.content().gatewayId(), EntryId.fromKey("undisplaced"))
+                .response()
+                .getDisposition())
         .isEqualTo(Wire.Disposition.DISPOSITION_UNSPECIFIED);
     assertThat(owner.submitReceipt(reverted).reversal().getDisposition())
         .isEqualTo(Disposition.REVERTED);

@@ -45,7 +45,8 @@ import org.zinnia.protocol.codec.InvalidDataException;
 import org.zinnia.protocol.committee.BankSet;
 import org.zinnia.protocol.crypto.Signature;
 import org.zinnia.protocol.crypto.SoftwareSigningKey;
-import org.zinnia.protocol.entry.EntryContent;
+import org.zinnia.protocol.entry.EntryId;
+import org.zinnia.protocol.entry.EntryKey;
 import org.zinnia.protocol.entry.Group;
 import org.zinnia.protocol.entry.Ids;
 import org.zinnia.protocol.entry.Operation;
@@ -132,7 +133,7 @@ class GatewayServerTest {
     try (var client = openClient(gateways.getGateway(0))) {
       var submissions =
           IntStream.rangeClosed(1, 500)
-              .mapToObj(amount -> client.submit(createTransfer(0, 1, amount)))
+              .mapToObj(amount -> client.submit("order-" + amount, createTransfer(0, 1, amount)))
               .toList();
       for (var submission : submissions) {
         assertThat(submission.getFinal().get().getOutcome())
@@ -156,9 +157,12 @@ class GatewayServerTest {
     assertThat(queries.getAccount(accountId).getView().getStale()).isFalse();
     assertThat(queries.getAccount(Ids.createAccountId(0, 9)).hasAccount()).isFalse();
     int gatewayId = gateways.getGateway(0).gatewayId();
-    assertThat(Gateways.getAmount(queries.getTransfer(gatewayId, 41).receipt())).isEqualTo(42);
-    assertThat(queries.getTransfer(gatewayId, 500)).isNull();
-    assertThat(queries.findNextSequence(gatewayId)).isEqualTo(500);
+    assertThat(
+            Gateways.getAmount(
+                queries.getTransfer(gatewayId, EntryId.fromKey("order-42")).receipt()))
+        .isEqualTo(42);
+    assertThat(queries.getTransfer(gatewayId, EntryId.fromKey("order-501"))).isNull();
+    assertThat(Gateways.getAmount(queries.findPayment("order-500").receipt())).isEqualTo(500);
     assertThat(queries.listGateways().getGatewaysList())
         .anyMatch(gateway -> gateway.getGatewayId() == gatewayId);
 
@@ -208,15 +212,16 @@ class GatewayServerTest {
   @Test
   void fetchesACorruptBlockAgainWhenAReceiptIsRead() throws Exception {
     var transfer = createTransfer(0, 1, 7);
+    EntryId id = EntryId.fromKey("order");
     try (var client = openClient(gateways.getGateway(0))) {
-      client.submit(transfer).getFinal().get();
+      client.submit("order", transfer).getFinal().get();
     }
     int gatewayId = gateways.getGateway(0).gatewayId();
     var queries = new QueryClient(runtime, gateways.getGateway(0)).atBank(0);
     waitUntil(
         "a final receipt",
         () -> {
-          var reading = queries.getTransfer(gatewayId, 0);
+          var reading = queries.getTransfer(gatewayId, id);
           return reading != null && reading.receipt().blockProof().isFinal();
         });
     queries.awaitCheckpoint();
@@ -230,7 +235,7 @@ class GatewayServerTest {
     }
     Path segment = dataDirectory.resolve("log/0000000000.log");
     byte[] bytes = Files.readAllBytes(segment);
-    byte[] content = new EntryContent(gatewayId, 0, transfer).encode();
+    byte[] content = new Group.Item(id, transfer).encode();
     bytes[new String(bytes, ISO_8859_1).indexOf(new String(content, ISO_8859_1))] ^= 1;
     Files.write(segment, bytes);
     cluster.startNode(0, Map.of(), NodeHooks.NONE);
@@ -238,14 +243,14 @@ class GatewayServerTest {
 
     try (var newRuntime = new ClientRuntime(cluster.network.genesis())) {
       var reader = new QueryClient(newRuntime, gateways.getGateway(0)).atBank(0);
-      assertThatThrownBy(() -> reader.getTransfer(gatewayId, 0))
+      assertThatThrownBy(() -> reader.getTransfer(gatewayId, id))
           .isInstanceOf(UnavailableException.class)
           .hasMessageContaining("is not readable");
       var store = cluster.getHost(0).getStore();
       waitUntil(
           "the repaired block",
-          () -> store.getCommittedBlock(store.findEntryHeight(gatewayId, 0)) != null);
-      assertThat(Gateways.getAmount(reader.getTransfer(gatewayId, 0).receipt())).isEqualTo(7);
+          () -> store.getCommittedBlock(cluster.findEntryHeight(0, new EntryKey(0, id))) != null);
+      assertThat(Gateways.getAmount(reader.getTransfer(gatewayId, id).receipt())).isEqualTo(7);
     }
   }
 
@@ -308,8 +313,7 @@ class GatewayServerTest {
     var admin = gateways.getAdmin(0);
     try (var stream = new RawStream(cluster.network, 1, admin, serverName)) {
       var cancel = new Operation.Cancel();
-      assertRefusal(
-          stream, gateways.signSequence(admin, 100_000, cancel), Reason.REASON_SEQUENCE_GAP, true);
+
       assertRefusal(
           stream, gateways.signSequence(admin, -1, cancel), Reason.REASON_SEQUENCE_GAP, true);
       assertRefusal(

@@ -64,6 +64,8 @@ class StaleReadTest {
       assertThat(queries.getAccount(accountId).getAccount().getBalance())
           .isEqualTo(TestNetwork.OPENING_BALANCE);
       assertThat(queries.atBank(0).getTransfer(gatewayId, 0)).isNull();
+      assertThatThrownBy(() -> queries.atBank(0).findPayment(TestNetwork.createPaymentId(0)))
+          .isInstanceOf(UnavailableException.class);
     }
   }
 }

@@ -2,6 +2,7 @@ package org.zinnia.node.gateway;
 
 import com.google.protobuf.ByteString;
 import java.util.List;
+import org.zinnia.client.grpc.Limits;
 import org.zinnia.client.grpc.Wire;
 import org.zinnia.client.grpc.WireCodec;
 import org.zinnia.protocol.chain.BlockProof;
@@ -15,18 +16,13 @@ public final class SubmitMessages {
 
   public static Wire.SubmitRequest.Builder createRequest(List<Group> groups) {
     return Wire.SubmitRequest.newBuilder()
-        .setFormatVersion(4)
+        .setFormatVersion(Limits.FORMAT_VERSION)
         .setGroups(ByteString.copyFrom(WireCodec.encodeValues(groups)));
   }
 
   /** Returns the sequence numbers, or the numbers of {@link TestNetwork#createPaymentId}. */
   public static List<Long> listNumbers(Wire.Refusal refusal) {
-    int count = refusal.getIds().size() / EntryId.LENGTH;
-    return WireCodec.decodeValue(
-            refusal.getIds(), reader -> reader.readElements(count, EntryId::read))
-        .stream()
-        .map(EntryId::low)
-        .toList();
+    return WireCodec.decodeIds(refusal.getIds()).stream().map(EntryId::low).toList();
   }
 
   /** Returns a line such as {@code "3 EXPIRED"} for each refused entry. */

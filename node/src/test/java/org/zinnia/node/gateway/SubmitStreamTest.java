@@ -8,7 +8,6 @@ import static org.zinnia.node.gateway.SubmitMessages.listReceipts;
 import static org.zinnia.node.gateway.SubmitMessages.listRefusals;
 
 import com.google.protobuf.ByteString;
-import com.google.protobuf.UnknownFieldSet;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.ArrayList;
@@ -357,19 +356,16 @@ class SubmitStreamTest {
   @ParameterizedTest
   @ValueSource(strings = {TlsIdentity.SERVER_NAME, SingleStreamConnection.SERVER_NAME})
   void namesTheUpgradeToAGatewayOfAnEarlierRelease(String serverName) throws Exception {
-    // Up to release 0.3.0, field 2 held signed entries.
+
     var entry =
         Entry.sign(
             cluster.network.genesis().computeChainId(),
             0,
             new EntryContent(payer.gatewayId(), 0, TRANSFER),
             payer.key());
-    var fields =
-        UnknownFieldSet.newBuilder()
-            .mergeLengthDelimitedField(2, WireCodec.encodeValue(entry))
-            .build();
+    var entries = ByteString.copyFrom(WireCodec.encodeValues(Collections.nCopies(1_000, entry)));
     assertClosed(
-        Wire.SubmitRequest.parseFrom(fields.toByteString()),
+        Wire.SubmitRequest.newBuilder().setLegacyEntries(entries).build(),
         serverName,
         "FAILED_PRECONDITION",
         "upgrade the gateway",

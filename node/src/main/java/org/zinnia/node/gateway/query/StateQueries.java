@@ -183,8 +183,7 @@ public final class StateQueries {
         Wire.Gateway.newBuilder()
             .setGatewayId(gateway.gatewayId())
             .setPublicKey(ByteString.copyFrom(gateway.key().toBytes()))
-            .setRevoked(gateway.isRevoked())
-            .setAppliedClaimSequence(gateway.claims().appliedSequence());
+            .setRevoked(gateway.isRevoked());
     gateway
         .usedIntervals()
         .forEach(

@@ -1,7 +1,6 @@
 package org.zinnia.node.gateway.submit;
 
 import io.grpc.Status;
-import io.grpc.StatusRuntimeException;
 import io.netty.channel.EventLoop;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -29,7 +28,6 @@ import org.zinnia.consensus.api.ReplicaStatus;
 import org.zinnia.history.receipt.ChainReader;
 import org.zinnia.io.NettyTransport;
 import org.zinnia.node.gateway.common.BacklogPhase;
-import org.zinnia.node.gateway.common.CallFailures;
 import org.zinnia.node.gateway.common.ChainAccess;
 import org.zinnia.node.gateway.common.GatewayThreads;
 import org.zinnia.node.gateway.common.ReplicaViews;
@@ -183,7 +181,11 @@ public final class Intake implements ReplicaListener, AutoCloseable {
   }
 
   public void closeSession(SubmitSession session) {
-    executeTask(() -> sessions.closeSession(session, Status.CANCELLED));
+    closeSession(session, Status.CANCELLED);
+  }
+
+  void closeSession(SubmitSession session, Status status) {
+    executeTask(() -> sessions.closeSession(session, status));
   }
 
   void resumeSending(SubmitSession session) {
@@ -336,11 +338,12 @@ public final class Intake implements ReplicaListener, AutoCloseable {
       if (!session.hasStarted()) {
         sessions.beginResponse(session);
       }
+      session.recordRequest(queued.request);
       try {
-        session.recordRequest(queued.request);
         batcher.addRequest(session, queued.request, mode, epoch, nowMillis);
-      } catch (InvalidDataException | StatusRuntimeException exception) {
-        sessions.closeSession(session, CallFailures.convertFailure(exception).getStatus());
+      } catch (InvalidDataException exception) {
+        sessions.closeSession(
+            session, Status.INVALID_ARGUMENT.withDescription(exception.getMessage()));
       }
     }
   }

@@ -4,19 +4,22 @@ import com.google.protobuf.ByteString;
 import java.util.LinkedHashMap;
 import java.util.Map;
 import org.zinnia.client.grpc.Wire;
+import org.zinnia.consensus.api.ReplicaState;
 import org.zinnia.node.gateway.common.Refusals;
+import org.zinnia.node.gateway.common.ReplicaViews;
 import org.zinnia.protocol.codec.ByteWriter;
 
 /** The refusals that wait for a stream's next response. Intake thread only. */
 final class RefusalList {
 
-  private record Kind(Wire.Refusal.Reason reason, int round) {}
+  private record Kind(Wire.Refusal.Reason reason, int round, ReplicaState state) {}
 
   private final Map<Kind, ByteWriter> idsByKind = new LinkedHashMap<>();
   private final ByteWriter deferredIds = new ByteWriter();
 
-  void addEntry(PendingEntry entry, Wire.Refusal.Reason reason, int round) {
-    writeId(entry, idsByKind.computeIfAbsent(new Kind(reason, round), _ -> new ByteWriter()));
+  void addEntry(PendingEntry entry, Wire.Refusal.Reason reason, int round, ReplicaState state) {
+    writeId(
+        entry, idsByKind.computeIfAbsent(new Kind(reason, round, state), _ -> new ByteWriter()));
   }
 
   void addDeferredEntry(PendingEntry entry) {
@@ -27,8 +30,7 @@ final class RefusalList {
    * {@code redirectMillis} is the pause that an overload refusal names instead of the usual one, or
    * 0.
    */
-  void copyRefusals(
-      Wire.SubmitResponse.Builder response, Wire.ReplicaState state, int redirectMillis) {
+  void copyRefusals(Wire.SubmitResponse.Builder response, int redirectMillis) {
     idsByKind.forEach(
         (kind, ids) -> {
           Wire.Refusal.Builder refusal = Refusals.createRefusal(kind.reason);
@@ -39,7 +41,7 @@ final class RefusalList {
               refusal
                   .setIds(ByteString.copyFrom(ids.toBuffer()))
                   .setRound(kind.round)
-                  .setState(state));
+                  .setState(ReplicaViews.encodeState(kind.state)));
         });
     response.setDeferredIds(ByteString.copyFrom(deferredIds.toBuffer()));
   }

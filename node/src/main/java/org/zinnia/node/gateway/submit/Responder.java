@@ -112,6 +112,9 @@ final class Responder {
 
   private void addRefusal(PendingEntry entry, Wire.Refusal.Reason reason, Round round) {
     refusals.incrementCount(reason);
-    sessions.beginResponse(entry.group.session).getRefusals().addEntry(entry, reason, round.number);
+    sessions
+        .beginResponse(entry.group.session)
+        .getRefusals()
+        .addEntry(entry, reason, round.number, host.getStatus().state());
   }
 }

@@ -2,6 +2,7 @@ package org.zinnia.node.gateway.submit;
 
 import com.google.protobuf.ByteString;
 import io.grpc.Status;
+import io.grpc.StatusRuntimeException;
 import io.grpc.stub.StreamObserver;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicInteger;
@@ -30,6 +31,10 @@ public final class SubmitSession implements StreamObserver<Wire.SubmitRequest> {
   private final Intake intake;
   private final AtomicInteger queuedBytes = new AtomicInteger();
   private final AtomicBoolean isReadPaused = new AtomicBoolean();
+
+  /** Only the connection's loop uses it. */
+  private boolean isFormatChecked;
+
   private final ReceiptQueue entryReceipts = new ReceiptQueue();
 
   /**
@@ -57,7 +62,6 @@ public final class SubmitSession implements StreamObserver<Wire.SubmitRequest> {
   private boolean isRoundEnded;
 
   private long groupCount;
-  private boolean isFormatChecked;
 
   private boolean isRedirected;
   private boolean isOverCapacity;
@@ -86,6 +90,16 @@ public final class SubmitSession implements StreamObserver<Wire.SubmitRequest> {
 
   @Override
   public void onNext(Wire.SubmitRequest request) {
+    // An empty request only asks for the view. An old caller's next request may not even parse.
+    if (!isFormatChecked && request.getSerializedSize() > 0) {
+      try {
+        FormatVersion.requireCurrent(request.getFormatVersion());
+      } catch (StatusRuntimeException exception) {
+        intake.closeSession(this, exception.getStatus());
+        return;
+      }
+      isFormatChecked = true;
+    }
     queuedBytes.addAndGet(computeWeight(request));
     isReadPaused.set(true);
     intake.queueRequest(this, request);
@@ -123,13 +137,7 @@ public final class SubmitSession implements StreamObserver<Wire.SubmitRequest> {
     return knownEpoch >= 0;
   }
 
-  /** Throws {@link StatusRuntimeException} for a caller of another format version. */
   void recordRequest(Wire.SubmitRequest request) {
-    // An empty request only asks for the view.
-    if (!isFormatChecked && request.getSerializedSize() > 0) {
-      FormatVersion.requireCurrent(request.getFormatVersion());
-      isFormatChecked = true;
-    }
     withWinnerPaths = hasStarted() ? withWinnerPaths : request.getWithWinnerPaths();
     withFinalProofs = hasStarted() ? withFinalProofs : request.getWithFinalProofs();
     if (request.getRound() > round.number) {
@@ -225,7 +233,7 @@ public final class SubmitSession implements StreamObserver<Wire.SubmitRequest> {
     if (refusals != null) {
       int redirectMillis =
           isRedirected ? GatewayRedirector.computeAbsenceMillis(principal.gatewayId()) : 0;
-      refusals.copyRefusals(builder, view.getState(), redirectMillis);
+      refusals.copyRefusals(builder, redirectMillis);
       refusals = null;
     }
     if (isClosed || !hasStarted()) {
