@@ -14,7 +14,7 @@ import org.zinnia.protocol.crypto.SignatureVerifier;
  * Remembers the valid signatures that it has seen last. Every reversal of a fork repeats the same
  * certificates and proofs, about 70 signatures with 31 seats. Thread-safe.
  */
-final class CachingVerifier implements SignatureVerifier {
+public final class CachingVerifier implements SignatureVerifier {
   private static final int MAXIMUM_SIGNATURE_COUNT = 4_096;
 
   private record Signed(PublicKey key, ByteString message, ByteString signature) {}
@@ -23,7 +23,7 @@ final class CachingVerifier implements SignatureVerifier {
   private final Cache<Signed, Boolean> validSignatures =
       CacheBuilder.newBuilder().maximumSize(MAXIMUM_SIGNATURE_COUNT).build();
 
-  CachingVerifier(SignatureVerifier delegate) {
+  public CachingVerifier(SignatureVerifier delegate) {
     this.delegate = delegate;
   }
 

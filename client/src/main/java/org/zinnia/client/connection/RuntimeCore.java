@@ -63,7 +63,7 @@ public final class RuntimeCore {
    * Verifies and appends the new epoch records in {@code view}. Throws {@link InvalidDataException}
    * if one is invalid, or if an epoch has two successors.
    */
-  void acceptEpochRecords(Wire.ReplicaView view) {
+  public void acceptEpochRecords(Wire.ReplicaView view) {
     if (view.getEpochRecordsCount() > 0 && view.getEpoch() > getHistory().getEpoch()) {
       epochs.acceptRecords(view.getEpochRecordsList());
     }

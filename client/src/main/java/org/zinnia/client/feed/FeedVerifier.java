@@ -35,7 +35,7 @@ import org.zinnia.protocol.receipt.ReversalProof;
  * position from what a batch proves, so no claim of a replica moves it beyond the certified blocks.
  */
 public final class FeedVerifier {
-  static final int MAXIMUM_UNLISTED_SEGMENT_COUNT = 128;
+  public static final int MAXIMUM_UNLISTED_SEGMENT_COUNT = 128;
 
   /**
    * @param withdrawsEvents whether the feed has delivered the events of {@code reversals}
@@ -69,13 +69,13 @@ public final class FeedVerifier {
   private Wire.EventCursor position;
 
   /** {@code position} must name the caller's bank. */
-  FeedVerifier(Wire.EventCursor position, FeedMode mode) {
+  public FeedVerifier(Wire.EventCursor position, FeedMode mode) {
     this.position = position;
     this.mode = mode;
   }
 
   /** Throws {@link InvalidDataException} if the batch is invalid. */
-  VerifiedBatch verifyBatch(Wire.EventBatch batch, EpochHistory history) {
+  public VerifiedBatch verifyBatch(Wire.EventBatch batch, EpochHistory history) {
     Wire.ReplicaView view = batch.getView();
     if (view.getEpoch() < Math.max(history.getEpoch(), position.getEpoch())) {
       // Its blocks may be displaced, and their reversals already delivered.

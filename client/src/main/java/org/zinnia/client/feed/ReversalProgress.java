@@ -14,7 +14,7 @@ import org.zinnia.protocol.receipt.ReversalProof;
  * Counts the displaced blocks that one call passes, most of which can have nothing for the bank.
  * Only blocks that a decision lists or that are proven displaced count, so the total is bounded.
  */
-final class ReversalProgress {
+public final class ReversalProgress {
   /** By certified tip, the greatest height that is proven displaced. */
   private final Map<BlockId, Long> provenHeights = new HashMap<>();
 
@@ -27,7 +27,7 @@ final class ReversalProgress {
    * Returns the number of blocks passed since the previous batch. Throws {@link
    * InvalidDataException} if the batch's displaced block is not proven.
    */
-  long recordBatch(Wire.EventBatch batch, Wire.EventCursor position, EpochHistory history) {
+  public long recordBatch(Wire.EventBatch batch, Wire.EventCursor position, EpochHistory history) {
     long previousCount = listedBlockCount;
     listedBlockCount = Math.max(previousCount, WireCodec.countReversedBlocks(position, history));
     return Math.max(

@@ -1,0 +1,573 @@
+package org.zinnia.client;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.assertj.core.api.Assertions.catchThrowableOfType;
+
+import com.google.common.primitives.Ints;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Random;
+import java.util.UUID;
+import java.util.function.Predicate;
+import java.util.function.UnaryOperator;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
+import org.zinnia.client.feed.EventStream;
+import org.zinnia.client.feed.FeedMode;
+import org.zinnia.client.feed.FeedTracker;
+import org.zinnia.client.feed.FeedVerifier;
+import org.zinnia.client.grpc.Wire;
+import org.zinnia.client.grpc.WireCodec;
+import org.zinnia.protocol.chain.BlockProof;
+import org.zinnia.protocol.entry.Ids;
+import org.zinnia.protocol.entry.Operation;
+import org.zinnia.protocol.entry.Outcome;
+import org.zinnia.protocol.hash.Digest;
+import org.zinnia.protocol.receipt.Receipt;
+
+/** The feed of bank 0, against replicas that stop, lag and lie. */
+@Timeout(60)
+class EventFeedTest {
+  private final MockFeedTransport replicas = new MockFeedTransport();
+  private final List<EventFeed.Batch> batches = new ArrayList<>();
+  private EventFeed feed = openFeed(Wire.EventCursor.getDefaultInstance());
+
+  @Test
+  void deliversEachEventOnceThroughFailoversAndRestarts() throws Exception {
+    replicas.addTransfers(2);
+    readUntil(batch -> batch.completeHeight() == 2);
+    for (int bank = 0; bank < 3; bank++) {
+      replicas.stoppedBanks.add(bank);
+      replicas.addTransfers(2);
+      long height = replicas.chain.listExecutions().size();
+      var last = readUntil(batch -> batch.completeHeight() == height);
+      assertThat(last.replicaBank()).isEqualTo(bank + 1);
+      assertThat(last.failoverReason()).isEqualTo("replica 0: connection refused");
+      assertThat(last.cursor().getHeight()).isEqualTo(2);
+      feed = openFeed(Wire.EventCursor.parseFrom(last.cursor().toByteArray()));
+    }
+
+    replicas.stoppedBanks.clear();
+    replicas.addTransfers(1);
+    readUntil(batch -> batch.cursor().getHeight() == 9);
+
+    assertThat(listAmounts()).containsExactly(1L, 2L, 3L, 4L, 5L, 6L, 7L, 8L, 9L);
+    assertThat(batches).noneMatch(EventFeed.Batch::mayRepeat);
+  }
+
+  @Test
+  void goesBackForAnEventThatAnotherBanksReplicaOmitted() throws Exception {
+    replicas.stoppedBanks.add(0);
+    replicas.edits.put(1, omitHeight(2));
+    replicas.addTransfers(3);
+    readUntil(batch -> batch.completeHeight() == 3);
+    assertThat(listAmounts()).containsExactly(1L, 3L);
+    batches.clear();
+
+    replicas.stoppedBanks.clear();
+    readUntil(batch -> batch.cursor().getHeight() == 3);
+
+    assertThat(listAmounts()).containsExactly(1L, 2L, 3L);
+    assertThat(batches).allMatch(batch -> batch.transfers().isEmpty() || batch.mayRepeat());
+    assertThat(feed.readBatch().mayRepeat()).isFalse();
+  }
+
+  /** The calls after the failover are the probe, the return to replica 0, and the audit. */
+  @ParameterizedTest
+  @ValueSource(ints = {0, 1, 2})
+  void findsAnOmissionAlthoughACallToItsOwnReplicaIsSilent(int callOffset) throws Exception {
+    replicas.stoppedBanks.add(0);
+    replicas.edits.put(1, omitHeight(2));
+    replicas.addTransfers(3);
+    readUntil(batch -> batch.completeHeight() == 3);
+    assertThat(listAmounts()).containsExactly(1L, 3L);
+    replicas.stoppedBanks.clear();
+    replicas.silentCallIndexes.add(replicas.callCount + callOffset);
+
+    // New blocks prevent a stall of the first stream, which would also end the silent call.
+    while (!listAmounts().contains(2L)) {
+      assertThat(replicas.getTimeMillis()).isLessThan(3 * EventStream.STALL_TIMEOUT_MILLIS);
+      replicas.addTransfers(batches.size() % 20 == 0 ? 1 : 0);
+      batches.add(feed.readBatch());
+    }
+
+    assertThat(replicas.getTimeMillis()).isGreaterThan(EventStream.STALL_TIMEOUT_MILLIS);
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void checksAgainWhatItsOwnReplicaSuppliedOnceThatIsProvenFaulty(boolean omitsEvent)
+      throws Exception {
+    replicas.edits.put(0, omitHeight(omitsEvent ? 2 : -1));
+    replicas.addTransfers(3);
+    var cursor = readUntil(batch -> batch.cursor().getHeight() == 3).cursor();
+    batches.clear();
+
+    replicas.chain.recoverFromFork(3);
+    replicas.addTransfers(1);
+    feed = openFeed(cursor);
+    var last = readUntil(batch -> batch.cursor().getHeight() == 4);
+
+    assertThat(last.replicaBank()).isEqualTo(2);
+    assertThat(listAmounts()).isEqualTo(omitsEvent ? List.of(4L, 1L, 2L, 3L, 4L) : List.of(4L));
+  }
+
+  @Test
+  void goesBackIfARecoveryDisplacesFinalBlocks() throws Exception {
+    replicas.stoppedBanks.addAll(List.of(0, 1));
+    replicas.addTransfers(3);
+    var cursor =
+        readUntil(batch -> batch.completeHeight() == 3)
+            .cursor()
+            .getFeedState()
+            .getDelivered()
+            .getPosition();
+    batches.clear();
+    replicas.chain.recoverFromFork(1);
+    replicas.addTransfers(3);
+    replicas.forkHeight = 1;
+    feed = openFeed(cursor);
+
+    readUntil(batch -> batch.completeHeight() == 4);
+
+    assertThat(listAmounts()).containsExactly(2L, 3L, 4L);
+    assertThat(batches.getFirst().mayRepeat()).isTrue();
+  }
+
+  @Test
+  void marksTheRepeatsOfAReplicaThatUnderstatedTheFinalHeight() throws Exception {
+    replicas.stoppedBanks.addAll(List.of(0, 1));
+    replicas.edits.put(2, batch -> batch.setCursor(batch.getCursorBuilder().clearFinalHeight()));
+    replicas.addTransfers(2);
+    var cursor = readUntil(batch -> batch.completeHeight() == 2).cursor();
+    batches.clear();
+    replicas.addTransfers(1);
+    replicas.chain.recoverFromFork(3);
+    replicas.addTransfers(1);
+    replicas.forkHeight = 0;
+    feed = openFeed(cursor);
+
+    readUntil(batch -> batch.completeHeight() == 2 && !batch.transfers().isEmpty());
+
+    assertThat(listAmounts()).contains(1L, 2L);
+    assertThat(batches).allMatch(EventFeed.Batch::mayRepeat);
+  }
+
+  @Test
+  void continuesAfterAReplicaHasFilledTheCursorWithInventedSegments() throws Exception {
+    replicas.edits.put(0, batch -> addSegments(batch, 2048));
+    replicas.addTransfers(1);
+    readUntil(batch -> batch.completeHeight() == 1);
+    replicas.stoppedBanks.add(0);
+    for (int bank = 1; bank < MockChain.SIZE; bank++) {
+      replicas.edits.put(bank, batch -> addSegments(batch, 1));
+    }
+    replicas.addTransfers(1);
+
+    var last = readUntil(batch -> batch.completeHeight() == 2);
+
+    assertThat(listAmounts()).containsExactly(1L, 2L);
+    assertThat(last.cursor().getSerializedSize()).isLessThan(65_536);
+  }
+
+  @Test
+  void withdrawsABranchThatAnotherBanksReplicaLeftWithoutReversals() throws Exception {
+    replicas.stoppedBanks.add(2);
+    feed = openFeedOfBankTwo(Wire.EventCursor.getDefaultInstance());
+    creditBankTwo(7);
+    Receipt displaced = readUntil(batch -> batch.completeHeight() == 1).transfers().getFirst();
+    var displacedHash = WireCodec.encodeValue(displaced.blockProof().header().computeId().hash());
+    replicas.chain.recoverFromFork(0);
+    creditBankTwo(8);
+    creditBankTwo(9);
+    // No decision lists the branch, so replica 2 learns of it only from a cursor.
+    replicas.onCall =
+        (bank, cursor) -> {
+          boolean isDisplaced = cursor.getBlockHash().equals(displacedHash);
+          replicas.forkHeight = isDisplaced ? 0 : -1;
+          if (isDisplaced && bank == 2 && !replicas.stoppedBanks.contains(2)) {
+            replicas.edits.put(2, batch -> batch.setDisplaced(createWithdrawal(displaced)));
+          }
+        };
+    var cursor = readUntil(batch -> batch.completeHeight() == 2).cursor();
+    assertThat(batches).allMatch(batch -> batch.reversals().isEmpty());
+
+    replicas.stoppedBanks.clear();
+    feed = openFeedOfBankTwo(Wire.EventCursor.parseFrom(cursor.toByteArray()));
+    var last = readUntil(batch -> batch.cursor().getHeight() == 2);
+
+    Map<EventId, Long> books = new HashMap<>();
+    for (var batch : batches) {
+      batch.reversals().forEach(reversal -> books.remove(EventId.of(reversal)));
+      batch.transfers().forEach(receipt -> books.put(EventId.of(receipt), getAmount(receipt)));
+    }
+    assertThat(books.values()).containsExactlyInAnyOrder(8L, 9L);
+    assertThat(last.cursor().getFeedState().getClosedEpochMarksList()).isEmpty();
+  }
+
+  /** The other branch starts below the cursor, or within the batch. */
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void staysOnItsBranchWithinAnEpoch(boolean isWithinBatch) throws Exception {
+    replicas.stoppedBanks.add(2);
+    feed = openFeedOfBankTwo(Wire.EventCursor.getDefaultInstance());
+    MockChain otherBranch = replicas.chain.copyBranch();
+    creditBankTwo(otherBranch, 8);
+    creditBankTwo(otherBranch, 9);
+    creditBankTwo(7);
+    if (isWithinBatch) {
+      replicas.edits.put(
+          3,
+          batch -> {
+            var proof = otherBranch.findReceipt(1).blockProof();
+            batch.getCursorBuilder().setHeight(2).setBlockProof(WireCodec.encodeValue(proof));
+            return batch;
+          });
+    } else {
+      readUntil(batch -> batch.completeHeight() == 1);
+      replicas.branches.put(3, otherBranch);
+    }
+
+    assertThatThrownBy(() -> readUntil(batch -> batch.completeHeight() == 2))
+        .isInstanceOf(UnavailableException.class);
+
+    assertThat(listAmounts()).isEqualTo(isWithinBatch ? List.of() : List.of(7L));
+    replicas.stoppedBanks.clear();
+    readUntil(batch -> batch.cursor().getHeight() == 1);
+    assertThat(listAmounts()).containsExactly(7L);
+  }
+
+  @Test
+  void leavesAReplicaWhoseBatchesStayEmptyWhateverCursorItClaims() throws Exception {
+    replicas.edits.put(
+        0,
+        batch -> batch.clearBlocks().setCursor(Wire.EventCursor.newBuilder().setHeight(1L << 40)));
+    replicas.addTransfers(1);
+
+    var last = readUntil(batch -> !batch.transfers().isEmpty());
+
+    assertThat(last.failoverReason()).isEqualTo("replica 0: the feed stays at height 0");
+    assertThat(batches).allMatch(batch -> batch.cursor().getHeight() == 0);
+    assertThat(batches.get(batches.size() - 2).isStale()).isTrue();
+  }
+
+  @Test
+  void leavesAReplicaWithoutAQuorumUntilItIsCurrent() throws Exception {
+    replicas.edits.put(
+        0,
+        batch -> {
+          batch.getViewBuilder().setState(Wire.ReplicaState.REPLICA_STATE_NO_QUORUM).setStale(true);
+          return batch.clearBlocks().clearCursor();
+        });
+    replicas.addTransfers(1);
+    assertThat(readUntil(batch -> !batch.isStale()).transfers()).hasSize(1);
+    assertThat(replicas.getTimeMillis()).isLessThan(EventStream.STALL_TIMEOUT_MILLIS);
+
+    replicas.edits.clear();
+
+    assertThat(readUntil(batch -> batch.cursor().getHeight() == 1).replicaBank()).isZero();
+    assertThat(listAmounts()).containsExactly(1L);
+  }
+
+  @Test
+  void staysStaleWhileNoReplicaAdvances() throws Exception {
+    int stalledBank = readUntil(EventFeed.Batch::isStale).replicaBank();
+
+    var next = feed.readBatch();
+    assertThat(next.replicaBank()).isNotEqualTo(stalledBank);
+    assertThat(next.isStale()).isTrue();
+    replicas.addTransfers(1);
+    assertThat(feed.readBatch().isStale()).isFalse();
+  }
+
+  /** Replica 3 claims that the credit is final, and later that its branch is lost. */
+  @Test
+  void reportsALostBranchDownToTheFinalHeightOfItsOwnReplica() throws Exception {
+    replicas.stoppedBanks.add(2);
+    feed = openFeedOfBankTwo(Wire.EventCursor.getDefaultInstance());
+    creditBankTwo(7);
+    readUntil(batch -> batch.completeHeight() == 1);
+    replicas.stoppedBanks.clear();
+    readUntil(batch -> batch.cursor().getHeight() == 1);
+    replicas.stoppedBanks.add(2);
+    replicas.chain.recoverFromFork(0);
+    replicas.edits.put(3, batch -> batch.setWithdrawAboveHeight(1));
+
+    assertThatThrownBy(feed::readBatch).isExactlyInstanceOf(UnavailableException.class);
+
+    replicas.stoppedBanks.clear();
+    replicas.edits.put(2, batch -> batch.setWithdrawAboveHeight(1));
+    assertThatThrownBy(feed::readBatch)
+        .isInstanceOfSatisfying(
+            LostBranchException.class, lost -> assertThat(lost.getHeight()).isZero());
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void buildsTheReversalsOfALostBranchFromItsOwnReceipts(boolean hasCulprits) throws Exception {
+    Receipt displaced = loseSecondCredit();
+    replicas.hasCulprits = hasCulprits;
+    if (hasCulprits) {
+      replicas.stoppedBanks.addAll(List.of(2, 3));
+    } else {
+      replicas.edits.put(2, batch -> batch.setWithdrawAboveHeight(0));
+    }
+
+    var withdrawal = feed.readBatch();
+
+    assertThat(withdrawal.isFromOwnReceipts()).isTrue();
+    assertThat(withdrawal.reversals()).map(EventId::of).containsExactly(EventId.of(displaced));
+    replicas.stoppedBanks.clear();
+    replicas.edits.clear();
+    batches.clear();
+    feed = openFeedOfBankTwo(withdrawal.cursor());
+    readUntil(batch -> batch.completeHeight() == 2);
+    assertThat(listAmounts()).containsExactly(7L, 9L);
+    assertThat(batches.getFirst().mayRepeat()).isTrue();
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void marksALateReversalOfAWithdrawnEventAsARepetition(boolean hasReceipts) throws Exception {
+    Receipt displaced = loseSecondCredit();
+    replicas.edits.put(2, batch -> batch.setWithdrawAboveHeight(0));
+    Wire.EventCursor cursor;
+    if (hasReceipts) {
+      cursor = feed.readBatch().cursor();
+    } else {
+      feed = openFeedOfBankTwo(batches.getLast().cursor());
+      cursor = catchThrowableOfType(LostBranchException.class, feed::readBatch).getCursor();
+    }
+    replicas.edits.clear();
+    feed = openFeedOfBankTwo(cursor);
+    readUntil(batch -> batch.completeHeight() == 2);
+    EventFeed.Batch settled = feed.readBatch();
+    assertThat(settled.mayRepeat()).isFalse();
+
+    feed = openFeedOfBankTwo(Wire.EventCursor.parseFrom(settled.cursor().toByteArray()));
+    replicas.edits.put(2, batch -> batch.setDisplaced(createWithdrawal(displaced)));
+
+    assertThat(readUntil(batch -> !batch.reversals().isEmpty()).mayRepeat()).isTrue();
+  }
+
+  /** The replica lacks the branch of the cursor's segment, which can contain the block at 2. */
+  @ParameterizedTest
+  @CsvSource({"3, 0, true", "2, 0, true", "1, 1, true", "1, 0, false"})
+  void marksAReversalThatAnotherBranchOfTheCursorCanContain(
+      long height, int leafIndex, boolean expectedMayRepeat) throws InterruptedException {
+    creditBankTwo(7);
+    creditBankTwo(8);
+    Receipt displaced = replicas.chain.findReceipt(1);
+    replicas.chain.recoverFromFork(1);
+    var cursor = Wire.EventCursor.newBuilder();
+    cursor
+        .addSegmentsBuilder()
+        .setTipHash(WireCodec.encodeValue(Digest.ZERO))
+        .setHeight(height)
+        .setLeafIndex(leafIndex);
+    feed = openFeedOfBankTwo(cursor.build());
+    replicas.edits.put(
+        2, batch -> batch.setDisplaced(createWithdrawal(displaced).setWithdrawsEvents(false)));
+
+    assertThat(readUntil(batch -> !batch.reversals().isEmpty()).mayRepeat())
+        .isEqualTo(expectedMayRepeat);
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void repeatsABlockUnderAnotherCertificateOnlyInAFeedWithOpenings(boolean includeOpenings) {
+    creditBankTwo(7);
+    creditBankTwo(8);
+    Receipt displaced = replicas.chain.findReceipt(1);
+    creditBankTwo(9);
+    BlockProof tip = replicas.chain.findReceipt(2).blockProof();
+    var descendant =
+        new BlockProof.Descendant(tip.header(), replicas.chain.buildHistory(3).getPath(2));
+    Receipt underTip =
+        new Receipt(
+            displaced.content(),
+            Outcome.APPLIED,
+            0,
+            List.of(),
+            new BlockProof(displaced.blockProof().header(), descendant, tip.certificate()));
+    replicas.chain.recoverFromFork(1);
+    var verifier =
+        new FeedVerifier(
+            Wire.EventCursor.newBuilder().setBank(2).build(),
+            includeOpenings ? FeedMode.WITH_OPENINGS : FeedMode.SAVED);
+
+    List<Integer> reversalCounts = new ArrayList<>();
+    for (Receipt receipt : List.of(displaced, underTip, underTip)) {
+      var batch = Wire.EventBatch.newBuilder().setDisplaced(createWithdrawal(receipt));
+      batch.getViewBuilder().setEpoch(1);
+      reversalCounts.add(
+          verifier.verifyBatch(batch.build(), replicas.getHistory()).reversals().size());
+    }
+
+    assertThat(reversalCounts).containsExactly(1, includeOpenings ? 1 : 0, 0);
+  }
+
+  @Test
+  void acceptsNoReversalWithoutCulpritsBeforeItsOwnReplicaReportsALostBranch() throws Exception {
+    loseSecondCredit();
+    replicas.hasCulprits = false;
+    replicas.stoppedBanks.addAll(List.of(2, 3));
+
+    assertThatThrownBy(feed::readBatch).isExactlyInstanceOf(UnavailableException.class);
+  }
+
+  @Test
+  void reportsALostBranchWhoseEventsAnEarlierFeedDelivered() throws Exception {
+    loseSecondCredit();
+    feed = openFeedOfBankTwo(batches.getLast().cursor());
+    replicas.edits.put(2, batch -> batch.setWithdrawAboveHeight(0));
+
+    assertThatThrownBy(feed::readBatch).isInstanceOf(LostBranchException.class);
+    assertThatThrownBy(feed::readBatch).isInstanceOf(LostBranchException.class);
+  }
+
+  @Test
+  void reportsAnOutageAfterARestartWithACursorOfAnUnknownEpoch() throws Exception {
+    replicas.chain.recoverFromFork(0);
+    feed = openFeedOfBankTwo(Wire.EventCursor.getDefaultInstance());
+    creditBankTwo(7);
+    var cursor = readUntil(batch -> batch.completeHeight() == 1).cursor();
+    var restarted = new MockFeedTransport();
+    restarted.stoppedBanks.addAll(List.of(2, 3));
+    var tracker = new FeedTracker(cursor, restarted.getHistory(), 2, new Random(1));
+
+    feed = new EventFeed(restarted, () -> List.of(2, 3), tracker, FeedMode.SAVED);
+
+    assertThatThrownBy(feed::readBatch).isExactlyInstanceOf(UnavailableException.class);
+  }
+
+  /** Delivers the saved credits 7 and 8. A recovery keeps the first, and 9 follows it. */
+  private Receipt loseSecondCredit() throws Exception {
+    replicas.answersReceipts = true;
+    replicas.edits.put(2, batch -> batch.setCursor(batch.getCursorBuilder().clearFinalHeight()));
+    feed = openFeedOfBankTwo(Wire.EventCursor.getDefaultInstance());
+    creditBankTwo(7);
+    creditBankTwo(8);
+    Receipt displaced = readUntil(batch -> batch.completeHeight() == 2).transfers().getFirst();
+    replicas.chain.recoverFromFork(1);
+    creditBankTwo(9);
+    replicas.chain.certifyCheckpoint();
+    return displaced;
+  }
+
+  @Test
+  void withdrawsNoEventOfTheCurrentEpochOnAReplicasRequest() throws Exception {
+    feed = openFeedOfBankTwo(Wire.EventCursor.getDefaultInstance());
+    creditBankTwo(7);
+    readUntil(batch -> batch.completeHeight() == 1);
+
+    replicas.edits.put(2, batch -> batch.setWithdrawAboveHeight(0));
+
+    assertThat(feed.readBatch().failoverReason()).contains("no saved block of a closed epoch");
+  }
+
+  @Test
+  void takesNoEventFromAReplicaInAnOlderEpoch() throws Exception {
+    replicas.chain.recoverFromFork(0);
+    replicas.addTransfers(1);
+    replicas.edits.put(2, batch -> batch.clearView());
+
+    assertThat(readUntil(batch -> !batch.isStale()).replicaBank()).isEqualTo(3);
+    assertThat(listAmounts()).containsExactly(1L);
+  }
+
+  @Test
+  void dropsAnEventThatAReplicaSendsAgain() throws Exception {
+    List<Wire.BlockReceipts> sentBlocks = new ArrayList<>();
+    replicas.edits.put(
+        0,
+        batch -> {
+          sentBlocks.addAll(batch.getBlocksList());
+          return batch.clearBlocks().addAllBlocks(sentBlocks).addAllBlocks(sentBlocks);
+        });
+    replicas.addTransfers(3);
+
+    readUntil(batch -> batch.completeHeight() == 3);
+
+    assertThat(listAmounts()).containsExactly(1L, 2L, 3L);
+  }
+
+  private EventFeed openFeed(Wire.EventCursor cursor) {
+    return new EventFeed(
+        replicas,
+        () -> List.copyOf(replicas.getHistory().getCommittee().getSeats().keySet()),
+        new FeedTracker(cursor, replicas.getHistory(), 0, new Random(1)),
+        FeedMode.FINAL);
+  }
+
+  private EventFeed.Batch readUntil(Predicate<EventFeed.Batch> condition)
+      throws InterruptedException {
+    do {
+      assertThat(batches).hasSizeLessThan(1_000);
+      batches.add(feed.readBatch());
+    } while (!condition.test(batches.getLast()));
+    return batches.getLast();
+  }
+
+  private List<Long> listAmounts() {
+    return batches.stream()
+        .flatMap(batch -> batch.transfers().stream())
+        .map(EventFeedTest::getAmount)
+        .toList();
+  }
+
+  private static long getAmount(Receipt receipt) {
+    return ((Operation.Transfer) receipt.content().operation()).amount();
+  }
+
+  /** Bank 2 keeps its seat in a recovery. */
+  private EventFeed openFeedOfBankTwo(Wire.EventCursor cursor) {
+    return new EventFeed(
+        replicas,
+        () -> List.of(2, 3),
+        new FeedTracker(cursor, replicas.getHistory(), 2, new Random(1)),
+        FeedMode.SAVED);
+  }
+
+  private void creditBankTwo(long amount) {
+    creditBankTwo(replicas.chain, amount);
+  }
+
+  private static void creditBankTwo(MockChain chain, long amount) {
+    var transfer =
+        new Operation.Transfer(
+            Ids.createAccountId(0, 1), Ids.createAccountId(2, 1), amount, new UUID(0, amount));
+    var content = MockChain.createContent(chain.listExecutions().size(), transfer);
+    chain.appendBlock(content, Outcome.APPLIED);
+  }
+
+  private Wire.DisplacedBlock.Builder createWithdrawal(Receipt displaced) {
+    return Wire.DisplacedBlock.newBuilder()
+        .setReceipts(
+            WireCodec.encodeBlockProof(displaced.blockProof()).toBuilder()
+                .addResults(
+                    WireCodec.encodeResult(
+                        WireCodec.encodeValue(displaced.content()), Outcome.APPLIED, 0, List.of())))
+        .addAllProofs(
+            WireCodec.encodeValues(replicas.getHistory().getRecords().getLast().getAllProofs()))
+        .setWithdrawsEvents(true);
+  }
+
+  private static Wire.EventBatch.Builder addSegments(Wire.EventBatch.Builder batch, int count) {
+    for (int index = 0; index < count; index++) {
+      Digest tipHash = Digest.compute(Ints.toByteArray(count + index));
+      batch.getCursorBuilder().addSegmentsBuilder().setTipHash(WireCodec.encodeValue(tipHash));
+    }
+    return batch;
+  }
+
+  private static UnaryOperator<Wire.EventBatch.Builder> omitHeight(long height) {
+    return batch -> batch.getCursor().getHeight() == height ? batch.clearBlocks() : batch;
+  }
+}

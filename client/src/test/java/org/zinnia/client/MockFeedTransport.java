@@ -1,0 +1,152 @@
+package org.zinnia.client;
+
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.function.BiConsumer;
+import java.util.function.UnaryOperator;
+import org.zinnia.client.feed.FeedTransport;
+import org.zinnia.client.grpc.Wire;
+import org.zinnia.client.grpc.WireCodec;
+import org.zinnia.protocol.chain.BlockProof;
+import org.zinnia.protocol.entry.Outcome;
+import org.zinnia.protocol.epoch.EpochHistory;
+import org.zinnia.protocol.evidence.Proof;
+import org.zinnia.protocol.receipt.Receipt;
+import org.zinnia.protocol.receipt.ReversalProof;
+
+/** The feeds of four replicas of a {@link MockChain}, under a clock that each poll advances. */
+final class MockFeedTransport implements FeedTransport {
+  private static final long POLL_MILLIS = 100;
+
+  final MockChain chain = new MockChain(MockChain.createGenesis(List.of(1, 2, 3, 4)));
+  final Set<Integer> stoppedBanks = new HashSet<>();
+
+  /** The replicas that serve another branch than {@link #chain}. */
+  final Map<Integer, MockChain> branches = new HashMap<>();
+
+  /** How a bank's replica changes each batch. */
+  final Map<Integer, UnaryOperator<Wire.EventBatch.Builder>> edits = new HashMap<>();
+
+  /** The calls with these indexes, counted from 0, send nothing and never end. */
+  final Set<Integer> silentCallIndexes = new HashSet<>();
+
+  int callCount;
+  boolean answersReceipts;
+  boolean hasCulprits = true;
+
+  /** If not negative, a call goes back to this height first. */
+  long forkHeight = -1;
+
+  /** Gets the bank and the cursor of each call before it starts. */
+  BiConsumer<Integer, Wire.EventCursor> onCall = (_, _) -> {};
+
+  private long timeMillis;
+
+  static Wire.BlockReceipts.Builder encodeReceipt(Receipt receipt) {
+    return WireCodec.encodeBlockProof(receipt.blockProof()).toBuilder()
+        .addResults(
+            WireCodec.encodeResult(
+                WireCodec.encodeValue(receipt.content()), receipt.outcome(), 0, List.of()));
+  }
+
+  /** A batch has the block after the cursor, if there is one. */
+  @Override
+  public Call startCall(int bank, Wire.WatchEventsRequest request) {
+    boolean isSilent = silentCallIndexes.contains(callCount++);
+    onCall.accept(bank, request.getCursor());
+    return new Call() {
+      private Wire.EventCursor cursor =
+          forkHeight < 0
+              ? request.getCursor()
+              : request.getCursor().toBuilder().setHeight(forkHeight).build();
+
+      @Override
+      public Wire.EventBatch pollBatch(long timeoutMillis) {
+        if (isSilent) {
+          timeMillis += timeoutMillis;
+          return null;
+        }
+        timeMillis += POLL_MILLIS;
+        if (stoppedBanks.contains(bank)) {
+          throw new UnavailableException("connection refused");
+        }
+        var batch = Wire.EventBatch.newBuilder();
+        batch.getViewBuilder().setEpoch(getHistory().getEpoch());
+        // The block at each height has one transfer, whose number is one less.
+        MockChain branch = branches.getOrDefault(bank, chain);
+        Receipt receipt = branch.findReceipt(cursor.getHeight());
+        if (receipt != null) {
+          BlockProof proof = receipt.blockProof();
+          batch.addBlocks(encodeReceipt(receipt));
+          for (int height = 1; height < proof.header().height(); height++) {
+            batch.putAncestorPaths(
+                height,
+                WireCodec.encodePath(
+                    branch.buildHistory((int) proof.header().height()).getPath(height)));
+          }
+          cursor =
+              cursor.toBuilder()
+                  .setHeight(proof.header().height())
+                  .setFinalHeight(proof.header().height())
+                  .setBlockHash(WireCodec.encodeValue(proof.header().computeId().hash()))
+                  .setBlockProof(WireCodec.encodeValue(proof))
+                  .build();
+        }
+        return edits
+            .getOrDefault(bank, UnaryOperator.identity())
+            .apply(batch.setCursor(cursor))
+            .build();
+      }
+
+      @Override
+      public void cancel() {}
+    };
+  }
+
+  /** A block that is not in {@link #chain} must be above the winner of the last recovery. */
+  @Override
+  public ReceiptCall submitReceipt(int bank, Wire.SubmitReceiptRequest request) {
+    return _ -> {
+      if (!answersReceipts) {
+        throw new UnavailableException("connection refused");
+      }
+      Receipt receipt = WireCodec.decodeValue(request.getReceipt(), Receipt::read);
+      Receipt current = chain.findReceipt(receipt.content().getKey());
+      var response = Wire.SubmitReceiptResponse.newBuilder();
+      if (current != null && current.blockProof().header().equals(receipt.blockProof().header())) {
+        return response.setBlockProof(WireCodec.encodeValue(current.blockProof())).build();
+      }
+      var proofs =
+          hasCulprits ? getHistory().getRecords().getLast().getAllProofs() : List.<Proof>of();
+      return response
+          .setReversalProof(WireCodec.encodeValue(new ReversalProof(receipt, null, proofs, null)))
+          .build();
+    };
+  }
+
+  @Override
+  public void acceptView(int bank, Wire.ReplicaView view) {}
+
+  @Override
+  public EpochHistory getHistory() {
+    return chain.getHistory();
+  }
+
+  @Override
+  public long getTimeMillis() {
+    return timeMillis;
+  }
+
+  /** Finalizes one block for each of the next {@code count} amounts, which start at 1. */
+  void addTransfers(int count) {
+    for (int index = 0; index < count; index++) {
+      int number = chain.listExecutions().size();
+      var content = MockChain.createContent(number, MockChain.createTransfer(number + 1));
+      chain.appendBlock(content, Outcome.APPLIED);
+    }
+    chain.certifyCheckpoint();
+  }
+}

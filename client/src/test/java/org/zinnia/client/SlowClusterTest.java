@@ -1,0 +1,62 @@
+package org.zinnia.client;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.extension.RegisterExtension;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.zinnia.protocol.entry.Ids;
+
+/** The client's own replica is slow, and so are all others but the last few. */
+class SlowClusterTest {
+  private static final int REPLICA_COUNT = 7;
+
+  @RegisterExtension final MockCluster cluster = new MockCluster(REPLICA_COUNT);
+
+  @ParameterizedTest
+  @CsvSource({"2, false", "3, true"})
+  void leavesItsReplicaOnlyIfHalfOfTheOthersAreFast(int fastCount, boolean expectsFailover) {
+    cluster.setBehavior(MockReplica.Behavior.SILENT, IntStream.range(0, REPLICA_COUNT).toArray());
+    for (int bank = 0; bank < REPLICA_COUNT; bank++) {
+      cluster.replicas.get(bank).latencyMillis = bank < REPLICA_COUNT - fastCount ? 2_000 : 400;
+    }
+    try (var process = new SimulatedProcess(cluster)) {
+      var client = process.openClient();
+
+      client.submit(MockChain.createTransfer(1));
+      process.runFor(2_000);
+
+      assertThat(client.getStatus().bank() != 0).isEqualTo(expectsFailover);
+    }
+  }
+
+  @Test
+  void keepsMostGatewaysOffTheTwoFastReplicasAfterTheReceiptTimeout() {
+    cluster.setBehavior(MockReplica.Behavior.SILENT, IntStream.range(0, REPLICA_COUNT).toArray());
+    for (int bank = 0; bank < REPLICA_COUNT; bank++) {
+      cluster.replicas.get(bank).latencyMillis = bank < 5 ? 5_000 : 400;
+    }
+    try (var process = new SimulatedProcess(cluster)) {
+      var clients =
+          IntStream.range(0, 20)
+              .mapToObj(
+                  index ->
+                      GatewayClient.builder(
+                              process.runtime,
+                              new Credentials(
+                                  Ids.createGatewayId(index % 5, 1 + index),
+                                  MockChain.createKey("any")))
+                          .open())
+              .toList();
+
+      clients.forEach(client -> client.submit(MockChain.createTransfer(1)));
+      process.runFor(8_000);
+
+      assertThat(clients.stream().filter(client -> client.getStatus().bank() >= 5).count())
+          .as("gateways at the two fast replicas")
+          .isLessThanOrEqualTo(10);
+    }
+  }
+}

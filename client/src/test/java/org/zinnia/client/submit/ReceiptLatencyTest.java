@@ -1,0 +1,36 @@
+package org.zinnia.client.submit;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import org.junit.jupiter.api.Test;
+
+class ReceiptLatencyTest {
+  private final ReceiptLatency latency = new ReceiptLatency();
+
+  @Test
+  void extendsTheTimeoutButDoesNotPaceAfterOneSlowReceipt() {
+    recordSamples(400, 50);
+    recordSamples(1_200, 1);
+
+    assertThat(latency.getMinimumTimeoutMillis()).isEqualTo(3_600);
+    assertThat(latency.getRequestIntervalMillis()).isZero();
+  }
+
+  @Test
+  void pacesRequestsOnlyWhileReceiptsAreSlow() {
+    recordSamples(600, 50);
+    assertThat(latency.getRequestIntervalMillis()).isBetween(45L, 50L);
+    recordSamples(5_000, 50);
+    assertThat(latency.getRequestIntervalMillis()).isEqualTo(120);
+
+    recordSamples(400, 50);
+    assertThat(latency.getRequestIntervalMillis()).isZero();
+    assertThat(latency.getMinimumTimeoutMillis()).isLessThan(1_300);
+  }
+
+  private void recordSamples(long sampleMillis, int count) {
+    for (int index = 0; index < count; index++) {
+      latency.recordSample(sampleMillis);
+    }
+  }
+}
