@@ -162,11 +162,13 @@ public final class CoreBankingService
 
   @Override
   public void onFinal(Connection connection, Order order, Receipt receipt) throws SQLException {
-    executeUpdate(
-        connection,
-        "UPDATE payments SET status = ? WHERE id = ?",
-        order.state().name(),
-        order.idempotencyKey());
+    storeStatus(connection, order);
+  }
+
+  /** An operator must look for such a payment in a statement. */
+  @Override
+  public void onTooOld(Connection connection, Order order) throws SQLException {
+    storeStatus(connection, order);
   }
 
   @Override
@@ -199,6 +201,14 @@ public final class CoreBankingService
   public void close() {
     orderRelay.close();
     feedRelay.close();
+  }
+
+  private static void storeStatus(Connection connection, Order order) throws SQLException {
+    executeUpdate(
+        connection,
+        "UPDATE payments SET status = ? WHERE id = ?",
+        order.state().name(),
+        order.idempotencyKey());
   }
 
   /** An account that was opened after the books has no row yet. */

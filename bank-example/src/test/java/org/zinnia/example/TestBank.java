@@ -12,7 +12,6 @@ import java.util.ArrayList;
 import java.util.HexFormat;
 import java.util.List;
 import java.util.concurrent.Callable;
-import java.util.stream.IntStream;
 import org.h2.jdbcx.JdbcConnectionPool;
 import org.zinnia.client.ClientRuntime;
 import org.zinnia.client.Credentials;
@@ -70,7 +69,8 @@ final class TestBank implements AutoCloseable {
     Connection connection = database.getConnection();
     connection.setAutoCommit(false);
     try (var statement = connection.createStatement()) {
-      statement.executeUpdate("UPDATE zinnia_gateways SET next_sequence = next_sequence + 1");
+      statement.executeUpdate(
+          "UPDATE zinnia_gateways SET next_order_number = next_order_number + 1");
     }
     return connection;
   }
@@ -80,11 +80,15 @@ final class TestBank implements AutoCloseable {
         queryColumn("SELECT COUNT(*) FROM zinnia_orders WHERE state = '" + state + "'").getFirst());
   }
 
-  /** Returns whether {@code replica} has a receipt for each of the first {@code count} numbers. */
-  boolean hasSavedOrders(int replica, int count) {
-    var queries = new QueryClient(runtime, credentials).atBank(replica);
-    return IntStream.range(0, count)
-        .allMatch(sequence -> queries.getTransfer(credentials.gatewayId(), sequence) != null);
+  /** Returns whether {@code replica} has a receipt for each of the {@code count} orders. */
+  boolean hasSavedOrders(int replica, int count) throws SQLException {
+    return new QueryClient(runtime, credentials)
+                .atBank(replica)
+                .findPayments(queryColumn("SELECT idempotency_key FROM zinnia_orders"))
+                .stream()
+                .filter(lookup -> lookup.receipt() != null)
+                .count()
+        == count;
   }
 
   /** Returns the first column of each row. */

@@ -99,6 +99,19 @@ class RetentionTest {
   }
 
   @Test
+  void givesUpNoExpiredOrderOnTheAnswerOfOneReplica() {
+    payAndMoveHorizon(1);
+    cluster.replicas.getFirst().withholdsReceipts = true;
+    cluster.replicas.subList(1, 4).forEach(replica -> replica.isSyncing = true);
+    var submission = process.openClient().submit("old", createTransfer(1), EXPIRY);
+    process.runFor(10_000);
+
+    cluster.replicas.forEach(replica -> replica.isSyncing = false);
+
+    assertThat(process.awaitFinal(submission).getOutcome()).isEqualTo(Kind.APPLIED);
+  }
+
+  @Test
   void needsTheCreationTimeForACancelOnceTheHorizonHasMoved() {
     payAndMoveHorizon(2);
     var client = process.openClient();

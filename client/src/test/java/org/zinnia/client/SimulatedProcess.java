@@ -216,7 +216,7 @@ final class SimulatedProcess implements ClientLoop, ClientTransport, AutoCloseab
     var definition =
         (ServerMethodDefinition<RequestT, ResponseT>)
             cluster.replicas.get(bank).bindService().getMethod(method.getFullMethodName());
-    return new DelayedCall<>(definition);
+    return new DelayedCall<>(definition, timeoutMillis);
   }
 
   @Override
@@ -239,9 +239,13 @@ final class SimulatedProcess implements ClientLoop, ClientTransport, AutoCloseab
 
   private final class DelayedCall<RequestT, ResponseT> extends ClientCall<RequestT, ResponseT> {
     private final ServerMethodDefinition<RequestT, ResponseT> definition;
+    private final long timeoutMillis;
     private ServerCall.Listener<RequestT> server;
+    private Runnable onTimeout;
+    private boolean isUnanswered = true;
 
-    DelayedCall(ServerMethodDefinition<RequestT, ResponseT> definition) {
+    DelayedCall(ServerMethodDefinition<RequestT, ResponseT> definition, long timeoutMillis) {
+      this.timeoutMillis = timeoutMillis;
       this.definition = definition;
     }
 
@@ -262,6 +266,7 @@ final class SimulatedProcess implements ClientLoop, ClientTransport, AutoCloseab
 
             @Override
             public void close(Status status, Metadata trailers) {
+              isUnanswered = false;
               deliver(() -> listener.onClose(status, trailers));
             }
 
@@ -276,6 +281,7 @@ final class SimulatedProcess implements ClientLoop, ClientTransport, AutoCloseab
             }
           };
       server = definition.getServerCallHandler().startCall(responses, headers);
+      onTimeout = () -> listener.onClose(Status.DEADLINE_EXCEEDED, new Metadata());
     }
 
     @Override
@@ -288,7 +294,13 @@ final class SimulatedProcess implements ClientLoop, ClientTransport, AutoCloseab
 
     @Override
     public void halfClose() {
-      deliver(server::onHalfClose);
+      deliver(
+          () -> {
+            server.onHalfClose();
+            if (isUnanswered) {
+              scheduleAt(nowMillis + timeoutMillis, onTimeout);
+            }
+          });
     }
 
     @Override

@@ -22,7 +22,7 @@ class UnseatedBankTest {
       var submission = client.submit(MockChain.createTransfer(1));
       process.runFor(15_000);
       assertThat(cluster.replicas)
-          .filteredOn(replica -> replica.entryCount.get() > 0)
+          .filteredOn(replica -> replica.streamCount.get() > 0)
           .hasSizeGreaterThan(2);
 
       cluster.setBehavior(MockReplica.Behavior.HONEST, 0, 1, 2, 3);

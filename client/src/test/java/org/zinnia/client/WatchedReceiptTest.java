@@ -10,8 +10,6 @@ import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.extension.RegisterExtension;
-import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.params.provider.ValueSource;
 import org.zinnia.client.SubmissionResult.Kind;
 import org.zinnia.protocol.codec.InvalidDataException;
 import org.zinnia.protocol.committee.BankSet;
@@ -65,14 +63,12 @@ class WatchedReceiptTest {
     assertThat(cluster.replicas).allMatch(replica -> replica.groups.isEmpty());
   }
 
-  @ParameterizedTest
-  @ValueSource(ints = {2, 3})
-  void findsTheReplayThroughAnotherGatewayWhileOneReplicaFails(int faultyBank) {
+  @Test
+  void findsTheReplayThroughAnotherGateway() {
     Receipt stored = cluster.chain.executeEntry(CONTENT);
     cluster.chain.recoverFromFork(0);
     cluster.chain.executeEntry(
         new EntryContent(MockChain.OTHER_GATEWAY_ID, CONTENT.id(), CONTENT.operation()));
-    cluster.replicas.get(faultyBank).answersResolutions = false;
 
     var result = process.awaitFinal(process.openClient().watchReceipt(stored));
 

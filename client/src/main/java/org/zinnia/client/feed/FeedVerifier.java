@@ -38,6 +38,8 @@ public final class FeedVerifier {
   public static final int MAXIMUM_UNLISTED_SEGMENT_COUNT = 128;
 
   /**
+   * A batch that has passed every check.
+   *
    * @param withdrawsEvents whether the feed has delivered the events of {@code reversals}
    * @param isBehind whether another replica is likely to have more
    * @param reversedBlockCount the number of displaced blocks passed since the previous batch

@@ -100,14 +100,14 @@ final class ReceiptLookups {
   }
 
   private boolean acceptExpiredOrder(TrackedSubmission submission, ReplicaSearch.Answer answer) {
-    if (answer.receipts().isEmpty()) {
-      handler.onFailure(submission, createTooOldException(submission, answer.height()));
-    } else {
+    if (!answer.receipts().isEmpty()) {
       handler.onReceipt(
           submission,
           Delivery.ofVerifiedReceipt(runtime, answer.receipts().getFirst(), answer.bank()));
+    } else if (answer.isAbsenceConfirmed()) {
+      handler.onFailure(submission, createTooOldException(submission, answer.height()));
     }
-    return true;
+    return submission.getState() != State.EXPIRED;
   }
 
   private OrderTooOldException createTooOldException(TrackedSubmission submission, long height) {
@@ -141,8 +141,9 @@ final class ReceiptLookups {
     boolean isAnswered =
         paying == null
             ? submission.getState() == State.LINKING && answer.isAbsenceConfirmed()
-            : PaymentFinder.getReference(paying)
-                .equals(PaymentFinder.getReference(getReceipt(submission)));
+            : runtime.isInHistory(paying.blockProof())
+                && PaymentFinder.getReference(paying)
+                    .equals(PaymentFinder.getReference(getReceipt(submission)));
     if (isAnswered) {
       handler.onLinkedReceipt(submission, paying);
     }

@@ -460,6 +460,9 @@ public final class SubmissionTracker {
 
     @Override
     public void onEpochChanged(EpochHistory history) {
+      if (isClosed) {
+        return;
+      }
       auditor.listSubmissions().forEach(TrackedSubmission::withdrawSavedResult);
       finalAuditor.auditClosedEpoch();
       List<TrackedSubmission> watches = List.copyOf(earlyWatches);
