@@ -8,6 +8,7 @@ import java.util.UUID;
 import org.zinnia.client.SubmissionResult;
 import org.zinnia.node.report.CsvWriter;
 import org.zinnia.protocol.entry.EntryId;
+import org.zinnia.protocol.entry.Operation;
 import org.zinnia.protocol.receipt.Receipt;
 import tools.jackson.core.JacksonException;
 import tools.jackson.databind.SequenceWriter;
@@ -51,8 +52,12 @@ public final class ResultsCsv {
   private static List<String> formatRow(PaymentResult row) {
     Payment payment = row.payment();
     SubmissionResult result = row.result();
-    UUID reference = payment.transfer().reference();
     Receipt receipt = result.receipt();
+    // An imported transfer has the reference that its gateway derived.
+    UUID reference =
+        receipt != null && receipt.content().operation() instanceof Operation.Transfer executed
+            ? executed.reference()
+            : payment.transfer().reference();
     return List.of(
         CsvWriter.escapeFormula(payment.id()),
         row.getStatus().name(),

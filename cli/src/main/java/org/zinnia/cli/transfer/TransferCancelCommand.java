@@ -13,6 +13,7 @@ import org.zinnia.client.Submission;
 import org.zinnia.client.SubmissionResult;
 import org.zinnia.protocol.entry.EntryId;
 import picocli.CommandLine.Command;
+import picocli.CommandLine.Help.Visibility;
 import picocli.CommandLine.Option;
 import tools.jackson.databind.node.ArrayNode;
 import tools.jackson.databind.node.ObjectNode;
@@ -32,7 +33,8 @@ final class TransferCancelCommand extends OrderCommand {
   @Option(
       names = "--idempotency-key",
       paramLabel = "TEXT",
-      description = "Cancel the transfer with this key. Repeatable.")
+      description = "Cancel the transfer with this key. Repeatable.",
+      showDefaultValue = Visibility.NEVER)
   private List<String> idempotencyKeys = new ArrayList<>();
 
   @Override
