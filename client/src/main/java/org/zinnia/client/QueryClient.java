@@ -700,18 +700,19 @@ public final class QueryClient {
 
   /** Each call of {@code future} has a timeout, but a closed runtime completes none. */
   private <T> T awaitResult(CompletableFuture<T> future) {
-    while (!caller.getLoop().isClosed()) {
+    while (true) {
       try {
         return Uninterruptibles.getUninterruptibly(future, 1, TimeUnit.SECONDS);
       } catch (TimeoutException exception) {
-        continue;
+        if (caller.getLoop().isClosed()) {
+          throw new UnavailableException("the client runtime is closed");
+        }
       } catch (ExecutionException exception) {
         throw exception.getCause() instanceof RuntimeException failure
             ? failure
             : new UnavailableException(Caller.describeFailure(exception));
       }
     }
-    throw new UnavailableException("the client runtime is closed");
   }
 
   private int getFaultBound() {
