@@ -9,7 +9,6 @@ import org.zinnia.ledger.api.Account;
 import org.zinnia.ledger.api.BatchLookup;
 import org.zinnia.ledger.api.BlockSource;
 import org.zinnia.ledger.api.GatewayState;
-import org.zinnia.ledger.api.LedgerLimits;
 import org.zinnia.ledger.api.LimitFinality;
 import org.zinnia.ledger.api.PaymentIndex;
 import org.zinnia.ledger.api.ReplayPlan;
@@ -58,8 +57,6 @@ import org.zinnia.protocol.receipt.BankControls.Suspension;
  * speculative blocks that do not commit.
  */
 public final class Ledger {
-  public static final int SEQUENCE_GAP_BOUND = LedgerLimits.SEQUENCE_GAP_BOUND;
-
   private final CertificateVerifier verifier;
   private final LedgerState state;
   private GatewayKeys keys;
