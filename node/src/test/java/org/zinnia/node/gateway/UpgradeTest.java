@@ -23,7 +23,10 @@ import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.zinnia.client.ClientRuntime;
 import org.zinnia.client.Credentials;
+import org.zinnia.client.EventFeed;
+import org.zinnia.client.QueryClient;
 import org.zinnia.client.grpc.Wire;
 import org.zinnia.client.grpc.WireCodec;
 import org.zinnia.history.audit.LogVerifier;
@@ -32,12 +35,15 @@ import org.zinnia.node.FixtureArchives;
 import org.zinnia.node.TestCluster;
 import org.zinnia.node.TestNetwork;
 import org.zinnia.node.runner.NodeLayout;
+import org.zinnia.protocol.chain.BlockId;
 import org.zinnia.protocol.codec.ByteWriter;
 import org.zinnia.protocol.committee.Genesis;
 import org.zinnia.protocol.committee.ReplicaIdentity;
 import org.zinnia.protocol.crypto.SoftwareSigningKey;
 import org.zinnia.protocol.document.Documents;
 import org.zinnia.protocol.entry.EntryContent;
+import org.zinnia.protocol.entry.EntryId;
+import org.zinnia.protocol.entry.EntryKey;
 import org.zinnia.protocol.entry.Group;
 import org.zinnia.protocol.entry.Ids;
 import org.zinnia.protocol.entry.Operation;
@@ -86,6 +92,7 @@ class UpgradeTest {
             0, new EntryContent(Ids.createAdminId(0), 0, new Operation.CompleteImport()));
         waitUntil("the end of the import", () -> isImportComplete(cluster, stream));
       }
+      Wire.EventCursor cursor = resumeFirstFormatCursor(cluster, gateways);
       // An empty disk and an old one both get the references of the old blocks.
       IntStream.range(0, 4).forEach(cluster::stopNode);
       MoreFiles.deleteRecursively(cluster.readConfig(3).dataDirectory());
@@ -112,12 +119,47 @@ class UpgradeTest {
             index, Ids.createAccountId(1, 1), TestNetwork.OPENING_BALANCE + 5 + 7 + 9 + 1);
       }
       assertOldReceipts(cluster, gateways);
+      List<EventFeed.Batch> newBatches = readFeed(cluster, gateways, cursor, 1);
+      assertThat(Gateways.listAmounts(newBatches)).containsExactly(9L, 1L);
+      assertThat(newBatches).noneMatch(EventFeed.Batch::mayRepeat);
       cluster.stopNode(0);
       try (var chain =
           StoredChain.open(
               cluster.readConfig(0).dataDirectory(), null, cluster.network.genesis())) {
         assertThat(LogVerifier.verifyLog(chain, _ -> {}).epoch()).isZero();
       }
+    }
+  }
+
+  /**
+   * During a failover, version 0.1.0 delivered the second transfer under the first one's cursor.
+   */
+  private static Wire.EventCursor resumeFirstFormatCursor(TestCluster cluster, Gateways gateways)
+      throws InterruptedException {
+    EntryKey firstKey = EntryKey.of(Ids.createGatewayId(0, 1), EntryId.ofSequence(0));
+    BlockId id = cluster.findReceipt(0, firstKey).blockProof().header().computeId();
+    var oldCursor =
+        Wire.EventCursor.newBuilder()
+            .setHeight(id.height())
+            .setBlockHash(WireCodec.encodeValue(id.hash()))
+            .setFinalHeight(id.height())
+            .build();
+
+    List<EventFeed.Batch> batches = readFeed(cluster, gateways, oldCursor, 7);
+
+    assertThat(Gateways.listAmounts(batches)).containsExactly(7L);
+    assertThat(batches.getLast().mayRepeat()).isTrue();
+    return batches.getLast().cursor();
+  }
+
+  /** Reads the payee's feed up to the transfer of {@code lastAmount}. */
+  private static List<EventFeed.Batch> readFeed(
+      TestCluster cluster, Gateways gateways, Wire.EventCursor cursor, long lastAmount)
+      throws InterruptedException {
+    try (var runtime = new ClientRuntime(cluster.network.genesis())) {
+      return Gateways.readBatches(
+          new QueryClient(runtime, gateways.getGateway(1)).watchEvents(cursor, false),
+          read -> Gateways.listAmounts(read).contains(lastAmount));
     }
   }
 
