@@ -2,6 +2,7 @@ package org.zinnia.simulator;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.util.List;
 import java.util.Set;
 import java.util.TreeSet;
 import java.util.stream.Stream;
@@ -15,7 +16,21 @@ class ClientScenarioTest {
 
   @Test
   void reachesEveryActionOfThePayerEveryIncidentOfTheFeedAndEveryPaymentFault() {
-Set<String> remaining = new TreeSet<>(List.of("COPIED_GROUP", "WITHHELD_GROUP", "FULL_GROUP", "INDEX_LOST", "FALSE_CLOCK", "IDS_FORGOTTEN", "FORGOTTEN_ID_REUSED", "SKIPPED_WRONG_HORIZON", "SKIPPED_NOT_AUTHORIZED", "REPLAY_SKIPPED_ID_USED", "REPLAY_REJECTED_DUPLICATE_REPAYMENT", "REPLAY_SKIPPED_REFERENCE_UNPAID"));
+    Set<String> remaining =
+        new TreeSet<>(
+            List.of(
+                "COPIED_GROUP",
+                "WITHHELD_GROUP",
+                "FULL_GROUP",
+                "INDEX_LOST",
+                "FALSE_CLOCK",
+                "IDS_FORGOTTEN",
+                "FORGOTTEN_ID_REUSED",
+                "SKIPPED_WRONG_HORIZON",
+                "SKIPPED_NOT_AUTHORIZED",
+                "REPLAY_SKIPPED_ID_USED",
+                "REPLAY_REJECTED_DUPLICATE_REPAYMENT",
+                "REPLAY_SKIPPED_REFERENCE_UNPAID"));
     Stream.of(Payer.Action.values()).map(action -> "PAYER_" + action).forEach(remaining::add);
     Stream.of(
             FeedConsumer.Incident.FAILOVER,

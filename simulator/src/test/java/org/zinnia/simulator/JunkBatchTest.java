@@ -21,7 +21,10 @@ import org.zinnia.protocol.chain.StatementKind;
 import org.zinnia.protocol.committee.BankSet;
 import org.zinnia.protocol.entry.Batch;
 import org.zinnia.protocol.entry.Outcome;
+import org.zinnia.simulator.adversary.AdversaryCommand;
 import org.zinnia.simulator.adversary.Forgery;
+import org.zinnia.simulator.adversary.MisbehaviorMode;
+import org.zinnia.simulator.invariant.HistoryCoverage;
 import org.zinnia.simulator.world.ClusterOptions;
 import org.zinnia.simulator.world.MessageFilter.Verdict;
 
@@ -50,19 +53,22 @@ class JunkBatchTest {
   }
 
   @Test
-void savesATransferWithinTwoSecondsBehindBatchesOfUsedIds() {
-Simulation simulation = startSimulation(7, BankSet.of(FAULTY_BANK));
-simulation.setMisbehavior(BankSet.of(FAULTY_BANK), new AdversaryCommand.Misbehave(MisbehaviorMode.REPEATED_JUNK));
-measureSaveMillis(simulation);
-simulation.runFor(5_000);
+  void savesATransferWithinTwoSecondsBehindBatchesOfUsedIds() {
+    Simulation simulation = startSimulation(7, BankSet.of(FAULTY_BANK));
+    simulation.setMisbehavior(
+        BankSet.of(FAULTY_BANK), new AdversaryCommand.Misbehave(MisbehaviorMode.REPEATED_JUNK));
+    measureSaveMillis(simulation);
+    simulation.runFor(5_000);
 
-assertThat(measureSaveMillis(simulation)).isLessThan(2_000);
+    assertThat(measureSaveMillis(simulation)).isLessThan(2_000);
 
-HistoryCoverage.countEvents(simulation.getCluster());
-assertThat(simulation.getCluster().getCoverage().getCounts()).containsEntry("APPLIED", 2L).hasEntrySatisfying("SKIPPED_ID_USED", count -> assertThat(count).isGreaterThan(8_000));
-}
+    HistoryCoverage.countEvents(simulation.getCluster());
+    assertThat(simulation.getCluster().getCoverage().getCounts())
+        .containsEntry("APPLIED", 2L)
+        .hasEntrySatisfying("SKIPPED_ID_USED", count -> assertThat(count).isGreaterThan(8_000));
+  }
 
-/** A batch is repeated within one block, or in the next, after a valid first use. */
+  /** A batch is repeated within one block, or in the next, after a valid first use. */
   @ParameterizedTest
   @CsvSource({"8, 1, 0", "2, 1, 0", "1, 20, 1"})
   void refusesBlocksThatRepeatOneBatch(int copyCount, int blockCount, int expectedBlockCount) {
