@@ -313,7 +313,7 @@ public final class Simulation {
     healNetwork();
     restoreHonestHosts();
     cluster.setTransferRate(0);
-    cluster.getGateways().forEach(SimulatedGateway::createTransfer);
+    cluster.getGateways().forEach(SimulatedGateway::createLastTransfer);
     recordHiddenCommits();
     FinalAudit audit = new FinalAudit(cluster, monitor);
     long startMillis = getTimeMillis();

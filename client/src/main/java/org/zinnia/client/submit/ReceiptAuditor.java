@@ -97,10 +97,6 @@ final class ReceiptAuditor {
     isClosed = true;
   }
 
-  List<TrackedSubmission> listSubmissions() {
-    return blocks.values().stream().flatMap(List::stream).toList();
-  }
-
   int getSubmissionCount() {
     return submissionCount;
   }

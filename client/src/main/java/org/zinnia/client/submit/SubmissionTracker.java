@@ -463,7 +463,8 @@ public final class SubmissionTracker {
       if (isClosed) {
         return;
       }
-      auditor.listSubmissions().forEach(TrackedSubmission::withdrawSavedResult);
+      // The auditor no longer has those in the state LINKING, whose saved result is not final yet.
+      registry.listSubmissions().forEach(TrackedSubmission::withdrawSavedResult);
       finalAuditor.auditClosedEpoch();
       List<TrackedSubmission> watches = List.copyOf(earlyWatches);
       earlyWatches.clear();

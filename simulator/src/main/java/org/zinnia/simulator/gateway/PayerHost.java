@@ -16,6 +16,7 @@ import org.zinnia.client.PaymentConflictException;
 import org.zinnia.client.Submission;
 import org.zinnia.client.SubmissionRefusedException;
 import org.zinnia.client.SubmissionResult;
+import org.zinnia.protocol.committee.Thresholds;
 import org.zinnia.protocol.entry.Disposition;
 import org.zinnia.protocol.entry.EntryId;
 import org.zinnia.protocol.entry.Group;
@@ -197,7 +198,8 @@ final class PayerHost implements AutoCloseable {
     if (receipt.outcome() == Outcome.REJECTED_DUPLICATE_REPAYMENT
         && call.kind == Kind.SUBMIT
         && result.payingReceipt() == null
-        && !isExpired(call.order)) {
+        && !isExpired(call.order)
+        && isAbsenceReliable()) {
       reportWrongAnswer(call, "is a duplicate without the receipt that paid it");
     }
     if (result.payingReceipt() != null) {
@@ -231,6 +233,12 @@ final class PayerHost implements AutoCloseable {
   private static boolean isChanged(Call call) {
     return call.submission.getOperation() instanceof Operation.Transfer transfer
         && !transfer.equals(call.order.getTransfer());
+  }
+
+  /** More replicas than the fault bound can make a client believe that a payment is forgotten. */
+  private boolean isAbsenceReliable() {
+    return cluster.getOptions().malicious().size()
+        <= Thresholds.getFaultBound(cluster.getOptions().replicaCount());
   }
 
   /** Returns whether the ledger may have forgotten the order. */

@@ -59,25 +59,34 @@ public final class SimulatedGateway {
 
   /** Queues a random transfer, which the next {@link #contactReplica} submits. */
   public void createTransfer() {
+    addOperation(generateTransfer());
+  }
+
+  /** Queues a random transfer that never expires, so that only its receipt ends it. */
+  public void createLastTransfer() {
+    addOrder(generateTransfer(), Long.MAX_VALUE);
+  }
+
+  private Operation generateTransfer() {
     RandomGenerator random = cluster.getRandom();
-    addOperation(
-        new Operation.Transfer(
-            Ids.createAccountId(
-                Ids.getGatewayBank(gatewayId),
-                random.nextInt(SimulatedConsortium.ACCOUNTS_PER_BANK)),
-            Ids.createAccountId(
-                random.nextInt(SimulatedConsortium.TRADING_BANK_COUNT),
-                random.nextInt(SimulatedConsortium.ACCOUNTS_PER_BANK)),
-            1 + random.nextInt(MAXIMUM_AMOUNT),
-            new UUID(gatewayId, orderCount)));
+    return new Operation.Transfer(
+        Ids.createAccountId(
+            Ids.getGatewayBank(gatewayId), random.nextInt(SimulatedConsortium.ACCOUNTS_PER_BANK)),
+        Ids.createAccountId(
+            random.nextInt(SimulatedConsortium.TRADING_BANK_COUNT),
+            random.nextInt(SimulatedConsortium.ACCOUNTS_PER_BANK)),
+        1 + random.nextInt(MAXIMUM_AMOUNT),
+        new UUID(gatewayId, orderCount));
   }
 
   public void addOperation(Operation operation) {
+    addOrder(operation, cluster.getOrderTimeMillis());
+  }
+
+  private void addOrder(Operation operation, long createdMillis) {
     EntryId id = new EntryId(gatewayId, orderCount++);
     pendingEntries.put(
-        id,
-        new PendingEntry(
-            new EntryContent(gatewayId, id, operation), cluster.getOrderTimeMillis(), 0));
+        id, new PendingEntry(new EntryContent(gatewayId, id, operation), createdMillis, 0));
   }
 
   /** Takes a receipt that the gateway does not present by itself. */
