@@ -4,7 +4,7 @@
 
 | Exemption | Now |
 |---|---|
-| The payer abandoned all orders after a `JournalBehindException`, and restarted a client that had stopped. | Any stop fails the run, unless two records close one epoch differently. That became possible once [cancels named their key](running-hosts-cancel-stops-standby.md). |
+| The payer abandoned all orders after a `JournalBehindException`, and restarted a client that had stopped. | Any stop fails the run, unless two records close one epoch differently. That became possible once [cancels named their key](paying-once-in-the-client.md). |
 | The books of a bank that ever lost its seat were not checked. | They are. |
 | A saved entry could be left out of a replay for any other claim. | Only if its gateway has used a second journal. |
 

@@ -11,7 +11,7 @@ The winner's replicas cannot tell the copy from an ordinary transfer without fun
 ## A second claim or a gap abort
 
 It takes a fork, and the reversal has its proof, so promises 1 and 2 hold. If both branches paid one order, or used one number, one entry must be reverted.
-The replay also reverts the claim's other transfers, which discards honest work. [An attempt to keep them](copied-entry-rejects-claim.md) paid an order twice, and a safe fix is not shown to be impossible. So this is a known issue.
+The replay also reverts the claim's other transfers, which discards honest work. [An attempt to keep them](paying-once-in-the-client.md) paid an order twice, and a safe fix is not shown to be impossible. So this is a known issue.
 
 A late transfer must not execute as a new entry. One without a key cannot be matched with the other journal's orders, so sending it again could pay twice.
 

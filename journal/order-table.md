@@ -3,10 +3,12 @@
 ## The problem
 
 A journal directory binds an order to its sequence number on one host. Two hosts with their own directories can bind it to two numbers: host A sends X as 0 and Y as 1,
-host B sends Y as 0 and X as 1, and the ledger takes A's 0 and B's 1. [Completing a journal](client-journal.md) from the log cannot see entries in flight, or on the other side of a fork.
+host B sends Y as 0 and X as 1, and the ledger takes A's 0 and B's 1. [Completing a journal](paying-once-in-the-client.md) from the log cannot see entries in flight, or on the other side of a fork.
 The first service that was written against the library avoided this with a shared disk and a file lock, and removed the feed's repeats itself.
 
 ## Orders
+
+[Payment ids](paying-once-in-the-client.md) have since made the table a plain outbox. Its counter now only orders the rows.
 
 | Option | Result |
 |---|---|

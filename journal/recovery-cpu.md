@@ -125,7 +125,7 @@ That would save about 4 s for 330 MB of memory.
 **One seed never fetched a displaced block again.** Its header had first arrived under a closed epoch's certificate. Such a block was accepted only whole, unless a recovery asked for it, and the only peer had its content alone.
 A request for the epoch record, the history or a repair now removes that restriction. The first guess, a segment that blocks the later ones in the backfill, was wrong.
 
-22,500 seeds with 4 replicas and 2 malicious ones then had two failures. One [paid an order twice](client-journal.md#an-unproven-answer). In the other, the simulator damaged a block whose only other copy was not yet synced, so it now counts durable copies.
+22,500 seeds with 4 replicas and 2 malicious ones then had two failures. One [paid an order twice](paying-once-in-the-client.md). In the other, the simulator damaged a block whose only other copy was not yet synced, so it now counts durable copies.
 
 | Checked | Result |
 |---|---|

@@ -325,11 +325,11 @@ A reader who wrote none of the changes compared each test and mock at `be3a28a8`
 
 | Change | Verdict |
 |---|---|
-| `refusesOnlyTheValuesOfASkippedTransferWithoutAReference`, `paysAnOpenKeyWithoutAReferenceAndWithOtherValues`: first sequence 1 instead of 0 | As exact, for a [changed rule](upgrade-pays-a-changed-repeat-without-a-reference.md). With 0 they required a payment that can be an order's second. `refusesOtherValuesUntilASkippedTransferWithoutAReferenceIsAcknowledged` has that input. |
+| `refusesOnlyTheValuesOfASkippedTransferWithoutAReference`, `paysAnOpenKeyWithoutAReferenceAndWithOtherValues`: first sequence 1 instead of 0 | As exact, for a [changed rule](paying-once-in-the-client.md). With 0 they required a payment that can be an order's second. `refusesOtherValuesUntilASkippedTransferWithoutAReferenceIsAcknowledged` has that input. |
 | `refusesOnlyTheValuesOfAPossiblyExpiredTransferWithoutAReference`: the same | **Lost a case; restored** as `refusesTheValuesOfAPossiblyExpiredTransferWithoutAFirstSequence`: a new key with equal values, and no first sequence. |
-| `continuesAfterAGapCancelOfTheSecondFormat` became `stopsOnceAtAGapCancelOfTheSecondFormat`. | **Reversed**, for a [changed rule](upgrade-ignores-cancels-and-nil-references.md). It required the payment that an expected failure forbade for the same input. A single journal of 0.2.0 can now stop once. |
+| `continuesAfterAGapCancelOfTheSecondFormat` became `stopsOnceAtAGapCancelOfTheSecondFormat`. | **Reversed**, for a [changed rule](paying-once-in-the-client.md). It required the payment that an expected failure forbade for the same input. A single journal of 0.2.0 can now stop once. |
 | `rejectsADuplicateUetrAgainIfThePreviousReleaseLeftItsFirstRowPending`: `--timeout 120` instead of 5 | Stricter. The run waited for a row that it held itself, so no timeout hides the bug. The test now also requires exit code 1 and `ACSC`. |
 | `MockChain`, `MockReplica` | As strict. The new gateway and `finalHeight` change no default. |
 | All others | As strict or stricter: more parameters, extracted helpers, or a removed `@ExpectedFailure`. |
 
-`f7f75300` replaced `cancelsTheTombstoneOfAnInterruptedRun` with `completesTheTombstoneOfAnInterruptedRun`. A second reader found it as strict, for a [changed rule](tombstone-for-a-paid-uetr.md). It keeps every assertion, and adds `AM05` through a second gateway, which requires the reservation. The interrupted run now leaves a cancel without a reservation. No release and no current command writes the former input, a tombstone's reservation without its cancel. Only the retention leads to that state, and `TombstoneRetentionTest` covers it.
+`f7f75300` replaced `cancelsTheTombstoneOfAnInterruptedRun` with `completesTheTombstoneOfAnInterruptedRun`. A second reader found it as strict, for a [changed rule](paying-once-in-the-client.md). It keeps every assertion, and adds `AM05` through a second gateway, which requires the reservation. The interrupted run now leaves a cancel without a reservation. No release and no current command writes the former input, a tombstone's reservation without its cancel. Only the retention leads to that state, and `TombstoneRetentionTest` covers it.

@@ -1,6 +1,6 @@
 # The search for a paid UETR believed that no block matched
 
-**Found by** a review of [that search](uetr-across-gateways.md), before any release had it.
+**Found by** a review of [that search](paying-once-in-the-client.md), before any release had it.
 
 **How it showed.** If no replica that answered named the first block at the message's time, the search read nothing of the newest epoch. One faulty replica suffices while the calls to the others fail.
 

@@ -1,6 +1,6 @@
 # The search for a paid UETR trusted one replica
 
-**Found by** an independent test of [that search](uetr-across-gateways.md), before any release had it.
+**Found by** an independent test of [that search](paying-once-in-the-client.md), before any release had it.
 
 **How it showed.** A second gateway paid a finally paid UETR again, if its bank's replica omitted the event, or `--replica` named one that was cut off.
 
