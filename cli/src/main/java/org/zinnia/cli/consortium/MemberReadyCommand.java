@@ -117,7 +117,11 @@ final class MemberReadyCommand extends BaseCommand {
       }
       return "the node has no status: " + exception.getMessage();
     }
-    return target.describeLag(status);
+    String lag = target.describeLag(status);
+    return lag == null && isFresh && !status.at("/payment_index/complete").asBoolean(true)
+        ? "the node's payment index lacks %d blocks"
+            .formatted(status.at("/payment_index/blocks_remaining").asLong(0))
+        : lag;
   }
 
   /** The committee's state. {@code startHeight} is that of the block that the epoch extends. */
