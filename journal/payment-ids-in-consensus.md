@@ -33,5 +33,5 @@ And a new chain can fork at the genesis block, which has no flag, with entries o
 ## Writes after a lost quorum
 
 Resending proposals and votes on each new connection would repair one loss at a time, and a restarted replica has none to resend.
-Instead the return of a quorum starts the leader's deadline, once. That costs 1.5 s and a view change, where the view limit cost up to 13 s.
+Instead the return of a quorum starts the leader's deadline, once. That costs 1.5 s and a view change, where the view limit cost up to 13 s. On four real replicas the first receipt came after 2.3 and 2.4 s, instead of 7.4 and 7.3 s.
 An unconditional deadline for empty blocks would rotate leaders and raise the backoff during every stall that a new leader cannot end.

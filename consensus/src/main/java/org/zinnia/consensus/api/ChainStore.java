@@ -142,9 +142,7 @@ public interface ChainStore extends BlockSource {
   }
 
   /** Returns the index of the committed chain, which follows every write of this store. */
-  default PaymentIndex getPaymentIndex() {
-    throw new UnsupportedOperationException("this store has no payment index");
-  }
+  PaymentIndex getPaymentIndex();
 
   /** Returns null if the payment index has no runs to exchange, and is built only from blocks. */
   default @Nullable PaymentRunStore getPaymentRuns() {

@@ -32,7 +32,7 @@ final class BlockTransfers {
   /** About 2 MB of whole blocks, or 0.5 MB of content. Half as much during a backfill. */
   private static final int ENTRIES_PER_REQUEST = 16_384;
 
-  /** Twice what a correct answer has at most. It bounds the memory of decoded content. */
+  /** More than a correct answer has. It bounds the memory of decoded content. */
   private static final int MAXIMUM_RESPONSE_ENTRY_COUNT = 196_608;
 
   /** Which form of a block the caller needs. */
