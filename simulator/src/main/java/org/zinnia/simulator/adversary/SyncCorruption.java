@@ -6,6 +6,7 @@ import java.util.function.BiConsumer;
 import java.util.function.UnaryOperator;
 import java.util.stream.Gatherers;
 import org.zinnia.consensus.message.Message;
+import org.zinnia.consensus.message.PaymentRunMessage;
 import org.zinnia.consensus.message.SyncMessage;
 import org.zinnia.protocol.block.Block;
 import org.zinnia.protocol.block.CompactBlock;
@@ -54,6 +55,15 @@ final class SyncCorruption extends Misbehavior {
               peers,
               new SyncMessage.ChunkResponse(
                   stateRoot, firstIndex, changeLast(chunks, Forgery::flipLastBit)));
+      case PaymentRunMessage.RunDigestsResponse(Digest runDigest, List<Digest> digests)
+          when runDigest.word0() % 2 == 0 ->
+          sendAltered(
+              peers,
+              new PaymentRunMessage.RunDigestsResponse(
+                  runDigest, changeLast(digests, hash -> Digest.compute(hash.encode()))));
+      case PaymentRunMessage.RunChunkResponse(var request, byte[] chunk) when chunk.length > 0 ->
+          sendAltered(
+              peers, new PaymentRunMessage.RunChunkResponse(request, Forgery.flipLastBit(chunk)));
       default -> super.sendOutbound(peers, message);
     }
   }

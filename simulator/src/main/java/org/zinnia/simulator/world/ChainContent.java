@@ -3,6 +3,7 @@ package org.zinnia.simulator.world;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.Iterator;
+import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
 import java.util.Objects;
@@ -36,12 +37,12 @@ final class ChainContent {
   private final Map<EntryKey, Long> entryHeights = new HashMap<>();
 
   /** What {@link #payments} was built from. Unlike {@link #blocks}, it has no corrupt block. */
-  private final NavigableMap<Long, FullBlock> indexedBlocks = new TreeMap<>();
+  final NavigableMap<Long, FullBlock> indexedBlocks = new TreeMap<>();
 
   private final Map<NodeId, Digest> historyNodes = new HashMap<>();
 
   private @Nullable ChainContent replaced;
-  private long forgottenHeight = -1;
+  long forgottenHeight = -1;
 
   private record NodeId(int level, long index) {
     long getLastHeight() {
@@ -73,7 +74,7 @@ final class ChainContent {
   void joinReplacedChain() {
     long lastHeight = committedIds.firstKey() - 1;
     copyChain(Objects.requireNonNull(replaced), lastHeight);
-    indexedBlocks.headMap(lastHeight, true).descendingMap().values().forEach(this::addPayments);
+    extendPayments();
     replaced = null;
   }
 
@@ -142,14 +143,30 @@ final class ChainContent {
   private void addCommitted(BlockId id, FullBlock block) {
     blocks.put(id, block);
     committedIds.put(id.height(), id);
-    indexedBlocks.put(id.height(), block);
-    addPayments(block);
+    if (indexedBlocks.put(id.height(), block) == null) {
+      addPayments(block);
+    }
+    extendPayments();
     block.visitResults(
         (batch, index, _, _) -> {
           if (batch.hasSequence(index)) {
             entryHeights.put(batch.getKey(index), id.height());
           }
         });
+  }
+
+  /** Adds the blocks of a fetched run, which the committed chain may lack. */
+  void indexBlocks(List<FullBlock> runBlocks) {
+    runBlocks.forEach(block -> indexedBlocks.putIfAbsent(block.getHeader().height(), block));
+    extendPayments();
+  }
+
+  private void extendPayments() {
+    for (long height = payments.getStatus().lowestHeight() - 1;
+        height > forgottenHeight && indexedBlocks.containsKey(height);
+        height--) {
+      payments.addBlock(indexedBlocks.get(height));
+    }
   }
 
   private void addPayments(FullBlock block) {

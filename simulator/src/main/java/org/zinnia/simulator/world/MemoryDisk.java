@@ -14,6 +14,7 @@ import java.util.random.RandomGenerator;
 import org.jspecify.annotations.Nullable;
 import org.zinnia.consensus.api.CertifiedSnapshot;
 import org.zinnia.consensus.api.ChainStore;
+import org.zinnia.consensus.api.PaymentRunStore;
 import org.zinnia.consensus.api.RestartSnapshot;
 import org.zinnia.ledger.api.PaymentIndex;
 import org.zinnia.ledger.api.StoreRead;
@@ -35,6 +36,8 @@ public final class MemoryDisk implements ChainStore {
   private final Set<BlockId> readIds = new HashSet<>();
   private ChainContent content = new ChainContent();
   private final LosablePaymentIndex paymentIndex = new LosablePaymentIndex(() -> content);
+  private final MemoryPaymentRuns paymentRuns =
+      new MemoryPaymentRuns(() -> content, this::applyWrite);
   private final Map<BlockId, Integer> writeCountsAfterPut = new HashMap<>();
   private int durableWriteCount;
   private int stallMillis;
@@ -302,6 +305,11 @@ public final class MemoryDisk implements ChainStore {
   @Override
   public PaymentIndex getPaymentIndex() {
     return paymentIndex;
+  }
+
+  @Override
+  public PaymentRunStore getPaymentRuns() {
+    return paymentRuns;
   }
 
   /** A lost payment index answers no lookup, also after a crash, until it is rebuilt. */
