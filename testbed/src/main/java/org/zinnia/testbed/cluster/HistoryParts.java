@@ -39,7 +39,6 @@ import org.zinnia.storage.disk.Disk;
 import org.zinnia.storage.disk.FailureLatch;
 import org.zinnia.storage.disk.FaultInjector;
 import org.zinnia.storage.index.IndexTable;
-import org.zinnia.storage.index.SequenceFiles;
 import org.zinnia.storage.index.TableFiles;
 import org.zinnia.storage.log.SegmentFiles;
 import org.zinnia.testbed.cluster.HistoryBlocks.Tip;
@@ -189,9 +188,6 @@ public final class HistoryParts {
         store.sync();
         moveFile(archive, segments.getLocalPath(segment));
       }
-    }
-    for (Path path : new SequenceFiles(directory.getIndexDirectory(), segments).listFiles()) {
-      moveFile(archive, path);
     }
   }
 

@@ -34,6 +34,7 @@ import org.zinnia.testbed.layout.ClusterDirectory;
 import org.zinnia.testbed.layout.ClusterSpecification;
 import org.zinnia.testbed.layout.TestKeys;
 import org.zinnia.testbed.scenario.ClusterShape;
+import org.zinnia.testbed.scenario.Order;
 import org.zinnia.testbed.scenario.WanProfile;
 import org.zinnia.testbed.store.TestObjectStore;
 import software.amazon.awssdk.services.s3.model.DeleteObjectRequest;
@@ -45,7 +46,7 @@ class ArchivedHistoryTest {
   /** Two parts, with one block in each segment. */
   private static final int SEGMENT_COUNT = LogPart.SEGMENT_COUNT + 2;
 
-  private static final ClusterShape SHAPE = new ClusterShape(4, 8, 100, 2000, 29_500_000);
+  private static final ClusterShape SHAPE = new ClusterShape(4, 8, 100, 2000, 33_650_000);
 
   @TempDir Path directory;
   private ClusterDirectory cluster;
@@ -113,7 +114,7 @@ class ArchivedHistoryTest {
         }
         assertThat(events.getFirst().blockProof().header().height()).isOne();
       }
-      var reading = callUntilAvailable(() -> queries.getTransfer(SHAPE.toGatewayId(0), 0));
+      var reading = callUntilAvailable(() -> queries.findPayment(new Order(0, 0).computeId()));
       assertThat(reading.receipt().blockProof().header().height()).isOne();
     }
   }
@@ -172,7 +173,7 @@ class ArchivedHistoryTest {
                           .prefix("0")
                           .overrideConfiguration(TestObjectStore.CALL_OPTIONS))
               .versions();
-      assertThat(versions).as("the segments and a sequence file").hasSizeGreaterThan(SEGMENT_COUNT);
+      assertThat(versions).hasSize(SEGMENT_COUNT);
       var deletion =
           DeleteObjectRequest.builder()
               .bucket(bucketName)
