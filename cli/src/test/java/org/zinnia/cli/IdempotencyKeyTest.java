@@ -187,7 +187,7 @@ class IdempotencyKeyTest {
   void reportsAChainOfVersion4AsAlreadyImported() {
     assertThat(
             banks
-                .runJson(1, "journal complete-import 0 --all-imported" + ADMIN)
+                .runJson(1, "journal complete-import 0" + ADMIN)
                 .at("/entries/0/outcome")
                 .asString())
         .isEqualTo("REJECTED_ALREADY_EXISTS");

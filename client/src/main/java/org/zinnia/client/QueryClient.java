@@ -336,6 +336,62 @@ public final class QueryClient {
     return getTransfer(gatewayId, EntryId.ofSequence(sequence));
   }
 
+  /**
+   * Returns the verified final receipt of each of {@code keys}, which have sequence numbers and are
+   * known to be used. It is unavailable if no replica supplies one.
+   */
+  public List<Receipt> requireFinalReceipts(List<EntryKey> keys) {
+    List<Receipt> receipts = new ArrayList<>();
+    for (PaymentLookup lookup : awaitLookup(() -> finder.findFinalEntries(keys))) {
+      Receipt receipt = lookup.receipt();
+      if (receipt == null) {
+        throw new UnavailableException(
+            "no replica supplies the final receipt of entry " + keys.get(receipts.size()));
+      }
+      receipts.add(receipt);
+    }
+    return receipts;
+  }
+
+  /** The gateways of a bank as of {@code header}, which has its own CONFIRM certificate. */
+  public record ProvenRegistry(BlockHeader header, List<RegistryProof.Gateway> gateways) {}
+
+  /**
+   * Returns the gateways of the caller's bank at the highest checkpoint that any replica proves in
+   * the newest epoch, or null if that has none.
+   */
+  public @Nullable ProvenRegistry getProvenRegistry() {
+    if (credentials == null) {
+      throw new IllegalStateException("getProvenRegistry needs credentials");
+    }
+    int gatewayId = credentials.gatewayId();
+    record Reading(Statement checkpoint, List<RegistryProof.Gateway> gateways) {}
+    Reading highest =
+        router
+            .createRegistryFanOut(gatewayId)
+            .collectAnswers(
+                response -> {
+                  EpochHistory history = runtime.getHistory();
+                  Statement checkpoint =
+                      AccountReading.verifyCheckpoint(response.getCheckpoint(), history)
+                          .statement();
+                  return new Reading(
+                      checkpoint,
+                      WireCodec.decodeValue(response.getRegistryProof(), RegistryProof::read)
+                          .verifyGateways(checkpoint.dataDigest(), gatewayId, history));
+                })
+            .stream()
+            .filter(reading -> reading.checkpoint.epoch() == router.getEpoch())
+            .max(Comparator.comparingLong(reading -> reading.checkpoint.getHeight()))
+            .orElse(null);
+    BlockHeader header = highest == null ? null : getFinalHeader(highest.checkpoint.getHeight());
+    return highest != null
+            && header != null
+            && header.computeId().equals(highest.checkpoint.getBlockId())
+        ? new ProvenRegistry(header, highest.gateways)
+        : null;
+  }
+
   /** A verified receipt, and the response that carried it. */
   public record TransferReading(Receipt receipt, Wire.GetTransferResponse response) {}
 

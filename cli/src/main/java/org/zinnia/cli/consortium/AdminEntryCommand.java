@@ -46,7 +46,8 @@ public abstract class AdminEntryCommand extends BaseCommand {
   }
 
   /** The same for operations that depend on what the admin identity reads first. */
-  final int submitOperations(int bank, Function<QueryClient, List<? extends Operation>> source)
+  public final int submitOperations(
+      int bank, Function<QueryClient, List<? extends Operation>> source)
       throws IOException, InterruptedException {
     return reportOutcomes(executeOperations(bank, adminKey.readKey(), source));
   }

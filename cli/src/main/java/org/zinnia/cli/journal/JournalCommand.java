@@ -7,6 +7,6 @@ import picocli.CommandLine.Command;
     name = "journal",
     description =
         "Move a bank's idempotency keys from the journals of earlier versions into the ledger.",
-    subcommands = {CompleteImportCommand.class},
-    footer = CompleteImportCommand.EXAMPLE)
+    subcommands = {ImportCommand.class, CompleteImportCommand.class},
+    footer = {ImportCommand.EXAMPLE, CompleteImportCommand.EXAMPLE})
 public final class JournalCommand extends BaseCommand {}

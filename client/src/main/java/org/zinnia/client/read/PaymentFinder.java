@@ -144,13 +144,22 @@ public final class PaymentFinder {
 
   /** Finds the final receipt that each import names; at most {@link #IMPORT_BATCH_SIZE}. */
   public CompletableFuture<List<ReplicaSearch.Answer>> findOldEntries(List<Receipt> imports) {
+    return findSequences(imports.stream().map(PaymentFinder::getOldKey).toList());
+  }
+
+  /** Returns the final receipt of each of {@code keys}, which have sequence numbers. */
+  public CompletableFuture<List<PaymentLookup>> findFinalEntries(List<EntryKey> keys) {
+    return findInBatches(keys, IMPORT_BATCH_SIZE, this::findSequences)
+        .thenApply(PaymentFinder::createLookups);
+  }
+
+  private CompletableFuture<List<ReplicaSearch.Answer>> findSequences(List<EntryKey> oldKeys) {
     List<CompletableFuture<List<ReplicaSearch.Answer>>> searches =
-        imports.stream()
+        oldKeys.stream()
             .map(
-                receipt ->
+                key ->
                     searchReplicas(
-                        List.of(getOldKey(receipt)),
-                        (bank, keys) -> requestOldEntry(bank, keys.getFirst())))
+                        List.of(key), (bank, keys) -> requestOldEntry(bank, keys.getFirst())))
             .toList();
     return CompletableFuture.allOf(searches.toArray(CompletableFuture<?>[]::new))
         .thenApply(unused -> searches.stream().map(search -> search.join().getFirst()).toList());

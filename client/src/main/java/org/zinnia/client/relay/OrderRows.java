@@ -50,7 +50,7 @@ public final class OrderRows {
   public static void requireCurrentSchema(Connection connection) throws SQLException {
     InvalidDataException.require(
         !Sql.listColumns(connection, "zinnia_gateways").contains("next_sequence"),
-        "the order table is of release 0.3.0 or earlier (format_version=1), and its orders may be paid under sequence numbers; migrate it with `zinnia journal import` before this release uses it");
+        "the order table is of release 0.3.0 or earlier (format_version=1), and its orders may be paid under sequence numbers; migrate it with `zinnia journal import --database FILE` before this release uses it");
   }
 
   public void addGateway(Connection connection) throws SQLException {
@@ -96,7 +96,7 @@ public final class OrderRows {
       throws SQLException {
     Sql.executeUpdate(
         connection,
-        "INSERT INTO zinnia_orders VALUES (?, ?, ?, ?, ?, ?, 0, 'OPEN')",
+        "INSERT INTO zinnia_orders (idempotency_key, gateway_id, order_number, operation, created_millis, not_after_millis, is_cancel_requested, state) VALUES (?, ?, ?, ?, ?, ?, 0, 'OPEN')",
         key,
         gatewayId,
         number,

@@ -187,7 +187,7 @@ public final class Sql {
   }
 
   /** Returns the names of the columns of {@code table}, in lower case. */
-  static Set<String> listColumns(Connection connection, String table) throws SQLException {
+  public static Set<String> listColumns(Connection connection, String table) throws SQLException {
     try (Statement statement = connection.createStatement();
         ResultSet rows = statement.executeQuery("SELECT * FROM " + table + " WHERE 1 = 0")) {
       Set<String> names = new HashSet<>();

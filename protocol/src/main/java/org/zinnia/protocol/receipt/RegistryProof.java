@@ -156,8 +156,23 @@ public record RegistryProof(
     return verifyFragments(stateRoot, gatewayId, getFirstAdminKey(history, gatewayId));
   }
 
+  /** Like {@link #verifyGateway}, and returns every gateway of the bank of {@code gatewayId}. */
+  public List<Gateway> verifyGateways(Digest stateRoot, int gatewayId, EpochHistory history) {
+    List<Gateway> gateways =
+        verifyRegistry(stateRoot, gatewayId, getFirstAdminKey(history, gatewayId));
+    requireProvenStart();
+    return gateways;
+  }
+
   private @Nullable Gateway verifyFragments(
       Digest stateRoot, int gatewayId, PublicKey genesisAdminKey) {
+    return verifyRegistry(stateRoot, gatewayId, genesisAdminKey).stream()
+        .filter(gateway -> gateway.gatewayId == gatewayId)
+        .findFirst()
+        .orElse(null);
+  }
+
+  private List<Gateway> verifyRegistry(Digest stateRoot, int gatewayId, PublicKey genesisAdminKey) {
     InvalidDataException.require(
         paths.size() == fragments.size(),
         "%d paths for %d fragments",
@@ -181,11 +196,7 @@ public record RegistryProof(
           stateRoot);
       registry.writeBytes(fragment.bytes);
     }
-    return ByteReader.decode(registry.toBuffer(), reader -> readGateways(reader, genesisAdminKey))
-        .stream()
-        .filter(gateway -> gateway.gatewayId == gatewayId)
-        .findFirst()
-        .orElse(null);
+    return ByteReader.decode(registry.toBuffer(), reader -> readGateways(reader, genesisAdminKey));
   }
 
   /**

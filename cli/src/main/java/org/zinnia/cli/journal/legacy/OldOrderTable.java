@@ -1,0 +1,152 @@
+package org.zinnia.cli.journal.legacy;
+
+import java.nio.ByteBuffer;
+import java.sql.Connection;
+import java.sql.PreparedStatement;
+import java.sql.ResultSet;
+import java.sql.SQLException;
+import java.time.Instant;
+import java.util.HexFormat;
+import java.util.List;
+import java.util.Set;
+import org.zinnia.client.relay.Sql;
+import org.zinnia.protocol.codec.ByteReader;
+import org.zinnia.protocol.codec.InvalidDataException;
+import org.zinnia.protocol.entry.EntryId;
+import org.zinnia.protocol.entry.Ids;
+import org.zinnia.protocol.entry.Operation;
+import org.zinnia.protocol.hash.Digest;
+
+/**
+ * The order table of release 0.2.0 or 0.3.0. It is converted in place, so that grants and foreign
+ * keys stay. The column {@code old_sequence} keeps its old rows readable, so an import can be
+ * repeated, or follow for another bank of the database.
+ */
+public final class OldOrderTable {
+  private static final String ORDERS = "zinnia_orders";
+  private static final String GATEWAYS = "zinnia_gateways";
+
+  private OldOrderTable() {}
+
+  /** Returns the orders that the gateways of {@code bank} had before the upgrade. */
+  public static List<OldOrder> readOrders(Connection connection, Digest chainId, int bank)
+      throws SQLException {
+    Set<String> columns = Sql.listColumns(connection, ORDERS);
+    String column = columns.contains("sequence_number") ? "sequence_number" : "old_sequence";
+    InvalidDataException.require(
+        columns.contains(column), "%s is not of release 0.2.0 or 0.3.0; omit it", ORDERS);
+    int adminId = Ids.createAdminId(bank);
+    int endId = Ids.createAdminId(bank) + (1 << Ids.GATEWAY_INDEX_BITS);
+    String condition = "g.chain_id = ? AND g.gateway_id > ? AND g.gateway_id < ?";
+    InvalidDataException.require(
+        !Sql.queryRows(
+                connection,
+                1,
+                _ -> true,
+                "SELECT * FROM zinnia_gateways g WHERE " + condition,
+                chainId.toHex(),
+                adminId,
+                endId)
+            .isEmpty(),
+        "%s has no gateway of bank %d of chain %s",
+        GATEWAYS,
+        bank,
+        chainId.toHex());
+    return Sql.queryRows(
+        connection,
+        0,
+        row -> readOrder(row, column),
+        "SELECT o.* FROM zinnia_orders o JOIN zinnia_gateways g ON g.gateway_id = o.gateway_id WHERE %s AND o.%s IS NOT NULL"
+            .formatted(condition, column),
+        chainId.toHex(),
+        adminId,
+        endId);
+  }
+
+  /**
+   * Gives the tables the current layout, and does not commit. Some databases commit each ALTER
+   * TABLE, so every step can be repeated, and the library refuses the tables until the last.
+   *
+   * @param createdAt the creation time of the rows, which must not be after their imports
+   */
+  public static void convertTables(Connection connection, Instant createdAt) throws SQLException {
+    if (!Sql.listColumns(connection, GATEWAYS).contains("next_sequence")) {
+      return;
+    }
+    // From here on an application of an old release can add no order.
+    dropColumn(connection, ORDERS, "nonce");
+    addColumn(connection, "old_sequence", "");
+    addColumn(connection, "created_millis", "DEFAULT " + createdAt.toEpochMilli() + " NOT NULL");
+    addColumn(connection, "not_after_millis", "DEFAULT " + Long.MAX_VALUE + " NOT NULL");
+    renameColumn(connection, ORDERS, "sequence_number", "order_number");
+    Sql.executeUpdate(connection, "UPDATE zinnia_orders SET old_sequence = order_number");
+    Sql.executeUpdate(
+        connection, "UPDATE zinnia_orders SET state = 'CONFLICT' WHERE state = 'SUPERSEDED'");
+    storeDeadlines(connection);
+    dropColumn(connection, GATEWAYS, "lost_sequence");
+    dropColumn(connection, GATEWAYS, "skipped_sequence");
+    Sql.executeUpdate(connection, "UPDATE zinnia_gateways SET format_version = 2");
+    renameColumn(connection, GATEWAYS, "next_sequence", "next_order_number");
+  }
+
+  private static void storeDeadlines(Connection connection) throws SQLException {
+    try (PreparedStatement update =
+        connection.prepareStatement(
+            "UPDATE zinnia_orders SET not_after_millis = ? WHERE idempotency_key = ?")) {
+      for (OldOrder order :
+          Sql.queryRows(
+              connection,
+              0,
+              row -> readOrder(row, "old_sequence"),
+              "SELECT * FROM zinnia_orders WHERE state = 'OPEN'")) {
+        if (order.operation() instanceof Operation.Transfer transfer
+            && transfer.notAfterMillis() instanceof Long notAfterMillis) {
+          update.setLong(1, notAfterMillis);
+          update.setString(2, order.key());
+          update.addBatch();
+        }
+      }
+      update.executeBatch();
+    }
+  }
+
+  private static void addColumn(Connection connection, String column, String options)
+      throws SQLException {
+    if (!Sql.listColumns(connection, ORDERS).contains(column)) {
+      Sql.executeUpdate(
+          connection, "ALTER TABLE %s ADD %s BIGINT %s".formatted(ORDERS, column, options));
+    }
+  }
+
+  private static void dropColumn(Connection connection, String table, String column)
+      throws SQLException {
+    if (Sql.listColumns(connection, table).contains(column)) {
+      Sql.executeUpdate(connection, "ALTER TABLE %s DROP COLUMN %s".formatted(table, column));
+    }
+  }
+
+  private static void renameColumn(
+      Connection connection, String table, String column, String newColumn) throws SQLException {
+    if (Sql.listColumns(connection, table).contains(column)) {
+      Sql.executeUpdate(
+          connection, "ALTER TABLE %s RENAME COLUMN %s TO %s".formatted(table, column, newColumn));
+    }
+  }
+
+  private static OldOrder readOrder(ResultSet row, String sequenceColumn) throws SQLException {
+    String key = row.getString("idempotency_key");
+    return new OldOrder(
+        EntryId.fromKey(key),
+        key,
+        row.getInt("gateway_id"),
+        row.getLong(sequenceColumn),
+        ByteReader.decode(
+            ByteBuffer.wrap(HexFormat.of().parseHex(row.getString("operation"))), Operation::read),
+        switch (row.getString("state")) {
+          case "OPEN" -> OldOrder.State.OPEN;
+          case "SUPERSEDED", "CONFLICT" -> OldOrder.State.SUPERSEDED;
+          default -> OldOrder.State.FINISHED;
+        },
+        row.getInt("is_cancel_requested") != 0);
+  }
+}
