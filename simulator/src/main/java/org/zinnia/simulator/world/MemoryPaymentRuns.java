@@ -9,6 +9,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
+import java.util.Objects;
 import java.util.TreeMap;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
@@ -100,7 +101,7 @@ final class MemoryPaymentRuns implements PaymentRunStore {
   public void confirmRuns(BlockId lastId) {
     for (Descriptor run : listUnconfirmedRuns()) {
       if (run.lastId().equals(lastId)) {
-        List<FullBlock> blocks = unconfirmedRuns.remove(run);
+        List<FullBlock> blocks = Objects.requireNonNull(unconfirmedRuns.remove(run));
         writer.accept(target -> target.indexBlocks(blocks));
       }
     }
