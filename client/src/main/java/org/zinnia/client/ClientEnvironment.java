@@ -14,8 +14,8 @@ import java.util.concurrent.Executors;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Supplier;
 import java.util.random.RandomGenerator;
-import org.zinnia.client.connection.NettyLoop;
-import org.zinnia.client.connection.ReplicaChannels;
+import org.zinnia.client.transport.NettyLoop;
+import org.zinnia.client.transport.ReplicaChannels;
 import org.zinnia.io.NettyTransport;
 
 /**

@@ -89,8 +89,7 @@ public final class EventTable {
               .formatted(reconciliation.differences().size()));
     }
     // Omitted events that sum to zero leave no difference. A feed goes back for them, at most to
-    // its
-    // oldest anchor.
+    // its oldest anchor.
     Wire.EventCursor cursor = readPosition(connection).cursor();
     long height = Math.min(cursor.getHeight(), reconciliation.point().getHeight());
     for (Wire.FeedState.Mark anchor : cursor.getFeedState().getAnchorsList()) {

@@ -17,14 +17,14 @@ import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
-import org.zinnia.client.connection.NettyLoop;
+import org.zinnia.client.connection.Caller;
 import org.zinnia.client.connection.RuntimeCore;
 import org.zinnia.client.grpc.GatewayServiceGrpc;
 import org.zinnia.client.grpc.Limits;
 import org.zinnia.client.grpc.Wire;
 import org.zinnia.client.grpc.WireCodec;
 import org.zinnia.client.read.FailureTally;
-import org.zinnia.client.read.FanOut;
+import org.zinnia.client.transport.NettyLoop;
 import org.zinnia.protocol.codec.InvalidDataException;
 import org.zinnia.protocol.committee.Committee;
 import org.zinnia.protocol.committee.ReplicaIdentity;
@@ -205,6 +205,6 @@ public final class GovernanceClient {
 
   private GatewayServiceGrpc.GatewayServiceFutureStub createStub(ReplicaIdentity replica) {
     return GatewayServiceGrpc.newFutureStub(runtime.getTransport().getSharedChannel(replica))
-        .withDeadlineAfter(FanOut.CALL_TIMEOUT_MILLIS, TimeUnit.MILLISECONDS);
+        .withDeadlineAfter(Caller.CALL_TIMEOUT_MILLIS, TimeUnit.MILLISECONDS);
   }
 }

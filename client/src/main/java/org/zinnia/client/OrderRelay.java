@@ -92,10 +92,19 @@ public final class OrderRelay implements AutoCloseable {
   long pollDatabase() throws SQLException {
     if (session == null) {
       GatewayClient client = GatewayClient.builder(runtime, credentials).open();
-      session = new OrderSession(runtime.getCore(), rows, client, database, handler);
+      session = new OrderSession(runtime.getCore(), rows, client, database, this::storeResult);
     }
     session.pollDatabase();
     return POLL_MILLIS;
+  }
+
+  private void storeResult(Connection connection, Order order, @Nullable Receipt receipt)
+      throws SQLException {
+    if (receipt == null) {
+      handler.onTooOld(connection, order);
+    } else {
+      handler.onFinal(connection, order, receipt);
+    }
   }
 
   void closeSession() {

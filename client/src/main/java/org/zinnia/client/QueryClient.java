@@ -30,7 +30,6 @@ import java.util.function.ToLongFunction;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.zinnia.client.connection.Caller;
-import org.zinnia.client.connection.NettyLoop;
 import org.zinnia.client.connection.RuntimeCore;
 import org.zinnia.client.feed.FeedMode;
 import org.zinnia.client.feed.FeedTracker;
@@ -45,6 +44,7 @@ import org.zinnia.client.read.FanOut;
 import org.zinnia.client.read.PaymentFinder;
 import org.zinnia.client.read.QueryRouter;
 import org.zinnia.client.read.TimeSearch;
+import org.zinnia.client.transport.NettyLoop;
 import org.zinnia.protocol.chain.BlockHeader;
 import org.zinnia.protocol.chain.BlockProof;
 import org.zinnia.protocol.chain.Certificate;
@@ -963,7 +963,7 @@ public final class QueryClient {
   private List<AccountListing.Ends> collectEnds(AccountListing listing) {
     Committee committee = runtime.getHistory().getCommittee();
     int faultBound = Thresholds.getFaultBound(committee.getSize());
-    long deadlineMillis = runtime.getNowMillis() + FanOut.CALL_TIMEOUT_MILLIS;
+    long deadlineMillis = runtime.getNowMillis() + Caller.CALL_TIMEOUT_MILLIS;
     Wire.ListAccountsRequest request =
         Wire.ListAccountsRequest.newBuilder()
             .setKnownEpoch(router.getEpoch())

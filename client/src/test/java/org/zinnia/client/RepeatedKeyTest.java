@@ -198,6 +198,21 @@ class RepeatedKeyTest {
   }
 
   @Test
+  void believesNoNumberOfReplicasThatLackThePaymentOfADuplicateBeforeTheHorizonMoves() {
+    cluster.chain.executeEntry(createContent("first", createTransfer(1, REFERENCE)));
+    cluster.replicas.forEach(replica -> replica.withholdsReceipts = true);
+    var second = process.openClient().submit("second", createTransfer(2, REFERENCE));
+    process.runFor(1_000);
+    cluster.chain.certifyCheckpoint();
+    process.runFor(10_000);
+    assertThat(second.getFinal()).isNotDone();
+
+    cluster.replicas.forEach(replica -> replica.withholdsReceipts = false);
+
+    process.awaitFailure(second, PaymentConflictException.class);
+  }
+
+  @Test
   void paysAFailedOrderAgainUnderANewKeyWithItsReference() {
     var client = process.openClient();
     process.awaitFinal(client.submit("first", createTransfer(MockChain.BALANCE + 1, REFERENCE)));

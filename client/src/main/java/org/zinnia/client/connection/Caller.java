@@ -13,7 +13,6 @@ import org.zinnia.client.LinkShaper;
 import org.zinnia.client.UnavailableException;
 import org.zinnia.client.grpc.GatewayServiceGrpc;
 import org.zinnia.client.grpc.Wire;
-import org.zinnia.client.read.FanOut;
 import org.zinnia.client.tls.AccessToken;
 import org.zinnia.io.ThrottledLog;
 import org.zinnia.protocol.committee.ReplicaIdentity;
@@ -22,6 +21,9 @@ import org.zinnia.protocol.entry.Ids;
 
 /** Makes calls as one gateway, or anonymously. Everything runs and completes on one loop. */
 public final class Caller {
+  /** The timeout of a read. */
+  public static final long CALL_TIMEOUT_MILLIS = 5_000;
+
   private static final ThrottledLog KEY_LOG = new ThrottledLog(Caller.class);
 
   private volatile @Nullable String keyError;
@@ -157,7 +159,7 @@ public final class Caller {
             GatewayServiceGrpc.getListEpochsMethod(),
             Wire.ListEpochsRequest.getDefaultInstance(),
             false,
-            FanOut.CALL_TIMEOUT_MILLIS)
+            CALL_TIMEOUT_MILLIS)
         .thenAcceptAsync(
             response -> runtime.getEpochs().acceptRecords(response.getView().getEpochRecordsList()),
             runtime.getWorkers());

@@ -19,7 +19,6 @@ import org.zinnia.client.connection.Caller;
 import org.zinnia.client.connection.RuntimeCore;
 import org.zinnia.client.grpc.GatewayServiceGrpc;
 import org.zinnia.client.grpc.Wire;
-import org.zinnia.client.read.FanOut;
 import org.zinnia.protocol.codec.InvalidDataException;
 import org.zinnia.protocol.committee.ReplicaIdentity;
 import org.zinnia.protocol.epoch.EpochHistory;
@@ -51,7 +50,7 @@ public record GrpcFeedTransport(RuntimeCore runtime, Caller caller) implements F
             GatewayServiceGrpc.getSubmitReceiptMethod(),
             request,
             true,
-            FanOut.CALL_TIMEOUT_MILLIS);
+            Caller.CALL_TIMEOUT_MILLIS);
     return timeoutMillis -> {
       try {
         return response.get(

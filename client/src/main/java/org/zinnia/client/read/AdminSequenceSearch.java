@@ -42,7 +42,7 @@ public final class AdminSequenceSearch {
     this.adminId = adminId;
     this.result = result;
     committee = caller.getRuntime().getHistory().getCommittee();
-    deadlineMillis = caller.getLoop().getNowMillis() + FanOut.CALL_TIMEOUT_MILLIS;
+    deadlineMillis = caller.getLoop().getNowMillis() + Caller.CALL_TIMEOUT_MILLIS;
   }
 
   /**
@@ -69,7 +69,7 @@ public final class AdminSequenceSearch {
               GatewayServiceGrpc.getGetGatewayMethod(),
               request,
               true,
-              FanOut.CALL_TIMEOUT_MILLIS)
+              Caller.CALL_TIMEOUT_MILLIS)
           .thenAccept(response -> acceptResponse(bank, response))
           .whenCompleteAsync((unused, failure) -> countReply(bank, failure), caller.getLoop());
     }

@@ -11,12 +11,12 @@ import java.util.concurrent.TimeUnit;
 import java.util.function.Function;
 import java.util.function.IntFunction;
 import org.jspecify.annotations.Nullable;
-import org.zinnia.client.connection.NettyLoop;
+import org.zinnia.client.connection.Caller;
+import org.zinnia.client.transport.NettyLoop;
 import org.zinnia.protocol.codec.InvalidDataException;
 
 /** One request to several replicas. A verifier returns the answer, null for none, or throws. */
 public final class FanOut<ResponseT> {
-  public static final long CALL_TIMEOUT_MILLIS = 5_000;
 
   private record Reply<T>(int bank, @Nullable T response, @Nullable Throwable failure) {}
 
@@ -73,7 +73,7 @@ public final class FanOut<ResponseT> {
   private void startCall(int bank) {
     callStarter
         .apply(bank)
-        .orTimeout(2 * CALL_TIMEOUT_MILLIS, TimeUnit.MILLISECONDS)
+        .orTimeout(2 * Caller.CALL_TIMEOUT_MILLIS, TimeUnit.MILLISECONDS)
         .whenComplete((response, failure) -> replies.add(new Reply<>(bank, response, failure)));
   }
 

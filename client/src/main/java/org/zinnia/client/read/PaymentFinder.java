@@ -278,7 +278,7 @@ public final class PaymentFinder {
             GatewayServiceGrpc.getFindPaymentsMethod(),
             request.build(),
             true,
-            FanOut.CALL_TIMEOUT_MILLIS)
+            Caller.CALL_TIMEOUT_MILLIS)
         .thenApplyAsync(
             response -> {
               acceptView(bank, response.getView());
@@ -327,7 +327,7 @@ public final class PaymentFinder {
     Wire.GetTransferRequest request =
         createTransferRequest(caller.getRuntime(), key).setWithoutConfirmation(true).build();
     return caller.callReplica(
-        bank, GatewayServiceGrpc.getGetTransferMethod(), request, true, FanOut.CALL_TIMEOUT_MILLIS);
+        bank, GatewayServiceGrpc.getGetTransferMethod(), request, true, Caller.CALL_TIMEOUT_MILLIS);
   }
 
   public static Wire.GetTransferRequest.Builder createTransferRequest(

@@ -167,7 +167,7 @@ public final class QueryRouter {
       Function<ResponseT, Wire.ReplicaView> viewGetter) {
     return CompletableFuture.completedFuture(bank)
         .thenComposeAsync(
-            unused -> caller.callReplica(bank, method, request, true, FanOut.CALL_TIMEOUT_MILLIS),
+            unused -> caller.callReplica(bank, method, request, true, Caller.CALL_TIMEOUT_MILLIS),
             caller.getLoop())
         .thenApplyAsync(
             response -> {

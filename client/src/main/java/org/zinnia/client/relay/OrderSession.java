@@ -42,15 +42,21 @@ public final class OrderSession implements AutoCloseable {
   /** How long the relay gets no result before it asks whether its key is still valid. */
   private static final long KEY_CHECK_INTERVAL_MILLIS = 2_000;
 
+  /** Runs in the transaction that stores the order's state. */
+  public interface ResultSink {
+    /** {@code receipt} is null exactly in the state TOO_OLD. */
+    void storeResult(Connection connection, Order order, @Nullable Receipt receipt)
+        throws SQLException;
+  }
+
   private record SentOrder(long number, Order order, Submission submission) {}
 
-  /** {@code receipt} is null exactly in the state TOO_OLD. */
   private record FinalOrder(Order order, @Nullable Receipt receipt) {}
 
   private final RuntimeCore runtime;
   private final GatewayClient client;
   private final DataSource database;
-  private final OrderRelay.Handler handler;
+  private final ResultSink sink;
   private final OrderRows rows;
 
   /** By idempotency key, in the order of submission. */
@@ -73,11 +79,11 @@ public final class OrderSession implements AutoCloseable {
       OrderRows rows,
       GatewayClient client,
       DataSource database,
-      OrderRelay.Handler handler) {
+      ResultSink sink) {
     this.runtime = runtime;
     this.client = client;
     this.database = database;
-    this.handler = handler;
+    this.sink = sink;
     this.rows = rows;
   }
 
@@ -184,14 +190,10 @@ public final class OrderSession implements AutoCloseable {
     for (FinalOrder next : group) {
       if (rows.finishOrder(connection, next.order)) {
         first = first == null ? next.order : first;
-        if (next.receipt == null) {
-          handler.onTooOld(connection, next.order);
-        } else {
-          handler.onFinal(connection, next.order, next.receipt);
-        }
+        sink.storeResult(connection, next.order, next.receipt);
       }
     }
-    // The handler may have deleted the row.
+    // The application may have deleted the row.
     Order stored = first == null ? null : rows.findOrder(connection, first.idempotencyKey());
     Sql.requireNoRollback(stored == null || stored.state() != Order.State.OPEN);
     return group;

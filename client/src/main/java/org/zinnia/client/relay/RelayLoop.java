@@ -6,8 +6,8 @@ import java.util.concurrent.TimeUnit;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 import org.zinnia.client.UnavailableException;
-import org.zinnia.client.connection.NettyLoop;
 import org.zinnia.client.connection.RuntimeCore;
+import org.zinnia.client.transport.NettyLoop;
 
 /** Repeats a relay's step on the caller's thread, through outages of the database or the log. */
 public final class RelayLoop {

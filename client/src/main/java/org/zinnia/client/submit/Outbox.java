@@ -42,7 +42,7 @@ final class Outbox {
   interface Handler {
     void onReceipt(TrackedSubmission submission, Delivery delivery);
 
-    void onExpired(TrackedSubmission submission, Horizon horizon);
+    void onExpired(TrackedSubmission submission);
 
     void onFailure(TrackedSubmission submission, RuntimeException failure);
   }
@@ -302,7 +302,7 @@ final class Outbox {
           next = queue.findUnsent()) {
         if (SigningHorizon.isExpired(next, signed)) {
           removeSubmission(next);
-          handler.onExpired(next, signed);
+          handler.onExpired(next);
           continue;
         }
         // An id that was sent before may be used, and a replica refuses new ids in its group.

@@ -11,7 +11,6 @@ import org.zinnia.client.connection.RuntimeCore;
 import org.zinnia.client.read.PaymentFinder;
 import org.zinnia.client.read.ReplicaSearch;
 import org.zinnia.client.submit.TrackedSubmission.State;
-import org.zinnia.protocol.chain.Horizon;
 import org.zinnia.protocol.receipt.Receipt;
 
 /**
@@ -32,16 +31,17 @@ final class ReceiptLookups {
 
   private final RuntimeCore runtime;
   private final PaymentFinder finder;
+  private final SigningHorizon horizon;
   private final Handler handler;
   private final BatchedLookups<ReplicaSearch.Answer> expiredOrders;
   private final BatchedLookups<ReplicaSearch.Answer> imports;
   private final BatchedLookups<ReplicaSearch.Answer> savedDuplicates;
   private final BatchedLookups<ReplicaSearch.Answer> finalDuplicates;
-  private Horizon horizon = Horizon.ZERO;
 
-  ReceiptLookups(Caller caller, PaymentFinder finder, Handler handler) {
+  ReceiptLookups(Caller caller, PaymentFinder finder, SigningHorizon horizon, Handler handler) {
     runtime = caller.getRuntime();
     this.finder = finder;
+    this.horizon = horizon;
     this.handler = handler;
     ClientLoop loop = caller.getLoop();
     expiredOrders =
@@ -63,8 +63,7 @@ final class ReceiptLookups {
     finalDuplicates = createDuplicateLookups(loop, State.LINKING);
   }
 
-  void findExpiredOrder(TrackedSubmission submission, Horizon expiring) {
-    horizon = expiring;
+  void findExpiredOrder(TrackedSubmission submission) {
     expiredOrders.addSubmission(submission);
   }
 
@@ -111,7 +110,7 @@ final class ReceiptLookups {
   }
 
   private OrderTooOldException createTooOldException(TrackedSubmission submission, long height) {
-    Instant expiry = Instant.ofEpochMilli(horizon.expiryMillis());
+    Instant expiry = Instant.ofEpochMilli(horizon.getHorizon().expiryMillis());
     return new OrderTooOldException(
         submission.getCreatedAt() == null
             ? "%s was not cancelled, and may be paid: the ledger forgets the orders created until %s, so a cancel needs the order's creation time"
@@ -135,12 +134,17 @@ final class ReceiptLookups {
     return isFound;
   }
 
-  /** A replica of another branch can lack the payment that a saved duplicate repeats. */
+  /**
+   * A replica of another branch can lack the payment that a saved duplicate repeats, and no honest
+   * one lacks that of a final duplicate before the horizon has moved.
+   */
   private boolean acceptPayingReceipt(TrackedSubmission submission, ReplicaSearch.Answer answer) {
     Receipt paying = answer.receipts().isEmpty() ? null : answer.receipts().getFirst();
     boolean isAnswered =
         paying == null
-            ? submission.getState() == State.LINKING && answer.isAbsenceConfirmed()
+            ? submission.getState() == State.LINKING
+                && answer.isAbsenceConfirmed()
+                && horizon.getHorizon().height() > 0
             : runtime.isInHistory(paying.blockProof())
                 && PaymentFinder.getReference(paying)
                     .equals(PaymentFinder.getReference(getReceipt(submission)));

@@ -55,6 +55,11 @@ final class SigningHorizon {
     return epoch < 0 ? null : selectHorizon(history);
   }
 
+  /** Returns the horizon of the newest epoch, as far as it is known. */
+  Horizon getHorizon() {
+    return selectHorizon(runtime.getHistory());
+  }
+
   private Horizon selectHorizon(EpochHistory history) {
     return epoch == history.getEpoch()
         ? newest

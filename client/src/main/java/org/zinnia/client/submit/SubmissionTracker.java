@@ -21,7 +21,6 @@ import org.zinnia.client.grpc.Wire;
 import org.zinnia.client.read.PaymentFinder;
 import org.zinnia.client.submit.TrackedSubmission.State;
 import org.zinnia.protocol.chain.BlockProof;
-import org.zinnia.protocol.chain.Horizon;
 import org.zinnia.protocol.codec.InvalidDataException;
 import org.zinnia.protocol.entry.Ids;
 import org.zinnia.protocol.entry.Outcome;
@@ -88,7 +87,7 @@ public final class SubmissionTracker {
         new EntrySender(
             caller, outbox, events, options.order, options.preferredCount, options.timeoutMillis);
     finder = new PaymentFinder(caller, () -> listLookupBanks(options.order), /* isPinned= */ false);
-    lookups = new ReceiptLookups(caller, finder, events);
+    lookups = new ReceiptLookups(caller, finder, outbox.horizon, events);
     auditor = new ReceiptAuditor(caller, events, options.order);
     finalAuditor = new FinalReceiptAuditor(caller, options.order, this::reopenSubmission);
     reversals = new ReversalResolver(caller, events);
@@ -407,9 +406,9 @@ public final class SubmissionTracker {
     }
 
     @Override
-    public void onExpired(TrackedSubmission submission, Horizon horizon) {
+    public void onExpired(TrackedSubmission submission) {
       submission.enterState(State.EXPIRED);
-      lookups.findExpiredOrder(submission, horizon);
+      lookups.findExpiredOrder(submission);
     }
 
     @Override

@@ -12,7 +12,7 @@ import org.jspecify.annotations.Nullable;
 import org.zinnia.client.Submission;
 import org.zinnia.client.SubmissionResult;
 import org.zinnia.client.UnavailableException;
-import org.zinnia.client.connection.NettyLoop;
+import org.zinnia.client.transport.NettyLoop;
 import org.zinnia.protocol.committee.BankSet;
 import org.zinnia.protocol.entry.Disposition;
 import org.zinnia.protocol.entry.EntryContent;

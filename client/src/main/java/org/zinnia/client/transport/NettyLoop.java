@@ -1,4 +1,4 @@
-package org.zinnia.client.connection;
+package org.zinnia.client.transport;
 
 import io.netty.channel.EventLoop;
 import java.util.ArrayList;

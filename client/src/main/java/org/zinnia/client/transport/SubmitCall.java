@@ -1,4 +1,4 @@
-package org.zinnia.client.connection;
+package org.zinnia.client.transport;
 
 import com.google.common.net.HostAndPort;
 import io.grpc.ClientCall;
