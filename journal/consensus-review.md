@@ -2,7 +2,7 @@
 
 ## Problem
 
-The leader rules, closed epochs, per-block finality and the sync code were rewritten together, and tested only by their authors. We read them as an attacker would, and
+The leader rules, closed epochs, per-block finality and the sync code were rewritten together, and had no independent test. We read them as an attacker would, and
 scripted the suspicions that reading did not refute. We found no false blame, lost final block or lost evidence. The faults are in liveness, work and time. Several share one cause:
 **the leader now stays, so what cost one view before lasts for good.**
 

@@ -24,5 +24,5 @@ So seats 0 and 1 must wait in run 2, and therefore in run 1.
 Only the banks can tell the runs apart. A fresh seat or a waiver ends the wait, and the status names the seat.
 `ContinuedCulpritTest.excludesASilentCulpritWhoseProofArrivesAfterItsKeyChange` is the expected failure, and `keepsADelayedSeatWhoseRetiredKeyIsStolen` is run 2. The simulator's `WRITES_RESUME` keeps its exception.
 
-**A further reader confirmed this argument,** and ruled out two more options. A seat could sign a digest of all its old votes with its new key, but a culprit omits one vote, which then looks like the thief's.
+**A third review confirmed this argument,** and ruled out two more options. A seat could sign a digest of all its old votes with its new key, but a culprit omits one vote, which then looks like the thief's.
 A vote that the log holds from before the change has a proven time, but the other one does not: in run 2 the thief adds a conflicting vote to that true one.

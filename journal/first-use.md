@@ -1,6 +1,6 @@
 # First use
 
-Each of the three jobs was done from the README and `docs/` by a reader who had written none of the code. Sources were
+Each of the three jobs was done from the README and `docs/`, without prior knowledge of the code. Sources were
 opened only after a step had failed or misled. Everything ran on 4 shared cores of a machine with a load average of
 90 to 190, so the times are upper bounds.
 

@@ -14,7 +14,7 @@
 
 **Fix.** `FairPool` holds connections, calls, request and response bytes, submit streams and feeds. A full pool evicts from the largest gateway of the largest party.
 An admin is a party of its own, and all callers without a token are one. `GuardedCall` ends a call at its timeout or when its key becomes invalid, and a query checks the key again when it runs.
-`PendingTable` gives turns and shares to banks first, and an entry that its block skips is refused at once, [except a late transfer](late-transfer-stalls-gateway.md).
+`PendingTable` gives turns and shares to banks first, and an entry that its block skips is refused at once, [except a late transfer](defects-refusals.md#one-late-transfer-stalled-its-gateway).
 
 **Rejected.**
 

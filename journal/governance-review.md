@@ -1,6 +1,6 @@
 # A second reading of committee changes, replays and verifiers
 
-Someone who wrote none of [the closing rules](closing-rules.md), [replay authority](replay-authority.md) or [the document verdicts](closed-epoch-documents.md) read them as an attacker,
+An independent review of [the closing rules](closing-rules.md), [replay authority](replay-authority.md) and [the document verdicts](closed-epoch-documents.md) read them as an attacker would,
 and then ran the documented remedies on real processes. The reading found three faults. The runs found four more, all in a procedure that the simulator had passed:
 its operator submits documents directly, so it skips `member ready`, `proposal submit` and the client library.
 

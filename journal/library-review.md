@@ -1,7 +1,7 @@
 # The code read against its libraries, and against its own limits
 
 **Problem.** Tests exercise a library's usual behavior, not its defaults under abuse or its behavior
-after a failed system call. Someone who had not written the node, client and storage modules read them for that, and
+after a failed system call. An independent review read the node, client and storage modules for that, and
 for every collection that a peer or a caller can grow. [Limits](../docs/limits.md) has the result.
 
 ## Sources

@@ -1,6 +1,6 @@
 # Five limits compared with the promises
 
-A review asked whether these [limits](../docs/guarantees.md#limits) break a promise. The verdicts are by argument. A sixth limit was [a bug](quorum-refuted-a-real-checkpoint.md).
+A review asked whether these [limits](../docs/guarantees.md#limits) break a promise. The verdicts are by argument. A sixth limit was [a bug](defects-retired-keys.md#a-quorum-refuted-a-real-checkpoint).
 
 ## A copy without its funding credit
 
@@ -25,7 +25,7 @@ A proof is possible, but needs a commitment to each bank's events in every heade
 No honest replica has the branch's entries, so no protocol can list them for a bank that never received them. A final feed delivered none of them, so its books equal the ledger without a reversal.
 
 After a restart, only the program has the saved events that it booked. `LostBranchException` gives it the height above which to withdraw them, and a cursor.
-[Continuing silently would credit a transfer twice, and a cursor with all those receipts has no bound](reversal-without-culprits.md).
+[Continuing silently would credit a transfer twice, and a cursor with all those receipts has no bound](defects-missing-branches.md#a-reversal-that-nobody-can-prove).
 
 ## Lost signatures of the other branch
 

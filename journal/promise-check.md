@@ -1,6 +1,6 @@
 # The independent promise check
 
-Someone who wrote none of the product listed what the requirements and the documents promise, compared that
+An independent check listed what the requirements and the documents promise, compared that
 with what `zinnia-testbed check` tested, closed the gaps, and ran the fault scenarios on real
 processes. [Guarantees](../docs/guarantees.md) is the resulting list. Three more checks
 repeated this on later code, and [the fourth](#the-fourth-check) has the current results.
@@ -224,7 +224,7 @@ all replicas were killed.
 
 9. A testbed bug: every promise held, but the fork was not within one view. The second side entered the shared view 2 s late and
    timed out. The malicious timeouts that ended that view on the first side completed its timeout certificate. A simulator test
-   reproduced this in four of four seeds. `43f033d` is the fix, which the adversary's author made independently.
+   reproduced this in four of four seeds. `43f033d` is the fix, which the work on the adversary reached independently.
 
 ### Runs at `3cc4fa1`
 

@@ -60,7 +60,7 @@ argument, not a run. No repair was found that keeps a report bounded:
 | Freeze the epoch when the list is full | Ten liars could force an epoch change, and then block it by silence. |
 | A larger limit | Only raises the number of views. One decision holds all reports in one 16 MiB message. |
 
-The [protocol page](../docs/protocol.md#the-limit-on-abandoned-blocks) has the rule that [replaced the eviction](evicted-abandoned-block.md).
+The [protocol page](../docs/protocol.md#the-limit-on-abandoned-blocks) has the rule that [replaced the eviction](defects-abandoned-blocks.md#a-saved-transfer-behind-63-abandoned-blocks).
 
 ## The replay timed itself out
 

@@ -1,7 +1,7 @@
 # Review of content-only blocks, the overlap and the backlog
 
 A recovery now moves results instead of whole blocks, executes ahead on copies of the ledger, and holds gateways' entries during the replay.
-This is an attacker's reading of those changes by someone who wrote none of them.
+This is an independent reading of those changes from an attacker's side.
 
 ## Faults
 

@@ -52,7 +52,7 @@ The number now has a final result, and executing the saved entry too would execu
 The receipt gets its reversal proof against at least 11 seats. The simulator's `SAVED_TRANSFER_IS_FOUND` exempts only such decisions.
 The expected failures are `DeadlineTest.replaysATimelyTransferWhoseCertificateUnprovenSeatsWithheld` and `ReplayAuthorityTest.replaysARevocationWhoseCertificateUnprovenSeatsWithheld`.
 
-**A second reader confirmed this argument.** It assumes a decision without proofs, and extends to one that proves up to `f` seats: let that many of `F` also equivocate elsewhere in both runs. Run 1 stays within the fault bound.
+**A second review confirmed this argument.** It assumes a decision without proofs, and extends to one that proves up to `f` seats: let that many of `F` also equivocate elsewhere in both runs. Run 1 stays within the fault bound.
 The exemption was wider than the argument, because any change of the admin key since the epoch began satisfied it. It now needs a change on the winner above the fork, or by a later decision or replay.
 
 ## A copy that the winner rejected

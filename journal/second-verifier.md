@@ -7,7 +7,7 @@ or a back door in it can convict an honest bank, and nobody knows whether `docs/
 
 ## Method
 
-The TypeScript verifier was written and committed before its author opened any Java file. It gave the
+The TypeScript verifier was written and committed without a look at any Java file. It gave the
 expected result for all 72 documents and 24 encodings of the test vectors on its first run. The binary
 decoder, which only the gRPC example needs, came later, also from the format document.
 

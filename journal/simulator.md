@@ -21,13 +21,13 @@ conflicting commit came 2.1 to 2.9 s after the command, and the longest pause be
 
 Two wrong guesses, both invisible at the simulator's usual slow block interval:
 
-- I assumed that 700 ms without malicious votes would leave both sides with the same highest
+- We assumed that 700 ms without malicious votes would leave both sides with the same highest
   certificate. Status gossip does not carry prepare certificates. With 25 ms blocks and long delays,
   one of four forks at 31 replicas and one of 120 at 13 produced proof before the heal. The adversary
   now hands the second side's leaders the highest certificate from before the fork, sends a commit
   vote only after an honest one, and keeps a lock for that side. None of the 120 leaks since;
-  I did not measure the three changes separately.
-- I assumed that the leader would serve the batches of a same-view block. It serves only uncommitted
+  We did not measure the three changes separately.
+- We assumed that the leader would serve the batches of a same-view block. It serves only uncommitted
   ones, and on a fast network the first side commits before the second asks. A run on real processes
   showed it; `ForkModeTest` reproduces it with 1 ms links.
 
@@ -42,7 +42,7 @@ scripts (20,000 seeds) and 61 ms with the later ones (8,000 seeds, compilation i
 
 The first scripts had crashes, partitions, disk loss, twins and the fork modes. In 20,000 seeds, 7,337
 of which forked, they reported three failures, all in the simulator: overlapping pauses reordered a
-connection's close and open events. That said more about the scripts than about the protocol, so I
+connection's close and open events. That said more about the scripts than about the protocol, so we
 added faults timed to recovery phases, corrupt blocks, governance, second forks, and an attacker that
 proposes on old blocks.
 
@@ -53,7 +53,7 @@ The adaptive attacker never forked the log, even above the fault bound. It stays
 the locks. A second attacker, which agrees with whatever each side of a partition signs, does fork,
 and is the only one that keeps both sides voting in an epoch change.
 
-To measure sensitivity I broke one rule at a time and ran 1,500 seeds at four replicas:
+To measure sensitivity we broke one rule at a time and ran 1,500 seeds at four replicas:
 
 | Mutation | Failed runs | Invariant |
 |---|---|---|

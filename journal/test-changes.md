@@ -75,7 +75,7 @@ the memory bound at both points. The sender is quarantined by then, so the secon
 
 ## Independent check of the later changes
 
-Someone who wrote none of these changes compared each diff with the earlier test, by reading.
+An independent review compared each diff with the earlier test, by reading.
 
 | Change | Verdict |
 |---|---|
@@ -226,10 +226,10 @@ replicas are fewer than a supermajority, and the script has submitted no waiver 
 **Strictness.** A stall with a signing supermajority fails as before, and so does a stalled recovery or a script's waiver that has no effect. Every final invariant
 must hold within 180 s of the waiver. `EpochChangeCaseTest` scripts the case.
 
-## The lead's handover
+## A leader's handover
 
 `LeadHandoverTest` required a `Timeout` message from the stopping leader. If two others time out first, the leader's own vote completes the certificate, and it sends only a `NewView`. The test now also accepts
-a `NewView` whose certificate has the leader's vote. A second reader found that any `NewView` would be too weak, and that `findRekeyedCulprits` did not check that a key had changed; both are corrected.
+a `NewView` whose certificate has the leader's vote. A second review found that any `NewView` would be too weak, and that `findRekeyedCulprits` did not check that a key had changed; both are corrected.
 
 ## A relay that runs through a restore
 
@@ -262,11 +262,11 @@ does not cover a node that is stopped and started again. Now a process owns whol
 
 `LeadHandoverTest` failed once on a loaded machine, although the lead had passed before the node stopped. The three peers had formed the timeout certificate without the leader,
 and the test took the leader's own timeout for its refusal. It now accepts any new view that the leader itself sends before it stops.
-Requiring a later view in the stopped node's status failed, because a timer refreshes that status. Accepting the three peers' timeouts let a mutant pass that did not wait for the handover, as a second reader showed.
+Requiring a later view in the stopped node's status failed, because a timer refreshes that status. Accepting the three peers' timeouts let a mutant pass that did not wait for the handover, as a second review showed.
 
 ## Late certificates before their blocks
 
-`AbandonedBlockTest.spreadsALateCommitCertificateAndItsBlocksToAReplicaThatMissedIt` took the stored certificate as the sign that its blocks had arrived. That order [hid lost branches](lost-branch-above-the-tip.md), so it now also waits for the block. Its assertion is unchanged.
+`AbandonedBlockTest.spreadsALateCommitCertificateAndItsBlocksToAReplicaThatMissedIt` took the stored certificate as the sign that its blocks had arrived. That order [hid lost branches](defects-missing-branches.md#lists-were-complete-without-a-lost-branch), so it now also waits for the block. Its assertion is unchanged.
 
 The set-up of `FeedReversalTest` failed once with a refused connection to a replica that had just restarted, before any epoch change. Its wait for the receipt now repeats that call.
 
@@ -292,7 +292,7 @@ With seed 9159128, `FINAL_REVOCATION_HOLDS` failed because a replay applied a cl
 
 ## Independent check of every change since 0.2.0
 
-A reader who wrote none of them compared each test, fixture and checker at `608978f0` with `35b7ec0f`. No scenario changed, and no test file was deleted.
+An independent review compared each test, fixture and checker at `608978f0` with `35b7ec0f`. No scenario changed, and no test file was deleted.
 The verdicts are by reading, unless a run is named. The restored cases pass. This does not cover later commits, which [lost three cases](#independent-check-of-the-last-fixes).
 
 | Change | Verdict |
@@ -313,7 +313,7 @@ The verdicts are by reading, unless a run is named. The restored cases pass. Thi
 | `NextSequenceTest` | Stricter: it requires the receipt, where it ignored a timeout of 2 s. |
 | `LeadHandoverTest` | Stricter, and it replaces both forms above: only the leader's own timeout counts. It failed in a run without `handOverLead`. |
 | `StaleCheckpointTest` | As strict. One test keeps the refusal, and the other requires it until the state is recomputed. |
-| `BlockTimesTest`, `ForkTest`, `IncidentTest` | As exact, for changed rules: [overlapping times](overlapping-block-times.md), and `NOT_EXECUTED`. |
+| `BlockTimesTest`, `ForkTest`, `IncidentTest` | As exact, for changed rules: [overlapping times](defects-block-time.md#statements-and-searches-when-two-epochs-have-the-same-times), and `NOT_EXECUTED`. |
 | `DocumentMutationTest`, `GovernanceDriver` | Weaker by exactly the cases described above. |
 | `BlockTimeTest`, `PaymentReadersTest`, `ReplayCaseTest`, `FeedRelayTest`, `RecoveredCluster`, `ContinuedCulpritTest`, `UnusedSequences` and all others | As strict: extracted helpers, new signatures or preconditions, or exact counts that now include claims. |
 
@@ -321,7 +321,7 @@ The verdicts are by reading, unless a run is named. The restored cases pass. Thi
 
 Fixes after `608978f0` dropped three cases of upgraded journals, and `ae5cc240` restored them: an interrupted comparison of format 2, a resuming key without a reference, and a submit during the comparison. They pass.
 
-A reader who wrote none of the changes compared each test and mock at `be3a28a8` with `d6e42586`. None hides a fault. The verdicts are by reading, and by a run of both upgrade classes.
+An independent review compared each test and mock at `be3a28a8` with `d6e42586`. None hides a fault. The verdicts are by reading, and by a run of both upgrade classes.
 
 | Change | Verdict |
 |---|---|
@@ -332,4 +332,4 @@ A reader who wrote none of the changes compared each test and mock at `be3a28a8`
 | `MockChain`, `MockReplica` | As strict. The new gateway and `finalHeight` change no default. |
 | All others | As strict or stricter: more parameters, extracted helpers, or a removed `@ExpectedFailure`. |
 
-`f7f75300` replaced `cancelsTheTombstoneOfAnInterruptedRun` with `completesTheTombstoneOfAnInterruptedRun`. A second reader found it as strict, for a [changed rule](paying-once-in-the-client.md). It keeps every assertion, and adds `AM05` through a second gateway, which requires the reservation. The interrupted run now leaves a cancel without a reservation. No release and no current command writes the former input, a tombstone's reservation without its cancel. Only the retention leads to that state, and `TombstoneRetentionTest` covers it.
+`f7f75300` replaced `cancelsTheTombstoneOfAnInterruptedRun` with `completesTheTombstoneOfAnInterruptedRun`. A second review found it as strict, for a [changed rule](paying-once-in-the-client.md). It keeps every assertion, and adds `AM05` through a second gateway, which requires the reservation. The interrupted run now leaves a cancel without a reservation. No release and no current command writes the former input, a tombstone's reservation without its cancel. Only the retention leads to that state, and `TombstoneRetentionTest` covers it.

@@ -1,6 +1,6 @@
 # A review of the datagram transport
 
-The transport was read by somebody who had not written it, as a faulty peer, an observer and a spoofer would use it. Times are from one run on a busy machine.
+An independent review read the transport as a faulty peer, an observer and a spoofer would use it. Times are from one run on a busy machine.
 
 ## Faults
 

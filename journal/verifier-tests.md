@@ -13,8 +13,8 @@ check that it was written for.
   correctly signed wherever the signature is not the subject.
 - `scripts/check-mutants` runs PIT 1.30.2, which works on JDK 25 with JUnit 6. It forces each condition
   to true and to false, moves each comparison boundary, and removes each void call (so each `require`).
-  The fallback, a list of text substitutions, was not built: it covers only the checks that its author
-  thinks of.
+  The fallback, a list of text substitutions, was not built: it covers only the checks that were
+  thought of.
 - Survivors must equal `scripts/equivalent-mutants.txt` exactly. A percentage threshold would let a
   real survivor replace an equivalent one. The list matches by file, method and mutator, not by line.
 

@@ -1,0 +1,150 @@
+# Journal
+
+Why Zinnia is built as it is: each decision with its problem, the options, their figures and the wrong guesses. An entry describes the code at the time of writing, so its class and test names can be outdated. [The manual](../README.md) describes the present.
+
+Start with [the recovery's design](recovery-design.md), [the leader rules](leader-rules.md) and [why paying once in the client failed](paying-once-in-the-client.md).
+
+## Decisions
+
+### Consensus
+
+| Entry | Decision | Status |
+|---|---|---|
+| [Leader rules](leader-rules.md) | A leader stays until it misses the deadline of a batch that a quorum has acknowledged. | Holds |
+| [Leader pipelining](leader-pipelining.md) | A leader proposes without waiting for certificates, in views of 5 s. | Pipelining holds; the leader now stays |
+| [View duration](view-duration.md) | A view's length depends on its leader's speed. | Replaced by the leader rules |
+| [Intervals](intervals.md) | Batches every 40 ms and blocks every 60 ms, to save CPU. | The block interval is now 50 ms |
+| [Block finality](block-finality.md) | Two more rounds, without a state root, make every block final. | Holds |
+| [Block time](block-time.md) | Leaders use the `f + 1`-th earliest clock, and voters allow the `f + 1`-th latest. | Holds |
+| [Overload](overload.md) | An origin's window follows the time to a quorum's acknowledgements. | Holds |
+| [Heavy origins](heavy-origins.md) | Origins far above the median share one rate of acknowledgements. | Holds, with a known issue |
+
+### Recovery and governance
+
+| Entry | Decision | Status |
+|---|---|---|
+| [Recovery design](recovery-design.md) | Signers and proven culprits together close an epoch, and the displaced branch is replayed. | Holds, but a report no longer evicts a block |
+| [Content transfer](recovery-overlap.md) | A recovery fetches blocks without signatures, and prepares the replay before the decision. | Holds |
+| [Backlog](backlog.md) | Replicas hold new entries during a replay, and serve gateways in turn. | Holds |
+| [Closing rules](closing-rules.md) | A proof voids a change to continued seats, and a decision limits the reports under fresh keys. | Holds |
+| [Fresh seats and rotations](fresh-seats-across-quorums.md) | Each admin key limits the fresh seats that it signs, and a new key proves possession. | Holds |
+| [Lost report](lost-report.md) | A replica reports only after a sufficient set has frozen. | Holds |
+| [Closed epochs](closed-epochs.md) | A replica believes a closed epoch's checkpoint only if it has computed it or a quorum names it. | Holds |
+| [Replay authority](replay-authority.md) | A commit-certified branch is replayed under its own keys, except for attested changes. | Holds |
+| [Replay of honest transfers](replay-of-honest-transfers.md) | With more than `f` proven seats, every branch counts as commit-certified. With fewer, no fix is possible. | Holds |
+| [Culprit under a new key](culprit-under-a-new-key.md) | A late proof against a retired key unseats nobody. | Holds |
+| [Governance](governance.md) | The running node signs its readiness, and replicas relay offline admin signatures. | Holds |
+
+### Paying once
+
+| Entry | Decision | Status |
+|---|---|---|
+| [Paying once in the client](paying-once-in-the-client.md) | Journals, claims, aborts and reservations tied orders to sequence numbers. | Failed; replaced in 0.4.0 by payment ids |
+| [Payment id rules](payment-id-rules.md) | The ledger executes each id, and pays each reference, once within a retention. | Holds |
+| [Payment index](payment-index.md) | Each replica derives the index: three levels of runs, with Bloom filters. | Holds |
+| [Payment ids in consensus](payment-ids-in-consensus.md) | Lookups run with the signature checks, and a replica without its index follows the others. | Holds |
+| [Groups at the origin](groups-at-the-origin.md) | One thread checks a signed group and looks up its ids before the core gets it. | Holds |
+| [Reversals after the retention](reversals-after-the-retention.md) | The first result above the fork decides a displaced id's disposition. | Holds |
+| [Order table](order-table.md) | An order is created, and an event booked, in the bank's own database transaction. | Holds; since 0.4.0 it assigns no sequence number |
+| [Payment files](payment-files.md) | Keys come from a message's identifiers, and `RJCT` needs a final receipt. | Holds; the ledger now refuses a repeated UETR |
+| [Returns](returns.md) | The command checks a return's original, and the ledger its repeat. | Holds |
+
+### Ledger and storage
+
+| Entry | Decision | Status |
+|---|---|---|
+| [Ledger state](ledger-state.md) | Pages of 512 balances, written in place, and undone from the outcomes. | Holds |
+| [Checkpoint bursts](checkpoint-bursts.md) | Pages share rows of 16 balances, and are hashed in slices. | Writes in place replaced the rows |
+| [Ledger controls](ledger-controls.md) | Limits, suspensions and deadlines are log entries. New banks and key resets are committee changes. | Holds |
+| [Storage layout](storage-layout.md) | An append-only log with `O_DIRECT`, and indexes on disk. | Holds |
+| [Object store](object-store.md) | Old segments move to a bucket, and local digests verify each range. | Holds |
+| [Unavailable data](unavailable-data.md) | A read distinguishes absent from unavailable data, and the store lists what needs repair. | Holds |
+| [Format versions](format-versions.md) | A format gets a new version only where an old reader would misjudge it. | Describes 0.2.0; see [the formats](../docs/formats.md) |
+
+### Network and processor
+
+| Entry | Decision | Status |
+|---|---|---|
+| [Datagram transport](datagram-transport.md) | Replicas send numbered UDP segments with parity, and fall back to TCP. | Holds |
+| [Wide-area transport](wide-area-transport.md) | TCP with BBR on lossy paths. | Replaced by datagrams |
+| [Packet loss](packet-loss.md) | A voter asks its three nearest peers for a missing batch. | Holds; it now asks the nearest holders |
+| [Threading](threading.md) | One core loop, one flush for each iteration, and any failure is a crash. | Holds |
+| [Signature verifier](signature-verifier.md) | Tables for each gateway key, and vector instructions. | Holds |
+| [JVM options](jvm-options.md) | Less inlining, and the Parallel collector, for replicas that share a machine. | Holds |
+| [Start-up](start-up.md) | An ahead-of-time cache, and only the first compiler for short commands. | Holds |
+| [Hardware keys](hardware-keys.md) | PKCS#11 through the foreign function API, and votes signed on the sync thread. | Holds |
+
+### Gateways and audit
+
+| Entry | Decision | Status |
+|---|---|---|
+| [Gateway path](gateway-path.md) | Proofs are cached by header, calls carry a token, and a failover probes first. | Holds, except the journal and the lookups of displaced entries |
+| [Gateway placement](gateway-placement.md) | A replica with too many gateways redirects other banks' streams. | Holds |
+| [Gateway shares](gateway-shares.md) | A full pool evicts from its largest party. | Holds |
+| [Event feed](event-feed.md) | The cursor holds its block's proof, and a keyed sum detects omissions. | Holds |
+| [Back office](back-office.md) | Changed payments come from reversal proofs, and statements are computed back from a checkpoint. | Holds |
+| [Incident bundle](audit-bundle.md) | A bundle has both branches as whole blocks, and the verifier repeats the analysis. | Holds |
+| [Documents of a closed epoch](closed-epoch-documents.md) | They get a verdict of their own, and no rejection. | Holds |
+| [Second verifier](second-verifier.md) | A TypeScript verifier is written from the format document alone. | Holds |
+
+### Code and tests
+
+| Entry | Decision | Status |
+|---|---|---|
+| [Module layout](module-layout.md) | Packages without cycles, which a test enforces. | Holds; the client has packages too since 0.4.0 |
+| [Simulator](simulator.md) | One adversary serves the seeded simulator and real processes. | Holds |
+| [Client simulation](client-simulation.md) | The real library runs in the simulator. | Holds, without the journal |
+| [Fork attack](fork-attack.md) | The malicious replicas agree on the shared view at a barrier. | Holds |
+| [Testbed method](testbed-method.md) | Each process derives its faults from the scenario, and the checker reads only files. | Holds |
+| [Verifier tests](verifier-tests.md) | Surviving mutants must equal a list of equivalent ones. | Holds |
+
+## Defects by root cause
+
+Each file starts with the cause and what prevents it. Its sections are the single defects, each with the fix as it was made.
+
+| Root cause | Entries |
+|---|---|
+| [A report cited blocks that no replica had to keep](defects-abandoned-blocks.md) | 11 |
+| [Block time was assumed never to fall](defects-block-time.md) | 5 |
+| [Each report interpreted a recovery by itself](defects-changed-payments.md) | 8 |
+| [A cursor did not record all that a feed had delivered](defects-feed-cursors.md) | 6 |
+| [The host behaved differently from the tests](defects-host-environment.md) | 20 |
+| [A command or a status inferred what it reported](defects-inferred-results.md) | 9 |
+| [Evidence of a fork was dropped if it was incomplete](defects-missing-branches.md) | 12 |
+| [A refusal did not say which entries it covered](defects-refusals.md) | 11 |
+| [A restart or a repair lost state that the code relied on](defects-restarts.md) | 9 |
+| [The keys of a closed epoch were still trusted](defects-retired-keys.md) | 11 |
+| [A storage check did not read what its result covered](defects-scrub-and-backup.md) | 16 |
+| [One caller could exhaust or block a shared resource](defects-shared-resources.md) | 12 |
+| [An old state was presented as current](defects-stale-reads.md) | 17 |
+| [A timeout or a choice of peer assumed a uniform network](defects-timeouts-and-links.md) | 17 |
+| [A verified answer had a part that nothing proved](defects-unproven-claims.md) | 12 |
+
+## Measurements
+
+[Performance](../docs/performance.md) has the current figures.
+
+| Entry | Subject |
+|---|---|
+| [Baseline](baseline.md) | The first commit that passed the scenarios |
+| [First version](first-version-figures.md) | All figures of 0.1.0 |
+| [Roofline](roofline.md) | A transfer's CPU time against its lower bound |
+| [One machine](one-machine.md) | 31 replicas on 32 cores, and a regression in the cold start |
+| [Wide-area bottlenecks](wide-area-bottlenecks.md) | The first runs on a real network |
+| [Ten liars](ten-liars.md), [leader measurements](leader-measurements.md) | Stalls and latency under each attack |
+| [Recovery speed](recovery-speed.md), [recovery CPU](recovery-cpu.md) | Where a recovery's time went |
+| [Long history](long-history.md) | Start-up, lookups and forks on a large log |
+| [Cost of the fixes](cost-of-correctness-fixes.md) | 0.3.0 against 0.2.0 |
+
+## Reviews
+
+| Entry | Subject |
+|---|---|
+| [Promise check](promise-check.md) | Recorded requests against each promise |
+| [Test changes](test-changes.md) | Whether each test that changed after a failure is still as strict |
+| [Restored test coverage](restored-test-coverage.md) | Planted bugs, and the tests that find them |
+| [Consensus](consensus-review.md), [recovery](recovery-review.md), [governance](governance-review.md), [transport](transport-review.md) | Independent readings for attacks |
+| [Libraries](library-review.md) | The code against its libraries' behavior and its own bounds |
+| [Suspected stalls](suspected-stalls.md) | Four suspicions, tested in the simulator |
+| [Limits that were defects](remaining-limits.md), [limits against the promises](limits-against-the-promises.md) | Which documented limits could be removed |
+| [First use](first-use.md) | Three jobs done from the manual alone |
