@@ -14,10 +14,12 @@ import java.time.Instant;
 import java.util.List;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.zinnia.client.grpc.Wire;
 import tools.jackson.databind.JsonNode;
 
 /** The chain keeps a payment id for an hour and two later entries. */
@@ -90,6 +92,42 @@ class RetentionTest {
     bank.assertStatuses("PDNG NARR");
     bank.assertBalance(1000 - 8 - 250);
     banks.runJson(0, "transfer find " + REFERENCE + " --from 2020-01-01" + CALLER);
+  }
+
+  @Test
+  void sendsNoSecondReturnAlthoughAReplicaServesTheForgottenOriginal() throws IOException {
+    Instant paidAt = Instant.now().minus(Duration.ofHours(12));
+    banks.setClocks(paidAt);
+    banks.createDraft(RETENTION);
+    banks.startChainFromDraft();
+    try (GatewayProxy proxy = banks.restartBehindProxy("bank0")) {
+      banks.runJson(
+          0,
+          "transfer submit --from 1:0 --to 0:1 --amount 300 --timeout 120 --reference %s%s%s"
+              .formatted(ReturnTest.UETR, GENESIS, " --gateway 1:1 --key @bank1/gateway.key"));
+      writeReturn("FIRST", paidAt);
+      banks.runJson(0, "transfer submit" + XML + CALLER);
+      forgetPayments(paidAt);
+      // A replica that lags behind the horizon gives the same answer.
+      proxy.editor =
+          message ->
+              message instanceof Wire.FindPaymentsRequest request
+                  ? request.toBuilder().setWithForgotten(true).build()
+                  : message;
+      writeReturn("SECOND", Instant.now());
+
+      CommandRun run = CommandRun.execute(directory, "transfer submit" + XML + CALLER);
+
+      assertThat(run.exitCode()).as("%s", run).isEqualTo(3);
+      assertThat(run.errorOutput()).contains("too old to decide");
+      bank.assertBalance(1000 - 250);
+    }
+  }
+
+  private void writeReturn(String messageId, Instant createdAt) throws IOException {
+    bank.writeMessage(
+        ReturnTest.createReturn(messageId, "2.50")
+            .replaceFirst("<CreDtTm>[^<]*", "<CreDtTm>" + createdAt));
   }
 
   private void decideRetention() {

@@ -28,7 +28,7 @@ import org.zinnia.protocol.hash.Digest;
 @Timeout(600)
 class ReturnTest {
   private static final String SUBMIT = "transfer submit" + XML;
-  private static final String UETR = "3f2b8c1e-5d47-4a96-b0c3-7e19d6a4f825";
+  static final String UETR = "3f2b8c1e-5d47-4a96-b0c3-7e19d6a4f825";
   private static final String BANK_1 = GENESIS + " --gateway 1:1 --key @bank1/gateway.key";
 
   /** The key that version 0.2.0 gave the return of {@link #createReturn}, for any MsgId. */
@@ -280,7 +280,7 @@ class ReturnTest {
   }
 
   /** Returns a pacs.004 from account 0:0 that has OrgnlUETR and no RtrId. */
-  private static String createReturn(String messageId, String amount) throws IOException {
+  static String createReturn(String messageId, String amount) throws IOException {
     return PayingBank.readExample("pacs.004.xml")
         .replace("75.25", amount)
         .replace("RETURNS-0001", messageId)

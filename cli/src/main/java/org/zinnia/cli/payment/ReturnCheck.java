@@ -2,6 +2,7 @@ package org.zinnia.cli.payment;
 
 import com.google.common.collect.ArrayListMultimap;
 import com.google.common.collect.ListMultimap;
+import java.time.Instant;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.HashMap;
@@ -22,8 +23,12 @@ import org.zinnia.protocol.receipt.Receipt;
 public record ReturnCheck(PaymentLookups lookups, AccountCheck accounts) {
   /**
    * Throws {@link InvalidDataException} unless the log justifies each return of {@code payments}.
+   *
+   * @return by each return's idempotency key, the block time of its original. No earlier return is
+   *     older, so that is its creation time. A replica can serve an original that the ledger has
+   *     forgotten together with the reference of its first return.
    */
-  public void checkReturns(List<Payment> payments) throws InterruptedException {
+  public Map<String, Instant> checkReturns(List<Payment> payments) throws InterruptedException {
     List<UUID> uetrs = new ArrayList<>();
     ListMultimap<Integer, String> keysByBank = ArrayListMultimap.create();
     for (Payment payment : payments) {
@@ -41,35 +46,51 @@ public record ReturnCheck(PaymentLookups lookups, AccountCheck accounts) {
       List<String> keys = keysByBank.get(bank);
       receiptsByKey.put(bank, indexReceipts(keys, lookups.findFinalCredits(bank, keys)));
     }
+    Map<String, Instant> originalTimes = new HashMap<>();
     for (Payment payment : payments) {
       Payment.ReturnDetails details = payment.returnDetails();
       if (details != null && details.originalUetr() != null) {
-        checkReturn(
-            payment, receiptsByUetr.get(details.originalUetr()), "UETR " + details.originalUetr());
+        originalTimes.put(
+            payment.idempotencyKey(),
+            checkReturn(
+                payment,
+                receiptsByUetr.get(details.originalUetr()),
+                "UETR " + details.originalUetr()));
       } else if (details != null) {
         ListMultimap<String, Receipt> receipts =
             Objects.requireNonNull(receiptsByKey.get(getPayingBank(payment)));
         // A payment with a reference could be returned once more under that.
-        checkReturn(
-            payment,
+        List<Receipt> candidates =
             details.originalKeys().stream()
                 .flatMap(key -> receipts.get(key).stream())
                 .filter(receipt -> getTransfer(receipt).reference().equals(Payment.NO_REFERENCE))
-                .toList(),
-            "no UETR and the return's OrgnlInstrId, OrgnlEndToEndId, and OrgnlTxId or else OrgnlMsgId");
+                .toList();
+        originalTimes.put(
+            payment.idempotencyKey(),
+            checkReturn(
+                payment,
+                candidates,
+                "no UETR and the return's OrgnlInstrId, OrgnlEndToEndId, and OrgnlTxId or else OrgnlMsgId"));
       }
     }
+    return originalTimes;
   }
 
-  private void checkReturn(Payment payment, List<Receipt> candidates, String originalName) {
+  /** Returns the earliest block time of the {@code candidates} that can be the original. */
+  private Instant checkReturn(Payment payment, List<Receipt> candidates, String originalName) {
     int returningBank = Ids.getAccountBank(payment.transfer().debitAccount());
-    Operation.Transfer original =
+    List<Receipt> originals =
         candidates.stream()
-            .map(ReturnCheck::getTransfer)
             .filter(
-                transfer ->
-                    Ids.getAccountBank(transfer.debitAccount()) == getPayingBank(payment)
-                        && Ids.getAccountBank(transfer.creditAccount()) == returningBank)
+                receipt ->
+                    Ids.getAccountBank(getTransfer(receipt).debitAccount())
+                            == getPayingBank(payment)
+                        && Ids.getAccountBank(getTransfer(receipt).creditAccount())
+                            == returningBank)
+            .toList();
+    Operation.Transfer original =
+        originals.stream()
+            .map(ReturnCheck::getTransfer)
             .max(Comparator.comparingLong(Operation.Transfer::amount))
             .orElseThrow(
                 () ->
@@ -91,6 +112,11 @@ public record ReturnCheck(PaymentLookups lookups, AccountCheck accounts) {
         Amounts.convertToDecimal(payment.transfer().amount(), payment.currency()),
         payment.currency(),
         Amounts.convertToDecimal(original.amount(), payment.currency()));
+    return Instant.ofEpochMilli(
+        originals.stream()
+            .mapToLong(receipt -> receipt.blockProof().header().timestampMillis())
+            .min()
+            .orElseThrow());
   }
 
   /** Returns the bank that has sent the original, and gets the return. */

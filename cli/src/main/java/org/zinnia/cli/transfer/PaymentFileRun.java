@@ -1,8 +1,10 @@
 package org.zinnia.cli.transfer;
 
+import com.google.common.collect.Comparators;
 import java.io.IOException;
 import java.time.Instant;
 import java.util.List;
+import java.util.Map;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import org.zinnia.cli.base.CommandException;
@@ -64,8 +66,14 @@ record PaymentFileRun(
       return ExitCodes.SUCCESS;
     }
     PaymentRun run;
+    Map<String, Instant> originalTimes;
     try {
-      run = checkAgainstLog(content, queries, accounts);
+      PaymentLookups lookups = new PaymentLookups(queries, waitOptions.getTimeout(), progress);
+      run = PaymentRun.lookUpPayments(content.payments(), content.createdAt(), lookups);
+      originalTimes =
+          action == Action.SUBMIT
+              ? new ReturnCheck(lookups, accounts).checkReturns(run.listNewPayments())
+              : Map.of();
     } catch (UnavailableException exception) {
       progress.accept(
           "Nothing was sent, because the file cannot be compared with the log: %s. An earlier run may have paid it; repeat the command."
@@ -82,7 +90,7 @@ record PaymentFileRun(
       summary.put("repeated_count", content.payments().size() - run.listNewPayments().size());
       return ExitCodes.SUCCESS;
     }
-    return sendPayments(content, run, summary);
+    return sendPayments(content, run, originalTimes, summary);
   }
 
   /**
@@ -103,18 +111,12 @@ record PaymentFileRun(
     }
   }
 
-  private PaymentRun checkAgainstLog(
-      PaymentFileOptions.Content content, QueryClient queries, AccountCheck accounts)
-      throws InterruptedException {
-    PaymentLookups lookups = new PaymentLookups(queries, waitOptions.getTimeout(), progress);
-    PaymentRun run = PaymentRun.lookUpPayments(content.payments(), content.createdAt(), lookups);
-    if (action == Action.SUBMIT) {
-      new ReturnCheck(lookups, accounts).checkReturns(run.listNewPayments());
-    }
-    return run;
-  }
-
-  private int sendPayments(PaymentFileOptions.Content content, PaymentRun run, ObjectNode summary)
+  /** {@code originalTimes} is the result of {@link ReturnCheck#checkReturns}. */
+  private int sendPayments(
+      PaymentFileOptions.Content content,
+      PaymentRun run,
+      Map<String, Instant> originalTimes,
+      ObjectNode summary)
       throws IOException, InterruptedException {
     Instant submissionTime = content.getSubmissionTime();
     try (GatewayClient client = caller.createClientBuilder(runtime).open()) {
@@ -123,7 +125,13 @@ record PaymentFileRun(
               payment ->
                   switch (action) {
                     case SUBMIT ->
-                        client.submit(payment.idempotencyKey(), payment.transfer(), submissionTime);
+                        client.submit(
+                            payment.idempotencyKey(),
+                            payment.transfer(),
+                            Comparators.min(
+                                submissionTime,
+                                originalTimes.getOrDefault(
+                                    payment.idempotencyKey(), submissionTime)));
                     case CANCEL ->
                         client.cancel(
                             EntryId.fromKey(payment.idempotencyKey()), content.createdAt());
