@@ -214,6 +214,9 @@ public final class GatewayClient implements AutoCloseable {
    * of the entry that executed first. Only a <b>final</b> CANCELLED or rejection permits another
    * payment. It throws like {@link #submit(String, Operation, Instant)}.
    *
+   * <p>If the key is open in this client, this returns that submission. It fails with {@link
+   * PaymentConflictException} if another operation has executed first, which can be a payment.
+   *
    * @param createdAt when the order was created, not the cancel
    */
   public Submission cancel(String idempotencyKey, Instant createdAt) {
@@ -244,7 +247,8 @@ public final class GatewayClient implements AutoCloseable {
    * Presents a stored receipt to the replicas, and follows it until it is final or reverted. It
    * sends no entry. If a recovery has dropped the entry, the result has the disposition REVERTED
    * and no receipt; repeat or cancel its key then. The futures fail with {@link
-   * InvalidDataException} if the receipt is invalid.
+   * InvalidDataException} if the receipt is invalid, and with {@link PaymentConflictException} if
+   * another operation has its id after the recovery.
    */
   public Submission watchReceipt(Receipt receipt) {
     return tracker.watchReceipt(receipt);

@@ -140,6 +140,24 @@ class RepeatedKeyTest {
   }
 
   @Test
+  void givesTheCancelOfAKeyTheConflictOfItsOpenSubmission() {
+    process.awaitFinal(process.openClient().submit("key", createTransfer(1)));
+    var client = process.openClient();
+    var changed = client.submit("key", createTransfer(2));
+
+    var cancel = client.cancel("key");
+
+    assertThat(cancel).isSameAs(changed);
+    assertThat(
+            process
+                .awaitFailure(cancel, PaymentConflictException.class)
+                .getReceipt()
+                .content()
+                .operation())
+        .isEqualTo(createTransfer(1));
+  }
+
+  @Test
   void signsNoTransferOfAKeyAfterItsCancelRequest() {
     var client = process.openClient();
     var first = client.submit("key", createTransfer(1));

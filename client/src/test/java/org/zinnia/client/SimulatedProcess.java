@@ -215,7 +215,7 @@ final class SimulatedProcess implements ClientLoop, ClientTransport, AutoCloseab
     @SuppressWarnings("unchecked")
     var definition =
         (ServerMethodDefinition<RequestT, ResponseT>)
-            cluster.replicas.get(bank).bindService().getMethod(method.getFullMethodName());
+            cluster.replicas.get(bank).createService().getMethod(method.getFullMethodName());
     return new DelayedCall<>(definition, timeoutMillis);
   }
 

@@ -18,7 +18,7 @@ import org.zinnia.protocol.receipt.ReversalProof;
 /**
  * Finds what became of displaced receipts for which the submit stream delivers no successor: a
  * watched receipt is never sent, a revoked key cannot send, and a suspended bank's transfer gets no
- * receipt. Its calls need no key. Runs on the client's loop.
+ * receipt. Its calls also work with a revoked key. Runs on the client's loop.
  */
 final class ReversalResolver {
   /** The submit stream costs a replica far less than these calls, so it gets this long. */
@@ -105,9 +105,10 @@ final class ReversalResolver {
             .build();
     callCount++;
     // After a failed call or an invalid answer the query stays open for the next replica.
+    // Without the token, a replica omits a current receipt that has another operation.
     caller
         .callReplica(
-            bank, GatewayServiceGrpc.getSubmitReceiptMethod(), request, false, CALL_TIMEOUT_MILLIS)
+            bank, GatewayServiceGrpc.getSubmitReceiptMethod(), request, true, CALL_TIMEOUT_MILLIS)
         .thenAcceptAsync(response -> acceptResponse(query, bank, response), caller.getLoop())
         .whenCompleteAsync((unused, failure) -> callCount--, caller.getLoop());
   }
