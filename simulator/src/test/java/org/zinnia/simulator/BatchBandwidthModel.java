@@ -8,7 +8,6 @@ import java.util.Set;
 import java.util.stream.Collectors;
 import org.zinnia.consensus.message.DisseminationMessage.BatchMessage;
 import org.zinnia.consensus.message.Message;
-import org.zinnia.protocol.codec.ByteReader;
 import org.zinnia.protocol.committee.BankSet;
 import org.zinnia.protocol.document.Verdict;
 import org.zinnia.protocol.entry.Batch;
@@ -93,7 +92,7 @@ final class BatchBandwidthModel implements MessageFilter {
     Batch batch = message.batch();
     deliveries.add(new Delivery(link.receiver, batch.getDigest()));
     copiedEntryCount += message.isRequested() ? batch.getEntryCount() : 0;
-    Batch copy = ByteReader.decode(batch.encode(), Batch::read);
+    Batch copy = batch.withoutSignatureChecks();
     isInjecting = true;
     simulation.injectMessage(
         link.sender,

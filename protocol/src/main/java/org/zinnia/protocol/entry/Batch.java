@@ -384,6 +384,11 @@ public final class Batch implements Encodable {
     return signatureChecks;
   }
 
+  /** Returns an equal batch that shares the entries of this one, and has no signature checks. */
+  public Batch withoutSignatureChecks() {
+    return new Batch(epoch, origin, isLegacy, items, gatewayIds, groups);
+  }
+
   public void setSignatureChecks(SignatureChecks checks) {
     signatureChecks = checks;
   }

@@ -235,10 +235,13 @@ final class PayerHost implements AutoCloseable {
         && !transfer.equals(call.order.getTransfer());
   }
 
-  /** More replicas than the fault bound can make a client believe that a payment is forgotten. */
+  /**
+   * Once the horizon has moved, more replicas than the fault bound can feign a forgotten payment.
+   */
   private boolean isAbsenceReliable() {
-    return cluster.getOptions().malicious().size()
-        <= Thresholds.getFaultBound(cluster.getOptions().replicaCount());
+    return cluster.getHighestHorizon().height() == 0
+        || cluster.getOptions().malicious().size()
+            <= Thresholds.getFaultBound(cluster.getOptions().replicaCount());
   }
 
   /** Returns whether the ledger may have forgotten the order. */
