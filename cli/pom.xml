@@ -46,6 +46,11 @@
       <version>4.0.5</version>
     </dependency>
     <dependency>
+      <groupId>com.h2database</groupId>
+      <artifactId>h2</artifactId>
+      <scope>test</scope>
+    </dependency>
+    <dependency>
       <groupId>org.zinnia</groupId>
       <artifactId>zinnia-test-support</artifactId>
     </dependency>

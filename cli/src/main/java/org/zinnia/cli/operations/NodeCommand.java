@@ -37,7 +37,8 @@ import picocli.CommandLine.Option;
       NodeCommand.Start.class,
       NodeCommand.Rejoin.class,
       NodeScrubCommand.class,
-      NodeIndexCommand.class
+      NodeIndexCommand.class,
+      NodeCheckUpgradeCommand.class
     },
     footer = "  zinnia node start --config bank0/node.toml")
 public final class NodeCommand extends BaseCommand {

@@ -1,13 +1,18 @@
 package org.zinnia.cli.operations;
 
 import java.io.IOException;
+import java.nio.file.Path;
+import org.jspecify.annotations.Nullable;
 import org.zinnia.cli.base.BaseCommand;
 import org.zinnia.cli.base.ExitCodes;
 import org.zinnia.cli.option.ConfigOption;
 import org.zinnia.node.config.NodeConfig;
+import org.zinnia.protocol.document.Documents;
+import org.zinnia.protocol.document.KeyFiles;
 import org.zinnia.storage.PaymentIndexBuild;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Option;
 
 @Command(
     name = "index",
@@ -16,9 +21,15 @@ import picocli.CommandLine.Mixin;
       "Run it as the node's user. A later run continues where this one ends.",
       "Exit code 0: the index covers the whole log. 3: it lacks blocks, or a node of this version is running."
     },
-    footer = "  zinnia node index --config bank0/node.toml")
+    footer = "  zinnia node index --config bank0/node.toml --output ready-0.json")
 final class NodeIndexCommand extends BaseCommand {
   @Mixin private ConfigOption configOption;
+
+  @Option(
+      names = "--output",
+      paramLabel = "FILE",
+      description = "If the index is complete, create this file for 'zinnia node check-upgrade'.")
+  private @Nullable Path outputFile;
 
   @Override
   public Integer call() throws IOException {
@@ -26,6 +37,13 @@ final class NodeIndexCommand extends BaseCommand {
     printProgress("Reading the blocks of " + config.dataDirectory());
     PaymentIndexBuild.Result result =
         PaymentIndexBuild.buildIndex(config.dataDirectory(), config.archive());
+    if (outputFile != null && result.isComplete()) {
+      UpgradeReadiness.sign(
+              Documents.readAnchor(config.genesisFile()).getChainId(),
+              result.tipHeight(),
+              KeyFiles.read(config.transportKeyFile()))
+          .writeFile(outputFile);
+    }
     printResult(
         createObject()
             .put("complete", result.isComplete())

@@ -27,7 +27,8 @@ public enum Domain {
   CITATION_NOTICE,
   GROUP,
   GROUP_ITEMS,
-  GROUP_BATCH;
+  GROUP_BATCH,
+  UPGRADE_READINESS;
 
   public static final int FORMAT_VERSION = 1;
 

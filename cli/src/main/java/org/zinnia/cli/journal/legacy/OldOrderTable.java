@@ -78,15 +78,19 @@ public final class OldOrderTable {
     addColumn(connection, "old_sequence", "");
     addColumn(connection, "created_millis", "DEFAULT " + createdAt.toEpochMilli() + " NOT NULL");
     addColumn(connection, "not_after_millis", "DEFAULT " + Long.MAX_VALUE + " NOT NULL");
-    renameColumn(connection, ORDERS, "sequence_number", "order_number");
-    Sql.executeUpdate(connection, "UPDATE zinnia_orders SET old_sequence = order_number");
+    if (Sql.listColumns(connection, ORDERS).contains("sequence_number")) {
+      Sql.executeUpdate(connection, "UPDATE zinnia_orders SET old_sequence = sequence_number");
+      Sql.executeUpdate(
+          connection, "ALTER TABLE zinnia_orders RENAME COLUMN sequence_number TO order_number");
+    }
     Sql.executeUpdate(
         connection, "UPDATE zinnia_orders SET state = 'CONFLICT' WHERE state = 'SUPERSEDED'");
     storeDeadlines(connection);
     dropColumn(connection, GATEWAYS, "lost_sequence");
     dropColumn(connection, GATEWAYS, "skipped_sequence");
     Sql.executeUpdate(connection, "UPDATE zinnia_gateways SET format_version = 2");
-    renameColumn(connection, GATEWAYS, "next_sequence", "next_order_number");
+    Sql.executeUpdate(
+        connection, "ALTER TABLE zinnia_gateways RENAME COLUMN next_sequence TO next_order_number");
   }
 
   private static void storeDeadlines(Connection connection) throws SQLException {
@@ -122,14 +126,6 @@ public final class OldOrderTable {
       throws SQLException {
     if (Sql.listColumns(connection, table).contains(column)) {
       Sql.executeUpdate(connection, "ALTER TABLE %s DROP COLUMN %s".formatted(table, column));
-    }
-  }
-
-  private static void renameColumn(
-      Connection connection, String table, String column, String newColumn) throws SQLException {
-    if (Sql.listColumns(connection, table).contains(column)) {
-      Sql.executeUpdate(
-          connection, "ALTER TABLE %s RENAME COLUMN %s TO %s".formatted(table, column, newColumn));
     }
   }
 

@@ -1,0 +1,220 @@
+package org.zinnia.cli;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.io.IOException;
+import java.nio.channels.FileChannel;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.nio.file.StandardOpenOption;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.HexFormat;
+import java.util.List;
+import java.util.Map;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+import org.zinnia.node.Node;
+import org.zinnia.node.config.NodeConfig;
+import org.zinnia.node.hook.NodeHooks;
+import tools.jackson.databind.JsonNode;
+
+/** Follows docs/upgrade.md with the stopped replicas and the journals of each old release. */
+@Timeout(300)
+class JournalImportTest {
+  private static final String GENESIS = TestConsortium.GENESIS;
+  private static final String CALLER = " --gateway 0:5 --key @keys/gateway.key" + GENESIS;
+  private static final String COMPLETE =
+      "journal complete-import 0 --admin-key @keys/admin-0.key" + GENESIS;
+  private static final String REPEAT =
+      "transfer submit --from 0:0 --to 1:0 --amount 18 --idempotency-key single" + CALLER;
+
+  @TempDir Path directory;
+
+  private final List<Node> nodes = new ArrayList<>();
+  private FileChannel addressLock;
+  private TestConsortium commands;
+  private OldBankFixture bank;
+
+  /** The genesis fixes the addresses, so concurrent builds on one machine take turns. */
+  @BeforeEach
+  void lockAddresses() throws IOException {
+    addressLock =
+        FileChannel.open(
+            Path.of(System.getProperty("java.io.tmpdir"), "zinnia-journal-import-test.lock"),
+            StandardOpenOption.CREATE,
+            StandardOpenOption.WRITE);
+    addressLock.lock();
+    commands = new TestConsortium(directory);
+  }
+
+  @AfterEach
+  void stopNodes() throws IOException {
+    nodes.forEach(Node::close);
+    addressLock.close();
+  }
+
+  @ParameterizedTest(name = "version={0}")
+  @ValueSource(ints = {1, 2, 3})
+  void givesEveryOldKeyItsOldResult(int version) throws Exception {
+    restoreBank(version);
+    startNodes(0, 1, 2, 3);
+    Map<Path, String> journalFiles = readJournalFiles();
+    commands.assertError(1, COMPLETE, "'zinnia journal import' has not finished");
+    assertThat(commands.runJson(0, formatImport() + " --dry-run").get("finished").asBoolean())
+        .isFalse();
+    commands.assertError(1, COMPLETE, "'zinnia journal import' has not finished");
+
+    JsonNode report = commands.runJson(0, formatImport());
+
+    List<String> expected = new ArrayList<>(List.of("KEY_CONFLICT shared", "KEY_CONFLICT moved"));
+    for (OldBankFixture.OldResult order : bank.readResults()) {
+      switch (order.result()) {
+        case "UNPAID" -> expected.add("UNPAID " + order.key());
+        case "CANCEL_REQUESTED" -> expected.add("CANCELLED " + order.key());
+        default -> {}
+      }
+    }
+    assertThat(listFindings(report)).containsExactlyInAnyOrderElementsOf(expected);
+    assertThat(report.get("applied_count").asInt()).isEqualTo(version == 1 ? 31 : 36);
+    assertThat(report.get("failed_count").asInt()).isEqualTo(version == 1 ? 6 : 8);
+    assertThat(commands.runJson(0, formatImport())).isEqualTo(report);
+    assertThat(readJournalFiles()).isEqualTo(journalFiles);
+    commands.runJson(0, COMPLETE);
+    OldKeyRepeats.assertRepeats(bank);
+  }
+
+  @Test
+  void startsOnlyAfterACheckpointOfVersion4() throws Exception {
+    restoreBank(3);
+    for (int index = 0; index < 4; index++) {
+      commands.runJson(
+          0,
+          TestConsortium.formatEach(
+                  "node index --config @replicas/%d/node.toml --output @ready-%d.json", index)
+              .trim());
+    }
+    String check =
+        "node check-upgrade" + GENESIS + TestConsortium.formatEach("@ready-%d.json", 0, 1, 2);
+    startNodes(0, 1, 2);
+
+    commands.assertError(3, formatImport(), "no block of format version 4");
+    assertThat(commands.runJson(3, check + " @ready-3.json").at("/seats/3/detail").asString())
+        .contains("does not answer");
+
+    startNodes(3);
+    commands.runJson(0, formatImport());
+    assertThat(commands.runJson(0, check + " @ready-3.json").get("ready_count").asInt())
+        .isEqualTo(4);
+    assertThat(commands.runJson(3, check + " @ready-2.json").at("/seats/3/detail").asString())
+        .contains("no file");
+    Path file = directory.resolve("ready-3.json");
+    Files.writeString(file, Files.readString(file).replaceFirst("(\"height\": \"?)", "$11"));
+    commands.assertError(1, check + " @ready-3.json", "not signed by its transport key");
+  }
+
+  @ParameterizedTest(name = "version={0}")
+  @ValueSource(ints = {2, 3})
+  void sendsNothingWhileAJournalIsMissing(int version) throws Exception {
+    restoreBank(version);
+    startNodes(0, 1, 2, 3);
+
+    // The standby's journal has the entries of @second, without their keys.
+    Map.of(
+            " @second", "0:6",
+            " @standby", "0:6",
+            " @commands", "0:8",
+            " --database @database.properties", "0:7")
+        .forEach(
+            (argument, gateway) ->
+                commands.assertError(
+                    1, formatImport().replace(argument, ""), "--first-sequence " + gateway + "="));
+
+    commands.assertError(1, COMPLETE, "0:5, 0:6, 0:7, 0:8, 0:9");
+    assertThat(CommandRun.execute(directory, REPEAT).errorOutput()).contains("journal import");
+    // An earlier run would have bound the key "moved" to its rejection.
+    commands.runJson(0, formatImport());
+  }
+
+  @Test
+  void reportsAKeyThatAnImportWithFewerJournalsHasBound() throws Exception {
+    restoreBank(1);
+    startNodes(0, 1, 2, 3);
+    String partialImport = formatImport().replace(" @second", "");
+    commands.assertError(1, partialImport + " --first-sequence 0:6=13", "--first-sequence 0:6=14");
+    commands.runJson(0, partialImport + " --first-sequence 0:6=14");
+
+    JsonNode report = commands.runJson(1, formatImport());
+
+    assertThat(listFindings(report))
+        .filteredOn(finding -> finding.startsWith("ALREADY_USED"))
+        .containsExactly("ALREADY_USED moved");
+  }
+
+  @Test
+  void completesABankWithoutKeysInOneCommand() throws Exception {
+    restoreBank(3);
+    startNodes(0, 1, 2, 3);
+
+    commands.runJson(0, "journal complete-import 1 --admin-key @keys/admin-1.key" + GENESIS);
+    commands.runJson(0, COMPLETE + " --no-keys");
+
+    commands.assertError(3, formatImport(), "has sent CompleteImport");
+    commands.runJson(
+        0, "transfer submit --from 1:0 --to 0:0 --amount 1" + CALLER.replace("0:5", "1:1"));
+  }
+
+  private void restoreBank(int version) throws Exception {
+    bank = OldBankFixture.extractArchive(version, directory);
+    if (bank.hasOrderTable()) {
+      bank.restoreDatabase();
+    }
+  }
+
+  private void startNodes(int... banks) throws IOException {
+    for (int index : banks) {
+      Path configFile = directory.resolve("replicas/" + index + "/node.toml");
+      nodes.add(Node.start(NodeConfig.read(configFile), NodeHooks.NONE));
+    }
+    if (nodes.size() == 4) {
+      TestConsortium.waitUntil(
+          () ->
+              nodes.stream()
+                  .map(node -> node.getHost().getStatus())
+                  .allMatch(status -> status.isWritable() && status.isSigning()));
+    }
+  }
+
+  private String formatImport() {
+    return "journal import @first @second @torn @commands"
+        + (bank.hasOrderTable() ? " @standby --database @database.properties" : "")
+        + CALLER;
+  }
+
+  private static List<String> listFindings(JsonNode report) {
+    return report
+        .get("findings")
+        .valueStream()
+        .map(
+            finding ->
+                finding.get("kind").asString() + " " + finding.get("idempotency_key").asString())
+        .toList();
+  }
+
+  private Map<Path, String> readJournalFiles() throws IOException {
+    Map<Path, String> contents = new HashMap<>();
+    for (String journal : List.of("first", "second", "torn", "commands")) {
+      try (var files = Files.list(directory.resolve(journal))) {
+        for (Path file : files.toList()) {
+          contents.put(file, HexFormat.of().formatHex(Files.readAllBytes(file)));
+        }
+      }
+    }
+    return contents;
+  }
+}
