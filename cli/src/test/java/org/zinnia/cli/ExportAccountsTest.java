@@ -196,6 +196,39 @@ class ExportAccountsTest {
     banks.assertError(1, "backup restore @partial --config @bank0/node.toml", "retired keys");
   }
 
+  /**
+   * The receipt's height and entry count could extend the backup, so only its id contradicts it.
+   */
+  @Test
+  void refusesALaterReceiptWhoseIdTheBackupHasUsed() throws IOException {
+    var fork = new ForkedConsortium(banks, directory);
+    String submit =
+        "transfer submit --from 0:0 --to 1:0 --amount 7 --wait saved --timeout 120" + GATEWAY;
+    String order = " --idempotency-key order --receipt @receipt.json";
+    fork.runBranch(
+        0,
+        () -> {
+          banks.runJson(0, submit + order);
+          fork.waitUntilCommitted(1);
+        });
+    banks.runJson(0, "backup create @backup0 --config @bank0/node.toml");
+    long backupHeight =
+        banks.runJson(0, "log verify --data-dir @backup0" + GENESIS).get("height").asLong();
+    fork.runBranch(
+        1,
+        () -> {
+          TestConsortium.waitUntil(
+              () ->
+                  banks.runJson(0, submit.replace("7", "1")).get("height").asLong() > backupHeight);
+          banks.runJson(0, submit + order);
+        });
+
+    banks.assertError(
+        1,
+        "backup export-accounts --output @balances.csv @backup0 --receipts @receipt.json" + GENESIS,
+        "contradicts the backup");
+  }
+
   @Test
   void refusesTheReceiptOfAnotherBranchAndABackupThatARecoveryDisplaced() throws IOException {
     var fork = new ForkedConsortium(banks, directory);

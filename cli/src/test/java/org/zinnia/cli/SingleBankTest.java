@@ -218,7 +218,7 @@ class SingleBankTest {
     assertThat(Files.readString(directory.resolve("entries.csv")))
         .containsSubsequence(
             "height,",
-            ",APPLIED,0,1,," + EntryId.fromKey("first") + ",transfer,",
+            ",APPLIED,0,1,,\"" + EntryId.fromKey("first") + "\",transfer,",
             ",0,0,0,1,30,FINAL\r\n",
             "REJECTED_INSUFFICIENT_FUNDS");
     runJson(1, "log export @entries.csv" + CONFIG);

@@ -40,11 +40,10 @@ public record CsvPaymentReader(
                   reference.equals(Payment.NO_REFERENCE)
                       ? null
                       : idsByReference.putIfAbsent(reference, payment.id());
-              InvalidDataException.require(
-                  earlierId == null,
-                  "\"%s\" and \"%s\" have the same reference",
-                  earlierId,
-                  payment.id());
+              if (earlierId != null) {
+                throw new InvalidDataException(
+                    "\"%s\" and \"%s\" have the same reference".formatted(earlierId, payment.id()));
+              }
             });
     InvalidDataException.require(payments.getCount() > 0, "%s has no transfers", file);
     return payments.listPayments();

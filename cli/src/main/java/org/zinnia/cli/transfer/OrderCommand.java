@@ -84,11 +84,11 @@ abstract class OrderCommand extends ResultCommand {
     String advice =
         "Do not pay it another way. Repeat the command with the same keys, or run 'zinnia transfer cancel'.";
     return switch (failure) {
-      case OrderTooOldException _ ->
+      case OrderTooOldException expiry ->
           "Nothing was sent for an order that is too old to decide (%s). A cancel needs the order's --created-at. Beyond the retention, search for it with 'zinnia transfer find --from' or 'zinnia account statement' before you pay again."
-              .formatted(failure.getMessage());
-      case SubmissionRefusedException _ ->
-          "The outcome is unknown, because %s. %s".formatted(failure.getMessage(), advice);
+              .formatted(expiry.getMessage());
+      case SubmissionRefusedException refusal ->
+          "The outcome is unknown, because %s. %s".formatted(refusal.getMessage(), advice);
       case null, default -> {
         String lastError = client.getStatus().lastError();
         yield "An outcome is unknown or not final%s, and the entry may still execute. %s"
