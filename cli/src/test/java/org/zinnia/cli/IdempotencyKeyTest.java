@@ -185,6 +185,9 @@ class IdempotencyKeyTest {
 
   @Test
   void reportsAChainOfVersion4AsAlreadyImported() {
+    // The command reads the bank's registry at a checkpoint.
+    TestConsortium.waitUntil(() -> banks.getHost("bank0").getStatus().checkpointHeight() > 0);
+
     assertThat(
             banks
                 .runJson(1, "journal complete-import 0" + ADMIN)
