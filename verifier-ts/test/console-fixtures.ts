@@ -73,6 +73,7 @@ export function createResponses() {
   return {
     "/v1/status": {
       state: "ACTIVE",
+      payment_index: { complete: true, key_count: "240", blocks_remaining: "0" },
       since: fork.resumed,
       reason: "The replica commits blocks.",
       next_action: "None.",

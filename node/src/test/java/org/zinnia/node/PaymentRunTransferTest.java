@@ -13,7 +13,7 @@ import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
-import org.zinnia.consensus.api.PaymentRunStore;
+import org.zinnia.consensus.index.PaymentRunStore;
 import org.zinnia.consensus.message.Message;
 import org.zinnia.consensus.message.SyncMessage;
 import org.zinnia.ledger.api.LogPosition;

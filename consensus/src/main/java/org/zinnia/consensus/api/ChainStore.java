@@ -5,6 +5,7 @@ import java.util.List;
 import java.util.function.Function;
 import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
+import org.zinnia.consensus.index.PaymentRunStore;
 import org.zinnia.ledger.api.BlockSource;
 import org.zinnia.ledger.api.PaymentIndex;
 import org.zinnia.ledger.api.StoreRead;

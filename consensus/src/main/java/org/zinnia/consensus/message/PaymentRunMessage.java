@@ -1,7 +1,7 @@
 package org.zinnia.consensus.message;
 
 import java.util.List;
-import org.zinnia.consensus.api.PaymentRunStore;
+import org.zinnia.consensus.index.PaymentRunStore;
 import org.zinnia.protocol.codec.ByteReader;
 import org.zinnia.protocol.codec.ByteWriter;
 import org.zinnia.protocol.hash.Digest;

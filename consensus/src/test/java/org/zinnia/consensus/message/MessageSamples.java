@@ -3,7 +3,7 @@ package org.zinnia.consensus.message;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.List;
-import org.zinnia.consensus.api.PaymentRunStore;
+import org.zinnia.consensus.index.PaymentRunStore;
 import org.zinnia.consensus.message.DisseminationMessage.Heartbeat;
 import org.zinnia.protocol.block.Block;
 import org.zinnia.protocol.block.CompactBlock;

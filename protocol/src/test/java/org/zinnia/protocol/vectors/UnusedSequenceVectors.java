@@ -74,7 +74,7 @@ final class UnusedSequenceVectors {
 
   static Stream<DocumentVector> createRegistryVectors() {
     BlockHeader released = createHeader(BlockHeader.RULES_V2);
-    BlockHeader current = createHeader(BlockHeader.CURRENT_RULES);
+    BlockHeader current = createHeader(BlockHeader.RULES_V2 | BlockHeader.RULES_V3);
     byte[] controls =
         new BankControls(
                 List.of(

@@ -15,7 +15,7 @@ import java.util.function.Consumer;
 import java.util.function.Supplier;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
-import org.zinnia.consensus.api.PaymentRunStore;
+import org.zinnia.consensus.index.PaymentRunStore;
 import org.zinnia.protocol.block.Block;
 import org.zinnia.protocol.block.CompactBlock;
 import org.zinnia.protocol.block.FullBlock;

@@ -3,7 +3,7 @@ package org.zinnia.storage.payment;
 import java.io.UncheckedIOException;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
-import org.zinnia.consensus.api.PaymentRunStore.Gap;
+import org.zinnia.consensus.index.PaymentRunStore.Gap;
 import org.zinnia.ledger.api.BlockSource;
 import org.zinnia.protocol.block.FullBlock;
 import org.zinnia.protocol.chain.BlockHeader;

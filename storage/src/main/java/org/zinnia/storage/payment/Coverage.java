@@ -4,7 +4,7 @@ import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
 import java.util.function.Predicate;
-import org.zinnia.consensus.api.PaymentRunStore.Gap;
+import org.zinnia.consensus.index.PaymentRunStore.Gap;
 
 /**
  * The parts of the committed chain that the index has. They can overlap or leave gaps, but none

@@ -3,7 +3,7 @@ package org.zinnia.storage.payment;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.Stream;
-import org.zinnia.consensus.api.PaymentRunStore.Gap;
+import org.zinnia.consensus.index.PaymentRunStore.Gap;
 import org.zinnia.ledger.api.PaymentIndex;
 import org.zinnia.protocol.chain.BlockId;
 

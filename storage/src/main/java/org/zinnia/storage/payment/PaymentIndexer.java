@@ -8,7 +8,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
-import org.zinnia.consensus.api.PaymentRunStore;
+import org.zinnia.consensus.index.PaymentRunStore;
 import org.zinnia.ledger.api.BlockSource;
 import org.zinnia.ledger.api.PaymentIndex;
 import org.zinnia.protocol.block.FullBlock;

@@ -2,7 +2,7 @@ package org.zinnia.storage.payment;
 
 import java.io.IOException;
 import java.nio.file.Path;
-import org.zinnia.consensus.api.PaymentRunStore;
+import org.zinnia.consensus.index.PaymentRunStore;
 import org.zinnia.storage.disk.Disk;
 
 /**

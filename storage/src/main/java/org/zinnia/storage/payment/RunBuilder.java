@@ -2,7 +2,7 @@ package org.zinnia.storage.payment;
 
 import java.io.IOException;
 import java.util.List;
-import org.zinnia.consensus.api.PaymentRunStore.Gap;
+import org.zinnia.consensus.index.PaymentRunStore.Gap;
 
 /** Brings the runs toward the layout: it fills gaps from blocks, merges and deletes. */
 record RunBuilder(RunFiles files, ChainScanner scanner) {

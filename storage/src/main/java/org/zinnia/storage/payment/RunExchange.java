@@ -9,7 +9,7 @@ import java.util.List;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
-import org.zinnia.consensus.api.PaymentRunStore;
+import org.zinnia.consensus.index.PaymentRunStore;
 import org.zinnia.protocol.chain.BlockId;
 import org.zinnia.protocol.hash.Digest;
 import org.zinnia.storage.disk.Disk;

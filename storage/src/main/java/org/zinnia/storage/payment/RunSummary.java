@@ -7,7 +7,7 @@ import java.lang.foreign.MemorySegment;
 import java.security.MessageDigest;
 import java.util.ArrayList;
 import java.util.List;
-import org.zinnia.consensus.api.PaymentRunStore;
+import org.zinnia.consensus.index.PaymentRunStore;
 import org.zinnia.protocol.hash.Digest;
 
 /**

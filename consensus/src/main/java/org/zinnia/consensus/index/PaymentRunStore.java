@@ -1,4 +1,4 @@
-package org.zinnia.consensus.api;
+package org.zinnia.consensus.index;
 
 import java.io.UncheckedIOException;
 import java.util.List;
