@@ -126,6 +126,20 @@ class RetentionTest {
   }
 
   @Test
+  void sendsACancelThatGetsItsCreationTimeDuringItsLookup() {
+    payAndMoveHorizon(2);
+    cluster.replicas.subList(1, 4).forEach(replica -> replica.isSyncing = true);
+    var client = process.openClient();
+    client.cancel("new");
+    process.runFor(2_000);
+
+    var cancel = client.cancel("new", RECENT);
+    cluster.replicas.forEach(replica -> replica.isSyncing = false);
+
+    assertThat(process.awaitFinal(cancel).getOutcome()).isEqualTo(Kind.CANCELLED);
+  }
+
+  @Test
   void keepsTheEarliestCreationTimeOfARepeatedKey() {
     payAndMoveHorizon(2);
     var client = process.openClient();

@@ -25,6 +25,9 @@ final class ReceiptLookups {
 
     void onFailure(TrackedSubmission submission, RuntimeException failure);
 
+    /** A repeat has given a recent creation time to a cancel that had none. */
+    void onUnexpired(TrackedSubmission submission);
+
     /** {@code linked} is null only if the ledger has forgotten the payment of a final duplicate. */
     void onLinkedReceipt(TrackedSubmission submission, @Nullable Receipt linked);
   }
@@ -103,6 +106,8 @@ final class ReceiptLookups {
       handler.onReceipt(
           submission,
           Delivery.ofVerifiedReceipt(runtime, answer.receipts().getFirst(), answer.bank()));
+    } else if (!SigningHorizon.isExpired(submission, horizon.getHorizon())) {
+      handler.onUnexpired(submission);
     } else if (answer.isAbsenceConfirmed()) {
       handler.onFailure(submission, createTooOldException(submission, answer.height()));
     }

@@ -225,11 +225,15 @@ public final class SubmissionTracker {
     } else if (!submission.hasId()) {
       numbering.addSubmission(submission);
     } else {
-      submission.enterState(State.SENDING);
       deadlines.addSubmission(submission);
-      outbox.addSubmission(submission);
-      sender.scheduleFlush();
+      sendSubmission(submission);
     }
+  }
+
+  private void sendSubmission(TrackedSubmission submission) {
+    submission.enterState(State.SENDING);
+    outbox.addSubmission(submission);
+    sender.scheduleFlush();
   }
 
   private void startWatch(TrackedSubmission submission) {
@@ -409,6 +413,11 @@ public final class SubmissionTracker {
     public void onExpired(TrackedSubmission submission) {
       submission.enterState(State.EXPIRED);
       lookups.findExpiredOrder(submission);
+    }
+
+    @Override
+    public void onUnexpired(TrackedSubmission submission) {
+      sendSubmission(submission);
     }
 
     @Override

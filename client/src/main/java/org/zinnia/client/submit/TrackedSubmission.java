@@ -56,7 +56,7 @@ final class TrackedSubmission implements Submission {
       return switch (this) {
         case WAITING -> next == SENDING || next == DISPLACED || next == SAVED || next == FAILED;
         case SENDING -> next == SAVED || next == EXPIRED || next == FAILED;
-        case EXPIRED -> next == SAVED || next == FAILED;
+        case EXPIRED -> next == SENDING || next == SAVED || next == FAILED;
         case DISPLACED -> next == SAVED || next == FINAL || next == FAILED;
         case SAVED -> next == LINKING || next == WAITING || next == FINAL || next == FAILED;
         case LINKING -> next == SAVED || next == FINAL || next == FAILED;
