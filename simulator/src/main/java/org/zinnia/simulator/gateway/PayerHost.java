@@ -213,7 +213,8 @@ final class PayerHost implements AutoCloseable {
 
   private void acceptFailure(Call call, Throwable failure) {
     switch (failure) {
-      case PaymentConflictException conflict when isChanged(call) -> {
+      case PaymentConflictException conflict
+          when isChanged(call) || isReplaced(call, conflict.getReceipt()) -> {
         recordAction(Payer.Action.RECEIVE_CONFLICT, call.key);
         call.order.addAnswer(new PaymentOrder.Answer(call.key, conflict.getReceipt(), null));
       }
@@ -242,6 +243,12 @@ final class PayerHost implements AutoCloseable {
     return cluster.getHighestHorizon().height() == 0
         || cluster.getOptions().malicious().size()
             <= Thresholds.getFaultBound(cluster.getOptions().replicaCount());
+  }
+
+  /** A recovery can give the id of a watched cancel to the transfer. */
+  private static boolean isReplaced(Call call, Receipt current) {
+    return call.kind == Kind.WATCH
+        && !current.content().operation().equals(call.submission.getOperation());
   }
 
   /** Returns whether the ledger may have forgotten the order. */
