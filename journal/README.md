@@ -40,6 +40,7 @@ Start with [the recovery's design](recovery-design.md), [the leader rules](leade
 | Entry | Decision | Status |
 |---|---|---|
 | [Paying once in the client](paying-once-in-the-client.md) | Journals, claims, aborts and reservations tied orders to sequence numbers. | Failed; replaced in 0.4.0 by payment ids |
+| [Importing old keys](journal-import.md) | The import sends nothing until the given journals explain every order in the log. | Holds |
 | [Payment id rules](payment-id-rules.md) | The ledger executes each id, and pays each reference, once within a retention. | Holds |
 | [Payment index](payment-index.md) | Each replica derives the index: three levels of runs, with Bloom filters. | Holds |
 | [Payment ids in consensus](payment-ids-in-consensus.md) | Lookups run with the signature checks, and a replica without its index follows the others. | Holds |

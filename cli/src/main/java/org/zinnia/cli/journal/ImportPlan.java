@@ -172,6 +172,7 @@ final class ImportPlan {
               "it was used for %s. It is bound to %s"
                   .formatted(
                       attempts.stream()
+                          .filter(order -> !(order.operation() instanceof Operation.Cancel))
                           .map(Finding::describeOrder)
                           .distinct()
                           .collect(Collectors.joining("; and for ")),
