@@ -104,8 +104,8 @@ public final class OldOrderTable {
               row -> readOrder(row, "old_sequence"),
               "SELECT * FROM zinnia_orders WHERE state = 'OPEN'")) {
         if (order.operation() instanceof Operation.Transfer transfer
-            && transfer.notAfterMillis() instanceof Long notAfterMillis) {
-          update.setLong(1, notAfterMillis);
+            && transfer.notAfterMillis() != null) {
+          update.setLong(1, transfer.notAfterMillis());
           update.setString(2, order.key());
           update.addBatch();
         }
