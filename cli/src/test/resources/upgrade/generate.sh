@@ -25,7 +25,7 @@ for version in 1 2 3; do
   for name in gateway {admin,replica,transport}-{0..3}; do
     "$release/bin/zinnia" key generate "$directory/keys/$name.key" >/dev/null
   done
-  cp "$release"/examples/payment-files/{*.csv,pacs.00[89].xml} "$directory"
+  cp "$release"/examples/payment-files/{*.csv,*.xml} "$directory"
   echo invoice-20,0,TESTZZZ0001,4,9000000,USD >>"$directory/payments.csv"
   run_steps "$version" "$directory" start pay stop crash
   for ((later = version + 1; later <= 3; later++)); do

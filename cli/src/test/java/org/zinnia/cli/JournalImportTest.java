@@ -7,6 +7,7 @@ import java.nio.channels.FileChannel;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
+import java.sql.Connection;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.HexFormat;
@@ -19,9 +20,11 @@ import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.zinnia.client.relay.Sql;
 import org.zinnia.node.Node;
 import org.zinnia.node.config.NodeConfig;
 import org.zinnia.node.hook.NodeHooks;
+import org.zinnia.protocol.entry.Ids;
 import tools.jackson.databind.JsonNode;
 
 /** Follows docs/upgrade.md with the stopped replicas and the journals of each old release. */
@@ -81,7 +84,7 @@ class JournalImportTest {
       }
     }
     assertThat(listFindings(report)).containsExactlyInAnyOrderElementsOf(expected);
-    assertThat(report.get("applied_count").asInt()).isEqualTo(version == 1 ? 31 : 36);
+    assertThat(report.get("applied_count").asInt()).isEqualTo(version == 1 ? 31 : 38);
     assertThat(report.get("failed_count").asInt()).isEqualTo(version == 1 ? 6 : 8);
     assertThat(commands.runJson(0, formatImport())).isEqualTo(report);
     assertThat(readJournalFiles()).isEqualTo(journalFiles);
@@ -167,6 +170,32 @@ class JournalImportTest {
     commands.assertError(3, formatImport(), "has sent CompleteImport");
     commands.runJson(
         0, "transfer submit --from 1:0 --to 0:0 --amount 1" + CALLER.replace("0:5", "1:1"));
+  }
+
+  /** The bank has sent nothing with this table, so nothing has kept it from completing. */
+  @Test
+  void convertsATableOfUnsentOrdersAfterTheCompletion() throws Exception {
+    restoreBank(3);
+    try (Connection connection = bank.getDatabase().getConnection()) {
+      int gatewayId = Ids.createGatewayId(1, 1);
+      Sql.executeUpdate(connection, "DELETE FROM zinnia_orders WHERE sequence_number < 7");
+      Sql.executeUpdate(connection, "UPDATE zinnia_orders SET gateway_id = ?", gatewayId);
+      Sql.executeUpdate(connection, "UPDATE zinnia_gateways SET gateway_id = ?", gatewayId);
+    }
+    startNodes(0, 1, 2, 3);
+    String caller = CALLER.replace("0:5", "1:1");
+    commands.runJson(0, "journal complete-import 1 --admin-key @keys/admin-1.key" + GENESIS);
+
+    JsonNode report =
+        commands.runJson(0, "journal import --database @database.properties" + caller);
+
+    assertThat(listFindings(report)).containsExactlyInAnyOrder("UNPAID row-7", "CANCELLED row-8");
+    String submit = "transfer submit --from 1:0 --to 0:0 --amount 1 --idempotency-key row-8";
+    assertThat(commands.runJson(1, submit + caller).get("outcome").asString())
+        .isEqualTo("CANCELLED");
+    try (Connection connection = bank.getDatabase().getConnection()) {
+      assertThat(Sql.listColumns(connection, "zinnia_gateways")).contains("next_order_number");
+    }
   }
 
   private void restoreBank(int version) throws Exception {

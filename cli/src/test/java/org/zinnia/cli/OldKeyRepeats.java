@@ -8,6 +8,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.sql.Connection;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
@@ -148,7 +149,11 @@ final class OldKeyRepeats {
   private void repeatCommands() throws IOException {
     String submit =
         "transfer submit --genesis @genesis.json --gateway 0:8 --key @keys/gateway.key ";
-    for (String file : List.of("payments.csv", "pacs.008.xml", "pacs.009.xml")) {
+    List<String> files = new ArrayList<>(List.of("payments.csv", "pacs.008.xml", "pacs.009.xml"));
+    if (Files.exists(directory.resolve("pacs.004.xml"))) {
+      files.addAll(List.of("pacs.004.xml", "return-without-id.xml"));
+    }
+    for (String file : files) {
       Path results = directory.resolve(file + ".results.csv");
       List<String> expected = readResults(results);
       var run =

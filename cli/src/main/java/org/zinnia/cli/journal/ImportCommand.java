@@ -22,8 +22,10 @@ import org.zinnia.cli.option.CallerOptions;
 import org.zinnia.cli.option.WaitOptions;
 import org.zinnia.client.ClientRuntime;
 import org.zinnia.client.GatewayClient;
+import org.zinnia.client.QueryClient;
 import org.zinnia.protocol.document.IdParser;
 import org.zinnia.protocol.entry.Ids;
+import org.zinnia.protocol.entry.Operation;
 import org.zinnia.protocol.hash.Digest;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
@@ -83,14 +85,20 @@ final class ImportCommand extends BaseCommand {
     Consumer<String> progress = new ThrottledProgress(this::printProgress);
     try (ClientRuntime runtime = caller.createRuntime()) {
       List<OldOrder> orders = readOrders(runtime.getHistory().getChainId(), bank);
-      OldLog log = new OldLog(caller.withAllReplicas().createQueryClient(runtime), progress);
+      QueryClient queries = caller.withAllReplicas().createQueryClient(runtime);
+      OldLog log = new OldLog(queries, progress);
       ImportPlan plan = new ImportPlan(orders, log::readEntries, log::findPayments);
       requireAllOrders(log, plan);
       if (isDryRun) {
-        return reportImport(bank, plan, List.of());
+        return reportImport(plan, List.of(), "Nothing was sent.");
       }
+      queries.awaitCheckpoint();
+      boolean isComplete = queries.listGateways().getImportComplete();
+      // An import that names the admin identity names no entry, and so is a cancel.
+      Operation cancel =
+          isComplete ? new Operation.Cancel() : new Operation.Import(Ids.createAdminId(bank), 0);
       try (GatewayClient client = caller.createClientBuilder(runtime).open()) {
-        ImportSender sender = new ImportSender(client, bank, plan, wait, progress);
+        ImportSender sender = new ImportSender(client, cancel, plan, wait, progress);
         sender.sendPlan();
         Instant createdAt =
             Collections.min(List.of(log.getCheckpointTime(), sender.getEarliestTime()));
@@ -98,7 +106,13 @@ final class ImportCommand extends BaseCommand {
           database.convertTables(createdAt);
         }
         sender.sendMarker();
-        return reportImport(bank, plan, sender.getFindings());
+        return reportImport(
+            plan,
+            sender.getFindings(),
+            isComplete
+                ? "The bank has completed its import before, so it may have paid the unpaid orders since."
+                : "All of it is final. Next, the bank's admin runs 'zinnia journal complete-import %d'."
+                    .formatted(bank));
       }
     }
   }
@@ -150,7 +164,7 @@ final class ImportCommand extends BaseCommand {
             .formatted(descriptions, options));
   }
 
-  private int reportImport(int bank, ImportPlan plan, List<Finding> ledgerFindings) {
+  private int reportImport(ImportPlan plan, List<Finding> ledgerFindings, String lastLine) {
     List<Finding> findings = new ArrayList<>(plan.getFindings());
     findings.addAll(ledgerFindings);
     long paidCount = plan.getImports().values().stream().filter(OldLog.Entry::isApplied).count();
@@ -178,11 +192,7 @@ final class ImportCommand extends BaseCommand {
     lines.add(
         "Keys in the log: %d applied, %d rejected or cancelled. Other orders: %d cancelled, %d unpaid."
             .formatted(paidCount, failedCount, plan.getCancels().size(), unpaidCount));
-    lines.add(
-        isDryRun
-            ? "Nothing was sent."
-            : "All of it is final. Next, the bank's admin runs 'zinnia journal complete-import %d'."
-                .formatted(bank));
+    lines.add(lastLine);
     printResult(json, lines);
     return ledgerFindings.isEmpty() ? ExitCodes.SUCCESS : ExitCodes.INVALID;
   }

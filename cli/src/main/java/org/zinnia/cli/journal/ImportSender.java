@@ -16,7 +16,6 @@ import org.zinnia.client.GatewayClient;
 import org.zinnia.client.PaymentConflictException;
 import org.zinnia.client.Submission;
 import org.zinnia.protocol.entry.EntryId;
-import org.zinnia.protocol.entry.Ids;
 import org.zinnia.protocol.entry.Operation;
 import org.zinnia.protocol.entry.Outcome;
 import org.zinnia.protocol.receipt.Receipt;
@@ -33,15 +32,14 @@ final class ImportSender {
   private final WaitOptions wait;
   private final Consumer<String> progress;
 
-  /** An import that names the admin identity names no entry, and so is a cancel. */
   private final Operation cancel;
-
   private final List<Finding> findings = new ArrayList<>();
   private long earliestMillis = Long.MAX_VALUE;
 
+  /** {@code cancel} is an operation that cancels a key in the bank's present phase. */
   ImportSender(
       GatewayClient client,
-      int bank,
+      Operation cancel,
       ImportPlan plan,
       WaitOptions wait,
       Consumer<String> progress) {
@@ -49,7 +47,7 @@ final class ImportSender {
     this.plan = plan;
     this.wait = wait;
     this.progress = progress;
-    cancel = new Operation.Import(Ids.createAdminId(bank), 0);
+    this.cancel = cancel;
   }
 
   /** A cancel waits for all imports, so that it can never take the id of a payment. */
