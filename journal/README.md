@@ -85,6 +85,7 @@ Start with [the recovery's design](recovery-design.md), [the leader rules](leade
 | [Event feed](event-feed.md) | The cursor holds its block's proof, and a keyed sum detects omissions. | Holds |
 | [Back office](back-office.md) | Changed payments come from reversal proofs, and statements are computed back from a checkpoint. | Holds |
 | [Incident bundle](audit-bundle.md) | A bundle has both branches as whole blocks, and the verifier repeats the analysis. | Holds |
+| [Omitted epoch records](omitted-epoch-records.md) | After epoch 8, documents and anchors have a hash of the records, which are loaded when a rule needs them. | Holds |
 | [Documents of a closed epoch](closed-epoch-documents.md) | They get a verdict of their own, and no rejection. | Holds |
 | [Second verifier](second-verifier.md) | A TypeScript verifier is written from the format document alone. | Holds |
 

@@ -106,7 +106,7 @@ so the first guess of 3 KiB became 4 KiB.
 
 **Cost.** One more request. The node does not check omitted records or the list of culprits; `zinnia verify` does.
 
-**Open.** Files still grow with each epoch, up to the 128 MiB of any document. Ending that needs a file format that starts from a trust anchor, in both verifiers. `ManyEpochsTest` shows it.
+**Later.** Files [omit the records](omitted-epoch-records.md) after epoch 8.
 
 **Tests.** `EpochRecordFilesTest.submitsAReceiptWithoutTheRecordsThatTheNodeHas` and `EvidenceSubmissionTest`.
 

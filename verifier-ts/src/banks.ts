@@ -1,7 +1,7 @@
 // The rules of docs/formats.md for a committee change that adds banks or resets admin keys.
 
 import type { Hex } from "./bytes.js";
-import { type Chain, type Committee, isSignedBy } from "./chain.js";
+import { type Chain, type Committee, isSignedBy, wasAdminKeyUsed } from "./chain.js";
 import { BANK, EPOCH } from "./codec.js";
 import { checkDistinct, checkRule } from "./errors.js";
 import { Tag } from "./hashes.js";
@@ -44,16 +44,16 @@ export async function verifyBankChanges(
       `the consent to the reset of bank ${bank} is not that of its seat`,
     );
   }
-  const usedKeys = new Set(chain.committees.flatMap(({ adminKeys }) => adminKeys));
+  const newKeys = new Set<Hex>();
   for (const key of [
     ...key_resets.map(({ key }) => key),
     ...new_members.map(({ admin_key }) => admin_key),
   ]) {
     checkRule(
-      !usedKeys.has(key) && chain.signatureVerifier.isValidKey(key),
+      chain.signatureVerifier.isValidKey(key) && !newKeys.has(key) && !wasAdminKeyUsed(chain, key),
       `the new admin key ${key} is invalid or was used before`,
     );
-    usedKeys.add(key);
+    newKeys.add(key);
   }
   const members = [...committee.members];
   for (const member of new_members) {

@@ -206,6 +206,24 @@ export function defineStructure<Fields extends Record<string, Codec<unknown>>>(
   };
 }
 
+/** Adds a field that the JSON form can omit, and that the binary encoding lacks. */
+export function addOptionalField<T extends object, const Name extends string, Field>(
+  base: Codec<T>,
+  name: Name,
+  codec: Codec<Field>,
+): Codec<T & { [Key in Name]?: Field }> {
+  return {
+    ...base,
+    parse(json, path) {
+      const { [name]: field, ...fields } = parseObject(json, path);
+      const value = base.parse(fields, path);
+      return field === undefined
+        ? value
+        : { ...value, [name]: codec.parse(field, `${path}.${name}`) };
+    },
+  };
+}
+
 /** Adds a constraint to `base`, and replaces its encoding. */
 export function refineCodec<T>(
   base: Codec<T>,

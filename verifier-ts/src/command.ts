@@ -1,19 +1,22 @@
 #!/usr/bin/env node
 import { openAsBlob } from "node:fs";
-import { readFile, stat } from "node:fs/promises";
+import { open, readFile, stat } from "node:fs/promises";
+import { Readable } from "node:stream";
 import { parseArgs } from "node:util";
 import { readDocument } from "./documents.js";
 import { createInvalidVerdict, createVerdict } from "./verdict.js";
 
-const USAGE = `Usage: zinnia-verify FILE --genesis FILE [--json]
+const USAGE = `Usage: zinnia-verify FILE --genesis FILE [--records FILE] [--json]
 
 Verifies a receipt, evidence, a reversal proof or a proof of an unused number offline,
-trusting only the genesis file or trust anchor.
-Exit code: 0 valid, 1 invalid, 2 usage error, unreadable file or another type of document.
+trusting only the genesis file or trust anchor. --records takes the file of 'zinnia trust records',
+which a document after epoch 8 needs unless the anchor is of its epoch.
+Exit code: 0 valid, 1 invalid, 2 usage error, unreadable file or another type of document,
+3 no verdict without a records file.
 
 Example: zinnia-verify receipt.json --genesis genesis.json`;
 
-const EXIT_CODES = { valid: 0, invalid: 1, unsupported: 2 };
+const EXIT_CODES = { valid: 0, invalid: 1, unsupported: 2, needs_records: 3 };
 
 async function readPath(path: string): Promise<Uint8Array> {
   // A pipe has no size, which `openAsBlob` needs.
@@ -26,6 +29,7 @@ async function runCommand(): Promise<number> {
     allowPositionals: true,
     options: {
       genesis: { type: "string" },
+      records: { type: "string" },
       json: { type: "boolean" },
       help: { type: "boolean", short: "h" },
     },
@@ -38,8 +42,14 @@ async function runCommand(): Promise<number> {
   if (file === undefined || extraFiles.length > 0 || values.genesis === undefined) {
     throw new Error(`expected one FILE and --genesis\n${USAGE}`);
   }
+  const records =
+    values.records === undefined
+      ? undefined
+      : (Readable.toWeb(
+          (await open(values.records)).createReadStream(),
+        ) as ReadableStream<Uint8Array>);
   const verdict = await Promise.all([readPath(values.genesis), readPath(file)]).then(
-    (files) => createVerdict(...files),
+    (files) => createVerdict(...files, records),
     createInvalidVerdict,
   );
   console.log(

@@ -1,4 +1,4 @@
-import { type Chain, isConfirmedKey, truncateChain } from "./chain.js";
+import { type Chain, getNewestEpoch, isConfirmedKey, truncateChain } from "./chain.js";
 import { decodeToJson, defineEnumeration, parseObject } from "./codec.js";
 import { mergeEpochRecords } from "./epochs.js";
 import { checkRule, UnsupportedDocumentError } from "./errors.js";
@@ -75,8 +75,8 @@ export function formatReceiptDocument(
 }
 
 /**
- * Verifies a document of a type in `DOCUMENTS` against the result of `verifyGenesis`. Throws
- * `InvalidDocumentError` with the first violated rule.
+ * Verifies a document of a type in `DOCUMENTS` against the result of `verifyGenesis` or `mergeRecordsFile`. Throws
+ * `InvalidDocumentError` with the first violated rule, or `MissingRecordsError`.
  */
 export async function verifyDocument(
   genesisChain: Chain,
@@ -92,9 +92,10 @@ export async function verifyDocument(
     document.chain_id === genesisChain.id,
     `the document is for chain ${document.chain_id}, but the genesis is chain ${genesisChain.id}`,
   );
-  const chain = await mergeEpochRecords(genesisChain, document.epoch_records);
-  const ownChain = truncateChain(chain, document.epoch_records.length);
-  const newestEpoch = chain.winners.length;
+  const start = document.type === "unused_sequence" ? undefined : document.epoch_start;
+  const chain = await mergeEpochRecords(genesisChain, document.epoch_records, start);
+  const lastEpoch = (start?.epoch ?? 0) + document.epoch_records.length;
+  const newestEpoch = getNewestEpoch(chain);
   switch (document.type) {
     case "receipt":
       return { type: "receipt", newestEpoch, ...(await verifyReceipt(chain, document.receipt)) };
@@ -102,7 +103,7 @@ export async function verifyDocument(
       return { type: document.type, newestEpoch, ...(await verifyUnusedSequence(chain, document)) };
     case "evidence": {
       const proofs = await verifyProofs(chain, document.proofs);
-      checkCulprits(ownChain, document.culprits, proofs);
+      checkCulprits(truncateChain(chain, lastEpoch), document.culprits, proofs);
       return {
         type: "evidence",
         newestEpoch,
@@ -112,7 +113,7 @@ export async function verifyDocument(
     }
     case "reversal": {
       const reversal = await verifyReversal(chain, document.reversal);
-      checkCulprits(ownChain, document.culprits, reversal.proofs);
+      checkCulprits(truncateChain(chain, lastEpoch), document.culprits, reversal.proofs);
       return {
         type: "reversal",
         newestEpoch,

@@ -1,13 +1,20 @@
 import { applyBankChanges, verifyBankChanges } from "./banks.js";
 import { computeDigest, type Hex } from "./bytes.js";
 import {
+  addEpoch,
   type Chain,
   type Committee,
+  checkSameEpoch,
   computeQuorum,
   computeSupermajority,
-  findKeyOwner,
+  createMissingRecordsError,
+  type EpochState,
+  findFirstSeat,
   getCommittee,
+  getEpochState,
+  getNewestEpoch,
   isSignedBy,
+  mergeChains,
   truncateChain,
   verifyAdminSignatures,
 } from "./chain.js";
@@ -22,6 +29,7 @@ import {
   type CommitteeChange,
   DECISION,
   type EpochRecord,
+  type EpochStart,
   encodeUnsignedChange,
   PROOF,
   type ReplicaIdentity,
@@ -87,7 +95,7 @@ async function verifyChange(
       const key = occupant.identity.replica_key;
       const readiness =
         EPOCH.encode(change.epoch) + BANK.encode(bank) + BLOCK_ID.encode(occupant.checkpoint);
-      checkRule(findKeyOwner(chain, key) === undefined, `replica key ${key} already had a seat`);
+      checkRule(findFirstSeat(chain, key) === undefined, `replica key ${key} already had a seat`);
       checkRule(
         await isSignedBy(chain, key, Tag.READINESS, readiness, occupant.readiness),
         `the readiness signature for bank ${bank} is invalid`,
@@ -172,9 +180,9 @@ function checkSignerCount(
   );
 }
 
-async function appendEpochRecord(chain: Chain, record: EpochRecord): Promise<Chain> {
+async function verifyNextEpoch(chain: Chain, record: EpochRecord): Promise<EpochState> {
   const { decision, counted_changes, waiver } = record;
-  const committee = getCommittee(chain, chain.winners.length);
+  const committee = getCommittee(chain);
   await verifyDecisionBlock(record, committee.epoch);
   const excludedKeys = collectProvenKeys(await verifyProofs(chain, decision.proofs));
   const countedKeys = collectProvenKeys(await verifyProofs(chain, record.counted_proofs));
@@ -216,34 +224,53 @@ async function appendEpochRecord(chain: Chain, record: EpochRecord): Promise<Cha
     adminKeys: decision.admin_keys,
     members,
   };
+  const { hash } = await computeBlockId(record.block_proof.header);
+  const previousHash = getEpochState(chain, committee.epoch).recordsHash;
   return {
-    ...chain,
-    committees: [...chain.committees, nextCommittee],
-    winners: [...chain.winners, decision.winner],
-    decidedProofs: [...chain.decidedProofs, decision.proofs.map((proof) => PROOF.encode(proof))],
-    decisionHashes: [
-      ...chain.decisionHashes,
-      (await computeBlockId(record.block_proof.header)).hash,
-    ],
+    committee: nextCommittee,
+    recordsHash: await computeDigest(prependTag(Tag.EPOCH_RECORDS, previousHash + hash)),
+    decision: {
+      hash,
+      winner: decision.winner,
+      proofs: decision.proofs.map((proof) => PROOF.encode(proof)),
+    },
   };
 }
 
+/** Returns the next epoch, if `record` closes the newest one of `chain`. */
+export function verifyEpochRecord(chain: Chain, record: EpochRecord): Promise<EpochState> {
+  return verifyInContext(`epoch record ${getNewestEpoch(chain)}`, () =>
+    verifyNextEpoch(chain, record),
+  );
+}
+
 /**
- * Verifies `records` from epoch 0. Returns the longer of `trustedChain` and the chain that they give,
- * which must not contradict each other.
+ * Verifies `records` from `start`, or from epoch 0. Returns the longer of `knownChain` and the chain
+ * that they give, which must not contradict each other.
  */
 export async function mergeEpochRecords(
-  trustedChain: Chain,
+  knownChain: Chain,
   records: readonly EpochRecord[],
+  start?: EpochStart,
 ): Promise<Chain> {
-  let chain = truncateChain(trustedChain, 0);
-  for (const [epoch, record] of records.entries()) {
-    chain = await verifyInContext(`epoch record ${epoch}`, () => appendEpochRecord(chain, record));
-    const trustedHash = trustedChain.decisionHashes[epoch];
-    checkRule(
-      trustedHash === undefined || trustedHash === chain.decisionHashes[epoch],
-      `epoch ${epoch} has two successors: the epoch record contradicts the trusted one`,
-    );
+  const startEpoch = start?.epoch ?? 0;
+  if (startEpoch > getNewestEpoch(knownChain)) {
+    throw createMissingRecordsError(startEpoch);
   }
-  return records.length >= trustedChain.winners.length ? chain : trustedChain;
+  checkRule(
+    start === undefined || start.records_hash === getEpochState(knownChain, startEpoch).recordsHash,
+    `an epoch before ${startEpoch} has two successors: the document starts from other epoch records than the known ones`,
+  );
+  if (records.length === 0) {
+    return knownChain;
+  }
+  const chain = truncateChain(knownChain, startEpoch);
+  for (const record of records) {
+    addEpoch(chain, await verifyEpochRecord(chain, record));
+    const epoch = getNewestEpoch(chain);
+    if (epoch >= knownChain.firstEpoch && epoch <= getNewestEpoch(knownChain)) {
+      checkSameEpoch(knownChain, chain, epoch);
+    }
+  }
+  return mergeChains(knownChain, chain);
 }

@@ -4,6 +4,9 @@ export class InvalidDocumentError extends Error {}
 /** The input may be valid, but only `zinnia verify` reads it. The message names its type. */
 export class UnsupportedDocumentError extends Error {}
 
+/** The input may be valid, but it depends on epoch records that are unavailable. */
+export class MissingRecordsError extends Error {}
+
 export function checkRule(condition: boolean, message: string): asserts condition {
   if (!condition) {
     throw new InvalidDocumentError(message);

@@ -25,6 +25,8 @@ export const Tag = {
   TRANSPORT: 12,
   ADMIN_KEY_RESET: 16,
   GROUP: 20,
+  EPOCH_RECORDS: 24,
+  EPOCH_SUMMARY: 25,
 } as const;
 
 export function prependTag(tag: number, data: Hex): Hex {

@@ -1,6 +1,6 @@
 // What a gateway must verify before it signs a group.
 
-import type { Chain } from "./chain.js";
+import { type Chain, getEpochState, getNewestEpoch } from "./chain.js";
 import { type Codec, decodeToJson } from "./codec.js";
 import { mergeEpochRecords } from "./epochs.js";
 import { checkRule } from "./errors.js";
@@ -29,8 +29,8 @@ export async function verifyHorizon(
 ): Promise<VerifiedHorizon> {
   const records = epochRecords.map((record) => decodeValue(EPOCH_RECORD, record));
   const chain = await mergeEpochRecords(trustedChain, records);
-  const epoch = chain.winners.length;
-  let header = chain.winners.at(-1);
+  const epoch = getNewestEpoch(chain);
+  let header = getEpochState(chain, epoch).decision?.winner;
   if (horizonProof.length > 0) {
     const proof = decodeValue(BLOCK_PROOF, horizonProof);
     const verified = await verifyCommittedBlock(chain, proof);

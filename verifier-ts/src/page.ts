@@ -6,6 +6,9 @@ const output = document.getElementById("verdict") as HTMLElement;
 /** The content of each chosen file as it was when it was chosen, by the id of its input. */
 const contents = new Map<string, Promise<Uint8Array>>();
 
+/** Read as a stream for each verdict, because it has no size limit. */
+let recordsFile: File | undefined;
+
 /** Identifies the newest selection, so that a slow verdict cannot appear beside other files. */
 let selectionCount = 0;
 
@@ -33,7 +36,9 @@ function selectFile(input: HTMLInputElement): void {
   const file = input.files?.[0];
   const caption = document.getElementById(`${input.id}-name`) as HTMLElement;
   caption.textContent = file ? `${file.name}, as it was at ${new Date().toLocaleTimeString()}` : "";
-  if (file === undefined) {
+  if (input.id === "records") {
+    recordsFile = file;
+  } else if (file === undefined) {
     contents.delete(input.id);
   } else {
     const content = readDocument(file);
@@ -50,6 +55,7 @@ async function verifySelection(): Promise<void> {
   const selection = ++selectionCount;
   const genesisFile = contents.get("genesis");
   const documentFile = contents.get("document");
+  const records = recordsFile;
   if (!isSecureContext) {
     showMessage("failed", "This page cannot verify at this address", [
       "The browser provides SHA-256 only over HTTPS, on localhost, or to a page opened from disk.",
@@ -65,7 +71,7 @@ async function verifySelection(): Promise<void> {
     genesisFile,
     documentFile,
   ])
-    .then((files) => createVerdict(...files), createInvalidVerdict)
+    .then((files) => createVerdict(...files, records?.stream()), createInvalidVerdict)
     .catch((error) => ({
       verdict: "failed",
       headline: "No verdict",

@@ -1,5 +1,5 @@
 import type { Hex } from "./bytes.js";
-import { type Chain, findKeyOwner, getCommittee, isSignedBy } from "./chain.js";
+import { type Chain, findFirstSeat, getCommittee, isSignedBy } from "./chain.js";
 import { checkDistinct, checkRule, verifyInContext } from "./errors.js";
 import { hasAncestor, isNamedBy, Tag } from "./hashes.js";
 import { type Culprit, type Proof, type Rank, STATEMENT, type Statement } from "./structures.js";
@@ -102,8 +102,8 @@ export function collectProvenKeys(proofs: readonly VerifiedProof[]): Set<Hex> {
 /** Lists the proven keys that belong to a bank, ordered by bank and then by key. */
 export function listCulprits(chain: Chain, proofs: readonly VerifiedProof[]): Culprit[] {
   const keys = [...collectProvenKeys(proofs)].sort();
-  const owners = keys.map((key) => findKeyOwner(chain, key));
-  return getCommittee(chain, chain.winners.length).members.flatMap(({ name }, bank) =>
+  const owners = keys.map((key) => findFirstSeat(chain, key)?.bank);
+  return getCommittee(chain).members.flatMap(({ name }, bank) =>
     keys.filter((_, index) => owners[index] === bank).map((key) => ({ bank, name, key })),
   );
 }

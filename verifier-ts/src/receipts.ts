@@ -4,6 +4,7 @@ import {
   type Committee,
   computeQuorum,
   computeSupermajority,
+  findWinner,
   getCommittee,
   isConfirmedKey,
   isSignedBy,
@@ -82,7 +83,7 @@ async function determineFinality(
   chain: Chain,
   { header, certificate: { statement }, winner_path }: BlockProof,
 ): Promise<VerifiedBlock["finality"]> {
-  const winner = chain.winners[statement.epoch];
+  const winner = findWinner(chain, statement.epoch);
   if (winner === undefined) {
     checkRule(
       winner_path === undefined,

@@ -1,4 +1,10 @@
-import { type Chain, computeFaultBound, getCommittee } from "./chain.js";
+import {
+  type Chain,
+  computeFaultBound,
+  findWinner,
+  getCommittee,
+  getDecidedProofs,
+} from "./chain.js";
 import { getEntryKey } from "./content.js";
 import { checkRule, verifyInContext } from "./errors.js";
 import { computeBlockId, hasAncestor } from "./hashes.js";
@@ -73,16 +79,16 @@ export async function verifyReversal(
   const displaced = await verifyInContext("displaced_receipt", () =>
     verifyReceipt(chain, reversal.displaced_receipt),
   );
-  const winner = chain.winners[displaced.epoch];
+  const winner = findWinner(chain, displaced.epoch);
   checkRule(winner !== undefined, `no epoch record closes epoch ${displaced.epoch}`);
   await verifyDisplacement(reversal, winner);
   const proofs = await verifyProofs(chain, reversal.proofs);
   const { seats } = getCommittee(chain, displaced.epoch);
   const seatedKeys = new Set([...seats.values()].map((seat) => seat.replica_key));
+  const decidedProofs = getDecidedProofs(chain, displaced.epoch);
   const causes = proofs.filter(
     ({ proof }) =>
-      (proof.first.epoch <= displaced.epoch ||
-        chain.decidedProofs[displaced.epoch]?.includes(PROOF.encode(proof))) &&
+      (proof.first.epoch <= displaced.epoch || decidedProofs.includes(PROOF.encode(proof))) &&
       proof.culprits.some(({ key }) => seatedKeys.has(key)),
   );
   const seatedCulprits = listCulprits(chain, causes).filter(({ key }) => seatedKeys.has(key));

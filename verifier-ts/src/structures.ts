@@ -3,6 +3,7 @@
 import type { Hex } from "./bytes.js";
 import {
   ACCOUNT,
+  addOptionalField,
   BANK,
   BANKS,
   BOOL,
@@ -388,6 +389,23 @@ export const EPOCH_RECORD = defineStructure({
   waiver: defineOptional(WAIVER),
 });
 
+const EPOCH_START = defineStructure({
+  epoch: defineInteger(4, 1, 2 ** 31 - 2),
+  records_hash: DIGEST,
+});
+export const EPOCH_SUMMARY = defineStructure({
+  start: EPOCH_START,
+  decision_hash: DIGEST,
+  start_header: BLOCK_HEADER,
+  seats: defineArray(defineStructure({ bank: BANK, identity: REPLICA_IDENTITY }), 128),
+  admin_keys: defineArray(KEY, 128),
+  added_members: defineArray(MEMBER, 128),
+});
+
+function addEpochStart<T extends object>(document: Codec<T>) {
+  return addOptionalField(document, "epoch_start", EPOCH_START);
+}
+
 function defineEnvelope<const Type>(type: Type) {
   return { type: defineEnumeration([type]), version: defineEnumeration([1]), chain_id: DIGEST };
 }
@@ -398,37 +416,47 @@ export const GENESIS_DOCUMENT = defineStructure({
   genesis: GENESIS,
   approvals: defineArray(ADMIN_SIGNATURE),
 });
-export const TRUST_ANCHOR_DOCUMENT = defineStructure({
-  ...defineEnvelope("trust_anchor"),
-  addresses: defineArray(
+export const TRUST_ANCHOR_DOCUMENT = addOptionalField(
+  defineStructure({
+    ...defineEnvelope("trust_anchor"),
+    addresses: defineArray(
+      defineStructure({
+        bank: BANK,
+        peer_address: defineString(300),
+        gateway_address: defineString(300),
+      }),
+    ),
+    genesis: GENESIS,
+    approvals: defineArray(ADMIN_SIGNATURE),
+    epoch_records: defineArray(EPOCH_RECORD),
+  }),
+  "summary",
+  EPOCH_SUMMARY,
+);
+export const DOCUMENTS = {
+  receipt: addEpochStart(
     defineStructure({
-      bank: BANK,
-      peer_address: defineString(300),
-      gateway_address: defineString(300),
+      ...defineEnvelope("receipt"),
+      receipt: RECEIPT,
+      epoch_records: defineArray(EPOCH_RECORD),
     }),
   ),
-  genesis: GENESIS,
-  approvals: defineArray(ADMIN_SIGNATURE),
-  epoch_records: defineArray(EPOCH_RECORD),
-});
-export const DOCUMENTS = {
-  receipt: defineStructure({
-    ...defineEnvelope("receipt"),
-    receipt: RECEIPT,
-    epoch_records: defineArray(EPOCH_RECORD),
-  }),
-  evidence: defineStructure({
-    ...defineEnvelope("evidence"),
-    culprits: defineArray(CULPRIT),
-    proofs: defineArray(PROOF),
-    epoch_records: defineArray(EPOCH_RECORD),
-  }),
-  reversal: defineStructure({
-    ...defineEnvelope("reversal"),
-    culprits: defineArray(CULPRIT),
-    reversal: REVERSAL_PROOF,
-    epoch_records: defineArray(EPOCH_RECORD),
-  }),
+  evidence: addEpochStart(
+    defineStructure({
+      ...defineEnvelope("evidence"),
+      culprits: defineArray(CULPRIT),
+      proofs: defineArray(PROOF),
+      epoch_records: defineArray(EPOCH_RECORD),
+    }),
+  ),
+  reversal: addEpochStart(
+    defineStructure({
+      ...defineEnvelope("reversal"),
+      culprits: defineArray(CULPRIT),
+      reversal: REVERSAL_PROOF,
+      epoch_records: defineArray(EPOCH_RECORD),
+    }),
+  ),
   unused_sequence: defineStructure({
     ...defineEnvelope("unused_sequence"),
     gateway_id: GATEWAY,
@@ -450,6 +478,8 @@ export type Certificate = Value<typeof CERTIFICATE>;
 export type CommitteeChange = Value<typeof COMMITTEE_CHANGE>;
 export type Culprit = Value<typeof CULPRIT>;
 export type EpochRecord = Value<typeof EPOCH_RECORD>;
+export type EpochStart = Value<typeof EPOCH_START>;
+export type EpochSummary = Value<typeof EPOCH_SUMMARY>;
 export type Genesis = Value<typeof GENESIS>;
 export type Proof = Value<typeof PROOF>;
 export type Rank = Value<typeof RANK>;

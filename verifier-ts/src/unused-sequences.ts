@@ -1,7 +1,7 @@
 // The "Unused sequence number" section of docs/formats.md.
 
 import { ByteReader, computeDigest, parseHex } from "./bytes.js";
-import { type Chain, getCommittee } from "./chain.js";
+import { type Chain, getCommittee, getNewestEpoch } from "./chain.js";
 import {
   BOOL,
   COUNTER,
@@ -105,7 +105,7 @@ async function verifyRegistry(chain: Chain, { gateway_id, checkpoint, registry }
   }
   const reader = new ByteReader(parseHex(fragments.map(({ bytes }) => bytes).join("")));
   const { admin_keys, gateways } = REGISTRY.parse(REGISTRY.read(reader), "the registry");
-  const firstKey = getCommittee(chain, chain.winners.length).members[bank]?.admin_key;
+  const firstKey = getCommittee(chain).members[bank]?.admin_key;
   checkRule(
     firstKey !== undefined && admin_keys[0]?.key === firstKey && admin_keys[0].height === 0n,
     "the registry does not start with the bank's first admin key",
@@ -145,6 +145,6 @@ export async function verifyUnusedSequence(
   );
   const provenStatus = gateway.is_revoked ? "UNUSABLE" : "STILL_USABLE";
   const status =
-    block.epoch < chain.winners.length || !isStartProven ? "UNCONFIRMED" : provenStatus;
+    block.epoch < getNewestEpoch(chain) || !isStartProven ? "UNCONFIRMED" : provenStatus;
   return { ...block, unused, status, isStartProven };
 }

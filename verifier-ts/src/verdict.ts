@@ -4,15 +4,21 @@ import { verifyGenesis } from "./anchors.js";
 import type { Chain } from "./chain.js";
 import { ACCOUNT } from "./codec.js";
 import { type Attribution, type VerifiedDocument, verifyDocument } from "./documents.js";
-import { InvalidDocumentError, UnsupportedDocumentError, verifyInContext } from "./errors.js";
+import {
+  InvalidDocumentError,
+  MissingRecordsError,
+  UnsupportedDocumentError,
+  verifyInContext,
+} from "./errors.js";
 import type { Operation } from "./operation.js";
 import type { VerifiedProof } from "./proofs.js";
 import type { VerifiedBlock, VerifiedReceipt } from "./receipts.js";
+import { mergeRecordsFile } from "./records.js";
 import type { Certificate, Genesis, Receipt, Statement } from "./structures.js";
 import type { VerifiedUnusedSequence } from "./unused-sequences.js";
 
 export interface Verdict {
-  readonly verdict: "valid" | "invalid" | "unsupported";
+  readonly verdict: "valid" | "invalid" | "unsupported" | "needs_records";
   readonly headline: string;
   /** Set if the document is valid, but does not prove its receipt's outcome, or a non-payment. */
   readonly isUnconfirmed?: boolean;
@@ -239,20 +245,26 @@ function describeTrust({ anchorEpoch }: Chain, { newestEpoch }: VerifiedDocument
   );
 }
 
-function describeChain({ genesis, id, approvalCount }: Chain): string {
+function describeChain({ genesis, id, approvalCount, fingerprint }: Chain): string {
   return (
     `The genesis "${genesis.name}" is approved by ${approvalCount} of its ${genesis.members.length} banks. ` +
-    `Check that you trust its chain id: ${id}`
+    (fingerprint === undefined
+      ? `Check that you trust its chain id: ${id}`
+      : `Its chain id is ${id}. Check that you trust the anchor's fingerprint: ${fingerprint}`)
   );
 }
 
 export async function createVerdict(
   genesisBytes: Uint8Array,
   documentBytes: Uint8Array,
+  recordsFile?: ReadableStream<Uint8Array>,
 ): Promise<Verdict> {
   try {
     const chain = await verifyInContext("the genesis file", () => verifyGenesis(genesisBytes));
-    const document = await verifyDocument(chain, documentBytes);
+    const document = await verifyDocument(
+      recordsFile === undefined ? chain : await mergeRecordsFile(chain, recordsFile),
+      documentBytes,
+    );
     const description = describeDocument(document, chain.genesis);
     const details = [
       ...description.details,
@@ -273,6 +285,16 @@ export function createInvalidVerdict(error: unknown): Verdict {
       headline: `No verdict: this is ${error.message}`,
       details: [
         "This verifier reads receipts, evidence, reversal proofs and proofs of an unused number. Check this file with 'zinnia verify'.",
+      ],
+    };
+  }
+  if (error instanceof MissingRecordsError) {
+    return {
+      verdict: "needs_records",
+      headline: "No verdict without a records file",
+      details: [
+        `Reason: ${escapeControlCharacters(error.message.slice(0, 1000))}`,
+        "Write it with 'zinnia trust records epochs.records --genesis genesis.json', and give it to this verifier as the records file (--records).",
       ],
     };
   }

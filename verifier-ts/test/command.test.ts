@@ -17,6 +17,18 @@ const CASES: [string, number, RegExp][] = [
     1,
     /but the genesis is chain/,
   ],
+  [
+    "compact/receipt.json --genesis compact/anchor-3.json",
+    0,
+    /anchor's fingerprint: feb1d67df47806e6/,
+  ],
+  ["compact/receipt.json --genesis genesis.json", 3, /No verdict.*'zinnia trust records/s],
+  [
+    "compact/receipt.json --genesis genesis.json --records compact/epochs.records",
+    0,
+    /APPLIED, SAVED/,
+  ],
+  ["compact/receipt.json --genesis genesis.json --records absent.records", 2, /no such file/],
   ["absent.json --genesis genesis.json", 2, /no such file.*absent.json/],
   ["valid/receipt-final.json", 2, /Usage:/],
 ];

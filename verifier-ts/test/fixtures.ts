@@ -32,4 +32,13 @@ export function startJava(context: TestContext, sourceFile: string, argument: st
   return java;
 }
 
+export interface CompactVector extends Vector {
+  genesis: string;
+  records: string | null;
+}
+
+export const COMPACT_VECTORS: CompactVector[] = JSON.parse(
+  readVector("compact/index.json").toString(),
+);
+
 export const VECTORS: Vector[] = JSON.parse(readVector("index.json").toString());

@@ -41,6 +41,16 @@ test("the page gives the verdict of every vector without an outside request", {
   assert.deepEqual(problems, []);
 });
 
+test("the page asks for a records file, and reads it", { skip }, async (context) => {
+  const page = await openPage(context);
+  await page.goto(`${PAGE_URL}index.html`);
+  await page.setInputFiles("#genesis", resolveVectorPath("genesis.json"));
+  await page.setInputFiles("#document", resolveVectorPath("compact/receipt.json"));
+  assert.match(await page.innerText("#verdict.needs_records"), /zinnia trust records/);
+  await page.setInputFiles("#records", resolveVectorPath("compact/epochs.records"));
+  assert.match(await page.innerText("#verdict.valid"), /APPLIED, SAVED/);
+});
+
 test("the page judges a file that is chosen again as it is now", { skip }, async (context) => {
   const directory = mkdtempSync(join(tmpdir(), "zinnia-page-"));
   context.after(() => rmSync(directory, { recursive: true }));

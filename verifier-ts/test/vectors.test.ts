@@ -7,7 +7,7 @@ import { InvalidDocumentError } from "../src/errors.js";
 import { OPERATION } from "../src/operation.js";
 import * as structures from "../src/structures.js";
 import { createVerdict } from "../src/verdict.js";
-import { readVector, VECTORS } from "./fixtures.js";
+import { COMPACT_VECTORS, readVector, VECTORS } from "./fixtures.js";
 
 for (const vector of VECTORS) {
   test(`${vector.file} is ${vector.verdict}`, async () => {
@@ -16,6 +16,49 @@ for (const vector of VECTORS) {
     assert.deepEqual(verdict.result, vector.result);
   });
 }
+
+/** Chunks of seven bytes split every field of the file. */
+function createStream(bytes: Uint8Array): ReadableStream<Uint8Array> {
+  let offset = 0;
+  return new ReadableStream({
+    pull(controller) {
+      controller.enqueue(bytes.slice(offset, offset + 7));
+      offset += 7;
+      if (offset >= bytes.length) {
+        controller.close();
+      }
+    },
+  });
+}
+
+for (const { file, genesis, records, verdict, result } of COMPACT_VECTORS) {
+  test(`${file} is ${verdict} with ${genesis} and records=${records}`, async () => {
+    const stream = records === null ? undefined : createStream(readVector(records));
+    const actual = await createVerdict(readVector(genesis), readVector(file), stream);
+    assert.equal(actual.verdict, verdict, actual.details.join("\n"));
+    assert.deepEqual({ ...actual.result, ...result }, { ...actual.result });
+  });
+}
+
+test("gives no verdict with a damaged records file", async () => {
+  const content = readVector("compact/epochs.records");
+  const changed = Buffer.from(content);
+  changed.writeUInt8(changed.readUInt8(200) ^ 1, 200);
+  for (const damaged of [
+    content.subarray(0, -1),
+    Buffer.concat([content, Buffer.of(0)]),
+    changed,
+    readVector("genesis.json"),
+  ]) {
+    const { verdict, details } = await createVerdict(
+      readVector("genesis.json"),
+      readVector("compact/receipt.json"),
+      createStream(damaged),
+    );
+    assert.equal(verdict, "needs_records");
+    assert.match(details.join(), /the records file is unusable/);
+  }
+});
 
 const ENCODINGS = JSON.parse(readVector("encodings.json").toString());
 const VECTOR_NAMES: [Codec<unknown>, string[]][] = [

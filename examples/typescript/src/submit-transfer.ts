@@ -13,6 +13,7 @@ import {
   EPOCH,
   formatReceiptDocument,
   GATEWAY,
+  getCommittee,
   I64,
   OPERATION,
   prependTag,
@@ -53,7 +54,7 @@ const content = ENTRY_CONTENT.parse(
 
 const chain = await verifyGenesis(await readFile("genesis.json"));
 const key = createPrivateKey(await readFile("keys/gateway-2-1.key"));
-const replica = chain.committees.at(-1)?.seats.get(2) ?? assert.fail("bank 2 has no seat");
+const replica = getCommittee(chain).seats.get(2) ?? assert.fail("bank 2 has no seat");
 const client = await connectToReplica(chain, replica);
 const metadata = createMetadata(chain, replica, content.gateway_id, key);
 const options = { deadline: Date.now() + 120_000 };

@@ -25,6 +25,7 @@ import org.zinnia.node.operator.Route;
 import org.zinnia.node.operator.TimeSeries;
 import org.zinnia.node.runner.ArchiveMover;
 import org.zinnia.node.runner.NodeKeys;
+import org.zinnia.node.runner.NodeLayout;
 import org.zinnia.node.runner.NodeThreads;
 import org.zinnia.node.runner.RecoveryWarmUp;
 import org.zinnia.node.runner.ReplicaRunner;
@@ -54,7 +55,9 @@ public final class Node implements AutoCloseable {
   /** Returns when the replica is loaded and every listener is bound. Never creates state. */
   public static Node start(NodeConfig config, NodeHooks hooks) throws IOException {
     VerifierTables tables = new VerifierTables();
-    EpochHistory anchor = Documents.readAnchor(config.genesisFile(), tables.getVerifier());
+    EpochHistory anchor =
+        NodeLayout.completeAnchor(
+            config, Documents.readAnchor(config.genesisFile(), tables.getVerifier()));
     NodeKeys keys = NodeKeys.read(config);
     LibraryPreloader.awaitNetwork();
     NodeThreads threads = NodeThreads.create(config.workerThreads());

@@ -5,7 +5,6 @@ import java.io.IOException;
 import java.io.InputStream;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.util.List;
 import org.jspecify.annotations.Nullable;
 import org.zinnia.cli.base.CommandException;
 import org.zinnia.cli.base.ExitCodes;
@@ -13,7 +12,7 @@ import org.zinnia.history.audit.BundleFile;
 import org.zinnia.history.audit.BundleManifest;
 import org.zinnia.protocol.document.Document;
 import org.zinnia.protocol.document.Documents;
-import org.zinnia.protocol.epoch.EpochRecord;
+import org.zinnia.protocol.epoch.EpochHistory;
 
 /**
  * An input of the verifier that can be read more than once.
@@ -42,7 +41,10 @@ record CaseFile(Path path, boolean isBundle, byte @Nullable [] pipedContent) {
         : Documents.parse(pipedContent, Document.class);
   }
 
-  List<EpochRecord> readEpochRecords() throws IOException {
-    return isBundle ? BundleManifest.readFile(path).epochRecords() : readDocument().epochRecords();
+  /** Returns {@code known} with the epochs of this file. */
+  EpochHistory mergeEpochs(EpochHistory known) throws IOException {
+    return isBundle
+        ? known.mergeRecords(BundleManifest.readFile(path).epochRecords())
+        : readDocument().mergeEpochs(known);
   }
 }

@@ -88,8 +88,13 @@ public final class EvidenceCommand extends BaseCommand {
         return new Attribution(evidence.culprits(), List.of());
       }
       EpochHistory anchor = Documents.readAnchor(genesisFile);
-      return Attribution.of(
-          evidence.culprits(), anchor.mergeRecords(evidence.epochRecords()), anchor);
+      if (evidence.epochStart() == null) {
+        return Attribution.of(evidence.culprits(), evidence.mergeEpochs(anchor), anchor);
+      }
+      try (ClientRuntime runtime = GenesisOption.createRuntime(genesisFile)) {
+        EpochHistory history = new QueryClient(runtime, null).listEpochs();
+        return Attribution.of(evidence.culprits(), evidence.mergeEpochs(history), anchor);
+      }
     }
   }
 
@@ -161,8 +166,9 @@ public final class EvidenceCommand extends BaseCommand {
     }
 
     private static void submitToMembers(ClientRuntime runtime, Document document) {
-      Documents.verify(document, runtime.getHistory());
       QueryClient client = new QueryClient(runtime, null);
+      boolean needsRecords = document.epochStart() != null;
+      Documents.verify(document, needsRecords ? client.listEpochs() : runtime.getHistory());
       if (!(document instanceof ReceiptDocument)) {
         Documents.extractProofs(document).forEach(client::submitProof);
       }

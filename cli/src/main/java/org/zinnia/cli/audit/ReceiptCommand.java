@@ -77,7 +77,7 @@ public final class ReceiptCommand extends BaseCommand {
     private Receipt selectReceipt(Document document) {
       return switch (document) {
         case ReceiptDocument stored -> stored.receipt();
-        case ReversalDocument(_, _, ReversalProof(_, _, _, Receipt current), _)
+        case ReversalDocument(_, _, ReversalProof(_, _, _, Receipt current), _, _)
             when current != null ->
             current;
         default ->
@@ -111,7 +111,7 @@ public final class ReceiptCommand extends BaseCommand {
 
     private static Document replaceReceipt(
         Document document, Receipt receipt, EpochHistory history) {
-      return document instanceof ReversalDocument(_, _, ReversalProof reversal, _)
+      return document instanceof ReversalDocument(_, _, ReversalProof reversal, _, _)
           ? ReversalDocument.of(
               new ReversalProof(
                   reversal.displacedReceipt(), reversal.displacement(), reversal.proofs(), receipt),

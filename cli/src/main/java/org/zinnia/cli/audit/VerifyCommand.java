@@ -9,6 +9,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import org.jspecify.annotations.Nullable;
 import org.zinnia.cli.base.BaseCommand;
 import org.zinnia.cli.base.CommandException;
 import org.zinnia.cli.base.ExitCodes;
@@ -17,8 +18,11 @@ import org.zinnia.history.audit.CaseAudit;
 import org.zinnia.protocol.codec.InvalidDataException;
 import org.zinnia.protocol.document.Document;
 import org.zinnia.protocol.document.Documents;
+import org.zinnia.protocol.document.RecordFile;
 import org.zinnia.protocol.document.Verdict;
 import org.zinnia.protocol.epoch.EpochHistory;
+import org.zinnia.protocol.epoch.MissingRecordsException;
+import org.zinnia.protocol.epoch.RecordSource;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
@@ -31,10 +35,11 @@ import tools.jackson.databind.node.ObjectNode;
     description = {
       "Verify a receipt, evidence, a reversal proof, an unused sequence number or an incident bundle offline, and say which key signed what.",
       "Several files are one case: each is judged against the newest epoch record in any of them.",
-      "Exit code 0: valid. 1: invalid, or the files disagree."
+      "Exit code 0: valid. 1: invalid, or the files disagree. 3: no verdict without a records file."
     },
     footer = {
       "  zinnia verify evidence.json --genesis genesis.json",
+      "  zinnia verify receipt.json --genesis genesis.json --records epochs.records",
       "  zinnia verify incident-0.bundle receipts/*.json --genesis anchor.json"
     })
 public final class VerifyCommand extends BaseCommand {
@@ -47,6 +52,13 @@ public final class VerifyCommand extends BaseCommand {
       paramLabel = "FILE",
       description = "The genesis file or a trust anchor, which is the only trusted input.")
   private Path genesisFile;
+
+  @Option(
+      names = "--records",
+      paramLabel = "FILE",
+      description =
+          "The file of 'zinnia trust records', whose newest epoch then counts. Default: the --genesis name plus .records, of which only the epochs count that a file needs.")
+  private @Nullable Path recordsFile;
 
   @Mixin private BundleOptions bundle;
 
@@ -64,16 +76,23 @@ public final class VerifyCommand extends BaseCommand {
               .formatted(files, bundleCount));
     }
     EpochHistory anchor = Documents.readAnchor(genesisFile);
+    EpochHistory known = anchor;
+    if (recordsFile != null) {
+      EpochHistory loaded = new RecordFile(recordsFile).loadHistory(anchor, 0);
+      // Both use the loaded records, and no other file.
+      anchor = anchor.withRecordSource(RecordSource.ofHistory(loaded));
+      known = anchor.mergeHistory(loaded);
+    }
     FileVerdict verdict =
         files.size() == 1
-            ? verifyFile(inputs.getFirst(), anchor, anchor, new CaseAudit(anchor), true)
-            : verifyCase(inputs, anchor);
+            ? verifyFile(inputs.getFirst(), anchor, known, new CaseAudit(known), true)
+            : verifyCase(inputs, anchor, mergeRecords(inputs, known));
     printResult(verdict.json(), verdict.lines());
     return verdict.isValid() ? ExitCodes.SUCCESS : ExitCodes.INVALID;
   }
 
-  private FileVerdict verifyCase(List<CaseFile> inputs, EpochHistory anchor) throws IOException {
-    EpochHistory known = mergeRecords(inputs, anchor);
+  private FileVerdict verifyCase(List<CaseFile> inputs, EpochHistory anchor, EpochHistory known)
+      throws IOException {
     CaseAudit audit = new CaseAudit(known);
     ObjectNode json = createObject().put("type", "case").put("epoch", known.getEpoch());
     ArrayNode results = json.putArray("files");
@@ -124,7 +143,7 @@ public final class VerifyCommand extends BaseCommand {
     EpochHistory known = anchor;
     for (CaseFile input : inputs) {
       try {
-        known = known.mergeRecords(input.readEpochRecords());
+        known = input.mergeEpochs(known);
       } catch (InvalidDataException _) {
         // The verification of this file fails with the same cause, and reports it.
       }
@@ -156,6 +175,8 @@ public final class VerifyCommand extends BaseCommand {
       Verdict verdict = Documents.createVerdict(document, anchor, known);
       audit.addDocument(name, document, verdict);
       return FileVerdict.ofDocument(document, verdict, anchor);
+    } catch (MissingRecordsException exception) {
+      throw new MissingRecordsException("no verdict for " + name + ": " + exception.getMessage());
     } catch (InvalidDataException exception) {
       return FileVerdict.ofError(exception);
     }

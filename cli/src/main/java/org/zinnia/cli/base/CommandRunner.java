@@ -14,6 +14,7 @@ import java.util.concurrent.RejectedExecutionException;
 import org.zinnia.client.UnavailableException;
 import org.zinnia.protocol.codec.InvalidDataException;
 import org.zinnia.protocol.document.Documents;
+import org.zinnia.protocol.epoch.MissingRecordsException;
 import picocli.CommandLine;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Model.CommandSpec;
@@ -140,6 +141,7 @@ public final class CommandRunner {
         Objects.requireNonNullElse(exception.getMessage(), exception.getClass().getSimpleName());
     return switch (exception) {
       case CommandException error -> error;
+      case MissingRecordsException _ -> new CommandException(ExitCodes.UNAVAILABLE, message);
       case InvalidDataException _, IllegalArgumentException _ ->
           new CommandException(ExitCodes.INVALID, message);
       case NoSuchFileException _ ->

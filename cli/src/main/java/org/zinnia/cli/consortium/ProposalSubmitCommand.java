@@ -74,7 +74,7 @@ final class ProposalSubmitCommand extends BaseCommand {
         document.proposal().getRequiredSigners().subtract(document.getSigners()));
     try (ClientRuntime runtime = genesis.connectRuntime()) {
       // Throws if the proposal is for another successor of an epoch than the replicas'.
-      runtime.getHistory().mergeRecords(document.epochRecords());
+      document.mergeEpochs(runtime.getHistory());
       String result =
           switch (document.proposal()) {
             case Proposal.ChangeSeats change ->

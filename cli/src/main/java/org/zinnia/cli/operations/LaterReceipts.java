@@ -70,7 +70,7 @@ final class LaterReceipts {
               file,
               () -> {
                 Documents.requireChain(document.chainId(), known);
-                return known.mergeRecords(document.epochRecords());
+                return document.mergeEpochs(known);
               });
     }
     LaterReceipts receipts = new LaterReceipts(chain, history);

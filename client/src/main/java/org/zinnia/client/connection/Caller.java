@@ -111,7 +111,7 @@ public final class Caller {
       isContradicted = runtime.getEpochs().isContradictedBy(view);
     } finally {
       if (isContradicted && runtime.getEpochs().claimComparison(bank, loop.getNowMillis())) {
-        loop.execute(() -> fetchAllRecords(bank));
+        loop.execute(() -> fetchRecords(bank, 0));
       }
     }
   }
@@ -153,15 +153,24 @@ public final class Caller {
     return result;
   }
 
-  private void fetchAllRecords(int bank) {
+  /** Fetches the records of the known epochs from {@code firstEpoch}, in several responses. */
+  private void fetchRecords(int bank, int firstEpoch) {
     callReplica(
             bank,
             GatewayServiceGrpc.getListEpochsMethod(),
-            Wire.ListEpochsRequest.getDefaultInstance(),
+            Wire.ListEpochsRequest.newBuilder().setKnownEpoch(firstEpoch).build(),
             false,
             CALL_TIMEOUT_MILLIS)
         .thenAcceptAsync(
-            response -> runtime.getEpochs().acceptRecords(response.getView().getEpochRecordsList()),
+            response -> {
+              Wire.ReplicaView view = response.getView();
+              runtime.getEpochs().acceptRecords(view.getEpochRecordsList());
+              int nextEpoch = firstEpoch + view.getEpochRecordsCount();
+              if (nextEpoch > firstEpoch
+                  && nextEpoch < Math.min(view.getEpoch(), runtime.getHistory().getEpoch())) {
+                loop.execute(() -> fetchRecords(bank, nextEpoch));
+              }
+            },
             runtime.getWorkers());
   }
 }

@@ -3,6 +3,7 @@ package org.zinnia.client.connection;
 import com.google.protobuf.ByteString;
 import java.io.IOException;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
@@ -19,6 +20,7 @@ import org.zinnia.protocol.crypto.SignatureVerifier;
 import org.zinnia.protocol.document.TrustFile;
 import org.zinnia.protocol.epoch.EpochHistory;
 import org.zinnia.protocol.epoch.EpochRecord;
+import org.zinnia.protocol.epoch.MissingRecordsException;
 import org.zinnia.protocol.epoch.TrustState;
 
 /** The epoch records that a runtime has verified, and their copies on disk. Thread-safe. */
@@ -30,7 +32,14 @@ public final class EpochFollower {
   /** How long a timeout counts, unless the replica answers. */
   private static final long UNRESPONSIVE_INTERVAL_MILLIS = 60_000;
 
+  /** Long enough that neither the start nor a short command loads records that it does not need. */
+  private static final Duration PREFETCH_DELAY = Duration.ofSeconds(5);
+
+  private static final Duration PREFETCH_RETRY_DELAY = Duration.ofMinutes(1);
+
   private final EpochHistory anchor;
+  private final Thread prefetcher =
+      Thread.ofPlatform().name("zinnia-client-prefetch").daemon().unstarted(this::prefetchRecords);
   private final Map<Path, TrustFile> files = new LinkedHashMap<>();
   private final Map<Integer, Long> nextComparisonMillis = new HashMap<>();
   private final Map<Integer, Long> unresponsiveUntilMillis = new ConcurrentHashMap<>();
@@ -38,10 +47,21 @@ public final class EpochFollower {
   private volatile long nextRefreshMillis;
   private volatile long nextPartialRefreshMillis;
 
-  EpochFollower(EpochHistory anchor) {
-    this.anchor = anchor;
+  EpochFollower(EpochHistory trusted) {
+    anchor =
+        trusted.getFirstEpoch() == 0
+            ? trusted
+            : trusted.withRecordSource(
+                (compact, recordCount) -> loadOmittedRecords(trusted, compact));
     state = TrustState.of(anchor);
     registerReplicaKeys();
+    if (!anchor.hasAllRecords()) {
+      prefetcher.start();
+    }
+  }
+
+  void close() {
+    prefetcher.interrupt();
   }
 
   TrustState getState() {
@@ -51,9 +71,14 @@ public final class EpochFollower {
   /** Adopts the records in {@code path}, and stores every verified one there from now on. */
   public synchronized void addFile(Path path) throws IOException {
     TrustFile file = TrustFile.open(anchor, path);
-    replaceState(state.mergeStored(file.getState().encode()));
+    TrustState stored = file.getState();
+    if (stored.getHistory().getEpoch() > anchor.getEpoch()
+        || stored.getConflictingRecord() != null) {
+      replaceState(state.mergeStored(stored.encode()));
+    }
     files.put(path, file);
-    storeRecords(state.getHistory().getRecords());
+    List<EpochRecord> records = state.getHistory().getRecords();
+    storeRecords(records.subList(anchor.getEpoch(), records.size()));
     Optional.ofNullable(state.getConflictingRecord()).map(List::of).ifPresent(this::storeRecords);
   }
 
@@ -81,12 +106,12 @@ public final class EpochFollower {
 
   /** Returns whether {@code view} claims another decision for an epoch that is known here. */
   public boolean isContradictedBy(Wire.ReplicaView view) {
-    List<EpochRecord> records = state.getHistory().getRecords();
+    EpochHistory history = state.getHistory();
     return !view.getDecisionHash().isEmpty()
         && view.getEpoch() > 0
-        && view.getEpoch() <= records.size()
+        && view.getEpoch() <= history.getEpoch()
         && !view.getDecisionHash()
-            .equals(WireCodec.encodeDecisionHash(records.get(view.getEpoch() - 1)));
+            .equals(WireCodec.encodeValue(history.getDecisionHash(view.getEpoch())));
   }
 
   /** Returns whether a quorum of replicas has just been asked for newer records. */
@@ -127,6 +152,50 @@ public final class EpochFollower {
       nextComparisonMillis.put(bank, nowMillis + COMPARISON_INTERVAL_MILLIS);
     }
     return isDue;
+  }
+
+  /** Uses the trusted history's own source, which is usually a file, and then the replicas. */
+  private EpochHistory loadOmittedRecords(EpochHistory trusted, EpochHistory compact) {
+    EpochHistory current = state.getHistory();
+    if (current.getFirstEpoch() == 0) {
+      // A file of stored epochs has supplied them.
+      return current;
+    }
+    try {
+      return trusted.loadAllRecords();
+    } catch (MissingRecordsException exception) {
+      LOGGER.debug("fetching the epoch records from a replica: {}", exception.getMessage());
+      return RecordDownload.fetchHistory(compact, current.getCommittee());
+    }
+  }
+
+  /** Loads the omitted records before an event loop has to wait for them, and stores them. */
+  private void prefetchRecords() {
+    try {
+      Thread.sleep(PREFETCH_DELAY);
+      while (!tryLoadingRecords()) {
+        Thread.sleep(PREFETCH_RETRY_DELAY);
+      }
+    } catch (InterruptedException exception) {
+      // The runtime is closed.
+    }
+  }
+
+  private boolean tryLoadingRecords() {
+    try {
+      anchor.loadAllRecords();
+      synchronized (this) {
+        for (Path path : List.copyOf(files.keySet())) {
+          addFile(path);
+        }
+      }
+      return true;
+    } catch (IOException | InvalidDataException exception) {
+      if (!prefetcher.isInterrupted()) {
+        LOGGER.warn("cannot load or store the earlier epoch records: {}", exception.toString());
+      }
+      return false;
+    }
   }
 
   /** A process that cannot store a record is still safer with it than without. */

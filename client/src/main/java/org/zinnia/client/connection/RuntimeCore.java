@@ -56,6 +56,7 @@ public final class RuntimeCore {
   }
 
   public void close() {
+    epochs.close();
     environment.shutdown().run();
   }
 

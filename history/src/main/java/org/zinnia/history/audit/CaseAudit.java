@@ -66,7 +66,7 @@ public final class CaseAudit {
   public void addDocument(String name, Document document, Verdict verdict) {
     if (document instanceof ReceiptDocument receipt) {
       addReceipt(new NamedReceipt(name, receipt.receipt()), verdict);
-    } else if (document instanceof ReversalDocument(_, _, ReversalProof reversal, _)) {
+    } else if (document instanceof ReversalDocument(_, _, ReversalProof reversal, _, _)) {
       reversalNames.putIfAbsent(
           reversal.displacedReceipt().blockProof().header().computeId(), name);
       if (reversal.current() != null) {

@@ -22,6 +22,7 @@ import org.zinnia.protocol.crypto.SoftwareSigningKey;
 import org.zinnia.protocol.document.Documents;
 import org.zinnia.protocol.document.KeyFiles;
 import org.zinnia.protocol.document.MemberDocument;
+import org.zinnia.protocol.document.RecordFile;
 import org.zinnia.protocol.epoch.EpochHistory;
 import org.zinnia.protocol.file.DurableFiles;
 import org.zinnia.storage.archive.Archive;
@@ -72,7 +73,9 @@ public final class NodeLayout {
     NodeConfig config =
         NodeConfig.parseTable(NodeConfig.TOML.valueToTree(table), directory.toAbsolutePath());
     Genesis genesis = Documents.readGenesis(genesisFile);
-    ReplicaIdentity identity = findIdentity(config, Documents.readAnchor(genesisFile));
+    EpochHistory anchor = Documents.readAnchor(genesisFile);
+    EpochHistory history = anchor.loadAllRecords();
+    ReplicaIdentity identity = findIdentity(config, history);
     if (hasGenesisSeat(genesis, identity)) {
       table.remove("member_file");
     }
@@ -88,6 +91,9 @@ public final class NodeLayout {
     if (!Files.exists(config.genesisFile())
         || Files.mismatch(genesisFile, config.genesisFile()) >= 0) {
       DurableFiles.createFile(config.genesisFile(), Files.readAllBytes(genesisFile));
+    }
+    if (anchor.getFirstEpoch() > 0) {
+      RecordFile.ofAnchor(config.genesisFile()).writeRecords(history);
     }
     // Exclusive, so that of two concurrent calls only one creates state or deletes it again.
     DurableFiles.createFile(configFile, NodeConfig.TOML.writeValueAsBytes(table));
@@ -120,6 +126,17 @@ public final class NodeLayout {
       throws IOException {
     return NodeStorage.prepareRejoin(
         config, Documents.readGenesis(config.genesisFile()).computeChainId(), keepsSignerState);
+  }
+
+  /**
+   * A node keeps every epoch record. Those that {@code anchor} omits are in the signer directory or
+   * in its records file.
+   */
+  public static EpochHistory completeAnchor(NodeConfig config, EpochHistory anchor)
+      throws IOException {
+    return anchor.getFirstEpoch() == 0
+        ? anchor
+        : readTrustedHistory(config, anchor).getPrefix(anchor.getEpoch()).loadAllRecords();
   }
 
   /** Returns {@code anchor} with the signer directory's epochs, which restored data can lack. */

@@ -28,7 +28,9 @@ public enum Domain {
   GROUP,
   GROUP_ITEMS,
   GROUP_BATCH,
-  UPGRADE_READINESS;
+  UPGRADE_READINESS,
+  EPOCH_RECORDS,
+  EPOCH_SUMMARY;
 
   public static final int FORMAT_VERSION = 1;
 

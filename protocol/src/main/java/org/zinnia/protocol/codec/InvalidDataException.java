@@ -6,7 +6,7 @@ import java.util.Locale;
  * Untrusted input is malformed or fails verification. The message names the cause. It has no stack
  * trace, because a hostile peer can provoke it at its message rate.
  */
-public final class InvalidDataException extends RuntimeException {
+public class InvalidDataException extends RuntimeException {
   private static final long serialVersionUID = 1;
 
   public InvalidDataException(String message) {

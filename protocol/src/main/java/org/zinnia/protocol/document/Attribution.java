@@ -1,6 +1,7 @@
 package org.zinnia.protocol.document;
 
 import java.util.List;
+import java.util.Objects;
 import java.util.function.Predicate;
 import org.zinnia.protocol.crypto.PublicKey;
 import org.zinnia.protocol.epoch.EpochHistory;
@@ -28,7 +29,7 @@ public record Attribution(List<Culprit> confirmed, List<Culprit> unconfirmed) {
    */
   static boolean isConfirmedKey(
       int bank, PublicKey key, EpochHistory history, EpochHistory anchor) {
-    int firstEpoch = findFirstEpoch(bank, key, history);
+    int firstEpoch = Objects.requireNonNull(history.findSeatEpoch(key));
     return firstEpoch <= anchor.getEpoch()
         || (bank < anchor.getBankCount()
             && history
@@ -36,14 +37,5 @@ public record Attribution(List<Culprit> confirmed, List<Culprit> unconfirmed) {
                 .getAdminKeys()
                 .get(bank)
                 .equals(anchor.getCommittee().getAdminKeys().get(bank)));
-  }
-
-  /** Returns the first epoch in which the seat of {@code bank} has {@code key}, or throws. */
-  static int findFirstEpoch(int bank, PublicKey key, EpochHistory history) {
-    int epoch = 0;
-    while (!history.getCommittee(epoch).getKeys(bank).contains(key)) {
-      epoch++;
-    }
-    return epoch;
   }
 }

@@ -4,6 +4,7 @@ import java.util.List;
 import org.jspecify.annotations.Nullable;
 import org.zinnia.protocol.epoch.EpochHistory;
 import org.zinnia.protocol.epoch.EpochRecord;
+import org.zinnia.protocol.epoch.EpochStart;
 import org.zinnia.protocol.hash.Digest;
 
 /**
@@ -22,8 +23,24 @@ public interface Document {
    */
   List<String> verify(EpochHistory anchor);
 
+  /** Names the records before {@link #epochRecords}, or is null if those begin with epoch 0. */
+  default @Nullable EpochStart epochStart() {
+    return null;
+  }
+
   default List<EpochRecord> epochRecords() {
     return List.of();
+  }
+
+  /** Returns the newest epoch that the document's records give, whether carried or named. */
+  default int getLastEpoch() {
+    EpochStart start = epochStart();
+    return (start == null ? 0 : start.epoch()) + epochRecords().size();
+  }
+
+  /** Returns {@code known} with the document's epochs, or throws if they contradict each other. */
+  default EpochHistory mergeEpochs(EpochHistory known) {
+    return known.mergeRecords(epochStart(), epochRecords());
   }
 
   /** {@code known} extends {@code anchor} by the epoch records of other documents. */

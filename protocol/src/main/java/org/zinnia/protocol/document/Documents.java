@@ -71,7 +71,10 @@ public final class Documents {
     return readAnchor(file).getGenesis();
   }
 
-  /** Reads and verifies a genesis file or a trust anchor. */
+  /**
+   * Reads and verifies a genesis file or a trust anchor. Its record source is {@link
+   * RecordFile#ofAnchor}.
+   */
   public static EpochHistory readAnchor(Path file) throws IOException {
     return readAnchor(file, LibraryVerifier.INSTANCE);
   }
@@ -79,7 +82,7 @@ public final class Documents {
   public static EpochHistory readAnchor(Path file, SignatureVerifier verifier) throws IOException {
     TrustAnchorDocument anchor = TrustAnchorDocument.readFile(file);
     try {
-      return anchor.verifyHistory(verifier);
+      return anchor.verifyHistory(verifier).withRecordSource(RecordFile.ofAnchor(file));
     } catch (InvalidDataException exception) {
       throw new InvalidDataException(file + ": " + exception.getMessage());
     }

@@ -1,8 +1,8 @@
 package org.zinnia.protocol.document;
 
 import java.util.List;
+import org.zinnia.protocol.crypto.LibraryVerifier;
 import org.zinnia.protocol.epoch.EpochHistory;
-import org.zinnia.protocol.epoch.EpochRecord;
 import org.zinnia.protocol.evidence.Proof;
 
 /**
@@ -15,11 +15,11 @@ public final class EvidenceSubmission {
   /** Returns {@code document} without its records, if a node in {@code nodeEpoch} has them all. */
   public static Document omitKnownRecords(Document document, int nodeEpoch) {
     return switch (document) {
-      case ReceiptDocument file when areKnown(file.epochRecords(), nodeEpoch) ->
+      case ReceiptDocument file when areKnown(file, nodeEpoch) ->
           new ReceiptDocument(file.chainId(), file.receipt(), List.of());
-      case ReversalDocument file when areKnown(file.epochRecords(), nodeEpoch) ->
+      case ReversalDocument file when areKnown(file, nodeEpoch) ->
           new ReversalDocument(file.chainId(), List.of(), file.reversal(), List.of());
-      case EvidenceDocument file when areKnown(file.epochRecords(), nodeEpoch) ->
+      case EvidenceDocument file when areKnown(file, nodeEpoch) ->
           new EvidenceDocument(file.chainId(), List.of(), file.proofs(), List.of());
       default -> document;
     };
@@ -28,28 +28,31 @@ public final class EvidenceSubmission {
   /** Verifies {@code document} by its own records, or by {@code history} if it omits them. */
   public static void verifyDocument(Document document, EpochHistory history) {
     switch (document) {
-      case ReceiptDocument file when file.epochRecords().isEmpty() -> {
+      case ReceiptDocument file when file.getLastEpoch() == 0 -> {
         Documents.requireChain(file.chainId(), history);
         file.receipt().verify(history);
       }
-      case ReversalDocument file
-          when file.epochRecords().isEmpty() && file.culprits().isEmpty() -> {
+      case ReversalDocument file when file.getLastEpoch() == 0 && file.culprits().isEmpty() -> {
         Documents.requireChain(file.chainId(), history);
         file.reversal().verify(history);
         requireCulprit(file.reversal().proofs(), history);
       }
-      case EvidenceDocument file
-          when file.epochRecords().isEmpty() && file.culprits().isEmpty() -> {
+      case EvidenceDocument file when file.getLastEpoch() == 0 && file.culprits().isEmpty() -> {
         Documents.requireChain(file.chainId(), history);
         file.proofs().forEach(proof -> proof.verify(history.getVerifier()));
         requireCulprit(file.proofs(), history);
       }
-      default -> Documents.verify(document, history.getGenesis());
+      default ->
+          Documents.verify(
+              document,
+              document.epochStart() == null
+                  ? new EpochHistory(history.getGenesis(), LibraryVerifier.INSTANCE)
+                  : history);
     }
   }
 
-  private static boolean areKnown(List<EpochRecord> records, int nodeEpoch) {
-    return !records.isEmpty() && records.size() <= nodeEpoch;
+  private static boolean areKnown(Document document, int nodeEpoch) {
+    return document.getLastEpoch() > 0 && document.getLastEpoch() <= nodeEpoch;
   }
 
   private static void requireCulprit(List<Proof> proofs, EpochHistory history) {

@@ -107,8 +107,15 @@ public final class Findings {
             ? ""
             : " The trusted file ends at epoch %d, so the later epochs rest on the replica keys of every committee since."
                 .formatted(anchor.getEpoch());
-    return "This verdict takes epoch %d as the newest; if it has closed, verify again with a newer trust anchor.%s"
-        .formatted(history.getEpoch(), assumption);
+    String fingerprint =
+        anchor.getFirstEpoch() == 0
+            ? ""
+            : " Check that you trust the anchor's fingerprint: "
+                + TrustAnchorDocument.computeFingerprint(
+                        anchor.getChainId(), anchor.getSummary(anchor.getFirstEpoch()))
+                    .toHex();
+    return "This verdict takes epoch %d as the newest; if it has closed, verify again with a newer trust anchor.%s%s"
+        .formatted(history.getEpoch(), assumption, fingerprint);
   }
 
   static String describeCertificate(Receipt receipt, EpochHistory history, EpochHistory anchor) {

@@ -5,7 +5,9 @@ import java.util.List;
 import java.util.NavigableSet;
 import java.util.TreeSet;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 import org.zinnia.protocol.codec.InvalidDataException;
+import org.zinnia.protocol.codec.OmittedIfNull;
 import org.zinnia.protocol.committee.BankSet;
 import org.zinnia.protocol.committee.Thresholds;
 import org.zinnia.protocol.crypto.PublicKey;
@@ -14,13 +16,18 @@ import org.zinnia.protocol.crypto.SigningKey;
 import org.zinnia.protocol.epoch.AdminSignature;
 import org.zinnia.protocol.epoch.EpochHistory;
 import org.zinnia.protocol.epoch.EpochRecord;
+import org.zinnia.protocol.epoch.EpochStart;
 import org.zinnia.protocol.hash.Digest;
 
 /**
  * A proposal, the signatures collected so far, and the epoch records that an offline signer needs.
  */
 public record ProposalDocument(
-    Digest chainId, Proposal proposal, List<Approval> approvals, List<EpochRecord> epochRecords)
+    Digest chainId,
+    Proposal proposal,
+    List<Approval> approvals,
+    @OmittedIfNull @Nullable EpochStart epochStart,
+    List<EpochRecord> epochRecords)
     implements Document {
   /**
    * {@code key} is the bank's admin key at the start of the epoch. For a {@link
@@ -29,8 +36,15 @@ public record ProposalDocument(
    */
   public record Approval(int bank, PublicKey key, Signature signature) {}
 
+  public ProposalDocument(
+      Digest chainId, Proposal proposal, List<Approval> approvals, List<EpochRecord> epochRecords) {
+    this(chainId, proposal, approvals, null, epochRecords);
+  }
+
   public static ProposalDocument of(Proposal proposal, EpochHistory history) {
-    return new ProposalDocument(history.getChainId(), proposal, List.of(), history.getRecords());
+    CarriedRecords carried = CarriedRecords.select(history, history.getEpoch());
+    return new ProposalDocument(
+        history.getChainId(), proposal, List.of(), carried.start(), carried.records());
   }
 
   /** Returns a hash of the signed content, for comparing copies over another channel. */
@@ -51,7 +65,7 @@ public record ProposalDocument(
         new TreeSet<>(Comparator.comparingInt(Approval::bank).thenComparing(Approval::key));
     merged.addAll(approvals);
     merged.addAll(others);
-    return new ProposalDocument(chainId, proposal, List.copyOf(merged), epochRecords);
+    return new ProposalDocument(chainId, proposal, List.copyOf(merged), epochStart, epochRecords);
   }
 
   public List<AdminSignature> listSignatures() {
@@ -90,9 +104,9 @@ public record ProposalDocument(
   /** Returns the history up to the proposal's epoch, or throws. Signatures may still be missing. */
   public EpochHistory verifyHistory(EpochHistory anchor) {
     Documents.requireChain(chainId, anchor);
-    EpochHistory history = anchor.mergeRecords(epochRecords);
+    EpochHistory history = mergeEpochs(anchor);
     InvalidDataException.require(
-        epochRecords.size() >= anchor.getEpoch(),
+        getLastEpoch() >= anchor.getEpoch(),
         "the proposal is for epoch %d, but the trust anchor shows that epoch %d has begun",
         proposal.epoch(),
         anchor.getEpoch());
@@ -120,10 +134,13 @@ public record ProposalDocument(
    * supermajority of replica keys can forge those. Call it on a verified document.
    */
   public List<String> describeUntrustedKeys(EpochHistory anchor) {
-    if (epochRecords.size() <= anchor.getEpoch()) {
+    if (getLastEpoch() <= anchor.getEpoch()) {
       return List.of();
     }
-    List<PublicKey> recordedKeys = epochRecords.getLast().decision().adminKeys();
+    List<PublicKey> recordedKeys =
+        epochRecords.isEmpty()
+            ? mergeEpochs(anchor).getCommittee().getAdminKeys()
+            : epochRecords.getLast().decision().adminKeys();
     List<PublicKey> trustedKeys = anchor.getCommittee().getAdminKeys();
     BankSet banks =
         getSigners()

@@ -2,9 +2,12 @@ package org.zinnia.protocol.document;
 
 import java.util.ArrayList;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
+import org.zinnia.protocol.codec.OmittedIfNull;
 import org.zinnia.protocol.epoch.BlockVerdict;
 import org.zinnia.protocol.epoch.EpochHistory;
 import org.zinnia.protocol.epoch.EpochRecord;
+import org.zinnia.protocol.epoch.EpochStart;
 import org.zinnia.protocol.evidence.Proof;
 import org.zinnia.protocol.hash.Digest;
 import org.zinnia.protocol.receipt.Receipt;
@@ -12,14 +15,29 @@ import org.zinnia.protocol.receipt.ReversalProof;
 
 /** A reversal proof with its culprits and the epoch records that it depends on. */
 public record ReversalDocument(
-    Digest chainId, List<Culprit> culprits, ReversalProof reversal, List<EpochRecord> epochRecords)
+    Digest chainId,
+    List<Culprit> culprits,
+    ReversalProof reversal,
+    @OmittedIfNull @Nullable EpochStart epochStart,
+    List<EpochRecord> epochRecords)
     implements Document {
+  public ReversalDocument(
+      Digest chainId,
+      List<Culprit> culprits,
+      ReversalProof reversal,
+      List<EpochRecord> epochRecords) {
+    this(chainId, culprits, reversal, null, epochRecords);
+  }
+
   public static ReversalDocument of(ReversalProof reversal, EpochHistory history) {
+    int firstEpoch = Math.min(reversal.displacedReceipt().getEpoch(), history.getEpoch());
+    CarriedRecords carried = CarriedRecords.select(history, firstEpoch, history.getEpoch());
     return new ReversalDocument(
         history.getChainId(),
         Culprit.listAll(reversal.proofs(), history),
         reversal,
-        history.getRecords());
+        carried.start(),
+        carried.records());
   }
 
   @Override
@@ -29,9 +47,9 @@ public record ReversalDocument(
 
   @Override
   public Verdict createVerdict(EpochHistory anchor, EpochHistory known) {
-    EpochHistory history = known.mergeRecords(epochRecords);
+    EpochHistory history = mergeEpochs(known);
     reversal.verify(history);
-    Culprit.verifyList(culprits, reversal.proofs(), history.getPrefix(epochRecords.size()));
+    Culprit.verifyList(culprits, reversal.proofs(), history.getPrefix(getLastEpoch()));
     Receipt displaced = reversal.displacedReceipt();
     int epoch = displaced.getEpoch();
     List<String> findings = new ArrayList<>();

@@ -1,6 +1,7 @@
 package org.zinnia.protocol.document;
 
 import java.io.IOException;
+import java.io.InputStream;
 import java.nio.ByteBuffer;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -11,12 +12,16 @@ import org.zinnia.protocol.codec.ByteReader;
 import org.zinnia.protocol.codec.InvalidDataException;
 import org.zinnia.protocol.epoch.EpochHistory;
 import org.zinnia.protocol.epoch.EpochRecord;
+import org.zinnia.protocol.epoch.MissingRecordsException;
 import org.zinnia.protocol.epoch.TrustState;
 import org.zinnia.protocol.file.DurableFiles;
 import org.zinnia.protocol.file.UpdateLock;
+import org.zinnia.protocol.hash.Digest;
 
 /** A {@link TrustState} that survives restarts. Threads and processes can share one file. */
 public final class TrustFile {
+  /** The version, the chain id and the number of records. */
+  private static final int HEADER_LENGTH = 1 + Digest.LENGTH + Integer.BYTES;
 
   private final @Nullable Path file;
   private volatile TrustState state;
@@ -29,7 +34,10 @@ public final class TrustFile {
   /** {@code file} is created after the first epoch change. With null, nothing is stored. */
   public static TrustFile open(EpochHistory anchor, @Nullable Path file) throws IOException {
     TrustFile trust = new TrustFile(file, TrustState.of(anchor));
-    if (anchor.getEpoch() > 0 || (file != null && Files.exists(file))) {
+    if (file != null
+        && (Files.exists(file)
+            ? !isCoveredBySummary(anchor, file)
+            : anchor.getEpoch() > 0 && anchor.hasAllRecords())) {
       trust.state = trust.storeState(trust.state);
     }
     return trust;
@@ -39,7 +47,9 @@ public final class TrustFile {
    * Returns {@code state} merged with {@code file}. It needs no lock, because writes are atomic.
    */
   public static TrustState readState(TrustState state, Path file) throws IOException {
-    return mergeContent(state, Files.readAllBytes(file), file);
+    return isCoveredBySummary(state.getHistory(), file)
+        ? state
+        : mergeContent(state, Files.readAllBytes(file), file);
   }
 
   /** Returns whether {@code file} is readable and holds the records of another chain. */
@@ -47,8 +57,7 @@ public final class TrustFile {
     try {
       return Files.isReadable(file)
           && Files.isRegularFile(file)
-          && !TrustState.readChainId(new ByteReader(ByteBuffer.wrap(Files.readAllBytes(file))))
-              .equals(anchor.getChainId());
+          && !TrustState.readChainId(readHeader(file)).equals(anchor.getChainId());
     } catch (InvalidDataException exception) {
       // Opening the file reports the damage.
       return false;
@@ -95,10 +104,33 @@ public final class TrustFile {
         });
   }
 
+  /** Returns whether {@code file} has no epoch after those that a compact history omits. */
+  private static boolean isCoveredBySummary(EpochHistory history, Path file) throws IOException {
+    if (history.hasAllRecords()) {
+      return false;
+    }
+    try {
+      ByteReader reader = readHeader(file);
+      return TrustState.readChainId(reader).equals(history.getChainId())
+          && reader.readEpoch() <= history.getFirstEpoch();
+    } catch (InvalidDataException exception) {
+      // Merging the file reports the damage.
+      return false;
+    }
+  }
+
+  private static ByteReader readHeader(Path file) throws IOException {
+    try (InputStream input = Files.newInputStream(file)) {
+      return new ByteReader(ByteBuffer.wrap(input.readNBytes(HEADER_LENGTH)));
+    }
+  }
+
   private static TrustState mergeContent(TrustState state, byte[] stored, Path file)
       throws IOException {
     try {
       return state.mergeStored(stored);
+    } catch (MissingRecordsException exception) {
+      throw new IOException("cannot check " + file + ": " + exception.getMessage(), exception);
     } catch (InvalidDataException exception) {
       throw new IOException(
           file + " is not a valid file of epoch records: " + exception.getMessage(), exception);

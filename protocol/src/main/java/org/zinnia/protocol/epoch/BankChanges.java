@@ -124,15 +124,14 @@ public record BankChanges(List<Member> newMembers, List<KeyReset> keyResets) imp
 
   /** Documents identify a bank by its admin key, and a key that was replaced may be stolen. */
   private void verifyNewKeys(EpochHistory history) {
-    Set<PublicKey> usedKeys = new TreeSet<>();
-    for (int epoch = 0; epoch <= history.getEpoch(); epoch++) {
-      usedKeys.addAll(history.getCommittee(epoch).getAdminKeys());
-    }
+    Set<PublicKey> newKeys = new TreeSet<>();
     Stream.concat(keyResets.stream().map(KeyReset::key), newMembers.stream().map(Member::adminKey))
         .forEach(
             key ->
                 InvalidDataException.require(
-                    history.getVerifier().signatureVerifier().isValidKey(key) && usedKeys.add(key),
+                    history.getVerifier().signatureVerifier().isValidKey(key)
+                        && newKeys.add(key)
+                        && !history.wasAdminKeyUsed(key),
                     "the new admin key %s is invalid or was used before",
                     key));
   }

@@ -1,8 +1,9 @@
 package org.zinnia.protocol.epoch;
 
+import java.util.AbstractList;
 import java.util.List;
+import java.util.Objects;
 import java.util.Set;
-import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.zinnia.protocol.chain.BlockHeader;
 import org.zinnia.protocol.chain.BlockProof;
@@ -21,30 +22,66 @@ import org.zinnia.protocol.crypto.SignatureVerifier;
 import org.zinnia.protocol.evidence.Proof;
 import org.zinnia.protocol.hash.Digest;
 
-/** The verified sequence of committees from the genesis to the newest known epoch. Immutable. */
+/**
+ * The verified sequence of committees from the genesis to the newest known epoch. Immutable.
+ *
+ * <p>A <i>compact</i> history begins with the summary of a trust anchor. A method that needs an
+ * earlier epoch loads the records from the {@link RecordSource}, once, and throws {@link
+ * MissingRecordsException} if that fails. So both forms give the same answers.
+ */
 public final class EpochHistory {
   private final Genesis genesis;
   private final CertificateVerifier verifier;
-  private final List<Committee> committees;
-  private final List<EpochRecord> records;
+  private final EpochTable table;
+  private final int newestEpoch;
+  private final @Nullable RecordCache cache;
 
   public EpochHistory(Genesis genesis, SignatureVerifier signatureVerifier) {
-    this(
-        genesis,
-        new CertificateVerifier(genesis.computeChainId(), signatureVerifier),
-        List.of(genesis.createCommittee()),
-        List.of());
+    this.genesis = genesis;
+    verifier = new CertificateVerifier(genesis.computeChainId(), signatureVerifier);
+    table = new EpochTable(EpochTable.Row.ofGenesis(genesis, verifier.chainId()));
+    newestEpoch = 0;
+    cache = null;
   }
 
   private EpochHistory(
       Genesis genesis,
       CertificateVerifier verifier,
-      List<Committee> committees,
-      List<EpochRecord> records) {
+      EpochTable table,
+      int newestEpoch,
+      @Nullable RecordCache cache) {
     this.genesis = genesis;
     this.verifier = verifier;
-    this.committees = committees;
-    this.records = records;
+    this.table = table;
+    this.newestEpoch = newestEpoch;
+    this.cache = cache;
+  }
+
+  /** Returns a compact history of this genesis. The caller must trust {@code summary}. */
+  public EpochHistory startFromSummary(EpochSummary summary) {
+    EpochTable compact = new EpochTable(summary.createRow(genesis));
+    return new EpochHistory(genesis, verifier, compact, compact.getFirstEpoch(), null);
+  }
+
+  /** Returns the same history, which loads the records that it lacks from {@code source}. */
+  public EpochHistory withRecordSource(RecordSource source) {
+    EpochHistory anchor = new EpochHistory(genesis, verifier, table, newestEpoch, null);
+    return new EpochHistory(genesis, verifier, table, newestEpoch, new RecordCache(anchor, source));
+  }
+
+  /** Returns the epoch of the summary of a compact history, and otherwise 0. */
+  public int getFirstEpoch() {
+    return table.getFirstEpoch();
+  }
+
+  /** Returns whether no method needs the record source for an earlier epoch any more. */
+  public boolean hasAllRecords() {
+    return getFirstEpoch() == 0 || (cache != null && cache.isLoaded());
+  }
+
+  /** Returns the same epochs as a history that is not compact. */
+  public EpochHistory loadAllRecords() {
+    return getFirstEpoch() == 0 ? this : mergeHistory(loadPrefix(getFirstEpoch()));
   }
 
   /**
@@ -64,8 +101,7 @@ public final class EpochHistory {
         record.blockProof().winnerPath() == null, "an epoch record cannot have a winner path");
     record.blockProof().verify(verifier, Instance.EPOCH_CHANGE, verifyClosingRule(record));
     Committee next = verifyNextCommittee(record.decision());
-    return new EpochHistory(
-        genesis, verifier, appendElement(committees, next), appendElement(records, record));
+    return appendRow(table.getRow(newestEpoch).createNext(record, next));
   }
 
   /**
@@ -74,27 +110,49 @@ public final class EpochHistory {
    * decision than this history.
    */
   public EpochHistory mergeRecords(List<EpochRecord> otherRecords) {
-    EpochHistory other = getPrefix(0);
-    for (EpochRecord record : otherRecords) {
-      int epoch = other.getEpoch();
-      other = other.appendRecord(record);
-      InvalidDataException.require(
-          epoch >= getEpoch() || record.hasSameDecision(records.get(epoch)),
-          "epoch %d has two successors: the epoch record contradicts the trusted one",
-          epoch);
+    return mergeRecords(null, otherRecords);
+  }
+
+  /** Like {@link #mergeRecords(List)}, for records that follow {@code start} if it is not null. */
+  public EpochHistory mergeRecords(@Nullable EpochStart start, List<EpochRecord> otherRecords) {
+    int startEpoch = start == null ? 0 : start.epoch();
+    EpochHistory known = startEpoch > newestEpoch ? mergeHistory(loadPrefix(startEpoch)) : this;
+    InvalidDataException.require(
+        start == null || start.equals(known.getStart(startEpoch)),
+        "an epoch before %d has two successors: the document starts from other epoch records than the known ones",
+        startEpoch);
+    if (otherRecords.isEmpty()) {
+      return known;
     }
-    return new EpochHistory(
-        genesis,
-        verifier,
-        Stream.concat(other.committees.stream(), committees.stream().skip(other.committees.size()))
-            .toList(),
-        Stream.concat(otherRecords.stream(), records.stream().skip(otherRecords.size())).toList());
+    EpochHistory other = known.getPrefix(startEpoch);
+    for (EpochRecord record : otherRecords) {
+      other = other.appendRecord(record);
+      if (other.newestEpoch >= known.getFirstEpoch() && other.newestEpoch <= known.newestEpoch) {
+        known.requireSameEpoch(other, other.newestEpoch);
+      }
+    }
+    return known.mergeHistory(other);
+  }
+
+  /**
+   * Returns {@code other} with the later epochs of this history, or throws if they contradict each
+   * other. {@code other} must be verified from the same genesis or trust anchor.
+   */
+  public EpochHistory mergeHistory(EpochHistory other) {
+    if (other.newestEpoch >= getFirstEpoch()) {
+      requireSameEpoch(other, getFirstEpoch());
+    }
+    requireSameEpoch(other, Math.min(newestEpoch, other.newestEpoch));
+    EpochHistory result = withTable(other.table, other.newestEpoch);
+    while (result.newestEpoch < newestEpoch) {
+      result = result.appendRow(getRowWithRecord(result.newestEpoch + 1));
+    }
+    return result;
   }
 
   /** Returns this history as it was while {@code epoch} was the newest. */
   public EpochHistory getPrefix(int epoch) {
-    return new EpochHistory(
-        genesis, verifier, committees.subList(0, epoch + 1), records.subList(0, epoch));
+    return withTable(selectTable(Objects.checkIndex(epoch, newestEpoch + 1)), epoch);
   }
 
   /**
@@ -165,11 +223,7 @@ public final class EpochHistory {
 
   /** Returns the banks of the newest epoch by id, each as it joined. */
   public List<Member> getMembers() {
-    return Stream.concat(
-            genesis.members().stream(),
-            records.stream()
-                .flatMap(record -> record.decision().getBankChanges().newMembers().stream()))
-        .toList();
+    return table.getRow(newestEpoch).members();
   }
 
   public int getBankCount() {
@@ -183,7 +237,11 @@ public final class EpochHistory {
   /** Returns the same history, which checks further signatures with {@code signatureVerifier}. */
   public EpochHistory withVerifier(SignatureVerifier signatureVerifier) {
     return new EpochHistory(
-        genesis, new CertificateVerifier(getChainId(), signatureVerifier), committees, records);
+        genesis,
+        new CertificateVerifier(getChainId(), signatureVerifier),
+        table,
+        newestEpoch,
+        cache);
   }
 
   public CertificateVerifier getVerifier() {
@@ -192,49 +250,141 @@ public final class EpochHistory {
 
   /** Returns the newest epoch. */
   public int getEpoch() {
-    return records.size();
+    return newestEpoch;
   }
 
   /** Returns the records in order; the one at index {@code e} closes epoch {@code e}. */
   public List<EpochRecord> getRecords() {
-    return records;
+    return new AbstractList<>() {
+      @Override
+      public EpochRecord get(int index) {
+        Objects.checkIndex(index, newestEpoch);
+        return Objects.requireNonNull(getRowWithRecord(index + 1).record());
+      }
+
+      @Override
+      public int size() {
+        return newestEpoch;
+      }
+    };
+  }
+
+  /** Returns the name of the records before {@code epoch}, which must be positive. */
+  public EpochStart getStart(int epoch) {
+    return new EpochStart(epoch, getRow(epoch).recordsHash());
+  }
+
+  /** Returns the summary of {@code epoch}, which must be positive. */
+  public EpochSummary getSummary(int epoch) {
+    return EpochSummary.of(getRow(epoch), genesis);
+  }
+
+  /** Returns the hash of the decision block that began {@code epoch}, or zero for epoch 0. */
+  public Digest getDecisionHash(int epoch) {
+    return getRow(epoch).decisionHash();
   }
 
   public Committee getCommittee() {
-    return committees.getLast();
+    return table.getRow(newestEpoch).committee();
   }
 
   /** Throws {@link InvalidDataException} if {@code epoch} is not known yet. */
   public Committee getCommittee(int epoch) {
-    InvalidDataException.require(
-        epoch >= 0 && epoch <= getEpoch(),
-        "epoch %d is unknown: the epoch records end at epoch %d",
-        epoch,
-        getEpoch());
-    return committees.get(epoch);
+    return getRow(epoch).committee();
   }
 
   /** Returns the block that {@code epoch} extends: the genesis block or the previous winner. */
   public BlockHeader getStartHeader(int epoch) {
-    return epoch == 0
-        ? BlockHeader.createRoot(getChainId(), 0, Instance.MAIN)
-        : records.get(epoch - 1).decision().winner();
+    return getRow(Objects.checkIndex(epoch, newestEpoch + 1)).startHeader();
   }
 
   /** Returns the bank whose seat had {@code replicaKey} in any known epoch, or null. */
   public @Nullable Integer findBank(PublicKey replicaKey) {
-    for (Committee committee : committees) {
-      BankSet banks = committee.findBanks(Set.of(replicaKey));
-      if (!banks.isEmpty()) {
-        return banks.toArray()[0];
+    Integer epoch = findSeatEpoch(replicaKey);
+    return epoch == null ? null : getCommittee(epoch).findBanks(Set.of(replicaKey)).toArray()[0];
+  }
+
+  /**
+   * Returns the first epoch in which a seat had {@code replicaKey}, or null. For a key that got its
+   * seat after the genesis and has it in the summary of a compact history, that is the summary's.
+   */
+  public @Nullable Integer findSeatEpoch(PublicKey replicaKey) {
+    int epoch = table.findReplicaKeyEpoch(replicaKey);
+    if (getFirstEpoch() > 0) {
+      if (genesis.members().stream()
+          .anyMatch(member -> member.replica().replicaKey().equals(replicaKey))) {
+        return 0;
+      }
+      if (epoch > newestEpoch) {
+        return loadPrefix(getFirstEpoch()).findSeatEpoch(replicaKey);
       }
     }
-    return null;
+    return epoch <= newestEpoch ? epoch : null;
   }
 
   boolean wasKeyUsed(PublicKey replicaKey, int lastEpoch) {
-    return committees.subList(0, lastEpoch + 1).stream()
-        .anyMatch(committee -> !committee.findBanks(Set.of(replicaKey)).isEmpty());
+    return getPrefix(lastEpoch).findSeatEpoch(replicaKey) != null;
+  }
+
+  boolean wasAdminKeyUsed(PublicKey key) {
+    return table.findAdminKeyEpoch(key) <= newestEpoch
+        || (getFirstEpoch() > 0 && loadPrefix(getFirstEpoch()).wasAdminKeyUsed(key));
+  }
+
+  private EpochTable.Row getRow(int epoch) {
+    InvalidDataException.require(
+        epoch >= 0 && epoch <= newestEpoch,
+        "epoch %d is unknown: the epoch records end at epoch %d",
+        epoch,
+        newestEpoch);
+    return selectTable(epoch).getRow(epoch);
+  }
+
+  /** The row of a summary lacks the record that began its epoch. */
+  private EpochTable.Row getRowWithRecord(int epoch) {
+    return (epoch > getFirstEpoch() ? table : loadPrefix(getFirstEpoch()).table).getRow(epoch);
+  }
+
+  private EpochTable selectTable(int epoch) {
+    if (epoch >= getFirstEpoch()) {
+      return table;
+    }
+    return epoch == 0
+        ? new EpochTable(EpochTable.Row.ofGenesis(genesis, getChainId()))
+        : loadPrefix(getFirstEpoch()).table;
+  }
+
+  /** Returns the history that the source's records before {@code epoch} give. */
+  private EpochHistory loadPrefix(int epoch) {
+    EpochHistory loaded =
+        cache == null ? RecordSource.NONE.loadHistory(this, epoch) : cache.loadHistory(epoch);
+    return withTable(loaded.table, epoch);
+  }
+
+  private EpochHistory withTable(EpochTable otherTable, int epoch) {
+    return new EpochHistory(genesis, verifier, otherTable, epoch, cache);
+  }
+
+  private EpochHistory appendRow(EpochTable.Row row) {
+    return withTable(table.appendRow(row), newestEpoch + 1);
+  }
+
+  private void requireSameEpoch(EpochHistory other, int epoch) {
+    if (epoch == 0) {
+      return;
+    }
+    InvalidDataException.require(
+        getDecisionHash(epoch).equals(other.getDecisionHash(epoch)),
+        "epoch %d has two successors: the epoch record contradicts the trusted one",
+        epoch - 1);
+    InvalidDataException.require(
+        getStart(epoch).equals(other.getStart(epoch)),
+        "an epoch before %d has two successors: the epoch records contradict the trusted ones",
+        epoch);
+    InvalidDataException.require(
+        epoch != getFirstEpoch() || getSummary(epoch).equals(other.getSummary(epoch)),
+        "the trust anchor's summary of epoch %d differs from the epoch records",
+        epoch);
   }
 
   private Committee verifyNextCommittee(Decision decision) {
@@ -265,9 +415,5 @@ public final class EpochHistory {
         change.epoch(),
         epoch);
     change.verifyDecided(this);
-  }
-
-  private static <T> List<T> appendElement(List<T> list, T element) {
-    return Stream.concat(list.stream(), Stream.of(element)).toList();
   }
 }

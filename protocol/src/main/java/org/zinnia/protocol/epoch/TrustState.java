@@ -112,7 +112,7 @@ public final class TrustState implements Encodable {
         history.getChainId().toHex());
     List<EpochRecord> records = reader.readList("records", Integer.MAX_VALUE, EpochRecord::read);
     EpochRecord storedConflictingRecord = reader.readOptional(EpochRecord::read);
-    TrustState state = this;
+    TrustState state = adoptOmittedRecords(records);
     int lastCommonEpoch = 0;
     for (EpochRecord record : records) {
       state = state.acceptRecord(record);
@@ -125,6 +125,22 @@ public final class TrustState implements Encodable {
             && storedConflictingRecord.getClosedEpoch() < lastCommonEpoch
         ? state.acceptRecord(storedConflictingRecord)
         : state;
+  }
+
+  /** Saves a compact history the use of its record source, if {@code records} are its own. */
+  private TrustState adoptOmittedRecords(List<EpochRecord> records) {
+    if (history.hasAllRecords() || records.size() < history.getFirstEpoch()) {
+      return this;
+    }
+    try {
+      return new TrustState(
+          anchorEpoch,
+          history.mergeRecords(records.subList(0, history.getFirstEpoch())),
+          conflictingRecord);
+    } catch (InvalidDataException exception) {
+      // The caller compares each record with the trusted one, and reports the difference.
+      return this;
+    }
   }
 
   private boolean isInHistory(EpochRecord record) {

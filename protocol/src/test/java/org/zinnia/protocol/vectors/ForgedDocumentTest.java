@@ -170,7 +170,7 @@ class ForgedDocumentTest {
     Verdict verdict = forgery.verdict();
     Receipt receipt =
         forgery.document() instanceof ReceiptDocument document ? document.receipt() : null;
-    if (forgery.document() instanceof ReversalDocument(_, _, ReversalProof reversal, _)) {
+    if (forgery.document() instanceof ReversalDocument(_, _, ReversalProof reversal, _, _)) {
       receipt = reversal.current();
       claims.put("displacement", !isReal(reversal.displacedReceipt()));
       claims.put(

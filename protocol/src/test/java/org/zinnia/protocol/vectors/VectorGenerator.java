@@ -63,6 +63,7 @@ final class VectorGenerator {
         Documents.toJson(
             TrustAnchorDocument.of(createHistory(3), createGenesisDocument().approvals())));
     files.put("encodings.json", EncodingVectors.createJson());
+    files.putAll(CompactVectors.generateFiles());
     return files;
   }
 
@@ -72,11 +73,11 @@ final class VectorGenerator {
     Verdict verdict =
         Documents.createVerdict(document, CONSORTIUM.getHistory(), CONSORTIUM.getHistory());
     switch (document) {
-      case ReceiptDocument(_, Receipt receipt, _) ->
+      case ReceiptDocument(_, Receipt receipt, _, _) ->
           result
               .put("outcome", receipt.outcome().name())
               .put("finality", verdict.finality().name());
-      case EvidenceDocument(_, List<Culprit> culprits, List<Proof> proofs, _) -> {
+      case EvidenceDocument(_, List<Culprit> culprits, List<Proof> proofs, _, _) -> {
         ArrayNode offenses = result.putArray("offenses");
         proofs.forEach(proof -> offenses.add(proof.verify(CONSORTIUM.getVerifier()).name()));
         culprits.forEach(culprit -> result.withArrayProperty("culprits").add(culprit.bank()));

@@ -1,0 +1,189 @@
+package org.zinnia.cli;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.zinnia.cli.TestConsortium.GENESIS;
+
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.nio.file.StandardCopyOption;
+import java.time.Duration;
+import java.util.List;
+import java.util.UUID;
+import java.util.concurrent.CopyOnWriteArrayList;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.io.TempDir;
+import org.zinnia.client.ClientRuntime;
+import org.zinnia.client.Credentials;
+import org.zinnia.client.GatewayClient;
+import org.zinnia.protocol.document.Documents;
+import org.zinnia.protocol.document.KeyFiles;
+import org.zinnia.protocol.document.TrustFile;
+import org.zinnia.protocol.entry.Ids;
+import org.zinnia.protocol.entry.Operation;
+import org.zinnia.protocol.entry.Outcome;
+import org.zinnia.protocol.epoch.EpochHistory;
+import org.zinnia.protocol.epoch.MissingRecordsException;
+import org.zinnia.protocol.epoch.RecordSource;
+import org.zinnia.protocol.epoch.TrustState;
+import tools.jackson.databind.JsonNode;
+
+/** A real cluster passes epoch 8, after which documents and trust anchors omit the records. */
+@Timeout(600)
+class CompactAnchorCommandsTest {
+  private static final String ANCHOR = " --genesis @anchor.json";
+  private static final String GATEWAY = " --gateway 0:1 --key @bank0/gateway.key";
+
+  @TempDir Path directory;
+  private TestConsortium banks;
+
+  @AfterEach
+  void stopChain() throws IOException {
+    banks.close();
+  }
+
+  @Test
+  void servesGatewaysAuditorsAdminsAndNodes() throws Exception {
+    banks = new TestConsortium(directory);
+    banks.startChain();
+    submitTransfer("old", GENESIS);
+    for (int epoch = 0; epoch < 9; epoch++) {
+      closeEpoch(epoch, "genesis.json");
+    }
+    JsonNode export = banks.runJson(0, "trust export @anchor.json" + GENESIS);
+    assertThat(export.get("records_file").asString()).endsWith("anchor.json.records");
+    assertThat(
+            banks.runJson(0, "trust export @own.json --config @bank1/node.toml").get("fingerprint"))
+        .isEqualTo(export.get("fingerprint"));
+
+    checkGatewayWithOnlyTheAnchor();
+    checkVerification(export.get("fingerprint").asString());
+    checkPaymentWithoutRecords();
+    checkPrefetch();
+
+    closeEpoch(9, "anchor.json");
+    submitTransfer("newest", " --genesis @gateway.json");
+    banks.runJson(0, "receipt finalize @new.json --genesis @gateway.json");
+    assertThat(
+            banks
+                .runJson(0, "verify @new.json --genesis @gateway.json --records @" + writeRecords())
+                .get("finality")
+                .asString())
+        .isEqualTo("FINAL");
+
+    // The node's signer directory has the records that the anchor omits.
+    banks.stopNode("bank3");
+    Files.copy(
+        directory.resolve("anchor.json"),
+        directory.resolve("bank3/genesis.json"),
+        StandardCopyOption.REPLACE_EXISTING);
+    banks.startNode("bank3");
+    banks.waitUntilSigning(10, 4);
+    assertThat(banks.getHost("bank3").getHead().history().getFirstEpoch()).isZero();
+    banks.runJson(0, "log verify --config @bank3/node.toml");
+
+    checkUnavailableRecords();
+  }
+
+  /** The receipt and the statement of epoch 0 each need the records from a replica. */
+  private void checkGatewayWithOnlyTheAnchor() throws IOException {
+    Files.copy(directory.resolve("anchor.json"), directory.resolve("gateway.json"));
+    submitTransfer("new", " --genesis @gateway.json");
+    banks.runJson(0, "receipt finalize @old.json --output @final.json --genesis @gateway.json");
+    assertThat(banks.runJson(0, "verify @final.json" + ANCHOR).get("finality").asString())
+        .isEqualTo("FINAL");
+    var statement =
+        CommandRun.execute(directory, "account statement 0:0 --genesis @gateway.json" + GATEWAY);
+    assertThat(statement.exitCode()).as(statement.errorOutput()).isZero();
+    assertThat(statement.output().lines().filter(line -> line.contains("1:0"))).hasSize(2);
+  }
+
+  private void checkVerification(String fingerprint) throws IOException {
+    assertThat(Files.size(directory.resolve("new.json"))).isLessThan(10_000);
+    assertThat(banks.runJson(0, "verify @new.json --genesis @gateway.json").toString())
+        .contains(fingerprint);
+    banks.assertError(3, "verify @new.json" + GENESIS, "'zinnia trust records");
+    banks.assertError(3, "verify @old.json --genesis @gateway.json", "no verdict for");
+    banks.assertError(3, "verify @new.json --records @new.json" + GENESIS, "not a records file");
+    banks.runJson(0, "verify @old.json @new.json" + ANCHOR);
+    banks.runJson(0, "verify @new.json @anchor.json --records @" + writeRecords() + GENESIS);
+  }
+
+  private void checkPaymentWithoutRecords() throws Exception {
+    List<String> loadingThreads = new CopyOnWriteArrayList<>();
+    EpochHistory anchor =
+        Documents.readAnchor(directory.resolve("gateway.json"))
+            .withRecordSource(
+                (compact, recordCount) -> {
+                  loadingThreads.add(Thread.currentThread().getName());
+                  return RecordSource.NONE.loadHistory(compact, recordCount);
+                });
+    var credentials =
+        new Credentials(
+            Ids.createGatewayId(0, 1), KeyFiles.read(directory.resolve("bank0/gateway.key")));
+    var transfer =
+        new Operation.Transfer(
+            Ids.createAccountId(0, 1), Ids.createAccountId(1, 1), 1, new UUID(1, 1));
+    try (var runtime = new ClientRuntime(anchor);
+        var client = GatewayClient.builder(runtime, credentials).open()) {
+      runtime.persistEpochs(directory.resolve("payer.epochs"));
+      assertThat(
+              client
+                  .submit("library", transfer)
+                  .awaitFinal(Duration.ofMinutes(2))
+                  .receipt()
+                  .outcome())
+          .isEqualTo(Outcome.APPLIED);
+    }
+    assertThat(loadingThreads).allMatch("zinnia-client-prefetch"::equals);
+  }
+
+  private void checkPrefetch() throws IOException {
+    Path epochsFile = directory.resolve("prefetched.epochs");
+    try (var runtime = new ClientRuntime(Documents.readAnchor(directory.resolve("gateway.json")))) {
+      runtime.persistEpochs(epochsFile);
+      TestConsortium.waitUntil(() -> Files.exists(epochsFile));
+    }
+    TrustState genesis = TrustState.of(Documents.readAnchor(directory.resolve("genesis.json")));
+    assertThat(TrustFile.readState(genesis, epochsFile).getHistory().getEpoch()).isEqualTo(9);
+  }
+
+  private void checkUnavailableRecords() throws IOException {
+    for (int bank = 0; bank < TestConsortium.BANK_COUNT; bank++) {
+      banks.stopNode("bank" + bank);
+    }
+    try (var runtime = new ClientRuntime(Documents.readAnchor(directory.resolve("gateway.json")))) {
+      assertThatThrownBy(() -> runtime.getHistory().getCommittee(5))
+          .isInstanceOf(MissingRecordsException.class)
+          .hasMessageContaining("no replica supplied them");
+    }
+  }
+
+  private String writeRecords() {
+    banks.runJson(0, "trust records @epochs.records" + GENESIS);
+    return "epochs.records";
+  }
+
+  private void closeEpoch(int epoch, String trustedFile) {
+    String file = " @change" + epoch + ".json";
+    String trust = " --genesis @" + trustedFile;
+    banks.runJson(0, "proposal create committee-change --keep-seats --output" + file + trust);
+    for (int bank = 0; bank < 3; bank++) {
+      banks.runJson(0, "proposal sign" + file + " --admin-key @bank" + bank + "/admin.key" + trust);
+    }
+    banks.runJson(0, "proposal submit" + file + " --timeout 120" + trust);
+    banks.waitUntilSigning(epoch + 1, 4);
+  }
+
+  private void submitTransfer(String key, String trust) {
+    banks.runJson(
+        0,
+        "transfer submit --from 0:0 --to 1:0 --amount 1 --timeout 120 --idempotency-key %s --receipt @%s.json"
+                .formatted(key, key)
+            + GATEWAY
+            + trust);
+  }
+}
