@@ -30,7 +30,8 @@ Only the chosen one was built.
 | The same with the genesis file in epoch 0, ms | | 946, 808, 852, 821, 870 |
 | Records file | | 8.1 MB |
 
-MEASURED
+`zinnia verify` with the genesis and 250, 500 and 1,000 records took 4.2, 5.9 and 8.7 s, and again 3.6, 5.1 and 8.9 s. The TypeScript verifier, which computes Ed25519 with
+`BigInt`, took 25, 57 and 239 s for 100, 250 and 1,000 records, and 0.5 s with the current anchor instead.
 
 A receipt's Merkle paths do not depend on the epoch, but on the block and the height. With 8,192 entries in the block and a descendant it has a computed 9.3 KB, and with a winner path at height 2^28 it has 11.4 KB.
 
