@@ -44,10 +44,10 @@ const STATUS_DESCRIPTIONS = {
   STILL_USABLE:
     "The number can still be used, also by a transfer whose deadline has passed. This is no proof of non-payment.",
   UNCONFIRMED:
-    "That epoch is closed, and its keys can confirm any state. Run 'zinnia transfer prove-unused' again.",
+    "That epoch is closed, and its keys can confirm any state. This is no proof of non-payment.",
 };
 const UNPROVEN_START_DESCRIPTION =
-  "The state is of version 0.2.0 or earlier, and the file does not show that it has the bank's whole registry. Run 'zinnia transfer prove-unused' again.";
+  "The state is of version 0.2.0 or earlier, and the file does not show that it has the bank's whole registry. This is no proof of non-payment.";
 const OFFENSE_DESCRIPTIONS = {
   EQUIVOCATION: "The two votes are for conflicting blocks in one view.",
   LOCK_VIOLATION: "The second statement ignores the block that the first one voted to commit.",

@@ -95,7 +95,7 @@ public record UnusedSequenceDocument(
                   ? "Epoch %d is closed, and its keys can confirm any state."
                       .formatted(header.epoch())
                   : "The state is of version 0.2.0 or earlier, and the file does not show that it has the bank's whole registry.")
-              + " Run 'zinnia transfer prove-unused' again.";
+              + " This is no proof of non-payment.";
     };
   }
 }
