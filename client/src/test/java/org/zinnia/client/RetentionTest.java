@@ -18,7 +18,9 @@ import org.junit.jupiter.params.provider.ValueSource;
 import org.zinnia.client.SubmissionResult.Kind;
 import org.zinnia.protocol.chain.BlockProof;
 import org.zinnia.protocol.committee.BankSet;
+import org.zinnia.protocol.entry.Disposition;
 import org.zinnia.protocol.entry.Group;
+import org.zinnia.protocol.receipt.ReversalProof;
 
 /** No order is sent or cancelled once the ledger may have forgotten its id. */
 class RetentionTest {
@@ -194,6 +196,29 @@ class RetentionTest {
 
     assertThat(result.getReason()).isEqualTo("DUPLICATE_REPAYMENT");
     assertThat(result.payingReceipt()).isNull();
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void provesTheReversalOfAnOrderThatExpiresDuringAFork(boolean isExecutedAgain) {
+    cluster.chain.executeEntry(createContent("first", createTransfer(2)));
+    var submission = process.openClient().submit("old", createTransfer(1), EXPIRY);
+    process.awaitSaved(submission);
+    cluster.replicas.forEach(replica -> replica.withholdsReceipts = true);
+    cluster.chain.recoverFromFork(1);
+    cluster.chain.moveHorizon(EXPIRY);
+    cluster.chain.moveHorizon(EXPIRY);
+
+    process.awaitFailure(submission, OrderTooOldException.class);
+    if (isExecutedAgain) {
+      cluster.chain.executeEntry(submission.getContent());
+      cluster.replicas.forEach(replica -> replica.withholdsReceipts = false);
+    }
+    process.runFor(5_000);
+
+    assertThat(process.reversals)
+        .map(ReversalProof::getDisposition)
+        .containsExactly(isExecutedAgain ? Disposition.REPLAYED : Disposition.REVERTED);
   }
 
   @Test

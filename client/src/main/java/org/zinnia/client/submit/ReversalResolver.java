@@ -8,6 +8,7 @@ import org.zinnia.client.connection.RuntimeCore;
 import org.zinnia.client.grpc.GatewayServiceGrpc;
 import org.zinnia.client.grpc.Wire;
 import org.zinnia.client.grpc.WireCodec;
+import org.zinnia.client.submit.TrackedSubmission.State;
 import org.zinnia.protocol.committee.BankSet;
 import org.zinnia.protocol.committee.Committee;
 import org.zinnia.protocol.committee.Thresholds;
@@ -17,8 +18,9 @@ import org.zinnia.protocol.receipt.ReversalProof;
 
 /**
  * Finds what became of displaced receipts for which the submit stream delivers no successor: a
- * watched receipt is never sent, a revoked key cannot send, and a suspended bank's transfer gets no
- * receipt. Its calls also work with a revoked key. Runs on the client's loop.
+ * watched receipt is never sent, a revoked key or a failed submission cannot send, and a suspended
+ * bank's transfer gets no receipt. Its calls also work with a revoked key. Runs on the client's
+ * loop.
  */
 final class ReversalResolver {
   /** The submit stream costs a replica far less than these calls, so it gets this long. */
@@ -32,6 +34,9 @@ final class ReversalResolver {
 
     /** More replicas than may be faulty say that the id is unused after the replay. */
     void onSuccessorAbsent(TrackedSubmission submission);
+
+    /** {@code submission} has failed, so {@code reversal}'s current receipt is not its result. */
+    void onReversalAfterFailure(TrackedSubmission submission, ReversalProof reversal);
   }
 
   private static final class Query {
@@ -85,6 +90,7 @@ final class ReversalResolver {
             query ->
                 isGatewayRefused
                     || query.submission.isWatch()
+                    || query.submission.getState() == State.FAILED
                     || nowMillis - query.startMillis > STREAM_TIMEOUT_MILLIS)
         .limit(MAXIMUM_CALL_COUNT)
         .toList()
@@ -132,9 +138,16 @@ final class ReversalResolver {
       }
       return;
     }
-    TrackedSubmission.completeReversal(query.reversal, current).verifyCurrentReceipt(history);
+    ReversalProof completed = TrackedSubmission.completeReversal(query.reversal, current);
+    completed.verifyCurrentReceipt(history);
     Delivery delivery = Delivery.ofVerifiedReceipt(runtime, current, bank);
-    if (runtime.isInHistory(delivery.block().getProof())) {
+    if (!runtime.isInHistory(delivery.block().getProof())) {
+      return;
+    }
+    if (query.submission.getState() == State.FAILED) {
+      query.isReported = true;
+      handler.onReversalAfterFailure(query.submission, completed);
+    } else {
       handler.onReceipt(query.submission, delivery);
     }
   }

@@ -462,6 +462,11 @@ public final class SubmissionTracker {
     }
 
     @Override
+    public void onReversalAfterFailure(TrackedSubmission submission, ReversalProof reversal) {
+      listener.onReversal(submission, reversal);
+    }
+
+    @Override
     public void onRefusal(int bank, Wire.Refusal refusal) {
       listener.onRefusal(bank, refusal);
     }

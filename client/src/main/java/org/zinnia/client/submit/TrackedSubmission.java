@@ -354,7 +354,6 @@ final class TrackedSubmission implements Submission {
   /** Enters FAILED. A saved result outlasts only the end of the client. */
   void fail(RuntimeException failure) {
     enterState(State.FAILED);
-    openReversal = null;
     if (!savedResult.completeExceptionally(failure) && !(failure instanceof UnavailableException)) {
       savedResult = finalResult;
     }
