@@ -20,8 +20,9 @@ import org.zinnia.protocol.committee.Thresholds;
 
 /**
  * Fills the gaps of the payment index with the runs of other replicas, the newest first. It takes a
- * run that {@code q - 1} other seats name, and whose last block is in this replica's history. The
- * store builds every other part from blocks.
+ * run that a quorum of other seats name, and whose last block is in this replica's history. With
+ * fewer names, the faulty seats and a replica with their invented run could certify a repeated
+ * payment. The store builds every other part from blocks.
  */
 public final class PaymentRunFetcher {
   private static final Comparator<Descriptor> NEWEST_FIRST =
@@ -157,7 +158,7 @@ public final class PaymentRunFetcher {
 
   private void startDownload(PaymentRunStore runStore, List<Descriptor> storedRuns) {
     List<Gap> gaps = runStore.listGaps();
-    int requiredCount = Math.max(context.getCommittee().getQuorum() - 1, getFaultBound() + 1);
+    int requiredCount = context.getCommittee().getQuorum();
     // The list is complete before its first run is taken, so all history paths are requested.
     List<Descriptor> candidates =
         getHoldersByRun().keySet().stream()

@@ -67,18 +67,19 @@ class PaymentRunTransferTest {
     assertThat(host.getDisk().getPaymentIndex().getStatus().keyCount()).isPositive();
   }
 
+  /** Four faulty seats and a replica with their invented run would be a quorum. */
   @Test
-  void buildsFromBlocksIfOnlyThreeSeatsNameTheRuns() {
+  void buildsFromBlocksIfOnlyFourSeatsNameTheRuns() {
     script.dropMessages(
-        (sender, _, message) -> sender.getBank() >= 3 && message instanceof RunListResponse);
+        (sender, _, message) -> sender.getBank() >= 4 && message instanceof RunListResponse);
 
     assertNoRunIsRequested();
   }
 
   @Test
-  void takesARunThatFourSeatsName() {
+  void takesARunThatFiveSeatsName() {
     script.dropMessages(
-        (sender, _, message) -> sender.getBank() >= 4 && message instanceof RunListResponse);
+        (sender, _, message) -> sender.getBank() >= 5 && message instanceof RunListResponse);
     restartWithoutOldBlocks();
 
     assertIndexIsFetched();
