@@ -25,6 +25,7 @@ import org.zinnia.consensus.message.Message;
 import org.zinnia.consensus.message.MessageCodec;
 import org.zinnia.consensus.signer.SignerState;
 import org.zinnia.consensus.signer.VotingState;
+import org.zinnia.ledger.api.KeyTableLimits;
 import org.zinnia.protocol.block.FullBlock;
 import org.zinnia.protocol.chain.BlockId;
 import org.zinnia.protocol.chain.Certificate;
@@ -71,6 +72,7 @@ final class LockstepCluster {
   private UnaryOperator<Message> messageMapper = UnaryOperator.identity();
   private long timeMillis;
   private long orderCount;
+  private final KeyTableLimits keyTableLimits;
 
   /** Creates one host for each bank, without links. */
   LockstepCluster(int bankCount) {
@@ -78,6 +80,11 @@ final class LockstepCluster {
   }
 
   LockstepCluster(int bankCount, @Nullable Retention retention) {
+    this(bankCount, retention, KeyTableLimits.DEFAULT);
+  }
+
+  LockstepCluster(int bankCount, @Nullable Retention retention, KeyTableLimits keyTableLimits) {
+    this.keyTableLimits = keyTableLimits;
     var genesis =
         new Genesis(
             "lockstep",
@@ -327,6 +334,11 @@ final class LockstepCluster {
     @Override
     public long getWallClockMillis() {
       return timeMillis;
+    }
+
+    @Override
+    public KeyTableLimits getKeyTableLimits() {
+      return keyTableLimits;
     }
 
     @Override

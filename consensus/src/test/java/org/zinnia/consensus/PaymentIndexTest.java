@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.UnaryOperator;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
@@ -12,6 +13,7 @@ import org.junit.jupiter.params.provider.ValueSource;
 import org.zinnia.consensus.LockstepCluster.Host;
 import org.zinnia.consensus.api.ReplicaState;
 import org.zinnia.consensus.api.ReplicaStatus;
+import org.zinnia.consensus.message.OrderingMessage;
 import org.zinnia.consensus.message.SyncMessage;
 import org.zinnia.protocol.chain.Rank;
 import org.zinnia.protocol.entry.EntryId;
@@ -64,6 +66,39 @@ class PaymentIndexTest {
     cluster.waitForBalance(quorum, 112);
     assertThat(origin.listOutcomes()).endsWith(Outcome.APPLIED, Outcome.SKIPPED_ID_USED);
     assertThat(quorum).allMatch(host -> host.store.getPaymentIndex().coreLookupCount == 0);
+  }
+
+  /** A voter that the quorum needs looks the batch up while its index has a branch without keys. */
+  @Test
+  void repeatsALookupAfterARollbackBelowItsHeight() {
+    cluster.connectOnly(allHosts);
+    Group.Item paid = cluster.createTransfer(5);
+    commitItem(paid);
+    List<Host> quorum = allHosts.subList(0, 5);
+    cluster.restartFromCheckpoint(quorum);
+    cluster.settleTransfer(quorum, 7, 112);
+    Host voter = quorum.get(origin.getStatus().leader() == 4 ? 3 : 4);
+    ObservedIndex index = voter.store.getPaymentIndex();
+    cluster.setMessageMapper(
+        message -> message instanceof OrderingMessage.Proposal ? null : message);
+    cluster.runFor(200);
+    index.content.rollBack(0);
+    voter.listCommittedBlocks().stream()
+        .filter(block -> block.batches().isEmpty())
+        .forEach(index.content::addBlock);
+    index.workerLookupCount = 0;
+    cluster.submitGroups(origin, List.of(cluster.signGroup(origin, List.of(paid))));
+    cluster.runFor(400);
+    assertThat(index.workerLookupCount).isEqualTo(1);
+
+    index.content.rollBack(0);
+    voter.listCommittedBlocks().forEach(index.content::addBlock);
+    cluster.setMessageMapper(UnaryOperator.identity());
+
+    cluster.waitUntil(quorum, host -> host.listOutcomes().size() == 3);
+    assertThat(voter.listOutcomes()).endsWith(Outcome.SKIPPED_ID_USED);
+    assertThat(index.workerLookupCount).isEqualTo(2);
+    assertThat(index.coreLookupCount).isZero();
   }
 
   /** One replica is down, so finality needs the votes of the damaged leader. */

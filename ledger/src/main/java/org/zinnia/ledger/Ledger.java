@@ -9,6 +9,7 @@ import org.zinnia.ledger.api.Account;
 import org.zinnia.ledger.api.BatchLookup;
 import org.zinnia.ledger.api.BlockSource;
 import org.zinnia.ledger.api.GatewayState;
+import org.zinnia.ledger.api.KeyTableLimits;
 import org.zinnia.ledger.api.LimitFinality;
 import org.zinnia.ledger.api.PaymentIndex;
 import org.zinnia.ledger.api.ReplayPlan;
@@ -22,7 +23,6 @@ import org.zinnia.ledger.execution.PaymentExecutor;
 import org.zinnia.ledger.legacy.LegacyExecutor;
 import org.zinnia.ledger.payments.PaymentHistory;
 import org.zinnia.ledger.payments.PaymentVerdicts;
-import org.zinnia.ledger.payments.RecentKeys;
 import org.zinnia.ledger.replay.DisplacedBlocks;
 import org.zinnia.ledger.replay.ReplayBlock;
 import org.zinnia.ledger.replay.ReplayIndex;
@@ -99,11 +99,11 @@ public final class Ledger {
    * GenesisValidator} checks the keys.
    */
   public static Ledger fromGenesis(Genesis genesis, CertificateVerifier verifier) {
-    return fromGenesis(genesis, verifier, RecentKeys.Limits.DEFAULT);
+    return fromGenesis(genesis, verifier, KeyTableLimits.DEFAULT);
   }
 
-  static Ledger fromGenesis(
-      Genesis genesis, CertificateVerifier verifier, RecentKeys.Limits keyLimits) {
+  public static Ledger fromGenesis(
+      Genesis genesis, CertificateVerifier verifier, KeyTableLimits keyLimits) {
     return new Ledger(
         GenesisLoader.loadState(genesis),
         verifier,
@@ -116,6 +116,14 @@ public final class Ledger {
   /** Replaces the content of {@code keys}, which an earlier ledger must no longer write. */
   public static Ledger fromSnapshot(
       LedgerSnapshot snapshot, CertificateVerifier verifier, GatewayKeys keys) {
+    return fromSnapshot(snapshot, verifier, keys, KeyTableLimits.DEFAULT);
+  }
+
+  public static Ledger fromSnapshot(
+      LedgerSnapshot snapshot,
+      CertificateVerifier verifier,
+      GatewayKeys keys,
+      KeyTableLimits keyLimits) {
     InvalidDataException.require(
         snapshot.getChainId().equals(verifier.chainId()),
         "snapshot is of chain %s, expected %s",
@@ -125,7 +133,7 @@ public final class Ledger {
         snapshot.createState(),
         verifier,
         keys,
-        new PaymentHistory(RecentKeys.Limits.DEFAULT, snapshot.getHeight()),
+        new PaymentHistory(keyLimits, snapshot.getHeight()),
         snapshot.getEpoch(),
         snapshot.getHeight());
   }
@@ -187,6 +195,14 @@ public final class Ledger {
   public void setIndexedHeight(long indexedHeight) {
     paymentHistory.setIndexedHeight(Math.min(indexedHeight, height));
     evictKeys();
+  }
+
+  /**
+   * From now on the table keeps every key above the indexed height, so the caller must bound those
+   * blocks. A replica needs this: the commit that indexes them can require one more block.
+   */
+  public void retainUnindexedKeys() {
+    paymentHistory.retainUnindexedKeys();
   }
 
   /** Returns false while {@link #execute} would throw {@link IndexUnavailableException}. */

@@ -8,11 +8,11 @@ import java.util.UUID;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.zinnia.ledger.api.BatchLookup;
+import org.zinnia.ledger.api.KeyTableLimits;
 import org.zinnia.ledger.api.LogPosition;
 import org.zinnia.ledger.api.PaymentIndex;
 import org.zinnia.ledger.api.PaymentKey;
 import org.zinnia.ledger.api.StoreRead;
-import org.zinnia.ledger.payments.RecentKeys;
 import org.zinnia.ledger.snapshot.LedgerSnapshot;
 import org.zinnia.protocol.committee.Genesis;
 import org.zinnia.protocol.entry.Batch;
@@ -46,7 +46,7 @@ public final class LedgerBenchmark {
     this.hasControls = hasControls;
     Genesis genesis = createGenesis();
     long start = System.nanoTime();
-    chain = new TestChain(genesis, RecentKeys.Limits.DEFAULT);
+    chain = new TestChain(genesis, KeyTableLimits.DEFAULT);
     chain.ledger.setPaymentIndex(new EmptyIndex());
     System.out.printf("genesis: %.1f ms%n", getElapsedMillis(start));
     if (hasControls) {

@@ -19,9 +19,9 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 import org.zinnia.ledger.api.BatchLookup;
 import org.zinnia.ledger.api.IndexUnavailableException;
+import org.zinnia.ledger.api.KeyTableLimits;
 import org.zinnia.ledger.api.MemoryPaymentIndex;
 import org.zinnia.ledger.api.ReplayPlan;
-import org.zinnia.ledger.payments.RecentKeys;
 import org.zinnia.ledger.signature.GatewayKeys;
 import org.zinnia.protocol.entry.Batch;
 import org.zinnia.protocol.entry.Outcome;
@@ -30,7 +30,7 @@ import org.zinnia.protocol.epoch.DisplacedSegment;
 /** How the ledger combines its table with the index. */
 class PaymentLookupTest {
   /** It has from 1 to 8 keys. */
-  private static final RecentKeys.Limits BOUNDED_TABLE = new RecentKeys.Limits(2, 1, 4);
+  private static final KeyTableLimits BOUNDED_TABLE = new KeyTableLimits(2, 1, 4);
 
   private final TestChain chain = new TestChain(createGenesis(), BOUNDED_TABLE);
 
@@ -175,6 +175,25 @@ class PaymentLookupTest {
 
     assertThat(decodeOutcomes(preview.execute(preview.getReplayBatches())))
         .containsExactly(APPLIED, APPLIED, SKIPPED_ID_USED);
+  }
+
+  /** The original undoes, replaces and then evicts the keys of the segments that both have. */
+  @Test
+  void keepsTheKeysOfACopyWhileTheOriginalChanges() {
+    chain.ledger.retainUnindexedKeys();
+    executePayments(1, 2);
+    var uncommitted = createBatches(List.of(createPayment(2, 1), createPayment(3, 1)), 2);
+    byte[] outcomes = chain.ledger.execute(uncommitted, 0, chain.rules);
+    Ledger copy = chain.ledger.createCopy(chain.ledger.getGatewayKeys().createPrivateKeys());
+
+    chain.ledger.undo(uncommitted, outcomes);
+    executePayments(4, 12);
+
+    var batches =
+        createBatches(
+            IntStream.rangeClosed(1, 4).mapToObj(key -> createPayment(key, 1)).toList(), 4);
+    assertThat(decodeOutcomes(copy.execute(batches, 0, chain.rules)))
+        .containsExactly(SKIPPED_ID_USED, SKIPPED_ID_USED, SKIPPED_ID_USED, APPLIED);
   }
 
   @Test

@@ -19,7 +19,7 @@ import java.util.stream.Stream;
 import net.jqwik.api.ForAll;
 import net.jqwik.api.Property;
 import net.jqwik.api.statistics.Statistics;
-import org.zinnia.ledger.payments.RecentKeys;
+import org.zinnia.ledger.api.KeyTableLimits;
 import org.zinnia.protocol.block.FullBlock;
 import org.zinnia.protocol.entry.Operation;
 import org.zinnia.protocol.entry.Retention;
@@ -59,7 +59,7 @@ class PaymentPropertyTest {
       chain =
           new TestChain(
               createTwoGatewayGenesis(RETENTION),
-              new RecentKeys.Limits(1 << random.nextInt(8), 1, Integer.MAX_VALUE));
+              new KeyTableLimits(1 << random.nextInt(8), 1, Integer.MAX_VALUE));
     }
 
     void runEpoch() {

@@ -6,11 +6,11 @@ import java.util.List;
 import java.util.Map;
 import java.util.stream.Stream;
 import org.zinnia.ledger.api.BlockSource;
+import org.zinnia.ledger.api.KeyTableLimits;
 import org.zinnia.ledger.api.LimitFinality;
 import org.zinnia.ledger.api.MemoryPaymentIndex;
 import org.zinnia.ledger.api.ReplayPlan;
 import org.zinnia.ledger.api.RuleVersion;
-import org.zinnia.ledger.payments.RecentKeys;
 import org.zinnia.ledger.signature.GatewayKeys;
 import org.zinnia.ledger.snapshot.LedgerSnapshot;
 import org.zinnia.protocol.block.Block;
@@ -48,7 +48,7 @@ import org.zinnia.protocol.hash.Digest;
  * table is so small that the index decides most ids.
  */
 final class TestChain implements BlockSource {
-  static final RecentKeys.Limits SMALL_TABLE = new RecentKeys.Limits(2, 1, Integer.MAX_VALUE);
+  static final KeyTableLimits SMALL_TABLE = new KeyTableLimits(2, 1, Integer.MAX_VALUE);
 
   final MemoryPaymentIndex paymentIndex = new MemoryPaymentIndex();
   final FakeVerifier verifier = new FakeVerifier();
@@ -70,7 +70,7 @@ final class TestChain implements BlockSource {
   private long nextProofSequence = 1L << 50;
   private List<Report> reports = List.of();
 
-  TestChain(Genesis genesis, RecentKeys.Limits keyLimits) {
+  TestChain(Genesis genesis, KeyTableLimits keyLimits) {
     ledger = Ledger.fromGenesis(genesis, certificateVerifier, keyLimits);
     ledger.setPaymentIndex(paymentIndex);
   }

@@ -6,6 +6,7 @@ import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import org.zinnia.consensus.message.Message;
 import org.zinnia.consensus.message.Priority;
+import org.zinnia.ledger.api.KeyTableLimits;
 import org.zinnia.protocol.crypto.PublicKey;
 import org.zinnia.protocol.entry.Batch;
 import org.zinnia.protocol.epoch.TrustState;
@@ -76,6 +77,11 @@ public interface Environment {
   /** Returns how many calls of {@link #runSignatureTask} may be outstanding. */
   default int getSignatureTaskLimit() {
     return 1;
+  }
+
+  /** A test host returns small limits, which a short chain exceeds. */
+  default KeyTableLimits getKeyTableLimits() {
+    return KeyTableLimits.DEFAULT;
   }
 
   /** Runs {@code work}, which reads only immutable data and the store, on another thread. */

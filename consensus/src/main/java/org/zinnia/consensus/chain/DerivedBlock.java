@@ -1,9 +1,12 @@
 package org.zinnia.consensus.chain;
 
+import java.util.Collections;
 import java.util.List;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 import org.zinnia.ledger.Ledger;
+import org.zinnia.ledger.api.BatchLookup;
+import org.zinnia.ledger.api.LimitFinality;
 import org.zinnia.protocol.block.Block;
 import org.zinnia.protocol.block.CompactBlock;
 import org.zinnia.protocol.chain.EntryPayload;
@@ -36,12 +39,20 @@ final class DerivedBlock {
     this.outcomes = outcomes;
   }
 
-  /** Executes the next replay block of {@code ledger}. */
+  /** Executes the next replay block of {@code ledger}, and reads the index on this thread. */
   static DerivedBlock execute(Ledger ledger) {
+    return execute(
+        ledger, Collections.<@Nullable BatchLookup>nCopies(ledger.getReplayBatches().size(), null));
+  }
+
+  /** The same with a lookup for each of the block's batches. */
+  static DerivedBlock execute(Ledger ledger, List<@Nullable BatchLookup> lookups) {
     List<Batch> batches = ledger.getReplayBatches();
     // A replay does not move the horizon.
     Horizon horizon = ledger.getReplayRules().isLegacy() ? null : ledger.getHorizon();
-    return new DerivedBlock(batches, ledger.execute(batches), horizon);
+    byte[] outcomes =
+        ledger.execute(batches, lookups, 0, ledger.getReplayRules(), LimitFinality.ALL_FINAL);
+    return new DerivedBlock(batches, outcomes, horizon);
   }
 
   /** Returns null in the replay of a decision of versions 1 to 3. */

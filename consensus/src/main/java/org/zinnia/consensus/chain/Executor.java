@@ -16,7 +16,7 @@ import org.zinnia.consensus.context.ReplicaContext;
 import org.zinnia.consensus.engine.ReplayWait;
 import org.zinnia.consensus.sync.BlockFetcher;
 import org.zinnia.ledger.Ledger;
-import org.zinnia.ledger.api.IndexUnavailableException;
+import org.zinnia.ledger.api.BatchLookup;
 import org.zinnia.ledger.signature.GatewayKeys;
 import org.zinnia.ledger.snapshot.LedgerSnapshot;
 import org.zinnia.protocol.block.FullBlock;
@@ -43,6 +43,7 @@ public final class Executor {
   private final ChainStore store;
   private final BatchPool pool;
   private final BlockFetcher fetcher;
+  private final ReplayLookups replayLookups;
   private final ArrayDeque<ExecutedBlock> speculativeBlocks = new ArrayDeque<>();
 
   /** The replay blocks that the ledger has executed above the head. */
@@ -67,9 +68,15 @@ public final class Executor {
     this.pool = pool;
     store = context.getStore();
     this.fetcher = fetcher;
+    replayLookups = new ReplayLookups(context.getEnvironment());
     replayGuard = new ReplayGuard(store, fetcher);
-    ledger = Ledger.fromGenesis(context.getHistory().getGenesis(), context.getVerifier());
+    ledger =
+        Ledger.fromGenesis(
+            context.getHistory().getGenesis(),
+            context.getVerifier(),
+            context.getEnvironment().getKeyTableLimits());
     ledger.setPaymentIndex(store.getPaymentIndex());
+    ledger.retainUnindexedKeys();
     genesisSnapshot = ledger.takeSnapshot();
     committedHeader = context.getHistory().getStartHeader(0);
     committedId = committedHeader.computeId();
@@ -179,6 +186,7 @@ public final class Executor {
   /** Restarts from {@code snapshot}, the state after the committed block with {@code header}. */
   void loadSnapshot(LedgerSnapshot snapshot, BlockHeader header) {
     ledger = loadLedger(snapshot, ledger.getGatewayKeys());
+    ledger.retainUnindexedKeys();
     replayGuard = new ReplayGuard(store, fetcher);
     derivedBlocks.clear();
     executedWinner = null;
@@ -190,7 +198,9 @@ public final class Executor {
 
   /** {@code snapshot} is the state after a committed block. */
   Ledger loadLedger(LedgerSnapshot snapshot, GatewayKeys keys) {
-    Ledger loaded = Ledger.fromSnapshot(snapshot, context.getVerifier(), keys);
+    Ledger loaded =
+        Ledger.fromSnapshot(
+            snapshot, context.getVerifier(), keys, context.getEnvironment().getKeyTableLimits());
     loaded.setPaymentIndex(store.getPaymentIndex());
     loaded.setIndexedHeight(snapshot.getHeight());
     return loaded;
@@ -244,8 +254,9 @@ public final class Executor {
   }
 
   /**
-   * Returns the replay block that follows the head, or null until a worker has hashed it. This
-   * thread derives further blocks meanwhile. {@link #prepareNextBlock} has succeeded.
+   * Returns the replay block that follows the head, or null until workers have looked it up and
+   * hashed it. This thread derives further blocks meanwhile. {@link #prepareNextBlock} has
+   * succeeded.
    */
   @Nullable DerivedBlock pollNextReplayBlock() {
     if (derivedBlocks.isEmpty() && !tryAddDerivedBlock()) {
@@ -413,13 +424,13 @@ public final class Executor {
     return isEqual;
   }
 
-  /** Returns false if a lookup has found the index damaged. */
+  /** Returns false until workers have looked the block's entries up. */
   private boolean tryAddDerivedBlock() {
-    try {
-      derivedBlocks.addLast(DerivedBlock.execute(ledger));
-    } catch (IndexUnavailableException _) {
+    List<@Nullable BatchLookup> lookups = replayLookups.pollLookups(ledger);
+    if (lookups == null) {
       return false;
     }
+    derivedBlocks.addLast(DerivedBlock.execute(ledger, lookups));
     hashInBackground(derivedBlocks.getLast());
     return true;
   }
@@ -433,6 +444,7 @@ public final class Executor {
     undoUncommittedBlocks();
     nextLedger.moveGatewayKeys(ledger.getGatewayKeys());
     ledger = nextLedger;
+    ledger.retainUnindexedKeys();
     replayGuard = new ReplayGuard(store, fetcher);
   }
 

@@ -28,6 +28,7 @@ final class ReplayCopy {
     this.plan = plan;
     this.ledger = ledger;
     this.source = source;
+    ledger.retainUnindexedKeys();
   }
 
   /** Any thread. */

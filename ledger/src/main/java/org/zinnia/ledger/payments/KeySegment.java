@@ -2,6 +2,7 @@ package org.zinnia.ledger.payments;
 
 import java.security.SecureRandom;
 import java.util.Arrays;
+import org.zinnia.ledger.api.KeyTableLimits;
 
 /**
  * Keys in the order of their heights, with a hash table over them. A key is 16 bytes and a scope.
@@ -10,10 +11,7 @@ import java.util.Arrays;
  * restores its slot exactly, so there are no tombstones.
  */
 final class KeySegment {
-  private static final int ROW_BITS = 18;
-  static final int MAXIMUM_CAPACITY = 1 << ROW_BITS;
-
-  private static final int ROW_MASK = MAXIMUM_CAPACITY - 1;
+  private static final int ROW_MASK = KeyTableLimits.MAXIMUM_SEGMENT_CAPACITY - 1;
   private static final int SCOPE_BITS = 10;
   private static final int SCOPE_MASK = (1 << SCOPE_BITS) - 1;
 
@@ -38,7 +36,10 @@ final class KeySegment {
 
   private int rowCount;
 
-  /** {@code capacity} is a power of two up to {@link #MAXIMUM_CAPACITY}. */
+  /** Whether several tables have this segment, so that none may change it. */
+  private boolean isShared;
+
+  /** {@code capacity} is a power of two up to {@link KeyTableLimits#MAXIMUM_SEGMENT_CAPACITY}. */
   KeySegment(int capacity) {
     rows = new long[capacity * ROW_LENGTH];
     replacedSlots = new int[capacity];
@@ -55,6 +56,14 @@ final class KeySegment {
   static long computeHash(int scope, long high, long low) {
     long product = foldProduct(high ^ HIGH_SEED, low ^ LOW_SEED);
     return foldProduct(product ^ PRODUCT_SEED, scope ^ SCOPE_SEED);
+  }
+
+  void markShared() {
+    isShared = true;
+  }
+
+  boolean isShared() {
+    return isShared;
   }
 
   KeySegment createCopy() {

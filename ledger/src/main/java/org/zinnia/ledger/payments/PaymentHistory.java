@@ -7,6 +7,7 @@ import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 import org.zinnia.ledger.api.BatchLookup;
 import org.zinnia.ledger.api.IndexUnavailableException;
+import org.zinnia.ledger.api.KeyTableLimits;
 import org.zinnia.ledger.api.PaymentIndex;
 import org.zinnia.ledger.api.StoreRead;
 import org.zinnia.protocol.entry.Batch;
@@ -23,8 +24,10 @@ public final class PaymentHistory {
   /** Up to this height, the chain of {@link #index} is the ledger's branch. */
   private long indexedHeight;
 
+  private boolean retainsUnindexedKeys;
+
   /** Starts after the block at {@code height}, without an index. */
-  public PaymentHistory(RecentKeys.Limits limits, long height) {
+  public PaymentHistory(KeyTableLimits limits, long height) {
     this(new RecentKeys(limits, height));
   }
 
@@ -51,9 +54,20 @@ public final class PaymentHistory {
     indexedHeight = height;
   }
 
-  /** With {@code isBounded}, this can open a gap instead of letting the table grow. */
+  public void retainUnindexedKeys() {
+    retainsUnindexedKeys = true;
+  }
+
+  /**
+   * With {@code isBounded}, this can open a gap instead of letting the table grow. So can an undo
+   * that lowers {@code forgottenHeight}. {@link #retainUnindexedKeys} prevents both.
+   */
   public void evictKeys(long forgottenHeight, boolean isBounded) {
-    recentKeys.evictKeys(Math.max(indexedHeight, forgottenHeight), isBounded);
+    if (retainsUnindexedKeys) {
+      recentKeys.evictKeys(indexedHeight, false);
+    } else {
+      recentKeys.evictKeys(Math.max(indexedHeight, forgottenHeight), isBounded);
+    }
   }
 
   /** Takes note that the blocks above {@code height} have been undone. */

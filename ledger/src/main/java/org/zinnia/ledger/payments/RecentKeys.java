@@ -3,6 +3,7 @@ package org.zinnia.ledger.payments;
 import java.util.ArrayList;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
+import org.zinnia.ledger.api.KeyTableLimits;
 import org.zinnia.protocol.entry.Batch;
 import org.zinnia.protocol.entry.Ids;
 import org.zinnia.protocol.entry.Outcome;
@@ -13,21 +14,9 @@ import org.zinnia.protocol.entry.Outcome;
  * above its minimum height.
  */
 public final class RecentKeys {
-  /**
-   * The size of the table.
-   *
-   * @param segmentCapacity the number of keys in a full segment, a power of two
-   * @param retainedSegmentCount so many stay, so that a worker's lookup remains usable for a while
-   * @param maximumSegmentCount beyond so many, a segment is evicted even if no index has its keys
-   */
-  public record Limits(int segmentCapacity, int retainedSegmentCount, int maximumSegmentCount) {
-    /** A segment takes 9 MiB. */
-    public static final Limits DEFAULT = new Limits(KeySegment.MAXIMUM_CAPACITY, 4, 32);
-  }
-
   private static final int INITIAL_CAPACITY = 64;
 
-  private final Limits limits;
+  private final KeyTableLimits limits;
 
   /** Oldest first. All but the last are full, and none is empty. */
   private final List<KeySegment> segments = new ArrayList<>();
@@ -39,7 +28,7 @@ public final class RecentKeys {
   @SuppressWarnings("UnusedVariable")
   private int prefetchSum;
 
-  RecentKeys(Limits limits, long floorHeight) {
+  RecentKeys(KeyTableLimits limits, long floorHeight) {
     this.limits = limits;
     this.floorHeight = floorHeight;
   }
@@ -108,7 +97,7 @@ public final class RecentKeys {
   /** Removes the keys of the blocks above {@code height}, which have been undone. */
   void removeKeysAbove(long height) {
     while (!segments.isEmpty() && segments.getLast().getLastHeight() > height) {
-      segments.getLast().removeLastKey();
+      unshareLastSegment().removeLastKey();
       if (segments.getLast().isEmpty()) {
         spareSegment = segments.removeLast();
       }
@@ -120,21 +109,23 @@ public final class RecentKeys {
    * Drops the oldest segments beyond the limits.
    *
    * @param dispensableHeight the keys up to this height are in the index, or are forgotten
-   * @param isBounded whether {@link Limits#maximumSegmentCount} applies
+   * @param isBounded whether {@link KeyTableLimits#maximumSegmentCount} applies
    */
   void evictKeys(long dispensableHeight, boolean isBounded) {
-    while (segments.size() > limits.retainedSegmentCount
+    while (segments.size() > limits.retainedSegmentCount()
         && (segments.getFirst().getLastHeight() <= dispensableHeight
-            || (isBounded && segments.size() > limits.maximumSegmentCount))) {
+            || (isBounded && segments.size() > limits.maximumSegmentCount()))) {
       KeySegment evicted = segments.removeFirst();
       floorHeight = evicted.getLastHeight();
-      spareSegment = evicted;
+      spareSegment = evicted.isShared() ? spareSegment : evicted;
     }
   }
 
+  /** The two tables share each segment until one of them changes it. */
   RecentKeys createCopy() {
     RecentKeys copy = new RecentKeys(limits, floorHeight);
-    segments.forEach(segment -> copy.segments.add(segment.createCopy()));
+    segments.forEach(KeySegment::markShared);
+    copy.segments.addAll(segments);
     return copy;
   }
 
@@ -155,12 +146,19 @@ public final class RecentKeys {
   /** The first segment starts small, so that an idle ledger takes little memory. */
   private KeySegment getWritableSegment() {
     if (segments.isEmpty()) {
-      segments.add(new KeySegment(Math.min(INITIAL_CAPACITY, limits.segmentCapacity)));
+      segments.add(new KeySegment(Math.min(INITIAL_CAPACITY, limits.segmentCapacity())));
     } else if (segments.getLast().isFull()) {
       segments.add(
-          segments.getLast().getCapacity() < limits.segmentCapacity
+          segments.getLast().getCapacity() < limits.segmentCapacity()
               ? segments.removeLast().createLargerCopy()
               : takeEmptySegment());
+    }
+    return unshareLastSegment();
+  }
+
+  private KeySegment unshareLastSegment() {
+    if (segments.getLast().isShared()) {
+      segments.add(segments.removeLast().createCopy());
     }
     return segments.getLast();
   }
@@ -169,7 +167,7 @@ public final class RecentKeys {
     KeySegment segment = spareSegment;
     spareSegment = null;
     if (segment == null) {
-      return new KeySegment(limits.segmentCapacity);
+      return new KeySegment(limits.segmentCapacity());
     }
     segment.clear();
     return segment;

@@ -2,6 +2,7 @@ package org.zinnia.simulator.world;
 
 import org.jspecify.annotations.Nullable;
 import org.zinnia.consensus.api.ReplicaConfig;
+import org.zinnia.ledger.api.KeyTableLimits;
 import org.zinnia.protocol.committee.BankSet;
 import org.zinnia.protocol.entry.Retention;
 
@@ -50,6 +51,11 @@ public record ClusterOptions(
 
   public ClusterOptions(long seed, int replicaCount, BankSet malicious) {
     this(seed, replicaCount, malicious, DEFAULT_CONFIG, 30, true);
+  }
+
+  /** With a third of the seeds, a ledger evicts keys after a few entries and needs the index. */
+  KeyTableLimits getKeyTableLimits() {
+    return seed % 3 == 0 ? new KeyTableLimits(4, 1, 8) : KeyTableLimits.DEFAULT;
   }
 
   public ClusterOptions withConfig(ReplicaConfig otherConfig) {

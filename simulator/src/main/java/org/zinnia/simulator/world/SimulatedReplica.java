@@ -24,6 +24,7 @@ import org.zinnia.history.branch.LateCertificateRecorder;
 import org.zinnia.history.feed.FeedCursor;
 import org.zinnia.history.feed.FeedFilter;
 import org.zinnia.history.feed.FeedReader;
+import org.zinnia.ledger.api.KeyTableLimits;
 import org.zinnia.protocol.block.FullBlock;
 import org.zinnia.protocol.chain.BlockHeader;
 import org.zinnia.protocol.chain.Certificate;
@@ -227,6 +228,11 @@ final class SimulatedReplica implements Environment, ReplicaListener {
   @Override
   public boolean hasSpaceForBackfill() {
     return host.hasSpaceForBackfill();
+  }
+
+  @Override
+  public KeyTableLimits getKeyTableLimits() {
+    return cluster.getOptions().getKeyTableLimits();
   }
 
   /** The work and its result are separate events, so the replica can change between them. */

@@ -10,6 +10,7 @@ import java.util.List;
 import java.util.SplittableRandom;
 import java.util.function.LongConsumer;
 import org.zinnia.ledger.api.BatchLookup;
+import org.zinnia.ledger.api.LedgerLimits;
 import org.zinnia.ledger.api.LogPosition;
 import org.zinnia.ledger.api.PaymentIndex;
 import org.zinnia.ledger.api.PaymentKey;
@@ -30,6 +31,7 @@ public final class PaymentIndexBenchmark {
   private static final int BLOCK_SIZE = 30 * BATCH_SIZE;
   private static final int REPORT_COUNT = 10;
   private static final int HIT_COUNT = 20_000;
+  private static final int REPLAY_ROUND_COUNT = 5;
   private static final int STORED_BLOCK_COUNT = 500;
   private static final OperatingSystemMXBean SYSTEM =
       (OperatingSystemMXBean) ManagementFactory.getOperatingSystemMXBean();
@@ -57,6 +59,11 @@ public final class PaymentIndexBenchmark {
     try (PaymentIndexer indexer = chain.openIndexer(disk, directory, RunLayout.STANDARD)) {
       System.out.printf("reopen %.2f s%n", (System.nanoTime() - startNanos) / 1e9);
       findOldKeys("hit", indexer.getIndex(), transferCount, HIT_COUNT, _ -> {});
+      for (int round = 0; round < REPLAY_ROUND_COUNT; round++) {
+        long offset = (long) round * LedgerLimits.MAXIMUM_REPLAY_BLOCK_ENTRIES;
+        lookUpReplayBlock("new keys", indexer.getIndex(), transferCount + offset);
+        lookUpReplayBlock("used keys", indexer.getIndex(), offset);
+      }
     }
   }
 
@@ -158,6 +165,20 @@ public final class PaymentIndexBenchmark {
         durationsNanos[hitCount / 2] / 1000,
         durationsNanos[hitCount * 99 / 100] / 1000,
         durationsNanos[hitCount - 1] / 1000);
+  }
+
+  private static void lookUpReplayBlock(String name, PaymentIndex index, long firstNumber) {
+    long durationNanos = 0;
+    for (int offset = 0;
+        offset < LedgerLimits.MAXIMUM_REPLAY_BLOCK_ENTRIES;
+        offset += Batch.MAXIMUM_ENTRY_COUNT) {
+      Batch batch =
+          PaymentBlocks.createBatch(firstNumber + offset, Batch.MAXIMUM_ENTRY_COUNT, false);
+      durationNanos -= System.nanoTime();
+      index.lookUpBatch(batch, 0, Long.MAX_VALUE).getIfPresent();
+      durationNanos += System.nanoTime();
+    }
+    System.out.printf("replay block of %s: %.1f ms%n", name, durationNanos / 1e6);
   }
 
   private static void requireAbsent(PaymentIndex index, Batch batch) {

@@ -1,0 +1,71 @@
+package org.zinnia.consensus.chain;
+
+import java.util.ArrayList;
+import java.util.BitSet;
+import java.util.Collections;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+import org.zinnia.consensus.api.Environment;
+import org.zinnia.ledger.Ledger;
+import org.zinnia.ledger.api.BatchLookup;
+import org.zinnia.ledger.api.StoreRead;
+import org.zinnia.protocol.entry.Batch;
+
+/** Looks up the batches of the next replay block on workers, so that the core reads no index. */
+final class ReplayLookups {
+  private record Request(
+      List<Batch> batches, List<@Nullable BatchLookup> lookups, BitSet activeIndexes) {
+    static Request create(List<Batch> batches) {
+      return new Request(
+          batches,
+          new ArrayList<>(Collections.<@Nullable BatchLookup>nCopies(batches.size(), null)),
+          new BitSet());
+    }
+  }
+
+  private final Environment environment;
+  private Request request = Request.create(List.of());
+
+  ReplayLookups(Environment environment) {
+    this.environment = environment;
+  }
+
+  /**
+   * Returns a usable lookup for each of {@link Ledger#getReplayBatches}, or null while one is
+   * missing.
+   */
+  @Nullable List<@Nullable BatchLookup> pollLookups(Ledger ledger) {
+    List<Batch> batches = ledger.getReplayBatches();
+    if (!batches.equals(request.batches)) {
+      request = Request.create(batches);
+    }
+    boolean isComplete = true;
+    for (int index = 0; index < batches.size(); index++) {
+      if (!batches.get(index).isLegacy() && !ledger.isLookupUsable(request.lookups.get(index))) {
+        isComplete = false;
+        startLookup(ledger, request, index);
+      }
+    }
+    if (!isComplete) {
+      return null;
+    }
+    List<@Nullable BatchLookup> lookups = request.lookups;
+    request = Request.create(List.of());
+    return lookups;
+  }
+
+  private void startLookup(Ledger ledger, Request target, int index) {
+    if (target.activeIndexes.get(index) || !ledger.canDecideIds()) {
+      return;
+    }
+    target.activeIndexes.set(index);
+    environment.runWithPriority(
+        ledger.prepareLookup(target.batches.get(index)),
+        read -> {
+          target.activeIndexes.clear(index);
+          if (read instanceof StoreRead.Present<BatchLookup>(BatchLookup lookup)) {
+            target.lookups.set(index, lookup);
+          }
+        });
+  }
+}
