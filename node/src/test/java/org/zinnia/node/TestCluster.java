@@ -58,10 +58,16 @@ public final class TestCluster implements AutoCloseable {
 
   /** Returns the index of a new observer of bank 0. */
   public int addObserver() throws IOException {
-    var observer = TestNetwork.Bank.generate();
+    return addObserver(TestNetwork.Bank.generate(), null);
+  }
+
+  /** The same for a node that can also load its {@code replicaKey}, to await a seat. */
+  public int addObserver(TestNetwork.Bank observer, SoftwareSigningKey replicaKey)
+      throws IOException {
     Path memberFile = directory.resolve("observer.json");
     Documents.write(memberFile, network.signObserver(0, observer));
-    initializeNode(observer.transportKey(), null, Map.of("member_file", memberFile.toString()));
+    initializeNode(
+        observer.transportKey(), replicaKey, Map.of("member_file", memberFile.toString()));
     return configFiles.size() - 1;
   }
 

@@ -48,7 +48,8 @@ class InvalidDecisionTest {
     REDUNDANT_PROOFS,
     WRONG_WINNER,
     MISSING_DISPLACED_SEGMENT,
-    WRONG_ADMIN_KEYS
+    WRONG_ADMIN_KEYS,
+    WRONG_VERSION
   }
 
   enum ReportDefect {
@@ -218,8 +219,10 @@ class InvalidDecisionTest {
             header -> header.instance() == Instance.EPOCH_CHANGE && header.height() == 1,
             block -> {
               Decision forged = alterDecision(script, (Decision) block.payload(), defect);
+              BlockHeader header =
+                  Records.replaceComponent(block.header(), "payloadDigest", forged.computeDigest());
               return new Block(
-                  Records.replaceComponent(block.header(), "payloadDigest", forged.computeDigest()),
+                  defect == DecisionDefect.WRONG_VERSION ? convertToVersion3(header) : header,
                   forged,
                   null);
             });
@@ -266,7 +269,30 @@ class InvalidDecisionTest {
       case MISSING_DISPLACED_SEGMENT -> Records.replaceComponent(decision, "displaced", List.of());
       case WRONG_ADMIN_KEYS ->
           Records.replaceComponent(decision, "adminKeys", decision.adminKeys().reversed());
+      case WRONG_VERSION -> decision;
     };
+  }
+
+  /** A replay of version 3 would leave out every displaced payment. */
+  private static BlockHeader convertToVersion3(BlockHeader header) {
+    return new BlockHeader(
+        header.chainId(),
+        header.epoch(),
+        header.instance(),
+        header.view(),
+        header.height(),
+        header.parentHash(),
+        header.justifyRank(),
+        header.justifyHash(),
+        header.payloadDigest(),
+        header.resultsRoot(),
+        header.resultCount(),
+        header.historyRoot(),
+        header.entryCount(),
+        header.checkpointHeight(),
+        header.flags() & ~BlockHeader.RULES_V4,
+        header.timestampMillis(),
+        null);
   }
 
   private static Report.Body alterReport(

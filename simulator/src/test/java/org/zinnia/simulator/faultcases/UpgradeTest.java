@@ -11,19 +11,27 @@ import static org.zinnia.simulator.faultcases.Payments.executeEntry;
 import static org.zinnia.simulator.faultcases.Payments.listReplayOutcomes;
 
 import java.util.List;
+import java.util.Set;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
+import org.zinnia.consensus.api.ReplicaStatus;
+import org.zinnia.consensus.message.DisseminationMessage;
+import org.zinnia.protocol.block.Block;
+import org.zinnia.protocol.chain.EntryPayload;
 import org.zinnia.protocol.committee.BankSet;
+import org.zinnia.protocol.entry.Batch;
 import org.zinnia.protocol.entry.EntryContent;
 import org.zinnia.protocol.entry.EntryId;
 import org.zinnia.protocol.entry.Ids;
 import org.zinnia.protocol.entry.Operation;
 import org.zinnia.protocol.entry.Outcome;
+import org.zinnia.protocol.hash.Digest;
 import org.zinnia.simulator.gateway.GatewayNetwork;
 import org.zinnia.simulator.gateway.LibraryClients;
 import org.zinnia.simulator.world.ClusterOptions;
 import org.zinnia.simulator.world.Host;
 import org.zinnia.simulator.world.SimulatedConsortium;
+import org.zinnia.simulator.world.Trace;
 
 /** A chain of version 3 continues as version 4. Five of seven seats commit, and six finalize. */
 class UpgradeTest {
@@ -44,6 +52,47 @@ class UpgradeTest {
     assertThat(script.getStatus(0).isWritable()).isFalse();
     completeImports(script);
     assertPaidAmount(script, 10);
+  }
+
+  /** The block records its entry as deferred, which is what its execution gives. */
+  @Test
+  void votesForNoUpgradeBlockWithABatch() {
+    int[] leaders = ScriptedCluster.listLeaders(7, 0);
+    var script =
+        new ScriptedCluster(
+            ScriptedCluster.createOptions(7, BankSet.of(leaders[0], leaders[1])),
+            Trace.Level.MESSAGES);
+    LegacyDisks.commitFirstBlock(script, script.cluster.getHosts(), OLD_PAYMENT);
+    Batch batch =
+        Batch.of(
+            0,
+            leaders[0],
+            List.of(Entries.signEntry(script.getHost(0), 0, createImport("paid", 0))));
+    var payload =
+        new EntryPayload(
+            List.of(batch.getDigest()), new byte[] {Outcome.SKIPPED_DEFERRED.getCode()});
+    Set<Digest> forgedHashes =
+        InvalidProposalTest.forgeProposals(
+            script,
+            header -> header.height() == 2,
+            block -> {
+              script.injectMessage(
+                  leaders[0],
+                  script.cluster.getHonestBanks(),
+                  new DisseminationMessage.BatchMessage(batch));
+              return new Block(
+                  Records.replaceComponent(
+                      block.header(), "payloadDigest", payload.computeDigest()),
+                  payload,
+                  block.justify());
+            });
+
+    script.runUntilAll(script.cluster.getHonestBanks(), ReplicaStatus::isWritable);
+
+    assertThat(forgedHashes).isNotEmpty();
+    assertThat(script.listHonestVotes(vote -> forgedHashes.contains(vote.blockHash()))).isEmpty();
+    assertThat(script.getRejections())
+        .anyMatch(line -> line.contains("the upgrade block at height 2 has batches"));
   }
 
   @Test
