@@ -321,14 +321,24 @@ public final class QueryClient {
     router.refreshEpochs();
     EntryKey key = EntryKey.of(gatewayId, id);
     Wire.GetTransferRequest request = PaymentFinder.createTransferRequest(runtime, key).build();
-    return router
-        .createFanOut(
-            GatewayServiceGrpc.getGetTransferMethod(), request, Wire.GetTransferResponse::getView)
-        .findAnswer(
-            response -> {
-              Receipt receipt = PaymentFinder.verifyTransfer(runtime, response, key);
-              return receipt == null ? null : new TransferReading(receipt, response);
-            });
+    List<TransferReading> readings = new ArrayList<>();
+    // A replica that knows the disposition is preferred.
+    TransferReading complete =
+        router
+            .createFanOut(
+                GatewayServiceGrpc.getGetTransferMethod(),
+                request,
+                Wire.GetTransferResponse::getView)
+            .findAnswer(
+                response -> {
+                  Receipt receipt = PaymentFinder.verifyTransfer(runtime, response, key);
+                  if (receipt == null) {
+                    return null;
+                  }
+                  readings.add(new TransferReading(receipt, response));
+                  return response.getDispositionUnknown() ? null : readings.getLast();
+                });
+    return complete != null || readings.isEmpty() ? complete : readings.getFirst();
   }
 
   /** Like the other overload, for an admin entry or an entry of format versions 1 to 3. */

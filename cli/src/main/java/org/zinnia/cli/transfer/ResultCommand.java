@@ -164,7 +164,9 @@ abstract class ResultCommand extends BaseCommand {
   }
 
   static void putRecoveryClaim(ObjectNode json, Wire.GetTransferResponse response) {
-    if (response.getDisposition() != Wire.Disposition.DISPOSITION_UNSPECIFIED) {
+    if (response.getDispositionUnknown()) {
+      json.put("disposition", "UNKNOWN");
+    } else if (response.getDisposition() != Wire.Disposition.DISPOSITION_UNSPECIFIED) {
       json.put("disposition", response.getDisposition().name().replace("DISPOSITION_", ""))
           .put("previous_outcome", response.getPreviousOutcome().name().replace("OUTCOME_", ""));
     }

@@ -112,7 +112,8 @@ public record PaymentQueries(
       ResultReader.Result result) {
     BranchListing listing = branches.listBranches(head);
     if (!listing.missingTips().isEmpty()) {
-      throw new DataUnavailableException("the replica does not hold the displaced blocks yet");
+      response.setDispositionUnknown(true);
+      return;
     }
     for (BranchReader branch : listing.views()) {
       ResultReader.Result previous =
