@@ -44,6 +44,7 @@ Start with [the recovery's design](recovery-design.md), [the leader rules](leade
 | [Payment id rules](payment-id-rules.md) | The ledger executes each id, and pays each reference, once within a retention. | Holds |
 | [Payment index](payment-index.md) | Each replica derives the index: three levels of runs, with Bloom filters. | Holds |
 | [Run digests](run-digest-needs-a-quorum.md) | A replica takes a run of the index only if a quorum of other seats name it. | Holds |
+| [Key table and replay lookups](key-table-and-replay-lookups.md) | A replica keeps the keys of all uncommitted blocks, and workers look replay blocks up. | Holds |
 | [Payment ids in consensus](payment-ids-in-consensus.md) | Lookups run with the signature checks, and a replica without its index follows the others. | Holds |
 | [Groups at the origin](groups-at-the-origin.md) | One thread checks a signed group and looks up its ids before the core gets it. | Holds |
 | [Reversals after the retention](reversals-after-the-retention.md) | The first result above the fork decides a displaced id's disposition. | Holds |
