@@ -258,6 +258,10 @@ public final class Payer implements AutoCloseable {
                 : new Operation.LimitGateway(getGatewayId(0), readOnly));
   }
 
+  public boolean hasGateway(int gatewayId) {
+    return gatewayId == getGatewayId(0) || gatewayId == getGatewayId(1);
+  }
+
   private int getGatewayId(int index) {
     return SimulatedConsortium.getLibraryGatewayId(bank, index);
   }

@@ -245,7 +245,7 @@ final class PayerHost implements AutoCloseable {
             <= Thresholds.getFaultBound(cluster.getOptions().replicaCount());
   }
 
-  /** A recovery can give the id of a watched cancel to the transfer. */
+  /** A recovery can give a watched receipt's id to another operation. The audit checks which. */
   private static boolean isReplaced(Call call, Receipt current) {
     return call.kind == Kind.WATCH
         && !current.content().operation().equals(call.submission.getOperation());

@@ -58,6 +58,18 @@ public final class ClientAudit {
     Invariant.PAYER_GETS_THE_SURVIVING_OUTCOME.check(
         options, payer.getWrongAnswers().isEmpty(), () -> payer.getWrongAnswers().getFirst());
     payer.getOrders().forEach(order -> checkOrder(payer.getBank(), order));
+    Set<EntryId> orderIds =
+        payer.getOrders().stream()
+            .flatMap(order -> order.getKeys().stream())
+            .map(EntryId::fromKey)
+            .collect(Collectors.toSet());
+    for (Execution execution : executions) {
+      Invariant.NOTHING_IS_PAID_TWICE.check(
+          options,
+          !payer.hasGateway(execution.content.gatewayId())
+              || orderIds.contains(execution.content.id()),
+          () -> "the payer's library has sent %s under no order's key".formatted(execution));
+    }
   }
 
   /** Looks up the last key and the reference of each order, as a command would. */

@@ -305,13 +305,12 @@ public final class FinalAudit {
     String name =
         "receipt of %s in epoch %d at height %d"
             .formatted(content.getKey(), header.epoch(), header.height());
-    long forgottenHeight = host.getReplica().getHead().payments().forgottenHeight();
     if (isInHistory(host, header)) {
       Receipt current = host.createReader().findReceipt(content.getKey());
       Invariant.LEDGER_IS_CORRECT.check(
           options,
           current == null
-              ? header.height() <= forgottenHeight
+              ? header.height() <= findForgottenHeight(host)
               : current.content().equals(content) && current.outcome() == receipt.outcome(),
           () -> "%s answers the %s with %s".formatted(host, name, current));
       return;
@@ -395,6 +394,11 @@ public final class FinalAudit {
         && branch.forkHeight()
             < findForgottenHeight(
                 host.getDisk(), records.get(receipt.getEpoch()).decision().winner().height());
+  }
+
+  private static long findForgottenHeight(Host host) {
+    return findForgottenHeight(
+        host.getDisk(), Objects.requireNonNull(host.getDisk().getCommittedTip()).height());
   }
 
   /** Returns the horizon before the last move in the committed blocks up to {@code height}. */

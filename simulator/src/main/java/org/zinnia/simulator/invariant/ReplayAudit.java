@@ -130,12 +130,15 @@ final class ReplayAudit implements BlockSource {
   }
 
   private void executeHistory() {
+    records.forEach(
+        record ->
+            forgottenHeights.add(
+                FinalAudit.findForgottenHeight(disk, record.decision().winner().height())));
     long readLimit = 0;
     for (FullBlock block; (block = disk.getCommittedBlock(ledger.getHeight() + 1)) != null; ) {
       while (ledger.getEpoch() < block.getHeader().epoch()) {
         EpochRecord record = records.get(ledger.getEpoch());
         readLimit += computeReadLimit(record);
-        forgottenHeights.add(FinalAudit.findForgottenHeight(disk, ledger.getHeight()));
         ledger.beginEpoch(record, history, this);
       }
       ledger.executeCertified(block);
@@ -362,7 +365,6 @@ final class ReplayAudit implements BlockSource {
   private List<Result> listSavedResults(EpochRecord record, DisplacedSegment segment) {
     int epoch = record.getClosedEpoch();
     return isPresumedSaved(history, record, segment)
-            && epoch < forgottenHeights.size()
             && segment.forkHeight() >= forgottenHeights.get(epoch)
         ? listResults(segment).stream()
             .filter(result -> result.header.isLegacy() == record.blockProof().header().isLegacy())
