@@ -30,6 +30,7 @@ import org.zinnia.protocol.block.FullBlock;
 import org.zinnia.protocol.chain.Horizon;
 import org.zinnia.protocol.entry.Operation;
 import org.zinnia.protocol.entry.Retention;
+import org.zinnia.testing.ExpectedFailure;
 
 /** The retention is 24 hours and 4 entries, so each block with a result can get a mark. */
 class HorizonTest {
@@ -87,6 +88,22 @@ class HorizonTest {
     assertThat(chain.executeEntries(PAYMENT.withHorizon(1), PAYMENT.withHorizon(2)))
         .as("a new signature beyond the retention")
         .containsExactly(APPLIED, SKIPPED_ID_USED);
+  }
+
+  /** A gateway accepts a creation time that is a minute ahead, and signs until that expires. */
+  @Test
+  @ExpectedFailure("expiryMillis")
+  void expiresAnOrderDatedAMinuteAheadBeforeAShortRetentionForgetsIt() {
+    TestChain shortChain = new TestChain(createTwoGatewayGenesis(new Retention(20_000, 4)));
+    executeCancels(shortChain, 0, 1);
+    executeCancels(shortChain, 15_000, 4);
+    executeCancels(shortChain, 21_000, 0);
+    executeCancels(shortChain, 90_000, 4);
+
+    assertThat(shortChain.ledger.getForgottenHeight()).isOne();
+    assertThat(shortChain.ledger.getHorizon().expiryMillis())
+        .as("expiryMillis")
+        .isGreaterThanOrEqualTo(60_000);
   }
 
   @Test
@@ -205,15 +222,19 @@ class HorizonTest {
   }
 
   private void executeCancels(long timeMillis, int count) {
-    chain.timeMillis = timeMillis;
+    executeCancels(chain, timeMillis, count);
+  }
+
+  private void executeCancels(TestChain target, long timeMillis, int count) {
+    target.timeMillis = timeMillis;
     var cancels =
         IntStream.range(0, count)
             .mapToObj(_ -> createKeyedEntry(GATEWAY, nextKey++, CANCEL))
             .map(
                 entry ->
-                    signForEpoch(chain.ledger.getEpoch(), entry)
-                        .withHorizon(chain.ledger.getHorizon().height()))
+                    signForEpoch(target.ledger.getEpoch(), entry)
+                        .withHorizon(target.ledger.getHorizon().height()))
             .toList();
-    assertThat(chain.executeEntries(cancels)).allMatch(CANCELLED::equals);
+    assertThat(target.executeEntries(cancels)).allMatch(CANCELLED::equals);
   }
 }
