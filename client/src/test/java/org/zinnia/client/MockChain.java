@@ -292,12 +292,21 @@ final class MockChain {
                         signStatement(first, bank),
                         signStatement(second, bank)))
             .toList();
+    appendRecord(List.of(new Proof(first, second, null, culprits)));
+  }
+
+  /** Closes the epoch with the newest block as its winner, and keeps every seat. */
+  synchronized void closeEpoch() {
+    appendRecord(List.of());
+  }
+
+  private void appendRecord(List<Proof> proofs) {
     Decision decision =
         new Decision(
             List.of(),
-            List.of(new Proof(first, second, null, culprits)),
+            proofs,
             null,
-            getHeader(winnerHeight),
+            getHeader(executions.size()),
             List.of(),
             history.getCommittee().getAdminKeys());
     BlockHeader header =

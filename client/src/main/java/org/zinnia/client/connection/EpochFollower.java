@@ -10,7 +10,11 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.CountDownLatch;
+import java.util.concurrent.TimeUnit;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 import org.zinnia.client.grpc.Wire;
@@ -40,6 +44,8 @@ public final class EpochFollower {
   private final EpochHistory anchor;
   private final Thread prefetcher =
       Thread.ofPlatform().name("zinnia-client-prefetch").daemon().unstarted(this::prefetchRecords);
+  private final CountDownLatch prefetchRequest = new CountDownLatch(1);
+  private final CompletableFuture<@Nullable Void> prefetchResult = new CompletableFuture<>();
   private final Map<Path, TrustFile> files = new LinkedHashMap<>();
   private final Map<Integer, Long> nextComparisonMillis = new HashMap<>();
   private final Map<Integer, Long> unresponsiveUntilMillis = new ConcurrentHashMap<>();
@@ -66,6 +72,12 @@ public final class EpochFollower {
 
   TrustState getState() {
     return state;
+  }
+
+  /** Starts the prefetch now. The future completes when the omitted records are loaded. */
+  public CompletableFuture<?> requestOmittedRecords() {
+    prefetchRequest.countDown();
+    return prefetchResult;
   }
 
   /** Adopts the records in {@code path}, and stores every verified one there from now on. */
@@ -172,7 +184,7 @@ public final class EpochFollower {
   /** Loads the omitted records before an event loop has to wait for them, and stores them. */
   private void prefetchRecords() {
     try {
-      Thread.sleep(PREFETCH_DELAY);
+      prefetchRequest.await(PREFETCH_DELAY.toMillis(), TimeUnit.MILLISECONDS);
       while (!tryLoadingRecords()) {
         Thread.sleep(PREFETCH_RETRY_DELAY);
       }
@@ -184,6 +196,7 @@ public final class EpochFollower {
   private boolean tryLoadingRecords() {
     try {
       anchor.loadAllRecords();
+      prefetchResult.complete(null);
       synchronized (this) {
         for (Path path : List.copyOf(files.keySet())) {
           addFile(path);

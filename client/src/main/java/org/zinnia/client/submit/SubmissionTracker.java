@@ -242,6 +242,12 @@ public final class SubmissionTracker {
       submission.enterState(State.DISPLACED);
     } else if (getRequiredEpoch(receipt.blockProof()) > runtime.getHistory().getEpoch()) {
       earlyWatches.add(submission);
+    } else if (receipt.getEpoch() < runtime.getHistory().getFirstEpoch()
+        && !runtime.getHistory().hasAllRecords()) {
+      runtime
+          .getEpochs()
+          .requestOmittedRecords()
+          .thenRunAsync(() -> resumeWatch(submission), caller.getLoop());
     } else {
       TrackedBlock block;
       try {
@@ -260,6 +266,12 @@ public final class SubmissionTracker {
   }
 
   /** A winner path leads to the record that closes the epoch of the certificate. */
+  private void resumeWatch(TrackedSubmission submission) {
+    if (!isClosed && submission.getState() == State.WAITING) {
+      startWatch(submission);
+    }
+  }
+
   private static int getRequiredEpoch(BlockProof proof) {
     return proof.certificate().statement().epoch() + (proof.winnerPath() == null ? 0 : 1);
   }
@@ -481,9 +493,7 @@ public final class SubmissionTracker {
       finalAuditor.auditClosedEpoch();
       List<TrackedSubmission> watches = List.copyOf(earlyWatches);
       earlyWatches.clear();
-      watches.stream()
-          .filter(watch -> watch.getState() == State.WAITING)
-          .forEach(SubmissionTracker.this::startWatch);
+      watches.forEach(SubmissionTracker.this::resumeWatch);
       listener.onEpochChanged(history);
     }
   }

@@ -1,0 +1,164 @@
+package org.zinnia.client;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.zinnia.client.MockChain.createContent;
+import static org.zinnia.client.MockChain.createTransfer;
+
+import com.google.common.util.concurrent.Uninterruptibles;
+import com.google.protobuf.ByteString;
+import java.time.Duration;
+import java.util.List;
+import java.util.concurrent.CountDownLatch;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.function.Function;
+import java.util.function.UnaryOperator;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.extension.RegisterExtension;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.EnumSource;
+import org.zinnia.protocol.crypto.LibraryVerifier;
+import org.zinnia.protocol.epoch.EpochHistory;
+import org.zinnia.protocol.epoch.MissingRecordsException;
+import org.zinnia.protocol.epoch.RecordSource;
+import org.zinnia.protocol.receipt.Receipt;
+import org.zinnia.testing.ExpectedFailure;
+
+/** A runtime starts from a compact trust anchor, and downloads the records that it omits. */
+class RecordDownloadTest {
+  private static final int EPOCH = 10;
+
+  enum Fault {
+    NO_RECORDS,
+    MISSING_LAST_RECORD,
+    REVERSED_ORDER,
+    TRUNCATED_RECORD,
+    OTHER_SUCCESSOR
+  }
+
+  @RegisterExtension final MockCluster cluster = new MockCluster();
+  private Receipt oldReceipt;
+  private MockChain otherBranch;
+  private ClientRuntime runtime;
+
+  @BeforeEach
+  void startRuntime() {
+    cluster.chain.closeEpoch();
+    otherBranch = cluster.chain.copyBranch();
+    oldReceipt = cluster.chain.executeEntry(createContent("old", createTransfer(1)));
+    for (int epoch = 1; epoch < EPOCH; epoch++) {
+      cluster.chain.closeEpoch();
+      otherBranch.closeEpoch();
+    }
+    runtime = new ClientRuntime(createAnchor());
+  }
+
+  @AfterEach
+  void closeRuntime() {
+    runtime.close();
+  }
+
+  @Test
+  void downloadsTheRecordsInSeveralResponses() {
+    var responseCount = new AtomicInteger();
+    setRecordSelection(
+        records -> {
+          responseCount.incrementAndGet();
+          return records.stream().limit(3).toList();
+        });
+
+    assertAllRecordsLoad();
+    assertThat(responseCount).hasValue(4);
+  }
+
+  @Test
+  void ignoresTheRecordsAfterTheAnchor() {
+    cluster.chain.closeEpoch();
+
+    assertThat(runtime.getHistory().loadAllRecords().getEpoch()).isEqualTo(EPOCH);
+  }
+
+  @ParameterizedTest
+  @EnumSource
+  void rejectsInvalidRecordsAndFindsTheOnlyHonestReplica(Fault fault) {
+    cluster.replicas.forEach(replica -> injectFault(replica, fault));
+    assertThatThrownBy(() -> runtime.getHistory().loadAllRecords())
+        .isInstanceOf(MissingRecordsException.class)
+        .hasMessageContaining("no replica supplied them");
+
+    cluster.replicas.getLast().chain = cluster.chain;
+    cluster.replicas.getLast().selectRecords = UnaryOperator.identity();
+
+    assertAllRecordsLoad();
+  }
+
+  @Test
+  void savesAPaymentWhileAWatchWaitsForTheRecords() throws Exception {
+    payWhileRecordsLoad(client -> client.watchReceipt(oldReceipt), Duration.ofMinutes(1));
+  }
+
+  /** The event loop waits for the records when it verifies the receipt in a replica's response. */
+  @Test
+  @ExpectedFailure("payment while the records load")
+  void savesAPaymentWhileARepeatedKeyWaitsForTheRecords() throws Exception {
+    payWhileRecordsLoad(client -> client.submit("old", createTransfer(1)), Duration.ofSeconds(5));
+  }
+
+  private void payWhileRecordsLoad(
+      Function<GatewayClient, Submission> followOldOrder, Duration timeout) throws Exception {
+    var loadStart = new CountDownLatch(1);
+    var loadPermit = new CountDownLatch(1);
+    RecordSource source =
+        (compact, _) -> {
+          loadStart.countDown();
+          Uninterruptibles.awaitUninterruptibly(loadPermit);
+          return compact.mergeHistory(cluster.chain.getHistory());
+        };
+    try (var blocked = new ClientRuntime(createAnchor().withRecordSource(source));
+        var client = GatewayClient.builder(blocked, MockChain.createCredentials()).open()) {
+      Submission old = followOldOrder.apply(client);
+      try {
+        loadStart.await();
+        assertThat(client.submit("new", createTransfer(2)).awaitSaved(timeout).getOutcome())
+            .as("payment while the records load")
+            .isEqualTo(SubmissionResult.Kind.APPLIED);
+      } finally {
+        loadPermit.countDown();
+      }
+
+      cluster.chain.certifyCheckpoint();
+      assertThat(old.awaitFinal(Duration.ofMinutes(1)).receipt().content())
+          .isEqualTo(oldReceipt.content());
+    }
+  }
+
+  private EpochHistory createAnchor() {
+    EpochHistory history = cluster.chain.getHistory();
+    return new EpochHistory(history.getGenesis(), LibraryVerifier.INSTANCE)
+        .startFromSummary(history.getSummary(EPOCH));
+  }
+
+  private void injectFault(MockReplica replica, Fault fault) {
+    replica.chain = fault == Fault.OTHER_SUCCESSOR ? otherBranch : cluster.chain;
+    replica.selectRecords =
+        records ->
+            switch (fault) {
+              case NO_RECORDS -> List.of();
+              case MISSING_LAST_RECORD -> records.subList(0, records.size() - 1);
+              case REVERSED_ORDER -> records.reversed();
+              case TRUNCATED_RECORD -> List.of(records.getFirst().substring(0, 100));
+              case OTHER_SUCCESSOR -> records;
+            };
+  }
+
+  private void setRecordSelection(UnaryOperator<List<ByteString>> selectRecords) {
+    cluster.replicas.forEach(replica -> replica.selectRecords = selectRecords);
+  }
+
+  private void assertAllRecordsLoad() {
+    assertThat(runtime.getHistory().loadAllRecords().getRecords())
+        .isEqualTo(cluster.chain.getHistory().getRecords());
+  }
+}
