@@ -61,6 +61,7 @@ class CompactAnchorCommandsTest {
 
     checkGatewayWithOnlyTheAnchor();
     checkVerification(export.get("fingerprint").asString());
+    checkProposalWithOnlyTheGenesis(export.get("fingerprint").asString());
     checkPaymentWithoutRecords();
     checkPrefetch();
 
@@ -109,7 +110,16 @@ class CompactAnchorCommandsTest {
     banks.assertError(3, "verify @old.json --genesis @gateway.json", "no verdict for");
     banks.assertError(3, "verify @new.json --records @new.json" + GENESIS, "not a records file");
     banks.runJson(0, "verify @old.json @new.json" + ANCHOR);
+    assertThat(banks.runJson(0, "genesis verify @anchor.json").toString()).contains(fingerprint);
     banks.runJson(0, "verify @new.json @anchor.json --records @" + writeRecords() + GENESIS);
+  }
+
+  /** The records that {@code create} has stored serve the later commands of that machine. */
+  private void checkProposalWithOnlyTheGenesis(String fingerprint) {
+    banks.runJson(0, "proposal create suspend-bank 3 --output @suspension.json" + GENESIS);
+    banks.runJson(0, "proposal sign @suspension.json --admin-key @bank0/admin.key" + GENESIS);
+    assertThat(banks.runJson(0, "proposal show @suspension.json" + ANCHOR).toString())
+        .contains(fingerprint);
   }
 
   private void checkPaymentWithoutRecords() throws Exception {

@@ -21,6 +21,7 @@ import org.zinnia.protocol.committee.Member;
 import org.zinnia.protocol.crypto.LibraryVerifier;
 import org.zinnia.protocol.crypto.SigningKey;
 import org.zinnia.protocol.document.Documents;
+import org.zinnia.protocol.document.Findings;
 import org.zinnia.protocol.document.GenesisDocument;
 import org.zinnia.protocol.document.MemberDocument;
 import org.zinnia.protocol.document.TrustAnchorDocument;
@@ -61,6 +62,11 @@ public final class GenesisCommand extends BaseCommand {
   abstract static class Reporting extends BaseCommand {
     /** Returns whether every bank has approved. {@code ownBank} is -1 if the caller is unknown. */
     final boolean printGenesis(Path file, GenesisDocument document, int ownBank) {
+      return printGenesis(file, document, ownBank, List.of());
+    }
+
+    final boolean printGenesis(
+        Path file, GenesisDocument document, int ownBank, List<String> lastLines) {
       BankSet missing = document.findMissingApprovals(LibraryVerifier.INSTANCE);
       List<String> lines =
           new ArrayList<>(new GenesisText(document.genesis()).listSentences(ownBank));
@@ -68,6 +74,7 @@ public final class GenesisCommand extends BaseCommand {
           missing.isEmpty()
               ? "Every admin key that " + file + " lists has approved it."
               : file + " lacks the approvals of banks " + missing + ".");
+      lines.addAll(lastLines);
       ObjectNode json =
           createObject()
               .put("file", file.toString())
@@ -258,7 +265,9 @@ public final class GenesisCommand extends BaseCommand {
       if (memberFile != null) {
         Documents.read(memberFile, MemberDocument.class).requireInGenesis(document.genesis());
       }
-      return printGenesis(file, document, Objects.requireNonNullElse(bank, -1))
+      List<String> fingerprint =
+          Findings.describeFingerprint(Documents.readAnchor(file)).stream().toList();
+      return printGenesis(file, document, Objects.requireNonNullElse(bank, -1), fingerprint)
           ? ExitCodes.SUCCESS
           : ExitCodes.INVALID;
     }

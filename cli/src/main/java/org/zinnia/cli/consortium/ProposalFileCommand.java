@@ -20,7 +20,7 @@ abstract class ProposalFileCommand extends BaseCommand {
   final int printProposal(Path file, VerifiedProposal proposal) throws IOException {
     ProposalDocument document = proposal.document();
     List<String> lines = new ArrayList<>(proposal.listSentences());
-    lines.addAll(document.describeUntrustedKeys(genesis.readHistory()));
+    lines.addAll(document.describeTrust(proposal.history(), genesis.readHistory()));
     BankSet signers = document.getConfirmedSigners(proposal.history());
     int requiredCount = ProposalDocument.getRequiredCount(proposal.history());
     ObjectNode json =

@@ -11,9 +11,13 @@ import org.slf4j.LoggerFactory;
 import org.zinnia.client.ClientRuntime;
 import org.zinnia.client.QueryClient;
 import org.zinnia.node.LibraryPreloader;
+import org.zinnia.protocol.codec.InvalidDataException;
 import org.zinnia.protocol.document.Documents;
+import org.zinnia.protocol.document.RecordFile;
 import org.zinnia.protocol.document.TrustFile;
 import org.zinnia.protocol.epoch.EpochHistory;
+import org.zinnia.protocol.epoch.MissingRecordsException;
+import org.zinnia.protocol.epoch.TrustState;
 import picocli.CommandLine.Option;
 
 /** The option that names the chain. */
@@ -25,8 +29,9 @@ public final class GenesisOption {
       description = "The genesis file, or a trust anchor.")
   public Path file;
 
+  /** Omitted records come from the records file, or else from what earlier commands have stored. */
   public EpochHistory readHistory() throws IOException {
-    return Documents.readAnchor(file);
+    return Documents.readAnchor(file).withRecordSource(this::loadOmittedRecords);
   }
 
   /** Returns a runtime that continues from the epochs that earlier commands have verified. */
@@ -62,6 +67,32 @@ public final class GenesisOption {
 
   public static ClientRuntime connectRuntime(EpochHistory history) {
     return fetchEpochs(openRuntime(history));
+  }
+
+  private EpochHistory loadOmittedRecords(EpochHistory anchor, int recordCount) {
+    try {
+      return RecordFile.ofAnchor(file).loadHistory(anchor, recordCount);
+    } catch (MissingRecordsException missing) {
+      try {
+        EpochHistory stored = readStoredHistory(anchor.getPrefix(0));
+        if (stored.getEpoch() >= Math.max(recordCount, anchor.getFirstEpoch())) {
+          return anchor.mergeHistory(stored);
+        }
+      } catch (IOException | InvalidDataException exception) {
+        missing.addSuppressed(exception);
+      }
+      throw missing;
+    }
+  }
+
+  private EpochHistory readStoredHistory(EpochHistory genesis) throws IOException {
+    TrustState state = TrustState.of(genesis);
+    for (Path epochsFile : listEpochsFiles(file, genesis)) {
+      if (Files.isRegularFile(epochsFile) && Files.isReadable(epochsFile)) {
+        state = TrustFile.readState(state, epochsFile);
+      }
+    }
+    return state.getHistory();
   }
 
   private static ClientRuntime openRuntime(EpochHistory history) {

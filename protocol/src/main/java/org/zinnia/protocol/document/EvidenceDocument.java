@@ -1,5 +1,6 @@
 package org.zinnia.protocol.document;
 
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
@@ -52,6 +53,8 @@ public record EvidenceDocument(
     proofs.forEach(proof -> proof.verify(history.getVerifier()));
     Culprit.verifyList(culprits, proofs, history.getPrefix(getLastEpoch()));
     Attribution attribution = Attribution.of(Culprit.listAll(proofs, history), history, anchor);
-    return new Verdict(Findings.describeProofs(proofs, attribution), null, null, attribution);
+    List<String> findings = new ArrayList<>(Findings.describeProofs(proofs, attribution));
+    Findings.describeFingerprint(anchor).ifPresent(findings::add);
+    return new Verdict(findings, null, null, attribution);
   }
 }

@@ -6,6 +6,7 @@ import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Locale;
+import java.util.Optional;
 import java.util.Set;
 import org.zinnia.protocol.chain.Certificate;
 import org.zinnia.protocol.chain.Statement;
@@ -107,15 +108,22 @@ public final class Findings {
             ? ""
             : " The trusted file ends at epoch %d, so the later epochs rest on the replica keys of every committee since."
                 .formatted(anchor.getEpoch());
-    String fingerprint =
-        anchor.getFirstEpoch() == 0
-            ? ""
-            : " Check that you trust the anchor's fingerprint: "
-                + TrustAnchorDocument.computeFingerprint(
-                        anchor.getChainId(), anchor.getSummary(anchor.getFirstEpoch()))
-                    .toHex();
+    String fingerprint = describeFingerprint(anchor).map(sentence -> " " + sentence).orElse("");
     return "This verdict takes epoch %d as the newest; if it has closed, verify again with a newer trust anchor.%s%s"
         .formatted(history.getEpoch(), assumption, fingerprint);
+  }
+
+  /**
+   * Returns a sentence if {@code anchor} is compact, so that its chain id does not authenticate it.
+   */
+  public static Optional<String> describeFingerprint(EpochHistory anchor) {
+    return anchor.getFirstEpoch() == 0
+        ? Optional.empty()
+        : Optional.of(
+            "Check that you trust the anchor's fingerprint: "
+                + TrustAnchorDocument.computeFingerprint(
+                        anchor.getChainId(), anchor.getSummary(anchor.getFirstEpoch()))
+                    .toHex());
   }
 
   static String describeCertificate(Receipt receipt, EpochHistory history, EpochHistory anchor) {

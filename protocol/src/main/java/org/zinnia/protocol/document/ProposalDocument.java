@@ -125,22 +125,31 @@ public record ProposalDocument(
 
   @Override
   public List<String> verify(EpochHistory anchor) {
-    List<String> sentences = new ProposalText(this, verifyHistory(anchor)).listSentences();
-    return Stream.concat(sentences.stream(), describeUntrustedKeys(anchor).stream()).toList();
+    EpochHistory history = verifyHistory(anchor);
+    List<String> sentences = new ProposalText(this, history).listSentences();
+    return Stream.concat(sentences.stream(), describeTrust(history, anchor).stream()).toList();
+  }
+
+  /**
+   * Returns what the reader must check beyond the chain id. {@code history} is of {@link
+   * #verifyHistory}.
+   */
+  public List<String> describeTrust(EpochHistory history, EpochHistory anchor) {
+    return Stream.concat(
+            describeUntrustedKeys(history, anchor).stream(),
+            Findings.describeFingerprint(anchor).stream())
+        .toList();
   }
 
   /**
    * Returns a sentence if only this file's epoch records make a signer's key an admin key. A
-   * supermajority of replica keys can forge those. Call it on a verified document.
+   * supermajority of replica keys can forge those.
    */
-  public List<String> describeUntrustedKeys(EpochHistory anchor) {
+  private List<String> describeUntrustedKeys(EpochHistory history, EpochHistory anchor) {
     if (getLastEpoch() <= anchor.getEpoch()) {
       return List.of();
     }
-    List<PublicKey> recordedKeys =
-        epochRecords.isEmpty()
-            ? mergeEpochs(anchor).getCommittee().getAdminKeys()
-            : epochRecords.getLast().decision().adminKeys();
+    List<PublicKey> recordedKeys = history.getCommittee().getAdminKeys();
     List<PublicKey> trustedKeys = anchor.getCommittee().getAdminKeys();
     BankSet banks =
         getSigners()

@@ -144,6 +144,8 @@ class CompactAnchorTest {
     assertThat(Documents.createVerdict(evidence, anchor, anchor).culprits().confirmed())
         .extracting(Culprit::bank)
         .containsExactly(1);
+    assertThat(Documents.verify(evidence, anchor).getLast())
+        .endsWith(ANCHOR.computeFingerprint().toHex());
   }
 
   @Test
