@@ -39,6 +39,9 @@ Undoing 2 million transfers takes 0.6 to 0.8 s (before: 0.7 to 1.0), and replayi
 6. **A stolen admin key could complete the import through a replay**, after its replacement was final. Old keys could then pay again. `CompleteImport` now has the authority of an approval.
 7. **Claims cannot leave the state at the upgrade block.** A replay of version 3 can follow an upgrade block that was not final. They leave with the reservations at the bank's `CompleteImport`. Used numbers stay, because they prove reversals.
 8. **Old blocks can pay one reference any number of times.** Equal keys in a table with linear probing cost quadratic time, so a new row takes over the slot of an equal one.
+9. **A short retention paid an order twice.** A gateway accepts a creation time that is a minute ahead, and the margin was a 24th of the retention. With 20 s, an order dated 58 s ahead was paid at heights 86 and 516 of a real cluster.
+   The margin is now at least two minutes, and the commands refuse a retention below five, under which new orders would be too old. A minimum of an hour was rejected, because no test on real processes could then reach the horizon.
+   So was holding an order until its creation time, which delays every host whose clock is behind its database's.
 
 A suspended bank can consume 64 ids in a block. That is at most about a tenth of the default count in a day, at 20 blocks a second.
 

@@ -30,7 +30,6 @@ import org.zinnia.protocol.block.FullBlock;
 import org.zinnia.protocol.chain.Horizon;
 import org.zinnia.protocol.entry.Operation;
 import org.zinnia.protocol.entry.Retention;
-import org.zinnia.testing.ExpectedFailure;
 
 /** The retention is 24 hours and 4 entries, so each block with a result can get a mark. */
 class HorizonTest {
@@ -92,7 +91,6 @@ class HorizonTest {
 
   /** A gateway accepts a creation time that is a minute ahead, and signs until that expires. */
   @Test
-  @ExpectedFailure("expiryMillis")
   void expiresAnOrderDatedAMinuteAheadBeforeAShortRetentionForgetsIt() {
     TestChain shortChain = new TestChain(createTwoGatewayGenesis(new Retention(20_000, 4)));
     executeCancels(shortChain, 0, 1);

@@ -1,5 +1,6 @@
 package org.zinnia.cli.consortium;
 
+import java.time.Duration;
 import org.zinnia.cli.base.Inputs;
 import org.zinnia.protocol.codec.InvalidDataException;
 import org.zinnia.protocol.entry.Retention;
@@ -7,11 +8,14 @@ import picocli.CommandLine.Option;
 
 /** How long the ledger remembers payment ids and references. */
 final class RetentionOptions {
+  /** The ledger's margin for clocks is at least two minutes, and clients refuse older orders. */
+  private static final Duration MINIMUM_TIME = Duration.ofMinutes(5);
+
   @Option(
       names = "--retention-time",
       required = true,
       paramLabel = "LENGTH",
-      description = "An id is kept for at least this long, such as 36h or 7d.")
+      description = "An id is kept for at least this long, such as 36h or 7d; 5m at least.")
   private String time;
 
   @Option(
@@ -30,6 +34,11 @@ final class RetentionOptions {
         time,
         entryCount,
         Retention.MAXIMUM_VALUE);
+    InvalidDataException.require(
+        retention.minimumMillis() >= MINIMUM_TIME.toMillis(),
+        "--retention-time %s is below %d minutes, so gateways would refuse new orders as too old",
+        time,
+        MINIMUM_TIME.toMinutes());
     return retention;
   }
 }

@@ -33,6 +33,9 @@ public record HorizonState(
   /** The expiry time is later than the horizon's by the retention's time divided by this. */
   private static final int CLOCK_MARGIN_DIVISOR = 24;
 
+  /** An order can be dated a minute ahead, and a leader can hold block time back by less. */
+  private static final long MINIMUM_MARGIN_MILLIS = 120_000;
+
   /** A block, with {@link PaymentState#getEntryCount} after it. */
   public record Mark(long height, long entryCount, long timeMillis) implements Encodable {
     static Mark read(ByteReader reader) {
@@ -147,6 +150,7 @@ public record HorizonState(
   }
 
   private static long computeExpiry(long timeMillis, Retention retention) {
-    return timeMillis + retention.minimumMillis() / CLOCK_MARGIN_DIVISOR;
+    return timeMillis
+        + Math.max(retention.minimumMillis() / CLOCK_MARGIN_DIVISOR, MINIMUM_MARGIN_MILLIS);
   }
 }
