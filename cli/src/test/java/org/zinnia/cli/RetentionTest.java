@@ -134,6 +134,14 @@ class RetentionTest {
     assertThat(
             banks
                 .runJson(
+                    1,
+                    "proposal create retention --output @short.json --retention-time 4m --retention-entries 2"
+                        + GENESIS)
+                .toString())
+        .contains("below 5 minutes");
+    assertThat(
+            banks
+                .runJson(
                     0, "proposal create retention --output @proposal.json" + RETENTION + GENESIS)
                 .toString())
         .contains("for 1h, and until 2 later entries");

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.zinnia.client.MockChain.createContent;
 import static org.zinnia.client.MockChain.createTransfer;
 
+import java.time.Instant;
 import java.util.List;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
@@ -61,6 +62,22 @@ class WatchedReceiptTest {
     assertThat(process.reversals.getFirst().verify(cluster.chain.getHistory()))
         .isEqualTo(BankSet.of(0, 1));
     assertThat(cluster.replicas).allMatch(replica -> replica.groups.isEmpty());
+  }
+
+  @Test
+  void reportsAForgottenReplayAsTooOldInsteadOfReverted() {
+    Receipt stored = cluster.chain.executeEntry(CONTENT);
+    cluster.chain.recoverFromFork(0);
+    cluster.chain.executeEntry(CONTENT);
+    var expiry = Instant.ofEpochMilli(stored.blockProof().header().timestampMillis() + 1);
+    cluster.chain.moveHorizon(expiry);
+    cluster.chain.moveHorizon(expiry);
+
+    Submission watch = process.openClient().watchReceipt(stored);
+
+    assertThatThrownBy(() -> process.awaitFinal(watch))
+        .hasCauseInstanceOf(OrderTooOldException.class);
+    assertThat(process.reversals).hasSize(1);
   }
 
   @Test

@@ -8,6 +8,7 @@ import org.zinnia.protocol.chain.BlockProof;
 import org.zinnia.protocol.chain.Horizon;
 import org.zinnia.protocol.codec.InvalidDataException;
 import org.zinnia.protocol.epoch.EpochHistory;
+import org.zinnia.protocol.receipt.Receipt;
 
 /**
  * The horizon that a client signs, and with it the expiry time. Both come from one header, which is
@@ -58,6 +59,14 @@ final class SigningHorizon {
   /** Returns the horizon of the newest epoch, as far as it is known. */
   Horizon getHorizon() {
     return selectHorizon(runtime.getHistory());
+  }
+
+  /** Returns whether the ledger may have forgotten an execution of a displaced receipt's id. */
+  boolean mayHaveForgotten(Receipt displaced) {
+    Horizon horizon = getHorizon();
+    return horizon.height() > 0
+        && displaced.blockProof().header().timestampMillis() <= horizon.expiryMillis()
+        && !displaced.content().id().isSequence();
   }
 
   private Horizon selectHorizon(EpochHistory history) {

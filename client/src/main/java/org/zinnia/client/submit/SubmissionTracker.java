@@ -11,6 +11,7 @@ import org.zinnia.client.ClientLoop;
 import org.zinnia.client.ClientStatus;
 import org.zinnia.client.Credentials;
 import org.zinnia.client.GatewayListener;
+import org.zinnia.client.OrderTooOldException;
 import org.zinnia.client.Submission;
 import org.zinnia.client.SubmissionResult;
 import org.zinnia.client.UnavailableException;
@@ -461,6 +462,15 @@ public final class SubmissionTracker {
     @Override
     public void onSuccessorAbsent(TrackedSubmission submission) {
       ReversalProof reversal = Objects.requireNonNull(submission.getOpenReversal());
+      if (submission.isWatch() && outbox.horizon.mayHaveForgotten(reversal.displacedReceipt())) {
+        listener.onReversal(submission, reversal);
+        failSubmission(
+            submission,
+            new OrderTooOldException(
+                "the receipt of id %s is displaced, and the ledger may have forgotten a later execution"
+                    .formatted(submission.getId())));
+        return;
+      }
       if (submission.isWatch()) {
         displacedCount--;
         submission.recordDisposition(reversal);
