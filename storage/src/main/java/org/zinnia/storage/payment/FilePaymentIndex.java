@@ -102,7 +102,10 @@ record FilePaymentIndex(RunFiles files, IndexState state, Runnable onChange)
             part.source().findKeys(query, lastHeight);
           }
         }
-        return new Answer(view, coveredHeight, query);
+        // A saved table is recycled without waiting for its readers, who start again.
+        if (!hasRecycledTable(view)) {
+          return new Answer(view, coveredHeight, query);
+        }
       } catch (CorruptRunException exception) {
         Run run = getRun(currentPart, exception);
         if (state.removeRun(run)) {
@@ -117,6 +120,15 @@ record FilePaymentIndex(RunFiles files, IndexState state, Runnable onChange)
         }
       }
     }
+  }
+
+  private static boolean hasRecycledTable(IndexState.View view) {
+    for (Part part : view.coverage().parts()) {
+      if (part.source() instanceof MemoryTable.Snapshot snapshot && snapshot.isRecycled()) {
+        return true;
+      }
+    }
+    return false;
   }
 
   private static Run getRun(@Nullable Part part, Exception failure) {

@@ -9,6 +9,8 @@ import java.util.concurrent.RejectedExecutionException;
 import java.util.concurrent.Semaphore;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.concurrent.atomic.AtomicReference;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 import org.zinnia.storage.disk.FailureLatch;
@@ -32,6 +34,7 @@ final class IndexThreads {
   private final Semaphore unsavedTablePermits = new Semaphore(MAXIMUM_UNSAVED_TABLE_COUNT);
   private final AtomicBoolean isRunQueued = new AtomicBoolean();
   private final AtomicBoolean isRetryScheduled = new AtomicBoolean();
+  private final AtomicReference<@Nullable MemoryTable> spareTable = new AtomicReference<>();
 
   IndexThreads(RunBuilder builder, FailureLatch failures, Runnable syncLog) {
     this.builder = builder;
@@ -49,6 +52,11 @@ final class IndexThreads {
           unsavedTablePermits.release();
           scheduleBuilder();
         });
+  }
+
+  /** Returns an empty table with the arrays of a saved one, if there is one. */
+  @Nullable MemoryTable takeSpareTable() {
+    return spareTable.getAndSet(null);
   }
 
   /** Any thread. */
@@ -86,6 +94,7 @@ final class IndexThreads {
         state.replaceTable(table, builder.files().writeRun(part.range(), keys));
       }
     }
+    spareTable.set(table.recycleArrays());
   }
 
   /** The index stays correct without this work, so an I/O failure only postpones it. */

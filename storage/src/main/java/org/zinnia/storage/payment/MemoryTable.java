@@ -1,10 +1,15 @@
 package org.zinnia.storage.payment;
 
+import java.lang.invoke.VarHandle;
+import java.util.Arrays;
 import org.zinnia.protocol.block.FullBlock;
 
 /**
  * A hash table of the keys of the newest blocks. One thread adds to it. It never moves or removes a
  * key within an array, so any thread can read a snapshot meanwhile.
+ *
+ * <p>A saved table passes its arrays on to a later one. They live for seconds, so new ones would
+ * fill the old generation. See journal/payment-id-latency.md.
  */
 final class MemoryTable {
   private static final int MINIMUM_SLOT_COUNT = 16;
@@ -31,6 +36,12 @@ final class MemoryTable {
       }
     }
 
+    /** Call it after {@link #findKeys}, whose positions are invalid if it returns true. */
+    boolean isRecycled() {
+      VarHandle.acquireFence();
+      return table.isRecycled;
+    }
+
     private long findPosition(KeyQuery query, int queryIndex, long maximumHeight) {
       long hash = query.hashes[queryIndex];
       int mask = slots.length - 1;
@@ -55,12 +66,32 @@ final class MemoryTable {
   /** Zero, or a fingerprint in the high bits and a key's index plus one. At most half are used. */
   private int[] slots;
 
+  private volatile boolean isRecycled;
+
   /** Takes over {@code keys}. */
   MemoryTable(KeyHasher hasher, KeyList keys, int expectedKeyCount) {
     this.hasher = hasher;
     this.keys = keys;
     slots = createSlots(Math.max(expectedKeyCount, keys.getSize()));
     insertKeys(0);
+  }
+
+  private MemoryTable(KeyHasher hasher, KeyList keys, int[] slots) {
+    this.hasher = hasher;
+    this.keys = keys;
+    this.slots = slots;
+  }
+
+  /**
+   * Returns an empty table with the arrays of this one, which the current view must not contain.
+   */
+  MemoryTable recycleArrays() {
+    isRecycled = true;
+    // A lookup that reads a changed array also reads the flag.
+    VarHandle.releaseFence();
+    Arrays.fill(slots, 0);
+    keys.clear();
+    return new MemoryTable(hasher, keys, slots);
   }
 
   int getKeyCount() {

@@ -116,7 +116,7 @@ public final class PaymentIndexer implements Closeable {
     BlockRange range = BlockRange.of(id, block.getHeader());
     MemoryTable table;
     if (openTable == null) {
-      table = new MemoryTable(files.getHasher(), new KeyList(expectedKeyCount), expectedKeyCount);
+      table = takeEmptyTable();
     } else {
       table = openTable.table;
       range = openTable.range.withEnd(range);
@@ -158,8 +158,8 @@ public final class PaymentIndexer implements Closeable {
   /** Makes a run of the newest keys in the background. */
   public void saveOpenTable() {
     if (openTable != null && threads != null) {
-      threads.scheduleSave(openTable.table);
       expectedKeyCount = openTable.table.getKeyCount() + openTable.table.getKeyCount() / 8;
+      threads.scheduleSave(openTable.table);
       openTable = null;
       tableAtLastSeal = null;
     }
@@ -203,6 +203,13 @@ public final class PaymentIndexer implements Closeable {
         setOpenTable(table, read.range());
       }
     }
+  }
+
+  private MemoryTable takeEmptyTable() {
+    MemoryTable spare = threads == null ? null : threads.takeSpareTable();
+    return spare != null
+        ? spare
+        : new MemoryTable(files.getHasher(), new KeyList(expectedKeyCount), expectedKeyCount);
   }
 
   private void setOpenTable(MemoryTable table, BlockRange range) {

@@ -8,11 +8,13 @@ import java.io.UncheckedIOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 import java.util.Random;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.concurrent.atomic.AtomicReference;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
@@ -282,6 +284,45 @@ class PaymentIndexerTest {
         commitBlocks(150);
         indexer.awaitIdle();
         rollBack(19);
+      }
+    } finally {
+      isWriting.set(false);
+    }
+    readers.forEach(CompletableFuture::join);
+  }
+
+  @Test
+  void answersConcurrentLookupsInTablesThatAreBeingRecycled() {
+    record CommittedBatch(Batch batch, long height) {}
+    commitBlock(PaymentBlocks.createBlock(null, List.of()));
+    var newest = new AtomicReference<CommittedBatch>();
+    var isWriting = new AtomicBoolean(true);
+    Runnable reader =
+        () -> {
+          while (isWriting.get()) {
+            CommittedBatch committed = newest.get();
+            if (committed != null) {
+              BatchLookup lookup =
+                  indexer.getIndex().lookUpBatch(committed.batch, 0, TIP).getIfPresent();
+              assertThat(
+                      Arrays.stream(lookup.idHeights())
+                          .allMatch(height -> height == committed.height))
+                  .as("every id is found at height %d", committed.height)
+                  .isTrue();
+            }
+          }
+        };
+    var readers =
+        IntStream.range(0, 3)
+            .mapToObj(_ -> CompletableFuture.runAsync(reader, Thread.ofPlatform()::start))
+            .toList();
+    try {
+      for (int round = 0; round < 100; round++) {
+        // Each of these blocks fills a table.
+        Batch batch = PaymentBlocks.createBatch(4000L * round, 4000, false);
+        commitBlock(PaymentBlocks.createBlock(chain.getTipHeader(), List.of(batch)));
+        newest.set(new CommittedBatch(batch, chain.getTipHeight()));
+        indexer.awaitIdle();
       }
     } finally {
       isWriting.set(false);
