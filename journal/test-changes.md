@@ -333,3 +333,27 @@ An independent review compared each test and mock at `be3a28a8` with `d6e42586`.
 | All others | As strict or stricter: more parameters, extracted helpers, or a removed `@ExpectedFailure`. |
 
 `f7f75300` replaced `cancelsTheTombstoneOfAnInterruptedRun` with `completesTheTombstoneOfAnInterruptedRun`. A second review found it as strict, for a [changed rule](paying-once-in-the-client.md). It keeps every assertion, and adds `AM05` through a second gateway, which requires the reservation. The interrupted run now leaves a cancel without a reservation. No release and no current command writes the former input, a tombstone's reservation without its cancel. Only the retention leads to that state, and `TombstoneRetentionTest` covers it.
+
+## Payment ids
+
+Tests of journals, claims, aborts, reservations, tombstones and sequence gaps were deleted with those mechanisms. The scenarios that users can still cause were condensed into new tests, not converted one by one.
+A separate review compared the checkers of the simulator and the testbed with `a852eaac`. It did not compare the tests of the client and the commands.
+
+| Change | Verdict |
+|---|---|
+| `SAVED_ENTRY_KEEPS_ITS_AUTHORITY`, `FINAL_REVOCATION_HOLDS` | Stricter: the exemptions for claims are gone. |
+| `REPLAY_COST_IS_BOUNDED` | Stricter than before `8819a6ac`: every term for rejections, claims and waiting replays is gone. |
+| `CommandsAcrossForkTest` | Restored: its expected failure passes. |
+| `ReadProbe` | Records the stale flag unchanged. The checker derives from it what the probe used to. |
+| `FeedCheck` | As strict as before `a3835b62`, which dropped a lost branch's blocks before it looked for their reversals. |
+| `ClientAudit`, `FinalAudit`, `ReplayAudit` | **Weaker at first; restored.** They missed a payment under a foreign id, trusted a replica's own forgotten height, and skipped the last closed epoch. |
+| Saved entries of a segment below the forgotten height, or of the other format version | Exempt, as the ledger's rules leave them out of a replay. |
+| The testbed's read of a gateway | **Weaker.** A gateway has no used numbers to compare, so only balances show that a stale read is the checkpoint's. Lookups of orders are checked in addition. |
+| Seeded runs with a small retention, a third of all | They have no timed attack, so they check neither `PAUSE_IS_BOUNDED` nor `BLOCKS_ARE_BOUNDED`. |
+| `PayerHost` | Accepts a conflict for a watched receipt whose id another operation won, after 20 of 4,000 seeds failed on that documented result. The receipt is still compared with the history. |
+| `BackfillTest`, `SyncTest` | No longer wait for signing, since a replica without its index prepares no block. |
+| `LeaderChangeTest.replacesALeaderThatKeepsTheBackoffRaised` | Its delay is 1,300 ms instead of 1,500, at which the leader fell for another reason. It now asserts the reason. |
+| The expected failures of the withheld certificate and the continued culprit | Deleted with unchanged behavior. They are [limits](../docs/guarantees.md#limits) with tests of what is promised. |
+| `refusesACancelledIdWithAnotherAmountOnAStandby` | **Weaker:** a cancel has no values, so its key is rejected with any. |
+| `ManyEpochsTest` | Builds 1,000 epochs instead of extrapolating from four, under the same bound. |
+| `ArchitectureTest` | Each class of `org.zinnia.client` is its own slice, because that package has both the entry points and the value types. |
