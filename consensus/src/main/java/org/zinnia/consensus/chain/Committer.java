@@ -2,23 +2,18 @@ package org.zinnia.consensus.chain;
 
 import java.util.List;
 import java.util.Objects;
-import java.util.Set;
 import java.util.function.Consumer;
-import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.zinnia.consensus.api.Branch;
 import org.zinnia.consensus.api.CertifiedSnapshot;
 import org.zinnia.consensus.api.ChainStore;
-import org.zinnia.consensus.api.RestartSnapshot;
 import org.zinnia.consensus.api.StoredDocument;
-import org.zinnia.consensus.context.BoundedMap;
 import org.zinnia.consensus.context.ReplicaContext;
 import org.zinnia.consensus.sync.BlockFetcher;
 import org.zinnia.consensus.sync.BranchDownload;
 import org.zinnia.ledger.Ledger;
 import org.zinnia.ledger.api.BlockSource;
 import org.zinnia.ledger.api.ReplayPlan;
-import org.zinnia.ledger.api.RuleVersion;
 import org.zinnia.ledger.snapshot.LedgerSnapshot;
 import org.zinnia.protocol.block.FullBlock;
 import org.zinnia.protocol.chain.BlockHeader;
@@ -27,8 +22,6 @@ import org.zinnia.protocol.chain.Certificate;
 import org.zinnia.protocol.chain.VerifiedCertificate;
 import org.zinnia.protocol.committee.BankSet;
 import org.zinnia.protocol.epoch.Decision;
-import org.zinnia.protocol.epoch.DisplacedSegment;
-import org.zinnia.protocol.epoch.EpochRecord;
 import org.zinnia.protocol.hash.MerkleFrontier;
 
 /**
@@ -43,8 +36,6 @@ public final class Committer {
 
   /** Checkpoints further than this below the target are not attested, so they need no snapshot. */
   private static final int SNAPSHOT_DISTANCE = 2 * MainChain.CHECKPOINT_DISTANCE;
-
-  private static final int SKIPPED_TARGET_COUNT = 256;
 
   /** What the committer tells the rest of the core. */
   public interface Listener {
@@ -77,17 +68,12 @@ public final class Committer {
   private final BlockFetcher fetcher;
   private final Listener listener;
   private final RecoveryPreview preview;
-
-  /** Targets that a higher one replaced. Each is compared with the chain when that reaches it. */
-  private final Set<Certificate> skippedTargets = BoundedMap.createSet(SKIPPED_TARGET_COUNT);
+  private final EpochStarter epochStarter;
+  private final CommitTargets targets;
 
   private @Nullable VerifiedCertificate certificate;
-  private @Nullable VerifiedCertificate target;
-  private @Nullable VerifiedCertificate highestTarget;
-  private @Nullable BranchDownload winnerDownload;
 
-  /** Since when no peer has supplied the header of {@link #target}. */
-  private long headerMissingSinceMillis = Long.MAX_VALUE;
+  private @Nullable BranchDownload winnerDownload;
 
   private int remainingWork;
   private long lastReplayHeight;
@@ -99,6 +85,8 @@ public final class Committer {
     this.fetcher = fetcher;
     this.listener = listener;
     preview = new RecoveryPreview(context, executor, fetcher, listener::getCheckpoint);
+    epochStarter = new EpochStarter(context, executor, fetcher, preview);
+    targets = new CommitTargets(context, executor, fetcher, listener::onCertificateReleased);
     store = context.getStore();
   }
 
@@ -113,41 +101,12 @@ public final class Committer {
   public @Nullable CertifiedSnapshot restoreChain(
       long checkpointHeight, Consumer<ExecutedBlock> onCheckpointBlock) {
     Certificate stored = StoredDocument.COMMIT_CERTIFICATE.loadValue(context.getStore());
-    CertifiedSnapshot saved = store.loadSnapshot();
-    BlockId savedId = saved == null ? null : saved.checkpoint().getBlockId();
-    BlockHeader savedHeader =
-        saved != null
-                && savedId != null
-                && Branch.isCommitted(store, savedId)
-                && saved.hasCertifiedRoot()
-            ? store.getHeader(savedId)
-            : null;
-    if (saved != null && savedHeader != null) {
-      executor.loadSnapshot(saved.snapshot(), savedHeader);
-    } else if (store.getCommittedTip() == null || store.getLowestHeight() > 0) {
+    ChainRestorer restorer = new ChainRestorer(context, executor, epochStarter);
+    CertifiedSnapshot saved = restorer.loadSnapshot();
+    if (saved == null && (store.getCommittedTip() == null || store.getLowestHeight() > 0)) {
       resetToGenesis();
     }
-    long certifiedHeight =
-        stored != null && stored.statement().epoch() == context.getEpoch()
-            ? Math.max(checkpointHeight, stored.getRank().height())
-            : checkpointHeight;
-    RestartSnapshot restart = store.loadRestartSnapshot();
-    tryLoadRestartSnapshot(restart, checkpointHeight, certifiedHeight);
-    BlockId id;
-    while ((id = store.getCommittedId(executor.getCommittedId().height() + 1)) != null
-        && beginEpochs()
-        && (!isReconciled() || id.height() <= certifiedHeight)
-        && executor.executeStoredBlock(id, id.height() == checkpointHeight)) {
-      store.prefetchBlock(store.getCommittedId(id.height() + BlockSource.PREFETCH_DISTANCE));
-      onCheckpointBlock.accept(executor.commitLowestBlock());
-      executor.markTipIndexed();
-      if (id.height() == checkpointHeight) {
-        tryLoadRestartSnapshot(restart, checkpointHeight, certifiedHeight);
-      }
-    }
-    if (id != null) {
-      store.rollBack(id.height() - 1);
-    }
+    restorer.executeStoredBlocks(stored, checkpointHeight, onCheckpointBlock);
     certificate =
         stored != null && Branch.isCommitted(store, stored.getBlockId())
             ? context.verifyCertificate(stored)
@@ -155,14 +114,14 @@ public final class Committer {
     if (stored != null && certificate == null) {
       listener.onCertificateReleased(stored);
     }
-    return savedHeader == null ? null : saved;
+    return saved;
   }
 
   /** Replaces the committed chain by a fetched checkpoint. */
   public void installSnapshot(LedgerSnapshot snapshot, FullBlock block, MerkleFrontier history) {
     BlockId id = block.getHeader().computeId();
     releaseCertificate();
-    skippedTargets.clear();
+    targets.clearSkippedTargets();
     lastReplayHeight = 0;
     preview.cancel();
     store.putBlock(id, block);
@@ -174,12 +133,7 @@ public final class Committer {
 
   /** Gives up the targets of the closed epoch. */
   public void beginEpoch() {
-    Stream.of(target, highestTarget)
-        .filter(Objects::nonNull)
-        .forEach(unreached -> listener.onCertificateReleased(unreached.certificate()));
-    skippedTargets.clear();
-    target = null;
-    highestTarget = null;
+    targets.releaseTargets();
     winnerDownload = null;
     lastReplayHeight = 0;
     preview.onRecord(context.getHistory().getRecords().getLast());
@@ -212,7 +166,7 @@ public final class Committer {
 
   /** Returns whether the committed chain contains the current epoch's starting block. */
   public boolean isReconciled() {
-    return executor.getLedger().getEpoch() == context.getEpoch();
+    return executor.isReconciled();
   }
 
   /**
@@ -225,11 +179,7 @@ public final class Committer {
 
   /** Returns how many certified blocks are still to be committed. */
   public long getRemainingCount() {
-    long height = context.getHistory().getStartHeader(context.getEpoch()).height();
-    if (highestTarget != null) {
-      height = highestTarget.getRank().height();
-    }
-    return Math.max(0, height - executor.getCommittedId().height());
+    return targets.getRemainingCount();
   }
 
   /**
@@ -237,19 +187,12 @@ public final class Committer {
    * of the other side of a fork.
    */
   public @Nullable Certificate findUnavailableTarget() {
-    return target != null
-            && context.getTimeMillis() - context.getTimeouts().getStallMillis()
-                > headerMissingSinceMillis
-        ? target.certificate()
-        : null;
+    return targets.findUnavailableTarget();
   }
 
   /** Takes a commit certificate of the current epoch, higher than any before. */
   public void addTarget(VerifiedCertificate committed) {
-    if (highestTarget != null) {
-      skippedTargets.add(highestTarget.certificate());
-    }
-    highestTarget = committed;
+    targets.addTarget(committed);
   }
 
   /** Returns whether more work is ready at once. A frozen replica only reconciles. */
@@ -261,20 +204,15 @@ public final class Committer {
     if (executor.prepareReplay(STEP_ENTRY_COUNT)) {
       remainingWork = 0;
     }
-    while (isReconciled() && !isFrozen && (target != null || highestTarget != null)) {
-      VerifiedCertificate current = selectTarget();
-      if (!current.equals(target)) {
-        headerMissingSinceMillis = Long.MAX_VALUE;
-      }
-      target = current;
+    while (isReconciled() && !isFrozen && targets.hasTarget()) {
+      VerifiedCertificate current = targets.selectTarget();
       if (!commitTarget(current)) {
-        trackMissingHeader(current);
+        targets.trackMissingHeader(current);
         break;
       }
-      target = null;
-      highestTarget = current.equals(highestTarget) ? null : highestTarget;
+      targets.finishTarget(current);
     }
-    skippedTargets.removeIf(this::compareSkippedTarget);
+    targets.compareSkippedTargets(this::isOutranked);
     if (isReconciled() && !isFrozen && executor.deriveReplayBlock()) {
       remainingWork = 0;
     }
@@ -299,49 +237,6 @@ public final class Committer {
         && branch.contains(executor.getCommittedId())
         && !commitBranch(download, branch)
         && remainingWork <= 0;
-  }
-
-  /** Skips to a committed {@code restart}, unless that passes over the checkpoint. */
-  private void tryLoadRestartSnapshot(
-      @Nullable RestartSnapshot restart, long checkpointHeight, long certifiedHeight) {
-    BlockHeader header =
-        restart != null && Branch.isCommitted(store, restart.id())
-            ? store.getHeader(restart.id())
-            : null;
-    long height = executor.getCommittedId().height();
-    if (restart != null
-        && header != null
-        && header.height() > height
-        && (height >= checkpointHeight || header.height() < checkpointHeight)
-        && header.height()
-            <= (header.epoch() < context.getEpoch()
-                ? context.getHistory().getStartHeader(header.epoch() + 1).height()
-                : certifiedHeight)) {
-      executor.loadSnapshot(restart.snapshot(), header);
-    }
-  }
-
-  /**
-   * Headers are fetched backward, so the target stays fixed until it is reached, unless the highest
-   * one needs no fetch or cannot extend it.
-   */
-  private VerifiedCertificate selectTarget() {
-    boolean isReplaced =
-        target == null
-            || (highestTarget != null
-                && (executor.isExecuted(highestTarget.getBlockId())
-                    || highestTarget.getRank().height() <= target.getRank().height()));
-    return Objects.requireNonNull(isReplaced ? highestTarget : target);
-  }
-
-  private void trackMissingHeader(VerifiedCertificate unreached) {
-    headerMissingSinceMillis =
-        fetcher.getHeader(unreached.getBlockId()) == null
-            ? Math.min(headerMissingSinceMillis, context.getTimeMillis())
-            : Long.MAX_VALUE;
-    if (findUnavailableTarget() != null) {
-      listener.onCertificateReleased(unreached.certificate());
-    }
   }
 
   /** Returns true when the target is reached or conflicts. */
@@ -385,17 +280,6 @@ public final class Committer {
     return true;
   }
 
-  /** Returns false while the committed chain can still grow to the target. */
-  private boolean compareSkippedTarget(Certificate skipped) {
-    if (skipped.getRank().height() > executor.getCommittedId().height() && !isOutranked(skipped)) {
-      return false;
-    }
-    if (!Branch.isCommitted(store, skipped.getBlockId())) {
-      listener.onCertificateReleased(skipped);
-    }
-    return true;
-  }
-
   private void releaseCertificate() {
     if (certificate != null) {
       listener.onCertificateReleased(certificate.certificate());
@@ -416,7 +300,7 @@ public final class Committer {
     }
     if (branch.contains(executor.getCommittedId())
         || (download.pollBlocks() != null && leaveBranch(branch))) {
-      if (commitBranch(download, branch) && beginEpochs()) {
+      if (commitBranch(download, branch) && epochStarter.beginEpochs()) {
         winnerDownload = null;
         listener.onCommitCertified();
       }
@@ -427,7 +311,7 @@ public final class Committer {
     download.pollBlocks();
     while (executor.getCommittedId().height() < branch.getHeight()) {
       BlockId id = Objects.requireNonNull(branch.getId(executor.getCommittedId().height() + 1));
-      if (remainingWork <= 0 || !beginEpochs()) {
+      if (remainingWork <= 0 || !epochStarter.beginEpochs()) {
         return false;
       }
       store.prefetchBlock(branch.getId(id.height() + BlockSource.PREFETCH_DISTANCE));
@@ -540,46 +424,6 @@ public final class Committer {
       cutChain(newHeight);
     }
     return newHeight == height;
-  }
-
-  /**
-   * Starts each epoch whose starting block is the committed tip. Returns false while blocks for its
-   * replay are missing.
-   */
-  private boolean beginEpochs() {
-    while (!isReconciled()) {
-      EpochRecord record = context.getHistory().getRecords().get(executor.getLedger().getEpoch());
-      Decision decision = record.decision();
-      if (!decision.winner().equals(executor.getCommittedHeader())) {
-        return true;
-      }
-      ReplayPlan plan =
-          ReplayPlan.of(record, context.getHistory())
-              .retainSegments(executor.getLedger().getForgottenHeight());
-      boolean isComplete = true;
-      for (DisplacedSegment segment : plan.displaced()) {
-        Branch branch =
-            fetcher.getDownload(segment.tip(), decision.findSigners(segment.tip())).pollBlocks();
-        isComplete &=
-            branch != null && (plan.rules() != RuleVersion.ORIGINAL || pollWholeBlocks(branch));
-      }
-      if (!isComplete || preview.isReplayBusy()) {
-        return false;
-      }
-      ReplayCopy replay = preview.takeReplay();
-      if (replay != null) {
-        executor.beginEpoch(replay);
-      } else if (!executor.tryBeginEpoch(record)) {
-        return false;
-      }
-    }
-    return true;
-  }
-
-  private boolean pollWholeBlocks(Branch branch) {
-    List<BlockId> ids = branch.suffix().stream().filter(id -> !store.hasWholeBlock(id)).toList();
-    fetcher.requestWholeBlocks(ids, BankSet.EMPTY);
-    return ids.isEmpty();
   }
 
   private void resetToGenesis() {

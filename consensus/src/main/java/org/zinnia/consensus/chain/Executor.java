@@ -152,6 +152,11 @@ public final class Executor {
     return !derivedBlocks.isEmpty() || ledger.isReplaying();
   }
 
+  /** Returns whether the ledger is in the current epoch. */
+  boolean isReconciled() {
+    return ledger.getEpoch() == context.getEpoch();
+  }
+
   BlockId getHeadId() {
     return speculativeBlocks.isEmpty() ? committedId : speculativeBlocks.getLast().id();
   }
