@@ -22,6 +22,9 @@ final class ObservedIndex implements PaymentIndex {
   /** Above 0, the index lacks the heights below this one. */
   long damagedBelowHeight;
 
+  /** Every lookup fails, although the status is complete. */
+  boolean hasReadErrors;
+
   @Override
   public StoreRead<LogPosition> findPayment(
       PaymentKey key, long minimumHeight, long maximumHeight) {
@@ -54,6 +57,9 @@ final class ObservedIndex implements PaymentIndex {
       workerLookupCount++;
     } else {
       coreLookupCount++;
+    }
+    if (hasReadErrors) {
+      return new StoreRead.Unavailable<>(StoreRead.Cause.DAMAGED, "too many open files");
     }
     return minimumHeight < damagedBelowHeight
         ? new StoreRead.Unavailable<>(

@@ -68,6 +68,29 @@ class PaymentIndexTest {
     assertThat(quorum).allMatch(host -> host.store.getPaymentIndex().coreLookupCount == 0);
   }
 
+  /** The quorum needs all five replicas. One second has 50 steps of the cluster. */
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void delaysTheRetryOfAFailedLookup(boolean isLeader) {
+    cluster.connectOnly(allHosts);
+    cluster.settleTransfer(allHosts, 5, 105);
+    List<Host> quorum = allHosts.subList(0, 5);
+    cluster.restartFromCheckpoint(quorum);
+    cluster.settleTransfer(quorum, 7, 112);
+    Host failing = quorum.get((origin.getStatus().leader() + (isLeader ? 0 : 1)) % quorum.size());
+    ObservedIndex index = failing.store.getPaymentIndex();
+    index.hasReadErrors = true;
+    index.workerLookupCount = 0;
+
+    cluster.submitTransfer(origin, 3);
+    cluster.runFor(1_000);
+
+    assertThat(index.workerLookupCount).isBetween(3, 6);
+    assertThat(quorum).allMatch(host -> host.readPayeeBalance() == 112);
+    index.hasReadErrors = false;
+    cluster.waitForBalance(quorum, 115);
+  }
+
   /** A voter that the quorum needs looks the batch up while its index has a branch without keys. */
   @Test
   void repeatsALookupAfterARollbackBelowItsHeight() {

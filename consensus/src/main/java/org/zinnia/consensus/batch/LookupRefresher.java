@@ -24,6 +24,7 @@ public final class LookupRefresher {
 
   private final Environment environment;
   private final BatchPool pool;
+  private final LookupBackoff backoff;
   private final Set<Digest> activeDigests = new HashSet<>();
 
   /** The batches of a stored block are not in the pool. */
@@ -32,6 +33,7 @@ public final class LookupRefresher {
   public LookupRefresher(Environment environment, BatchPool pool) {
     this.environment = environment;
     this.pool = pool;
+    backoff = new LookupBackoff(environment);
   }
 
   /** Returns false while any of a block's batches is being looked up. */
@@ -57,7 +59,7 @@ public final class LookupRefresher {
     if (pool.getLedger().isLookupUsable(findLookup(digest))) {
       return true;
     }
-    if (activeDigests.add(digest)) {
+    if (!backoff.isWaiting() && activeDigests.add(digest)) {
       environment.runInBackground(
           pool.getLedger().prepareLookup(batch), read -> recordLookup(digest, read));
     }
@@ -66,7 +68,8 @@ public final class LookupRefresher {
 
   private void recordLookup(Digest digest, StoreRead<BatchLookup> read) {
     activeDigests.remove(digest);
-    if (read instanceof StoreRead.Present<BatchLookup>(BatchLookup lookup)) {
+    BatchLookup lookup = backoff.recordRead(read);
+    if (lookup != null) {
       PooledBatch pooled = pool.findUncommittedBatch(digest);
       if (pooled == null) {
         results.put(digest, lookup);

@@ -6,9 +6,9 @@ import java.util.Collections;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 import org.zinnia.consensus.api.Environment;
+import org.zinnia.consensus.batch.LookupBackoff;
 import org.zinnia.ledger.Ledger;
 import org.zinnia.ledger.api.BatchLookup;
-import org.zinnia.ledger.api.StoreRead;
 import org.zinnia.protocol.entry.Batch;
 
 /** Looks up the batches of the next replay block on workers, so that the core reads no index. */
@@ -24,10 +24,12 @@ final class ReplayLookups {
   }
 
   private final Environment environment;
+  private final LookupBackoff backoff;
   private Request request = Request.create(List.of());
 
   ReplayLookups(Environment environment) {
     this.environment = environment;
+    backoff = new LookupBackoff(environment);
   }
 
   /**
@@ -55,7 +57,7 @@ final class ReplayLookups {
   }
 
   private void startLookup(Ledger ledger, Request target, int index) {
-    if (target.activeIndexes.get(index) || !ledger.canDecideIds()) {
+    if (target.activeIndexes.get(index) || backoff.isWaiting() || !ledger.canDecideIds()) {
       return;
     }
     target.activeIndexes.set(index);
@@ -63,9 +65,7 @@ final class ReplayLookups {
         ledger.prepareLookup(target.batches.get(index)),
         read -> {
           target.activeIndexes.clear(index);
-          if (read instanceof StoreRead.Present<BatchLookup>(BatchLookup lookup)) {
-            target.lookups.set(index, lookup);
-          }
+          target.lookups.set(index, backoff.recordRead(read));
         });
   }
 }
