@@ -114,8 +114,14 @@ class LegacyClaimTest {
   void restoresClaimsFromASnapshotAndByUndo() {
     chain.executeEntries(createClaim(0, 0, 5, 0));
     var snapshot = chain.ledger.takeSnapshot();
-    assertThat(chain.restoreLedger(snapshot).getGateway(GATEWAY))
-        .isEqualTo(chain.ledger.getGateway(GATEWAY));
+    assertThat(
+            chain
+                .restoreLedger(snapshot)
+                .takeSnapshot()
+                .createState()
+                .getGateway(GATEWAY)
+                .toRecord())
+        .isEqualTo(snapshot.createState().getGateway(GATEWAY).toRecord());
     chain.executeEntries(
         createClaim(1, 0, 6, 0),
         payWithToken(0, 9),
@@ -123,7 +129,8 @@ class LegacyClaimTest {
         payWithToken(0, 6),
         createClaim(3, 6, 7, 0),
         createClaim(4, 6, 7, 1));
-    assertThat(chain.ledger.getGateway(GATEWAY).claims().token()).isEqualTo(7);
+    assertThat(chain.ledger.takeSnapshot().createState().getGateway(GATEWAY).getClaims().token())
+        .isEqualTo(7);
     chain.rollBackTo(1);
     assertThat(chain.getStateRoot()).isEqualTo(snapshot.getStateRoot());
 

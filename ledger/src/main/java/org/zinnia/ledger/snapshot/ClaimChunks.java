@@ -5,10 +5,9 @@ import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
 import java.util.stream.Gatherers;
-import org.zinnia.ledger.api.ClaimState;
-import org.zinnia.ledger.api.GatewayState;
 import org.zinnia.ledger.state.BankRecord;
 import org.zinnia.ledger.state.GatewayRecord;
+import org.zinnia.ledger.state.legacy.ClaimState;
 import org.zinnia.protocol.codec.ByteReader;
 import org.zinnia.protocol.codec.ByteWriter;
 import org.zinnia.protocol.codec.InvalidDataException;
@@ -29,10 +28,9 @@ final class ClaimChunks {
   }
 
   static List<byte[]> encodeChunks(List<BankRecord> banks) {
-    List<GatewayState> gateways =
+    List<GatewayRecord> gateways =
         banks.stream()
             .flatMap(bank -> bank.gateways().stream())
-            .map(GatewayRecord::state)
             .filter(gateway -> !gateway.claims().equals(ClaimState.NONE))
             .toList();
     return gateways.stream()
@@ -88,10 +86,10 @@ final class ClaimChunks {
                     element.readLong())));
   }
 
-  private static void writeGateway(ByteWriter writer, GatewayState gateway) {
+  private static void writeGateway(ByteWriter writer, GatewayRecord gateway) {
     ClaimState claims = gateway.claims();
     writer
-        .writeInt(gateway.gatewayId())
+        .writeInt(gateway.state().gatewayId())
         .writeLong(claims.nextSequence())
         .writeInt(claims.token())
         .writeLong(claims.appliedSequence())

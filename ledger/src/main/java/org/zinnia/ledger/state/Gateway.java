@@ -1,9 +1,9 @@
 package org.zinnia.ledger.state;
 
 import org.jspecify.annotations.Nullable;
-import org.zinnia.ledger.api.ClaimState;
 import org.zinnia.ledger.api.GatewayState;
 import org.zinnia.ledger.api.LedgerLimits;
+import org.zinnia.ledger.state.legacy.ClaimState;
 import org.zinnia.protocol.crypto.PublicKey;
 import org.zinnia.protocol.entry.GatewayLimits;
 import org.zinnia.protocol.entry.Ids;
@@ -31,7 +31,7 @@ public final class Gateway {
     usedSequences = new SequenceSet(state.usedIntervals());
     key = state.key();
     isRevoked = state.isRevoked();
-    claims = state.claims();
+    claims = record.claims();
   }
 
   public Bank getBank() {
@@ -165,8 +165,10 @@ public final class Gateway {
 
   public GatewayRecord toRecord() {
     return new GatewayRecord(
-        new GatewayState(gatewayId, key, isRevoked, usedSequences.listIntervals(), claims),
-        registrationHeight);
+        new GatewayState(
+            gatewayId, key, isRevoked, usedSequences.listIntervals(), claims.nextSequence()),
+        registrationHeight,
+        claims);
   }
 
   /** Returns the key and revocation after the block at {@code height}, with the present numbers. */
@@ -176,7 +178,7 @@ public final class Gateway {
         isAdmin() ? bank.getAdminKey(height) : key,
         isRevoked && revocationHeight <= height,
         usedSequences.listIntervals(),
-        claims);
+        claims.nextSequence());
   }
 
   /** The admin has its own limit, so that a bank's gateways cannot obstruct their revocation. */

@@ -1,9 +1,9 @@
 package org.zinnia.ledger.state;
 
 import java.util.List;
-import org.zinnia.ledger.api.ClaimState;
 import org.zinnia.ledger.api.GatewayState;
 import org.zinnia.ledger.api.GatewayState.Interval;
+import org.zinnia.ledger.state.legacy.ClaimState;
 import org.zinnia.protocol.codec.ByteReader;
 import org.zinnia.protocol.codec.ByteWriter;
 import org.zinnia.protocol.codec.Encodable;
@@ -14,10 +14,13 @@ import org.zinnia.protocol.crypto.PublicKey;
  * All replicated state of one gateway, as a snapshot stores it. The encoding omits the claims,
  * which have their own chunks.
  */
-public record GatewayRecord(GatewayState state, long registrationHeight) implements Encodable {
+public record GatewayRecord(GatewayState state, long registrationHeight, ClaimState claims)
+    implements Encodable {
   public static GatewayRecord createUnused(int gatewayId, PublicKey key, long registrationHeight) {
     return new GatewayRecord(
-        new GatewayState(gatewayId, key, false, List.of(), ClaimState.NONE), registrationHeight);
+        new GatewayState(gatewayId, key, false, List.of(), ClaimState.NONE.nextSequence()),
+        registrationHeight,
+        ClaimState.NONE);
   }
 
   static GatewayRecord read(ByteReader reader) {
@@ -41,15 +44,21 @@ public record GatewayRecord(GatewayState state, long registrationHeight) impleme
       previousEnd = interval.end();
     }
     return new GatewayRecord(
-        new GatewayState(gatewayId, key, isRevoked, intervals, ClaimState.NONE),
-        registrationHeight);
+        new GatewayState(gatewayId, key, isRevoked, intervals, ClaimState.NONE.nextSequence()),
+        registrationHeight,
+        ClaimState.NONE);
   }
 
-  public GatewayRecord withClaims(ClaimState claims) {
+  public GatewayRecord withClaims(ClaimState newClaims) {
     return new GatewayRecord(
         new GatewayState(
-            state.gatewayId(), state.key(), state.isRevoked(), state.usedIntervals(), claims),
-        registrationHeight);
+            state.gatewayId(),
+            state.key(),
+            state.isRevoked(),
+            state.usedIntervals(),
+            newClaims.nextSequence()),
+        registrationHeight,
+        newClaims);
   }
 
   @Override

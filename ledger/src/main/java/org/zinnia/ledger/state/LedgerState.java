@@ -8,7 +8,7 @@ import java.util.Map;
 import java.util.NavigableMap;
 import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
-import org.zinnia.ledger.api.ClaimState;
+import org.zinnia.ledger.state.legacy.ClaimState;
 import org.zinnia.ledger.state.legacy.ReservationPage;
 import org.zinnia.ledger.state.legacy.ReservationTable;
 import org.zinnia.protocol.committee.Member;

@@ -156,7 +156,7 @@ class FormatFixtureTest {
       assertThat(snapshot.getRetention())
           .isEqualTo(version < 4 ? Retention.DEFAULT : FormatFixtureGenerator.RETENTION);
       assertThat(snapshot.isImportComplete(0)).isEqualTo(version >= 4);
-      assertThat(snapshot.getGateway(GATEWAY_ID).claims().token())
+      assertThat(snapshot.createState().getGateway(GATEWAY_ID).getClaims().token())
           .isEqualTo(version == 3 ? CLAIM_TOKEN : Claims.NO_TOKEN);
     }
   }

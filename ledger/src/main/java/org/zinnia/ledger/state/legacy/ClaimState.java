@@ -1,4 +1,4 @@
-package org.zinnia.ledger.api;
+package org.zinnia.ledger.state.legacy;
 
 import org.zinnia.protocol.entry.Claims;
 
