@@ -31,4 +31,28 @@ A row with `RJCT` and no receipt was the alternative. But "not found" proves not
 
 That version left `MsgId` out of the key of a return without `RtrId`, so a second message looks like a repeat of the first. Version 0.3.0 reported it as paid.
 Two facts now tell them apart: other values, or a `CreDtTm` over a minute after the payment's block. Such a message uses its own key, and the ledger rejects it as a duplicate.
-A second message with equal values that was created before the first was paid still gets the first one's result. Nothing that 0.2.0 stored distinguishes it.
+Nothing that 0.2.0 stored distinguishes a second message with equal values that was created before the first was paid. Our first design gave it the first one's result, `ACSC`, and listed that as a limit. It is a wrong answer.
+
+| Option for such a message | Result |
+|---|---|
+| `ACSC` | False for the second message. |
+| `RJCT` with `AM05` | False for the first, whose sender would credit its customer again. |
+| The file is invalid | True, but it blocks the other rows for ever. |
+| `PDNG` with `AMBIGUOUS_RETURN`, and the paid receipt in the message | Chosen. It is true for both, and `PDNG` already forbids paying another way. |
+
+The cost is that the first message, repeated after the upgrade, no longer gets `ACSC`.
+We found two more cases on the way. A `RtrId` equal to `OrgnlTxId` gives the same key as a missing one did, so an old payment of that key is ambiguous too.
+And a former key whose result was saved but not final let the row be sent without the check of its original; that lookup now waits for finality.
+
+## Originals from before the upgrade
+
+An old return without `OrgnlUETR` has a reference derived from its gateway and key, and the key covers `RtrId` and `MsgId`. So a second return was paid, also of an original that has a UETR.
+
+| Option | Result |
+|---|---|
+| Derive the old reference for each gateway | Rejected. It finds only a repeat of the same message, which the import already covers. |
+| Scan the old blocks for a transfer in the other direction | Rejected. A return can be partial and use other accounts, so between two active banks nearly every transfer matches. |
+| Refuse, unless the return's reference is paid | Chosen. An old return with `OrgnlUETR` has that reference, so the ledger answers `AM05`. Otherwise a person checks the statement. |
+
+The error message has the command that pays the return under its own key and reference, so no option overrides the check, and a later return still gets `AM05`.
+The refusals end once the old originals are beyond the retention. A transfer without `OrgnlUETR` that preceded its original counts as an ordinary payment, since the log had nothing to return.

@@ -32,6 +32,9 @@ import tools.jackson.databind.JsonNode;
 class JournalImportTest {
   private static final String GENESIS = TestConsortium.GENESIS;
   private static final String CALLER = " --gateway 0:5 --key @keys/gateway.key" + GENESIS;
+  private static final String BANK_1 = " --gateway 1:1 --key @keys/gateway.key" + GENESIS;
+  private static final String AMBIGUOUS = "PDNG,UNKNOWN,AMBIGUOUS_RETURN";
+  private static final String DUPLICATE = "RJCT,REJECTED,DUPLICATE_REPAYMENT";
   private static final String COMPLETE =
       "journal complete-import 0 --admin-key @keys/admin-0.key" + GENESIS;
   private static final String REPEAT =
@@ -90,6 +93,82 @@ class JournalImportTest {
     assertThat(readJournalFiles()).isEqualTo(journalFiles);
     commands.runJson(0, COMPLETE);
     OldKeyRepeats.assertRepeats(bank);
+  }
+
+  /** Only version 0.2.0, which wrote format 2, left MsgId out of the key. */
+  @ParameterizedTest(name = "version={0}")
+  @ValueSource(ints = {2, 3})
+  void reportsNoSecondReturnAsPaid(int version) throws Exception {
+    upgradeBank(version);
+    String message = Files.readString(directory.resolve("return-without-id.xml"));
+    String secondMessage = message.replace("RETURNS-0001", "SECOND");
+    commands.runJson(
+        0,
+        "transfer submit --from 1:0 --to 0:0 --amount 8000 --reference "
+            + ReturnTest.UETR.replace("a4f825", "a4f826")
+            + BANK_1);
+
+    assertReturnStatus(message, CALLER, version == 2 ? AMBIGUOUS : "ACSC");
+    assertReturnStatus(secondMessage, CALLER, version == 2 ? AMBIGUOUS : DUPLICATE);
+    assertReturnStatus(
+        secondMessage.replace("<TxInf>", "<TxInf><RtrId>TRANSACTION-10</RtrId>"),
+        CALLER,
+        version == 2 ? AMBIGUOUS : DUPLICATE);
+    assertReturnStatus(
+        secondMessage.replace("<TxInf>", "<TxInf><RtrId>OTHER</RtrId>"), CALLER, DUPLICATE);
+  }
+
+  @ParameterizedTest(name = "version={0}")
+  @ValueSource(ints = {1, 2, 3})
+  void paysNoReturnOfAnOriginalFromBeforeTheUpgrade(int version) throws Exception {
+    upgradeBank(version);
+    String message =
+        Files.readString(Path.of("../examples/payment-files/pacs.004.xml"))
+            .replace("75.25", "1.00")
+            .replace(
+                ReturnTest.UETR, bank.readResults().getFirst().transfer().reference().toString())
+            .replaceFirst("(<DbtrAgt>.*)TESTZZZ0001", "$1TESTZZZ0000")
+            .replaceFirst("(<CdtrAgt>.*)TESTZZZ0000", "$1TESTZZZ0001");
+    long balance = commands.runJson(0, "account get 1:0" + BANK_1).get("balance").asLong();
+
+    CommandRun run = submitReturn(message, BANK_1);
+
+    assertThat(run.exitCode()).as(run.errorOutput()).isOne();
+    assertThat(run.errorOutput()).contains("was paid before the upgrade");
+    assertThat(commands.runJson(0, "account get 1:0" + BANK_1).get("balance").asLong())
+        .isEqualTo(balance);
+    commands.runJson(
+        0,
+        run.errorOutput().replaceFirst("(?s).*'zinnia (transfer submit [^']*)'.*", "$1") + BANK_1);
+    assertReturnStatus(message, BANK_1, "ACSC");
+    assertReturnStatus(message.replace("RETURN-1", "RETURN-2"), BANK_1, DUPLICATE);
+    assertThat(commands.runJson(0, "account get 1:0" + BANK_1).get("balance").asLong())
+        .isEqualTo(balance - 100);
+  }
+
+  private void upgradeBank(int version) throws Exception {
+    restoreBank(version);
+    startNodes(0, 1, 2, 3);
+    commands.runJson(0, formatImport());
+    commands.runJson(0, COMPLETE);
+    commands.runJson(0, "journal complete-import 1 --admin-key @keys/admin-1.key" + GENESIS);
+  }
+
+  private CommandRun submitReturn(String message, String caller) throws IOException {
+    Files.writeString(directory.resolve("return.xml"), message);
+    Files.deleteIfExists(directory.resolve("return.xml.results.csv"));
+    return CommandRun.execute(
+        directory,
+        "transfer submit @return.xml --settlement-accounts @settlement-accounts.csv" + caller);
+  }
+
+  private void assertReturnStatus(String message, String caller, String expected)
+      throws IOException {
+    CommandRun run = submitReturn(message, caller);
+    assertThat(directory.resolve("return.xml.results.csv"))
+        .as(run.errorOutput())
+        .content()
+        .contains("," + expected + ",");
   }
 
   @Test

@@ -151,7 +151,7 @@ final class OldKeyRepeats {
         "transfer submit --genesis @genesis.json --gateway 0:8 --key @keys/gateway.key ";
     List<String> files = new ArrayList<>(List.of("payments.csv", "pacs.008.xml", "pacs.009.xml"));
     if (Files.exists(directory.resolve("pacs.004.xml"))) {
-      files.addAll(List.of("pacs.004.xml", "return-without-id.xml"));
+      files.add("pacs.004.xml");
     }
     for (String file : files) {
       Path results = directory.resolve(file + ".results.csv");

@@ -195,13 +195,35 @@ class ReturnTest {
 
   /** Version 0.2.0 also paid returns that have no original. */
   @Test
-  void recognizesAReturnThatWasPaidUnderItsFormerKey() throws IOException {
-    banks.runJson(0, SUBMIT_FORMER_KEY);
-    bank.writeMessage(createReturn("FIRST", "2.50"));
+  void reportsEachMessageThatMatchesAPaidFormerKeyAsAmbiguous() throws IOException {
+    long height = banks.runJson(0, SUBMIT_FORMER_KEY).get("height").asLong();
+
+    for (String messageId : List.of("FIRST", "SECOND")) {
+      bank.writeMessage(createReturn(messageId, "2.50"));
+      for (String command : List.of(SUBMIT, "transfer cancel" + XML)) {
+        CommandRun run = CommandRun.execute(directory, command + CALLER);
+        assertThat(run.exitCode()).as(run.errorOutput()).isEqualTo(3);
+        assertThat(run.errorOutput())
+            .contains("paid in block " + height, "transfer get --idempotency-key " + FORMER_KEY);
+        bank.assertStatuses("PDNG NARR");
+        assertThat(directory.resolve("file.xml.results.csv"))
+            .content()
+            .contains(",PDNG,UNKNOWN,AMBIGUOUS_RETURN,");
+      }
+    }
+    banks.runJson(0, "transfer get --idempotency-key " + FORMER_KEY + CALLER);
+    bank.assertBalance(750);
+  }
+
+  @Test
+  void repeatsAReturnWhoseIdEqualsTheOriginalTransactionId() throws IOException {
+    receiveOriginal();
+    bank.writeMessage(
+        createReturn("FIRST", "2.50")
+            .replace("<OrgnlEndToEndId>", "<RtrId>TRANSACTION-9</RtrId><OrgnlEndToEndId>"));
+    banks.runJson(0, SUBMIT + CALLER);
 
     assertThat(banks.runJson(0, SUBMIT + CALLER).get("repeated_count").asInt()).isOne();
-    assertThat(banks.runJson(1, "transfer cancel" + XML + CALLER).get("applied_count").asInt())
-        .isOne();
     bank.assertBalance(750);
   }
 

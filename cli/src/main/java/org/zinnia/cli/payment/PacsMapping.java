@@ -60,8 +60,14 @@ record PacsMapping(BankDirectory banks, PacsKind kind, XmlFields header) {
             && (!transaction.hasElement("RtrId")
                 || PLACEHOLDER.matcher(transaction.getIdentifier("RtrId")).matches());
     String key = deriveIdempotencyKey(transaction, identification, isUnnamedReturn);
+    // Version 0.2.0 used OrgnlTxId for a missing RtrId, so both forms had one key.
+    boolean isFormerKeyShared =
+        isUnnamedReturn
+            || (kind.isReturn()
+                && Objects.equals(
+                    identification.transactionId(), transaction.findIdentifier("OrgnlTxId")));
     String formerKey =
-        isUnnamedReturn ? deriveIdempotencyKey(transaction, identification, false) : null;
+        isFormerKeyShared ? deriveIdempotencyKey(transaction, identification, false) : null;
     long debitAccount = findAccount(transaction, kind.debit(), currency);
     long creditAccount = findAccount(transaction, kind.credit(), currency);
     UUID uetr =

@@ -44,7 +44,8 @@ public record Payment(
    * How the log knows a return's original payment: by its UETR, or else by its idempotency key.
    *
    * @param originalKeys without a UETR, the original's key as a pacs.008 and as a pacs.009
-   * @param formerKey the key that version 0.2.0 gave the return itself, if that differs
+   * @param formerKey the key that version 0.2.0 gave the return itself, if returns of other
+   *     messages share it
    */
   public record ReturnDetails(
       @Nullable UUID originalUetr, List<String> originalKeys, @Nullable String formerKey) {}

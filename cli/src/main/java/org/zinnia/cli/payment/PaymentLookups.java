@@ -29,6 +29,12 @@ public record PaymentLookups(QueryClient queries, Duration timeout, Consumer<Str
     return lookUpChunks(keys, chunk -> queries.findPayments(chunk, createdAt));
   }
 
+  /** Like {@link #findOwnPayments}, but waits until each result is final. */
+  List<PaymentLookup> findFinalOwnPayments(List<String> keys, @Nullable Instant createdAt)
+      throws InterruptedException {
+    return lookUpChunks(keys, chunk -> requireFinal(queries.findPayments(chunk, createdAt)));
+  }
+
   /** Returns the final transfers that the bank has sent or received with each reference. */
   List<PaymentLookup> findFinalReferences(List<UUID> references) throws InterruptedException {
     return lookUpChunks(references, chunk -> requireFinal(queries.findPaymentsByReference(chunk)));
@@ -46,7 +52,8 @@ public record PaymentLookups(QueryClient queries, Duration timeout, Consumer<Str
     if (!lookups.stream()
         .flatMap(lookup -> lookup.receipts().stream())
         .allMatch(receipt -> receipt.blockProof().isFinal())) {
-      throw new UnavailableException("the original payment of a return is not final");
+      throw new UnavailableException(
+          "the original of a return, or an earlier return, is not final");
     }
     return lookups;
   }

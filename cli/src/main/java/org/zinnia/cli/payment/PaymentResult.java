@@ -28,7 +28,9 @@ public record PaymentResult(
     /** A concurrent order with other values has finally used the key, so this one is not paid. */
     KEY_CONFLICT,
     /** The ledger may have forgotten the key, so the outcome stays unknown. */
-    TOO_OLD
+    TOO_OLD,
+    /** An equal return is paid under a key without MsgId, which may be this one or another. */
+    AMBIGUOUS_RETURN
   }
 
   public static PaymentResult createUnknown(Payment payment) {

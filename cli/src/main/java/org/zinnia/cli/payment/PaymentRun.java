@@ -41,12 +41,16 @@ public final class PaymentRun {
     /** The log's result before this run. */
     final @Nullable Receipt earlierReceipt;
 
+    /** Whether {@link #earlierReceipt} is final and applied, but may belong to another message. */
+    final boolean isAmbiguous;
+
     /** Null until the row is sent, which one with a final {@link #earlierReceipt} never is. */
     @Nullable Submission submission;
 
-    Row(Payment payment, @Nullable Receipt earlierReceipt) {
+    Row(Payment payment, @Nullable Receipt earlierReceipt, boolean isAmbiguous) {
       this.payment = payment;
       this.earlierReceipt = earlierReceipt;
+      this.isAmbiguous = isAmbiguous;
     }
   }
 
@@ -66,7 +70,7 @@ public final class PaymentRun {
             .iterator();
     Iterator<PaymentLookup> formerResults =
         lookups
-            .findOwnPayments(
+            .findFinalOwnPayments(
                 payments.stream().map(Payment::getFormerKey).filter(Objects::nonNull).toList(),
                 createdAt)
             .iterator();
@@ -75,8 +79,12 @@ public final class PaymentRun {
       Receipt receipt = results.next().receipt();
       Receipt formerReceipt =
           payment.getFormerKey() == null ? null : formerResults.next().receipt();
-      if (formerReceipt != null
-          && isFormerKeyDecisive(payment, createdAt, receipt, formerReceipt)) {
+      boolean isAmbiguous =
+          formerReceipt != null && isAmbiguousReturn(payment, createdAt, receipt, formerReceipt);
+      if (isAmbiguous
+          || (receipt == null
+              && formerReceipt != null
+              && formerReceipt.outcome() != Outcome.APPLIED)) {
         receipt = formerReceipt;
       }
       if (receipt != null && payment.conflictsWith(receipt.content())) {
@@ -84,27 +92,47 @@ public final class PaymentRun {
             "the id of \"%s\" was used for a different transfer: %s; nothing was sent"
                 .formatted(payment.id(), describeEntry(receipt)));
       }
-      rows.add(new Row(payment, receipt));
+      rows.add(new Row(payment, receipt, isAmbiguous));
     }
     return new PaymentRun(rows);
   }
 
   /**
-   * Returns of several messages share a former key, which lacks MsgId. Its payment is that of this
-   * one unless it has other values or precedes the message. The ledger then rejects the duplicate.
+   * Returns of several messages share a former key, which lacks MsgId. Its payment may be that of
+   * this one unless it has other values or precedes the message.
    */
-  private static boolean isFormerKeyDecisive(
+  private static boolean isAmbiguousReturn(
       Payment payment,
       @Nullable Instant createdAt,
       @Nullable Receipt receipt,
       Receipt formerReceipt) {
-    if (formerReceipt.outcome() != Outcome.APPLIED) {
-      return receipt == null;
+    if (formerReceipt.outcome() != Outcome.APPLIED
+        || payment.conflictsWith(formerReceipt.content())) {
+      return false;
+    }
+    if (payment.idempotencyKey().equals(payment.getFormerKey())) {
+      return formerReceipt.content().id().isSequence();
     }
     Instant paidAt = Instant.ofEpochMilli(formerReceipt.blockProof().header().timestampMillis());
     return (receipt == null || receipt.outcome() != Outcome.APPLIED)
-        && !payment.conflictsWith(formerReceipt.content())
         && (createdAt == null || !createdAt.isAfter(paidAt.plus(CLOCK_TOLERANCE)));
+  }
+
+  /** Returns one message for each result with {@link PaymentResult.Failure#AMBIGUOUS_RETURN}. */
+  public List<String> describeAmbiguousReturns() {
+    List<String> messages = new ArrayList<>();
+    for (Row row : rows) {
+      if (row.isAmbiguous && row.earlierReceipt != null) {
+        messages.add(
+            "Return \"%s\" is PDNG in every run: an equal return was paid in block %d under a key of version 0.2.0, which lacks MsgId, so the log cannot tell whether this message or another one ordered it (%s). Do not pay it again. 'zinnia transfer get --idempotency-key %s' fetches that receipt."
+                .formatted(
+                    row.payment.id(),
+                    row.earlierReceipt.blockProof().header().height(),
+                    describeEntry(row.earlierReceipt),
+                    row.payment.getFormerKey()));
+      }
+    }
+    return messages;
   }
 
   /** Names the gateway, because a stolen key can use up the ids of its bank. */
@@ -178,6 +206,10 @@ public final class PaymentRun {
   }
 
   private static PaymentResult createResult(Row row) {
+    if (row.isAmbiguous) {
+      return new PaymentResult(
+          row.payment, false, SubmissionResult.UNKNOWN, PaymentResult.Failure.AMBIGUOUS_RETURN);
+    }
     Submission submission = row.submission;
     SubmissionResult result =
         submission == null

@@ -1,11 +1,15 @@
 package org.zinnia.cli.payment;
 
 import com.google.common.collect.ArrayListMultimap;
+import com.google.common.collect.Comparators;
 import com.google.common.collect.ListMultimap;
+import com.google.common.collect.Lists;
 import java.time.Instant;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.Comparator;
 import java.util.HashMap;
+import java.util.Iterator;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -47,16 +51,20 @@ public record ReturnCheck(PaymentLookups lookups, AccountCheck accounts) {
       receiptsByKey.put(bank, indexReceipts(keys, lookups.findFinalCredits(bank, keys)));
     }
     Map<String, Instant> originalTimes = new HashMap<>();
+    List<Payment> legacyReturns = new ArrayList<>();
     for (Payment payment : payments) {
       Payment.ReturnDetails details = payment.returnDetails();
-      if (details != null && details.originalUetr() != null) {
-        originalTimes.put(
-            payment.idempotencyKey(),
+      if (details == null) {
+        continue;
+      }
+      List<Receipt> originals;
+      if (details.originalUetr() != null) {
+        originals =
             checkReturn(
                 payment,
                 receiptsByUetr.get(details.originalUetr()),
-                "UETR " + details.originalUetr()));
-      } else if (details != null) {
+                "UETR " + details.originalUetr());
+      } else {
         ListMultimap<String, Receipt> receipts =
             Objects.requireNonNull(receiptsByKey.get(getPayingBank(payment)));
         // A payment with a reference could be returned once more under that.
@@ -65,19 +73,59 @@ public record ReturnCheck(PaymentLookups lookups, AccountCheck accounts) {
                 .flatMap(key -> receipts.get(key).stream())
                 .filter(receipt -> getTransfer(receipt).reference().equals(Payment.NO_REFERENCE))
                 .toList();
-        originalTimes.put(
-            payment.idempotencyKey(),
+        originals =
             checkReturn(
                 payment,
                 candidates,
-                "no UETR and the return's OrgnlInstrId, OrgnlEndToEndId, and OrgnlTxId or else OrgnlMsgId"));
+                "no UETR and the return's OrgnlInstrId, OrgnlEndToEndId, and OrgnlTxId or else OrgnlMsgId");
+      }
+      originalTimes.put(
+          payment.idempotencyKey(),
+          Collections.min(Lists.transform(originals, ReturnCheck::getBlockTime)));
+      if (originals.stream().anyMatch(receipt -> receipt.content().id().isSequence())) {
+        legacyReturns.add(payment);
       }
     }
+    checkLegacyReturns(legacyReturns, originalTimes);
     return originalTimes;
   }
 
-  /** Returns the earliest block time of the {@code candidates} that can be the original. */
-  private Instant checkReturn(Payment payment, List<Receipt> candidates, String originalName) {
+  /**
+   * Versions up to 0.3.0 gave a return without OrgnlUETR a reference that is unrelated to its
+   * original, so the log cannot show that an original of theirs was not returned. Each of {@code
+   * payments} therefore passes only if its reference is paid, which makes the ledger reject it.
+   */
+  private void checkLegacyReturns(List<Payment> payments, Map<String, Instant> originalTimes)
+      throws InterruptedException {
+    Iterator<PaymentLookup> results =
+        lookups
+            .findFinalReferences(
+                payments.stream().map(payment -> payment.transfer().reference()).toList())
+            .iterator();
+    for (Payment payment : payments) {
+      Operation.Transfer transfer = payment.transfer();
+      Receipt earlierReturn = results.next().receipt();
+      if (earlierReturn == null
+          || Ids.getGatewayBank(earlierReturn.content().gatewayId())
+              != Ids.getAccountBank(transfer.debitAccount())) {
+        throw new InvalidDataException(
+            "the original of return \"%s\" was paid before the upgrade to version 0.4.0, and the log cannot show whether an earlier version has returned it without OrgnlUETR; nothing was sent. If 'zinnia account statement' shows no return of it, pay it with 'zinnia transfer submit --from %s --to %s --amount %d --reference %s --idempotency-key %s' and submit the file again; otherwise remove it from the file"
+                .formatted(
+                    payment.id(),
+                    Ids.formatAccountId(transfer.debitAccount()),
+                    Ids.formatAccountId(transfer.creditAccount()),
+                    transfer.amount(),
+                    transfer.reference(),
+                    payment.idempotencyKey()));
+      }
+      // Those versions could pay a return before its original.
+      originalTimes.merge(payment.idempotencyKey(), getBlockTime(earlierReturn), Comparators::min);
+    }
+  }
+
+  /** Returns the {@code candidates} that can be the original, which are at least one. */
+  private List<Receipt> checkReturn(
+      Payment payment, List<Receipt> candidates, String originalName) {
     int returningBank = Ids.getAccountBank(payment.transfer().debitAccount());
     List<Receipt> originals =
         candidates.stream()
@@ -95,7 +143,7 @@ public record ReturnCheck(PaymentLookups lookups, AccountCheck accounts) {
             .orElseThrow(
                 () ->
                     new InvalidDataException(
-                        "return \"%s\" has no original: the log's index has no payment from bank %d to bank %d with %s. It was not paid, or is beyond the retention; nothing was sent"
+                        "return \"%s\" has no original: the log's index has no payment from bank %d to bank %d with %s. It was not paid, is beyond the retention, or was paid without a UETR by version 0.3.0 or earlier; nothing was sent"
                             .formatted(
                                 payment.id(),
                                 getPayingBank(payment),
@@ -112,11 +160,11 @@ public record ReturnCheck(PaymentLookups lookups, AccountCheck accounts) {
         Amounts.convertToDecimal(payment.transfer().amount(), payment.currency()),
         payment.currency(),
         Amounts.convertToDecimal(original.amount(), payment.currency()));
-    return Instant.ofEpochMilli(
-        originals.stream()
-            .mapToLong(receipt -> receipt.blockProof().header().timestampMillis())
-            .min()
-            .orElseThrow());
+    return originals;
+  }
+
+  private static Instant getBlockTime(Receipt receipt) {
+    return Instant.ofEpochMilli(receipt.blockProof().header().timestampMillis());
   }
 
   /** Returns the bank that has sent the original, and gets the return. */

@@ -86,8 +86,10 @@ record PaymentFileRun(
       }
       return ExitCodes.UNAVAILABLE;
     }
+    run.describeAmbiguousReturns().forEach(progress);
     if (options.isDryRun) {
-      summary.put("repeated_count", content.payments().size() - run.listNewPayments().size());
+      summary.put(
+          "repeated_count", run.listResults().stream().filter(PaymentResult::isRepeated).count());
       return ExitCodes.SUCCESS;
     }
     return sendPayments(content, run, originalTimes, summary);
@@ -139,8 +141,13 @@ record PaymentFileRun(
       waitOptions.awaitSubmissions(submissions, progress);
       List<PaymentResult> results = run.listResults();
       writeResults(content, results, summary);
-      if (!results.stream().allMatch(row -> row.isFinal() || isAcceptedAsSaved(row))) {
-        progress.accept(OrderCommand.describeUnknownOutcome(client, submissions));
+      List<PaymentResult> unknownResults =
+          results.stream().filter(row -> !row.isFinal() && !isAcceptedAsSaved(row)).toList();
+      if (!unknownResults.isEmpty()) {
+        if (unknownResults.stream()
+            .anyMatch(row -> row.failure() != PaymentResult.Failure.AMBIGUOUS_RETURN)) {
+          progress.accept(OrderCommand.describeUnknownOutcome(client, submissions));
+        }
         return ExitCodes.UNAVAILABLE;
       }
       SubmissionResult.Kind successKind =
