@@ -151,7 +151,6 @@ public final class GovernanceClient {
 
   private static Wire.SubmitGovernanceRequest createRequest(List<Entry> entries) {
     return Wire.SubmitGovernanceRequest.newBuilder()
-        .setWithWinnerPaths(true)
         .setAdminEntries(
             Wire.AdminEntries.newBuilder().addAllEntries(WireCodec.encodeValues(entries)))
         .build();
@@ -168,8 +167,7 @@ public final class GovernanceClient {
     Collections.shuffle(remaining);
     List<Receipt> receipts = new ArrayList<>();
     while (!remaining.isEmpty() && System.nanoTime() - startNanos < timeoutNanos) {
-      Wire.SubmitGovernanceRequest.Builder request =
-          Wire.SubmitGovernanceRequest.newBuilder().setWithWinnerPaths(true);
+      Wire.SubmitGovernanceRequest.Builder request = Wire.SubmitGovernanceRequest.newBuilder();
       request.getAdminLookupsBuilder().addEntries(WireCodec.encodeValue(remaining.removeLast()));
       try {
         receipts.addAll(fetchReceipts(bank, request.build()));

@@ -662,7 +662,6 @@ public final class QueryClient {
         Wire.SubmitReceiptRequest.newBuilder()
             .setKnownEpoch(router.getEpoch())
             .setReceipt(WireCodec.encodeValue(receipt))
-            .setWithWinnerPaths(true)
             .build();
     // Sorted by how conclusive they are: the replicas of one branch of a fork hold a block that is
     // displaced later.

@@ -47,7 +47,6 @@ public final class EventStream implements AutoCloseable {
                 .setIncludeSaved(mode == FeedMode.SAVED)
                 .setIncludeOpenings(mode == FeedMode.WITH_OPENINGS)
                 .setIncludeRejected(mode == FeedMode.WITH_REJECTED)
-                .setWithWinnerPaths(true)
                 .setWithSharedPaths(true)
                 .setWithWithdrawalHeight(true)
                 .build());

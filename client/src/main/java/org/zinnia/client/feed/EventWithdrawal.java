@@ -86,7 +86,6 @@ public final class EventWithdrawal {
         Wire.SubmitReceiptRequest.newBuilder()
             .setKnownEpoch(transport.getHistory().getEpoch())
             .setReceipt(WireCodec.encodeValue(event))
-            .setWithWinnerPaths(true)
             .setAcceptsMissingCulprits(cause instanceof LostBranchException)
             .build());
   }

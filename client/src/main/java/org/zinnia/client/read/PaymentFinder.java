@@ -267,7 +267,7 @@ public final class PaymentFinder {
       Wire.FindPaymentsRequest.Builder request,
       Predicate<Receipt> filter,
       Function<Receipt, K> keyGetter) {
-    request.setKnownEpoch(runtime.getHistory().getEpoch()).setWithWinnerPaths(true);
+    request.setKnownEpoch(runtime.getHistory().getEpoch());
     Comparator<Receipt> order =
         Comparator.comparing(this::isOwn)
             .thenComparingLong(receipt -> receipt.blockProof().header().height())
@@ -333,9 +333,7 @@ public final class PaymentFinder {
   public static Wire.GetTransferRequest.Builder createTransferRequest(
       RuntimeCore runtime, EntryKey key) {
     Wire.GetTransferRequest.Builder request =
-        Wire.GetTransferRequest.newBuilder()
-            .setKnownEpoch(runtime.getHistory().getEpoch())
-            .setWithWinnerPaths(true);
+        Wire.GetTransferRequest.newBuilder().setKnownEpoch(runtime.getHistory().getEpoch());
     return key.id().isSequence()
         ? request.setGatewayId(key.owner()).setSequence(key.id().getSequence())
         : request.setId(WireCodec.encodeValue(key.id()));

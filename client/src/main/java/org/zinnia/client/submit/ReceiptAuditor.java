@@ -196,9 +196,7 @@ final class ReceiptAuditor {
     List<Question> questions = new ArrayList<>();
     long round = TrackedBlock.getQueryRound(nowMillis);
     Wire.ResolveBlocksRequest.Builder request =
-        Wire.ResolveBlocksRequest.newBuilder()
-            .setKnownEpoch(getHistory().getEpoch())
-            .setWithWinnerPaths(true);
+        Wire.ResolveBlocksRequest.newBuilder().setKnownEpoch(getHistory().getEpoch());
     for (TrackedBlock block : blocks.keySet()) {
       if (questions.size() < Limits.MAXIMUM_RESOLVE_COUNT && block.claimQuery(round)) {
         questions.add(new Question(block, getReceipt(block)));

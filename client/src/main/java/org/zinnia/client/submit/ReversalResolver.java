@@ -106,7 +106,6 @@ final class ReversalResolver {
         Wire.SubmitReceiptRequest.newBuilder()
             .setKnownEpoch(caller.getRuntime().getHistory().getEpoch())
             .setReceipt(WireCodec.encodeValue(query.reversal.displacedReceipt()))
-            .setWithWinnerPaths(true)
             .setAcceptsMissingCulprits(true)
             .build();
     callCount++;

@@ -66,7 +66,6 @@ final class SubmitStream {
         Wire.SubmitRequest.newBuilder()
             .setKnownEpoch(runtime.getHistory().getEpoch())
             .setFormatVersion(Limits.FORMAT_VERSION)
-            .setWithWinnerPaths(true)
             .setWithFinalProofs(true)
             .build());
   }

@@ -21,7 +21,6 @@ import org.zinnia.client.EventId;
 import org.zinnia.client.LostBranchException;
 import org.zinnia.client.QueryClient;
 import org.zinnia.client.UnavailableException;
-import org.zinnia.client.grpc.GatewayServiceGrpc;
 import org.zinnia.client.grpc.Wire;
 import org.zinnia.client.grpc.WireCodec;
 import org.zinnia.io.TlsIdentity;
@@ -251,22 +250,10 @@ class FeedReversalTest {
   }
 
   @Test
-  void addsTheWinnerPathToAReceiptOnlyForACallerThatAsks() throws Exception {
+  void addsTheWinnerPathToAReceiptOfAClosedEpoch() {
     Receipt completed = createClient(2).submitReceipt(survivingReceipt).inHistory();
     assertThat(completed.getEpoch()).isZero();
     assertThat(completed.verify(runtime.getHistory())).isEqualTo(BlockVerdict.FINAL);
-
-    var channel =
-        RawStream.createChannel(cluster.network.banks().getFirst(), TlsIdentity.SERVER_NAME);
-    var response =
-        GatewayServiceGrpc.newBlockingStub(channel)
-            .submitReceipt(
-                Wire.SubmitReceiptRequest.newBuilder()
-                    .setReceipt(WireCodec.encodeValue(survivingReceipt))
-                    .build());
-    channel.shutdownNow();
-    assertThat(WireCodec.decodeValue(response.getBlockProof(), BlockProof::read).winnerPath())
-        .isNull();
   }
 
   @Test

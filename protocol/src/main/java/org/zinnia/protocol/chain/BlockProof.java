@@ -16,7 +16,7 @@ import org.zinnia.protocol.hash.Merkle;
  * descendant whose history contains it.
  *
  * @param winnerPath the path of {@code header} in the history tree of the winner that closed the
- *     certificate's epoch. A gateway of version 0.1 cannot decode a proof that has one.
+ *     certificate's epoch.
  */
 public record BlockProof(
     BlockHeader header,

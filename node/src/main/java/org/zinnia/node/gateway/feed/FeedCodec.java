@@ -14,7 +14,6 @@ import org.zinnia.client.grpc.WireCodec;
 import org.zinnia.history.feed.FeedBatch;
 import org.zinnia.history.feed.FeedCursor;
 import org.zinnia.history.feed.PassedBlock;
-import org.zinnia.node.gateway.common.ProofFormat;
 import org.zinnia.protocol.chain.BlockId;
 import org.zinnia.protocol.chain.BlockProof;
 import org.zinnia.protocol.codec.Encodable;
@@ -24,7 +23,7 @@ import org.zinnia.protocol.receipt.Receipt;
 import org.zinnia.protocol.receipt.ReversalProof;
 
 /** Converts a feed's cursors and batches to and from their messages. */
-record FeedCodec(Digest chainId, int bank, ProofFormat format, boolean sharesPaths) {
+record FeedCodec(Digest chainId, int bank, boolean sharesPaths) {
 
   /** Throws {@link InvalidDataException} for a cursor that is malformed or of another feed. */
   FeedCursor decodeCursor(Wire.WatchEventsRequest request) {
@@ -137,8 +136,7 @@ record FeedCodec(Digest chainId, int bank, ProofFormat format, boolean sharesPat
   }
 
   private Wire.BlockReceipts encodeBlock(List<Receipt> receipts) {
-    return WireCodec.encodeBlockProof(format.convertProof(receipts.getFirst().blockProof()))
-        .toBuilder()
+    return WireCodec.encodeBlockProof(receipts.getFirst().blockProof()).toBuilder()
         .addAllResults(WireCodec.encodeResults(receipts, sharesPaths))
         .build();
   }

@@ -17,7 +17,6 @@ import org.zinnia.ledger.api.DataUnavailableException;
 import org.zinnia.node.gateway.common.ChainAccess;
 import org.zinnia.node.gateway.common.FormatVersion;
 import org.zinnia.node.gateway.common.Principal;
-import org.zinnia.node.gateway.common.ProofFormat;
 import org.zinnia.node.gateway.common.ReplicaViews;
 import org.zinnia.node.host.ReplicaHost;
 
@@ -70,7 +69,6 @@ public final class FeedSession {
         new FeedCodec(
             source.host.getHead().history().getChainId(),
             principal.getBank(),
-            ProofFormat.of(request.getWithWinnerPaths()),
             request.getWithSharedPaths());
     FeedFilter filter =
         new FeedFilter(

@@ -13,7 +13,6 @@ import org.zinnia.history.receipt.BlockResults;
 import org.zinnia.history.receipt.ResultReader;
 import org.zinnia.ledger.api.Account;
 import org.zinnia.node.gateway.common.ChainAccess;
-import org.zinnia.node.gateway.common.ProofFormat;
 import org.zinnia.node.gateway.common.ReplicaViews;
 import org.zinnia.node.host.ReplicaHost;
 import org.zinnia.protocol.chain.BlockProof;
@@ -37,8 +36,7 @@ record AdminRelay(ReplicaHost host, ReplicaViews views, ChainAccess chain, Admin
   /**
    * Returns the receipts of the committed entries, and submits the others unless {@code isLookup}.
    */
-  Wire.SubmitGovernanceResponse relayEntries(
-      Wire.AdminEntries request, boolean isLookup, ProofFormat format) {
+  Wire.SubmitGovernanceResponse relayEntries(Wire.AdminEntries request, boolean isLookup) {
     InvalidDataException.require(
         request.getEntriesCount() <= Limits.MAXIMUM_ADMIN_ENTRY_COUNT,
         "%d admin entries, expected at most %d",
@@ -58,8 +56,7 @@ record AdminRelay(ReplicaHost host, ReplicaViews views, ChainAccess chain, Admin
       ResultReader.Result result = chain.getResults().requireCommittedResult(content.getKey(), 0);
       BlockProof proof =
           result == null ? null : chain.createReader(head).findBlockProof(result.getHeader());
-      Receipt receipt =
-          result == null || proof == null ? null : result.createReceipt(format.convertProof(proof));
+      Receipt receipt = result == null || proof == null ? null : result.createReceipt(proof);
       if (receipt != null && receipt.content().equals(content)) {
         response.addReceipts(WireCodec.encodeValue(receipt));
         committed.add(content.operation());

@@ -23,7 +23,6 @@ import org.zinnia.ledger.api.DataUnavailableException;
 import org.zinnia.ledger.api.LogPosition;
 import org.zinnia.ledger.api.PaymentKey;
 import org.zinnia.node.gateway.common.ChainAccess;
-import org.zinnia.node.gateway.common.ProofFormat;
 import org.zinnia.node.gateway.common.ReplicaViews;
 import org.zinnia.node.host.ReplicaHost;
 import org.zinnia.protocol.chain.BlockProof;
@@ -49,7 +48,7 @@ public final class PaymentFinder {
   private final ChainAccess chain;
   private final ChainHead head;
   private final ChainReader reader;
-  private final ProofFormat format;
+
   private final int callerBank;
   private final long minimumHeight;
   private final Iterator<PaymentKey> keys;
@@ -68,7 +67,7 @@ public final class PaymentFinder {
     this.callerBank = callerBank;
     head = views.getReadableHead();
     reader = chain.createReader(head);
-    format = ProofFormat.of(request.getWithWinnerPaths());
+
     keys = decodeKeys(request, callerBank, head.history().getCommittee().getAdminKeys().size());
     long retainedHeight = head.payments().forgottenHeight() + 1;
     minimumHeight =
@@ -178,8 +177,7 @@ public final class PaymentFinder {
     if (leafIndexes.length == 0) {
       return;
     }
-    BlockProof proof =
-        format.convertProof(PaymentQueries.requireProof(reader, block.getBlock().getHeader()));
+    BlockProof proof = PaymentQueries.requireProof(reader, block.getBlock().getHeader());
     List<Receipt> receipts =
         IntStream.of(leafIndexes)
             .mapToObj(leafIndex -> new ResultReader.Result(block, leafIndex).createReceipt(proof))

@@ -12,7 +12,6 @@ import org.zinnia.history.receipt.ResultReader;
 import org.zinnia.ledger.api.DataUnavailableException;
 import org.zinnia.node.gateway.common.ChainAccess;
 import org.zinnia.node.gateway.common.Principal;
-import org.zinnia.node.gateway.common.ProofFormat;
 import org.zinnia.node.gateway.common.ReplicaViews;
 import org.zinnia.node.host.ReplicaHost;
 import org.zinnia.protocol.chain.BlockHeader;
@@ -46,8 +45,7 @@ public record PaymentQueries(
       return response.build();
     }
     BlockProof proof = requireProof(reader, result.getHeader());
-    Receipt receipt =
-        result.createReceipt(ProofFormat.of(request.getWithWinnerPaths()).convertProof(proof));
+    Receipt receipt = result.createReceipt(proof);
     addDisposition(response, head, key, result);
     return response
         .setOutcome(WireCodec.encodeOutcome(receipt.outcome()))

@@ -18,7 +18,6 @@ import org.zinnia.ledger.api.DataUnavailableException;
 import org.zinnia.node.gateway.common.CallerIdentity;
 import org.zinnia.node.gateway.common.ChainAccess;
 import org.zinnia.node.gateway.common.Principal;
-import org.zinnia.node.gateway.common.ProofFormat;
 import org.zinnia.node.gateway.common.ReplicaViews;
 import org.zinnia.node.host.ReplicaHost;
 import org.zinnia.protocol.chain.BlockId;
@@ -68,11 +67,9 @@ public final class ReceiptAccounting {
         Limits.MAXIMUM_RESOLVE_COUNT);
     ChainHead head = views.getReadableHead();
     Certificate certificate = head.findFinalCertificate();
-    // Each block would need a path of its own to the winner, so such a caller waits instead.
+    // Each block would need a path of its own to the winner, so the caller waits instead.
     BlockId checkpointId =
-        certificate == null
-                || (request.getWithWinnerPaths()
-                    && certificate.statement().epoch() < head.history().getEpoch())
+        certificate == null || certificate.statement().epoch() < head.history().getEpoch()
             ? null
             : certificate.getBlockId();
     long checkpointHeight = checkpointId == null ? -1 : checkpointId.height();
@@ -129,12 +126,11 @@ public final class ReceiptAccounting {
       return response.setView(views.createView(head, host.getStatus().state())).build();
     }
     ChainReader reader = chain.createReader(head);
-    ProofFormat format = ProofFormat.of(request.getWithWinnerPaths());
+
     // A path to its own epoch's winner keeps a receipt final through all later epochs.
     BlockProof own = reader.addWinnerPath(receipt.blockProof());
     BlockProof proof =
-        request.getWithWinnerPaths()
-                && receipt.getEpoch() < head.history().getEpoch()
+        receipt.getEpoch() < head.history().getEpoch()
                 && head.history().classifyBlockProof(own) == BlockVerdict.FINAL
             ? own
             : reader.findBlockProof(receipt.blockProof().header());
@@ -143,11 +139,10 @@ public final class ReceiptAccounting {
             ? reader.findReversalProof(receipt, request.getAcceptsMissingCulprits())
             : null;
     if (proof != null) {
-      response.setBlockProof(WireCodec.encodeValue(format.convertProof(proof)));
+      response.setBlockProof(WireCodec.encodeValue(proof));
     } else if (reversal != null) {
       response.setReversalProof(
-          WireCodec.encodeValue(
-              format.convertReversal(Disclosure.restrictReversal(reversal, caller::isOfBank))));
+          WireCodec.encodeValue(Disclosure.restrictReversal(reversal, caller::isOfBank)));
     }
     return response.setView(views.createView(head, request.getKnownEpoch())).build();
   }
@@ -178,9 +173,7 @@ public final class ReceiptAccounting {
         boolean isLookup = request.hasAdminLookups();
         return new AdminRelay(host, views, chain, relayQuota)
             .relayEntries(
-                isLookup ? request.getAdminLookups() : request.getAdminEntries(),
-                isLookup,
-                ProofFormat.of(request.getWithWinnerPaths()));
+                isLookup ? request.getAdminLookups() : request.getAdminEntries(), isLookup);
       }
       case DOCUMENT_NOT_SET -> throw new InvalidDataException("the request has no document");
     }

@@ -13,13 +13,11 @@ final class ReceiptQueue {
   private long byteCount;
 
   /** Consecutive results with the same {@code blockProof} object share it in the response. */
-  void addResult(EncodedProof blockProof, boolean withWinnerPath, Wire.EntryResult.Builder result) {
+  void addResult(EncodedProof blockProof, Wire.EntryResult.Builder result) {
     Wire.BlockReceipts.Builder block = openBlock;
     if (block == null || openBlockProof != blockProof) {
       finishBlock();
-      block =
-          (withWinnerPath ? blockProof.withWinnerPath() : blockProof.withoutWinnerPath())
-              .toBuilder();
+      block = blockProof.encoded().toBuilder();
       openBlock = block;
       openBlockProof = blockProof;
     }

@@ -65,7 +65,7 @@ public final class SubmitSession implements StreamObserver<Wire.SubmitRequest> {
 
   private boolean isRedirected;
   private boolean isOverCapacity;
-  private boolean withWinnerPaths;
+
   private boolean withFinalProofs;
   private long unreadBytes;
   private int pendingCount;
@@ -138,7 +138,7 @@ public final class SubmitSession implements StreamObserver<Wire.SubmitRequest> {
   }
 
   void recordRequest(Wire.SubmitRequest request) {
-    withWinnerPaths = hasStarted() ? withWinnerPaths : request.getWithWinnerPaths();
+
     withFinalProofs = hasStarted() ? withFinalProofs : request.getWithFinalProofs();
     if (request.getRound() > round.number) {
       round = new Round(request.getRound());
@@ -212,7 +212,7 @@ public final class SubmitSession implements StreamObserver<Wire.SubmitRequest> {
   }
 
   void addResult(EncodedProof blockProof, Wire.EntryResult.Builder result, boolean isLookup) {
-    (isLookup ? lookupReceipts : entryReceipts).addResult(blockProof, withWinnerPaths, result);
+    (isLookup ? lookupReceipts : entryReceipts).addResult(blockProof, result);
   }
 
   RefusalList getRefusals() {

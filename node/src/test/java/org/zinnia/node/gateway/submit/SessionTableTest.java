@@ -150,7 +150,7 @@ class SessionTableTest {
         Wire.BlockReceipts.newBuilder()
             .setBlockProof(ByteString.copyFrom(new byte[length]))
             .build();
-    return new EncodedProof(null, block, block);
+    return new EncodedProof(null, block);
   }
 
   private SubmitSession openSession(TestStream stream) {
