@@ -45,10 +45,19 @@ Undoing 2 million transfers takes 0.6 to 0.8 s (before: 0.7 to 1.0), and replayi
 
 A suspended bank can consume 64 ids in a block. That is at most about a tenth of the default count in a day, at 20 blocks a second.
 
+## A horizon of another branch
+
+A group first named its horizon by height only. In a fork that outlasts the retention, a gateway can sign one order for both branches. If the other branch had more blocks, that signature became valid
+on this one after it had forgotten the id, and paid again. `HorizonTest` reproduces it.
+
+| Option | Result |
+|---|---|
+| The horizon's block hash in the group | Rejected: 32 bytes for each group. A shortened hash is not safe, because the forking replicas choose both blocks. |
+| The expiry time in place of the height | Rejected. After false clocks two horizons can have one expiry time, so a signature could outlive its id on a single branch. |
+| Both | Chosen, at 8 bytes. A client signs only an order that is newer than the signed expiry time, and a forgotten order is older than the previous horizon's. That holds across branches. |
+
 ## Found and left
 
-- A group names its horizon by height only. Suppose that a fork outlasts the whole retention, and a gateway signs one order for both branches. The signature with the higher horizon can become valid on the other branch after that has forgotten the id.
-  A hash in the group would close this, at 32 bytes for each group and a list of past horizons in the state.
 - A revoked gateway's displaced cancel still consumes its id. Skipping it could pay an order whose sender had seen the saved cancel. The stolen key could use up those ids before its revocation anyway.
 - A duplicate whose first payment a replay has only deferred is skipped, although a retry pass may pay the reference. Its sender repeats it and gets the same rejection.
 - A replica takes the verdicts on ids from a certified block, as it takes those on signatures. Only an audit finds a repeat that a faulty quorum certified.

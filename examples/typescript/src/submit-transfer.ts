@@ -62,7 +62,8 @@ const options = { deadline: Date.now() + 120_000 };
 /** Returns a signed group of the one entry. Its count is stored as 0. */
 function signGroup({ epoch, height, expiryMillis }: VerifiedHorizon): Buffer {
   assert(createdAtMillis > expiryMillis, "the order is too old to decide");
-  const header = `${EPOCH.encode(epoch)}${GATEWAY.encode(content.gateway_id)}${I64.encode(height)}00`;
+  const horizon = I64.encode(height) + I64.encode(expiryMillis);
+  const header = `${EPOCH.encode(epoch)}${GATEWAY.encode(content.gateway_id)}${horizon}00`;
   const body = header + id + OPERATION.encode(content.operation);
   return Buffer.from(body + signHex(prependTag(Tag.GROUP, chain.id + body), key), "hex");
 }

@@ -14,7 +14,6 @@ import org.zinnia.protocol.chain.BlockHeader;
 import org.zinnia.protocol.chain.BlockId;
 import org.zinnia.protocol.chain.BlockProof;
 import org.zinnia.protocol.chain.Certificate;
-import org.zinnia.protocol.chain.Horizon;
 import org.zinnia.protocol.chain.Instance;
 import org.zinnia.protocol.chain.Rank;
 import org.zinnia.protocol.chain.Statement;
@@ -29,6 +28,7 @@ import org.zinnia.protocol.entry.EntryContent;
 import org.zinnia.protocol.entry.EntryId;
 import org.zinnia.protocol.entry.EntryKey;
 import org.zinnia.protocol.entry.Group;
+import org.zinnia.protocol.entry.Horizon;
 import org.zinnia.protocol.entry.Ids;
 import org.zinnia.protocol.entry.Operation;
 import org.zinnia.protocol.entry.Outcome;
@@ -155,8 +155,8 @@ final class MockChain {
   synchronized boolean acceptsGroup(Group group) {
     return group.epoch() == history.getEpoch()
         && (group.items().getFirst().id().isSequence()
-            || (group.horizonHeight() >= forgottenHeight
-                && group.horizonHeight() <= horizon.height()));
+            || (group.horizon().height() >= forgottenHeight
+                && group.horizon().height() <= horizon.height()));
   }
 
   /** Executes those entries of {@code group} that the ledger would not skip. */

@@ -19,7 +19,6 @@ import org.zinnia.client.SubmissionResult.Kind;
 import org.zinnia.protocol.chain.BlockProof;
 import org.zinnia.protocol.committee.BankSet;
 import org.zinnia.protocol.entry.Disposition;
-import org.zinnia.protocol.entry.Group;
 import org.zinnia.protocol.receipt.ReversalProof;
 
 /** No order is sent or cancelled once the ledger may have forgotten its id. */
@@ -243,7 +242,7 @@ class RetentionTest {
   private List<Long> listSignedHorizons() {
     return cluster.replicas.stream()
         .flatMap(replica -> replica.groups.stream())
-        .map(Group::horizonHeight)
+        .map(group -> group.horizon().height())
         .toList();
   }
 }

@@ -143,7 +143,7 @@ final class LockstepCluster {
         history.getChainId(),
         status.epoch(),
         GATEWAY_ID,
-        status.payments().horizon().height(),
+        status.payments().horizon(),
         items,
         createKey("gateway", 0));
   }

@@ -13,7 +13,6 @@ import org.zinnia.protocol.block.FullBlock;
 import org.zinnia.protocol.chain.BlockHeader;
 import org.zinnia.protocol.chain.BlockId;
 import org.zinnia.protocol.chain.EntryPayload;
-import org.zinnia.protocol.chain.Horizon;
 import org.zinnia.protocol.chain.Instance;
 import org.zinnia.protocol.chain.Payload;
 import org.zinnia.protocol.chain.Rank;
@@ -24,6 +23,7 @@ import org.zinnia.protocol.entry.EntryContent;
 import org.zinnia.protocol.entry.EntryId;
 import org.zinnia.protocol.entry.EntryKey;
 import org.zinnia.protocol.entry.Group;
+import org.zinnia.protocol.entry.Horizon;
 import org.zinnia.protocol.entry.Outcome;
 import org.zinnia.protocol.hash.Digest;
 
@@ -78,7 +78,9 @@ public final class TestChain {
         isLegacy
             ? Batch.ofLegacyEntries(0, 0, List.of(new Entry(0, content, SIGNATURE)))
             : Batch.of(
-                0, 0, List.of(new Group(0, content.gatewayId(), 0, List.of(item), SIGNATURE)));
+                0,
+                0,
+                List.of(new Group(0, content.gatewayId(), Horizon.ZERO, List.of(item), SIGNATURE)));
     var payload = new EntryPayload(List.of(batch.getDigest()), new byte[] {outcome.getCode()});
     BlockHeader header =
         createHeader(

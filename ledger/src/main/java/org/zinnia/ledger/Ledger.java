@@ -38,11 +38,11 @@ import org.zinnia.ledger.state.LedgerState;
 import org.zinnia.ledger.state.PaymentState;
 import org.zinnia.protocol.block.FullBlock;
 import org.zinnia.protocol.chain.CertificateVerifier;
-import org.zinnia.protocol.chain.Horizon;
 import org.zinnia.protocol.codec.InvalidDataException;
 import org.zinnia.protocol.committee.Genesis;
 import org.zinnia.protocol.crypto.PublicKey;
 import org.zinnia.protocol.entry.Batch;
+import org.zinnia.protocol.entry.Horizon;
 import org.zinnia.protocol.entry.Ids;
 import org.zinnia.protocol.entry.Operation;
 import org.zinnia.protocol.entry.Outcome;
@@ -264,7 +264,7 @@ public final class Ledger {
                 : keys.createVerdicts(),
             finality,
             paymentHistory.createVerdicts(batches, lookups, getForgottenHeight()),
-            (batch, index, _) -> state.getPayments().isValidHorizon(batch.getHorizonHeight(index)));
+            (batch, index, _) -> state.getPayments().isValidHorizon(batch.getHorizon(index)));
     return executeBlock(batches, timeMillis, rules, verdicts);
   }
 

@@ -52,6 +52,7 @@ import org.zinnia.protocol.crypto.LibraryVerifier;
 import org.zinnia.protocol.crypto.SoftwareSigningKey;
 import org.zinnia.protocol.entry.Batch;
 import org.zinnia.protocol.entry.Group;
+import org.zinnia.protocol.entry.Horizon;
 import org.zinnia.protocol.entry.Ids;
 import org.zinnia.protocol.entry.Operation;
 import org.zinnia.protocol.hash.Digest;
@@ -215,7 +216,8 @@ class ExecutionTest {
     var content = createKeyedPayment(GATEWAY, 0, 1, 0).content();
     var groups =
         List.of(
-            Group.sign(Digest.ZERO, 0, 0, content, key), Group.sign(CHAIN_ID, 0, 0, content, key));
+            Group.sign(Digest.ZERO, 0, Horizon.ZERO, content, key),
+            Group.sign(CHAIN_ID, 0, Horizon.ZERO, content, key));
     assertThat(decodeOutcomes(ledger.execute(List.of(Batch.of(0, 0, groups)))))
         .containsExactly(SKIPPED_INVALID_SIGNATURE, APPLIED);
   }

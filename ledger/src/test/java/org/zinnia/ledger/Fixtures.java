@@ -17,6 +17,7 @@ import org.zinnia.protocol.entry.Currency;
 import org.zinnia.protocol.entry.EntryContent;
 import org.zinnia.protocol.entry.EntryId;
 import org.zinnia.protocol.entry.GatewayLimits;
+import org.zinnia.protocol.entry.Horizon;
 import org.zinnia.protocol.entry.Ids;
 import org.zinnia.protocol.entry.KeyPossession;
 import org.zinnia.protocol.entry.Operation;
@@ -82,7 +83,7 @@ public final class Fixtures {
   }
 
   static TestEntry signEntry(int epoch, PublicKey key, EntryContent content) {
-    return new TestEntry(epoch, key, content, 0);
+    return new TestEntry(epoch, key, content, Horizon.ZERO);
   }
 
   /** Returns an entry of epoch 0. */
@@ -97,7 +98,7 @@ public final class Fixtures {
 
   static TestEntry signForEpoch(int epoch, TestEntry entry) {
     return signEntry(epoch, getDefaultKey(entry.content().gatewayId()), entry.content())
-        .withHorizon(entry.horizonHeight());
+        .withHorizon(entry.horizon());
   }
 
   /** Returns a transfer without a reference. */

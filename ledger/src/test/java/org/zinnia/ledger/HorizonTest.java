@@ -27,7 +27,7 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 import org.zinnia.ledger.api.ReplayPlan;
 import org.zinnia.protocol.block.FullBlock;
-import org.zinnia.protocol.chain.Horizon;
+import org.zinnia.protocol.entry.Horizon;
 import org.zinnia.protocol.entry.Operation;
 import org.zinnia.protocol.entry.Retention;
 
@@ -87,6 +87,24 @@ class HorizonTest {
     assertThat(chain.executeEntries(PAYMENT.withHorizon(1), PAYMENT.withHorizon(2)))
         .as("a new signature beyond the retention")
         .containsExactly(APPLIED, SKIPPED_ID_USED);
+  }
+
+  @Test
+  void refusesASignatureForAnotherBranchBeforeItForgetsTheIdThatItRepeats() {
+    TestChain otherBranch = new TestChain(createTwoGatewayGenesis(RETENTION));
+    executeCancels(otherBranch, 0, 0);
+    executeCancels(otherBranch, 0, 1);
+    executeCancels(otherBranch, 2 * DAY, 4);
+    // An order of the third day, which both branches allow a gateway to sign.
+    TestEntry repeat = PAYMENT.withHorizon(otherBranch.ledger.getHorizon());
+    chain.timeMillis = 2 * DAY;
+    assertThat(chain.executeEntries(PAYMENT)).containsExactly(APPLIED);
+    executeCancels(4 * DAY, 4);
+    executeCancels(6 * DAY, 4);
+
+    assertThat(chain.ledger.getForgottenHeight()).isOne();
+    assertThat(chain.ledger.getHorizon().height()).isEqualTo(repeat.horizon().height());
+    assertThat(chain.executeEntries(repeat)).containsExactly(SKIPPED_WRONG_HORIZON);
   }
 
   /** A gateway accepts a creation time that is a minute ahead, and signs until that expires. */
@@ -231,7 +249,7 @@ class HorizonTest {
             .map(
                 entry ->
                     signForEpoch(target.ledger.getEpoch(), entry)
-                        .withHorizon(target.ledger.getHorizon().height()))
+                        .withHorizon(target.ledger.getHorizon()))
             .toList();
     assertThat(target.executeEntries(cancels)).allMatch(CANCELLED::equals);
   }

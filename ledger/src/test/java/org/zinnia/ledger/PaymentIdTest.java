@@ -40,6 +40,7 @@ import org.zinnia.ledger.signature.GatewayKeys;
 import org.zinnia.protocol.entry.Batch;
 import org.zinnia.protocol.entry.GatewayLimits;
 import org.zinnia.protocol.entry.Group;
+import org.zinnia.protocol.entry.Horizon;
 import org.zinnia.protocol.entry.Operation;
 import org.zinnia.protocol.entry.Retention;
 
@@ -160,7 +161,8 @@ class PaymentIdTest {
                 createPayment(1, 5),
                 createEntry(GATEWAY, 3, CANCEL)));
     Group other = TestEntry.signGroup(List.of(createPayment(4, 1), createPayment(5, 1)));
-    Group altered = new Group(0, GATEWAY, 0, other.items().reversed(), other.signature());
+    Group altered =
+        new Group(0, GATEWAY, Horizon.ZERO, other.items().reversed(), other.signature());
     Batch batch =
         Batch.of(0, 0, List.of(signed, createEntry(ADMIN, 0, CANCEL).toGroup(), altered, other));
 

@@ -120,7 +120,8 @@ final class PaymentModel {
   private Outcome executeEntry(TestEntry entry) {
     if (entry.epoch() != epoch) {
       return SKIPPED_WRONG_EPOCH;
-    } else if (entry.horizonHeight() < forgottenHeight || entry.horizonHeight() > horizonHeight) {
+    } else if (entry.horizon().height() < forgottenHeight
+        || entry.horizon().height() > horizonHeight) {
       return SKIPPED_WRONG_HORIZON;
     }
     return isIdUsed(entry) ? SKIPPED_ID_USED : applyOperation(entry);

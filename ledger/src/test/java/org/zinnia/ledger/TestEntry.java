@@ -6,15 +6,21 @@ import org.zinnia.protocol.entry.Entry;
 import org.zinnia.protocol.entry.EntryContent;
 import org.zinnia.protocol.entry.EntryId;
 import org.zinnia.protocol.entry.Group;
+import org.zinnia.protocol.entry.Horizon;
 import org.zinnia.protocol.entry.Ids;
 
 /**
  * An entry with the key that signs it, for a block of any version. In version 4, a gateway's
  * sequence number stands for a payment id that no other gateway's number gives.
  */
-record TestEntry(int epoch, PublicKey key, EntryContent content, long horizonHeight) {
+record TestEntry(int epoch, PublicKey key, EntryContent content, Horizon horizon) {
+  TestEntry withHorizon(Horizon signed) {
+    return new TestEntry(epoch, key, content, signed);
+  }
+
+  /** Uses an expiry time that every ledger accepts, so that only the height decides. */
   TestEntry withHorizon(long height) {
-    return new TestEntry(epoch, key, content, height);
+    return withHorizon(new Horizon(height, Long.MAX_VALUE));
   }
 
   Entry toLegacyEntry() {
@@ -33,7 +39,7 @@ record TestEntry(int epoch, PublicKey key, EntryContent content, long horizonHei
         Fixtures.CHAIN_ID,
         first.epoch,
         first.content.gatewayId(),
-        first.horizonHeight,
+        first.horizon,
         entries.stream().map(TestEntry::toItem).toList(),
         FakeVerifier.createSigningKey(first.key));
   }

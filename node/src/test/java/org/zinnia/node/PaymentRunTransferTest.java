@@ -23,6 +23,7 @@ import org.zinnia.node.hook.NodeHooks;
 import org.zinnia.protocol.crypto.PublicKey;
 import org.zinnia.protocol.entry.Batch;
 import org.zinnia.protocol.entry.Group;
+import org.zinnia.protocol.entry.Horizon;
 import org.zinnia.protocol.entry.Ids;
 import org.zinnia.protocol.entry.Operation;
 import org.zinnia.storage.FileChainStore;
@@ -121,7 +122,7 @@ class PaymentRunTransferTest {
         network.genesis().computeChainId(),
         0,
         Ids.createGatewayId(0, 1),
-        0,
+        Horizon.ZERO,
         LongStream.range(firstNumber, firstNumber + Group.MAXIMUM_ITEM_COUNT)
             .mapToObj(
                 number ->

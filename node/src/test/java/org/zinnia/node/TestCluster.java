@@ -27,6 +27,7 @@ import org.zinnia.protocol.entry.Batch;
 import org.zinnia.protocol.entry.EntryContent;
 import org.zinnia.protocol.entry.EntryKey;
 import org.zinnia.protocol.entry.Group;
+import org.zinnia.protocol.entry.Horizon;
 import org.zinnia.protocol.entry.Ids;
 import org.zinnia.protocol.entry.Operation;
 import org.zinnia.protocol.receipt.Receipt;
@@ -139,9 +140,9 @@ public final class TestCluster implements AutoCloseable {
         Ids.getGatewayIndex(content.gatewayId()) == 0 ? sender.adminKey() : sender.gatewayKey();
     ReplicaHost host = getHost(bank);
     int epoch = host.getStatus().epoch();
-    long horizonHeight =
-        content.id().isSequence() ? 0 : host.getHead().payments().horizon().height();
-    var group = Group.sign(network.genesis().computeChainId(), epoch, horizonHeight, content, key);
+    Horizon horizon =
+        content.id().isSequence() ? Horizon.ZERO : host.getHead().payments().horizon();
+    var group = Group.sign(network.genesis().computeChainId(), epoch, horizon, content, key);
     var batch = Batch.of(epoch, bank, List.of(group));
     TestNetwork.waitUntil(
         "the batch to be accepted",

@@ -14,6 +14,7 @@ import org.zinnia.protocol.entry.EntryContent;
 import org.zinnia.protocol.entry.EntryId;
 import org.zinnia.protocol.entry.GatewayLimits;
 import org.zinnia.protocol.entry.Group;
+import org.zinnia.protocol.entry.Horizon;
 import org.zinnia.protocol.entry.Ids;
 import org.zinnia.protocol.entry.KeyPossession;
 import org.zinnia.protocol.entry.Operation;
@@ -171,7 +172,7 @@ final class AdminTraffic {
     return Group.sign(
         history.getChainId(),
         history.getEpoch(),
-        0,
+        Horizon.ZERO,
         new EntryContent(
             senderId,
             nextSequence++ + (Ids.getGatewayBank(senderId) == BANK ? 0 : FOREIGN_SEQUENCE_OFFSET),

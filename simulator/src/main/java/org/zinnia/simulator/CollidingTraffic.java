@@ -6,6 +6,7 @@ import java.util.random.RandomGenerator;
 import java.util.stream.Stream;
 import org.zinnia.protocol.entry.EntryId;
 import org.zinnia.protocol.entry.Group;
+import org.zinnia.protocol.entry.Horizon;
 import org.zinnia.protocol.entry.Ids;
 import org.zinnia.protocol.entry.Operation;
 import org.zinnia.simulator.world.Cluster;
@@ -56,7 +57,9 @@ final class CollidingTraffic {
         cluster.getGenesisHistory().getChainId(),
         group.epoch(),
         group.gatewayId(),
-        random.nextLong(group.horizonHeight() + 3),
+        new Horizon(
+            random.nextLong(group.horizon().height() + 3),
+            group.horizon().expiryMillis() - random.nextInt(2)),
         group.items(),
         SimulatedConsortium.getGatewayKey(group.gatewayId()));
   }

@@ -19,7 +19,6 @@ import org.zinnia.protocol.chain.BlockHeader;
 import org.zinnia.protocol.chain.BlockId;
 import org.zinnia.protocol.chain.BlockProof;
 import org.zinnia.protocol.chain.Certificate;
-import org.zinnia.protocol.chain.Horizon;
 import org.zinnia.protocol.chain.Instance;
 import org.zinnia.protocol.chain.Rank;
 import org.zinnia.protocol.chain.Statement;
@@ -31,6 +30,7 @@ import org.zinnia.protocol.document.Verdict;
 import org.zinnia.protocol.entry.Batch;
 import org.zinnia.protocol.entry.EntryId;
 import org.zinnia.protocol.entry.Group;
+import org.zinnia.protocol.entry.Horizon;
 import org.zinnia.protocol.entry.Ids;
 import org.zinnia.protocol.entry.Operation;
 import org.zinnia.protocol.epoch.Decision;
@@ -289,7 +289,8 @@ public final class RetiredKeyAttacker {
     return Batch.of(
         epoch,
         senderBank,
-        List.of(new Group(epoch, Ids.createGatewayId(0, 1), 0, List.of(item), signature)));
+        List.of(
+            new Group(epoch, Ids.createGatewayId(0, 1), Horizon.ZERO, List.of(item), signature)));
   }
 
   private @Nullable Statement awaitVote(Predicate<Statement> condition) {

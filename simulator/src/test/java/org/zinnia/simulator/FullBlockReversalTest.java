@@ -24,6 +24,7 @@ import org.zinnia.protocol.crypto.Signature;
 import org.zinnia.protocol.entry.Batch;
 import org.zinnia.protocol.entry.EntryId;
 import org.zinnia.protocol.entry.Group;
+import org.zinnia.protocol.entry.Horizon;
 import org.zinnia.protocol.entry.Ids;
 import org.zinnia.protocol.entry.Operation;
 import org.zinnia.protocol.hash.MerkleFrontier;
@@ -78,7 +79,7 @@ class FullBlockReversalTest {
                     new Group(
                         0,
                         GATEWAY_ID,
-                        0,
+                        Horizon.ZERO,
                         List.of(new Group.Item(new EntryId(-1, index), transfer)),
                         Signature.of(new byte[Signature.LENGTH])))
             .toList();

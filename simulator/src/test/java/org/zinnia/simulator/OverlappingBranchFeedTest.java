@@ -25,6 +25,7 @@ import org.zinnia.protocol.crypto.Signature;
 import org.zinnia.protocol.entry.Batch;
 import org.zinnia.protocol.entry.EntryId;
 import org.zinnia.protocol.entry.Group;
+import org.zinnia.protocol.entry.Horizon;
 import org.zinnia.protocol.entry.Ids;
 import org.zinnia.protocol.entry.Operation;
 import org.zinnia.protocol.hash.MerkleFrontier;
@@ -147,7 +148,7 @@ class OverlappingBranchFeedTest {
                     new Group(
                         0,
                         Ids.createGatewayId(2, 100),
-                        0,
+                        Horizon.ZERO,
                         List.of(item),
                         Signature.of(new byte[Signature.LENGTH])))
             .toList();

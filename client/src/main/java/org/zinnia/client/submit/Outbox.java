@@ -13,7 +13,6 @@ import org.zinnia.client.connection.TrackedBlock;
 import org.zinnia.client.grpc.Limits;
 import org.zinnia.client.grpc.Wire;
 import org.zinnia.client.grpc.WireCodec;
-import org.zinnia.protocol.chain.Horizon;
 import org.zinnia.protocol.codec.ByteWriter;
 import org.zinnia.protocol.codec.InvalidDataException;
 import org.zinnia.protocol.committee.BankSet;
@@ -25,6 +24,7 @@ import org.zinnia.protocol.entry.EntryContent;
 import org.zinnia.protocol.entry.EntryId;
 import org.zinnia.protocol.entry.EntryKey;
 import org.zinnia.protocol.entry.Group;
+import org.zinnia.protocol.entry.Horizon;
 import org.zinnia.protocol.epoch.EpochHistory;
 import org.zinnia.protocol.hash.PathCache;
 import org.zinnia.protocol.receipt.Receipt;
@@ -342,7 +342,7 @@ final class Outbox {
                 history.getChainId(),
                 history.getEpoch(),
                 credentials.gatewayId(),
-                items.getFirst().id().isSequence() ? 0 : signed.height(),
+                items.getFirst().id().isSequence() ? Horizon.ZERO : signed,
                 items,
                 credentials.key()));
         items.clear();

@@ -5,8 +5,8 @@ import org.zinnia.client.connection.RuntimeCore;
 import org.zinnia.client.grpc.Wire;
 import org.zinnia.client.grpc.WireCodec;
 import org.zinnia.protocol.chain.BlockProof;
-import org.zinnia.protocol.chain.Horizon;
 import org.zinnia.protocol.codec.InvalidDataException;
+import org.zinnia.protocol.entry.Horizon;
 import org.zinnia.protocol.epoch.EpochHistory;
 import org.zinnia.protocol.receipt.Receipt;
 

@@ -1,6 +1,6 @@
 package org.zinnia.consensus.api;
 
-import org.zinnia.protocol.chain.Horizon;
+import org.zinnia.protocol.entry.Horizon;
 
 /**
  * Which groups can execute after the committed tip.

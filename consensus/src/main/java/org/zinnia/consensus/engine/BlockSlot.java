@@ -6,10 +6,10 @@ import org.zinnia.protocol.block.Block;
 import org.zinnia.protocol.chain.BlockHeader;
 import org.zinnia.protocol.chain.BlockId;
 import org.zinnia.protocol.chain.Certificate;
-import org.zinnia.protocol.chain.Horizon;
 import org.zinnia.protocol.chain.Payload;
 import org.zinnia.protocol.chain.Rank;
 import org.zinnia.protocol.codec.InvalidDataException;
+import org.zinnia.protocol.entry.Horizon;
 import org.zinnia.protocol.hash.Digest;
 import org.zinnia.protocol.hash.MerkleFrontier;
 

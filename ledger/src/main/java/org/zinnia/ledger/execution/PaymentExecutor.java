@@ -60,7 +60,7 @@ public final class PaymentExecutor {
       return skipReason;
     }
     Gateway gateway = state.getGateway(batch.getGatewayId(index));
-    if (!gateway.isAdmin() && !payments.isValidHorizon(batch.getHorizonHeight(index))) {
+    if (!gateway.isAdmin() && !payments.isValidHorizon(batch.getHorizon(index))) {
       return Outcome.SKIPPED_WRONG_HORIZON;
     }
     if (!signatures.isSigned(batch, index, index, gateway.getKey())) {

@@ -14,8 +14,8 @@ import org.zinnia.ledger.state.AccountPage;
 import org.zinnia.ledger.state.GatewayRecord;
 import org.zinnia.ledger.state.LedgerState;
 import org.zinnia.ledger.state.legacy.ReservationPage;
-import org.zinnia.protocol.chain.Horizon;
 import org.zinnia.protocol.codec.ByteReader;
+import org.zinnia.protocol.entry.Horizon;
 import org.zinnia.protocol.entry.Ids;
 import org.zinnia.protocol.entry.Operation;
 import org.zinnia.protocol.entry.Retention;
@@ -63,7 +63,7 @@ public final class LedgerSnapshot {
 
   /** Returns the height up to which the next block ignores ids and references. */
   public long getForgottenHeight() {
-    return content.payments().horizon().forgottenHeight();
+    return content.payments().horizon().forgotten().height();
   }
 
   public Retention getRetention() {

@@ -3,27 +3,23 @@ package org.zinnia.ledger.state;
 import java.util.List;
 import java.util.stream.Stream;
 import org.zinnia.ledger.api.LedgerLimits;
-import org.zinnia.protocol.chain.Horizon;
 import org.zinnia.protocol.codec.ByteReader;
 import org.zinnia.protocol.codec.ByteWriter;
 import org.zinnia.protocol.codec.Encodable;
+import org.zinnia.protocol.entry.Horizon;
 import org.zinnia.protocol.entry.Retention;
 
 /**
  * The horizon, and the marks to which it can move.
  *
- * @param forgottenHeight the height of the horizon before its last move
+ * @param forgotten the horizon before its last move
  * @param moveMillis the time of that move
  * @param marks above the horizon, by ascending height. Their times ascend too.
  */
 public record HorizonState(
-    Horizon horizon,
-    long horizonEntryCount,
-    long forgottenHeight,
-    long moveMillis,
-    List<Mark> marks)
+    Horizon horizon, long horizonEntryCount, Horizon forgotten, long moveMillis, List<Mark> marks)
     implements Encodable {
-  static final HorizonState INITIAL = new HorizonState(Horizon.ZERO, 0, 0, 0, List.of());
+  static final HorizonState INITIAL = new HorizonState(Horizon.ZERO, 0, Horizon.ZERO, 0, List.of());
 
   private static final int MARKS_PER_RETAINED_COUNT = 128;
 
@@ -53,7 +49,7 @@ public record HorizonState(
     return new HorizonState(
         Horizon.read(reader),
         reader.readCounter("horizonEntryCount"),
-        reader.readCounter("forgottenHeight"),
+        Horizon.read(reader),
         reader.readLong(),
         reader.readList("marks", LedgerLimits.MAXIMUM_MARK_COUNT, Mark::read));
   }
@@ -63,9 +59,20 @@ public record HorizonState(
     writer
         .write(horizon)
         .writeLong(horizonEntryCount)
-        .writeLong(forgottenHeight)
+        .write(forgotten)
         .writeLong(moveMillis)
         .writeList(marks);
+  }
+
+  /**
+   * Returns whether a group with the horizon {@code signed} cannot repeat a forgotten id. The
+   * height shows that on one branch, whatever the clocks say. The time shows it for a horizon of
+   * another branch, whose heights say nothing about this one.
+   */
+  boolean acceptsHorizon(Horizon signed) {
+    return signed.height() >= forgotten.height()
+        && signed.height() <= horizon.height()
+        && signed.expiryMillis() >= forgotten.expiryMillis();
   }
 
   /** Returns the state after {@code block}, which is no replay block. Usually that is this one. */
@@ -92,7 +99,7 @@ public record HorizonState(
     return new HorizonState(
         new Horizon(horizon.height(), expiryMillis),
         horizonEntryCount,
-        forgottenHeight,
+        new Horizon(forgotten.height(), Math.min(forgotten.expiryMillis(), expiryMillis)),
         Math.min(moveMillis, timeMillis),
         marks.stream()
             .map(
@@ -120,7 +127,7 @@ public record HorizonState(
     return new HorizonState(
         new Horizon(target.height, expiryMillis),
         target.entryCount,
-        horizon.height(),
+        horizon,
         block.timeMillis,
         List.copyOf(marks.subList(count, marks.size())));
   }
@@ -139,7 +146,7 @@ public record HorizonState(
     return new HorizonState(
         horizon,
         horizonEntryCount,
-        forgottenHeight,
+        forgotten,
         moveMillis,
         Stream.concat(marks.stream(), Stream.of(block)).toList());
   }

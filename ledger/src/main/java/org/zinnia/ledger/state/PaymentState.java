@@ -1,8 +1,8 @@
 package org.zinnia.ledger.state;
 
 import java.util.stream.IntStream;
-import org.zinnia.protocol.chain.Horizon;
 import org.zinnia.protocol.committee.BankSet;
+import org.zinnia.protocol.entry.Horizon;
 import org.zinnia.protocol.entry.Retention;
 
 /**
@@ -94,12 +94,12 @@ public final class PaymentState {
   }
 
   public long getForgottenHeight() {
-    return horizon.forgottenHeight();
+    return horizon.forgotten().height();
   }
 
   /** Returns whether the next block outside a replay accepts a group with this horizon. */
-  public boolean isValidHorizon(long horizonHeight) {
-    return horizonHeight >= getForgottenHeight() && horizonHeight <= getHorizon().height();
+  public boolean isValidHorizon(Horizon signed) {
+    return horizon.acceptsHorizon(signed);
   }
 
   /** Call this after the entries of each block of version 4 outside a replay. */

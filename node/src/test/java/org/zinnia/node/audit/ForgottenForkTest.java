@@ -22,8 +22,8 @@ import org.zinnia.history.feed.ReversalScan;
 import org.zinnia.history.receipt.ResultReader;
 import org.zinnia.ledger.api.MemoryPaymentIndex;
 import org.zinnia.node.hook.NodeHooks;
-import org.zinnia.protocol.chain.Horizon;
 import org.zinnia.protocol.entry.Disposition;
+import org.zinnia.protocol.entry.Horizon;
 import org.zinnia.protocol.receipt.Receipt;
 import org.zinnia.protocol.receipt.ReversalProof;
 

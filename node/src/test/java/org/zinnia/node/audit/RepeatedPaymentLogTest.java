@@ -26,7 +26,6 @@ import org.zinnia.protocol.block.FullBlock;
 import org.zinnia.protocol.chain.BlockHeader;
 import org.zinnia.protocol.chain.Certificate;
 import org.zinnia.protocol.chain.EntryPayload;
-import org.zinnia.protocol.chain.Horizon;
 import org.zinnia.protocol.chain.Instance;
 import org.zinnia.protocol.chain.Rank;
 import org.zinnia.protocol.chain.Statement;
@@ -35,6 +34,7 @@ import org.zinnia.protocol.committee.BankSet;
 import org.zinnia.protocol.entry.Batch;
 import org.zinnia.protocol.entry.EntryId;
 import org.zinnia.protocol.entry.Group;
+import org.zinnia.protocol.entry.Horizon;
 import org.zinnia.protocol.entry.Ids;
 import org.zinnia.protocol.entry.Operation;
 import org.zinnia.protocol.entry.Outcome;
@@ -152,7 +152,7 @@ class RepeatedPaymentLogTest {
                         chainId,
                         0,
                         Ids.createGatewayId(0, 1),
-                        0,
+                        Horizon.ZERO,
                         items.subList(index * groupSize, (index + 1) * groupSize),
                         network.banks().getFirst().gatewayKey()))
             .toList();

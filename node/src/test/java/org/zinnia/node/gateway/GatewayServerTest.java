@@ -48,6 +48,7 @@ import org.zinnia.protocol.crypto.SoftwareSigningKey;
 import org.zinnia.protocol.entry.EntryId;
 import org.zinnia.protocol.entry.EntryKey;
 import org.zinnia.protocol.entry.Group;
+import org.zinnia.protocol.entry.Horizon;
 import org.zinnia.protocol.entry.Ids;
 import org.zinnia.protocol.entry.Operation;
 import org.zinnia.protocol.epoch.BlockVerdict;
@@ -280,12 +281,13 @@ class GatewayServerTest {
     var transfer = createTransfer(0, 1, 1);
     Group valid = signGroup(0, 0, transfer);
     Group ofOtherGateway =
-        new Group(0, gateways.getGateway(1).gatewayId(), 0, valid.items(), valid.signature());
+        new Group(
+            0, gateways.getGateway(1).gatewayId(), Horizon.ZERO, valid.items(), valid.signature());
     try (var stream = openStream(1, serverName)) {
       assertRefusal(stream, signGroup(1, 0, transfer), Reason.REASON_WRONG_EPOCH, true);
       assertRefusal(
           stream,
-          gateways.signItems(gateways.getGateway(0), 0, 1, valid.items()),
+          gateways.signItems(gateways.getGateway(0), 0, new Horizon(1, 0), valid.items()),
           Reason.REASON_WRONG_HORIZON,
           true);
       assertRefusal(
@@ -295,7 +297,7 @@ class GatewayServerTest {
           false);
       assertRefusal(
           stream,
-          new Group(0, valid.gatewayId(), 0, valid.items(), Signature.of(new byte[64])),
+          new Group(0, valid.gatewayId(), Horizon.ZERO, valid.items(), Signature.of(new byte[64])),
           Reason.REASON_INVALID_SIGNATURE,
           false);
       assertRefusal(stream, ofOtherGateway, Reason.REASON_UNKNOWN_KEY, false);
@@ -508,7 +510,7 @@ class GatewayServerTest {
 
   private Group signGroup(int epoch, long number, Operation operation) {
     var item = new Group.Item(TestNetwork.createPaymentId(number), operation);
-    return gateways.signItems(gateways.getGateway(0), epoch, 0, List.of(item));
+    return gateways.signItems(gateways.getGateway(0), epoch, Horizon.ZERO, List.of(item));
   }
 
   private static void assertRefusal(

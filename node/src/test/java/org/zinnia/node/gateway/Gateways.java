@@ -13,6 +13,7 @@ import org.zinnia.protocol.crypto.SoftwareSigningKey;
 import org.zinnia.protocol.entry.EntryContent;
 import org.zinnia.protocol.entry.EntryId;
 import org.zinnia.protocol.entry.Group;
+import org.zinnia.protocol.entry.Horizon;
 import org.zinnia.protocol.entry.Ids;
 import org.zinnia.protocol.entry.Operation;
 import org.zinnia.protocol.receipt.Receipt;
@@ -56,7 +57,7 @@ record Gateways(TestNetwork network) {
     return signItems(
         sender,
         0,
-        0,
+        Horizon.ZERO,
         IntStream.range(0, operations.length)
             .mapToObj(
                 index ->
@@ -65,19 +66,19 @@ record Gateways(TestNetwork network) {
             .toList());
   }
 
-  Group signItems(Credentials sender, int epoch, long horizonHeight, List<Group.Item> items) {
+  Group signItems(Credentials sender, int epoch, Horizon horizon, List<Group.Item> items) {
     return Group.sign(
         network.genesis().computeChainId(),
         epoch,
         sender.gatewayId(),
-        horizonHeight,
+        horizon,
         items,
         sender.key());
   }
 
   Group signSequence(Credentials sender, long sequence, Operation operation) {
     return signItems(
-        sender, 0, 0, List.of(new Group.Item(EntryId.ofSequence(sequence), operation)));
+        sender, 0, Horizon.ZERO, List.of(new Group.Item(EntryId.ofSequence(sequence), operation)));
   }
 
   /** Registers a gateway with the admin's {@code sequence}, and waits until node 0 knows it. */

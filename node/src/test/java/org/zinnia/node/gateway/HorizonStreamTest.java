@@ -23,9 +23,9 @@ import org.zinnia.node.TestNetwork;
 import org.zinnia.node.hook.MessageInterceptor;
 import org.zinnia.node.hook.NodeHooks;
 import org.zinnia.protocol.chain.BlockProof;
-import org.zinnia.protocol.chain.Horizon;
 import org.zinnia.protocol.entry.EntryContent;
 import org.zinnia.protocol.entry.Group;
+import org.zinnia.protocol.entry.Horizon;
 import org.zinnia.protocol.entry.Ids;
 import org.zinnia.protocol.entry.Operation;
 import org.zinnia.protocol.entry.Retention;
@@ -85,8 +85,7 @@ class HorizonStreamTest {
         assertThat(remembered.getBlocksCount())
             .isEqualTo(remembered.getForgottenHeight() < height ? 1 : 0);
 
-        var second =
-            stream.submitGroup(gateways.signItems(payer, 0, horizon.height(), original.items()));
+        var second = stream.submitGroup(gateways.signItems(payer, 0, horizon, original.items()));
         assertThat(listReceipts(second).getFirst().blockProof().header().height())
             .isGreaterThan(height);
         var status = stream.stub.getStatus(Wire.GetStatusRequest.getDefaultInstance());

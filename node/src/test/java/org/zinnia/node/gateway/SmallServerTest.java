@@ -32,6 +32,7 @@ import org.zinnia.node.TestNetwork;
 import org.zinnia.node.hook.NodeHooks;
 import org.zinnia.protocol.crypto.Signature;
 import org.zinnia.protocol.entry.Group;
+import org.zinnia.protocol.entry.Horizon;
 import org.zinnia.protocol.entry.Operation;
 
 /** The pools of connections and bytes, on a server with limits that a test can reach. */
@@ -117,7 +118,8 @@ class SmallServerTest {
 
   private static Wire.SubmitRequest createRequest(int entryCount) {
     var item = new Group.Item(TestNetwork.createPaymentId(0), new Operation.Cancel());
-    var group = new Group(0, 0, 0, List.of(item), Signature.of(new byte[Signature.LENGTH]));
+    var group =
+        new Group(0, 0, Horizon.ZERO, List.of(item), Signature.of(new byte[Signature.LENGTH]));
     return SubmitMessages.createRequest(Collections.nCopies(entryCount, group)).build();
   }
 

@@ -43,6 +43,7 @@ import org.zinnia.protocol.entry.EntryId;
 import org.zinnia.protocol.entry.EntryKey;
 import org.zinnia.protocol.entry.GatewayLimits;
 import org.zinnia.protocol.entry.Group;
+import org.zinnia.protocol.entry.Horizon;
 import org.zinnia.protocol.entry.Ids;
 import org.zinnia.protocol.entry.Operation;
 import org.zinnia.protocol.entry.Outcome;
@@ -264,7 +265,12 @@ class SubmitStreamTest {
   void tellsARepeatToRetryIfItsOriginalIsRefused() throws Exception {
     Group valid = gateways.signGroup(payer, 0, TRANSFER);
     Group unsigned =
-        new Group(0, payer.gatewayId(), 0, valid.items(), Signature.of(new byte[Signature.LENGTH]));
+        new Group(
+            0,
+            payer.gatewayId(),
+            Horizon.ZERO,
+            valid.items(),
+            Signature.of(new byte[Signature.LENGTH]));
     stream.sendGroups(List.of(unsigned, valid));
     assertThat(listRefusals(stream.readAnswers(2)))
         .containsExactly("0 INVALID_SIGNATURE", "0 EXPIRED");
@@ -337,7 +343,7 @@ class SubmitStreamTest {
             "a group with a sequence number has itemCount=2",
             ByteString.copyFrom(withSequence),
             "group 1 has id " + item.id() + " twice",
-            WireCodec.encodeValue(gateways.signItems(payer, 0, 0, List.of(item, item))),
+            WireCodec.encodeValue(gateways.signItems(payer, 0, Horizon.ZERO, List.of(item, item))),
             "groups has 4097 entries, expected at most 4096",
             ByteString.copyFrom(Collections.nCopies(16, largest)));
     for (var suffix : suffixesByError.entrySet()) {

@@ -18,7 +18,6 @@ import org.zinnia.protocol.chain.BlockHeader;
 import org.zinnia.protocol.chain.BlockId;
 import org.zinnia.protocol.chain.Certificate;
 import org.zinnia.protocol.chain.EntryPayload;
-import org.zinnia.protocol.chain.Horizon;
 import org.zinnia.protocol.chain.Instance;
 import org.zinnia.protocol.chain.Rank;
 import org.zinnia.protocol.chain.Statement;
@@ -29,6 +28,7 @@ import org.zinnia.protocol.crypto.Signature;
 import org.zinnia.protocol.entry.Batch;
 import org.zinnia.protocol.entry.EntryId;
 import org.zinnia.protocol.entry.Group;
+import org.zinnia.protocol.entry.Horizon;
 import org.zinnia.protocol.entry.Ids;
 import org.zinnia.protocol.entry.Operation;
 import org.zinnia.protocol.entry.Outcome;
@@ -142,7 +142,7 @@ public final class IncidentBenchmark {
     return new Group(
         0,
         Ids.createGatewayId(bank, 1 + gateway / BANK_COUNT),
-        0,
+        Horizon.ZERO,
         List.of(new Group.Item(EntryId.fromKey("order-" + index), transfer)),
         Signature.of(new byte[Signature.LENGTH]));
   }

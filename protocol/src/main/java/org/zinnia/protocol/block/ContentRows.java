@@ -13,7 +13,7 @@ import org.zinnia.protocol.entry.UnsignedBatchBuilder;
 
 /**
  * The content of entries, without epochs and signatures, in about 42 bytes for a transfer instead
- * of up to 138. docs/formats.md has the encoding. An instance is the position in one array of rows.
+ * of up to 146. docs/formats.md has the encoding. An instance is the position in one array of rows.
  */
 final class ContentRows {
   /** A deadline with its tag, five varints of 32 bits, one of 64 bits, the id and the reference. */

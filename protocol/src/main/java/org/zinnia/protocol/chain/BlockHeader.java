@@ -8,6 +8,7 @@ import org.zinnia.protocol.codec.Domain;
 import org.zinnia.protocol.codec.Encodable;
 import org.zinnia.protocol.codec.InvalidDataException;
 import org.zinnia.protocol.codec.OmittedIfNull;
+import org.zinnia.protocol.entry.Horizon;
 import org.zinnia.protocol.hash.Digest;
 import org.zinnia.protocol.hash.Merkle;
 

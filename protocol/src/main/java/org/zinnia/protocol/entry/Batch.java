@@ -85,7 +85,7 @@ public final class Batch implements Encodable {
       int group = groups.getGroupIndex(index);
       gatewayIds[index] = groups.getGatewayId(group);
       if (BigEndian.getLong(items, index * ITEM_LENGTH) == 0) {
-        Group.checkSequenceGroup(groups.getSize(group), groups.getHorizonHeight(group));
+        Group.checkSequenceGroup(groups.getSize(group), groups.getHorizon(group));
       }
     }
     return new Batch(epoch, origin, isLegacy, items, gatewayIds, groups);
@@ -183,7 +183,7 @@ public final class Batch implements Encodable {
     return new Group(
         getEntryEpoch(start),
         getGatewayId(start),
-        getHorizonHeight(start),
+        getHorizon(start),
         createItemReader(start, size).readElements(size, Group.Item::read),
         Signature.of(signature));
   }
@@ -266,8 +266,8 @@ public final class Batch implements Encodable {
   }
 
   /** Returns the horizon that the entry's group names. */
-  public long getHorizonHeight(int index) {
-    return groups == null ? 0 : groups.getHorizonHeight(groups.getGroupIndex(index));
+  public Horizon getHorizon(int index) {
+    return groups == null ? Horizon.ZERO : groups.getHorizon(groups.getGroupIndex(index));
   }
 
   public int getGatewayId(int index) {

@@ -17,15 +17,15 @@ import org.zinnia.protocol.hash.Digest;
  * group's epoch. A group with a sequence number is one {@link Entry}, and has that entry's
  * signature.
  *
- * @param horizonHeight the horizon of a header that the signer has verified
+ * @param horizon that of a header that the signer has verified
  */
 public record Group(
-    int epoch, int gatewayId, long horizonHeight, List<Item> items, Signature signature)
+    int epoch, int gatewayId, Horizon horizon, List<Item> items, Signature signature)
     implements Encodable {
   public static final int MAXIMUM_ITEM_COUNT = 256;
 
   /** The encoded length of the epoch, the gateway, the horizon and the count. */
-  public static final int HEADER_LENGTH = 4 + 4 + 8 + 1;
+  public static final int HEADER_LENGTH = 4 + 4 + 16 + 1;
 
   /** The signed length after {@link #createSigningPrefix}, whatever the number of items. */
   public static final int SIGNED_FIELDS_LENGTH = HEADER_LENGTH + Item.LENGTH;
@@ -47,31 +47,26 @@ public record Group(
   /** Throws {@link InvalidDataException} for items that no group can have. */
   public Group {
     items = List.copyOf(items);
-    checkItems(horizonHeight, items);
+    checkItems(horizon, items);
   }
 
   public static Group sign(
-      Digest chainId,
-      int epoch,
-      int gatewayId,
-      long horizonHeight,
-      List<Item> items,
-      SigningKey key) {
-    checkItems(horizonHeight, items);
-    Signature signature =
-        key.sign(createSignedBytes(chainId, epoch, gatewayId, horizonHeight, items));
-    return new Group(epoch, gatewayId, horizonHeight, items, signature);
+      Digest chainId, int epoch, int gatewayId, Horizon horizon, List<Item> items, SigningKey key) {
+    checkItems(horizon, items);
+    Signature signature = key.sign(createSignedBytes(chainId, epoch, gatewayId, horizon, items));
+    return new Group(epoch, gatewayId, horizon, items, signature);
   }
 
   /** Returns the group of {@code content} alone. */
   public static Group sign(
-      Digest chainId, int epoch, long horizonHeight, EntryContent content, SigningKey key) {
-    return sign(chainId, epoch, content.gatewayId(), horizonHeight, listItem(content), key);
+      Digest chainId, int epoch, Horizon horizon, EntryContent content, SigningKey key) {
+    return sign(chainId, epoch, content.gatewayId(), horizon, listItem(content), key);
   }
 
   public static Group of(Entry entry) {
     EntryContent content = entry.content();
-    return new Group(entry.epoch(), content.gatewayId(), 0, listItem(content), entry.signature());
+    return new Group(
+        entry.epoch(), content.gatewayId(), Horizon.ZERO, listItem(content), entry.signature());
   }
 
   /** Returns the bytes that precede the signed fields of a group of payment ids. */
@@ -83,14 +78,14 @@ public record Group(
     return new Group(
         reader.readInt(),
         reader.readInt(),
-        reader.readLong(),
+        new Horizon(reader.readLong(), reader.readLong()),
         reader.readElements(reader.readByte() + 1, Item::read),
         reader.readSignature());
   }
 
   @Override
   public void write(ByteWriter writer) {
-    writeHeader(writer, epoch, gatewayId, horizonHeight, items.size());
+    writeHeader(writer, epoch, gatewayId, horizon, items.size());
     items.forEach(writer::write);
     writer.writeSignature(signature);
   }
@@ -100,7 +95,7 @@ public record Group(
   }
 
   public byte[] createSignedBytes(Digest chainId) {
-    return createSignedBytes(chainId, epoch, gatewayId, horizonHeight, items);
+    return createSignedBytes(chainId, epoch, gatewayId, horizon, items);
   }
 
   /**
@@ -119,28 +114,28 @@ public record Group(
     Arrays.fill(target, offset + Digest.LENGTH, offset + Item.LENGTH, (byte) 0);
   }
 
-  static void checkSequenceGroup(int itemCount, long horizonHeight) {
-    if (itemCount != 1 || horizonHeight != 0) {
+  static void checkSequenceGroup(int itemCount, Horizon horizon) {
+    if (itemCount != 1 || !horizon.equals(Horizon.ZERO)) {
       throw new InvalidDataException(
-          "a group with a sequence number has itemCount=%d and horizonHeight=%d, expected 1 and 0"
-              .formatted(itemCount, horizonHeight));
+          "a group with a sequence number has itemCount=%d and %s, expected 1 and zeros"
+              .formatted(itemCount, horizon));
     }
   }
 
-  private static void checkItems(long horizonHeight, List<Item> items) {
+  private static void checkItems(Horizon horizon, List<Item> items) {
     if (items.isEmpty() || items.size() > MAXIMUM_ITEM_COUNT) {
       throw new InvalidDataException(
           "a group has %d entries, expected 1..%d".formatted(items.size(), MAXIMUM_ITEM_COUNT));
     }
     for (Item item : items) {
       if (item.id().isSequence()) {
-        checkSequenceGroup(items.size(), horizonHeight);
+        checkSequenceGroup(items.size(), horizon);
       }
     }
   }
 
   private static byte[] createSignedBytes(
-      Digest chainId, int epoch, int gatewayId, long horizonHeight, List<Item> items) {
+      Digest chainId, int epoch, int gatewayId, Horizon horizon, List<Item> items) {
     Item first = items.getFirst();
     if (first.id().isSequence()) {
       return Entry.createSignedBytes(
@@ -151,13 +146,13 @@ public record Group(
     byte[] signedItems = new byte[Item.LENGTH];
     copySignedItems(encodedItems.toBuffer().array(), 0, items.size(), signedItems, 0);
     ByteWriter message = createSigningPrefix(chainId);
-    writeHeader(message, epoch, gatewayId, horizonHeight, items.size());
+    writeHeader(message, epoch, gatewayId, horizon, items.size());
     return message.writeBytes(signedItems).toBytes();
   }
 
   private static void writeHeader(
-      ByteWriter writer, int epoch, int gatewayId, long horizonHeight, int itemCount) {
-    writer.writeInt(epoch).writeInt(gatewayId).writeLong(horizonHeight).writeByte(itemCount - 1);
+      ByteWriter writer, int epoch, int gatewayId, Horizon horizon, int itemCount) {
+    writer.writeInt(epoch).writeInt(gatewayId).write(horizon).writeByte(itemCount - 1);
   }
 
   private static List<Item> listItem(EntryContent content) {

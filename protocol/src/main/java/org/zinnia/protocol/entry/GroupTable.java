@@ -8,7 +8,7 @@ final class GroupTable {
   static final int ROW_LENGTH = Group.HEADER_LENGTH + Signature.LENGTH;
   static final int GATEWAY_OFFSET = 4;
   static final int HORIZON_OFFSET = 8;
-  static final int COUNT_OFFSET = 16;
+  static final int COUNT_OFFSET = 24;
 
   private final byte[] rows;
   private final int[] starts;
@@ -63,8 +63,10 @@ final class GroupTable {
     return BigEndian.getInt(rows, group * ROW_LENGTH + GATEWAY_OFFSET);
   }
 
-  long getHorizonHeight(int group) {
-    return BigEndian.getLong(rows, group * ROW_LENGTH + HORIZON_OFFSET);
+  Horizon getHorizon(int group) {
+    int offset = group * ROW_LENGTH + HORIZON_OFFSET;
+    return new Horizon(
+        BigEndian.getLong(rows, offset), BigEndian.getLong(rows, offset + Long.BYTES));
   }
 
   void copyHeader(int group, byte[] target, int offset) {

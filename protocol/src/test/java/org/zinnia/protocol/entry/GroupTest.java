@@ -66,7 +66,7 @@ class GroupTest {
   void givesAnAdminEntryTheSameSignatureInAGroup() {
     var content = new EntryContent(Ids.createAdminId(0), 7, new Operation.CompleteImport());
     Entry entry = Entry.sign(CHAIN_ID, 2, content, Keys.getAdminKey(0));
-    Group group = Group.sign(CHAIN_ID, 2, 0, content, Keys.getAdminKey(0));
+    Group group = Group.sign(CHAIN_ID, 2, Horizon.ZERO, content, Keys.getAdminKey(0));
 
     assertThat(group).isEqualTo(Group.of(entry));
     assertThat(Batch.of(2, 0, List.of(group)).getEntry(0)).isEqualTo(entry);
@@ -79,8 +79,9 @@ class GroupTest {
     for (byte[] bytes : List.of(pair, single)) {
       Arrays.fill(bytes, Group.HEADER_LENGTH, Group.HEADER_LENGTH + Long.BYTES, (byte) 0);
 
-      assertRejected(() -> ByteReader.decode(bytes, Group::read), "expected 1 and 0");
-      assertRejected(() -> Batch.decodeGroups(0, 0, ByteBuffer.wrap(bytes)), "expected 1 and 0");
+      assertRejected(() -> ByteReader.decode(bytes, Group::read), "expected 1 and zeros");
+      assertRejected(
+          () -> Batch.decodeGroups(0, 0, ByteBuffer.wrap(bytes)), "expected 1 and zeros");
     }
   }
 

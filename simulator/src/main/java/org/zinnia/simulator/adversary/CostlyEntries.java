@@ -10,6 +10,7 @@ import org.zinnia.protocol.crypto.SigningKey;
 import org.zinnia.protocol.entry.Batch;
 import org.zinnia.protocol.entry.EntryContent;
 import org.zinnia.protocol.entry.Group;
+import org.zinnia.protocol.entry.Horizon;
 import org.zinnia.protocol.entry.Ids;
 import org.zinnia.protocol.entry.Operation;
 import org.zinnia.protocol.epoch.EpochHistory;
@@ -49,7 +50,7 @@ final class CostlyEntries extends Misbehavior {
               ? new Operation.RotateAdminKey(key.getPublicKey())
               : new Operation.Cancel();
       EntryContent content = new EntryContent(Ids.createAdminId(bank), sequence, operation);
-      entries.add(Group.sign(history.getChainId(), history.getEpoch(), 0, content, key));
+      entries.add(Group.sign(history.getChainId(), history.getEpoch(), Horizon.ZERO, content, key));
     }
     sendAltered(
         context.getAllPeers(), new BatchMessage(Batch.of(history.getEpoch(), bank, entries)));

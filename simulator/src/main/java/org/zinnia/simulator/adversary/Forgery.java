@@ -12,6 +12,7 @@ import org.zinnia.protocol.crypto.Signature;
 import org.zinnia.protocol.entry.Batch;
 import org.zinnia.protocol.entry.EntryId;
 import org.zinnia.protocol.entry.Group;
+import org.zinnia.protocol.entry.Horizon;
 import org.zinnia.protocol.entry.Operation;
 import org.zinnia.protocol.hash.Digest;
 
@@ -79,7 +80,8 @@ public final class Forgery {
   public static Batch createJunkBatch(int epoch, int origin, int entryCount, long nonce) {
     Group.Item item = new Group.Item(new EntryId(1, nonce), new Operation.Cancel());
     Group group =
-        new Group(epoch + 1, 0, 0, List.of(item), Signature.of(new byte[Signature.LENGTH]));
+        new Group(
+            epoch + 1, 0, Horizon.ZERO, List.of(item), Signature.of(new byte[Signature.LENGTH]));
     return Batch.of(epoch, origin, Collections.nCopies(entryCount, group));
   }
 }

@@ -3,7 +3,7 @@ package org.zinnia.simulator.invariant;
 import java.util.NavigableMap;
 import java.util.TreeMap;
 import org.zinnia.protocol.chain.BlockHeader;
-import org.zinnia.protocol.chain.Horizon;
+import org.zinnia.protocol.entry.Horizon;
 import org.zinnia.protocol.entry.Retention;
 import org.zinnia.simulator.world.ClusterOptions;
 
@@ -27,7 +27,7 @@ final class HorizonModel {
 
   private Horizon horizon = Horizon.ZERO;
   private Candidate horizonBlock = new Candidate(0, 0);
-  private long forgottenHeight;
+  private Horizon forgotten = Horizon.ZERO;
   private long moveMillis = Long.MIN_VALUE / 2;
   private long lastTimeMillis;
 
@@ -38,11 +38,13 @@ final class HorizonModel {
 
   /** Returns the previous horizon, at or below which the next block ignores ids and references. */
   long getForgottenHeight() {
-    return forgottenHeight;
+    return forgotten.height();
   }
 
-  boolean isValidHorizon(long height) {
-    return forgottenHeight <= height && height <= horizon.height();
+  boolean isValidHorizon(Horizon signed) {
+    return forgotten.height() <= signed.height()
+        && signed.height() <= horizon.height()
+        && forgotten.expiryMillis() <= signed.expiryMillis();
   }
 
   void applyBlock(BlockHeader header) {
@@ -71,6 +73,8 @@ final class HorizonModel {
           "the horizon moves to an eligible mark");
     }
     horizon = next;
+    forgotten =
+        new Horizon(forgotten.height(), Math.min(forgotten.expiryMillis(), next.expiryMillis()));
     candidates.put(header.height(), new Candidate(header.entryCount(), timeMillis));
   }
 
@@ -89,7 +93,7 @@ final class HorizonModel {
         header,
         header.timestampMillis() - moveMillis >= MOVE_INTERVAL_MILLIS,
         "the horizon moves at most once a minute");
-    forgottenHeight = horizon.height();
+    forgotten = horizon;
     horizonBlock = block;
     moveMillis = header.timestampMillis();
     candidates.headMap(next.height(), true).clear();

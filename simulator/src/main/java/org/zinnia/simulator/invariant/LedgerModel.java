@@ -16,6 +16,7 @@ import org.zinnia.protocol.entry.Batch;
 import org.zinnia.protocol.entry.EntryContent;
 import org.zinnia.protocol.entry.EntryKey;
 import org.zinnia.protocol.entry.GatewayLimits;
+import org.zinnia.protocol.entry.Horizon;
 import org.zinnia.protocol.entry.Ids;
 import org.zinnia.protocol.entry.Operation;
 import org.zinnia.protocol.entry.Outcome;
@@ -72,7 +73,7 @@ final class LedgerModel {
         boolean isSigned = !header.hasFlag(BlockHeader.REPLAY) && !block.isContentOnly();
         String error =
             isSigned && !content.id().isSequence()
-                ? findHorizonError(batch.getHorizonHeight(index), outcome)
+                ? findHorizonError(batch.getHorizon(index), outcome)
                 : null;
         checkEntry(header, content, outcome, error);
         checkEntry(
@@ -117,10 +118,11 @@ final class LedgerModel {
                     balances));
   }
 
-  private @Nullable String findHorizonError(long horizonHeight, Outcome outcome) {
-    boolean isValid = horizon.isValidHorizon(horizonHeight);
+  private @Nullable String findHorizonError(Horizon signed, Outcome outcome) {
+    boolean isValid = horizon.isValidHorizon(signed);
     return (isValid ? outcome == Outcome.SKIPPED_WRONG_HORIZON : !outcome.isSkipped())
-        ? "its group has horizonHeight=" + horizonHeight
+        ? "its group has horizonHeight=%d and expiryMillis=%d"
+            .formatted(signed.height(), signed.expiryMillis())
         : null;
   }
 

@@ -16,7 +16,7 @@ public final class GroupSigner {
         head.history().getChainId(),
         head.history().getEpoch(),
         gatewayId,
-        head.payments().horizon().height(),
+        head.payments().horizon(),
         items,
         SimulatedConsortium.getGatewayKey(gatewayId));
   }

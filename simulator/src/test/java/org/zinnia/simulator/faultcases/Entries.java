@@ -19,6 +19,7 @@ import org.zinnia.protocol.entry.EntryContent;
 import org.zinnia.protocol.entry.EntryId;
 import org.zinnia.protocol.entry.EntryKey;
 import org.zinnia.protocol.entry.Group;
+import org.zinnia.protocol.entry.Horizon;
 import org.zinnia.protocol.entry.Ids;
 import org.zinnia.protocol.entry.Operation;
 import org.zinnia.protocol.receipt.Receipt;
@@ -59,8 +60,8 @@ public final class Entries {
 
   static Group signEntry(Host host, int epoch, EntryContent content, SigningKey key) {
     ChainHead head = host.getReplica().getHead();
-    long horizonHeight = content.id().isSequence() ? 0 : head.payments().horizon().height();
-    return Group.sign(head.history().getChainId(), epoch, horizonHeight, content, key);
+    Horizon horizon = content.id().isSequence() ? Horizon.ZERO : head.payments().horizon();
+    return Group.sign(head.history().getChainId(), epoch, horizon, content, key);
   }
 
   /** Submits one batch to a writable replica, and returns it. */

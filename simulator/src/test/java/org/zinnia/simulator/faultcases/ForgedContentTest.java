@@ -15,6 +15,7 @@ import org.zinnia.protocol.chain.BlockId;
 import org.zinnia.protocol.committee.BankSet;
 import org.zinnia.protocol.entry.Batch;
 import org.zinnia.protocol.entry.Group;
+import org.zinnia.protocol.entry.Horizon;
 import org.zinnia.protocol.entry.Ids;
 import org.zinnia.simulator.world.Host;
 
@@ -73,7 +74,7 @@ class ForgedContentTest {
                                     new Group(
                                         entryEpoch,
                                         group.gatewayId(),
-                                        0,
+                                        Horizon.ZERO,
                                         group.items(),
                                         group.signature()))
                             .toList()))

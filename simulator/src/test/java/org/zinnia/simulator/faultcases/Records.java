@@ -4,8 +4,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import java.lang.reflect.RecordComponent;
 import java.util.function.UnaryOperator;
-import org.zinnia.protocol.chain.Horizon;
 import org.zinnia.protocol.chain.Rank;
+import org.zinnia.protocol.entry.Horizon;
 import org.zinnia.protocol.hash.Digest;
 
 /** Altered copies of records. */

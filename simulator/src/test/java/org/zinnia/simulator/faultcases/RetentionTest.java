@@ -19,11 +19,11 @@ import org.zinnia.client.OrderTooOldException;
 import org.zinnia.client.Submission;
 import org.zinnia.consensus.api.PaymentWindow;
 import org.zinnia.protocol.chain.BlockHeader;
-import org.zinnia.protocol.chain.Horizon;
 import org.zinnia.protocol.committee.BankSet;
 import org.zinnia.protocol.entry.EntryContent;
 import org.zinnia.protocol.entry.EntryId;
 import org.zinnia.protocol.entry.Group;
+import org.zinnia.protocol.entry.Horizon;
 import org.zinnia.protocol.entry.Operation;
 import org.zinnia.protocol.entry.Outcome;
 import org.zinnia.protocol.entry.Retention;
@@ -103,7 +103,7 @@ class RetentionTest {
         Group.sign(
             script.cluster.getGenesisHistory().getChainId(),
             0,
-            1,
+            new Horizon(1, 0),
             PAYMENT,
             SimulatedConsortium.getGatewayKey(FIRST_GATEWAY));
 

@@ -15,6 +15,7 @@ import org.zinnia.protocol.crypto.SigningKey;
 import org.zinnia.protocol.entry.Batch;
 import org.zinnia.protocol.entry.EntryContent;
 import org.zinnia.protocol.entry.Group;
+import org.zinnia.protocol.entry.Horizon;
 import org.zinnia.protocol.entry.Ids;
 import org.zinnia.protocol.entry.KeyPossession;
 import org.zinnia.protocol.entry.Operation;
@@ -104,6 +105,7 @@ class StaleSignatureTest {
   }
 
   private Group signEntry(EntryContent content, SigningKey key) {
-    return Group.sign(script.cluster.getGenesisHistory().getChainId(), 0, 0, content, key);
+    return Group.sign(
+        script.cluster.getGenesisHistory().getChainId(), 0, Horizon.ZERO, content, key);
   }
 }

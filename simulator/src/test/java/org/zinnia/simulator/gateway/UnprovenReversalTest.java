@@ -24,6 +24,7 @@ import org.zinnia.protocol.committee.BankSet;
 import org.zinnia.protocol.entry.Batch;
 import org.zinnia.protocol.entry.EntryContent;
 import org.zinnia.protocol.entry.Group;
+import org.zinnia.protocol.entry.Horizon;
 import org.zinnia.protocol.entry.Ids;
 import org.zinnia.protocol.entry.Operation;
 import org.zinnia.protocol.entry.Outcome;
@@ -96,7 +97,7 @@ class UnprovenReversalTest {
         Group.sign(
             process.getRuntime().getHistory().getChainId(),
             2,
-            0,
+            Horizon.ZERO,
             new EntryContent(adminId, 0, new Operation.RevokeGateway(saved.content().gatewayId())),
             SimulatedConsortium.getGatewayKey(adminId));
 

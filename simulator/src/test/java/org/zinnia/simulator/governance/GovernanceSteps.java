@@ -20,6 +20,7 @@ import org.zinnia.protocol.crypto.SigningKey;
 import org.zinnia.protocol.entry.Batch;
 import org.zinnia.protocol.entry.EntryContent;
 import org.zinnia.protocol.entry.Group;
+import org.zinnia.protocol.entry.Horizon;
 import org.zinnia.protocol.entry.Ids;
 import org.zinnia.protocol.entry.KeyPossession;
 import org.zinnia.protocol.epoch.AdminSignature;
@@ -161,7 +162,8 @@ final class GovernanceSteps {
                           sequence -> new EntryContent(adminId, sequence, rotation.get(sequence)))
                       .map(
                           content ->
-                              Group.sign(chainId, epoch, 0, content, getGenesisAdminKey(bank)))
+                              Group.sign(
+                                  chainId, epoch, Horizon.ZERO, content, getGenesisAdminKey(bank)))
                       .toList());
           replica.getGatewayKeys().checkSignatures(batch);
           assertThat(replica.submitBatch(batch)).isTrue();

@@ -13,7 +13,6 @@ import org.zinnia.protocol.block.Block;
 import org.zinnia.protocol.block.FullBlock;
 import org.zinnia.protocol.chain.BlockHeader;
 import org.zinnia.protocol.chain.EntryPayload;
-import org.zinnia.protocol.chain.Horizon;
 import org.zinnia.protocol.chain.Instance;
 import org.zinnia.protocol.chain.Rank;
 import org.zinnia.protocol.committee.BankSet;
@@ -21,6 +20,7 @@ import org.zinnia.protocol.crypto.Signature;
 import org.zinnia.protocol.entry.Batch;
 import org.zinnia.protocol.entry.EntryId;
 import org.zinnia.protocol.entry.Group;
+import org.zinnia.protocol.entry.Horizon;
 import org.zinnia.protocol.entry.Ids;
 import org.zinnia.protocol.entry.Operation;
 import org.zinnia.protocol.entry.Outcome;
@@ -97,7 +97,7 @@ class LedgerModelTest {
         new Group(
             0,
             Ids.createGatewayId(0, 1),
-            groupHorizonHeight,
+            new Horizon(groupHorizonHeight, Long.MAX_VALUE),
             List.of(item),
             Signature.of(new byte[Signature.LENGTH]));
     Batch batch = Batch.of(0, 0, List.of(group));

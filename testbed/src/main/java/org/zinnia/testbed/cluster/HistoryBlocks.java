@@ -15,7 +15,6 @@ import org.zinnia.protocol.chain.BlockId;
 import org.zinnia.protocol.chain.Certificate;
 import org.zinnia.protocol.chain.CertificateVerifier;
 import org.zinnia.protocol.chain.EntryPayload;
-import org.zinnia.protocol.chain.Horizon;
 import org.zinnia.protocol.chain.Instance;
 import org.zinnia.protocol.chain.Statement;
 import org.zinnia.protocol.chain.StatementKind;
@@ -29,6 +28,7 @@ import org.zinnia.protocol.entry.Batch;
 import org.zinnia.protocol.entry.EntryContent;
 import org.zinnia.protocol.entry.EntryId;
 import org.zinnia.protocol.entry.Group;
+import org.zinnia.protocol.entry.Horizon;
 import org.zinnia.protocol.entry.Ids;
 import org.zinnia.protocol.entry.Operation;
 import org.zinnia.protocol.entry.ResultsTree;
@@ -214,7 +214,7 @@ final class HistoryBlocks {
     Operation transfer =
         new Operation.Transfer(debitAccount, creditAccount, amount, new UUID(id.low(), id.high()));
     EntryContent content = new EntryContent(shape.toGatewayId(order.gateway()), id, transfer);
-    return Group.sign(chainId, 0, 0, content, gatewayKeys.get(order.gateway()));
+    return Group.sign(chainId, 0, Horizon.ZERO, content, gatewayKeys.get(order.gateway()));
   }
 
   private static List<FixedNonceKey> deriveKeys(TestKeys keys, TestKeys.Role role, int count) {

@@ -10,7 +10,7 @@ import org.zinnia.protocol.chain.BlockHeader;
 import org.zinnia.protocol.chain.BlockId;
 import org.zinnia.protocol.chain.BlockProof;
 import org.zinnia.protocol.chain.Certificate;
-import org.zinnia.protocol.chain.Horizon;
+import org.zinnia.protocol.entry.Horizon;
 
 /**
  * Keeps a proof of the horizon that gateways must sign, which changes at most once a minute. Not

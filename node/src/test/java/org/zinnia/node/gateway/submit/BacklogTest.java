@@ -48,6 +48,7 @@ import org.zinnia.protocol.committee.BankSet;
 import org.zinnia.protocol.entry.Batch;
 import org.zinnia.protocol.entry.EntryContent;
 import org.zinnia.protocol.entry.Group;
+import org.zinnia.protocol.entry.Horizon;
 import org.zinnia.protocol.entry.Ids;
 import org.zinnia.protocol.entry.Operation;
 import org.zinnia.protocol.hash.MerkleTree;
@@ -441,7 +442,7 @@ class BacklogTest {
     return Group.sign(
         cluster.network.genesis().computeChainId(),
         0,
-        horizonHeight,
+        new Horizon(horizonHeight, 0),
         content,
         cluster.network.banks().getFirst().gatewayKey());
   }

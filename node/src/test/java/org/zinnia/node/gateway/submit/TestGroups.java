@@ -8,6 +8,7 @@ import org.zinnia.protocol.crypto.PublicKey;
 import org.zinnia.protocol.crypto.Signature;
 import org.zinnia.protocol.crypto.SoftwareSigningKey;
 import org.zinnia.protocol.entry.Group;
+import org.zinnia.protocol.entry.Horizon;
 import org.zinnia.protocol.entry.Operation;
 
 /** Unsigned groups for the tests that need no replica. Each entry has a new payment id. */
@@ -35,7 +36,7 @@ final class TestGroups {
         new Group(
             0,
             session.getPrincipal().gatewayId(),
-            0,
+            Horizon.ZERO,
             items,
             Signature.of(new byte[Signature.LENGTH]));
     return PendingGroup.decodeGroups(session, WireCodec.encodeValue(group), 0).getFirst();

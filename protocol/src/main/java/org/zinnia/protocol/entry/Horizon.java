@@ -1,4 +1,4 @@
-package org.zinnia.protocol.chain;
+package org.zinnia.protocol.entry;
 
 import org.zinnia.protocol.codec.ByteReader;
 import org.zinnia.protocol.codec.ByteWriter;
@@ -7,7 +7,7 @@ import org.zinnia.protocol.codec.Encodable;
 /**
  * The start of the retention after a block. Both values are zero until the horizon first moves.
  *
- * @param height what a group names. Ids at or below it are forgotten when it next moves.
+ * @param height ids at or below it are forgotten when it next moves.
  * @param expiryMillis a client neither sends nor cancels an order that was created until then
  */
 public record Horizon(long height, long expiryMillis) implements Encodable {
