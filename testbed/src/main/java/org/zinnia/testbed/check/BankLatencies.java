@@ -1,9 +1,11 @@
 package org.zinnia.testbed.check;
 
 import java.util.Arrays;
+import java.util.Comparator;
 import java.util.List;
 import java.util.stream.Stream;
 import org.HdrHistogram.Histogram;
+import org.jspecify.annotations.Nullable;
 import org.zinnia.protocol.committee.BankSet;
 import org.zinnia.testbed.scenario.ClusterShape;
 
@@ -37,11 +39,21 @@ public final class BankLatencies {
     return getMillis(latencies, percentile);
   }
 
-  public double getWorstBankMillis(BankSet banks, double percentile) {
-    return streamLatencies(banks)
-        .mapToDouble(histogram -> getMillis(histogram, percentile))
-        .max()
-        .orElse(0);
+  public long getCount(int bank) {
+    return latenciesByBank.get(bank).getTotalCount();
+  }
+
+  public double getMillis(int bank, double percentile) {
+    return getMillis(latenciesByBank.get(bank), percentile);
+  }
+
+  /** Returns null if none of {@code banks} has a latency. */
+  public @Nullable Integer findWorstBank(BankSet banks, double percentile) {
+    return Arrays.stream(banks.toArray())
+        .filter(bank -> getCount(bank) > 0)
+        .boxed()
+        .max(Comparator.comparingDouble(bank -> getMillis(bank, percentile)))
+        .orElse(null);
   }
 
   private Stream<Histogram> streamLatencies(BankSet banks) {

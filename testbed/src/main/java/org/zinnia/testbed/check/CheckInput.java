@@ -68,12 +68,11 @@ public record CheckInput(
       }
     }
     BankSet origins = senders;
-    return new ExportedBlock(
-        block.header(),
-        block.isDisplaced(),
-        block.evidenceBytes(),
-        block.results().stream()
-            .filter(result -> result.gateway() >= 0 || !origins.contains(result.origin()))
-            .toList());
+    return senders.isEmpty()
+        ? block
+        : block.withResults(
+            block.results().stream()
+                .filter(result -> result.gateway() >= 0 || !origins.contains(result.origin()))
+                .toList());
   }
 }

@@ -40,7 +40,11 @@ public record CheckResult(
       double meanReplicaCpuMicros,
       long loadCpuMicros,
       long peakResidentBytes,
-      long evidenceBytes) {}
+      long evidenceBytes,
+      double meanGroupSize,
+      double entriesPerTransfer,
+      List<ProcessFigures> replicas,
+      List<ProcessFigures> shards) {}
 
   /** The transfers for which a gateway holds a receipt of a displaced block. */
   public record Reconciliation(

@@ -1,6 +1,7 @@
 package org.zinnia.testbed.check;
 
 import java.io.IOException;
+import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Comparator;
@@ -10,6 +11,7 @@ import java.util.Locale;
 import java.util.NavigableMap;
 import java.util.Objects;
 import java.util.TreeMap;
+import java.util.function.IntFunction;
 import org.zinnia.protocol.committee.BankSet;
 import org.zinnia.protocol.entry.Disposition;
 import org.zinnia.protocol.epoch.EpochHistory;
@@ -38,6 +40,9 @@ public final class PromiseChecker {
   private final TrafficFigures traffic;
   private final FinalityFigures finality;
   private long evidenceBytes;
+  private long signedEntryCount;
+  private long signedResultCount;
+  private long groupCount;
 
   private PromiseChecker(CheckInput input) throws IOException {
     this.input = input;
@@ -231,10 +236,7 @@ public final class PromiseChecker {
           replay.executeBlock(input.omitCostlyEntries(block));
           sameViews.addBlock(block);
           divergence.addBlock(block);
-          evidenceBytes +=
-              window.isMeasured(block.header().timestampMillis() * 1000)
-                  ? block.evidenceBytes()
-                  : 0;
+          addBlockCost(block);
         });
     replay.checkRemainingReads();
     conflicts.checkReplays(replay.getLastReplayHeights(), reads);
@@ -295,7 +297,26 @@ public final class PromiseChecker {
     }
   }
 
-  private CheckResult.Cost computeCost(List<StatusTimeline> honestTimelines) {
+  private void addBlockCost(ExportedBlock block) {
+    if (window.isMeasured(block.header().timestampMillis() * 1000)) {
+      evidenceBytes += block.evidenceBytes();
+      signedEntryCount += block.signedEntryCount();
+      signedResultCount += block.groupCount() > 0 ? block.results().size() : 0;
+      groupCount += block.groupCount();
+    }
+  }
+
+  private List<ProcessFigures> readUsage(int[] indexes, IntFunction<Path> getFile)
+      throws IOException {
+    List<ProcessFigures> processes = new ArrayList<>();
+    for (int index : indexes) {
+      processes.add(ProcessFigures.readFile(index, getFile.apply(index), window));
+    }
+    processes.removeIf(process -> process.samples().isEmpty());
+    return processes;
+  }
+
+  private CheckResult.Cost computeCost(List<StatusTimeline> honestTimelines) throws IOException {
     return new CheckResult.Cost(
         honestTimelines.stream()
             .mapToLong(
@@ -313,6 +334,16 @@ public final class PromiseChecker {
             .mapToLong(sample -> sample.usage().peakResidentBytes())
             .max()
             .orElse(0),
-        evidenceBytes);
+        evidenceBytes,
+        (double) signedEntryCount / (double) Math.max(1, groupCount),
+        (double) signedEntryCount / (double) Math.max(1, signedResultCount),
+        readUsage(input.getHonestReplicas().toArray(), input.records()::getUsageFile),
+        readUsage(
+            log.getStarts().stream()
+                .mapToInt(TrafficRecord.Started::shardIndex)
+                .distinct()
+                .sorted()
+                .toArray(),
+            input.records()::getShardUsageFile));
   }
 }

@@ -31,11 +31,13 @@ public final class TrafficFigures {
   private final int pointMillis;
 
   private final BankLatencies savedLatencies;
+  private final BankLatencies interactiveLatencies;
   private final BankLatencies finalLatencies;
   private final List<Histogram> latenciesByPoint;
   private long submittedCount;
   private long savedCount;
   private long measuredSavedCount;
+  private long longestBulkMicros;
 
   /** One interval of the run. The latencies are those of the transfers sent in it; 0 if none. */
   public record Point(
@@ -49,6 +51,7 @@ public final class TrafficFigures {
     this.window = window;
     phases = RunPhase.splitRun(input, window);
     savedLatencies = new BankLatencies(input.shape(), SIGNIFICANT_DIGIT_COUNT);
+    interactiveLatencies = new BankLatencies(input.shape(), SIGNIFICANT_DIGIT_COUNT);
     finalLatencies = new BankLatencies(input.shape(), SIGNIFICANT_DIGIT_COUNT);
     int lengthMillis = Math.toIntExact((window.finishMicros() - window.startMicros()) / 1000 + 1);
     sentCountByMillis = new int[lengthMillis];
@@ -103,6 +106,20 @@ public final class TrafficFigures {
 
   public BankLatencies getSavedLatencies() {
     return savedLatencies;
+  }
+
+  /** Returns the saved latencies without those of bulk files. */
+  public BankLatencies getInteractiveLatencies() {
+    return interactiveLatencies;
+  }
+
+  /**
+   * Returns the longest time until a bulk file was saved; null if there is none or one is pending.
+   */
+  public @Nullable Double findBulkCompletionSeconds() {
+    return longestBulkMicros == 0 || longestBulkMicros == Long.MAX_VALUE
+        ? null
+        : (double) longestBulkMicros / 1e6;
   }
 
   /** Returns the times to a verified final receipt, of the transfers that got one. */
@@ -188,19 +205,25 @@ public final class TrafficFigures {
     int sentMillis = toMillis(transfer.getSentMicros());
     submittedCount++;
     sentCountByMillis[sentMillis]++;
+    boolean isBulk = transfer.hasFlag(TransferTable.Flag.IS_BULK);
     if (transfer.getSavedMicros() == 0) {
+      longestBulkMicros = isBulk ? Long.MAX_VALUE : longestBulkMicros;
       latestSaveBySentMillis[sentMillis] = Integer.MAX_VALUE;
       return;
     }
     int savedMillis = toMillis(transfer.getSavedMicros());
     long latencyMicros = Math.max(0, transfer.getSavedMicros() - transfer.getSentMicros());
     savedCount++;
+    longestBulkMicros = Math.max(longestBulkMicros, isBulk ? latencyMicros : 0);
     savedCountByMillis[savedMillis]++;
     latestSaveBySentMillis[sentMillis] = Math.max(latestSaveBySentMillis[sentMillis], savedMillis);
     measuredSavedCount += window.isMeasured(transfer.getSavedMicros()) ? 1 : 0;
     latenciesByPoint.get(sentMillis / pointMillis).recordValue(latencyMicros);
     if (window.isMeasured(transfer.getSentMicros())) {
       savedLatencies.addLatency(transfer.gateway(), latencyMicros);
+      if (!isBulk) {
+        interactiveLatencies.addLatency(transfer.gateway(), latencyMicros);
+      }
       Objects.requireNonNull(phases.floorEntry(transfer.getSentMicros()))
           .getValue()
           .savedLatencies()

@@ -18,7 +18,7 @@ final class TransferTable {
   private static final int ACCOUNTS = 2;
   private static final int AMOUNT = 3;
 
-  /** The height of the execution, then one byte for its outcome and one for the flags. */
+  /** The height of the execution, then one byte for its outcome and two for the flags. */
   private static final int EXECUTION = 4;
 
   private static final int ROW_LENGTH = 5;
@@ -33,7 +33,8 @@ final class TransferTable {
     /** A displaced block rejected the transfer, so a replay rejects it whatever the balance. */
     REJECTED_WHEN_DISPLACED,
     IS_REPEATED,
-    HAS_REPEAT_RESULT
+    HAS_REPEAT_RESULT,
+    IS_BULK
   }
 
   private final long[][] rowsByGateway;
@@ -67,6 +68,7 @@ final class TransferTable {
     rows[offset + SENT_MICROS] = sent.timeMicros();
     rows[offset + ACCOUNTS] = packAccounts(sent.debitAccount(), sent.creditAccount());
     rows[offset + AMOUNT] = sent.amount();
+    rows[offset + EXECUTION] = sent.isBulk() ? 1L << Flag.IS_BULK.ordinal() : 0;
     return true;
   }
 
@@ -125,17 +127,17 @@ final class TransferTable {
 
     /** Returns 0 if the history does not hold the transfer. */
     long getHeight() {
-      return getField(EXECUTION) >>> 16;
+      return getField(EXECUTION) >>> 24;
     }
 
     @Nullable Outcome getOutcome() {
-      return getHeight() == 0 ? null : OUTCOMES[(int) (getField(EXECUTION) >> 8 & 0xff)];
+      return getHeight() == 0 ? null : OUTCOMES[(int) (getField(EXECUTION) >> 16 & 0xff)];
     }
 
     void setExecution(long height, Outcome outcome) {
       setField(
           EXECUTION,
-          (height << 16) | ((long) outcome.ordinal() << 8) | (getField(EXECUTION) & 0xff));
+          (height << 24) | ((long) outcome.ordinal() << 16) | (getField(EXECUTION) & 0xffff));
     }
 
     boolean hasFlag(Flag flag) {

@@ -1,5 +1,6 @@
 package org.zinnia.testbed.cluster;
 
+import com.google.common.collect.Lists;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.Files;
@@ -23,6 +24,7 @@ import org.zinnia.protocol.chain.BlockId;
 import org.zinnia.protocol.chain.Certificate;
 import org.zinnia.protocol.codec.ByteWriter;
 import org.zinnia.protocol.committee.BankSet;
+import org.zinnia.protocol.entry.Batch;
 import org.zinnia.protocol.entry.Outcome;
 import org.zinnia.protocol.epoch.DisplacedSegment;
 import org.zinnia.protocol.epoch.EpochRecord;
@@ -36,6 +38,8 @@ import org.zinnia.testbed.scenario.Order;
 
 /** Copies what the checker needs from replicas' stores, which it opens read-only. */
 public record HistoryExporter(ClusterDirectory cluster, ClusterShape shape) {
+  private static final int PARALLEL_BLOCK_COUNT = 64;
+
   /** Exports the chain of each of {@code replicas}, and on request the entries of one of them. */
   public void exportHistories(BankSet replicas, boolean includesEntries) throws IOException {
     int entryReplica = includesEntries ? findNewestReplica(replicas) : -1;
@@ -131,9 +135,14 @@ public record HistoryExporter(ClusterDirectory cluster, ClusterShape shape) {
 
   private Stream<ExportedBlock> convertBlocks(
       ChainStore store, List<BlockId> ids, boolean isDisplaced) {
-    return ids.stream()
-        .flatMap(id -> Stream.ofNullable(store.getBlock(id)))
-        .map(block -> convertBlock(block, isDisplaced));
+    return Lists.partition(ids, PARALLEL_BLOCK_COUNT).stream()
+        .flatMap(
+            part ->
+                part.parallelStream()
+                    .flatMap(id -> Stream.ofNullable(store.getBlock(id)))
+                    .map(block -> convertBlock(block, isDisplaced))
+                    .toList()
+                    .stream());
   }
 
   private ExportedBlock convertBlock(FullBlock block, boolean isDisplaced) {
@@ -160,6 +169,13 @@ public record HistoryExporter(ClusterDirectory cluster, ClusterShape shape) {
             .write(block.getHeader())
             .writeOptional(block.block().justify())
             .getLength();
-    return new ExportedBlock(block.getHeader(), isDisplaced, evidenceBytes, results);
+    List<Batch> signedBatches = block.isContentOnly() ? List.of() : block.batches();
+    return new ExportedBlock(
+        block.getHeader(),
+        isDisplaced,
+        evidenceBytes,
+        signedBatches.stream().mapToInt(Batch::getEntryCount).sum(),
+        signedBatches.stream().mapToInt(Batch::getGroupCount).sum(),
+        results);
   }
 }

@@ -74,6 +74,12 @@ public final class ReplicaGroup implements Closeable {
       changeSeats(change.replicas(), change.waiverSeats());
       return;
     }
+    if (event instanceof Event.LimitCpu limit) {
+      for (int replica : findTargets(limit.replicas()).toArray()) {
+        getProcess(replica).limitCpu(limit.percent());
+      }
+      return;
+    }
     if (event instanceof Event.DelaySyncs delay) {
       for (int replica : findTargets(delay.replicas()).toArray()) {
         syncDelaysMillis.put(replica, delay.delayMillis());

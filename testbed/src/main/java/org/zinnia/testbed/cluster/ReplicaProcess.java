@@ -30,6 +30,8 @@ final class ReplicaProcess {
   private final ReplicaMain.Role role;
   private volatile @Nullable Process process;
   private volatile @Nullable Process pauseHolder;
+  private @Nullable CpuLimiter limiter;
+  private int cpuPercent = 100;
 
   ReplicaProcess(ReplicaLauncher launcher, int replica, ReplicaMain.Role role) {
     this.launcher = launcher;
@@ -65,6 +67,29 @@ final class ReplicaProcess {
     if (process == null) {
       process = launcher.startProcess(replica, role);
       sendMessage(firstMessage);
+      updateLimiter();
+    }
+  }
+
+  /** The limit also holds after a pause or a restart. 100 ends it. */
+  synchronized void limitCpu(int percent) throws IOException {
+    cpuPercent = percent;
+    updateLimiter();
+  }
+
+  /** A limiter exists only while the process runs, because its signals would end a pause. */
+  private synchronized void updateLimiter() throws IOException {
+    endLimiter();
+    Process current = process;
+    if (current != null && isRunning() && cpuPercent < 100) {
+      limiter = new CpuLimiter(current, cpuPercent);
+    }
+  }
+
+  private synchronized void endLimiter() {
+    if (limiter != null) {
+      limiter.endLimit();
+      limiter = null;
     }
   }
 
@@ -80,6 +105,7 @@ final class ReplicaProcess {
   CompletableFuture<?> killProcess() throws IOException {
     Process current = process;
     process = null;
+    endLimiter();
     CompletableFuture<?> exit =
         current == null
             ? CompletableFuture.completedFuture(null)
@@ -93,6 +119,7 @@ final class ReplicaProcess {
     resumeProcess();
     Process current = process;
     process = null;
+    endLimiter();
     if (current != null) {
       // Process.destroy() would also close the standard input, which halts the replica.
       current.toHandle().destroy();
@@ -103,6 +130,7 @@ final class ReplicaProcess {
   void pauseProcess() throws IOException {
     Process current = process;
     if (current != null && pauseHolder == null) {
+      endLimiter();
       Process holder =
           new ProcessBuilder("sh", "-c", PAUSE_SCRIPT, "sh", Long.toString(current.pid())).start();
       pauseHolder = holder;
@@ -118,6 +146,7 @@ final class ReplicaProcess {
       holder.getOutputStream().close();
       holder.onExit().join();
       pauseHolder = null;
+      updateLimiter();
     }
   }
 

@@ -19,6 +19,7 @@ import org.zinnia.testbed.run.ProgressPrinter;
 import org.zinnia.testbed.scenario.LoadProfile;
 import org.zinnia.testbed.scenario.Scenario;
 import org.zinnia.testbed.scenario.ScenarioParser;
+import org.zinnia.testbed.scenario.WanProfile;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
@@ -34,6 +35,9 @@ import tools.jackson.databind.node.ObjectNode;
 public final class LoadCommand extends BaseCommand {
   static final String THREADS_DESCRIPTION =
       "The load generator's event loops; 0 derives the count from the rate.";
+
+  /** That of the reference profile, for a network that applies it itself. */
+  private static final int DEFAULT_REGION_COUNT = 5;
 
   @Mixin private ClusterOption clusterOption;
 
@@ -70,6 +74,14 @@ public final class LoadCommand extends BaseCommand {
   @Option(names = "--shards", paramLabel = "COUNT", description = "The number of shards.")
   private int shardCount = 1;
 
+  @Option(
+      names = "--regions",
+      paramLabel = "COUNT",
+      description =
+          "Shard and bank i are in region i %% COUNT. A hot bank's gateways run on all shards of its"
+              + " region. Default: the regions of the WAN profile, or 5 without one.")
+  private @Nullable Integer regionCount;
+
   @Option(names = "--start-time", paramLabel = "TIME", description = StartTime.DESCRIPTION)
   private @Nullable Long startSeconds;
 
@@ -82,7 +94,7 @@ public final class LoadCommand extends BaseCommand {
     Scenario scenario = createScenario(cluster.readSpecification());
     LoadGenerator.Summary summary;
     try (LoadGenerator load =
-        new LoadGenerator(cluster, scenario, new Shard(shardIndex, shardCount), threadCount)) {
+        new LoadGenerator(cluster, scenario, createShard(scenario), threadCount)) {
       printProgress("Connecting the gateways.");
       load.prepareGateways();
       long startMicros =
@@ -95,6 +107,14 @@ public final class LoadCommand extends BaseCommand {
     }
     printSummary(summary);
     return summary.counts().getPendingCount() == 0 ? ExitCodes.SUCCESS : ExitCodes.UNAVAILABLE;
+  }
+
+  private Shard createShard(Scenario scenario) {
+    int defaultCount =
+        scenario.wan().equals(WanProfile.NONE)
+            ? DEFAULT_REGION_COUNT
+            : scenario.wan().regions().size();
+    return new Shard(shardIndex, shardCount, Objects.requireNonNullElse(regionCount, defaultCount));
   }
 
   private Scenario createScenario(ClusterSpecification specification) throws IOException {

@@ -86,7 +86,8 @@ final class GatewayRecorder implements GatewayListener, Closeable {
     writer.writeRecord(record);
   }
 
-  void recordSubmission(long scheduledMicros, TransferRequest request, long orderNumber) {
+  void recordSubmission(
+      long scheduledMicros, TransferRequest request, long orderNumber, boolean isBulk) {
     submittedCount.increment();
     writer.writeRecord(
         new TrafficRecord.Sent(
@@ -95,7 +96,8 @@ final class GatewayRecorder implements GatewayListener, Closeable {
             orderNumber,
             request.debitAccount(),
             request.creditAccount(),
-            request.amount()));
+            request.amount(),
+            isBulk));
   }
 
   /** {@code receipt} must be verified. */

@@ -1,93 +1,97 @@
 package org.zinnia.testbed.load;
 
 import java.util.Arrays;
+import java.util.Iterator;
 import java.util.List;
 import java.util.SplittableRandom;
+import java.util.TreeMap;
 import java.util.random.RandomGenerator;
-import java.util.stream.IntStream;
+import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
-import org.zinnia.testbed.scenario.ClusterShape;
+import org.zinnia.testbed.scenario.LoadPeriod;
 import org.zinnia.testbed.scenario.LoadProfile;
+import org.zinnia.testbed.scenario.Scenario;
 import org.zinnia.testbed.scenario.TransferRequest;
 
-/**
- * Poisson arrivals for some gateways, at their share of the whole rate. The debit account follows a
- * Zipf distribution over the gateway's bank, and the credit account one over all accounts.
- */
+/** Poisson arrivals for some gateways, at their share of the whole rate. */
 final class GeneratedWorkload implements Workload {
-  private static final int MAXIMUM_AMOUNT = 1000;
-  private static final int HOT_BANK = 0;
-  private static final int HOT_ACCOUNT = 0;
-
   /**
    * The rate rises linearly during this part of the warm-up, while every JVM is still compiling.
    */
   private static final double RAMP_FRACTION = 0.8;
 
-  private final ClusterShape shape;
   private final LoadProfile profile;
-  private final int[] hotGateways;
-  private final int[] otherGateways;
-  private final double hotRate;
-  private final double totalRate;
-  private final ZipfSampler creditSampler;
-  private final List<ZipfSampler> debitSamplers;
+  private final int[] gateways;
+  private final Iterator<LoadPeriod> periods;
   private final RandomGenerator random;
+  private final TransferSampler sampler;
   private final double rampSeconds;
+  private List<RateClass> rateClasses = List.of();
+  private double totalRate;
+  private double periodEndSeconds;
+
+  /** The time of the last arrival, before bursts compress it. */
   private double smoothSeconds;
 
-  GeneratedWorkload(ClusterShape shape, LoadProfile profile, int[] gateways) {
-    this.shape = shape;
-    this.profile = profile;
-    rampSeconds = RAMP_FRACTION * (double) profile.getWarmupMicros() / 1e6;
-    hotGateways =
-        Arrays.stream(gateways).filter(gateway -> shape.getBank(gateway) == HOT_BANK).toArray();
-    otherGateways =
-        Arrays.stream(gateways).filter(gateway -> shape.getBank(gateway) != HOT_BANK).toArray();
-    int hotCount = Math.ceilDiv(shape.gatewayCount(), shape.replicaCount());
-    int otherCount = shape.gatewayCount() - hotCount;
-    double hotShare =
-        profile.hotBankShare() > 0 && otherCount > 0
-            ? profile.hotBankShare()
-            : (double) hotCount / shape.gatewayCount();
-    hotRate = profile.rate() * hotShare * hotGateways.length / hotCount;
-    totalRate =
-        hotRate + profile.rate() * (1 - hotShare) * otherGateways.length / Math.max(1, otherCount);
-    creditSampler = new ZipfSampler(shape.accountCount(), profile.zipfExponent());
-    debitSamplers =
-        IntStream.range(0, shape.replicaCount())
-            .mapToObj(bank -> new ZipfSampler(shape.countAccounts(bank), profile.zipfExponent()))
-            .toList();
+  /** Gateways with equal rates, which add up to {@code rate}. */
+  private record RateClass(double rate, List<Integer> gateways) {}
+
+  GeneratedWorkload(Scenario scenario, int[] gateways) {
+    this.gateways = gateways;
+    profile = scenario.load();
+    periods = LoadPeriod.splitLoad(scenario).iterator();
+    rampSeconds = RAMP_FRACTION * profile.warmupSeconds();
     random = new SplittableRandom(new SplittableRandom(profile.seed()).nextLong() + gateways[0]);
+    sampler = new TransferSampler(scenario.shape(), profile, random);
   }
 
   @Override
   public @Nullable TransferRequest createNextRequest() {
-    do {
+    while (true) {
       smoothSeconds += random.nextExponential() / totalRate;
-    } while (smoothSeconds < rampSeconds && random.nextDouble() * rampSeconds > smoothSeconds);
+      if (totalRate == 0 || smoothSeconds >= periodEndSeconds) {
+        if (!periods.hasNext()) {
+          return null;
+        }
+        startPeriod(periods.next());
+      } else if (smoothSeconds >= rampSeconds
+          || random.nextDouble() * rampSeconds <= smoothSeconds) {
+        return sampler.sampleRequest((long) (1e6 * applyBurst(smoothSeconds)), sampleGateway());
+      }
+    }
+  }
+
+  /** Poisson arrivals have no memory, so the last sample of the previous period is discarded. */
+  private void startPeriod(LoadPeriod period) {
+    smoothSeconds = period.startSeconds();
+    periodEndSeconds = period.endSeconds();
+    rateClasses =
+        Arrays.stream(gateways)
+            .boxed()
+            .collect(
+                Collectors.groupingBy(
+                    gateway -> period.computeRate(gateway), TreeMap::new, Collectors.toList()))
+            .tailMap(0.0, false)
+            .entrySet()
+            .stream()
+            .map(entry -> new RateClass(entry.getKey() * entry.getValue().size(), entry.getValue()))
+            .toList();
+    totalRate = rateClasses.stream().mapToDouble(RateClass::rate).sum();
+  }
+
+  private double applyBurst(double seconds) {
     LoadProfile.Burst burst = profile.burst();
-    double phaseSeconds = smoothSeconds % burst.periodSeconds();
-    double micros =
-        1e6
-            * (smoothSeconds
-                - phaseSeconds * (1 - burst.durationSeconds() / burst.periodSeconds()));
-    if (totalRate == 0 || micros >= (double) profile.getEndMicros()) {
-      return null;
+    return seconds
+        - seconds % burst.periodSeconds() * (1 - burst.durationSeconds() / burst.periodSeconds());
+  }
+
+  private int sampleGateway() {
+    double position = random.nextDouble() * totalRate;
+    int index = 0;
+    for (; index < rateClasses.size() - 1 && position >= rateClasses.get(index).rate; index++) {
+      position -= rateClasses.get(index).rate;
     }
-    int[] gateways = random.nextDouble() * totalRate < hotRate ? hotGateways : otherGateways;
-    int gateway = gateways[random.nextInt(gateways.length)];
-    int bank = shape.getBank(gateway);
-    int debitAccount = debitSamplers.get(bank).sampleIndex(random) * shape.replicaCount() + bank;
-    int creditAccount = creditSampler.sampleIndex(random);
-    if (random.nextDouble() < profile.hotAccountShare()) {
-      debitAccount = bank == HOT_BANK ? HOT_ACCOUNT : debitAccount;
-      creditAccount = bank == HOT_BANK ? creditAccount : HOT_ACCOUNT;
-    }
-    if (creditAccount == debitAccount) {
-      creditAccount = (creditAccount + 1) % shape.accountCount();
-    }
-    return new TransferRequest(
-        (long) micros, gateway, debitAccount, creditAccount, 1 + random.nextInt(MAXIMUM_AMOUNT));
+    List<Integer> candidates = rateClasses.get(index).gateways;
+    return candidates.get(random.nextInt(candidates.size()));
   }
 }

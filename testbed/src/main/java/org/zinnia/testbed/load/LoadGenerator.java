@@ -9,7 +9,6 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
-import java.util.SplittableRandom;
 import java.util.UUID;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.ExecutionException;
@@ -17,6 +16,7 @@ import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.Future;
 import java.util.concurrent.RejectedExecutionException;
+import java.util.concurrent.ThreadLocalRandom;
 import java.util.random.RandomGenerator;
 import java.util.stream.Collectors;
 import org.HdrHistogram.Histogram;
@@ -33,10 +33,12 @@ import org.zinnia.testbed.layout.ClusterSpecification;
 import org.zinnia.testbed.record.BlockingTask;
 import org.zinnia.testbed.record.ProcessUsage;
 import org.zinnia.testbed.record.TrafficRecord;
+import org.zinnia.testbed.record.UsageSampler;
 import org.zinnia.testbed.record.WallClock;
 import org.zinnia.testbed.scenario.ClusterShape;
 import org.zinnia.testbed.scenario.Event;
 import org.zinnia.testbed.scenario.EventPlayer;
+import org.zinnia.testbed.scenario.LoadPeriod;
 import org.zinnia.testbed.scenario.LoadProfile;
 import org.zinnia.testbed.scenario.Order;
 import org.zinnia.testbed.scenario.Scenario;
@@ -48,6 +50,7 @@ import org.zinnia.testbed.scenario.TransferRequest;
  */
 public final class LoadGenerator implements Closeable {
   private static final int RATE_PER_THREAD = 8_000;
+  private static final int RATE_PER_SENDER = 60_000;
   private static final long READ_INTERVAL_MILLIS = 25;
   private static final long RECEIPT_TIMEOUT_MILLIS = 3000;
   private static final long PACING_MICROS = 1000;
@@ -69,6 +72,7 @@ public final class LoadGenerator implements Closeable {
       Executors.newCachedThreadPool(Thread.ofPlatform().name("load-", 0).daemon().factory());
   private final List<Future<?>> tasks = new CopyOnWriteArrayList<>();
   private final List<FeedProgress> feeds = new ArrayList<>();
+  private final List<Workload> workloads;
   private @Nullable Session session;
   private volatile @Nullable Future<?> revealTask;
   private volatile long cpuMicros;
@@ -96,16 +100,19 @@ public final class LoadGenerator implements Closeable {
     this.shard = shard;
     ClusterSpecification specification = cluster.readSpecification();
     specification.requireShape(scenario.shape());
-    int[] gateways = shard.listGateways(scenario.shape());
+    int[] gateways = shard.listGateways(scenario);
+    double peakRate =
+        LoadPeriod.splitLoad(scenario).stream()
+            .mapToDouble(period -> period.computeRate(gateways))
+            .max()
+            .orElseThrow();
     int loopCount =
         threadCount > 0
             ? threadCount
             : Math.min(
-                2 + (int) (scenario.load().rate() / shard.count() / RATE_PER_THREAD),
-                Runtime.getRuntime().availableProcessors());
-    LoadHeap.touchPages(
-        (long) (scenario.load().rate() * (double) scenario.load().getEndMicros() / 1e6)
-            / shard.count());
+                2 + (int) (peakRate / RATE_PER_THREAD), Runtime.getRuntime().availableProcessors());
+    LoadHeap.touchPages(scenario.estimateTransferCount(gateways));
+    workloads = Workload.openAll(scenario, gateways, 1 + (int) (peakRate / RATE_PER_SENDER));
     links = new GatewayLinks(specification.wan());
     samples = new ReceiptSamples(shard);
     FixedKeyVerifier verifier = FixedKeyVerifier.create();
@@ -163,11 +170,19 @@ public final class LoadGenerator implements Closeable {
             leader == null
                 ? new EventPlayer(scenario, startMicros, handler)
                 : new EventPlayer(leader, handler));
-    tasks.add(startTask(() -> sendTransfers(startMicros, recorder, repeater)));
-    tasks.add(startTask(() -> measureCpu(started)));
+    for (Workload workload : workloads) {
+      tasks.add(
+          startTask("load-sender", () -> sendTransfers(workload, startMicros, recorder, repeater)));
+    }
+    startTask(
+        "usage-sampler",
+        new UsageSampler(cluster.getRecords().getShardUsageFile(shard.index()), () -> 0, null)
+            ::runSampling);
+    tasks.add(startTask("load-probe", () -> measureCpu(started)));
     long readIntervalMillis = scenario.scaleTimeout(READ_INTERVAL_MILLIS * shard.count());
-    startTask(() -> new ReadProbe(scenario, pool, recorder).runReads(readIntervalMillis));
-    startTask(new FinalityProbe(Map.copyOf(clients), recorder)::recordStatuses);
+    startTask(
+        "load-probe", () -> new ReadProbe(scenario, pool, recorder).runReads(readIntervalMillis));
+    startTask("load-probe", new FinalityProbe(Map.copyOf(clients), recorder)::recordStatuses);
     // Gateway number b is the first gateway of bank b.
     for (int bank : scenario.getSavedFeedBanks().filter(clients::containsKey).toArray()) {
       long startHeight = scenario.shape().getHistoryHeight();
@@ -175,9 +190,10 @@ public final class LoadGenerator implements Closeable {
           new FeedProbe(bank, false, startHeight, pool.createQueryClient(bank), recorder);
       // The drain does not wait for the final feed, which stops without a supermajority.
       feeds.add(savedFeed.getProgress());
-      startTask(savedFeed::runFeed);
+      startTask("load-feed", savedFeed::runFeed);
       if (scenario.getFinalFeedBanks().contains(bank)) {
         startTask(
+            "load-feed",
             new FeedProbe(bank, true, startHeight, pool.createQueryClient(bank), recorder)
                 ::runFeed);
       }
@@ -272,6 +288,7 @@ public final class LoadGenerator implements Closeable {
   @Override
   public void close() throws IOException {
     threads.shutdownNow();
+    workloads.forEach(Workload::close);
     clients.values().forEach(GatewayClient::close);
     clients.clear();
     pool.close();
@@ -287,17 +304,19 @@ public final class LoadGenerator implements Closeable {
     if (event instanceof Event.Reveal) {
       revealTask =
           startTask(
+              "load-probe",
               new HiddenReceiptHolder(cluster.getHiddenReceiptFile(), pool, recorder)
                   ::revealReceipt);
       tasks.add(revealTask);
     }
   }
 
-  private void sendTransfers(long startMicros, GatewayRecorder recorder, OrderRepeater repeater)
-      throws IOException, InterruptedException {
+  private void sendTransfers(
+      Workload workload, long startMicros, GatewayRecorder recorder, OrderRepeater repeater)
+      throws InterruptedException {
     ClusterShape shape = scenario.shape();
-    RandomGenerator references = new SplittableRandom(startMicros + shard.index());
-    try (Workload workload = Workload.open(shape, scenario.load(), pool.getGateways())) {
+    RandomGenerator references = ThreadLocalRandom.current();
+    try {
       for (TransferRequest request = workload.createNextRequest();
           request != null;
           request = workload.createNextRequest()) {
@@ -316,7 +335,7 @@ public final class LoadGenerator implements Closeable {
         Submission submission =
             Objects.requireNonNull(clients.get(order.gateway()))
                 .submit(order.computeId(), transfer, createdAt);
-        recorder.recordSubmission(scheduledMicros, request, order.number());
+        recorder.recordSubmission(scheduledMicros, request, order.number(), workload.isBulk());
         submission.getSaved().thenRun(() -> recorder.recordLatency(scheduledMicros));
         submission
             .getFinal()
@@ -345,9 +364,10 @@ public final class LoadGenerator implements Closeable {
     cpuMicros = ProcessUsage.getCpuMicros() - firstMicros;
   }
 
-  private Future<?> startTask(BlockingTask task) {
+  private Future<?> startTask(String threadName, BlockingTask task) {
     return threads.submit(
         () -> {
+          Thread.currentThread().setName(threadName);
           task.run();
           return true;
         });

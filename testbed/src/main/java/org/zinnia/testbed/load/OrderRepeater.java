@@ -4,8 +4,8 @@ import java.time.Instant;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
-import java.util.SplittableRandom;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.random.RandomGenerator;
@@ -27,7 +27,6 @@ final class OrderRepeater {
   private final Map<Integer, List<Integer>> gatewaysByBank;
   private final GatewayRecorder recorder;
   private final long endMicros;
-  private final RandomGenerator random;
   private final AtomicInteger scheduledCount = new AtomicInteger();
 
   OrderRepeater(
@@ -41,11 +40,11 @@ final class OrderRepeater {
     this.endMicros = endMicros;
     gatewaysByBank =
         clients.keySet().stream().collect(Collectors.groupingBy(scenario.shape()::getBank));
-    random = new SplittableRandom(scenario.load().seed());
   }
 
-  /** Call this from one thread, for each order that has just been submitted. */
+  /** Call this for each order that has just been submitted. */
   void offerOrder(Order order, Operation transfer, Instant createdAt) {
+    RandomGenerator random = ThreadLocalRandom.current();
     if (random.nextDouble() >= scenario.load().repeatShare()) {
       return;
     }
@@ -70,7 +69,7 @@ final class OrderRepeater {
   private int selectGateway(Order order) {
     List<Integer> gateways =
         Objects.requireNonNull(gatewaysByBank.get(scenario.shape().getBank(order.gateway())));
-    int index = random.nextInt(gateways.size());
+    int index = ThreadLocalRandom.current().nextInt(gateways.size());
     boolean isOwn = gateways.get(index) == order.gateway();
     return gateways.get(isOwn ? (index + 1) % gateways.size() : index);
   }

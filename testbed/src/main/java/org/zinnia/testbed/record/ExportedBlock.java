@@ -15,10 +15,16 @@ import org.zinnia.protocol.entry.Outcome;
  * the committed chain in order.
  *
  * @param evidenceBytes the stored size of the header and its certificate
+ * @param signedEntryCount its entries in signed groups, skipped ones included
  */
 public record ExportedBlock(
-    BlockHeader header, boolean isDisplaced, int evidenceBytes, List<Result> results) {
-  private static final String FORMAT = "zinnia-block-export-2";
+    BlockHeader header,
+    boolean isDisplaced,
+    int evidenceBytes,
+    int signedEntryCount,
+    int groupCount,
+    List<Result> results) {
+  private static final String FORMAT = "zinnia-block-export-3";
   private static final Outcome[] OUTCOMES = Outcome.values();
 
   /**
@@ -35,6 +41,11 @@ public record ExportedBlock(
       long amount,
       Outcome outcome,
       int origin) {}
+
+  public ExportedBlock withResults(List<Result> otherResults) {
+    return new ExportedBlock(
+        header, isDisplaced, evidenceBytes, signedEntryCount, groupCount, otherResults);
+  }
 
   public static void readFile(Path file, Consumer<ExportedBlock> consumer) throws IOException {
     try (VarintInput input = new VarintInput(file, FORMAT)) {
@@ -54,6 +65,8 @@ public record ExportedBlock(
     BlockHeader header = input.readValue(BlockHeader::read);
     boolean isDisplaced = input.readBoolean();
     int evidenceBytes = input.readInt();
+    int signedEntryCount = input.readInt();
+    int groupCount = input.readInt();
     int resultCount = input.readIndex(EntryPayload.MAXIMUM_ENTRY_COUNT + 1);
     List<Result> results = new ArrayList<>(resultCount);
     for (int index = 0; index < resultCount; index++) {
@@ -67,7 +80,8 @@ public record ExportedBlock(
               input.readEnum(OUTCOMES),
               input.readInt()));
     }
-    return new ExportedBlock(header, isDisplaced, evidenceBytes, results);
+    return new ExportedBlock(
+        header, isDisplaced, evidenceBytes, signedEntryCount, groupCount, results);
   }
 
   private void write(VarintOutput output) {
@@ -75,6 +89,8 @@ public record ExportedBlock(
         .writeValue(header)
         .writeBoolean(isDisplaced)
         .writeNumber(evidenceBytes)
+        .writeNumber(signedEntryCount)
+        .writeNumber(groupCount)
         .writeNumber(results.size());
     for (Result result : results) {
       output

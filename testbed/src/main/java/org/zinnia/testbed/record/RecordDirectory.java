@@ -18,6 +18,14 @@ public record RecordDirectory(Path directory) {
     return directory.resolve("gateways-" + shardName + ".hlog");
   }
 
+  public Path getShardUsageFile(int shardIndex) {
+    return directory.resolve("shard-" + shardIndex + ".usage");
+  }
+
+  public Path getUsageFile(int replica) {
+    return directory.resolve("replica-" + replica + ".usage");
+  }
+
   public StatusFile getStatusFile(int replica) {
     return new StatusFile(directory.resolve("replica-" + replica + ".status"));
   }

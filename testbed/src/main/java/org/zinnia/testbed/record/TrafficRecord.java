@@ -33,7 +33,8 @@ public sealed interface TrafficRecord {
       long orderNumber,
       int debitAccount,
       int creditAccount,
-      long amount)
+      long amount,
+      boolean isBulk)
       implements TrafficRecord {}
 
   /** A verified receipt. A transfer gets a second one if a recovery moves it to another block. */

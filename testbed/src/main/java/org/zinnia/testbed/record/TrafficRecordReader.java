@@ -62,7 +62,8 @@ public final class TrafficRecordReader {
               input.readNumber(),
               input.readInt(),
               input.readInt(),
-              input.readNumber());
+              input.readNumber(),
+              input.readBoolean());
       case SAVED ->
           new TrafficRecord.Saved(
               timeMicros,

@@ -8,7 +8,7 @@ import java.util.Map;
 
 /** Writes about 33 bytes for a transfer with its receipt. Thread-safe. */
 public final class TrafficRecordWriter implements Closeable {
-  static final String FORMAT = "zinnia-gateway-records-8";
+  static final String FORMAT = "zinnia-gateway-records-9";
 
   /** Ordinals are part of the format. {@code BLOCK} defines the next block index. */
   enum Tag {
@@ -58,7 +58,8 @@ public final class TrafficRecordWriter implements Closeable {
               .writeNumber(sent.orderNumber())
               .writeNumber(sent.debitAccount())
               .writeNumber(sent.creditAccount())
-              .writeNumber(sent.amount());
+              .writeNumber(sent.amount())
+              .writeBoolean(sent.isBulk());
       case TrafficRecord.Saved saved -> {
         int blockIndex = defineBlock(saved.block(), record);
         writeTag(Tag.SAVED, record)

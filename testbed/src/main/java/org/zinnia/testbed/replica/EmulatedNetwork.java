@@ -27,6 +27,7 @@ final class EmulatedNetwork implements SocketHook {
   private final Map<PublicKey, Integer> banksByTransportKey = new HashMap<>();
   private final WanProfile profile;
   private final Uplink uplink;
+  private final UplinkMeter meter = new UplinkMeter();
   private final int localBank;
   private final boolean isPermanentlyIdeal;
   private volatile ControlMessage conditions;
@@ -63,9 +64,17 @@ final class EmulatedNetwork implements SocketHook {
   @Override
   public void initializeChannel(PublicKey peer, Channel channel) {
     Integer bank = banksByTransportKey.get(peer);
-    if (bank == null || isPermanentlyIdeal) {
-      return;
+    if (bank != null && !isPermanentlyIdeal) {
+      addShaper(bank, channel);
     }
+    channel.pipeline().addLast(meter);
+  }
+
+  long getSentBytes() {
+    return meter.getByteCount();
+  }
+
+  private void addShaper(int bank, Channel channel) {
     PacketPath path = new PacketPath(profile, localBank, bank, uplink, new SplittableRandom());
     channel
         .pipeline()

@@ -16,6 +16,7 @@ import org.zinnia.protocol.document.KeyFiles;
 import org.zinnia.testbed.layout.ClusterDirectory;
 import org.zinnia.testbed.layout.TestKeys;
 import org.zinnia.testbed.record.BlockingTask;
+import org.zinnia.testbed.record.UsageSampler;
 import org.zinnia.testbed.wan.NetworkState;
 
 /**
@@ -84,6 +85,7 @@ public final class ReplicaMain {
             adversary == null ? () -> 0 : adversary::getAttackFlags,
             cluster.getRecords().getStatusFile(replica));
     Thread.ofPlatform().name("status-sampler").start(() -> runOrHalt(sampler::runForever));
+    Thread.ofPlatform().name("usage-sampler").start(() -> runOrHalt(() -> sampleUsage(network)));
     for (ControlMessage message = first; role != Role.DETACHED; message = readControlMessage()) {
       network.setConditions(message);
       syncDelay.setDelayMillis(message.syncDelayMillis());
@@ -95,6 +97,14 @@ public final class ReplicaMain {
         Thread.ofVirtual().start(() -> runOrHalt(handover::declineUntilReplaced));
       }
     }
+  }
+
+  private void sampleUsage(EmulatedNetwork network) throws IOException, InterruptedException {
+    new UsageSampler(
+            cluster.getRecords().getUsageFile(replica),
+            network::getSentBytes,
+            UplinkMeter.findInterface(cluster.readSpecification(), replica))
+        .runSampling();
   }
 
   /**

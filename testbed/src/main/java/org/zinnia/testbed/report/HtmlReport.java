@@ -57,6 +57,7 @@ final class HtmlReport {
   private static String renderSummary(JsonNode figures) {
     List<String> lines = new ArrayList<>();
     TextReport.addFigures(lines, figures);
+    UsageReport.addLines(lines, figures);
     return escapeText(String.join("\n", lines));
   }
 
@@ -102,7 +103,14 @@ final class HtmlReport {
     return figures.properties().stream()
         .filter(
             figure ->
-                !Set.of("format_version", "passed", "violations", "checks", "method")
+                !Set.of(
+                        "format_version",
+                        "passed",
+                        "violations",
+                        "checks",
+                        "method",
+                        "replica_usage",
+                        "load_usage")
                     .contains(figure.getKey()))
         .map(
             figure ->

@@ -19,9 +19,9 @@ import tools.jackson.databind.node.ObjectNode;
 public final class JsonReport {
   private static final int FORMAT_VERSION = 1;
   static final String METHOD =
-      "Open-loop load with one signature for each transfer. Latency counts from the scheduled send time to the"
+      "Open-loop load. Latency counts from the scheduled send time to the"
           + " verified receipt, refusals and retries included. The gateways of one process share connections and a"
-          + " cache of verified certificates, and keep no client journal.";
+          + " cache of verified certificates.";
 
   private JsonReport() {}
 
@@ -65,6 +65,19 @@ public final class JsonReport {
                 (double) traffic.getMeasuredSavedCount() / result.window().getMeasuredSeconds()));
     BankLatencies saved = traffic.getSavedLatencies();
     addLatencies(json, result.input(), saved, traffic.getFinalLatencies());
+    addLatency(
+        json.putObject("interactive_latency_ms"),
+        traffic.getInteractiveLatencies(),
+        result.input().shape().getAllBanks());
+    json.put("bulk_completion_s", roundFigure(traffic.findBulkCompletionSeconds()));
+    ObjectNode banks = json.putObject("latency_ms_by_bank");
+    for (int bank : result.input().shape().getAllBanks().toArray()) {
+      banks
+          .putObject(Integer.toString(bank))
+          .put("count", saved.getCount(bank))
+          .put("p50", roundFigure(saved.getMillis(bank, 50)))
+          .put("p99", roundFigure(saved.getMillis(bank, 99)));
+    }
     json.put(
         "non_final_count", Math.max(0, saved.getCount() - traffic.getFinalLatencies().getCount()));
     json.put("longest_stall_s", traffic.findLongestStallSeconds(0, Long.MAX_VALUE));
@@ -107,11 +120,15 @@ public final class JsonReport {
   }
 
   private static void addLatency(ObjectNode json, BankLatencies latencies, BankSet banks) {
+    Integer worstBank = latencies.findWorstBank(banks, 99);
     json.put("p50", roundFigure(latencies.getMillis(banks, 50)))
         .put("p99", roundFigure(latencies.getMillis(banks, 99)))
         .put("p999", roundFigure(latencies.getMillis(banks, 99.9)))
         .put("max", roundFigure(latencies.getMillis(banks, 100)))
-        .put("worst_bank_p99", roundFigure(latencies.getWorstBankMillis(banks, 99)));
+        .put(
+            "worst_bank_p99",
+            worstBank == null ? 0 : roundFigure(latencies.getMillis(worstBank, 99)))
+        .put("worst_bank", worstBank);
   }
 
   private static void addCost(ObjectNode json, CheckResult result) {
@@ -123,7 +140,10 @@ public final class JsonReport {
         .put("load_cpu_us_per_transfer", roundFigure((double) cost.loadCpuMicros() / transferCount))
         .put("load_cpu_cores", roundFigure((double) cost.loadCpuMicros() / 1e6 / seconds))
         .put("max_rss_bytes", cost.peakResidentBytes())
-        .put("evidence_bytes_per_hour", Math.round((double) cost.evidenceBytes() * 3600 / seconds));
+        .put("evidence_bytes_per_hour", Math.round((double) cost.evidenceBytes() * 3600 / seconds))
+        .put("mean_group_size", roundFigure(cost.meanGroupSize()))
+        .put("entries_per_transfer", roundFigure(cost.entriesPerTransfer()));
+    UsageReport.addFigures(json, cost);
   }
 
   private static void addRecovery(ObjectNode json, CheckResult result) {
@@ -165,6 +185,10 @@ public final class JsonReport {
   }
 
   private static @Nullable Double roundFigure(@Nullable Double value) {
-    return value == null ? null : Math.rint(value * 1000) / 1000;
+    return value == null ? null : roundFigure(value.doubleValue());
+  }
+
+  static double roundFigure(double value) {
+    return Math.rint(value * 1000) / 1000;
   }
 }

@@ -31,6 +31,7 @@ public final class TextReport {
     lines.add("");
     JsonNode json = JsonReport.createJson(result);
     addFigures(lines, json);
+    UsageReport.addLines(lines, json);
     if (json.path("phases").size() > 1) {
       json.path("phases").forEach(phase -> lines.add(formatPhase(phase)));
     }
@@ -69,28 +70,37 @@ public final class TextReport {
         ? "no transfer"
         : String.format(
             Locale.ROOT,
-            "p50 %,.0f ms, p99 %,.0f ms, maximum %,.0f ms",
+            "p50 %,.0f ms, p99 %,.0f ms, maximum %,.0f ms, p99 of bank %d %,.0f ms",
             latency.path("p50").asDouble(),
             latency.path("p99").asDouble(),
-            latency.path("max").asDouble());
+            latency.path("max").asDouble(),
+            latency.path("worst_bank").asInt(),
+            latency.path("worst_bank_p99").asDouble());
   }
 
   static void addFigures(List<String> lines, JsonNode json) {
     lines.add(
         String.format(
             Locale.ROOT,
-            "Transfers: %,d sent, %,d saved, %,d pending; %,.0f saved a second",
+            "Transfers: %,d sent, %,d saved, %,d pending; %,.0f saved a second, in groups of %.1f",
             json.path("submitted_count").asLong(),
             json.path("saved_count").asLong(),
             json.path("pending_count").asLong(),
-            json.path("saved_per_s").asDouble()));
+            json.path("saved_per_s").asDouble(),
+            json.path("mean_group_size").asDouble()));
     lines.add(
         String.format(
             Locale.ROOT,
             "Latency:   %s; longest stall %.1f s",
             describeLatency(json.path("latency_ms")),
             json.path("longest_stall_s").asDouble()));
-
+    if (json.path("bulk_completion_s").isNumber()) {
+      lines.add(
+          "Files:     saved within %s; the other transfers: %s"
+              .formatted(
+                  formatSeconds(json.path("bulk_completion_s")),
+                  describeLatency(json.path("interactive_latency_ms"))));
+    }
     lines.add(
         String.format(
             Locale.ROOT,

@@ -4,6 +4,7 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.Locale;
+import java.util.stream.IntStream;
 import org.zinnia.protocol.committee.BankSet;
 import org.zinnia.testbed.scenario.ClusterShape;
 import org.zinnia.testbed.scenario.Event;
@@ -24,8 +25,7 @@ final class DiskBudget {
     double seconds = (double) scenario.load().getEndMicros() / 1e6;
     // Replayed entries are stored twice.
     double transferBytes =
-        scenario.load().rate()
-            * seconds
+        (double) scenario.estimateTransferCount(IntStream.range(0, shape.gatewayCount()).toArray())
             * BYTES_PER_TRANSFER
             * (scenario.listForks().isEmpty() ? 1 : 1.1);
     double blockBytes =

@@ -17,7 +17,7 @@ import org.zinnia.protocol.entry.Ids;
 public record ClusterShape(
     int replicaCount, int gatewayCount, int accountCount, long openingBalance, long historyBytes) {
   public static final int MINIMUM_REPLICA_COUNT = 4;
-  public static final int MAXIMUM_ACCOUNT_COUNT = 100_000_000;
+  public static final int MAXIMUM_ACCOUNT_COUNT = 2_000_000_000;
 
   /** The blocks of a larger history would span more than the default retention. */
   private static final long MAXIMUM_HISTORY_BYTES = 700_000_000_000L;
@@ -68,6 +68,10 @@ public record ClusterShape(
 
   public int countAccounts(int bank) {
     return Math.ceilDiv(accountCount - bank, replicaCount);
+  }
+
+  public int countGateways(int bank) {
+    return Math.max(0, Math.ceilDiv(gatewayCount - bank, replicaCount));
   }
 
   /** Gateway index 0 of a bank is its admin identity, so the indexes start at 1. */

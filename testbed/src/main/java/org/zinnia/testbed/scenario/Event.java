@@ -42,6 +42,15 @@ public sealed interface Event {
   /** Adds {@code delayMillis} to each disk sync of {@code replicas}, or of the leader if null. */
   record DelaySyncs(@Nullable BankSet replicas, int delayMillis) implements Event {}
 
+  /** Lets {@code replicas}, or the leader if null, run for only {@code percent} of each 100 ms. */
+  record LimitCpu(@Nullable BankSet replicas, int percent) implements Event {}
+
+  /** Sets the rate, and the banks that send the load's shares. Null keeps a value. */
+  record ChangeLoad(@Nullable Double rate, @Nullable List<Integer> hotBanks) implements Event {}
+
+  /** One gateway submits {@code rowCount} transfers at once, in addition to the load. */
+  record SendFile(int gateway, int rowCount) implements Event {}
+
   /** The other replicas decline to lead until one of {@code replicas} leads. */
   record Lead(BankSet replicas) implements Event {}
 
@@ -118,6 +127,13 @@ public sealed interface Event {
               + " by "
               + delay.delayMillis
               + " ms";
+      case LimitCpu limit ->
+          "limit the CPU of " + formatTargets(limit.replicas) + " to " + limit.percent + "%";
+      case ChangeLoad change ->
+          "change the load"
+              + (change.rate == null ? "" : " to " + Math.round(change.rate) + " a second")
+              + (change.hotBanks == null ? "" : " with hot banks " + change.hotBanks);
+      case SendFile file -> "file of " + file.rowCount + " rows from gateway " + file.gateway;
       case Lead lead -> "lead " + lead.replicas;
       case Phase phase -> "phase " + phase.name;
       case Fork fork -> formatName(fork.mode) + " fork by " + fork.malicious;

@@ -3,6 +3,7 @@ package org.zinnia.testbed.scenario;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
+import java.util.Set;
 import org.jspecify.annotations.Nullable;
 import org.zinnia.protocol.committee.BankSet;
 import org.zinnia.protocol.entry.Ids;
@@ -10,7 +11,7 @@ import org.zinnia.simulator.adversary.ForkMode;
 import org.zinnia.simulator.adversary.MisbehaviorMode;
 
 /** Reads the {@code events} of a scenario. */
-record EventParser(ClusterShape shape) {
+record EventParser(ClusterShape shape, LoadProfile load) {
   private enum Action {
     KILL,
     STOP,
@@ -24,6 +25,9 @@ record EventParser(ClusterShape shape) {
     HEAL,
     DELAY,
     DELAY_SYNCS,
+    LIMIT_CPU,
+    CHANGE_LOAD,
+    SEND_FILE,
     LEAD,
     PHASE,
     BLOCK_UDP,
@@ -100,6 +104,18 @@ record EventParser(ClusterShape shape) {
             readTargets(field.getField("replicas")),
             field.getField("delay_ms").readInt(0, 600_000));
       }
+      case LIMIT_CPU -> {
+        field.requireKeys("at_s", "action", "replicas", "percent");
+        yield new Event.LimitCpu(
+            readTargets(field.getField("replicas")), field.getField("percent").readInt(1, 100));
+      }
+      case CHANGE_LOAD -> readLoadChange(field);
+      case SEND_FILE -> {
+        field.requireKeys("at_s", "action", "gateway", "row_count");
+        yield new Event.SendFile(
+            field.getField("gateway").readInt(0, shape.gatewayCount() - 1),
+            field.getField("row_count").readInt(1, 100_000_000));
+      }
       case LEAD -> {
         field.requireKeys("at_s", "action", "replicas");
         yield new Event.Lead(readReplicas(field.getField("replicas")));
@@ -131,6 +147,27 @@ record EventParser(ClusterShape shape) {
         field.getField("action").readEnum(Event.ProcessAction.values()),
         readTargets(field.getField("replicas")),
         field.readOptional("keep_signer_state", false, JsonFields::readBoolean));
+  }
+
+  private Event readLoadChange(JsonFields field) {
+    field.requireKeys("at_s", "action", "rate", "hot_banks");
+    field.require(load.trace() == null, "cannot change the load of a trace");
+    field.require(field.hasField("rate") || field.hasField("hot_banks"), "needs rate or hot_banks");
+    return new Event.ChangeLoad(
+        field.hasField("rate")
+            ? field.getField("rate").readDouble(0, ScenarioParser.MAXIMUM_RATE)
+            : null,
+        field.hasField("hot_banks") ? readHotBanks(field.getField("hot_banks")) : null);
+  }
+
+  private List<Integer> readHotBanks(JsonFields field) {
+    int bankCount = Math.min(shape.replicaCount(), shape.gatewayCount());
+    List<Integer> banks = field.readList(element -> element.readInt(0, bankCount - 1));
+    int shareCount = load.hotBanks().shares().size();
+    field.require(
+        banks.size() == shareCount && Set.copyOf(banks).size() == shareCount,
+        "must have %d different banks, one for each of load.bank_shares".formatted(shareCount));
+    return banks;
   }
 
   private Event readSeatChange(JsonFields field) {

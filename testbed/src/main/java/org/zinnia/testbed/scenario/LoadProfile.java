@@ -1,6 +1,8 @@
 package org.zinnia.testbed.scenario;
 
 import java.nio.file.Path;
+import java.util.List;
+import java.util.Set;
 import org.jspecify.annotations.Nullable;
 import org.zinnia.protocol.entry.Group;
 
@@ -8,10 +10,10 @@ import org.zinnia.protocol.entry.Group;
  * The offered load: Poisson arrivals at a mean {@code rate} a second, or the rows of {@code trace}.
  *
  * @param zipfExponent the skew of account popularity; 0 is uniform
- * @param hotBankShare the share of transfers that bank 0 sends; 0 spreads them over all gateways
  * @param hotAccountShare the share of transfers that debit or credit account 0
  * @param groupLimit the most transfers under one signature
  * @param repeatShare the share of orders that another gateway of the bank repeats or cancels
+ * @param followsFeeds whether the banks' event feeds are read
  */
 public record LoadProfile(
     double rate,
@@ -19,17 +21,31 @@ public record LoadProfile(
     double warmupSeconds,
     double zipfExponent,
     long seed,
-    double hotBankShare,
+    HotBanks hotBanks,
     double hotAccountShare,
     Burst burst,
     int groupLimit,
     double repeatShare,
-    @Nullable Path trace) {
+    boolean followsFeeds,
+    @Nullable Trace trace) {
+
+  /** A file with more rows than this is bulk, and its transfers are not interactive. */
+  public static final int MAXIMUM_INTERACTIVE_ROW_COUNT = 100;
 
   /** Each period's transfers arrive within its first {@code durationSeconds}. */
   public record Burst(double periodSeconds, double durationSeconds) {
     public static final Burst NONE = new Burst(1, 1);
   }
+
+  /** Each hot bank sends one of {@code shares}, through at most {@code gatewayCount} gateways. */
+  public record HotBanks(List<Double> shares, int gatewayCount) {
+    public static final HotBanks NONE = new HotBanks(List.of(), Integer.MAX_VALUE);
+  }
+
+  /** The rows of a trace that share a time and a gateway. */
+  public record FileKey(long offsetMicros, int gateway) {}
+
+  public record Trace(Path file, Set<FileKey> bulkFiles) {}
 
   public static LoadProfile createSteady(
       double rate, double durationSeconds, double warmupSeconds) {
@@ -39,11 +55,12 @@ public record LoadProfile(
         warmupSeconds,
         1,
         1,
-        0,
+        HotBanks.NONE,
         0,
         Burst.NONE,
         Group.MAXIMUM_ITEM_COUNT,
         0,
+        true,
         null);
   }
 
@@ -54,11 +71,12 @@ public record LoadProfile(
         warmupSeconds,
         zipfExponent,
         seed,
-        hotBankShare,
+        hotBanks,
         hotAccountShare,
         burst,
         groupLimit,
         share,
+        followsFeeds,
         trace);
   }
 

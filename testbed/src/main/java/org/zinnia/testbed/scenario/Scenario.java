@@ -35,6 +35,21 @@ public record Scenario(
     return Math.max(load.getEndMicros(), lastEventMicros) + Math.round(drainSeconds * 1e6);
   }
 
+  /** Returns about how many transfers {@code gateways} send. */
+  public long estimateTransferCount(int[] gateways) {
+    double count = 0;
+    for (LoadPeriod period : LoadPeriod.splitLoad(this)) {
+      count += period.computeRate(gateways) * (period.endSeconds() - period.startSeconds());
+    }
+    for (TimedEvent timed : events) {
+      if (timed.event() instanceof Event.SendFile file
+          && Arrays.stream(gateways).anyMatch(gateway -> gateway == file.gateway())) {
+        count += file.rowCount();
+      }
+    }
+    return Math.round(count);
+  }
+
   /** Timeouts grow only by the square root of the timing scale, to keep a slow run short. */
   public long scaleTimeout(long timeout) {
     return Math.round((double) timeout * Math.sqrt(timingScale));
@@ -50,7 +65,9 @@ public record Scenario(
 
   /** Returns the banks whose feed of saved events is recorded: every bank, if there is a fork. */
   public BankSet getSavedFeedBanks() {
-    return listForks().isEmpty() ? getFinalFeedBanks() : shape.getAllBanks();
+    return listForks().isEmpty() || !load.followsFeeds()
+        ? getFinalFeedBanks()
+        : shape.getAllBanks();
   }
 
   /**
@@ -59,7 +76,7 @@ public record Scenario(
    */
   public BankSet getFinalFeedBanks() {
     BankSet honest = shape.getAllBanks().subtract(getMaliciousReplicas());
-    return events.isEmpty()
+    return events.isEmpty() || !load.followsFeeds()
         ? BankSet.EMPTY
         : Stream.concat(
                 Stream.of(honest), listForks().stream().flatMap(fork -> fork.sides().stream()))

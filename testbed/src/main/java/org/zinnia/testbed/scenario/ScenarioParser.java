@@ -3,14 +3,18 @@ package org.zinnia.testbed.scenario;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Objects;
+import java.util.Set;
 import org.zinnia.protocol.codec.InvalidDataException;
 import org.zinnia.protocol.entry.Group;
 
 /** Reads scenario files. An unknown key or a value out of range is an error that names it. */
 public final class ScenarioParser {
   public static final double DEFAULT_DRAIN_SECONDS = 120;
+  static final long MAXIMUM_RATE = 10_000_000;
+  private static final double SHARE_TOLERANCE = 1e-9;
   private static final long MAXIMUM_SECONDS = 1_000_000;
 
   private ScenarioParser() {}
@@ -46,52 +50,102 @@ public final class ScenarioParser {
             root.getField("opening_balance").readLong(0, Long.MAX_VALUE),
             root.readOptional("history_bytes", 0L, field -> field.readLong(0, Long.MAX_VALUE)));
     JsonFields load = root.getField("load");
+    LoadProfile profile =
+        load.hasField("trace")
+            ? readTraceLoad(load, directory, shape)
+            : readGeneratedLoad(load, shape);
     return new Scenario(
         shape,
         WanProfile.load(root.readOptional("wan", "none", JsonFields::readString), directory),
         root.readOptional("timing_scale", 1.0, field -> field.readDouble(1, 100)),
-        load.hasField("trace") ? readTraceLoad(load, directory, shape) : readGeneratedLoad(load),
+        profile,
         root.readOptional("drain_s", DEFAULT_DRAIN_SECONDS, ScenarioParser::readSeconds),
         root.readOptional("audit", false, JsonFields::readBoolean),
-        root.readOptional("events", List.of(), new EventParser(shape)::readEvents));
+        root.readOptional("events", List.of(), new EventParser(shape, profile)::readEvents));
   }
 
-  private static LoadProfile readGeneratedLoad(JsonFields load) {
+  private static LoadProfile readGeneratedLoad(JsonFields load, ClusterShape shape) {
     load.requireKeys(
         "rate",
         "duration_s",
         "warmup_s",
         "zipf",
         "seed",
+        "bank_shares",
+        "hot_gateway_count",
         "hot_bank_share",
+        "follow_feeds",
         "hot_account_share",
         "burst",
         "group_limit",
         "repeat_share");
     return new LoadProfile(
-        readPositive(load.getField("rate"), 10_000_000),
+        readPositive(load.getField("rate"), MAXIMUM_RATE),
         readPositive(load.getField("duration_s"), MAXIMUM_SECONDS),
         load.readOptional("warmup_s", 0.0, ScenarioParser::readSeconds),
         load.readOptional("zipf", 1.0, field -> field.readDouble(0, 4)),
         load.readOptional("seed", 1L, field -> field.readLong(Long.MIN_VALUE, Long.MAX_VALUE)),
-        load.readOptional("hot_bank_share", 0.0, field -> field.readDouble(0, 1)),
+        readHotBanks(load, shape),
         load.readOptional("hot_account_share", 0.0, field -> field.readDouble(0, 1)),
         load.readOptional("burst", LoadProfile.Burst.NONE, ScenarioParser::readBurst),
         readGroupLimit(load),
         readRepeatShare(load),
+        readFollowsFeeds(load),
         null);
+  }
+
+  private static LoadProfile.HotBanks readHotBanks(JsonFields load, ClusterShape shape) {
+    load.require(
+        !load.hasField("bank_shares") || !load.hasField("hot_bank_share"),
+        "has both bank_shares and hot_bank_share");
+    double firstShare = load.readOptional("hot_bank_share", 0.0, field -> field.readDouble(0, 1));
+    List<Double> shares =
+        load.readOptional(
+            "bank_shares",
+            firstShare > 0 && shape.gatewayCount() > 1 ? List.of(firstShare) : List.of(),
+            field -> field.readList(share -> share.readDouble(0, 1)));
+    double sum = shares.stream().mapToDouble(Double::doubleValue).sum();
+    int bankCount = Math.min(shape.replicaCount(), shape.gatewayCount());
+    load.require(
+        shares.size() < bankCount
+            ? sum < 1 + SHARE_TOLERANCE
+            : shares.size() == bankCount && Math.abs(sum - 1) < SHARE_TOLERANCE,
+        ("has %d bank_shares with the sum %s; expected a sum of at most 1, and of exactly 1 with"
+                + " a share for each of the %d banks")
+            .formatted(shares.size(), sum, bankCount));
+    load.require(
+        !shares.isEmpty() || !load.hasField("hot_gateway_count"),
+        "has hot_gateway_count without bank_shares");
+    return new LoadProfile.HotBanks(
+        shares,
+        load.readOptional(
+            "hot_gateway_count", Integer.MAX_VALUE, field -> field.readInt(1, Integer.MAX_VALUE)));
+  }
+
+  private static boolean readFollowsFeeds(JsonFields load) {
+    return load.readOptional("follow_feeds", true, JsonFields::readBoolean);
   }
 
   /** Reads the whole trace once, so that a bad row is reported before any replica starts. */
   private static LoadProfile readTraceLoad(JsonFields load, Path directory, ClusterShape shape)
       throws IOException {
-    load.requireKeys("trace", "warmup_s", "group_limit", "repeat_share");
+    load.requireKeys("trace", "warmup_s", "group_limit", "repeat_share", "follow_feeds");
     Path file = directory.resolve(load.getField("trace").readString());
     long rowCount = 0;
     double endSeconds = 0;
+    Set<LoadProfile.FileKey> bulkFiles = new HashSet<>();
+    long[] fileMicrosByGateway = new long[shape.gatewayCount()];
+    long[] fileRowCountByGateway = new long[shape.gatewayCount()];
     try (TraceReader reader = new TraceReader(file, shape)) {
       for (TransferRequest row = reader.readRequest(); row != null; row = reader.readRequest()) {
         rowCount++;
+        if (fileMicrosByGateway[row.gateway()] != row.offsetMicros()) {
+          fileMicrosByGateway[row.gateway()] = row.offsetMicros();
+          fileRowCountByGateway[row.gateway()] = 0;
+        }
+        if (fileRowCountByGateway[row.gateway()]++ == LoadProfile.MAXIMUM_INTERACTIVE_ROW_COUNT) {
+          bulkFiles.add(new LoadProfile.FileKey(row.offsetMicros(), row.gateway()));
+        }
         endSeconds = (double) (row.offsetMicros() + 1) / 1e6;
       }
     }
@@ -102,14 +156,15 @@ public final class ScenarioParser {
         (double) rowCount / endSeconds,
         endSeconds - warmupSeconds,
         warmupSeconds,
-        0,
-        0,
-        0,
+        1,
+        1,
+        LoadProfile.HotBanks.NONE,
         0,
         LoadProfile.Burst.NONE,
         readGroupLimit(load),
         readRepeatShare(load),
-        file);
+        readFollowsFeeds(load),
+        new LoadProfile.Trace(file, Set.copyOf(bulkFiles)));
   }
 
   private static int readGroupLimit(JsonFields load) {

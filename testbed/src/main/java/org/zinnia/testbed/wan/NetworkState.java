@@ -43,6 +43,9 @@ public record NetworkState(
           Event.Misbehave _,
           Event.ChangeSeats _,
           Event.DelaySyncs _,
+          Event.LimitCpu _,
+          Event.ChangeLoad _,
+          Event.SendFile _,
           Event.Lead _,
           Event.Phase _ ->
           this;

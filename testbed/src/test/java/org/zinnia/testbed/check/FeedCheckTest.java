@@ -16,7 +16,7 @@ class FeedCheckTest {
   void requiresEachReversalInTheFinalFeedUnlessItsBlockIsLost(
       boolean hasLostBranch, boolean isFromOwnReceipt, int expectedViolationCount) {
     var transfers = new TransferTable(new ClusterShape(4, 4, 8, 1_000, 0));
-    transfers.addTransfer(new TrafficRecord.Sent(1, 0, 0, 0, 1, 5));
+    transfers.addTransfer(new TrafficRecord.Sent(1, 0, 0, 0, 1, 5, false));
     Objects.requireNonNull(transfers.findTransfer(0, 0))
         .setFlag(TransferTable.Flag.HAS_REVERSAL_PROOF);
     var savedFeed = new FeedCheck(0, false);

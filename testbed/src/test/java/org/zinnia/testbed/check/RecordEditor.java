@@ -64,13 +64,7 @@ record RecordEditor(RecordDirectory records) {
     ExportedBlock.writeFile(
         findBlockFile(),
         readBlocks().stream()
-            .map(
-                block ->
-                    new ExportedBlock(
-                        block.header(),
-                        block.isDisplaced(),
-                        block.evidenceBytes(),
-                        block.results().stream().flatMap(edit).toList())));
+            .map(block -> block.withResults(block.results().stream().flatMap(edit).toList())));
   }
 
   void editLinks(int replica, Consumer<List<ChainExport.Link>> edit) throws IOException {

@@ -27,7 +27,7 @@ class GatewayRecordTest {
     List<TrafficRecord> records =
         List.of(
             new TrafficRecord.Started(1L << 50, 5, 6, 7, 8),
-            new TrafficRecord.Sent(900, 3999, 1L << 40, 0, 9_999_999, Long.MAX_VALUE),
+            new TrafficRecord.Sent(900, 3999, 1L << 40, 0, 9_999_999, Long.MAX_VALUE, true),
             new TrafficRecord.Saved(1000, 1, 2, first, Outcome.APPLIED),
             new TrafficRecord.Saved(999, 1, 3, second, Outcome.REJECTED_INSUFFICIENT_FUNDS),
             new TrafficRecord.Saved(1001, 1, 4, first, Outcome.APPLIED),

@@ -69,6 +69,10 @@ class ScenarioParserTest {
           "rate"           | "rates"        | load has the unknown key "rates"
           "rate": 10       | "rate": "10"   | load.rate is "10"; expected a number
           "rate": 10       | "rate": 0      | load.rate must be above 0
+          "rate": 10       | "rate": 10, "bank_shares": [0.6, 0.5] | expected a sum of at most 1
+          "rate": 10       | "rate": 10, "hot_gateway_count": 2 | hot_gateway_count without bank_shares
+          "kill", "replicas": "leader" | "change-load", "hot_banks": [1] | one for each of load.bank_shares
+          "kill"           | "limit-cpu", "percent": 0 | percent is 0; expected an integer from 1 to 100
           "replicas": 4    | "replicas": 3  | replicas is 3; expected an integer from 4 to 128
           "gateways": 8,   | ''             | lacks the key "gateways"
           "harsh"          | "fast"         | expected none, reference, heavy-loss, harsh or an existing file
