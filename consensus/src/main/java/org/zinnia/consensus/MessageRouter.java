@@ -10,6 +10,7 @@ import org.zinnia.consensus.message.Message;
 import org.zinnia.consensus.message.OrderingMessage;
 import org.zinnia.consensus.message.PaymentRunMessage;
 import org.zinnia.consensus.message.SyncMessage;
+import org.zinnia.protocol.block.Block;
 import org.zinnia.protocol.chain.Certificate;
 import org.zinnia.protocol.chain.Instance;
 import org.zinnia.protocol.chain.Vote;
@@ -21,6 +22,8 @@ import org.zinnia.protocol.epoch.Report;
  * InvalidDataException}.
  */
 final class MessageRouter {
+  private static final int OUTCOMES_PER_UNIT = 1_024;
+
   private final ReplicaContext context;
   private final CertificateRouter certificates;
   private final OrderingRouter ordering;
@@ -56,7 +59,8 @@ final class MessageRouter {
 
   /** Gossip and the request timeouts repeat whatever a correct peer loses to a budget. */
   private boolean admitMessage(Peer peer, Message message) {
-    if (!message.isBulk() && !context.admitWork(peer, message, Budget.MESSAGES, 1)) {
+    if (!message.isBulk()
+        && !context.admitWork(peer, message, Budget.MESSAGES, countUnits(message))) {
       context.getPeers().throttlePeer(peer);
       return false;
     }
@@ -92,6 +96,19 @@ final class MessageRouter {
           context.admitWork(peer, message, Budget.DIGESTS, request.digests().size());
       default -> true;
     };
+  }
+
+  /** A few bytes of a proposal can decode to many outcomes, which are then hashed. */
+  private static int countUnits(Message message) {
+    int outcomeCount =
+        switch (message) {
+          case OrderingMessage.Proposal(Block block, _) ->
+              block.getEntryPayload().outcomes().length;
+          case OrderingMessage.ProposalResponse(Block block) ->
+              block.getEntryPayload().outcomes().length;
+          default -> 0;
+        };
+    return 1 + outcomeCount / OUTCOMES_PER_UNIT;
   }
 
   private boolean admitChecks(

@@ -22,18 +22,21 @@ public sealed interface OrderingMessage extends Message {
         new MessageType(
             32, ProposalRequest.class, reader -> new ProposalRequest(BlockId.read(reader))),
         new MessageType(
-            33, ProposalResponse.class, reader -> new ProposalResponse(Block.read(reader))));
+            33,
+            ProposalResponse.class,
+            reader -> new ProposalResponse(ProposalCodec.readBlock(reader))));
   }
 
   /** A block with its leader's PREPARE vote. */
   record Proposal(Block block, Vote leaderVote) implements OrderingMessage {
     static Proposal read(ByteReader reader) {
-      return new Proposal(Block.read(reader), Vote.read(reader));
+      return new Proposal(ProposalCodec.readBlock(reader), Vote.read(reader));
     }
 
     @Override
     public void write(ByteWriter writer) {
-      writer.write(block).write(leaderVote);
+      ProposalCodec.writeBlock(writer, block);
+      writer.write(leaderVote);
     }
   }
 
@@ -48,7 +51,7 @@ public sealed interface OrderingMessage extends Message {
   record ProposalResponse(Block block) implements OrderingMessage {
     @Override
     public void write(ByteWriter writer) {
-      writer.write(block);
+      ProposalCodec.writeBlock(writer, block);
     }
   }
 
