@@ -16,12 +16,11 @@ import org.zinnia.simulator.world.Host;
 import org.zinnia.simulator.world.MessageFilter;
 
 /**
- * Delays batches as if each host's links shared 400 Mbit/s equally in each direction. Each receiver
+ * Delays batches as if each host's links shared one rate equally in each direction. Each receiver
  * gets its own instance of a batch, and so checks its signatures itself.
  */
 final class BatchBandwidthModel implements MessageFilter {
   private static final int STEP_MILLIS = 5;
-  private static final int BYTES_PER_STEP = 50_000 * STEP_MILLIS;
 
   private record Link(int sender, int receiver) {}
 
@@ -33,12 +32,14 @@ final class BatchBandwidthModel implements MessageFilter {
   }
 
   private final Simulation simulation;
+  private final int bytesPerStep;
   private final Map<Link, SendQueue> queues = new LinkedHashMap<>();
   private final Set<Delivery> deliveries = new HashSet<>();
   private boolean isInjecting;
   private long copiedEntryCount;
 
-  BatchBandwidthModel(Simulation simulation) {
+  BatchBandwidthModel(Simulation simulation, int megabitsPerSecond) {
+    bytesPerStep = megabitsPerSecond * 125 * STEP_MILLIS;
     this.simulation = simulation;
     simulation.getNetwork().addFilter(this);
     transmitBatches();
@@ -69,7 +70,7 @@ final class BatchBandwidthModel implements MessageFilter {
     queues.forEach(
         (link, queue) -> {
           queue.creditBytes +=
-              BYTES_PER_STEP
+              bytesPerStep
                   / Math.max(outboundCounts.get(link.sender), inboundCounts.get(link.receiver));
           while (!queue.messages.isEmpty()
               && queue.creditBytes >= queue.messages.element().batch().getEncodedLength()) {

@@ -15,7 +15,6 @@ import org.zinnia.simulator.adversary.Forgery;
 import org.zinnia.simulator.adversary.MisbehaviorMode;
 import org.zinnia.simulator.world.ClusterOptions;
 import org.zinnia.simulator.world.Host;
-import org.zinnia.testing.ExpectedFailure;
 
 /** Ten faulty replicas of 31 on the round trips of the reference network, whose margin is thin. */
 class WideAreaAttackTest {
@@ -83,7 +82,7 @@ class WideAreaAttackTest {
     cluster.getHosts().forEach(host -> host.setSignaturesPerSecond(200_000));
     long view = simulation.getStatus(LEADER).view();
     BankSet faulty = cluster.getOptions().malicious();
-    var bandwidth = new BatchBandwidthModel(simulation);
+    var bandwidth = new BatchBandwidthModel(simulation, 400);
     var timed = new TimedAttack(simulation);
 
     simulation.setMisbehavior(
@@ -102,7 +101,6 @@ class WideAreaAttackTest {
   }
 
   @Test
-  @ExpectedFailure("submitted entries of 30,000")
   void carriesALargeBankWhileFaultyOriginsSendJunk() {
     assertThat(submitFromLargeBank(MisbehaviorMode.UNEQUAL_JUNK))
         .as("submitted entries of 30,000")
@@ -112,27 +110,15 @@ class WideAreaAttackTest {
   /**
    * One honest origin offers 10,000 entries a second. Returns how many its window admits in 3 s.
    */
-  private static int submitFromLargeBank(MisbehaviorMode mode) {
+  private static long submitFromLargeBank(MisbehaviorMode mode) {
     var simulation = startSimulation(BEST_CONNECTED);
     BankSet faulty = simulation.getCluster().getOptions().malicious();
     simulation.setMisbehavior(faulty, new AdversaryCommand.Misbehave(mode).withAccomplices(faulty));
     simulation.runFor(500);
-    Host host = simulation.getHost(1);
-    int submittedCount = 0;
-    for (int elapsedMillis = 0; elapsedMillis < 3_000; elapsedMillis += 50) {
-      int entryCount =
-          Math.min(
-              10 * (elapsedMillis + 50) - submittedCount,
-              host.getReplica().getSubmissionCapacity());
-      if (entryCount > 0) {
-        Batch batch =
-            Forgery.createJunkBatch(0, host.getBank(), Math.min(entryCount, 2_000), elapsedMillis);
-        host.callReplica(replica -> assertThat(replica.submitBatch(batch)).isTrue());
-        submittedCount += Math.min(entryCount, 2_000);
-      }
-      simulation.runFor(50);
-    }
-    return submittedCount;
+    new BatchBandwidthModel(simulation, 100_000);
+    var load = new OriginLoad(simulation, 1, 10_000, 1);
+    simulation.runFor(3_000);
+    return load.getSubmittedCount();
   }
 
   /** The honest origins submit 60,000 entries a second. They are skipped, which saves time. */
@@ -162,7 +148,7 @@ class WideAreaAttackTest {
     return startSimulation(1, faultyBanks);
   }
 
-  private static Simulation startSimulation(long seed, String faultyBanks) {
+  static Simulation startSimulation(long seed, String faultyBanks) {
     BankSet faulty =
         BankSet.of(Arrays.stream(faultyBanks.split(",")).mapToInt(Integer::parseInt).toArray());
     var simulation =

@@ -24,5 +24,5 @@ public record ReplicaConfig(
     long snapshotSyncDistance,
     long maximumPoolBytes) {
   public static final ReplicaConfig DEFAULT =
-      new ReplicaConfig(50, 400, 10_000, 300, 5_000, 250, 4_096, 16 << 20);
+      new ReplicaConfig(50, 400, 10_000, 300, 5_000, 250, 4_096, 32 << 20);
 }

@@ -20,6 +20,7 @@ import org.zinnia.protocol.chain.BlockHeader;
 import org.zinnia.protocol.chain.EntryPayload;
 import org.zinnia.protocol.codec.InvalidDataException;
 import org.zinnia.protocol.entry.Batch;
+import org.zinnia.protocol.entry.Outcome;
 import org.zinnia.protocol.hash.Digest;
 
 /**
@@ -37,6 +38,7 @@ public final class BatchPool {
   private final CommittedBatches committed = new CommittedBatches();
   private final Acknowledgements acknowledgements;
   private final BatchQuotas quotas;
+  private final OriginThroughput throughput;
   private final HeavyOriginLimiter limiter;
   private final SignatureQueue signatureQueue;
   private final SubmissionWindow window;
@@ -50,7 +52,8 @@ public final class BatchPool {
     this.context = context;
     acknowledgements = new Acknowledgements(context, this::onHoldersChanged);
     quotas = new BatchQuotas(context.getConfig().maximumPoolBytes());
-    limiter = new HeavyOriginLimiter(context);
+    throughput = new OriginThroughput(context);
+    limiter = new HeavyOriginLimiter(context, throughput);
     signatureQueue = new SignatureQueue(context, limiter, this::finishCheck);
     window = new SubmissionWindow(context);
   }
@@ -112,9 +115,13 @@ public final class BatchPool {
     }
     List<Digest> digests = listPooledBatches(block).stream().map(Batch::getDigest).toList();
     committed.addBlock(block.getHeader().height(), digests);
-    for (Digest digest : digests) {
-      PooledBatch pooled = batches.get(digest);
+    throughput.advanceClock();
+    int start = 0;
+    for (Batch batch : listPooledBatches(block)) {
+      int end = start + batch.getEntryCount();
+      PooledBatch pooled = batches.get(batch.getDigest());
       if (pooled != null) {
+        throughput.recordCommit(pooled, countExecutedEntries(block.getOutcomes(), start, end));
         // A leader could forge any other batch to fill an origin's share.
         if (pooled.isAuthentic) {
           getQueue(pooled).recordCommit(context.getTimeMillis(), BatchWeight.of(pooled.batch));
@@ -122,7 +129,8 @@ public final class BatchPool {
         removeBatch(pooled);
         committed.retainBatch(pooled);
       }
-      acknowledgements.removeDigest(digest);
+      acknowledgements.removeDigest(batch.getDigest());
+      start = end;
     }
   }
 
@@ -236,7 +244,7 @@ public final class BatchPool {
   void chargeCopy(PooledBatch pooled, int bank) {
     if (!pooled.copySeats.contains(bank)) {
       pooled.copySeats = pooled.copySeats.add(bank);
-      limiter.chargeBatch(pooled.batch);
+      limiter.chargeBatch(pooled);
     }
   }
 
@@ -290,6 +298,10 @@ public final class BatchPool {
     return signatureQueue;
   }
 
+  OriginThroughput getThroughput() {
+    return throughput;
+  }
+
   SubmissionWindow getWindow() {
     return window;
   }
@@ -306,6 +318,14 @@ public final class BatchPool {
             && !block.isContentOnly()
         ? block.batches()
         : List.of();
+  }
+
+  private static int countExecutedEntries(byte[] outcomes, int start, int end) {
+    int count = 0;
+    for (int index = start; index < end; index++) {
+      count += Outcome.fromCode(outcomes[index]).isSkipped() ? 0 : 1;
+    }
+    return count;
   }
 
   private boolean isDue(Digest digest) {
@@ -380,7 +400,7 @@ public final class BatchPool {
     boolean isNew = !pooled.isAuthentic;
     if (isNew) {
       pooled.isAuthentic = true;
-      limiter.addBatch(pooled.batch);
+      limiter.addBatch(pooled);
     }
     if (!pooled.isChecked) {
       signatureQueue.addBatch(pooled, acknowledgements.hasCorrectHolder(pooled.getDigest()));
@@ -393,9 +413,9 @@ public final class BatchPool {
   private void finishCheck(PooledBatch pooled) {
     if (pooled.lookup != null
         && pooled.isAuthentic
-        && pooled.hitWeight == 0
+        && pooled.hitCost == 0
         && pooled.equals(batches.get(pooled.getDigest()))) {
-      pooled.hitWeight = BatchWeight.ofHits(pooled.lookup);
+      pooled.hitCost = BatchWeight.computeHitCost(pooled.lookup);
       limiter.addHits(pooled);
       signatureQueue.chargeHits(pooled);
     }

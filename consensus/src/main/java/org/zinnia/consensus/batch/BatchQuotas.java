@@ -15,7 +15,7 @@ final class BatchQuotas {
   /** Why a batch is held, and the quota for that reason in quarters of the configured size. */
   enum Reason {
     /** Peers commit a little later than the origin, which therefore leaves them a margin. */
-    SUBMITTED(1),
+    SUBMITTED(2),
     SENT_BY_ORIGIN(4),
     /** More seats than the fault bound hold it, which proves its origin. */
     ACKNOWLEDGED(4),

@@ -95,7 +95,7 @@ public final class BatchSelector {
             Comparator.<PooledBatch>comparingLong(pooled -> pool.getQueue(pooled).finishTag)
                 .thenComparingLong(pooled -> pooled.sequence));
     final NotDueBatchQuota allowance = new NotDueBatchQuota(context, pool);
-    private final Map<Integer, Integer> unpreparedWeights = new HashMap<>();
+    private final Map<Integer, Integer> unpreparedCosts = new HashMap<>();
     private final long height;
     private final boolean knowsAncestors;
 
@@ -105,7 +105,7 @@ public final class BatchSelector {
     }
 
     void addUnprepared(Batch batch) {
-      unpreparedWeights.merge(batch.getOrigin(), BatchWeight.of(batch), Integer::sum);
+      unpreparedCosts.merge(batch.getOrigin(), BatchWeight.computeCost(batch), Integer::sum);
     }
 
     void addCandidate(OriginQueue queue) {
@@ -119,8 +119,13 @@ public final class BatchSelector {
               queue,
               notDue -> isTrusted && allowance.hasCapacity(notDue),
               nowMillis - timeouts.unitMillis());
+      // This bounds the queue at the voters. A prepare round takes little more than one unit.
+      long unpreparedLimit =
+          Math.max(
+              BatchWeight.ORIGIN_SHARE,
+              pool.getThroughput().estimateCost(queue.origin, 3 * timeouts.unitMillis() / 2));
       if (next == null
-          || unpreparedWeights.getOrDefault(queue.origin, 0) >= BatchWeight.ORIGIN_SHARE
+          || unpreparedCosts.getOrDefault(queue.origin, 0) >= unpreparedLimit
           || pool.isRepeated(next.getDigest(), height)) {
         queue.finishTag = 0;
         return;

@@ -15,14 +15,14 @@ final class CommittedBatches {
 
   /**
    * A quorum can commit a block before the request of a distant voter arrives, and that voter would
-   * otherwise have to fetch whole blocks. This is about a second at full load.
+   * otherwise have to fetch whole blocks. This is about half a second at full load.
    */
-  private static final int SERVED_WEIGHT = 4 * BatchWeight.BLOCK_LIMIT;
+  private static final int SERVED_COST = 8 * BatchWeight.BLOCK_LIMIT;
 
   private final ArrayDeque<List<Digest>> blocks = new ArrayDeque<>();
   private final Map<Digest, Long> heights = new HashMap<>();
   private final LinkedHashMap<Digest, PooledBatch> servedBatches = new LinkedHashMap<>();
-  private int servedWeight;
+  private int servedCost;
   private long tipHeight;
 
   void addBlock(long height, List<Digest> digests) {
@@ -36,10 +36,10 @@ final class CommittedBatches {
 
   void retainBatch(PooledBatch pooled) {
     if (servedBatches.putIfAbsent(pooled.getDigest(), pooled) == null) {
-      servedWeight += BatchWeight.of(pooled.batch);
+      servedCost += pooled.cost;
     }
-    while (servedWeight > SERVED_WEIGHT) {
-      servedWeight -= BatchWeight.of(servedBatches.pollFirstEntry().getValue().batch);
+    while (servedCost > SERVED_COST) {
+      servedCost -= servedBatches.pollFirstEntry().getValue().cost;
     }
   }
 
@@ -67,6 +67,6 @@ final class CommittedBatches {
     blocks.clear();
     heights.clear();
     servedBatches.clear();
-    servedWeight = 0;
+    servedCost = 0;
   }
 }

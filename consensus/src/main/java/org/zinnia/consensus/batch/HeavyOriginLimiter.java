@@ -3,55 +3,61 @@ package org.zinnia.consensus.batch;
 import java.util.Arrays;
 import org.zinnia.consensus.context.ReplicaContext;
 import org.zinnia.consensus.context.Timeouts;
-import org.zinnia.protocol.entry.Batch;
 import org.zinnia.protocol.entry.Ids;
 
 /**
- * One rate limit for the acknowledgements of all <i>heavy</i> origins, whose uncommitted weight is
- * far above the median origin's. A batch without acknowledgements is not fetched, not owed and soon
- * not proposed, so origins that ignore their submission window cannot saturate the committee. Load
- * on most origins raises the median, and is not limited. journal/heavy-origins.md has the reasons.
+ * One rate limit for the acknowledgements of all <i>heavy</i> origins, whose uncommitted cost is
+ * far above both the median origin's and their own {@link OriginThroughput}. A batch without
+ * acknowledgements is not fetched, not owed and soon not proposed, so origins that send junk or
+ * ignore their submission window cannot saturate the committee. journal/heavy-origins.md has the
+ * reasons.
  */
 final class HeavyOriginLimiter {
-  /** An origin is heavy above this weight plus twice the median. */
-  private static final int BASE_WEIGHT = BatchWeight.ORIGIN_SHARE / 8;
+  /** An origin is heavy above this cost, twice the median and its throughput of one deadline. */
+  private static final int BASE_COST = BatchWeight.ORIGIN_SHARE / 8;
 
   private final ReplicaContext context;
-  private final long[] weightsByOrigin = new long[Ids.MAXIMUM_BANK_COUNT];
+  private final OriginThroughput throughput;
+  private final long[] costsByOrigin = new long[Ids.MAXIMUM_BANK_COUNT];
   private double nextPermitMillis = Double.NEGATIVE_INFINITY;
   private long timeoutMillis = Long.MIN_VALUE;
 
-  HeavyOriginLimiter(ReplicaContext context) {
+  /** Negative once a cost has changed. */
+  private long medianCost = -1;
+
+  HeavyOriginLimiter(ReplicaContext context, OriginThroughput throughput) {
     this.context = context;
+    this.throughput = throughput;
   }
 
   /** The batch's origin must be authenticated, or a faulty seat could make any origin heavy. */
-  void addBatch(Batch batch) {
-    addWeight(batch.getOrigin(), BatchWeight.of(batch));
+  void addBatch(PooledBatch pooled) {
+    addCost(pooled.batch.getOrigin(), pooled.cost);
   }
 
   /** Charges the index hits of an added batch, which are known only after its check. */
   void addHits(PooledBatch pooled) {
-    addWeight(pooled.batch.getOrigin(), pooled.hitWeight);
-    chargeWeight(pooled.batch.getOrigin(), pooled.hitWeight);
+    addCost(pooled.batch.getOrigin(), pooled.hitCost);
+    chargeCost(pooled.batch.getOrigin(), pooled.hitCost);
   }
 
   void removeBatch(PooledBatch pooled) {
-    addWeight(pooled.batch.getOrigin(), -pooled.getChargedWeight());
+    addCost(pooled.batch.getOrigin(), -(pooled.cost + pooled.hitCost));
   }
 
   void clear() {
-    Arrays.fill(weightsByOrigin, 0);
+    Arrays.fill(costsByOrigin, 0);
+    medianCost = -1;
   }
 
   /**
    * Returns whether the origin would still be light with only its checked batches and {@code next}.
    * Those checks never wait, so a heavy origin keeps the throughput of a light one.
    *
-   * @param queuedWeight the weight of the origin's unchecked batches, including {@code next}
+   * @param queuedCost the cost of the origin's unchecked batches, including {@code next}
    */
-  boolean isWithinAllowance(Batch next, int queuedWeight) {
-    return !isHeavy(getWeight(next.getOrigin()) - queuedWeight + BatchWeight.of(next));
+  boolean isWithinAllowance(PooledBatch next, int queuedCost) {
+    return !isHeavy(next.batch.getOrigin(), next.cost - queuedCost);
   }
 
   /** Returns when the next check beyond an allowance may start. */
@@ -65,16 +71,16 @@ final class HeavyOriginLimiter {
   }
 
   /** Charges a check or a copy. The rate is one full block in each unit. */
-  void chargeBatch(Batch batch) {
-    chargeWeight(batch.getOrigin(), BatchWeight.of(batch));
+  void chargeBatch(PooledBatch pooled) {
+    chargeCost(pooled.batch.getOrigin(), pooled.cost);
   }
 
-  private void chargeWeight(int origin, int weight) {
-    if (isHeavy(getWeight(origin))) {
+  private void chargeCost(int origin, int cost) {
+    if (isHeavy(origin, 0)) {
       long nowMillis = context.getTimeMillis();
       Timeouts timeouts = context.getTimeouts();
       long unitMillis = timeouts.minimumUnitMillis();
-      double costMillis = (double) weight * unitMillis / BatchWeight.BLOCK_LIMIT;
+      double costMillis = (double) cost * unitMillis / BatchWeight.BLOCK_LIMIT;
       double startMillis = Math.max(nextPermitMillis, nowMillis - unitMillis / 2.0);
       nextPermitMillis =
           Math.min(
@@ -82,31 +88,36 @@ final class HeavyOriginLimiter {
     }
   }
 
-  private boolean isHeavy(long weight) {
-    return weight > BASE_WEIGHT && weight > BASE_WEIGHT + 2 * computeMedianWeight();
+  private boolean isHeavy(int origin, int addedCost) {
+    long excessCost =
+        (isValidOrigin(origin) ? costsByOrigin[origin] : 0)
+            + addedCost
+            - BASE_COST
+            - throughput.estimateCost(origin, context.getTimeouts().getDeadlineMillis(0));
+    return excessCost > 0 && excessCost > 2 * getMedianCost();
   }
 
-  private long getWeight(int origin) {
-    return isValidOrigin(origin) ? weightsByOrigin[origin] : 0;
+  private long getMedianCost() {
+    if (medianCost < 0) {
+      long[] costs =
+          Arrays.stream(context.getCommittee().getBanks().toArray())
+              .mapToLong(bank -> costsByOrigin[bank])
+              .sorted()
+              .toArray();
+      medianCost = costs[costs.length / 2];
+    }
+    return medianCost;
   }
 
-  private long computeMedianWeight() {
-    long[] weights =
-        Arrays.stream(context.getCommittee().getBanks().toArray())
-            .mapToLong(bank -> weightsByOrigin[bank])
-            .sorted()
-            .toArray();
-    return weights[weights.length / 2];
-  }
-
-  private void addWeight(int origin, int weight) {
+  private void addCost(int origin, int cost) {
     if (isValidOrigin(origin)) {
-      weightsByOrigin[origin] += weight;
+      costsByOrigin[origin] += cost;
+      medianCost = -1;
     }
   }
 
   /** A leader can name a batch with any value in the origin field. */
   private boolean isValidOrigin(int origin) {
-    return origin >= 0 && origin < weightsByOrigin.length;
+    return origin >= 0 && origin < costsByOrigin.length;
   }
 }

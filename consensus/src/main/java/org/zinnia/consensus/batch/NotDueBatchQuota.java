@@ -1,41 +1,57 @@
 package org.zinnia.consensus.batch;
 
 import java.util.Arrays;
+import java.util.function.ToLongFunction;
 import org.zinnia.consensus.context.ReplicaContext;
 import org.zinnia.protocol.committee.Thresholds;
 
 /**
  * Bounds the proposed batches that are not due. Their origin may have given them only to the
- * leader, which must then serve each to every voter before a later block can commit. So the
- * heaviest origins, as many as may be faulty, share what the leader can serve in a short wait.
+ * leader, from which they must spread to every voter before a later block can commit. So the
+ * heaviest origins, as many as may be faulty, share what the leader alone can serve to all in a
+ * short wait. An origin's throughput of one unit is exempt, up to a second limit.
  */
 final class NotDueBatchQuota {
+  /** The voters also serve each other, which spreads this many times the leader's own limit. */
+  private static final int SPREAD_FACTOR = 6;
+
   private final BatchPool pool;
   private final int faultBound;
-  private final long weightLimit;
+  private final long unitMillis;
+  private final long costLimit;
 
   NotDueBatchQuota(ReplicaContext context, BatchPool pool) {
     this.pool = pool;
     int seatCount = context.getCommittee().getSize();
     faultBound = Thresholds.getFaultBound(seatCount);
-    weightLimit =
-        BatchServer.WEIGHT_PER_MILLISECOND
+    unitMillis = context.getTimeouts().unitMillis();
+    costLimit =
+        BatchServer.COST_PER_MILLISECOND
             * context.getTimeouts().getShortWaitMillis()
             / Math.max(1, seatCount - 1);
   }
 
   /** Returns whether the leader may also propose {@code notDue}. */
   boolean hasCapacity(PooledBatch notDue) {
+    long totalCost = sumHeaviestOrigins(notDue, _ -> 0);
+    return totalCost <= costLimit
+        || (totalCost <= SPREAD_FACTOR * costLimit
+            && sumHeaviestOrigins(notDue, this::computeExemptCost) <= costLimit);
+  }
+
+  private long computeExemptCost(OriginQueue queue) {
+    return pool.getThroughput().estimateCost(queue.origin, unitMillis);
+  }
+
+  private long sumHeaviestOrigins(PooledBatch notDue, ToLongFunction<OriginQueue> exemptCosts) {
     OriginQueue ownQueue = pool.getQueue(notDue);
-    int[] weights =
-        pool.getQueues().stream()
-            .mapToInt(
-                queue ->
-                    queue.getOrderedNotDueWeight()
-                        + (queue == ownQueue ? BatchWeight.of(notDue.batch) : 0))
-            .sorted()
-            .toArray();
-    return Arrays.stream(weights).skip(Math.max(0, weights.length - faultBound)).sum()
-        <= weightLimit;
+    long[] costs = new long[pool.getQueues().size()];
+    int count = 0;
+    for (OriginQueue queue : pool.getQueues()) {
+      long cost = queue.getOrderedNotDueCost() + (queue == ownQueue ? notDue.cost : 0);
+      costs[count++] = Math.max(0, cost - exemptCosts.applyAsLong(queue));
+    }
+    Arrays.sort(costs);
+    return Arrays.stream(costs, Math.max(0, count - faultBound), count).sum();
   }
 }

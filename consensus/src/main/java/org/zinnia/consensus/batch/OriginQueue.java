@@ -26,7 +26,7 @@ final class OriginQueue {
   private long dueOnlyEndMillis = Long.MIN_VALUE;
 
   private final Set<PooledBatch> orderedNotDue = new HashSet<>();
-  private int orderedNotDueWeight;
+  private int orderedNotDueCost;
 
   private final NavigableSet<PooledBatch> unordered = new TreeSet<>(BY_ARRIVAL);
   private final NavigableSet<PooledBatch> unorderedDue = new TreeSet<>(BY_ARRIVAL);
@@ -48,7 +48,7 @@ final class OriginQueue {
       owed.add(pooled);
     }
     if (pooled.isOrdered && !pooled.isDue() && orderedNotDue.add(pooled)) {
-      orderedNotDueWeight += BatchWeight.of(pooled.batch);
+      orderedNotDueCost += pooled.cost;
     }
     // Few replicas may hold a relayed batch, and its origin cannot be penalized for that.
     if (!pooled.isOrdered && (pooled.isFromOrigin || pooled.isDue())) {
@@ -61,15 +61,15 @@ final class OriginQueue {
 
   void removeBatch(PooledBatch pooled) {
     if (orderedNotDue.remove(pooled)) {
-      orderedNotDueWeight -= BatchWeight.of(pooled.batch);
+      orderedNotDueCost -= pooled.cost;
     }
     owed.remove(pooled);
     unordered.remove(pooled);
     unorderedDue.remove(pooled);
   }
 
-  int getOrderedNotDueWeight() {
-    return orderedNotDueWeight;
+  int getOrderedNotDueCost() {
+    return orderedNotDueCost;
   }
 
   /** Until {@code endMillis}, the leader takes this origin's batches only when they are due. */

@@ -11,6 +11,9 @@ import org.zinnia.protocol.hash.Digest;
 final class PooledBatch {
   final Batch batch;
 
+  /** See {@link BatchWeight}. */
+  final int cost;
+
   /** The order of arrival. */
   final long sequence;
 
@@ -43,8 +46,8 @@ final class PooledBatch {
   /** What the payment index has of its ids and references, or null if it was not looked up. */
   @Nullable BatchLookup lookup;
 
-  /** The weight of that lookup's hits, once its origin is charged for them. */
-  int hitWeight;
+  /** The cost of that lookup's hits, once its origin is charged for them. */
+  int hitCost;
 
   boolean isResent;
 
@@ -67,6 +70,7 @@ final class PooledBatch {
 
   PooledBatch(Batch batch, long sequence, long arrivalMillis, long expiryMillis) {
     this.batch = batch;
+    cost = BatchWeight.computeCost(batch);
     this.sequence = sequence;
     this.arrivalMillis = arrivalMillis;
     knownMillis = arrivalMillis;
@@ -77,9 +81,9 @@ final class PooledBatch {
     return batch.getDigest();
   }
 
-  /** Returns what the batch costs its origin in this replica's queues. No block's limit uses it. */
+  /** Returns the batch's length in the leader's fair queueing. No block's limit uses it. */
   int getChargedWeight() {
-    return BatchWeight.of(batch) + hitWeight;
+    return BatchWeight.of(batch) + hitCost;
   }
 
   BatchMessage createMessage(boolean isRequested) {

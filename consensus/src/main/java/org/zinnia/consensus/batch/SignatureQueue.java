@@ -39,7 +39,7 @@ final class SignatureQueue {
     long virtualTime;
 
     /** Of both sets. */
-    int weight;
+    int cost;
 
     PooledBatch getNextBatch() {
       return (acknowledged.isEmpty() ? others : acknowledged).getFirst();
@@ -79,7 +79,7 @@ final class SignatureQueue {
       origin.virtualTime = Math.max(origin.virtualTime, virtualTime - BatchWeight.ORIGIN_SHARE);
     }
     if (!origin.others.contains(pooled)) {
-      origin.weight += BatchWeight.of(pooled.batch);
+      origin.cost += pooled.cost;
       entryCount += pooled.batch.getEntryCount();
     }
     if (hasCorrectHolder) {
@@ -105,7 +105,7 @@ final class SignatureQueue {
     boolean wasProposed = proposed.remove(pooled);
     boolean wasQueued =
         wasProposed || origin.acknowledged.remove(pooled) || origin.others.remove(pooled);
-    origin.weight -= wasQueued && !wasProposed ? BatchWeight.of(pooled.batch) : 0;
+    origin.cost -= wasQueued && !wasProposed ? pooled.cost : 0;
     entryCount -= wasQueued ? pooled.batch.getEntryCount() : 0;
     deadlineMillis = entryCount == 0 ? Long.MAX_VALUE : deadlineMillis;
   }
@@ -133,7 +133,7 @@ final class SignatureQueue {
 
   /** Postpones the next check of an origin whose batch had hits in the payment index. */
   void chargeHits(PooledBatch pooled) {
-    getOrigin(pooled).virtualTime += pooled.hitWeight;
+    getOrigin(pooled).virtualTime += pooled.hitCost;
   }
 
   void clear() {
@@ -150,7 +150,7 @@ final class SignatureQueue {
       if (pooled == null) {
         break;
       }
-      limiter.chargeBatch(pooled.batch);
+      limiter.chargeBatch(pooled);
       removeBatch(pooled);
       pooled.isInCheck = true;
       selected.add(pooled);
@@ -213,12 +213,12 @@ final class SignatureQueue {
     }
     PooledBatch pooled = selected.getNextBatch();
     virtualTime = Math.max(virtualTime, selected.virtualTime);
-    selected.virtualTime += BatchWeight.of(pooled.batch);
+    selected.virtualTime += pooled.cost;
     return pooled;
   }
 
   private boolean isWithinAllowance(Origin origin) {
-    return limiter.isWithinAllowance(origin.getNextBatch().batch, origin.weight);
+    return limiter.isWithinAllowance(origin.getNextBatch(), origin.cost);
   }
 
   private Origin getOrigin(PooledBatch pooled) {
