@@ -43,6 +43,7 @@ import org.zinnia.storage.index.SequenceFiles;
 import org.zinnia.storage.index.SummaryTables;
 import org.zinnia.storage.index.TableFiles;
 import org.zinnia.storage.log.LogRecord;
+import org.zinnia.storage.log.QueuedRecord;
 import org.zinnia.storage.log.SegmentFiles;
 import org.zinnia.storage.log.SegmentScanner;
 import org.zinnia.storage.payment.PaymentIndexer;
@@ -251,8 +252,12 @@ public final class FileChainStore implements ChainStore, Closeable {
     StoreWriter output = getWriter();
     if (!(block.isContentOnly() || blocks.hasWholeBlock(id)) || blocks.findBlock(id) == null) {
       int damagedSegment = blocks.findDamagedSegment(id);
-      LogRecord record = output.appendRecord(type, payload -> payload.write(id).write(encoded));
-      blocks.addBlock(id, block, record);
+      Encodable payload = writer -> writer.write(id).write(encoded);
+      QueuedRecord record =
+          type == LogRecord.Type.BLOCK
+              ? output.appendRecord(type, id.encode().length + block.getEncodedLength(), payload)
+              : output.appendRecord(type, payload);
+      blocks.addBlock(id, block, record.position(), record.getLength());
       updateIndex(() -> chain.restoreEntries(id, block));
       if (damagedSegment >= 0) {
         RepairedSegments.addSegment(this, damagedSegment);
@@ -358,7 +363,7 @@ public final class FileChainStore implements ChainStore, Closeable {
   @Override
   public void resetToCheckpoint(BlockId id, FullBlock block, MerkleFrontier history) {
     requireHeight("resetToCheckpoint", id.height(), history.size());
-    LogRecord record =
+    QueuedRecord record =
         appendBlockMarker(
             LogRecord.Type.RESET, id, block, payload -> payload.write(id).write(history));
     updateIndex(
@@ -460,7 +465,7 @@ public final class FileChainStore implements ChainStore, Closeable {
   @Override
   public void putDocument(String name, byte[] content) {
     byte[] key = IndexKeys.createDocumentKey(name);
-    LogRecord record =
+    QueuedRecord record =
         getWriter()
             .appendRecord(
                 LogRecord.Type.DOCUMENT,
@@ -682,7 +687,7 @@ public final class FileChainStore implements ChainStore, Closeable {
   }
 
   /** Stores the block again first if its record was found to be corrupt. */
-  private LogRecord appendBlockMarker(
+  private QueuedRecord appendBlockMarker(
       LogRecord.Type type, BlockId id, FullBlock block, Encodable payload) {
     if (!hasBlock(id)) {
       putBlock(id, block);

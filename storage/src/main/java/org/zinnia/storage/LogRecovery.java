@@ -166,7 +166,7 @@ final class LogRecovery {
       case BLOCK, COMPACT_BLOCK -> {
         BlockId id = BlockId.read(reader);
         FullBlock block = record.readBlock(reader);
-        blocks.addBlock(id, block, record);
+        blocks.addBlock(id, block, record.position(), record.getLength());
         chain.restoreEntries(id, block);
       }
       case COMMIT -> {

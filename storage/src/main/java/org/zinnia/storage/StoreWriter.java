@@ -22,6 +22,7 @@ import org.zinnia.storage.index.ChainIndex;
 import org.zinnia.storage.index.MergeTree;
 import org.zinnia.storage.log.LogRecord;
 import org.zinnia.storage.log.LogWriter;
+import org.zinnia.storage.log.QueuedRecord;
 import org.zinnia.storage.log.SegmentFiles;
 
 /**
@@ -101,13 +102,23 @@ final class StoreWriter implements Closeable {
   }
 
   /** Seals the open segment first if it is full. The caller applies the record to the indexes. */
-  LogRecord appendRecord(LogRecord.Type type, Encodable payload) {
+  QueuedRecord appendRecord(LogRecord.Type type, Encodable payload) {
+    sealFullSegment();
+    return log.appendRecord(type, payload);
+  }
+
+  /** The same for an immutable {@code payload}, which another thread encodes. */
+  QueuedRecord appendRecord(LogRecord.Type type, int payloadLength, Encodable payload) {
+    sealFullSegment();
+    return log.appendRecord(type, payloadLength, payload);
+  }
+
+  private void sealFullSegment() {
     if (LogRecord.getSegment(log.getEndPosition()) == damagedSegment
         || LogRecord.getOffset(log.getEndPosition()) >= options.segmentBytes()
         || tree.getOpenSequences().getEntryCount() >= MAXIMUM_SEGMENT_ENTRY_COUNT) {
       sealSegment();
     }
-    return log.appendRecord(type, payload);
   }
 
   void sealSegment() {

@@ -87,6 +87,12 @@ public interface Environment {
   /** Runs {@code work}, which reads only immutable data and the store, on another thread. */
   <T> void runInBackground(Supplier<T> work, Consumer<T> onResult);
 
+  /**
+   * Lets idle threads take part in {@code work}, which the core is about to do itself. It runs any
+   * number of times, concurrently, and maybe never.
+   */
+  default void shareWork(Runnable work) {}
+
   /** Like {@link #runInBackground}, for work that may wait for an archive and delays no vote. */
   default <T> void readForPeer(Supplier<T> work, Consumer<T> onResult) {
     runInBackground(work, onResult);

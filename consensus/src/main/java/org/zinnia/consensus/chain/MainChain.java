@@ -1,6 +1,7 @@
 package org.zinnia.consensus.chain;
 
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 import java.util.function.Consumer;
 import java.util.function.LongSupplier;
@@ -35,6 +36,7 @@ import org.zinnia.protocol.codec.InvalidDataException;
 import org.zinnia.protocol.committee.BankSet;
 import org.zinnia.protocol.entry.Batch;
 import org.zinnia.protocol.entry.ResultsTree;
+import org.zinnia.protocol.hash.ConcurrentTreeBuilder;
 import org.zinnia.protocol.hash.Digest;
 import org.zinnia.protocol.hash.MerkleTree;
 
@@ -47,6 +49,9 @@ public final class MainChain implements InstanceChain {
 
   /** Beyond this many uncommitted blocks a leader adds only two empty ones to each view. */
   private static final int UNCOMMITTED_BLOCK_LIMIT = 4 * BlockSlot.PIPELINE_WINDOW;
+
+  /** Waking a thread takes about as long as hashing one part of a results tree. */
+  private static final int MINIMUM_SHARED_PART_COUNT = 4;
 
   private final ReplicaContext context;
   private final Executor executor;
@@ -280,7 +285,7 @@ public final class MainChain implements InstanceChain {
         context.getTimeMillis() - lastCheckpointMillis
             >= context.getConfig().checkpointIntervalMillis();
     BuiltBlock built =
-        executeBlock(slot, batches, isCheckpointDue, limitRule.createLeaderFinality());
+        executeBlock(slot, batches, isCheckpointDue, limitRule.createLeaderFinality(), null);
     storeBlock(built.block().getHeader().computeId(), built);
 
     return built.block().block();
@@ -397,7 +402,8 @@ public final class MainChain implements InstanceChain {
                 slot,
                 batches,
                 header.isCheckpoint(),
-                limitRule.beginProposal(id, block.getEntryPayload().outcomes()));
+                limitRule.beginProposal(id, block.getEntryPayload().outcomes()),
+                block.getEntryPayload().outcomes());
     if (built == null) {
       return Validity.VERIFYING;
     }
@@ -471,9 +477,17 @@ public final class MainChain implements InstanceChain {
   /**
    * Executes {@code batches} on the head and derives the block. The leader and each voter do the
    * same.
+   *
+   * @param proposedOutcomes their results tree is hashed during the execution
    */
   private BuiltBlock executeBlock(
-      BlockSlot slot, List<Batch> batches, boolean isCheckpointRequested, LimitFinality finality) {
+      BlockSlot slot,
+      List<Batch> batches,
+      boolean isCheckpointRequested,
+      LimitFinality finality,
+      byte @Nullable [] proposedOutcomes) {
+    ConcurrentTreeBuilder tree =
+        proposedOutcomes == null ? null : startResultsTree(batches, proposedOutcomes);
     BlockHeader parent = executor.getHeadHeader();
     byte[] outcomes =
         executor
@@ -484,13 +498,16 @@ public final class MainChain implements InstanceChain {
                 slot.getHeaderTimeMillis(parent),
                 RuleVersion.CURRENT,
                 finality);
-    MerkleTree results = ResultsTree.build(batches, outcomes);
+    if (tree == null || !Arrays.equals(outcomes, proposedOutcomes)) {
+      tree = startResultsTree(batches, outcomes);
+    }
     boolean isCheckpoint =
         isCheckpointRequested
             || parent.height() + 1 - parent.checkpointHeight() >= CHECKPOINT_DISTANCE;
     int flags = BuiltBlock.computeFlags(batches, outcomes);
     EntryPayload payload =
         new EntryPayload(batches.stream().map(Batch::getDigest).toList(), outcomes);
+    MerkleTree results = tree.finishTree();
     BlockSlot.Content content =
         new BlockSlot.Content(
             payload,
@@ -503,6 +520,14 @@ public final class MainChain implements InstanceChain {
         new FullBlock(slot.createBlock(parent, executor.getHeadHistory(), this, content), batches),
         results,
         null);
+  }
+
+  private ConcurrentTreeBuilder startResultsTree(List<Batch> batches, byte[] outcomes) {
+    ConcurrentTreeBuilder tree = ResultsTree.createBuilder(batches, outcomes);
+    if (tree.getPartCount() >= MINIMUM_SHARED_PART_COUNT) {
+      context.getEnvironment().shareWork(tree::hashFreeParts);
+    }
+    return tree;
   }
 
   private void storeBlock(BlockId id, BuiltBlock built) {

@@ -463,9 +463,4 @@ public final class BlockFetcher implements BlockSource {
         new DownloadKey(tip, maximumEpoch),
         _ -> new BranchDownload(context, this, tip, maximumEpoch, holders));
   }
-
-  static long estimateLength(FullBlock block) {
-    return block.block().encode().length
-        + block.batches().stream().mapToLong(Batch::getEncodedLength).sum();
-  }
 }

@@ -294,8 +294,7 @@ final class BlockTransfers {
       } else {
         store.putBlock(id, block, encoded);
       }
-      fetcher.onBlockStored(
-          id, encoded == null ? BlockFetcher.estimateLength(block) : encoded.getLength());
+      fetcher.onBlockStored(id, encoded == null ? block.getEncodedLength() : encoded.getLength());
     }
   }
 }

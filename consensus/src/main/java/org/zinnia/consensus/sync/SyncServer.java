@@ -155,8 +155,7 @@ public final class SyncServer {
       if (block != null && !block.isContentOnly()) {
         blocks.add(block);
       }
-      costBytes +=
-          block == null ? ResponseQueue.MISS_COST_BYTES : BlockFetcher.estimateLength(block);
+      costBytes += block == null ? ResponseQueue.MISS_COST_BYTES : block.getEncodedLength();
     }
     return new ResponseQueue.Response(
         new SyncMessage.BlockResponse(ids.getFirst(), blocks), costBytes);
@@ -177,8 +176,7 @@ public final class SyncServer {
                 : CompactBlock.encodeLossless(block));
         sentBytes += blocks.getLast().getLength();
       }
-      readBytes +=
-          block == null ? 2 * ResponseQueue.MISS_COST_BYTES : BlockFetcher.estimateLength(block);
+      readBytes += block == null ? 2 * ResponseQueue.MISS_COST_BYTES : block.getEncodedLength();
     }
     return new ResponseQueue.Response(
         new SyncMessage.ContentResponse(ids.getFirst(), blocks),

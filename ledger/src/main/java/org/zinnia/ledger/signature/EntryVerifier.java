@@ -47,7 +47,7 @@ final class EntryVerifier {
   /** For the executing thread. */
   void verifyBatch(Batch batch, KeySelector selector) {
     inlineCheckCount.addAndGet(batch.getGroupCount());
-    verifyBatches(List.of(batch), selector);
+    verifyBatches(List.of(batch), selector, null);
   }
 
   /** For the executing thread. */
@@ -82,12 +82,13 @@ final class EntryVerifier {
   /**
    * Replaces each batch's verdicts. One that exists under the selected key is not computed again.
    */
-  void verifyBatches(List<Batch> batches, KeySelector selector) {
+  void verifyBatches(List<Batch> batches, KeySelector selector, @Nullable Object keySetVersion) {
     Request request = new Request(batches.stream().mapToInt(Batch::getGroupCount).sum());
     List<SignatureChecks> pendingChecks = new ArrayList<>(batches.size());
     for (Batch batch : batches) {
       SignatureChecks checks =
-          new SignatureChecks(selectKeys(batch, selector), new boolean[batch.getGroupCount()]);
+          new SignatureChecks(
+              selectKeys(batch, selector), new boolean[batch.getGroupCount()], keySetVersion);
       request.addGroups(batch, 0, batch.getGroupCount(), checks);
       pendingChecks.add(checks);
     }

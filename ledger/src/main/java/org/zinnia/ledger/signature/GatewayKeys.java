@@ -26,6 +26,9 @@ public final class GatewayKeys {
 
   private volatile int bankCount = 1;
 
+  /** Replaced after each new key, and read before keys are selected. */
+  private volatile Object version = new Object();
+
   /** Creates an empty set for {@link Ledger#fromSnapshot} to fill. */
   public GatewayKeys(CertificateVerifier verifier) {
     this(new EntryVerifier(verifier), verifier.signatureVerifier(), new KeyTableQuota());
@@ -86,13 +89,17 @@ public final class GatewayKeys {
   public void checkSignatures(List<Batch> batches) {
     verifier.verifyBatches(
         batches.stream().filter(batch -> batch.getSignatureChecks() == null).toList(),
-        this::selectKey);
+        this::selectKey,
+        version);
   }
 
   /** Returns whether the batch was checked before one of its senders got its present key. */
   public boolean hasStaleVerdicts(Batch batch) {
     Batch.SignatureChecks checks = batch.getSignatureChecks();
-    for (int group = 0; checks != null && group < batch.getGroupCount(); group++) {
+    if (checks == null || version.equals(checks.keySetVersion())) {
+      return false;
+    }
+    for (int group = 0; group < batch.getGroupCount(); group++) {
       PublicKey key = selectKey(batch, batch.getGroupStart(group));
       if (key != null && !checks.hasKey(group, key)) {
         return true;
@@ -125,6 +132,7 @@ public final class GatewayKeys {
 
   public void putKey(int gatewayId, PublicKey key) {
     keys.put(gatewayId, key);
+    version = new Object();
   }
 
   public void removeKey(int gatewayId) {
@@ -134,6 +142,7 @@ public final class GatewayKeys {
   public void replaceKeys(Map<Integer, PublicKey> validKeys, int newBankCount) {
     bankCount = newBankCount;
     keys = new ConcurrentHashMap<>(validKeys);
+    version = new Object();
   }
 
   private @Nullable PublicKey selectKey(Batch batch, int index) {

@@ -19,6 +19,7 @@ import org.zinnia.io.NettyTransport;
  * @param ioGroup runs sockets, encryption and decoding
  * @param signatureExecutor checks the signatures of batches
  * @param signatureTaskLimit the tasks that keep {@code signatureExecutor} busy
+ * @param hashThreads take part in the results tree of a block
  * @param syncExecutor runs fsync, and closes the storage after the last one
  * @param backgroundExecutor runs state hashing and disk reads
  * @param recoveryExecutor executes and indexes the branches of a fork
@@ -30,6 +31,7 @@ public record NodeThreads(
     EventLoopGroup ioGroup,
     Executor signatureExecutor,
     int signatureTaskLimit,
+    HelperThreads hashThreads,
     ExecutorService syncExecutor,
     ExecutorService backgroundExecutor,
     ExecutorService recoveryExecutor,
@@ -43,6 +45,9 @@ public record NodeThreads(
 
   /** Sockets take a fraction of the time that signatures take, and each loop adds wake-ups. */
   private static final int WORKERS_PER_SOCKET_LOOP = 3;
+
+  /** Two threads hash a block in less time than the core takes to execute it. */
+  private static final int HASH_THREAD_COUNT = 2;
 
   public static NodeThreads create(int workerCount) {
     EventLoopGroup coreGroup =
@@ -64,6 +69,7 @@ public record NodeThreads(
             : Executors.newFixedThreadPool(
                 workerCount, new DefaultThreadFactory("zinnia-worker", true)),
         Math.max(1, SIGNATURE_TASKS_PER_WORKER * workerCount),
+        new HelperThreads("zinnia-hash", Math.min(workerCount, HASH_THREAD_COUNT)),
         Executors.newSingleThreadExecutor(
             new DefaultThreadFactory("zinnia-sync", true, Thread.MAX_PRIORITY)),
         Executors.newFixedThreadPool(
@@ -98,6 +104,7 @@ public record NodeThreads(
     if (signatureExecutor instanceof ExecutorService workers) {
       workers.close();
     }
+    hashThreads.close();
     maintenanceExecutor.close();
     backgroundExecutor.close();
     recoveryExecutor.close();

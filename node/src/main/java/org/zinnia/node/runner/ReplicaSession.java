@@ -162,6 +162,11 @@ final class ReplicaSession implements Environment {
   }
 
   @Override
+  public void shareWork(Runnable work) {
+    threads.hashThreads().shareWork(work);
+  }
+
+  @Override
   public <T> void readForPeer(Supplier<T> work, Consumer<T> onResult) {
     runWork(threads.peerReadExecutor(), work, onResult);
   }

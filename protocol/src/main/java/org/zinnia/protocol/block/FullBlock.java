@@ -45,6 +45,12 @@ public record FullBlock(Block block, List<Batch> batches) implements Encodable {
     writer.write(block).writeList(batches);
   }
 
+  public int getEncodedLength() {
+    return block.encode().length
+        + Integer.BYTES
+        + batches.stream().mapToInt(Batch::getEncodedLength).sum();
+  }
+
   public BlockHeader getHeader() {
     return block.header();
   }

@@ -48,7 +48,13 @@ public final class Batch implements Encodable {
    * A memo of signature verification: group {@code i} was checked under {@code keys[i]}, or not at
    * all if that is null. Execution uses a result only if the key is still the gateway's key.
    */
-  public record SignatureChecks(@Nullable PublicKey[] keys, boolean[] results) {
+  public record SignatureChecks(
+      @Nullable PublicKey[] keys, boolean[] results, @Nullable Object keySetVersion) {
+    /** {@code keySetVersion} identifies the state of the set from which the keys were selected. */
+    public SignatureChecks(@Nullable PublicKey[] keys, boolean[] results) {
+      this(keys, results, null);
+    }
+
     /** Returns whether the result of {@code group} is for {@code key}. */
     public boolean hasKey(int group, PublicKey key) {
       return key == keys[group] || key.equals(keys[group]);

@@ -34,15 +34,18 @@ public final class MerkleTree {
     private int loadedCount;
 
     public Builder(int maximumLeafCount) {
-      this(
-          maximumLeafCount,
-          maximumLeafCount >= MINIMUM_VECTOR_LEAF_COUNT
-              && Boolean.TRUE.equals(isVectorKernelFaster));
+      this(maximumLeafCount, usesVectors(maximumLeafCount));
     }
 
     Builder(int maximumLeafCount, boolean usesVectors) {
-      leafHashes = new byte[maximumLeafCount * Digest.LENGTH];
-      kernel = usesVectors ? new VectorSha256() : null;
+      this(new byte[maximumLeafCount * Digest.LENGTH], 0, usesVectors ? new VectorSha256() : null);
+    }
+
+    /** Writes {@code leafHashes} from the leaf at {@code firstIndex} on. */
+    Builder(byte[] leafHashes, int firstIndex, @Nullable VectorSha256 kernel) {
+      this.leafHashes = leafHashes;
+      this.kernel = kernel;
+      leafCount = firstIndex;
     }
 
     /** Adds a leaf. {@code prefixedData} is the leaf prefix, a zero byte, and then the data. */
@@ -64,7 +67,7 @@ public final class MerkleTree {
       leafHash.copyTo(leafHashes, leafCount++ * Digest.LENGTH);
     }
 
-    private void hashLoadedLeaves() {
+    void hashLoadedLeaves() {
       if (kernel != null && loadedCount > 0) {
         kernel.hashLeaves(loadedCount, leafHashes, leafCount - loadedCount);
         loadedCount = 0;
@@ -73,37 +76,57 @@ public final class MerkleTree {
 
     public MerkleTree build() {
       hashLoadedLeaves();
-      return new MerkleTree(leafHashes, leafCount, kernel);
+      MerkleTree tree = new MerkleTree(leafHashes, leafCount);
+      tree.hashUpperLevels(1, kernel);
+      return tree;
     }
   }
 
-  private MerkleTree(byte[] leafHashes, int leafCount, @Nullable VectorSha256 kernel) {
+  /** The caller hashes the nodes before it publishes the tree. */
+  MerkleTree(byte[] leafHashes, int leafCount) {
     this.leafCount = leafCount;
     levels = new byte[33 - Integer.numberOfLeadingZeros(Math.max(leafCount, 1) - 1)][];
     levels[0] = leafHashes;
+    for (int level = 1; level < levels.length; level++) {
+      levels[level] = new byte[Math.ceilDiv(leafCount, 1 << level) * Digest.LENGTH];
+    }
+  }
+
+  static boolean usesVectors(int leafCount) {
+    return leafCount >= MINIMUM_VECTOR_LEAF_COUNT && Boolean.TRUE.equals(isVectorKernelFaster);
+  }
+
+  void hashUpperLevels(int firstLevel, @Nullable VectorSha256 kernel) {
+    hashLevels(firstLevel, levels.length - 1, 0, leafCount, kernel);
+  }
+
+  /**
+   * Computes the nodes of {@code firstLevel} to {@code lastLevel} above the leaves from {@code
+   * firstLeaf} up to {@code endLeaf}. No such node may cover a leaf outside that range.
+   */
+  void hashLevels(
+      int firstLevel, int lastLevel, int firstLeaf, int endLeaf, @Nullable VectorSha256 kernel) {
     MessageDigest hasher = Digest.getHasher();
     byte[] input = new byte[1 + 2 * Digest.LENGTH];
     input[0] = Merkle.NODE_PREFIX;
-    int childCount = leafCount;
-    for (int level = 1; level < levels.length; level++) {
+    for (int level = firstLevel; level <= Math.min(lastLevel, levels.length - 1); level++) {
       byte[] children = levels[level - 1];
-      byte[] nodes = new byte[(childCount + 1) / 2 * Digest.LENGTH];
-      int index = 0;
+      byte[] nodes = levels[level];
+      int endChild = Math.ceilDiv(endLeaf, 1 << (level - 1));
+      int index = firstLeaf >> level;
       for (;
-          kernel != null && index + VectorSha256.LANES <= childCount / 2;
+          kernel != null && index + VectorSha256.LANES <= endChild / 2;
           index += VectorSha256.LANES) {
         kernel.hashNodes(children, nodes, index);
       }
-      for (; index < childCount / 2; index++) {
+      for (; index < endChild / 2; index++) {
         System.arraycopy(children, 2 * index * Digest.LENGTH, input, 1, 2 * Digest.LENGTH);
         hashInto(hasher, input, nodes, index);
       }
-      if (childCount % 2 == 1) {
-        int offset = (childCount - 1) * Digest.LENGTH;
-        System.arraycopy(children, offset, nodes, nodes.length - Digest.LENGTH, Digest.LENGTH);
+      if (endChild % 2 == 1) {
+        System.arraycopy(
+            children, 2 * index * Digest.LENGTH, nodes, index * Digest.LENGTH, Digest.LENGTH);
       }
-      levels[level] = nodes;
-      childCount = (childCount + 1) / 2;
     }
   }
 

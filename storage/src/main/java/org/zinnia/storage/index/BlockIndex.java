@@ -91,12 +91,10 @@ public final class BlockIndex implements Closeable {
     this.queuedRecords = queuedRecords;
   }
 
-  public void addBlock(BlockId id, FullBlock block, LogRecord record) {
+  public void addBlock(BlockId id, FullBlock block, long position, int length) {
     tree.putValue(
         IndexKeys.createBlockKey(id),
-        new Location(
-                record.position(), record.getLength(), block.getHeader(), block.isContentOnly())
-            .encode());
+        new Location(position, length, block.getHeader(), block.isContentOnly()).encode());
     evictBlock(id);
     (block.isContentOnly() ? contentBlocks : writtenBlocks).putValue(id, block);
     damagedBlocks.removeBlock(id);

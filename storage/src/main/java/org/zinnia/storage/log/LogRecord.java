@@ -52,15 +52,13 @@ public record LogRecord(long position, byte[] bytes, int start) {
     return (int) position;
   }
 
-  /** {@code syncedLength} is the length of the segment that is known to be durable. */
-  static LogRecord createRecord(long position, Type type, int syncedLength, ByteBuffer payload) {
-    int payloadLength = payload.remaining();
-    if (payloadLength > MAXIMUM_PAYLOAD_BYTES) {
-      throw new IllegalArgumentException(
-          type + " record of " + payloadLength + " bytes exceeds " + MAXIMUM_PAYLOAD_BYTES);
-    }
-    byte[] bytes = new byte[HEADER_BYTES + payloadLength];
-    payload.get(bytes, HEADER_BYTES, payloadLength);
+  /**
+   * Fills in the header of a record whose payload follows it in {@code bytes}.
+   *
+   * @param syncedLength the length of the segment that is known to be durable
+   */
+  static LogRecord createRecord(
+      long position, Type type, int syncedLength, byte[] bytes, int payloadLength) {
     ByteBuffer.wrap(bytes)
         .put((byte) (type.ordinal() + 1))
         .putInt(payloadLength)

@@ -17,7 +17,8 @@ import org.zinnia.storage.disk.StorageMetrics;
 
 /**
  * The end of the log. One thread appends records to a queue in memory; a sync or the background
- * executor writes them. The appending thread does I/O only if the queue is at its limit.
+ * executor encodes and writes them. The appending thread does I/O only if the queue is at its
+ * limit.
  */
 public final class LogWriter implements Closeable {
   private static final long BACKGROUND_WRITE_BYTES = 2 << 20;
@@ -27,8 +28,8 @@ public final class LogWriter implements Closeable {
   private final FailureLatch failures;
   private final StorageMetrics metrics;
   private final Executor executor;
-  private final ByteWriter payloadWriter = new ByteWriter();
-  private final NavigableMap<Long, LogRecord> queue = new ConcurrentSkipListMap<>();
+  private final ByteWriter recordWriter = new ByteWriter();
+  private final NavigableMap<Long, QueuedRecord> queue = new ConcurrentSkipListMap<>();
   private final AtomicLong queuedBytes = new AtomicLong();
   private final AtomicBoolean isWriteScheduled = new AtomicBoolean();
   private volatile long endPosition;
@@ -54,14 +55,18 @@ public final class LogWriter implements Closeable {
     return syncedPosition;
   }
 
-  public LogRecord appendRecord(LogRecord.Type type, Encodable payload) {
+  public QueuedRecord appendRecord(LogRecord.Type type, Encodable payload) {
+    byte[] bytes = payload.encode();
+    return appendRecord(type, bytes.length, writer -> writer.writeBytes(bytes));
+  }
+
+  /** Any thread may encode {@code payload} later, which must give {@code payloadLength} bytes. */
+  public QueuedRecord appendRecord(LogRecord.Type type, int payloadLength, Encodable payload) {
     failures.requireNoFailure();
     long position = endPosition;
     int segment = LogRecord.getSegment(position);
     int syncedLength = (int) Math.max(0, syncedPosition - LogRecord.createPosition(segment, 0));
-    LogRecord record =
-        LogRecord.createRecord(
-            position, type, syncedLength, payloadWriter.clear().write(payload).toBuffer());
+    QueuedRecord record = new QueuedRecord(position, type, syncedLength, payloadLength, payload);
     queue.put(position, record);
     endPosition =
         type == LogRecord.Type.SEGMENT_END
@@ -83,7 +88,8 @@ public final class LogWriter implements Closeable {
 
   /** Returns null if the record is in its file. */
   public @Nullable LogRecord findQueuedRecord(long position) {
-    return queue.get(position);
+    QueuedRecord record = queue.get(position);
+    return record == null ? null : record.encodeRecord(new ByteWriter(record.getLength()));
   }
 
   public void syncLog() {
@@ -113,15 +119,24 @@ public final class LogWriter implements Closeable {
         });
   }
 
+  /** The earlier records of this write are in the file, so a failure must end the log. */
+  private LogRecord encodeRecord(QueuedRecord record) throws IOException {
+    try {
+      return record.encodeRecord(recordWriter);
+    } catch (RuntimeException exception) {
+      throw new IOException("cannot encode a " + record.type() + " record", exception);
+    }
+  }
+
   /** Returns the position up to which the log is in its files. */
   private synchronized long writeQueue() {
     long position = endPosition;
-    Map<Long, LogRecord> records = queue.headMap(position);
+    Map<Long, QueuedRecord> records = queue.headMap(position);
     failures.runTask(
         () -> {
           long byteCount = 0;
-          for (LogRecord record : records.values()) {
-            appender.appendRecord(record);
+          for (QueuedRecord record : records.values()) {
+            appender.appendRecord(encodeRecord(record));
             byteCount += record.getLength();
           }
           if (byteCount > 0) {

@@ -39,8 +39,8 @@ final class SegmentAppender implements Closeable {
 
   void appendRecord(LogRecord record) throws IOException {
     byte[] bytes = record.bytes();
-    for (int offset = 0; offset < bytes.length; ) {
-      int length = Math.min(buffer.remaining(), bytes.length - offset);
+    for (int offset = 0; offset < record.getLength(); ) {
+      int length = Math.min(buffer.remaining(), record.getLength() - offset);
       buffer.put(bytes, offset, length);
       offset += length;
       if (!buffer.hasRemaining()) {
