@@ -10,6 +10,7 @@ import org.zinnia.protocol.evidence.Proof;
 /**
  * The verdicts and figures of one run.
  *
+ * @param feedLag from the first receipt of a block until a feed of saved events delivered it
  * @param changePauseSeconds how long each committee change paused writes
  * @param stoppedReplicas the honest replicas that were not running at the end
  * @param history the verified epochs
@@ -22,6 +23,7 @@ public record CheckResult(
     Verdicts verdicts,
     TrafficFigures traffic,
     RecoveryFigures recovery,
+    BankLatencies feedLag,
     FinalityFigures finality,
     CatchUpFigures catchUp,
     List<Double> changePauseSeconds,

@@ -52,7 +52,7 @@ final class ConflictCheck {
   }
 
   /** Beyond the bound for finality, a recovery can displace the replica's checkpoint. */
-  void checkRead(TrafficRecord.Read read, FaultBounds bounds) {
+  void checkRead(TrafficRecord.BalanceRead read, FaultBounds bounds) {
     StatusTimeline.Freeze freeze =
         timelines.get(read.replica()).findFreeze(read.requestMicros(), read.timeMicros());
     if (freeze == null) {
@@ -83,8 +83,8 @@ final class ConflictCheck {
   }
 
   /** The state between a winner and the end of its replay lacks saved transfers. */
-  void checkReplays(Map<Integer, Long> lastReplayHeights, List<TrafficRecord.Read> reads) {
-    for (TrafficRecord.Read read : reads) {
+  void checkReplays(Map<Integer, Long> lastReplayHeights, List<TrafficRecord.BalanceRead> reads) {
+    for (TrafficRecord.BalanceRead read : reads) {
       if (read.view().height() < lastReplayHeights.getOrDefault(read.view().epoch(), 0L)) {
         verdicts.checkCase(
             Promise.CONFLICT_READS_ARE_STALE,

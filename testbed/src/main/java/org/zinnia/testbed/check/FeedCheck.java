@@ -2,8 +2,6 @@ package org.zinnia.testbed.check;
 
 import it.unimi.dsi.fastutil.longs.Long2LongMap;
 import it.unimi.dsi.fastutil.longs.Long2LongOpenHashMap;
-import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
-import it.unimi.dsi.fastutil.longs.LongSet;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.Map;
@@ -11,10 +9,7 @@ import java.util.Objects;
 import java.util.Set;
 import java.util.function.IntPredicate;
 import org.zinnia.protocol.chain.BlockId;
-import org.zinnia.protocol.entry.Outcome;
-import org.zinnia.testbed.record.ChainExport;
 import org.zinnia.testbed.record.TrafficRecord;
-import org.zinnia.testbed.scenario.ClusterShape;
 
 /**
  * Applies one bank's feed as an application would: a reversal withdraws its event. What remains
@@ -24,11 +19,15 @@ final class FeedCheck {
   /** How much later than the feed of saved events the final feed may deliver a reversal. */
   private static final long REVERSAL_DELAY_MICROS = 10_000_000;
 
+  /** A feed that delivers a block this soon after its first receipt is current. */
+  static final long MAXIMUM_LAG_MICROS = 2_000_000;
+
   private static final int NUMBER_BIT_COUNT = 40;
 
   private final int bank;
   private final boolean isFinalFeed;
-  private final Map<BlockId, BlockEvents> blocks = new HashMap<>();
+  private final Map<BlockId, BookedEvents> blocks = new HashMap<>();
+  private final Map<BlockId, BlockReversals> reversals = new HashMap<>();
 
   /** The displaced blocks of which a replica has listed a reversal in this feed. */
   private final Set<BlockId> listedBlocks = new HashSet<>();
@@ -38,35 +37,54 @@ final class FeedCheck {
   private final Map<BlockId, Long> deliveryMicrosByBlock = new HashMap<>();
   private long deliveredHeight;
   private long lastReversalMicros;
+  private long endMicros;
 
-  /** Both collections hold transfer keys, because a run at the peak has 15 million events. */
-  private record BlockEvents(int epoch, LongSet events, Long2LongMap reversalMicros) {}
-
-  FeedCheck(int bank, boolean isFinalFeed) {
-    this.isFinalFeed = isFinalFeed;
-    this.bank = bank;
+  private record BookedEvents(long count, long digest) {
+    static final BookedEvents NONE = new BookedEvents(0, 0);
   }
 
-  void addEvent(TrafficRecord.FeedEvent event) {
-    long key = createKey(event.gateway(), event.orderNumber());
-    BlockEvents block =
-        blocks.computeIfAbsent(
-            event.block().id(),
-            _ ->
-                new BlockEvents(
-                    event.block().epoch(), new LongOpenHashSet(), new Long2LongOpenHashMap(0)));
-    if (event.isReversal()) {
-      block.events.remove(key);
-      block.reversalMicros.put(key, event.timeMicros());
-      lastReversalMicros = event.timeMicros();
-      if (!event.isFromOwnReceipt()) {
-        listedBlocks.add(event.block().id());
-      }
-    } else {
-      block.events.add(key);
-      deliveryMicrosByBlock.put(event.block().id(), event.timeMicros());
-      highestEpoch = Math.max(highestEpoch, event.block().epoch());
+  private record BlockReversals(int epoch, Long2LongMap microsByTransferKey) {}
+
+  FeedCheck(TrafficRecord.Feed feed) {
+    isFinalFeed = feed.isFinal();
+    bank = feed.bank();
+  }
+
+  void addChange(TrafficRecord.FeedChange change) {
+    BlockId id = change.block().id();
+    BookedEvents booked = blocks.getOrDefault(id, BookedEvents.NONE);
+    long sign = change.isReversal() ? -1 : 1;
+    blocks.put(
+        id,
+        new BookedEvents(
+            booked.count + sign * change.eventCount(), booked.digest + sign * change.digest()));
+    if (change.isReversal()) {
+      lastReversalMicros = change.timeMicros();
+    } else if (change.eventCount() > 0) {
+      deliveryMicrosByBlock.put(id, change.timeMicros());
+      highestEpoch = Math.max(highestEpoch, change.block().epoch());
     }
+  }
+
+  void addReversal(TrafficRecord.FeedReversal reversal) {
+    reversals
+        .computeIfAbsent(
+            reversal.block().id(),
+            _ -> new BlockReversals(reversal.block().epoch(), new Long2LongOpenHashMap()))
+        .microsByTransferKey
+        .put(createKey(reversal.gateway(), reversal.orderNumber()), reversal.timeMicros());
+    if (!reversal.isFromOwnReceipt()) {
+      listedBlocks.add(reversal.block().id());
+    }
+  }
+
+  /** Returns when the feed's load shard finished. */
+  long getEndMicros() {
+    return endMicros;
+  }
+
+  void setEndMicros(long timeMicros) {
+    endMicros = timeMicros;
   }
 
   int getBank() {
@@ -99,14 +117,14 @@ final class FeedCheck {
       TransferTable transfers,
       IntPredicate isBranchLostInEpoch,
       Verdicts verdicts) {
-    savedFeed.blocks.forEach(
+    savedFeed.reversals.forEach(
         (id, savedBlock) -> {
-          BlockEvents block = blocks.get(id);
+          BlockReversals block = reversals.get(id);
           boolean isBlockLost =
               isBranchLostInEpoch.test(savedBlock.epoch)
                   && !savedFeed.listedBlocks.contains(id)
                   && !listedBlocks.contains(id);
-          for (Long2LongMap.Entry reversal : savedBlock.reversalMicros.long2LongEntrySet()) {
+          for (Long2LongMap.Entry reversal : savedBlock.microsByTransferKey.long2LongEntrySet()) {
             long key = reversal.getLongKey();
             TransferTable.Row transfer =
                 transfers.findTransfer(getGateway(key), getOrderNumber(key));
@@ -117,7 +135,7 @@ final class FeedCheck {
                 && reversal.getLongValue() + REVERSAL_DELAY_MICROS < lastBatchMicros) {
               verdicts.checkCase(
                   Promise.FEED_MATCHES_HISTORY,
-                  block != null && block.reversalMicros.containsKey(key),
+                  block != null && block.microsByTransferKey.containsKey(key),
                   () ->
                       "the final feed of bank %d lacks the reversal of %s"
                           .formatted(bank, transfer));
@@ -126,40 +144,50 @@ final class FeedCheck {
         });
   }
 
-  /** Requires that the history has been replayed into {@code transfers}. */
-  void checkEvents(
-      ClusterShape shape, TransferTable transfers, ChainExport chain, Verdicts verdicts) {
-    transfers.visitTransfers(
-        transfer -> {
-          // Another shard's transfers can follow the end of the shard that read the feed.
-          boolean isDue =
-              transfer.getHeight() <= deliveredHeight
-                  || (transfer.gateway() == bank && !isFinalFeed);
-          if (transfer.getOutcome() == Outcome.APPLIED && transfer.involvesBank(shape, bank)) {
-            BlockId block = Objects.requireNonNull(chain.findId(transfer.getHeight()));
-            BlockEvents delivered = blocks.get(block);
-            boolean isDelivered =
-                delivered != null
-                    && delivered.events.remove(
-                        createKey(transfer.gateway(), transfer.orderNumber()));
+  void checkEvents(FeedExpectation expectation, FirstReceipts receipts, Verdicts verdicts) {
+    Map<BlockId, BookedEvents> remaining = new HashMap<>(blocks);
+    for (FeedExpectation.Block block : expectation.getBlocks()) {
+      BookedEvents expected = new BookedEvents(block.eventCounts()[bank], block.digests()[bank]);
+      BookedEvents booked =
+          Objects.requireNonNullElse(remaining.remove(block.id()), BookedEvents.NONE);
+      if (block.id().height() > deliveredHeight && booked.count < expected.count) {
+        checkMissingBlock(block, receipts, verdicts);
+      } else if (expected.count > 0 || booked.count > 0) {
+        verdicts.checkCase(
+            Promise.FEED_MATCHES_HISTORY,
+            booked.equals(expected),
+            () ->
+                "%s has %s at height %d; expected %s"
+                    .formatted(describeFeed(), booked, block.id().height(), expected));
+      }
+    }
+    remaining.forEach(
+        (id, booked) ->
             verdicts.checkCase(
                 Promise.FEED_MATCHES_HISTORY,
-                isDelivered || !isDue,
+                booked.equals(BookedEvents.NONE),
                 () ->
-                    "the feed of bank %d, at height %d, lacks %s at height %d"
-                        .formatted(bank, deliveredHeight, transfer, block.height()));
-          }
-        });
-    blocks.forEach(
-        (id, block) -> {
-          for (long key : block.events.toLongArray()) {
-            verdicts.addViolation(
-                Promise.FEED_MATCHES_HISTORY,
-                ("the feed of bank %d never withdrew transfer %d of gateway %d in block %s, which"
-                        + " is not applied in the history")
-                    .formatted(bank, getOrderNumber(key), getGateway(key), id));
-          }
-        });
+                    "%s never withdrew %d events of block %s, which the history does not apply"
+                        .formatted(describeFeed(), booked.count, id)));
+  }
+
+  /** Another shard's transfers can follow the end of the shard that read the feed. */
+  private void checkMissingBlock(
+      FeedExpectation.Block block, FirstReceipts receipts, Verdicts verdicts) {
+    TrafficRecord.Saved receipt = receipts.findReceipt(block.id(), isFinalFeed);
+    boolean isDue =
+        (block.hasReaderTransfer()[bank] && !isFinalFeed)
+            || (receipt != null && receipt.timeMicros() + MAXIMUM_LAG_MICROS < endMicros);
+    verdicts.checkCase(
+        Promise.FEED_MATCHES_HISTORY,
+        !isDue,
+        () ->
+            "%s is not current: it ends at height %d, without the events of height %d"
+                .formatted(describeFeed(), deliveredHeight, block.id().height()));
+  }
+
+  private String describeFeed() {
+    return (isFinalFeed ? "the final feed of bank " : "the feed of bank ") + bank;
   }
 
   private static long createKey(int gateway, long orderNumber) {

@@ -1,14 +1,18 @@
 package org.zinnia.testbed.check;
 
 import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.EnumMap;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.NavigableMap;
+import java.util.TreeMap;
 import java.util.function.Consumer;
-import java.util.stream.Stream;
+import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
 import org.zinnia.consensus.api.ReplicaState;
 import org.zinnia.protocol.codec.InvalidDataException;
 import org.zinnia.protocol.committee.BankSet;
@@ -20,11 +24,17 @@ final class GatewayLog {
   private final List<Path> files;
   private final Verdicts verdicts;
   private final BankSet honestReplicas;
-  private final Map<Integer, FeedCheck> feeds = new HashMap<>();
-  private final Map<Integer, FeedCheck> finalFeeds = new HashMap<>();
+  private final Map<TrafficRecord.Feed, FeedCheck> feeds = new HashMap<>();
+
+  /** Each load reads its feeds from their start, so these replace those of earlier files. */
+  private final Map<TrafficRecord.Feed, FeedCheck> currentFileFeeds = new HashMap<>();
+
+  private final List<TrafficRecord.FinalityStatus> finalityStatuses = new ArrayList<>();
+  private final FirstReceipts firstReceipts = new FirstReceipts();
+  private final NavigableMap<Integer, Long> resumeMicrosByEpoch = new TreeMap<>();
   private final TransferTable transfers;
 
-  private final List<TrafficRecord.Read> reads = new ArrayList<>();
+  private final List<TrafficRecord.BalanceRead> reads = new ArrayList<>();
   private final List<TrafficRecord.Reversed> reversals = new ArrayList<>();
   private final Map<ReplicaState, Long> refusalCounts = new EnumMap<>(ReplicaState.class);
   private final List<TrafficRecord.Started> starts = new ArrayList<>();
@@ -42,16 +52,39 @@ final class GatewayLog {
     InvalidDataException.require(
         !files.isEmpty(), "%s has no gateway records", input.records().directory());
     transfers = new TransferTable(input.shape());
-
-    for (Path file : files) {
-      TrafficRecordReader.readRecords(file, this::addRecord);
+    List<@Nullable OrderStripe> stripes =
+        IntStream.range(0, TrafficRecord.STRIPE_COUNT)
+            .parallel()
+            .mapToObj(this::readStripe)
+            .toList();
+    for (OrderStripe stripe : stripes) {
+      if (stripe != null) {
+        stripe.listFirstReceipts().forEach(firstReceipts::addReceipt);
+        stripe
+            .getResumeMicrosByEpoch()
+            .forEach((epoch, micros) -> resumeMicrosByEpoch.merge(epoch, micros, Math::min));
+      }
     }
   }
 
-  void visitRecords(Consumer<TrafficRecord> visitor) throws IOException {
-    for (Path file : files) {
-      TrafficRecordReader.readRecords(file, visitor);
-    }
+  /** Calls {@code visitor} from several threads, but in order for the records of one gateway. */
+  void visitOrderRecords(Consumer<TrafficRecord> visitor) {
+    IntStream.range(TrafficRecord.GENERAL_STRIPE + 1, TrafficRecord.STRIPE_COUNT)
+        .parallel()
+        .forEach(stripe -> visitStripe(stripe, visitor));
+  }
+
+  FirstReceipts getFirstReceipts() {
+    return firstReceipts;
+  }
+
+  /** Returns the time of each later epoch's first receipt for a new transfer. */
+  NavigableMap<Integer, Long> getResumeMicrosByEpoch() {
+    return resumeMicrosByEpoch;
+  }
+
+  List<TrafficRecord.FinalityStatus> getFinalityStatuses() {
+    return finalityStatuses;
   }
 
   TransferTable getTransfers() {
@@ -59,15 +92,21 @@ final class GatewayLog {
   }
 
   List<FeedCheck> listFeeds() {
-    return Stream.concat(feeds.values().stream(), finalFeeds.values().stream()).toList();
+    return List.copyOf(feeds.values());
   }
 
+  /** A feed without records has delivered nothing until the end of the run. */
   FeedCheck getFeed(int bank, boolean isFinalFeed) {
-    return (isFinalFeed ? finalFeeds : feeds)
-        .computeIfAbsent(bank, _ -> new FeedCheck(bank, isFinalFeed));
+    return feeds.computeIfAbsent(
+        new TrafficRecord.Feed(bank, isFinalFeed),
+        feed -> {
+          FeedCheck empty = new FeedCheck(feed);
+          empty.setEndMicros(finishMicros);
+          return empty;
+        });
   }
 
-  List<TrafficRecord.Read> getReads() {
+  List<TrafficRecord.BalanceRead> getReads() {
     return reads;
   }
 
@@ -95,27 +134,43 @@ final class GatewayLog {
     return cpuMicros;
   }
 
+  private @Nullable OrderStripe readStripe(int stripe) {
+    if (stripe == TrafficRecord.GENERAL_STRIPE) {
+      visitStripe(stripe, this::addRecord);
+      return null;
+    }
+    OrderStripe orders = new OrderStripe(transfers, verdicts);
+    visitStripe(stripe, orders::addRecord);
+    orders.addEarlyReceipts();
+    return orders;
+  }
+
+  private void visitStripe(int stripe, Consumer<TrafficRecord> visitor) {
+    try {
+      for (Path file : files) {
+        TrafficRecordReader.readStripe(file, stripe, visitor);
+      }
+    } catch (IOException exception) {
+      throw new UncheckedIOException(exception);
+    }
+  }
+
+  private FeedCheck getCurrentFileFeed(TrafficRecord.Feed feed) {
+    return currentFileFeeds.computeIfAbsent(feed, FeedCheck::new);
+  }
+
   private void addRecord(TrafficRecord record) {
     switch (record) {
       case TrafficRecord.Started started -> {
         starts.add(started);
+        currentFileFeeds.clear();
         startMicros = Math.min(startMicros, started.timeMicros());
         warmupEndMicros = Math.min(warmupEndMicros, started.warmupEndMicros());
         loadEndMicros = Math.max(loadEndMicros, started.loadEndMicros());
       }
-      case TrafficRecord.Sent sent -> {
-        if (!transfers.addTransfer(sent)) {
-          verdicts.addViolation(
-              Promise.LEDGER_IS_CORRECT, "the order of " + sent + " was created twice");
-        }
-      }
-      case TrafficRecord.Saved _,
-          TrafficRecord.Finalized _,
-          TrafficRecord.FinalityStatus _,
-          TrafficRecord.Repeated _,
-          TrafficRecord.RepeatResult _,
-          TrafficRecord.Failed _,
-          TrafficRecord.Lookup _ -> {}
+      case TrafficRecord.OrderRecord _ ->
+          throw new InvalidDataException("record " + record + " is in the general stripe");
+      case TrafficRecord.FinalityStatus status -> finalityStatuses.add(status);
       case TrafficRecord.Refused refused -> {
         refusalCounts.merge(refused.state(), (long) refused.transferCount(), Long::sum);
         if (honestReplicas.contains(refused.replica())) {
@@ -123,14 +178,16 @@ final class GatewayLog {
               Promise.REFUSALS_ARE_RETRYABLE, refused.isRetryable(), refused::toString);
         }
       }
-      case TrafficRecord.FeedEvent event ->
-          getFeed(event.bank(), event.isFinalFeed()).addEvent(event);
-      case TrafficRecord.FeedCursor cursor ->
-          getFeed(cursor.bank(), cursor.isFinalFeed()).setCursor(cursor);
+      case TrafficRecord.FeedChange change -> getCurrentFileFeed(change.feed()).addChange(change);
+      case TrafficRecord.FeedReversal reversal ->
+          getCurrentFileFeed(reversal.feed()).addReversal(reversal);
+      case TrafficRecord.FeedCursor cursor -> getCurrentFileFeed(cursor.feed()).setCursor(cursor);
       case TrafficRecord.Reversed reversed -> reversals.add(reversed);
-      case TrafficRecord.Read read -> reads.add(read);
+      case TrafficRecord.BalanceRead read -> reads.add(read);
       case TrafficRecord.Finished finished -> {
         finishMicros = Math.max(finishMicros, finished.timeMicros());
+        currentFileFeeds.values().forEach(feed -> feed.setEndMicros(finished.timeMicros()));
+        feeds.putAll(currentFileFeeds);
         cpuMicros += finished.cpuMicros();
         unaccountedCount += finished.unaccountedCount();
       }

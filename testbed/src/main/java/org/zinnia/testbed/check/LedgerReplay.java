@@ -35,7 +35,7 @@ final class LedgerReplay {
   private final Map<Integer, RangeSet<Long>> displacedHeights = new HashMap<>();
 
   private final long[] balances;
-  private final Deque<TrafficRecord.Read> reads;
+  private final Deque<TrafficRecord.BalanceRead> reads;
   private final Map<Integer, Long> lastReplayHeights = new HashMap<>();
   private long height;
   private long lastTransferHeight;
@@ -45,7 +45,7 @@ final class LedgerReplay {
       ClusterShape shape,
       TransferTable transfers,
       ChainExport chain,
-      List<TrafficRecord.Read> reads,
+      List<TrafficRecord.BalanceRead> reads,
       FaultBounds bounds,
       ConflictCheck conflictCheck,
       Verdicts verdicts) {
@@ -191,7 +191,7 @@ final class LedgerReplay {
    * from a checkpoint, which is displaced only beyond the bound for finality, and its replica may
    * already know the next epoch.
    */
-  private boolean mayBeDisplaced(TrafficRecord.Read read) {
+  private boolean mayBeDisplaced(TrafficRecord.BalanceRead read) {
     return read.view().isOfCheckpoint()
         ? mayDisplaceCheckpoint(read.view().epoch(), read.view().height())
             || mayDisplaceCheckpoint(read.view().epoch() - 1, read.view().height())
@@ -199,7 +199,7 @@ final class LedgerReplay {
             || mayBeOfLostBranch(read);
   }
 
-  private boolean mayBeOfLostBranch(TrafficRecord.Read read) {
+  private boolean mayBeOfLostBranch(TrafficRecord.BalanceRead read) {
     return bounds.wasOnLostBranch(read.replica(), read.view().epoch())
         && read.view().height()
             > chain.epochRecords().get(read.view().epoch()).decision().findAttestedHeight();
@@ -214,7 +214,7 @@ final class LedgerReplay {
     return displacedHeights.computeIfAbsent(epoch, _ -> TreeRangeSet.create());
   }
 
-  private void checkRead(TrafficRecord.Read read, BlockHeader header) {
+  private void checkRead(TrafficRecord.BalanceRead read, BlockHeader header) {
     if (mayBeDisplaced(read)) {
       return;
     }
@@ -227,20 +227,11 @@ final class LedgerReplay {
     checkValue(read);
   }
 
-  private void checkValue(TrafficRecord.Read read) {
+  private void checkValue(TrafficRecord.BalanceRead read) {
     Promise promise =
         read.view().isOfCheckpoint() ? Promise.CONFLICT_READS_ARE_STALE : Promise.LEDGER_IS_CORRECT;
-    switch (read) {
-      case TrafficRecord.BalanceRead balanceRead -> {
-        long expected = balances[balanceRead.account()];
-        verdicts.checkCase(
-            promise,
-            balanceRead.balance() == expected,
-            () -> read + " differs from the balance " + expected);
-      }
-      case TrafficRecord.GatewayRead gatewayRead ->
-          verdicts.checkCase(
-              promise, gatewayRead.isRegistered(), () -> read + " lacks a gateway of the genesis");
-    }
+    long expected = balances[read.account()];
+    verdicts.checkCase(
+        promise, read.balance() == expected, () -> read + " differs from the balance " + expected);
   }
 }

@@ -20,7 +20,7 @@ public enum Promise {
   ORDER_HAS_ONE_RESULT(
       "A gateway that repeats, cancels or looks up an order gets the result that the history has for it."),
   FEED_MATCHES_HISTORY(
-      "A bank's event feed, less its reversals, is exactly the bank's applied transfers."),
+      "A bank's event feed, less its reversals, is exactly the bank's applied transfers, and is current at the end."),
   REFUSALS_ARE_RETRYABLE("An honest replica refuses a valid transfer only as retryable."),
   STALL_IS_VISIBLE("A replica that commits nothing for 15 s does not report ACTIVE."),
   EVERY_TRANSFER_IS_SAVED("After the drain, no transfer is pending."),

@@ -1,17 +1,13 @@
 package org.zinnia.testbed.check;
 
 import java.io.IOException;
-import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.Arrays;
-import java.util.Comparator;
 import java.util.EnumSet;
 import java.util.List;
 import java.util.Locale;
-import java.util.NavigableMap;
 import java.util.Objects;
-import java.util.TreeMap;
-import java.util.function.IntFunction;
+import java.util.concurrent.CompletableFuture;
 import org.zinnia.protocol.committee.BankSet;
 import org.zinnia.protocol.entry.Disposition;
 import org.zinnia.protocol.epoch.EpochHistory;
@@ -27,22 +23,14 @@ public final class PromiseChecker {
   private final CheckInput input;
   private final Verdicts verdicts = new Verdicts();
   private final List<StatusTimeline> timelines = new ArrayList<>();
-  private final NavigableMap<Integer, Long> resumeMicrosByEpoch = new TreeMap<>();
-  private final NavigableMap<TrafficRecord.CertifiedBlock, Long> firstReceiptMicros =
-      new TreeMap<>(
-          Comparator.comparingInt(TrafficRecord.CertifiedBlock::epoch)
-              .thenComparingLong(block -> block.id().height()));
   private final SameViewDetector sameViews = new SameViewDetector();
   private final DivergenceCounter divergence = new DivergenceCounter();
-  private final FeedLag feedLag = new FeedLag();
+  private final FeedExpectation feedExpectation;
   private final GatewayLog log;
   private final RunWindow window;
   private final TrafficFigures traffic;
   private final FinalityFigures finality;
-  private long evidenceBytes;
-  private long signedEntryCount;
-  private long signedResultCount;
-  private long groupCount;
+  private final CostFigures cost;
 
   private PromiseChecker(CheckInput input) throws IOException {
     this.input = input;
@@ -53,6 +41,10 @@ public final class PromiseChecker {
     window = log.getWindow();
     traffic = new TrafficFigures(window, input);
     finality = new FinalityFigures(input, window);
+    log.getFinalityStatuses().forEach(finality::addStatus);
+    log.getFirstReceipts().listReceipts().forEach(finality::addReceipt);
+    feedExpectation = new FeedExpectation(input.shape());
+    cost = new CostFigures(input, window);
   }
 
   /** Throws {@link InvalidDataException} if records are missing or unreadable. */
@@ -61,6 +53,12 @@ public final class PromiseChecker {
   }
 
   private CheckResult checkPromises() throws IOException {
+    // These figures read only columns of the transfer table that no check changes.
+    CompletableFuture<Void> trafficTask =
+        CompletableFuture.runAsync(
+            () ->
+                traffic.addTransfers(
+                    log.getTransfers(), log.getFirstReceipts().listProgressMicros()));
     CompletenessCheck.checkShards(log.getStarts(), verdicts);
     CompletenessCheck.checkReplicas(timelines, verdicts);
     BankSet running =
@@ -76,12 +74,11 @@ public final class PromiseChecker {
             verdicts);
     ChainExport chain = histories.getReferenceChain();
     ExclusionCheck exclusions = new ExclusionCheck(input, histories, timelines, verdicts);
-    log.visitRecords(this::noteRecordTime);
     FaultBounds bounds = new FaultBounds(input, exclusions.getHistory(), window, timelines);
     RepeatCheck repeats =
         new RepeatCheck(log.getTransfers(), replayHistory(histories, bounds), bounds, verdicts);
     ReceiptCheck receipts = new ReceiptCheck(log, chain, exclusions.getHistory(), bounds, verdicts);
-    log.visitRecords(
+    log.visitOrderRecords(
         record -> {
           if (record instanceof TrafficRecord.Saved saved) {
             receipts.checkReceipt(saved);
@@ -103,7 +100,7 @@ public final class PromiseChecker {
       new AttackCheck(input, window, timelines, exclusions, receipts, sameViews, bounds, verdicts)
           .checkEvents(input.scenario().events());
       // The feed of an excluded bank continues at another bank's replica.
-      checkFeeds(input.scenario(), running.union(exclusions.getExcludedReplicas()), chain, bounds);
+      checkFeeds(input.scenario(), running.union(exclusions.getExcludedReplicas()), bounds);
       if (input.scenario().isAudited()) {
         checkAudit(running);
       }
@@ -113,7 +110,8 @@ public final class PromiseChecker {
     }
     List<StatusTimeline> honestTimelines =
         Arrays.stream(input.getHonestReplicas().toArray()).mapToObj(timelines::get).toList();
-    traffic.addTransfers(log.getTransfers(), listProgressMicros());
+    trafficTask.join();
+    FeedLag feedLag = new FeedLag(log.listFeeds(), log.getFirstReceipts());
     return new CheckResult(
         input,
         window,
@@ -124,13 +122,14 @@ public final class PromiseChecker {
             window,
             honestTimelines,
             traffic,
-            resumeMicrosByEpoch,
+            log.getResumeMicrosByEpoch(),
             receipts.getLastReplacementMicros(),
-            feedLag.findCurrentMicros(log.listFeeds())),
+            feedLag.findCurrentMicros()),
+        feedLag.measureLag(input, window, feedExpectation),
         finality,
         CatchUpFigures.computeFigures(input, window, timelines, divergence),
-        seatChanges.listPauseSeconds(resumeMicrosByEpoch),
-        computeCost(honestTimelines),
+        seatChanges.listPauseSeconds(log.getResumeMicrosByEpoch()),
+        cost.computeCost(log, honestTimelines),
         new CheckResult.Reconciliation(
             !receipts.listForkedEpochs().isEmpty(), receipts.getCount(Disposition.KEPT),
             receipts.getCount(Disposition.REPLAYED), receipts.getCount(Disposition.REVERTED)),
@@ -153,15 +152,6 @@ public final class PromiseChecker {
             > history.getStartHeader(history.getEpoch()).height();
   }
 
-  private void noteRecordTime(TrafficRecord record) {
-    switch (record) {
-      case TrafficRecord.Saved saved -> noteReceiptTime(saved);
-      case TrafficRecord.Finalized finalized -> traffic.addFinalReceipt(finalized);
-      case TrafficRecord.FinalityStatus status -> finality.addStatus(status);
-      default -> {}
-    }
-  }
-
   private void checkAudit(BankSet running) throws IOException {
     for (int replica : running.toArray()) {
       verdicts.checkCase(
@@ -177,52 +167,24 @@ public final class PromiseChecker {
     }
   }
 
-  private void checkFeeds(
-      Scenario scenario, BankSet servedBanks, ChainExport chain, FaultBounds bounds) {
+  private void checkFeeds(Scenario scenario, BankSet servedBanks, FaultBounds bounds) {
     for (int bank : scenario.getSavedFeedBanks().intersect(servedBanks).toArray()) {
       FeedCheck savedFeed = log.getFeed(bank, false);
-
-      savedFeed.checkEvents(input.shape(), log.getTransfers(), chain, verdicts);
+      savedFeed.checkEvents(feedExpectation, log.getFirstReceipts(), verdicts);
       if (scenario.getFinalFeedBanks().contains(bank)) {
         FeedCheck finalFeed = log.getFeed(bank, true);
-        finalFeed.checkEvents(input.shape(), log.getTransfers(), chain, verdicts);
+        finalFeed.checkEvents(feedExpectation, log.getFirstReceipts(), verdicts);
         finalFeed.checkReversals(
             savedFeed, log.getTransfers(), epoch -> bounds.wasOnLostBranch(bank, epoch), verdicts);
       }
     }
   }
 
-  private void noteReceiptTime(TrafficRecord.Saved saved) {
-    finality.addReceipt(saved);
-    firstReceiptMicros.merge(saved.block(), saved.timeMicros(), Math::min);
-    TransferTable.Row transfer =
-        log.getTransfers().findTransfer(saved.gateway(), saved.orderNumber());
-    feedLag.addReceipt(saved);
-    if (transfer != null
-        && (transfer.getSavedMicros() == 0 || saved.timeMicros() < transfer.getSavedMicros())) {
-      transfer.setSavedMicros(saved.timeMicros());
-      if (saved.block().epoch() > 0 && !saved.block().isReplay()) {
-        resumeMicrosByEpoch.merge(saved.block().epoch(), saved.timeMicros(), Math::min);
-      }
-    }
-  }
-
-  /** Returns the time of each first receipt that came before those of all higher blocks. */
-  private List<Long> listProgressMicros() {
-    List<Long> times = new ArrayList<>();
-    for (long timeMicros : firstReceiptMicros.descendingMap().values()) {
-      if (times.isEmpty() || timeMicros < times.getLast()) {
-        times.add(timeMicros);
-      }
-    }
-    return times;
-  }
-
   private LedgerReplay replayHistory(HistoryCheck histories, FaultBounds bounds)
       throws IOException {
     ChainExport chain = histories.getReferenceChain();
     ConflictCheck conflicts = new ConflictCheck(input.getHonestReplicas(), timelines, verdicts);
-    List<TrafficRecord.Read> reads =
+    List<TrafficRecord.BalanceRead> reads =
         log.getReads().stream()
             .filter(read -> input.getHonestReplicas().contains(read.replica()))
             .toList();
@@ -236,11 +198,12 @@ public final class PromiseChecker {
           replay.executeBlock(input.omitCostlyEntries(block));
           sameViews.addBlock(block);
           divergence.addBlock(block);
-          addBlockCost(block);
+          cost.addBlock(block);
+          feedExpectation.addBlock(block);
         });
     replay.checkRemainingReads();
     conflicts.checkReplays(replay.getLastReplayHeights(), reads);
-    evidenceBytes += chain.getAllProofs().stream().mapToInt(proof -> proof.encode().length).sum();
+    cost.addProofs(chain);
     histories.checkTips(replay.getLastTransferHeight());
     return replay;
   }
@@ -268,7 +231,7 @@ public final class PromiseChecker {
 
   private void checkLiveness(BankSet running) {
     log.getTransfers()
-        .visitTransfers(
+        .visitTransfersInParallel(
             transfer ->
                 verdicts.checkCase(
                     Promise.EVERY_TRANSFER_IS_SAVED,
@@ -295,55 +258,5 @@ public final class PromiseChecker {
               "replica %d ends with state=%s, signing=%s, lowestHeight=%d"
                   .formatted(replica, first.state(), first.isSigning(), first.lowestHeight()));
     }
-  }
-
-  private void addBlockCost(ExportedBlock block) {
-    if (window.isMeasured(block.header().timestampMillis() * 1000)) {
-      evidenceBytes += block.evidenceBytes();
-      signedEntryCount += block.signedEntryCount();
-      signedResultCount += block.groupCount() > 0 ? block.results().size() : 0;
-      groupCount += block.groupCount();
-    }
-  }
-
-  private List<ProcessFigures> readUsage(int[] indexes, IntFunction<Path> getFile)
-      throws IOException {
-    List<ProcessFigures> processes = new ArrayList<>();
-    for (int index : indexes) {
-      processes.add(ProcessFigures.readFile(index, getFile.apply(index), window));
-    }
-    processes.removeIf(process -> process.samples().isEmpty());
-    return processes;
-  }
-
-  private CheckResult.Cost computeCost(List<StatusTimeline> honestTimelines) throws IOException {
-    return new CheckResult.Cost(
-        honestTimelines.stream()
-            .mapToLong(
-                timeline ->
-                    timeline.sumIncrease(
-                        sample -> sample.usage().cpuMicros(),
-                        window.warmupEndMicros(),
-                        window.loadEndMicros()))
-            .filter(cpuMicros -> cpuMicros > 0)
-            .average()
-            .orElse(0),
-        log.getCpuMicros(),
-        honestTimelines.stream()
-            .flatMap(timeline -> timeline.getSamples().stream())
-            .mapToLong(sample -> sample.usage().peakResidentBytes())
-            .max()
-            .orElse(0),
-        evidenceBytes,
-        (double) signedEntryCount / (double) Math.max(1, groupCount),
-        (double) signedEntryCount / (double) Math.max(1, signedResultCount),
-        readUsage(input.getHonestReplicas().toArray(), input.records()::getUsageFile),
-        readUsage(
-            log.getStarts().stream()
-                .mapToInt(TrafficRecord.Started::shardIndex)
-                .distinct()
-                .sorted()
-                .toArray(),
-            input.records()::getShardUsageFile));
   }
 }

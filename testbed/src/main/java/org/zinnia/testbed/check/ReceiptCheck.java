@@ -1,9 +1,11 @@
 package org.zinnia.testbed.check;
 
-import java.util.EnumMap;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.atomic.LongAccumulator;
+import java.util.concurrent.atomic.LongAdder;
 import org.jspecify.annotations.Nullable;
 import org.zinnia.protocol.entry.Disposition;
 import org.zinnia.protocol.entry.Outcome;
@@ -13,6 +15,7 @@ import org.zinnia.testbed.record.TrafficRecord;
 
 /**
  * Accounts for every receipt: it is in the history, or it is kept, replayed or reverted with proof.
+ * Threads may check the receipts of different gateways at once.
  */
 final class ReceiptCheck {
   private final TransferTable transfers;
@@ -20,10 +23,10 @@ final class ReceiptCheck {
   private final EpochHistory history;
   private final FaultBounds bounds;
   private final Verdicts verdicts;
-  private final Map<Disposition, Long> dispositionCounts = new EnumMap<>(Disposition.class);
+  private final Map<Disposition, LongAdder> dispositionCounts = new ConcurrentHashMap<>();
   private final Map<Integer, Long> lowestDisplacedHeightByEpoch = new HashMap<>();
   private final Map<Integer, Long> highestSurvivingHeightByEpoch = new HashMap<>();
-  private long lastReplacementMicros;
+  private final LongAccumulator lastReplacementMicros = new LongAccumulator(Math::max, 0);
 
   ReceiptCheck(
       GatewayLog log,
@@ -37,6 +40,14 @@ final class ReceiptCheck {
     this.chain = chain;
     this.verdicts = verdicts;
     log.getReversals().forEach(this::checkReversal);
+    for (TrafficRecord.Saved saved : log.getFirstReceipts().listReceipts()) {
+      TrafficRecord.CertifiedBlock block = saved.block();
+      if (chain.containsBlock(block.id())) {
+        highestSurvivingHeightByEpoch.merge(block.epoch(), block.id().height(), Math::max);
+      } else {
+        lowestDisplacedHeightByEpoch.merge(block.epoch(), block.id().height(), Math::min);
+      }
+    }
   }
 
   /** Requires that the history has been replayed into the transfer table. */
@@ -48,16 +59,14 @@ final class ReceiptCheck {
     } else if (chain.containsBlock(block.id())) {
       if (transfer.hasFlag(TransferTable.Flag.HAS_DISPLACED_RECEIPT)
           && !transfer.hasFlag(TransferTable.Flag.HAS_CURRENT_RECEIPT)) {
-        lastReplacementMicros = Math.max(lastReplacementMicros, saved.timeMicros());
+        lastReplacementMicros.accumulate(saved.timeMicros());
       }
       transfer.setFlag(TransferTable.Flag.HAS_CURRENT_RECEIPT);
-      highestSurvivingHeightByEpoch.merge(block.epoch(), block.id().height(), Math::max);
       verdicts.checkCase(
           Promise.SAVED_TRANSFER_IS_NEVER_REVERTED,
           transfer.getHeight() == block.id().height() && transfer.getOutcome() == saved.outcome(),
           () -> describeChange(transfer, saved));
     } else {
-      lowestDisplacedHeightByEpoch.merge(block.epoch(), block.id().height(), Math::min);
       checkDisplacedReceipt(transfer, saved);
     }
   }
@@ -66,7 +75,7 @@ final class ReceiptCheck {
    * Call this after all receipts. Without a checkpoint, a receipt in the history stays non-final.
    */
   void checkAccounting(long unaccountedCount, boolean isCheckpointExpected) {
-    transfers.visitTransfers(
+    transfers.visitTransfersInParallel(
         transfer -> {
           if (transfer.getHeight() > 0 && transfer.getOutcome() == Outcome.CANCELLED) {
             verdicts.checkCase(
@@ -92,11 +101,11 @@ final class ReceiptCheck {
 
   /** Returns when the last displaced receipt got a successor in the history, or null. */
   @Nullable Long getLastReplacementMicros() {
-    return lastReplacementMicros == 0 ? null : lastReplacementMicros;
+    return lastReplacementMicros.get() == 0 ? null : lastReplacementMicros.get();
   }
 
   long getCount(Disposition disposition) {
-    return dispositionCounts.getOrDefault(disposition, 0L);
+    return dispositionCounts.getOrDefault(disposition, new LongAdder()).sum();
   }
 
   /** Returns the epochs of which gateways hold receipts for blocks that are not on one chain. */
@@ -141,7 +150,7 @@ final class ReceiptCheck {
     }
     if (!transfer.hasFlag(TransferTable.Flag.HAS_DISPLACED_RECEIPT)) {
       transfer.setFlag(TransferTable.Flag.HAS_DISPLACED_RECEIPT);
-      dispositionCounts.merge(disposition, 1L, Long::sum);
+      dispositionCounts.computeIfAbsent(disposition, _ -> new LongAdder()).increment();
     }
   }
 

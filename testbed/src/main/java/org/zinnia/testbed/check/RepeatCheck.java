@@ -20,7 +20,7 @@ record RepeatCheck(
 
   /** Call this after all records, if every receipt has had time to become final. */
   void checkEveryRepeatIsAnswered() {
-    transfers.visitTransfers(
+    transfers.visitTransfersInParallel(
         transfer -> {
           if (transfer.hasFlag(TransferTable.Flag.IS_REPEATED)) {
             verdicts.checkCase(

@@ -4,14 +4,12 @@ import java.util.Arrays;
 import java.util.BitSet;
 import java.util.Collection;
 import java.util.List;
-import java.util.Map;
 import java.util.NavigableMap;
 import java.util.Objects;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.HdrHistogram.Histogram;
 import org.jspecify.annotations.Nullable;
-import org.zinnia.testbed.record.TrafficRecord;
 
 /** Throughput and latency. Latency counts from the scheduled send time to the first receipt. */
 public final class TrafficFigures {
@@ -69,15 +67,6 @@ public final class TrafficFigures {
   void addTransfers(TransferTable transfers, List<Long> progressMicros) {
     progressMicros.forEach(timeMicros -> progressMillis.set(toMillis(timeMicros)));
     transfers.visitTransfers(this::addTransfer);
-  }
-
-  void addFinalReceipt(TrafficRecord.Finalized finalized) {
-    finalLatencies.addLatency(finalized.gateway(), finalized.latencyMicros());
-    Map.Entry<Long, RunPhase> phase =
-        phases.floorEntry(finalized.timeMicros() - finalized.latencyMicros());
-    if (phase != null) {
-      phase.getValue().finalLatencies().addLatency(finalized.gateway(), finalized.latencyMicros());
-    }
   }
 
   public Collection<RunPhase> getPhases() {
@@ -220,14 +209,21 @@ public final class TrafficFigures {
     measuredSavedCount += window.isMeasured(transfer.getSavedMicros()) ? 1 : 0;
     latenciesByPoint.get(sentMillis / pointMillis).recordValue(latencyMicros);
     if (window.isMeasured(transfer.getSentMicros())) {
-      savedLatencies.addLatency(transfer.gateway(), latencyMicros);
-      if (!isBulk) {
-        interactiveLatencies.addLatency(transfer.gateway(), latencyMicros);
-      }
-      Objects.requireNonNull(phases.floorEntry(transfer.getSentMicros()))
-          .getValue()
-          .savedLatencies()
-          .addLatency(transfer.gateway(), latencyMicros);
+      addMeasuredTransfer(transfer, latencyMicros);
+    }
+  }
+
+  private void addMeasuredTransfer(TransferTable.Row transfer, long latencyMicros) {
+    RunPhase phase = Objects.requireNonNull(phases.floorEntry(transfer.getSentMicros())).getValue();
+    savedLatencies.addLatency(transfer.gateway(), latencyMicros);
+    phase.savedLatencies().addLatency(transfer.gateway(), latencyMicros);
+    if (!transfer.hasFlag(TransferTable.Flag.IS_BULK)) {
+      interactiveLatencies.addLatency(transfer.gateway(), latencyMicros);
+    }
+    if (transfer.getFinalMicros() != 0) {
+      long finalMicros = Math.max(0, transfer.getFinalMicros() - transfer.getSentMicros());
+      finalLatencies.addLatency(transfer.gateway(), finalMicros);
+      phase.finalLatencies().addLatency(transfer.gateway(), finalMicros);
     }
   }
 

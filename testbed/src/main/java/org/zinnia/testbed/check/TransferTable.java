@@ -2,6 +2,7 @@ package org.zinnia.testbed.check;
 
 import java.util.Arrays;
 import java.util.function.Consumer;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 import org.zinnia.protocol.codec.InvalidDataException;
 import org.zinnia.protocol.entry.Outcome;
@@ -9,7 +10,10 @@ import org.zinnia.testbed.record.ExportedBlock;
 import org.zinnia.testbed.record.TrafficRecord;
 import org.zinnia.testbed.scenario.ClusterShape;
 
-/** Every sent transfer by the gateway and number of its order, in 40 bytes each. */
+/**
+ * Every sent transfer by the gateway and number of its order, in 48 bytes each. Threads may change
+ * the rows of different gateways at once.
+ */
 final class TransferTable {
   private static final int MAXIMUM_ROW_COUNT = 1 << 27;
   private static final Outcome[] OUTCOMES = Outcome.values();
@@ -21,7 +25,13 @@ final class TransferTable {
   /** The height of the execution, then one byte for its outcome and two for the flags. */
   private static final int EXECUTION = 4;
 
-  private static final int ROW_LENGTH = 5;
+  private static final int FINAL_MICROS = 5;
+  private static final int ROW_LENGTH = 6;
+
+  /** Rows are allocated in pages, so that the table never copies them. */
+  private static final int PAGE_ROW_COUNT = 256;
+
+  private static final long[] EMPTY_PAGE = new long[PAGE_ROW_COUNT * ROW_LENGTH];
 
   enum Flag {
     HAS_REVERSAL_PROOF,
@@ -37,13 +47,13 @@ final class TransferTable {
     IS_BULK
   }
 
-  private final long[][] rowsByGateway;
+  private final long[][][] pagesByGateway;
 
   /** The lower numbers belong to the generated history. */
   private final long firstNumber;
 
   TransferTable(ClusterShape shape) {
-    rowsByGateway = new long[shape.gatewayCount()][0];
+    pagesByGateway = new long[shape.gatewayCount()][0][];
     firstNumber = shape.getHistoryOrderCount();
   }
 
@@ -51,17 +61,24 @@ final class TransferTable {
   boolean addTransfer(TrafficRecord.Sent sent) {
     long index = sent.orderNumber() - firstNumber;
     if (sent.gateway() < 0
-        || sent.gateway() >= rowsByGateway.length
+        || sent.gateway() >= pagesByGateway.length
         || index < 0
         || index >= MAXIMUM_ROW_COUNT) {
       throw new InvalidDataException("record " + sent + " is outside the cluster");
     }
-    int offset = (int) index * ROW_LENGTH;
-    long[] rows = rowsByGateway[sent.gateway()];
-    if (offset >= rows.length) {
-      rows = Arrays.copyOf(rows, ((int) index / 2 * 3 + 16) * ROW_LENGTH);
-      rowsByGateway[sent.gateway()] = rows;
+    int page = (int) (index / PAGE_ROW_COUNT);
+    int offset = (int) (index % PAGE_ROW_COUNT) * ROW_LENGTH;
+    long[][] pages = pagesByGateway[sent.gateway()];
+    if (page >= pages.length) {
+      int oldLength = pages.length;
+      pages = Arrays.copyOf(pages, 2 * page + 1);
+      Arrays.fill(pages, oldLength, pages.length, EMPTY_PAGE);
+      pagesByGateway[sent.gateway()] = pages;
     }
+    if (pages[page] == EMPTY_PAGE) {
+      pages[page] = EMPTY_PAGE.clone();
+    }
+    long[] rows = pages[page];
     if (rows[offset + SENT_MICROS] != 0) {
       return false;
     }
@@ -74,22 +91,35 @@ final class TransferTable {
 
   /** Returns null if no gateway record shows that this transfer was sent. */
   @Nullable Row findTransfer(int gateway, long orderNumber) {
-    if (gateway < 0 || gateway >= rowsByGateway.length || orderNumber < firstNumber) {
+    long index = orderNumber - firstNumber;
+    if (gateway < 0
+        || gateway >= pagesByGateway.length
+        || orderNumber < firstNumber
+        || index / PAGE_ROW_COUNT >= pagesByGateway[gateway].length) {
       return null;
     }
-    long[] rows = rowsByGateway[gateway];
-    long index = orderNumber - firstNumber;
-    boolean wasSent =
-        index < rows.length / ROW_LENGTH && rows[(int) index * ROW_LENGTH + SENT_MICROS] != 0;
-    return wasSent ? new Row(gateway, orderNumber, rows, (int) index * ROW_LENGTH) : null;
+    long[] rows = pagesByGateway[gateway][(int) (index / PAGE_ROW_COUNT)];
+    int offset = (int) (index % PAGE_ROW_COUNT) * ROW_LENGTH;
+    return rows[offset + SENT_MICROS] == 0 ? null : new Row(gateway, orderNumber, rows, offset);
   }
 
   void visitTransfers(Consumer<Row> visitor) {
-    for (int gateway = 0; gateway < rowsByGateway.length; gateway++) {
-      for (int index = 0; index < rowsByGateway[gateway].length / ROW_LENGTH; index++) {
-        Row row = findTransfer(gateway, firstNumber + index);
-        if (row != null) {
-          visitor.accept(row);
+    IntStream.range(0, pagesByGateway.length).forEach(gateway -> visitGateway(gateway, visitor));
+  }
+
+  void visitTransfersInParallel(Consumer<Row> visitor) {
+    IntStream.range(0, pagesByGateway.length)
+        .parallel()
+        .forEach(gateway -> visitGateway(gateway, visitor));
+  }
+
+  private void visitGateway(int gateway, Consumer<Row> visitor) {
+    long[][] pages = pagesByGateway[gateway];
+    for (int page = 0; page < pages.length; page++) {
+      long pageNumber = firstNumber + (long) page * PAGE_ROW_COUNT;
+      for (int row = 0; pages[page] != EMPTY_PAGE && row < PAGE_ROW_COUNT; row++) {
+        if (pages[page][row * ROW_LENGTH + SENT_MICROS] != 0) {
+          visitor.accept(new Row(gateway, pageNumber + row, pages[page], row * ROW_LENGTH));
         }
       }
     }
@@ -99,7 +129,7 @@ final class TransferTable {
     return (long) debitAccount << 32 | Integer.toUnsignedLong(creditAccount);
   }
 
-  /** A view of one transfer, valid until the next {@link #addTransfer}. */
+  /** A view of one transfer. */
   record Row(int gateway, long orderNumber, long[] rows, int offset) {
     long getSentMicros() {
       return getField(SENT_MICROS);
@@ -114,15 +144,18 @@ final class TransferTable {
       setField(SAVED_MICROS, timeMicros);
     }
 
+    /** Returns the time of the final result, or 0 if it has none or was sent in the warm-up. */
+    long getFinalMicros() {
+      return getField(FINAL_MICROS);
+    }
+
+    void setFinalMicros(long timeMicros) {
+      setField(FINAL_MICROS, timeMicros);
+    }
+
     boolean hasContent(ExportedBlock.Result result) {
       return getField(ACCOUNTS) == packAccounts(result.debitAccount(), result.creditAccount())
           && getField(AMOUNT) == result.amount();
-    }
-
-    boolean involvesBank(ClusterShape shape, int bank) {
-      long accounts = getField(ACCOUNTS);
-      return shape.getBank((int) (accounts >>> 32)) == bank
-          || shape.getBank((int) accounts) == bank;
     }
 
     /** Returns 0 if the history does not hold the transfer. */

@@ -2,27 +2,45 @@ package org.zinnia.testbed.check;
 
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Objects;
 import java.util.Set;
+import java.util.concurrent.atomic.LongAdder;
 import java.util.function.Supplier;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
-/** How often each promise was tested and broken, with the first messages of each. */
+/** How often each promise was tested and broken, with the first messages of each. Thread-safe. */
 public final class Verdicts {
   public static final int MAXIMUM_MESSAGE_COUNT = 10;
 
-  private final long[] caseCounts = new long[Promise.values().length];
+  private final LongAdder[] caseCounts =
+      Stream.of(Promise.values()).map(_ -> new LongAdder()).toArray(LongAdder[]::new);
   private final long[] violationCounts = new long[Promise.values().length];
   private final List<Violation> violations = new ArrayList<>();
 
   /** The cases that {@link #retainPromises} keeps for every promise. */
-  private @Nullable Verdicts unconditional;
+  private final @Nullable Verdicts unconditional;
+
+  public Verdicts() {
+    this(new Verdicts(null));
+  }
+
+  private Verdicts(@Nullable Verdicts unconditional) {
+    this.unconditional = unconditional;
+  }
 
   public record Violation(Promise promise, String message) {}
 
   /** Counts one case of {@code promise}, and a violation unless {@code isKept}. */
   public void checkCase(Promise promise, boolean isKept, Supplier<String> message) {
-    caseCounts[promise.ordinal()]++;
-    if (!isKept && ++violationCounts[promise.ordinal()] <= MAXIMUM_MESSAGE_COUNT) {
+    caseCounts[promise.ordinal()].increment();
+    if (!isKept) {
+      countViolation(promise, message);
+    }
+  }
+
+  private synchronized void countViolation(Promise promise, Supplier<String> message) {
+    if (++violationCounts[promise.ordinal()] <= MAXIMUM_MESSAGE_COUNT) {
       violations.add(new Violation(promise, message.get()));
     }
   }
@@ -38,11 +56,11 @@ public final class Verdicts {
   }
 
   /** Keeps only the unconditional cases of every promise that is not in {@code promises}. */
-  void retainPromises(Set<Promise> promises) {
+  synchronized void retainPromises(Set<Promise> promises) {
     Verdicts kept = getUnconditional();
     for (Promise promise : Promise.values()) {
       if (!promises.contains(promise)) {
-        caseCounts[promise.ordinal()] = kept.getCaseCount(promise);
+        caseCounts[promise.ordinal()] = kept.caseCounts[promise.ordinal()];
         violationCounts[promise.ordinal()] = kept.getViolationCount(promise);
       }
     }
@@ -53,17 +71,14 @@ public final class Verdicts {
   }
 
   private Verdicts getUnconditional() {
-    if (unconditional == null) {
-      unconditional = new Verdicts();
-    }
-    return unconditional;
+    return Objects.requireNonNull(unconditional);
   }
 
   public long getCaseCount(Promise promise) {
-    return caseCounts[promise.ordinal()];
+    return caseCounts[promise.ordinal()].sum();
   }
 
-  public long getViolationCount(Promise promise) {
+  public synchronized long getViolationCount(Promise promise) {
     return violationCounts[promise.ordinal()];
   }
 
@@ -74,7 +89,7 @@ public final class Verdicts {
         : getCaseCount(promise) > 0 ? "passed" : "unused";
   }
 
-  public List<Violation> getViolations() {
+  public synchronized List<Violation> getViolations() {
     return List.copyOf(violations);
   }
 }

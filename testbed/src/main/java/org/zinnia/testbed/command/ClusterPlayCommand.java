@@ -35,6 +35,8 @@ final class ClusterPlayCommand extends BaseCommand {
   /** The checker needs a status sample from after the last load shard has finished. */
   private static final long FINAL_SAMPLE_MICROS = 5_000_000;
 
+  private static final long PROGRESS_INTERVAL_MICROS = 5_000_000;
+
   @Mixin private ClusterOption clusterOption;
   @Mixin private HostOption hostOption;
 
@@ -97,7 +99,8 @@ final class ClusterPlayCommand extends BaseCommand {
             })) {
       long endMicros = startMicros + scenario.getDeadlineOffsetMicros() + FINAL_SAMPLE_MICROS;
       while (!player.isFinished() || WallClock.getMicros() < endMicros) {
-        WallClock.sleepUntil(WallClock.getMicros() + FINAL_SAMPLE_MICROS);
+        long nextMicros = WallClock.getMicros() + PROGRESS_INTERVAL_MICROS;
+        WallClock.sleepUntil(player.isFinished() ? Math.min(nextMicros, endMicros) : nextMicros);
         printProgress(
             RunProgress.formatStates(replicas.readStatuses(replicas.getRunningReplicas())));
       }

@@ -129,7 +129,8 @@ public final class LoadCommand extends BaseCommand {
         LoadProfile.createSteady(
             Objects.requireNonNullElse(rate, 1000.0),
             Objects.requireNonNullElse(durationSeconds, 10.0),
-            Objects.requireNonNullElse(warmupSeconds, 0.0));
+            Objects.requireNonNullElse(warmupSeconds, 0.0),
+            /* followsFeeds= */ false);
     if (!(profile.rate() > 0 && profile.durationSeconds() > 0 && profile.warmupSeconds() >= 0)) {
       throw new CommandException(
           ExitCodes.USAGE, "--rate and --duration must be above 0, and --warmup at least 0");

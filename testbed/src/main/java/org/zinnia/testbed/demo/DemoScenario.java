@@ -44,7 +44,10 @@ public final class DemoScenario {
         WanProfile.load("reference", Path.of("")),
         timingScale,
         LoadProfile.createSteady(
-                rate, healSeconds + Math.rint(15 + 10 * pace), Math.rint(15 + 5 * pace))
+                rate,
+                healSeconds + Math.rint(15 + 10 * pace),
+                Math.rint(15 + 5 * pace),
+                /* followsFeeds= */ true)
             .withRepeatShare(REPEAT_SHARE),
         ScenarioParser.DEFAULT_DRAIN_SECONDS * pace,
         /* isAudited= */ false,

@@ -8,6 +8,7 @@ import org.zinnia.client.grpc.Wire;
 final class FeedProgress {
   private final AtomicLong eventCount = new AtomicLong();
   private volatile long finalHeight;
+  private volatile long unconfirmedHeight;
   private volatile boolean isAwaitingBranch;
 
   /** {@code reason} is why the bank's own replica does not serve the feed, or null. */
@@ -24,6 +25,11 @@ final class FeedProgress {
     finalHeight = cursor.getFinalHeight();
   }
 
+  /** Another bank's replica has supplied the events up to {@code height} in the first epoch. */
+  void recordUnconfirmedHeight(long height) {
+    unconfirmedHeight = height;
+  }
+
   /** Includes reversals, which do not change the cursor's height. */
   long getEventCount() {
     return eventCount.get();
@@ -33,7 +39,7 @@ final class FeedProgress {
    * Returns whether the feed has delivered the surviving history up to {@code height}. The cursor's
    * own height cannot show that: it stays on a displaced branch until the last reversal.
    */
-  boolean hasDeliveredHeight(long height) {
-    return finalHeight >= height;
+  boolean hasDeliveredHeight(int epoch, long height) {
+    return finalHeight >= height || (epoch == 0 && unconfirmedHeight >= height);
   }
 }

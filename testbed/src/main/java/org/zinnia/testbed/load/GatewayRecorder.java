@@ -16,7 +16,6 @@ import org.HdrHistogram.Histogram;
 import org.HdrHistogram.HistogramLogWriter;
 import org.HdrHistogram.Recorder;
 import org.jspecify.annotations.Nullable;
-import org.zinnia.client.EventFeed;
 import org.zinnia.client.GatewayListener;
 import org.zinnia.client.Submission;
 import org.zinnia.client.UnavailableException;
@@ -58,7 +57,7 @@ final class GatewayRecorder implements GatewayListener, Closeable {
   private final LongAdder revertedCount = new LongAdder();
 
   /** Saves hashing a header for each of its receipts. A race only repeats that work. */
-  private final @Nullable CachedBlock[] blockCache = new CachedBlock[256];
+  private final @Nullable CachedBlock[] blockCache = new CachedBlock[1024];
 
   private volatile long nextSampleMicros;
   private volatile CachedCulprits culpritCache = new CachedCulprits(List.of(), 0, BankSet.EMPTY);
@@ -153,19 +152,6 @@ final class GatewayRecorder implements GatewayListener, Closeable {
     }
   }
 
-  void recordFeedBatch(int bank, boolean isFinalFeed, EventFeed.Batch batch) {
-    batch
-        .reversals()
-        .forEach(
-            proof ->
-                recordFeedEvent(
-                    bank, proof.displacedReceipt(), true, isFinalFeed, batch.isFromOwnReceipts()));
-    batch.transfers().forEach(receipt -> recordFeedEvent(bank, receipt, false, isFinalFeed, false));
-    writer.writeRecord(
-        new TrafficRecord.FeedCursor(
-            WallClock.getMicros(), bank, batch.cursor().getHeight(), isFinalFeed));
-  }
-
   /** Counts the first receipt of a transfer. */
   void recordLatency(long scheduledMicros) {
     savedCount.increment();
@@ -174,12 +160,10 @@ final class GatewayRecorder implements GatewayListener, Closeable {
     }
   }
 
-  void recordFinalLatency(long scheduledMicros, int gateway) {
+  void recordFinalResult(long scheduledMicros, Order order) {
     if (scheduledMicros >= warmupEndMicros) {
-      long nowMicros = WallClock.getMicros();
       writer.writeRecord(
-          new TrafficRecord.Finalized(
-              nowMicros, gateway, Math.max(0, nowMicros - scheduledMicros)));
+          new TrafficRecord.Finalized(WallClock.getMicros(), order.gateway(), order.number()));
     }
   }
 
@@ -240,39 +224,18 @@ final class GatewayRecorder implements GatewayListener, Closeable {
     writer.close();
   }
 
-  void recordFeedEvent(
-      int bank,
-      Receipt receipt,
-      boolean isReversal,
-      boolean isFinalFeed,
-      boolean isFromOwnReceipt) {
-    Order order = findOrder(receipt);
-    writer.writeRecord(
-        new TrafficRecord.FeedEvent(
-            WallClock.getMicros(),
-            bank,
-            order.gateway(),
-            order.number(),
-            describeBlock(receipt.blockProof()),
-            isReversal,
-            isFinalFeed,
-            isFromOwnReceipt));
-  }
-
   /** The checker reports gateway -1 as an entry that nobody has sent. */
-  private Order findOrder(Receipt receipt) {
+  Order findOrder(Receipt receipt) {
     EntryContent content = receipt.content();
     return Objects.requireNonNullElse(
         Order.fromEntry(shape, content.gatewayId(), content.id()), UNKNOWN_ORDER);
   }
 
-  private TrafficRecord.CertifiedBlock describeBlock(BlockProof proof) {
+  TrafficRecord.CertifiedBlock describeBlock(BlockProof proof) {
     BlockHeader header = proof.header();
-    int slot = (int) (header.height() % blockCache.length);
+    int slot = (int) ((2 * header.height() + (proof.isFinal() ? 1 : 0)) % blockCache.length);
     CachedBlock cached = blockCache[slot];
-    if (cached == null
-        || cached.block.isFinal() != proof.isFinal()
-        || (cached.header != header && !cached.header.equals(header))) {
+    if (cached == null || (cached.header != header && !cached.header.equals(header))) {
       cached =
           new CachedBlock(
               header,

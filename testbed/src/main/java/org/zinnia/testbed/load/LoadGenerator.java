@@ -183,21 +183,7 @@ public final class LoadGenerator implements Closeable {
     startTask(
         "load-probe", () -> new ReadProbe(scenario, pool, recorder).runReads(readIntervalMillis));
     startTask("load-probe", new FinalityProbe(Map.copyOf(clients), recorder)::recordStatuses);
-    // Gateway number b is the first gateway of bank b.
-    for (int bank : scenario.getSavedFeedBanks().filter(clients::containsKey).toArray()) {
-      long startHeight = scenario.shape().getHistoryHeight();
-      FeedProbe savedFeed =
-          new FeedProbe(bank, false, startHeight, pool.createQueryClient(bank), recorder);
-      // The drain does not wait for the final feed, which stops without a supermajority.
-      feeds.add(savedFeed.getProgress());
-      startTask("load-feed", savedFeed::runFeed);
-      if (scenario.getFinalFeedBanks().contains(bank)) {
-        startTask(
-            "load-feed",
-            new FeedProbe(bank, true, startHeight, pool.createQueryClient(bank), recorder)
-                ::runFeed);
-      }
-    }
+    startFeeds(recorder);
   }
 
   public Counts getCounts() {
@@ -249,9 +235,10 @@ public final class LoadGenerator implements Closeable {
     previousFeedEventCount = feedEventCount;
     previousUnaccountedCount = unaccountedCount;
     return isSettled
-        && ((statuses.stream().allMatch(status -> status.nonFinalCount() == 0)
+        && ((!hasProgress
+                && statuses.stream().allMatch(status -> status.nonFinalCount() == 0)
                 && feeds.stream()
-                    .allMatch(feed -> feed.hasDeliveredHeight(getHighestReceiptHeight())))
+                    .allMatch(feed -> feed.hasDeliveredHeight(epoch, getHighestReceiptHeight())))
             || nowMicros - unsettledMicros > FINALITY_TIMEOUT_MICROS);
   }
 
@@ -299,6 +286,25 @@ public final class LoadGenerator implements Closeable {
     }
   }
 
+  /** Gateway number b, the first of bank b, reads that bank's feeds. */
+  private void startFeeds(GatewayRecorder recorder) {
+    for (int bank : scenario.getSavedFeedBanks().filter(clients::containsKey).toArray()) {
+      boolean hasFinalFeed = scenario.getFinalFeedBanks().contains(bank);
+      for (boolean isFinal : hasFinalFeed ? List.of(false, true) : List.of(false)) {
+        FeedProbe probe =
+            new FeedProbe(
+                scenario.shape().getHistoryHeight(),
+                pool.createQueryClient(bank),
+                new FeedRecorder(new TrafficRecord.Feed(bank, isFinal), hasFinalFeed, recorder));
+        startTask("load-feed", probe::runFeed);
+        // A malicious replica that keeps its seat need not serve its bank.
+        if (!scenario.listForks().isEmpty() || !scenario.getMaliciousReplicas().contains(bank)) {
+          feeds.add(probe.getProgress());
+        }
+      }
+    }
+  }
+
   private void applyEvent(Event event, GatewayRecorder recorder) {
     links.applyEvent(event);
     if (event instanceof Event.Reveal) {
@@ -332,17 +338,17 @@ public final class LoadGenerator implements Closeable {
                 request.amount(),
                 new UUID(references.nextLong(), references.nextLong()));
         Instant createdAt = Instant.ofEpochMilli(scheduledMicros / 1000);
+        recorder.recordSubmission(scheduledMicros, request, order.number(), workload.isBulk());
         Submission submission =
             Objects.requireNonNull(clients.get(order.gateway()))
                 .submit(order.computeId(), transfer, createdAt);
-        recorder.recordSubmission(scheduledMicros, request, order.number(), workload.isBulk());
         submission.getSaved().thenRun(() -> recorder.recordLatency(scheduledMicros));
         submission
             .getFinal()
             .whenComplete(
                 (_, failure) -> {
                   if (failure == null) {
-                    recorder.recordFinalLatency(scheduledMicros, order.gateway());
+                    recorder.recordFinalResult(scheduledMicros, order);
                   } else {
                     recorder.recordFailure(order, failure);
                   }

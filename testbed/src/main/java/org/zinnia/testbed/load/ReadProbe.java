@@ -17,8 +17,7 @@ import org.zinnia.testbed.scenario.Order;
 import org.zinnia.testbed.scenario.Scenario;
 
 /**
- * Reads busy accounts, gateways and recent orders from random replicas, so that the checker can
- * test reads.
+ * Reads busy accounts and recent orders from random replicas, so that the checker can test reads.
  */
 record ReadProbe(Scenario scenario, GatewayPool pool, GatewayRecorder recorder) {
   private static final int BUSY_ACCOUNT_COUNT = 16;
@@ -40,11 +39,7 @@ record ReadProbe(Scenario scenario, GatewayPool pool, GatewayRecorder recorder) 
     int replica = random.nextInt(scenario.shape().replicaCount());
     try {
       TrafficRecord read =
-          switch (random.nextInt(5)) {
-            case 0 -> readGateway(gateway, replica);
-            case 1 -> lookUpOrder(gateway, replica);
-            default -> readBalance(gateway, replica);
-          };
+          random.nextInt(5) == 0 ? lookUpOrder(gateway, replica) : readBalance(gateway, replica);
       if (read != null) {
         recorder.writeRecord(read);
       }
@@ -69,17 +64,6 @@ record ReadProbe(Scenario scenario, GatewayPool pool, GatewayRecorder recorder) 
     long balance = response.hasAccount() ? response.getAccount().getBalance() : -1;
     return new TrafficRecord.BalanceRead(
         WallClock.getMicros(), requestMicros, replica, view, account, balance);
-  }
-
-  private TrafficRecord readGateway(int gateway, int replica) {
-    long requestMicros = WallClock.getMicros();
-    QueryClient client = pool.createQueryClient(gateway).atBank(replica);
-    Wire.GetGatewayResponse response = client.getGateway(scenario.shape().toGatewayId(gateway));
-    TrafficRecord.ReadView view = describeView(response.getView(), client);
-    boolean isRegistered =
-        response.getGatewaysCount() == 1 && !response.getGateways(0).getRevoked();
-    return new TrafficRecord.GatewayRead(
-        WallClock.getMicros(), requestMicros, replica, view, gateway, isRegistered);
   }
 
   private @Nullable TrafficRecord lookUpOrder(int gateway, int replica) {

@@ -18,7 +18,7 @@ import org.zinnia.protocol.hash.Digest;
  *     intact generated history has only its last.
  */
 public record ChainExport(List<Link> links, List<EpochRecord> epochRecords, List<Proof> proofs) {
-  private static final String FORMAT = "zinnia-chain-export-1";
+  private static final String FORMAT = "zinnia-chain-export-2";
 
   /** {@code id} is computed from the stored header. */
   public record Link(BlockId id, Digest parentHash) {}

@@ -24,7 +24,7 @@ public record ExportedBlock(
     int signedEntryCount,
     int groupCount,
     List<Result> results) {
-  private static final String FORMAT = "zinnia-block-export-3";
+  private static final String FORMAT = "zinnia-block-export-4";
   private static final Outcome[] OUTCOMES = Outcome.values();
 
   /**
@@ -49,19 +49,21 @@ public record ExportedBlock(
 
   public static void readFile(Path file, Consumer<ExportedBlock> consumer) throws IOException {
     try (VarintInput input = new VarintInput(file, FORMAT)) {
+      OrderNumbers numbers = new OrderNumbers();
       while (input.hasRemaining()) {
-        consumer.accept(read(input));
+        consumer.accept(read(input, numbers));
       }
     }
   }
 
   public static void writeFile(Path file, Stream<ExportedBlock> blocks) throws IOException {
     try (VarintOutput output = new VarintOutput(file, FORMAT)) {
-      blocks.forEachOrdered(block -> block.write(output));
+      OrderNumbers numbers = new OrderNumbers();
+      blocks.forEachOrdered(block -> block.write(output, numbers));
     }
   }
 
-  private static ExportedBlock read(VarintInput input) throws IOException {
+  private static ExportedBlock read(VarintInput input, OrderNumbers numbers) throws IOException {
     BlockHeader header = input.readValue(BlockHeader::read);
     boolean isDisplaced = input.readBoolean();
     int evidenceBytes = input.readInt();
@@ -70,10 +72,11 @@ public record ExportedBlock(
     int resultCount = input.readIndex(EntryPayload.MAXIMUM_ENTRY_COUNT + 1);
     List<Result> results = new ArrayList<>(resultCount);
     for (int index = 0; index < resultCount; index++) {
+      int gateway = input.readInt();
       results.add(
           new Result(
-              input.readInt(),
-              input.readNumber(),
+              gateway,
+              numbers.decodeNumber(gateway, input.readNumber()),
               input.readInt(),
               input.readInt(),
               input.readNumber(),
@@ -84,7 +87,7 @@ public record ExportedBlock(
         header, isDisplaced, evidenceBytes, signedEntryCount, groupCount, results);
   }
 
-  private void write(VarintOutput output) {
+  private void write(VarintOutput output, OrderNumbers numbers) {
     output
         .writeValue(header)
         .writeBoolean(isDisplaced)
@@ -95,7 +98,7 @@ public record ExportedBlock(
     for (Result result : results) {
       output
           .writeNumber(result.gateway)
-          .writeNumber(result.orderNumber)
+          .writeNumber(numbers.encodeNumber(result.gateway, result.orderNumber))
           .writeNumber(result.debitAccount)
           .writeNumber(result.creditAccount)
           .writeNumber(result.amount)

@@ -3,6 +3,7 @@ package org.zinnia.testbed.record;
 import org.zinnia.consensus.api.ReplicaState;
 import org.zinnia.protocol.chain.BlockId;
 import org.zinnia.protocol.committee.BankSet;
+import org.zinnia.protocol.entry.EntryId;
 import org.zinnia.protocol.entry.Outcome;
 
 /**
@@ -10,13 +11,38 @@ import org.zinnia.protocol.entry.Outcome;
  * gateway} and an {@code orderNumber} name an order, whichever gateway of the bank has sent it.
  */
 public sealed interface TrafficRecord {
+  /** The stripe of the records that concern no single order. */
+  int GENERAL_STRIPE = 0;
+
+  /** The number of the other stripes is prime, so that any bank's gateways use all of them. */
+  int STRIPE_COUNT = 1 + 23;
+
   long timeMicros();
+
+  /** Returns the stripe of the orders of {@code gateway}. The checker reads stripes in parallel. */
+  static int findStripe(int gateway) {
+    return 1 + Math.floorMod(gateway, STRIPE_COUNT - 1);
+  }
+
+  default int getStripe() {
+    return this instanceof OrderRecord order ? findStripe(order.gateway()) : GENERAL_STRIPE;
+  }
+
+  /** A record that the checker applies to the row of its order. */
+  sealed interface OrderRecord extends TrafficRecord {
+    int gateway();
+
+    long orderNumber();
+  }
+
+  /** A bank's feed of saved events, or of final ones. */
+  record Feed(int bank, boolean isFinal) {}
 
   /** The block that a verified receipt names. */
   record CertifiedBlock(BlockId id, int epoch, boolean isReplay, boolean isFinal) {}
 
   /** A transfer that was scheduled after the warm-up has a verified final receipt. */
-  record Finalized(long timeMicros, int gateway, long latencyMicros) implements TrafficRecord {}
+  record Finalized(long timeMicros, int gateway, long orderNumber) implements OrderRecord {}
 
   /** The status of a gateway's client has begun or ceased to show delayed finality. */
   record FinalityStatus(long timeMicros, int gateway, boolean isDelayed) implements TrafficRecord {}
@@ -35,29 +61,29 @@ public sealed interface TrafficRecord {
       int creditAccount,
       long amount,
       boolean isBulk)
-      implements TrafficRecord {}
+      implements OrderRecord {}
 
   /** A verified receipt. A transfer gets a second one if a recovery moves it to another block. */
   record Saved(
       long timeMicros, int gateway, long orderNumber, CertifiedBlock block, Outcome outcome)
-      implements TrafficRecord {}
+      implements OrderRecord {}
 
   /** Another gateway of the bank has repeated or cancelled the order. */
   record Repeated(long timeMicros, int gateway, long orderNumber, boolean isCancel)
-      implements TrafficRecord {}
+      implements OrderRecord {}
 
   /** The final receipt that such a gateway has got. */
   record RepeatResult(
       long timeMicros, int gateway, long orderNumber, CertifiedBlock block, Outcome outcome)
-      implements TrafficRecord {}
+      implements OrderRecord {}
 
   /** A submission has ended with an exception, such as a conflict, while its client was open. */
   record Failed(long timeMicros, int gateway, long orderNumber, String message)
-      implements TrafficRecord {}
+      implements OrderRecord {}
 
   /** An honest replica has searched the blocks up to {@code height} for the order's id. */
   record Lookup(long timeMicros, int gateway, long orderNumber, long height, boolean isFound)
-      implements TrafficRecord {}
+      implements OrderRecord {}
 
   /** One replica refused {@code transferCount} transfers of one gateway. */
   record Refused(
@@ -65,24 +91,41 @@ public sealed interface TrafficRecord {
       implements TrafficRecord {}
 
   /**
-   * A verified event of {@code bank}'s feed. A reversal names the displaced block.
+   * A feed has delivered, or withdrawn, {@code eventCount} verified events of {@code block}. An
+   * event that repeats, and a reversal of one that the feed does not hold, are not counted.
    *
-   * @param isFromOwnReceipt whether it is a reversal that no replica listed
+   * @param digest the sum of {@link #computeDigest} over those events
    */
-  record FeedEvent(
+  record FeedChange(
       long timeMicros,
-      int bank,
+      Feed feed,
+      CertifiedBlock block,
+      boolean isReversal,
+      int eventCount,
+      long digest)
+      implements TrafficRecord {
+    /** The low half of an order's id is a hash of its gateway and its number. */
+    public static long computeDigest(EntryId id) {
+      return id.low();
+    }
+  }
+
+  /**
+   * One reversal, recorded only for a bank with both feeds. It names the displaced block.
+   *
+   * @param isFromOwnReceipt whether no replica listed it
+   */
+  record FeedReversal(
+      long timeMicros,
+      Feed feed,
       int gateway,
       long orderNumber,
       CertifiedBlock block,
-      boolean isReversal,
-      boolean isFinalFeed,
       boolean isFromOwnReceipt)
       implements TrafficRecord {}
 
-  /** The feed of {@code bank} has delivered its events up to {@code height}. */
-  record FeedCursor(long timeMicros, int bank, long height, boolean isFinalFeed)
-      implements TrafficRecord {}
+  /** A trusted replica has confirmed the events of {@code feed} up to {@code height}. */
+  record FeedCursor(long timeMicros, Feed feed, long height) implements TrafficRecord {}
 
   /** A reversal proof for a changed outcome, against seats of the displaced block's epoch. */
   record Reversed(long timeMicros, int gateway, long orderNumber, int epoch, BankSet culprits)
@@ -102,26 +145,9 @@ public sealed interface TrafficRecord {
   }
 
   /** One replica's answer to a query that was sent at {@code requestMicros}. */
-  sealed interface Read extends TrafficRecord {
-    long requestMicros();
-
-    int replica();
-
-    ReadView view();
-  }
-
-  record GatewayRead(
-      long timeMicros,
-      long requestMicros,
-      int replica,
-      ReadView view,
-      int gateway,
-      boolean isRegistered)
-      implements Read {}
-
   record BalanceRead(
       long timeMicros, long requestMicros, int replica, ReadView view, int account, long balance)
-      implements Read {}
+      implements TrafficRecord {}
 
   /**
    * The drain is over.

@@ -1,6 +1,7 @@
 package org.zinnia.testbed.record;
 
 import java.io.Closeable;
+import java.io.EOFException;
 import java.io.IOException;
 import java.io.InputStream;
 import java.nio.charset.StandardCharsets;
@@ -8,6 +9,9 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.Arrays;
 import java.util.function.Function;
+import java.util.zip.Inflater;
+import java.util.zip.InflaterInputStream;
+import java.util.zip.ZipException;
 import org.zinnia.protocol.codec.ByteReader;
 import org.zinnia.protocol.codec.InvalidDataException;
 
@@ -16,19 +20,25 @@ final class VarintInput implements Closeable {
   private static final int MAXIMUM_VALUE_BYTES = 64 << 20;
 
   private final Path file;
+  private final Inflater inflater = new Inflater();
   private final InputStream input;
   private final byte[] buffer = new byte[1 << 16];
   private int position;
   private int limit;
 
   VarintInput(Path file, String formatName) throws IOException {
+    this(file, Files.newInputStream(file), formatName);
+  }
+
+  /** {@code source} is a part of {@code file}. */
+  VarintInput(Path file, InputStream source, String formatName) throws IOException {
     this.file = file;
-    input = Files.newInputStream(file);
+    input = new InflaterInputStream(source, inflater, buffer.length);
     if (!hasRemaining()
         || readNumber() != formatName.length()
         || !Arrays.equals(
             readBytes(formatName.length()), formatName.getBytes(StandardCharsets.US_ASCII))) {
-      input.close();
+      close();
       throw new InvalidDataException(file + " does not have the format " + formatName);
     }
   }
@@ -36,7 +46,12 @@ final class VarintInput implements Closeable {
   boolean hasRemaining() throws IOException {
     if (position == limit) {
       position = 0;
-      limit = Math.max(0, input.read(buffer));
+      try {
+        limit = Math.max(0, input.read(buffer));
+      } catch (EOFException | ZipException exception) {
+        close();
+        throw new InvalidDataException(file + " is incomplete, corrupt or of an older format");
+      }
     }
     return position < limit;
   }
@@ -80,6 +95,7 @@ final class VarintInput implements Closeable {
 
   @Override
   public void close() throws IOException {
+    inflater.end();
     input.close();
   }
 

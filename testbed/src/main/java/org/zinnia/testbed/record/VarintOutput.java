@@ -1,5 +1,6 @@
 package org.zinnia.testbed.record;
 
+import java.io.BufferedOutputStream;
 import java.io.Closeable;
 import java.io.IOException;
 import java.io.OutputStream;
@@ -7,17 +8,30 @@ import java.io.UncheckedIOException;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.zip.Deflater;
+import java.util.zip.DeflaterOutputStream;
 import org.zinnia.protocol.codec.Encodable;
 
-/** A buffered file of zigzag varints and sized byte strings. Not thread-safe. */
+/**
+ * A compressed stream of zigzag varints and sized byte strings. Only Huffman coding pays for itself
+ * on such data. Not thread-safe.
+ */
 final class VarintOutput implements Closeable {
+  private final Deflater deflater = new Deflater(Deflater.BEST_SPEED);
   private final OutputStream output;
-  private final byte[] buffer = new byte[1 << 16];
+  private final byte[] buffer = new byte[1 << 15];
   private int length;
 
   /** {@code formatName} includes the format's version. */
   VarintOutput(Path file, String formatName) throws IOException {
-    output = Files.newOutputStream(file);
+    this(Files.newOutputStream(file), formatName);
+  }
+
+  VarintOutput(OutputStream target, String formatName) {
+    deflater.setStrategy(Deflater.HUFFMAN_ONLY);
+    output =
+        new DeflaterOutputStream(
+            new BufferedOutputStream(target, buffer.length), deflater, buffer.length);
     writeBytes(formatName.getBytes(StandardCharsets.US_ASCII));
   }
 
@@ -42,7 +56,7 @@ final class VarintOutput implements Closeable {
     return this;
   }
 
-  void flush() {
+  private void flush() {
     try {
       output.write(buffer, 0, length);
       length = 0;
@@ -53,7 +67,8 @@ final class VarintOutput implements Closeable {
 
   @Override
   public void close() throws IOException {
-    try (output) {
+    try (deflater;
+        output) {
       flush();
     }
   }

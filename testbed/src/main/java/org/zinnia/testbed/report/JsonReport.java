@@ -29,6 +29,7 @@ public final class JsonReport {
     ObjectNode json = JsonNodeFactory.instance.objectNode();
     json.put("format_version", FORMAT_VERSION).put("passed", result.isPassed());
     addTraffic(json, result);
+    addFeedLag(json, result);
     addCost(json, result);
     addRecovery(json, result);
     ArrayNode phases = json.putArray("phases");
@@ -84,6 +85,20 @@ public final class JsonReport {
     json.put("end_stall_s", traffic.findEndStallSeconds());
     ObjectNode refusals = json.putObject("refusal_counts");
     result.refusalCounts().forEach((state, count) -> refusals.put(state.name(), count));
+  }
+
+  private static void addFeedLag(ObjectNode json, CheckResult result) {
+    BankLatencies lag = result.feedLag();
+    addLatency(json.putObject("feed_lag_ms"), lag, result.input().getHonestReplicas());
+    ObjectNode banks = json.putObject("feed_lag_ms_by_bank");
+    for (int bank : result.input().shape().getAllBanks().toArray()) {
+      if (lag.getCount(bank) > 0) {
+        banks
+            .putObject(Integer.toString(bank))
+            .put("p99", roundFigure(lag.getMillis(bank, 99)))
+            .put("max", roundFigure(lag.getMillis(bank, 100)));
+      }
+    }
   }
 
   private static void addPhase(ObjectNode json, CheckResult result, RunPhase phase) {

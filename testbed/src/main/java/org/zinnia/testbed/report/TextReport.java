@@ -64,9 +64,8 @@ public final class TextReport {
             : "");
   }
 
-  /** An empty histogram has the maximum 0. */
   private static String describeLatency(JsonNode latency) {
-    return latency.path("max").asDouble() == 0
+    return !latency.path("worst_bank").isNumber()
         ? "no transfer"
         : String.format(
             Locale.ROOT,
@@ -107,6 +106,9 @@ public final class TextReport {
             "Finality:  %s; %,d not final at the end",
             describeLatency(json.path("final_latency_ms")),
             json.path("non_final_count").asLong()));
+    if (json.at("/feed_lag_ms/worst_bank").isNumber()) {
+      lines.add("Feed lag:  " + describeLatency(json.path("feed_lag_ms")));
+    }
     lines.add(
         String.format(
             Locale.ROOT,

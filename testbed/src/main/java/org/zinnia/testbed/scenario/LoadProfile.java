@@ -48,7 +48,7 @@ public record LoadProfile(
   public record Trace(Path file, Set<FileKey> bulkFiles) {}
 
   public static LoadProfile createSteady(
-      double rate, double durationSeconds, double warmupSeconds) {
+      double rate, double durationSeconds, double warmupSeconds, boolean followsFeeds) {
     return new LoadProfile(
         rate,
         durationSeconds,
@@ -60,7 +60,7 @@ public record LoadProfile(
         Burst.NONE,
         Group.MAXIMUM_ITEM_COUNT,
         0,
-        true,
+        followsFeeds,
         null);
   }
 

@@ -1,6 +1,7 @@
 package org.zinnia.testbed.scenario;
 
 import java.util.Arrays;
+import java.util.Comparator;
 import java.util.List;
 import java.util.stream.Stream;
 import org.zinnia.protocol.committee.BankSet;
@@ -63,24 +64,29 @@ public record Scenario(
         .toList();
   }
 
-  /** Returns the banks whose feed of saved events is recorded: every bank, if there is a fork. */
+  /** Returns the banks whose feed of saved events is recorded: each one that has a gateway. */
   public BankSet getSavedFeedBanks() {
-    return listForks().isEmpty() || !load.followsFeeds()
-        ? getFinalFeedBanks()
-        : shape.getAllBanks();
+    return shape.getAllBanks().filter(bank -> load.followsFeeds() && bank < shape.gatewayCount());
   }
 
   /**
-   * Returns the banks whose feed of final events is recorded: the first honest one, and the first
-   * of each side of a fork. A run without events records none.
+   * Returns the banks whose feed of final events is recorded: one honest bank, and one of each side
+   * of a fork. Each is the first that is not hot, if there is one. A run without events has none.
    */
   public BankSet getFinalFeedBanks() {
-    BankSet honest = shape.getAllBanks().subtract(getMaliciousReplicas());
-    return events.isEmpty() || !load.followsFeeds()
+    BankSet honest = getSavedFeedBanks().subtract(getMaliciousReplicas());
+    Comparator<Integer> hotLast =
+        Comparator.comparing(bank -> bank < load.hotBanks().shares().size());
+    return events.isEmpty()
         ? BankSet.EMPTY
         : Stream.concat(
                 Stream.of(honest), listForks().stream().flatMap(fork -> fork.sides().stream()))
-            .flatMap(banks -> Arrays.stream(banks.intersect(honest).toArray()).boxed().limit(1))
+            .flatMap(
+                banks ->
+                    Arrays.stream(banks.intersect(honest).toArray())
+                        .boxed()
+                        .sorted(hotLast)
+                        .limit(1))
             .map(BankSet::of)
             .reduce(BankSet.EMPTY, BankSet::union);
   }

@@ -11,6 +11,8 @@ import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.zinnia.consensus.api.ReplicaState;
 import org.zinnia.protocol.chain.BlockHeader;
 import org.zinnia.protocol.chain.BlockId;
@@ -98,6 +100,9 @@ class PromiseCheckerTest {
             "pending_count",
             "saved_per_s",
             "latency_ms",
+            "interactive_latency_ms",
+            "mean_group_size",
+            "uplink_mbit_s",
             "cpu_us_per_transfer",
             "max_rss_bytes",
             "evidence_bytes_per_hour",
@@ -126,6 +131,8 @@ class PromiseCheckerTest {
     var report = JsonReport.createJson(run);
 
     assertThat(report.path("feed_current_s_by_bank").propertyNames())
+        .containsExactly("0", "1", "2", "3");
+    assertThat(report.path("feed_lag_ms_by_bank").propertyNames())
         .containsExactly("0", "1", "2", "3");
     assertThat(report.path("longest_wait_s").asDouble())
         .isPositive()
@@ -366,21 +373,33 @@ class PromiseCheckerTest {
     assertViolation(Promise.ATTACKS_HAPPENED, "misbehave (silent)");
   }
 
-  @Test
-  void findsAFeedThatOmitsAnEvent() throws IOException {
+  @ParameterizedTest
+  @CsvSource({"-1, -5", "1, 5", "0, 5"})
+  void findsAFeedThatOmitsAddsOrReplacesAnEvent(int countChange, long digestChange)
+      throws IOException {
     editor.editGatewayRecords(
         record ->
-            record instanceof TrafficRecord.FeedEvent event && event.orderNumber() == 0
-                ? null
+            record instanceof TrafficRecord.FeedChange change
+                    && change.block().epoch() == 1
+                    && change.eventCount() > 0
+                ? new TrafficRecord.FeedChange(
+                    change.timeMicros(),
+                    change.feed(),
+                    change.block(),
+                    change.isReversal(),
+                    change.eventCount() + countChange,
+                    change.digest() + digestChange)
                 : record);
-    assertViolation(Promise.FEED_MATCHES_HISTORY, "lacks transfer 0");
+    assertViolation(Promise.FEED_MATCHES_HISTORY, "; expected BookedEvents");
   }
 
   @Test
   void findsAFeedThatOmitsItsReversals() throws IOException {
     editor.editGatewayRecords(
         record ->
-            record instanceof TrafficRecord.FeedEvent event && event.isReversal() ? null : record);
+            record instanceof TrafficRecord.FeedChange change && change.isReversal()
+                ? null
+                : record);
     assertViolation(Promise.FEED_MATCHES_HISTORY, "never withdrew");
   }
 
@@ -389,26 +408,20 @@ class PromiseCheckerTest {
     editor.editGatewayRecords(
         record ->
             switch (record) {
-              case TrafficRecord.FeedEvent event when event.isFinalFeed() && event.isReversal() ->
-                  null;
+              case TrafficRecord.FeedReversal reversal when reversal.feed().isFinal() -> null;
               // The run ends before the delay that a final feed's reversal may have.
               case TrafficRecord.FeedCursor cursor ->
                   new TrafficRecord.FeedCursor(
-                      cursor.timeMicros() + 60_000_000,
-                      cursor.bank(),
-                      cursor.height(),
-                      cursor.isFinalFeed());
-              case TrafficRecord.FeedEvent event when event.isFinalFeed() -> {
-                var block = event.block();
-                yield new TrafficRecord.FeedEvent(
-                    event.timeMicros(),
-                    event.bank(),
-                    event.gateway(),
-                    event.orderNumber(),
+                      cursor.timeMicros() + 60_000_000, cursor.feed(), cursor.height());
+              case TrafficRecord.FeedChange change when change.feed().isFinal() -> {
+                var block = change.block();
+                yield new TrafficRecord.FeedChange(
+                    change.timeMicros(),
+                    change.feed(),
                     new TrafficRecord.CertifiedBlock(block.id(), 1, block.isReplay(), true),
-                    false,
-                    true,
-                    false);
+                    change.isReversal(),
+                    change.eventCount(),
+                    change.digest());
               }
               default -> record;
             });

@@ -14,10 +14,10 @@ class FeedProgressTest {
     progress.recordBatch(displacedCursor, 4);
 
     assertThat(progress.getEventCount()).isEqualTo(7);
-    assertThat(progress.hasDeliveredHeight(150)).isFalse();
+    assertThat(progress.hasDeliveredHeight(1, 150)).isFalse();
 
     progress.recordBatch(
         Wire.EventCursor.newBuilder().setHeight(160).setFinalHeight(150).build(), 0);
-    assertThat(progress.hasDeliveredHeight(150)).isTrue();
+    assertThat(progress.hasDeliveredHeight(1, 150)).isTrue();
   }
 }

@@ -49,7 +49,7 @@ class WorkloadTest {
 
   @Test
   void shardsTogetherSendTheRateFromTheirOwnGatewaysAndAccounts() {
-    var profile = LoadProfile.createSteady(10_000, 8, 2);
+    var profile = LoadProfile.createSteady(10_000, 8, 2, true);
     long totalCount = 0;
     long measuredCount = 0;
     for (int index = 0; index < 3; index++) {

@@ -8,6 +8,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.Comparator;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -24,6 +25,7 @@ class GatewayRecordTest {
     var first =
         new TrafficRecord.CertifiedBlock(new BlockId(7, new Digest(1, 2, 3, 4)), 0, false, false);
     var second = new TrafficRecord.CertifiedBlock(new BlockId(7, Digest.ZERO), 1, true, true);
+    var feed = new TrafficRecord.Feed(30, true);
     List<TrafficRecord> records =
         List.of(
             new TrafficRecord.Started(1L << 50, 5, 6, 7, 8),
@@ -32,9 +34,10 @@ class GatewayRecordTest {
             new TrafficRecord.Saved(999, 1, 3, second, Outcome.REJECTED_INSUFFICIENT_FUNDS),
             new TrafficRecord.Saved(1001, 1, 4, first, Outcome.APPLIED),
             new TrafficRecord.Refused(1002, 30, ReplicaState.CONFLICT, 12, true),
-            new TrafficRecord.FeedCursor(1002, 30, 77, true),
-            new TrafficRecord.GatewayRead(
-                5, 4, 3, new TrafficRecord.ReadView(1, 9, true, 7), 2, true),
+            new TrafficRecord.FeedCursor(1002, feed, 77),
+            new TrafficRecord.FeedChange(1002, feed, second, true, 3, Long.MIN_VALUE),
+            new TrafficRecord.FeedReversal(1002, feed, 1, 2, first, true),
+            new TrafficRecord.Finalized(1002, 1, 3),
             new TrafficRecord.Repeated(1002, 1, 2, true),
             new TrafficRecord.RepeatResult(1002, 1, 2, first, Outcome.CANCELLED),
             new TrafficRecord.Failed(1002, 1, 2, "conflict"),
@@ -49,7 +52,9 @@ class GatewayRecordTest {
     }
     List<TrafficRecord> readRecords = new ArrayList<>();
     TrafficRecordReader.readRecords(file, readRecords::add);
-    assertThat(readRecords).isEqualTo(records);
+    assertThat(readRecords)
+        .isEqualTo(
+            records.stream().sorted(Comparator.comparingInt(TrafficRecord::getStripe)).toList());
 
     byte[] bytes = Files.readAllBytes(file);
     for (int length = 0; length < bytes.length; length++) {
