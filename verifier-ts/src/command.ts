@@ -1,5 +1,5 @@
 #!/usr/bin/env node
-import { openAsBlob } from "node:fs";
+import { existsSync, openAsBlob } from "node:fs";
 import { open, readFile, stat } from "node:fs/promises";
 import { Readable } from "node:stream";
 import { parseArgs } from "node:util";
@@ -10,7 +10,8 @@ const USAGE = `Usage: zinnia-verify FILE --genesis FILE [--records FILE] [--json
 
 Verifies a receipt, evidence, a reversal proof or a proof of an unused number offline,
 trusting only the genesis file or trust anchor. --records takes the file of 'zinnia trust records',
-which a document after epoch 8 needs unless the anchor is of its epoch.
+which a document after epoch 8 needs unless the anchor is of its epoch. For such a document
+the default is the --genesis name plus .records.
 Exit code: 0 valid, 1 invalid, 2 usage error, unreadable file or another type of document,
 3 no verdict without a records file.
 
@@ -22,6 +23,10 @@ async function readPath(path: string): Promise<Uint8Array> {
   // A pipe has no size, which `openAsBlob` needs.
   const isFile = (await stat(path)).isFile();
   return readDocument(isFile ? await openAsBlob(path) : new Blob([await readFile(path)]));
+}
+
+async function openStream(path: string): Promise<ReadableStream<Uint8Array>> {
+  return Readable.toWeb((await open(path)).createReadStream()) as ReadableStream<Uint8Array>;
 }
 
 async function runCommand(): Promise<number> {
@@ -42,14 +47,17 @@ async function runCommand(): Promise<number> {
   if (file === undefined || extraFiles.length > 0 || values.genesis === undefined) {
     throw new Error(`expected one FILE and --genesis\n${USAGE}`);
   }
-  const records =
-    values.records === undefined
-      ? undefined
-      : (Readable.toWeb(
-          (await open(values.records)).createReadStream(),
-        ) as ReadableStream<Uint8Array>);
+  const records = values.records === undefined ? undefined : await openStream(values.records);
+  const defaultRecordsPath = `${values.genesis}.records`;
   const verdict = await Promise.all([readPath(values.genesis), readPath(file)]).then(
-    (files) => createVerdict(...files, records),
+    async (files) => {
+      const first = await createVerdict(...files, records);
+      return first.verdict === "needs_records" &&
+        records === undefined &&
+        existsSync(defaultRecordsPath)
+        ? createVerdict(...files, await openStream(defaultRecordsPath))
+        : first;
+    },
     createInvalidVerdict,
   );
   console.log(

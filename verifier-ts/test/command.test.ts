@@ -1,5 +1,8 @@
 import assert from "node:assert/strict";
 import { spawnSync } from "node:child_process";
+import { copyFileSync, mkdtempSync, rmSync } from "node:fs";
+import { tmpdir } from "node:os";
+import { join } from "node:path";
 import { test } from "node:test";
 import { resolveRepositoryPath, resolveVectorPath } from "./fixtures.js";
 
@@ -33,13 +36,30 @@ const CASES: [string, number, RegExp][] = [
   ["valid/receipt-final.json", 2, /Usage:/],
 ];
 
+function runCommand(commandArguments: string[]) {
+  return spawnSync(
+    process.execPath,
+    [resolveRepositoryPath("verifier-ts/build/src/command.js"), ...commandArguments],
+    { cwd: resolveVectorPath(""), encoding: "utf8" },
+  );
+}
+
+test("zinnia-verify reads the records file beside the anchor", (context) => {
+  const directory = mkdtempSync(join(tmpdir(), "zinnia-verify-"));
+  context.after(() => rmSync(directory, { recursive: true }));
+  const anchor = join(directory, "anchor.json");
+  const commandArguments = ["compact/receipt-of-closed-epoch.json", "--genesis", anchor];
+  copyFileSync(resolveVectorPath("compact/anchor-3.json"), anchor);
+  assert.equal(runCommand(commandArguments).status, 3);
+
+  copyFileSync(resolveVectorPath("compact/epochs.records"), `${anchor}.records`);
+
+  assert.equal(runCommand(commandArguments).status, 0);
+});
+
 for (const [commandArguments, expectedExitCode, expectedOutput] of CASES) {
   test(`zinnia-verify ${commandArguments}`, () => {
-    const { status, stdout, stderr } = spawnSync(
-      process.execPath,
-      [resolveRepositoryPath("verifier-ts/build/src/command.js"), ...commandArguments.split(" ")],
-      { cwd: resolveVectorPath(""), encoding: "utf8" },
-    );
+    const { status, stdout, stderr } = runCommand(commandArguments.split(" "));
     assert.match(stdout + stderr, expectedOutput);
     assert.equal(status, expectedExitCode);
   });

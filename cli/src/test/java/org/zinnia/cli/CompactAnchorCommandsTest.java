@@ -64,8 +64,11 @@ class CompactAnchorCommandsTest {
     checkProposalWithOnlyTheGenesis(export.get("fingerprint").asString());
     checkPaymentWithoutRecords();
     checkPrefetch();
+    checkSubmissionOfANewKeyWithOnlyTheAnchor();
 
     closeEpoch(9, "anchor.json");
+    Files.copy(directory.resolve("genesis.json"), directory.resolve("unused-genesis.json"));
+    banks.runJson(0, "proposal submit @change9.json --genesis @unused-genesis.json");
     submitTransfer("newest", " --genesis @gateway.json");
     banks.runJson(0, "receipt finalize @new.json --genesis @gateway.json");
     assertThat(
@@ -120,6 +123,24 @@ class CompactAnchorCommandsTest {
     banks.runJson(0, "proposal sign @suspension.json --admin-key @bank0/admin.key" + GENESIS);
     assertThat(banks.runJson(0, "proposal show @suspension.json" + ANCHOR).toString())
         .contains(fingerprint);
+  }
+
+  /** The signatures are counted after the new key is compared with those of all epochs. */
+  private void checkSubmissionOfANewKeyWithOnlyTheAnchor() throws IOException {
+    banks.createMachine(3, "standby", "admin.key");
+    banks.initializeNode("standby", " --member @standby/member.json");
+    banks.startNode("standby");
+    banks.runJson(
+        0,
+        "member ready @standby/member.json --fresh --config @standby/node.toml --output @seat.json"
+            + GENESIS);
+    banks.stopNode("standby");
+    banks.runJson(0, "proposal create committee-change @seat.json --output @key.json" + GENESIS);
+    Files.copy(directory.resolve("anchor.json"), directory.resolve("submitter.json"));
+
+    banks.assertError(3, "proposal show @key.json --genesis @submitter.json", "are required");
+    banks.assertError(
+        1, "proposal submit @key.json --genesis @submitter.json", "0 banks have signed");
   }
 
   private void checkPaymentWithoutRecords() throws Exception {

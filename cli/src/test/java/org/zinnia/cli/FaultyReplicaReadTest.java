@@ -80,6 +80,29 @@ class FaultyReplicaReadTest {
     assertThat(statement.findValuesAsString("amount")).containsExactly("20", "300");
   }
 
+  @ParameterizedTest
+  @ValueSource(ints = {3, 4})
+  void reportsAnUnknownDispositionOnlyIfNoReplicaKnowsIt(int unawareReplicaCount) {
+    for (GatewayProxy proxy : allProxies.subList(0, unawareReplicaCount)) {
+      proxy.editor =
+          message ->
+              message instanceof Wire.GetTransferResponse response
+                  ? response.toBuilder().setDispositionUnknown(true).build()
+                  : message;
+    }
+
+    JsonNode result =
+        banks.runJson(
+            0,
+            "transfer get --idempotency-key credit-1 --gateway 3:1 --key @bank3/gateway.key"
+                + TestConsortium.GENESIS);
+
+    assertThat(result.get("outcome").asString()).isEqualTo("APPLIED");
+    assertThat(result.get("disposition").stringValue(null))
+        .isEqualTo(unawareReplicaCount == allProxies.size() ? "UNKNOWN" : null);
+    assertThat(result.get("previous_outcome").isNull()).isTrue();
+  }
+
   @Test
   void refusesAStatementThatNoSecondReplicaConfirms() {
     for (int bank = 0; bank < proxies.size(); bank++) {

@@ -7,10 +7,12 @@ import static org.zinnia.cli.PayingBank.REFERENCE;
 import static org.zinnia.cli.PayingBank.XML;
 import static org.zinnia.cli.TestConsortium.GENESIS;
 
+import com.google.protobuf.ByteString;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.time.Instant;
+import java.util.ArrayList;
 import java.util.List;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
@@ -121,6 +123,43 @@ class RetentionTest {
       assertThat(run.exitCode()).as("%s", run).isEqualTo(3);
       assertThat(run.errorOutput()).contains("too old to decide");
       bank.assertBalance(1000 - 250);
+    }
+  }
+
+  @Test
+  void warnsOfADuplicateWhosePayingReceiptIsUnavailable() throws IOException {
+    Instant paidAt = Instant.now().minus(Duration.ofHours(12));
+    banks.setClocks(paidAt);
+    banks.createDraft(RETENTION);
+    banks.startChainFromDraft();
+    String submit = SUBMIT + " --reference " + REFERENCE + " --idempotency-key ";
+    // The client accepts a duplicate without its payment only after the horizon has moved.
+    banks.runJson(0, submit + "first");
+    forgetPayments(paidAt);
+    List<GatewayProxy> proxies = new ArrayList<>();
+    try {
+      banks.runJson(0, submit + "second");
+      for (int index = 0; index < TestConsortium.BANK_COUNT; index++) {
+        proxies.add(banks.restartBehindProxy("bank" + index));
+        banks.waitUntilSigning(0, TestConsortium.BANK_COUNT);
+        // No lookup of the reference finds a payment, as after the ledger has forgotten it.
+        proxies.getLast().editor =
+            message ->
+                message instanceof Wire.FindPaymentsRequest request
+                        && !request.getReferences().isEmpty()
+                    ? request.toBuilder()
+                        .setReferences(ByteString.copyFromUtf8("unused-reference"))
+                        .build()
+                    : message;
+      }
+
+      CommandRun run = CommandRun.execute(directory, submit + "third --json");
+
+      assertThat(run.exitCode()).as("%s", run).isOne();
+      assertThat(run.parseOutput().get("paid_by").isNull()).isTrue();
+      assertThat(run.errorOutput()).contains("do not pay it again", "were not compared");
+    } finally {
+      proxies.forEach(GatewayProxy::close);
     }
   }
 

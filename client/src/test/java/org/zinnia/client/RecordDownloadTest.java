@@ -19,6 +19,8 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.extension.RegisterExtension;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
+import org.zinnia.client.grpc.WireCodec;
+import org.zinnia.protocol.committee.Thresholds;
 import org.zinnia.protocol.crypto.LibraryVerifier;
 import org.zinnia.protocol.epoch.EpochHistory;
 import org.zinnia.protocol.epoch.MissingRecordsException;
@@ -83,7 +85,11 @@ class RecordDownloadTest {
   @ParameterizedTest
   @EnumSource
   void rejectsInvalidRecordsAndFindsTheOnlyHonestReplica(Fault fault) {
-    cluster.replicas.forEach(replica -> injectFault(replica, fault));
+    cluster.replicas.forEach(
+        replica -> injectFault(replica, fault == Fault.OTHER_SUCCESSOR ? Fault.NO_RECORDS : fault));
+    cluster.replicas.stream()
+        .limit(Thresholds.getFaultBound(cluster.replicas.size()))
+        .forEach(replica -> injectFault(replica, fault));
     assertThatThrownBy(() -> runtime.getHistory().loadAllRecords())
         .isInstanceOf(MissingRecordsException.class)
         .hasMessageContaining("no replica supplied them");
@@ -92,6 +98,33 @@ class RecordDownloadTest {
     cluster.replicas.getLast().selectRecords = UnaryOperator.identity();
 
     assertAllRecordsLoad();
+  }
+
+  @Test
+  void trustsTheAnchorIfOneReplicaConfirmsIt() {
+    cluster.replicas.stream().skip(1).forEach(replica -> replica.chain = otherBranch);
+
+    assertAllRecordsLoad();
+    assertThat(runtime.findEpochConflict()).isNull();
+  }
+
+  /** The replicas have the anchor's committee, so only the prefetch notices their records. */
+  @Test
+  void stopsItsClientsIfTheRecordsContradictTheAnchor() throws Exception {
+    List<ByteString> otherRecords =
+        otherBranch.getHistory().getRecords().stream().map(WireCodec::encodeValue).toList();
+    setRecordSelection(records -> records.size() == EPOCH ? otherRecords : records);
+
+    try (var client = GatewayClient.builder(runtime, MockChain.createCredentials()).open()) {
+      assertThat(client.watchReceipt(oldReceipt).getFinal())
+          .failsWithin(Duration.ofMinutes(1))
+          .withThrowableThat()
+          .withMessageContaining("contradict the trust anchor");
+    }
+    assertThatThrownBy(() -> GatewayClient.builder(runtime, MockChain.createCredentials()).open())
+        .hasMessageContaining("contradict the trust anchor");
+    assertThatThrownBy(() -> new QueryClient(runtime, null).listEpochs())
+        .hasMessageContaining("contradict the trust anchor");
   }
 
   @Test

@@ -64,7 +64,7 @@ final class ProposalSubmitCommand extends BaseCommand {
 
   @Override
   public Integer call() throws IOException, InterruptedException, ExecutionException {
-    VerifiedProposal verified = VerifiedProposal.readCopies(files, genesis.readHistory());
+    VerifiedProposal verified = VerifiedProposal.readCopies(files, genesis.readHistoryOnline());
     ProposalDocument document = verified.document();
     InvalidDataException.require(
         document.isComplete(verified.history()),

@@ -52,7 +52,7 @@ final class NodeScrubCommand extends BaseCommand {
             ? "Every file is intact or repaired, and every stored block up to height "
                 + progress.tipHeight()
                 + " is readable."
-            : "%d blocks and %d files are unreadable, and the node is repairing them. If it has an archive, check that it is available."
+            : "%d blocks and %d files are unreadable. The node fetches damaged ones from its peers, but none for an archive that is only unavailable, so check the archive if it has one. Then run this again."
                 .formatted(unavailableCount, failures.size()));
     return isIntact ? ExitCodes.SUCCESS : ExitCodes.UNAVAILABLE;
   }

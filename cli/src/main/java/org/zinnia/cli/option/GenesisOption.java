@@ -17,6 +17,7 @@ import org.zinnia.protocol.document.RecordFile;
 import org.zinnia.protocol.document.TrustFile;
 import org.zinnia.protocol.epoch.EpochHistory;
 import org.zinnia.protocol.epoch.MissingRecordsException;
+import org.zinnia.protocol.epoch.RecordSource;
 import org.zinnia.protocol.epoch.TrustState;
 import picocli.CommandLine.Option;
 
@@ -32,6 +33,11 @@ public final class GenesisOption {
   /** Omitted records come from the records file, or else from what earlier commands have stored. */
   public EpochHistory readHistory() throws IOException {
     return Documents.readAnchor(file).withRecordSource(this::loadOmittedRecords);
+  }
+
+  /** Like {@link #readHistory}, but fetches the records that this machine lacks from replicas. */
+  public EpochHistory readHistoryOnline() throws IOException {
+    return Documents.readAnchor(file).withRecordSource(this::fetchOmittedRecords);
   }
 
   /** Returns a runtime that continues from the epochs that earlier commands have verified. */
@@ -82,6 +88,20 @@ public final class GenesisOption {
         missing.addSuppressed(exception);
       }
       throw missing;
+    }
+  }
+
+  private EpochHistory fetchOmittedRecords(EpochHistory anchor, int recordCount) {
+    try {
+      return loadOmittedRecords(anchor, recordCount);
+    } catch (MissingRecordsException missing) {
+      try (ClientRuntime runtime = connectRuntime()) {
+        return RecordSource.ofHistory(anchor.mergeHistory(runtime.getHistory().loadAllRecords()))
+            .loadHistory(anchor, recordCount);
+      } catch (IOException exception) {
+        missing.addSuppressed(exception);
+        throw missing;
+      }
     }
   }
 

@@ -14,6 +14,7 @@ import org.zinnia.client.Submission;
 import org.zinnia.client.SubmissionRefusedException;
 import org.zinnia.client.SubmissionResult;
 import org.zinnia.protocol.codec.InvalidDataException;
+import org.zinnia.protocol.entry.Outcome;
 import org.zinnia.protocol.receipt.Receipt;
 import picocli.CommandLine.ArgGroup;
 import tools.jackson.databind.node.ObjectNode;
@@ -62,6 +63,11 @@ abstract class OrderCommand extends ResultCommand {
     if (payingReceipt != null) {
       json.set("paid_by", describeTransfer(payingReceipt));
       printProgress("The reference was paid under another id, so do not pay it again.");
+    } else if (result.receipt() != null
+        && result.receipt().outcome() == Outcome.REJECTED_DUPLICATE_REPAYMENT) {
+      json.putNull("paid_by");
+      printProgress(
+          "The reference was paid under another id, so do not pay it again. No replica supplied that payment, which can be beyond the retention, so its accounts and amount were not compared. Search for it with 'zinnia transfer find --from'.");
     }
     int exitCode = reportResult(runtime, json, result, successKind);
     if (exitCode == ExitCodes.UNAVAILABLE) {

@@ -50,6 +50,7 @@ public final class EpochFollower {
   private final Map<Integer, Long> nextComparisonMillis = new HashMap<>();
   private final Map<Integer, Long> unresponsiveUntilMillis = new ConcurrentHashMap<>();
   private volatile TrustState state;
+  private volatile @Nullable String anchorConflict;
   private volatile long nextRefreshMillis;
   private volatile long nextPartialRefreshMillis;
 
@@ -72,6 +73,12 @@ public final class EpochFollower {
 
   TrustState getState() {
     return state;
+  }
+
+  /** Returns why clients must stop: an epoch has two successors, or the anchor is contradicted. */
+  @Nullable String findStopReason() {
+    String conflict = anchorConflict;
+    return conflict != null ? conflict : state.findStopReason();
   }
 
   /** Starts the prefetch now. The future completes when the omitted records are loaded. */
@@ -177,7 +184,15 @@ public final class EpochFollower {
       return trusted.loadAllRecords();
     } catch (MissingRecordsException exception) {
       LOGGER.debug("fetching the epoch records from a replica: {}", exception.getMessage());
+    }
+    try {
       return RecordDownload.fetchHistory(compact, current.getCommittee());
+    } catch (InvalidDataException exception) {
+      if (!(exception instanceof MissingRecordsException)) {
+        anchorConflict = exception.getMessage();
+        LOGGER.error("{}", anchorConflict);
+      }
+      throw exception;
     }
   }
 
@@ -185,7 +200,7 @@ public final class EpochFollower {
   private void prefetchRecords() {
     try {
       prefetchRequest.await(PREFETCH_DELAY.toMillis(), TimeUnit.MILLISECONDS);
-      while (!tryLoadingRecords()) {
+      while (!tryLoadingRecords() && anchorConflict == null) {
         Thread.sleep(PREFETCH_RETRY_DELAY);
       }
     } catch (InterruptedException exception) {
@@ -204,7 +219,7 @@ public final class EpochFollower {
       }
       return true;
     } catch (IOException | InvalidDataException exception) {
-      if (!prefetcher.isInterrupted()) {
+      if (!prefetcher.isInterrupted() && anchorConflict == null) {
         LOGGER.warn("cannot load or store the earlier epoch records: {}", exception.toString());
       }
       return false;

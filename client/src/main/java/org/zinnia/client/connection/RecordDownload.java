@@ -15,6 +15,7 @@ import org.zinnia.client.grpc.WireCodec;
 import org.zinnia.protocol.codec.InvalidDataException;
 import org.zinnia.protocol.committee.Committee;
 import org.zinnia.protocol.committee.ReplicaIdentity;
+import org.zinnia.protocol.committee.Thresholds;
 import org.zinnia.protocol.epoch.EpochHistory;
 import org.zinnia.protocol.epoch.EpochRecord;
 import org.zinnia.protocol.epoch.MissingRecordsException;
@@ -33,7 +34,9 @@ final class RecordDownload {
 
   /**
    * Returns {@code anchor} with all of its records, from the first seat of {@code committee} whose
-   * records match the anchor's hash. Throws {@link MissingRecordsException} if there is none.
+   * records match the anchor's hash. If there is none, throws {@link InvalidDataException} if more
+   * seats than may be faulty have valid records that contradict {@code anchor}, and otherwise
+   * {@link MissingRecordsException}.
    */
   static EpochHistory fetchHistory(EpochHistory anchor, Committee committee) {
     try {
@@ -51,19 +54,35 @@ final class RecordDownload {
     Collections.shuffle(replicas);
     ClientEnvironment environment = ClientEnvironment.create(1);
     String lastFailure = "";
+    List<String> contradictions = new ArrayList<>();
     try {
       for (ReplicaIdentity replica : replicas) {
+        EpochHistory history = null;
         try {
-          return fetchFromSeat(
-              anchor,
-              GatewayServiceGrpc.newBlockingStub(
-                  environment.transport().getSharedChannel(replica)));
+          history =
+              fetchFromSeat(
+                  anchor,
+                  GatewayServiceGrpc.newBlockingStub(
+                      environment.transport().getSharedChannel(replica)));
+          return anchor.mergeHistory(history);
         } catch (StatusRuntimeException | InvalidDataException exception) {
           lastFailure = replica.gatewayAddress() + ": " + exception.getMessage();
+          if (history != null) {
+            contradictions.add(lastFailure);
+          }
         }
       }
     } finally {
       environment.shutdown().run();
+    }
+    if (contradictions.size() > Thresholds.getFaultBound(committee.getSize())) {
+      throw new InvalidDataException(
+          "The epoch records of %d of %d replicas contradict the trust anchor of epoch %d, and no replica confirms it (%s). Compare the anchor's fingerprint with other banks."
+              .formatted(
+                  contradictions.size(),
+                  committee.getSize(),
+                  anchor.getEpoch(),
+                  contradictions.getLast()));
     }
     throw new MissingRecordsException(
         "the epoch records before epoch %d are required, but no replica supplied them (%s). Try again, or write ANCHOR.records with 'zinnia trust records'"
@@ -92,6 +111,6 @@ final class RecordDownload {
         history = history.appendRecord(WireCodec.decodeValue(record, EpochRecord::read));
       }
     }
-    return anchor.mergeHistory(history);
+    return history;
   }
 }

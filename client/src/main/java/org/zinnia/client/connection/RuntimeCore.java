@@ -49,10 +49,11 @@ public final class RuntimeCore {
   }
 
   /**
-   * Returns why this runtime's clients have stopped: an epoch has two successors. Otherwise null.
+   * Returns why this runtime's clients have stopped: an epoch has two successors, or the replicas
+   * contradict the trust anchor. Otherwise null.
    */
   public @Nullable String findEpochConflict() {
-    return epochs.getState().findStopReason();
+    return epochs.findStopReason();
   }
 
   public void close() {
