@@ -8,8 +8,11 @@ public final class Limits {
   /** For the entries of one request, and for the ids or references of one lookup. */
   public static final int MAXIMUM_REQUEST_ENTRY_COUNT = 4096;
 
+  /** The entries in a second for which a replica's limits on submissions are sized. */
+  public static final int REPLICA_ENTRIES_PER_SECOND = 131_072;
+
   /** Entries of one gateway that one replica holds without a receipt. */
-  public static final int MAXIMUM_GATEWAY_PENDING_COUNT = 8192;
+  public static final int MAXIMUM_GATEWAY_PENDING_COUNT = REPLICA_ENTRIES_PER_SECOND / 2;
 
   public static final int MAXIMUM_ADMIN_ENTRY_COUNT = 256;
   public static final int MAXIMUM_RESOLVE_COUNT = 1024;

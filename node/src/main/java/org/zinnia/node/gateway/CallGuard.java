@@ -21,7 +21,6 @@ import java.util.concurrent.Executor;
 import org.jspecify.annotations.Nullable;
 import org.zinnia.node.gateway.common.CallerIdentity;
 import org.zinnia.node.gateway.common.Principal;
-import org.zinnia.node.gateway.submit.SubmitConnection;
 import org.zinnia.node.host.ReplicaHost;
 
 /**
@@ -62,7 +61,7 @@ final class CallGuard extends ServerStreamTracer.Factory implements ServerInterc
       call.enforceLimits(host);
       if (call.isStreamPaused()) {
         // No tracer sees what gRPC buffers while no message is requested.
-        limiter.setRequestBytes(call, SubmitConnection.FLOW_CONTROL_WINDOW);
+        limiter.setRequestBytes(call, GatewayServer.FLOW_CONTROL_WINDOW);
       }
     }
   }

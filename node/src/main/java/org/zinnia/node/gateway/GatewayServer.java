@@ -34,6 +34,8 @@ import org.zinnia.node.host.ReplicaHost;
 /** The gateway API of one replica. */
 public final class GatewayServer implements AutoCloseable {
 
+  static final int FLOW_CONTROL_WINDOW = 256 << 10;
+
   private static final int MAXIMUM_CALLS_PER_CONNECTION = 128;
   private static final int MAXIMUM_RESETS_PER_MINUTE = 10_000;
 
@@ -105,7 +107,7 @@ public final class GatewayServer implements AutoCloseable {
             .addStreamTracerFactory(guard)
             .decompressorRegistry(
                 DecompressorRegistry.emptyInstance().with(Codec.Identity.NONE, true))
-            .flowControlWindow(SubmitConnection.FLOW_CONTROL_WINDOW)
+            .flowControlWindow(FLOW_CONTROL_WINDOW)
             .maxInboundMessageSize(Limits.MAXIMUM_REQUEST_BYTES)
             .maxConcurrentCallsPerConnection(MAXIMUM_CALLS_PER_CONNECTION)
             .keepAliveTime(KEEPALIVE_SECONDS, TimeUnit.SECONDS)

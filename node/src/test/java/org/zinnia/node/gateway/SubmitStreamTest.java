@@ -250,6 +250,35 @@ class SubmitStreamTest {
   }
 
   @Test
+  void batchesAGroupWithFewRepeatsAndAnswersThemWithTheirFirstReceipts() throws Exception {
+    Receipt first =
+        listReceipts(stream.submitGroup(gateways.signGroup(payer, 7, CANCEL))).getFirst();
+    Operation[] cancels = Collections.nCopies(17, CANCEL).toArray(Operation[]::new);
+
+    stream.sendRound(1, gateways.signGroup(payer, 0, cancels));
+    var answers = stream.readAnswers(17);
+
+    assertThat(listRefusals(answers)).isEmpty();
+    assertThat(listReceipts(answers))
+        .hasSize(17)
+        .filteredOn(receipt -> receipt.blockProof().header().equals(first.blockProof().header()))
+        .map(Receipt::content)
+        .containsExactly(first.content());
+    assertThat(listSkips()).hasSize(1);
+  }
+
+  @Test
+  void keepsNoOrderAfterARequestWithoutARound() throws Exception {
+    stream.submitGroup(gateways.signGroup(payer, 1, TRANSFER));
+    stream.sendRound(1, gateways.signGroup(payer, 0, TRANSFER, TRANSFER));
+    assertThat(listRefusals(stream.readAnswers(2))).containsExactly("0 MIXED_GROUP");
+
+    stream.sendRound(0, gateways.signGroup(payer, 2, TRANSFER));
+
+    assertThat(listIds(stream.readAnswers(1))).containsExactly(2L);
+  }
+
+  @Test
   void treatsAnIdOfAnUncommittedBatchAsARepeat() throws Exception {
     stream.sendGroups(
         List.of(

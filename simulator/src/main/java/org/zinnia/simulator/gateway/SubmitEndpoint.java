@@ -17,6 +17,7 @@ import org.zinnia.node.gateway.common.Admission;
 import org.zinnia.node.gateway.common.HorizonProver;
 import org.zinnia.node.gateway.common.Principal;
 import org.zinnia.node.gateway.common.Refusals;
+import org.zinnia.node.gateway.common.RepeatAllowance;
 import org.zinnia.node.gateway.common.ReplicaViews;
 import org.zinnia.protocol.chain.BlockHeader;
 import org.zinnia.protocol.chain.BlockProof;
@@ -39,6 +40,7 @@ final class SubmitEndpoint {
   private final NavigableMap<EntryId, Long> pendingMillis = new TreeMap<>();
 
   private final HorizonProver horizonProver = new HorizonProver();
+  private final RepeatAllowance repeatAllowance = new RepeatAllowance();
 
   /** The blocks of the saved receipts that were sent, until their final proofs follow. */
   private final Set<BlockHeader> savedBlocks = new LinkedHashSet<>();
@@ -91,6 +93,11 @@ final class SubmitEndpoint {
           @Override
           public void recordRefusal(int group, Wire.Refusal.Reason reason) {
             endRound(reason);
+          }
+
+          @Override
+          public RepeatAllowance getRepeatAllowance(int group) {
+            return repeatAllowance;
           }
         };
     return api.host.callReplica(replica -> admission.admitGroups(replica, order)).join();

@@ -1,6 +1,7 @@
 package org.zinnia.node.gateway.common;
 
 import com.google.protobuf.ByteString;
+import it.unimi.dsi.fastutil.HashCommon;
 import java.util.Arrays;
 import java.util.BitSet;
 import java.util.Objects;
@@ -20,8 +21,9 @@ import org.zinnia.protocol.hash.Digest;
 
 /**
  * Decides which groups of a batch of candidates the replica sends to its peers. A group is sent
- * only if all its ids are new and the ledger would skip none of its entries. Construct it off the
- * core thread, then call {@link #admitGroups} on the core thread, and then read the results.
+ * only if the ledger would skip none of its entries, apart from the repeats that its {@link
+ * RepeatAllowance} permits. Construct it off the core thread, then call {@link #admitGroups} on the
+ * core thread, and then read the results.
  */
 public final class Admission {
   /** Keeps later groups from overtaking a refused one. Called on the core thread. */
@@ -34,7 +36,14 @@ public final class Admission {
     }
 
     default void recordRefusal(int group, Wire.Refusal.Reason reason) {}
+
+    /** Returns the allowance of the stream that has sent {@code group}. */
+    default RepeatAllowance getRepeatAllowance(int group) {
+      return new RepeatAllowance();
+    }
   }
+
+  private static final int ID_FILTER_BITS = 4_096;
 
   private final Batch candidates;
   private final BitSet repeats = new BitSet();
@@ -50,6 +59,8 @@ public final class Admission {
     this.candidates = candidates;
     refusals = new Wire.Refusal.Reason[candidates.getEntryCount()];
     host.getGatewayKeys().checkSignatures(candidates);
+    // Usually the candidates are the batch, and the core then finds its digest computed.
+    candidates.getDigest();
     long minimumHeight = host.getHead().payments().forgottenHeight() + 1;
     if (host.getStore().getPaymentIndex().lookUpBatch(candidates, minimumHeight, Long.MAX_VALUE)
         instanceof StoreRead.Present<BatchLookup>(BatchLookup lookup)) {
@@ -74,8 +85,10 @@ public final class Admission {
           "groups has %d entries, expected at most %d"
               .formatted(batch.getEntryCount(), Limits.MAXIMUM_REQUEST_ENTRY_COUNT));
     }
-    for (int index = 0; index < batch.getEntryCount(); index++) {
-      requireDistinctId(batch, index);
+    for (int group = 0; group < batch.getGroupCount(); group++) {
+      if (batch.getGroupSize(group) > 1) {
+        requireDistinctIds(batch, group);
+      }
     }
     return batch;
   }
@@ -154,21 +167,23 @@ public final class Admission {
   private boolean checkGroup(Replica replica, int group, Order order) {
     int start = candidates.getGroupStart(group);
     int end = start + candidates.getGroupSize(group);
-    boolean hasRepeat = false;
+    int repeatCount = 0;
     Wire.Refusal.Reason firstRefusal = null;
     for (int index = start; index < end; index++) {
       Outcome skipReason =
           repeats.get(index) ? Outcome.SKIPPED_ID_USED : replica.checkAdmission(candidates, index);
       if (isUsed(skipReason)) {
         repeats.set(index);
-        hasRepeat = true;
+        repeatCount++;
       } else if (skipReason != null) {
         refusals[index] = convertSkipReason(skipReason);
         firstRefusal = firstRefusal == null ? refusals[index] : firstRefusal;
       }
     }
     Wire.Refusal.Reason earlierRefusal = order.findEarlierRefusal(group);
-    if (earlierRefusal == null && firstRefusal == null && !hasRepeat) {
+    if (earlierRefusal == null
+        && firstRefusal == null
+        && order.getRepeatAllowance(group).admitGroup(end - start - repeatCount, repeatCount)) {
       return true;
     }
     withheldGroups.set(group, earlierRefusal != null);
@@ -189,7 +204,10 @@ public final class Admission {
     if (replica.getBank() < 0) {
       return Wire.Refusal.Reason.REASON_NOT_WRITABLE;
     }
-    Batch batch = selectGroups(candidates, groups, replica.getBank());
+    Batch batch =
+        groups.length == candidates.getGroupCount() && candidates.getOrigin() == replica.getBank()
+            ? candidates
+            : selectGroups(candidates, groups, replica.getBank());
     if (replica.submitBatch(batch)) {
       batchDigest = batch.getDigest();
       return null;
@@ -217,15 +235,21 @@ public final class Admission {
     };
   }
 
-  /** Such a group would always be mixed. */
-  private static void requireDistinctId(Batch batch, int index) {
-    long idLow = batch.getIdLow(index);
-    int group = batch.getGroupIndex(index);
-    for (int other = batch.getGroupStart(group); other < index; other++) {
-      if (batch.getIdLow(other) == idLow && batch.getIdHigh(other) == batch.getIdHigh(index)) {
-        throw new InvalidDataException(
-            "group %d has id %s twice".formatted(group, batch.getId(index)));
+  /** Such a group would always be mixed. A filter saves most of the comparisons. */
+  private static void requireDistinctIds(Batch batch, int group) {
+    int start = batch.getGroupStart(group);
+    BitSet filter = new BitSet(ID_FILTER_BITS);
+    for (int index = start; index < start + batch.getGroupSize(group); index++) {
+      long idLow = batch.getIdLow(index);
+      long idHigh = batch.getIdHigh(index);
+      int bit = (int) HashCommon.mix(idLow + idHigh) & (ID_FILTER_BITS - 1);
+      for (int other = filter.get(bit) ? start : index; other < index; other++) {
+        if (batch.getIdLow(other) == idLow && batch.getIdHigh(other) == idHigh) {
+          throw new InvalidDataException(
+              "group %d has id %s twice".formatted(group, batch.getId(index)));
+        }
       }
+      filter.set(bit);
     }
   }
 }

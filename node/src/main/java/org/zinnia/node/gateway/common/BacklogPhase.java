@@ -10,7 +10,7 @@ public final class BacklogPhase {
   static final long QUIET_MILLIS = 1_000;
 
   /** Well above the latency of an unloaded cluster that spans the world. */
-  private static final long BUSY_LATENCY_MILLIS = 1_000;
+  public static final long BUSY_LATENCY_MILLIS = 1_000;
 
   static final long MAXIMUM_DRAIN_MILLIS = 30_000;
 

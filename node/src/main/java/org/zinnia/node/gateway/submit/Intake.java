@@ -11,7 +11,6 @@ import java.util.Queue;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.RejectedExecutionException;
 import java.util.concurrent.ScheduledThreadPoolExecutor;
-import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicInteger;
@@ -20,7 +19,6 @@ import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 import org.zinnia.client.grpc.Wire;
-import org.zinnia.consensus.Replica;
 import org.zinnia.consensus.api.ChainHead;
 import org.zinnia.consensus.api.ReplicaListener;
 import org.zinnia.consensus.api.ReplicaState;
@@ -35,12 +33,8 @@ import org.zinnia.node.host.ReplicaHost;
 import org.zinnia.protocol.block.FullBlock;
 import org.zinnia.protocol.chain.BlockHeader;
 import org.zinnia.protocol.codec.InvalidDataException;
-import org.zinnia.protocol.committee.Committee;
-import org.zinnia.protocol.committee.ReplicaIdentity;
 import org.zinnia.protocol.hash.MerkleTree;
 import org.zinnia.storage.archive.ArchiveWaits;
-import org.zinnia.transport.api.LinkLoad;
-import org.zinnia.transport.api.PeerConnection;
 
 /**
  * The thread that owns the submit streams and their pending entries. Requests wait in their
@@ -60,8 +54,7 @@ public final class Intake implements ReplicaListener, AutoCloseable {
   private final ReplicaHost host;
   private final ReplicaViews views;
   private final EventLoop thread;
-  private final ScheduledThreadPoolExecutor admissionThread =
-      GatewayThreads.createScheduler("zinnia-gateway-admission", 1);
+  private final ScheduledThreadPoolExecutor admissionThreads;
   private final ScheduledThreadPoolExecutor lookupThread =
       GatewayThreads.createScheduler("zinnia-gateway-lookup", 1);
   private final ScheduledThreadPoolExecutor archiveLookupThread =
@@ -70,8 +63,6 @@ public final class Intake implements ReplicaListener, AutoCloseable {
   private final AtomicInteger queuedCount = new AtomicInteger();
   private final AtomicBoolean isDrainScheduled = new AtomicBoolean();
   private final PendingTable pending = new PendingTable();
-  private final GatewayRedirector redirector =
-      new GatewayRedirector(ThreadLocalRandom.current().nextLong());
   private final SessionTable sessions;
   private final FinalProofSender finalProofs;
   private final Responder responder;
@@ -85,7 +76,6 @@ public final class Intake implements ReplicaListener, AutoCloseable {
   /** Core thread only. */
   private long finalHeight;
 
-  private volatile boolean isAloneOnFallback;
   private volatile long oldestWaitMillis;
   private ReplicaState announcedState;
   private int announcedEpoch;
@@ -103,6 +93,9 @@ public final class Intake implements ReplicaListener, AutoCloseable {
                 Duration.ofMillis(host.getConfig().batchIntervalMillis()),
                 false)
             .next();
+    admissionThreads =
+        GatewayThreads.createScheduler(
+            "zinnia-gateway-admission", Math.max(1, host.getConfig().workerThreads() / 2));
     sessions = new SessionTable(views);
     finalProofs = new FinalProofSender(sessions);
     responder = new Responder(host, pending, sessions, finalProofs);
@@ -119,14 +112,7 @@ public final class Intake implements ReplicaListener, AutoCloseable {
     blockAnswers = new BlockAnswers(pending, sessions, responder, repeats);
     batcher =
         new Batcher(
-            host,
-            pending,
-            sessions,
-            responder,
-            repeats,
-            redirector,
-            admissionThread,
-            this::executeTask);
+            host, pending, sessions, responder, repeats, admissionThreads, this::executeTask);
     ReplicaStatus status = host.getStatus();
     announcedState = status.state();
     announcedEpoch = status.epoch();
@@ -140,11 +126,6 @@ public final class Intake implements ReplicaListener, AutoCloseable {
         () -> runTask(this::updateBacklog),
         RETRY_INTERVAL_MILLIS,
         RETRY_INTERVAL_MILLIS,
-        TimeUnit.MILLISECONDS);
-    thread.scheduleWithFixedDelay(
-        () -> runTask(this::updateRedirector),
-        0,
-        GatewayRedirector.UPDATE_INTERVAL_MILLIS,
         TimeUnit.MILLISECONDS);
   }
 
@@ -245,7 +226,7 @@ public final class Intake implements ReplicaListener, AutoCloseable {
   @Override
   public void close() {
     GatewayThreads.stopLoops(thread.parent());
-    GatewayThreads.stopScheduler(admissionThread);
+    GatewayThreads.stopScheduler(admissionThreads);
     GatewayThreads.stopScheduler(lookupThread);
     GatewayThreads.stopScheduler(archiveLookupThread);
   }
@@ -304,13 +285,22 @@ public final class Intake implements ReplicaListener, AutoCloseable {
     for (; count > 0; count--) {
       handleRequest(requests.remove(), mode, epoch, nowMillis);
     }
-    batcher.flushGroups(epoch);
+    finishInterval(epoch, nowMillis);
     updateBacklog();
   }
 
+  /** The queues leave half of the budget to the interval's requests, of which most are small. */
   private void startInterval(int epoch, long nowMillis) {
-    pending.startInterval(Math.min(takeBatchLimit(), batcher.getCapacity()), backlog.isActive());
-    batcher.addQueuedGroups(epoch, nowMillis);
+    int budget = Math.min(takeBatchLimit(), batcher.getCapacity());
+    boolean isPrompt =
+        Math.max(oldestWaitMillis, getLatencyMillis()) < BacklogPhase.BUSY_LATENCY_MILLIS;
+    pending.startInterval(budget, isPrompt || backlog.isActive());
+    batcher.addQueuedGroups(epoch, budget / 2, nowMillis);
+  }
+
+  private void finishInterval(int epoch, long nowMillis) {
+    batcher.addQueuedGroups(epoch, 0, nowMillis);
+    batcher.flushGroups(epoch);
   }
 
   private int takeBatchLimit() {
@@ -377,27 +367,8 @@ public final class Intake implements ReplicaListener, AutoCloseable {
     sessions.beginAllResponses();
     if (pending.hasQueuedEntries()) {
       startInterval(announcedEpoch, nowMillis);
-      batcher.flushGroups(announcedEpoch);
+      finishInterval(announcedEpoch, nowMillis);
     }
-  }
-
-  private void updateRedirector() {
-    ReplicaStatus status = host.getStatus();
-    Committee committee = status.committee();
-    // Every replica's links are full while the backlog of an outage is admitted.
-    boolean isSteady = status.isWritable() && !backlog.isActive();
-    List<LinkLoad> loads =
-        host.getTransport().listConnections().stream()
-            .filter(connection -> isSteady && isSeated(committee, connection))
-            .map(PeerConnection::load)
-            .toList();
-    redirector.updateShare(loads, committee.getSize(), status.entryCount(), isAloneOnFallback);
-    host.callReplica(Replica::isAloneOnFallback).thenAccept(result -> isAloneOnFallback = result);
-  }
-
-  private static boolean isSeated(Committee committee, PeerConnection connection) {
-    ReplicaIdentity seat = committee.getSeats().get(connection.bank());
-    return seat != null && seat.transportKey().equals(connection.key());
   }
 
   private void enforceLimits() {

@@ -37,6 +37,9 @@ final class PendingGroup {
   /** The digest of the batch in which the core has sent it, or null. */
   @Nullable Digest batchDigest;
 
+  /** Null until the group is in the {@link PendingTable}, which alone uses this. */
+  PendingTable.@Nullable GatewayEntries gatewayEntries;
+
   private PendingGroup(
       SubmitSession session, Batch request, int group, byte[] encoding, long nowMillis) {
     int start = request.getGroupStart(group);

@@ -26,18 +26,23 @@ final class PendingTable {
   /** What a limit that starts at its floor and doubles admits within the queue's timeout. */
   private static final int MINIMUM_QUEUE_LIMIT = 2_048;
 
-  private static final int MAXIMUM_ENTRY_COUNT = 131_072;
+  private static final int MAXIMUM_ENTRY_LIMIT = Limits.REPLICA_ENTRIES_PER_SECOND;
+  private static final int MAXIMUM_QUEUE_LIMIT = Limits.REPLICA_ENTRIES_PER_SECOND / 2;
 
-  /** The rest of the table stays free for the gateways that are below their share. */
-  private static final int BACKLOG_QUEUE_LIMIT = MAXIMUM_ENTRY_COUNT / 2;
+  /** Only the gateways and banks that are exempt from the other limits can reach this one. */
+  private static final int MAXIMUM_ENTRY_COUNT = 2 * Limits.REPLICA_ENTRIES_PER_SECOND;
 
   /**
-   * The commit rate before an outage says nothing about the rate at which its backlog can drain, so
-   * the batch budget alone paces that. This is within the pool's default quota for own batches.
+   * The commit rate before a burst or an outage says nothing about the capacity, so the batch
+   * budget alone paces those. This is within the pool's default quota for own batches.
    */
-  private static final int BACKLOG_ENTRY_LIMIT = 24_576;
+  private static final int BURST_ENTRY_LIMIT = 24_576;
 
-  private static final int MAXIMUM_WAITING_COUNT = 262_144;
+  private static final int MAXIMUM_WAITING_COUNT = 2 * Limits.REPLICA_ENTRIES_PER_SECOND;
+  private static final int MAXIMUM_GATEWAY_WAITING_COUNT = MAXIMUM_WAITING_COUNT / 16;
+
+  /** The waiting entries that a bank can always have, and the most late ones. */
+  private static final int BANK_WAITING_COUNT = 8_192;
 
   /** The streams that can wait for one key. This bounds the length of a chain in the index. */
   private static final int MAXIMUM_KEY_ENTRY_COUNT = 64;
@@ -46,6 +51,9 @@ final class PendingTable {
 
   private static class StageCounts {
     final int[] countsByStage = new int[Stage.values().length];
+
+    /** The turns that it passes. A group takes one turn for each of its entries. */
+    int owedTurnCount;
 
     int getCount(Stage stage) {
       return countsByStage[stage.ordinal()];
@@ -61,9 +69,16 @@ final class PendingTable {
     }
   }
 
-  private static final class GatewayEntries extends StageCounts {
+  /** A pending group refers to those of its gateway. */
+  static final class GatewayEntries extends StageCounts {
+    private final BankEntries bank;
+
     /** In order of arrival. It can still hold groups that have been answered. */
     final Queue<PendingGroup> queue = new ArrayDeque<>();
+
+    private GatewayEntries(BankEntries bank) {
+      this.bank = bank;
+    }
 
     int getUnorderedCount() {
       return getSubmittedCount() + getCount(Stage.LATE);
@@ -93,7 +108,7 @@ final class PendingTable {
   private int receiptCount;
   private int previousReceiptCount;
   private int batchBudget = Integer.MAX_VALUE;
-  private boolean acceptsBacklog;
+  private boolean acceptsBurst;
 
   /** Any thread may read it. */
   private volatile boolean hasEntries;
@@ -115,7 +130,7 @@ final class PendingTable {
   /** Returns whether the entries of {@code group} could all wait for earlier ones. */
   boolean hasWaitingCapacity(PendingGroup group) {
     GatewayEntries entries = byGateway.get(group.gatewayId);
-    if (entries != null && entries.getWaitingCount() >= Limits.MAXIMUM_GATEWAY_PENDING_COUNT) {
+    if (entries != null && entries.getWaitingCount() >= MAXIMUM_GATEWAY_WAITING_COUNT) {
       return false;
     }
     for (PendingEntry entry : group.entries) {
@@ -125,19 +140,19 @@ final class PendingTable {
     }
     return totals.getWaitingCount() < MAXIMUM_WAITING_COUNT
         || Ids.getGatewayIndex(group.gatewayId) == 0
-        || getBankEntries(group.gatewayId).getWaitingCount() < Limits.MAXIMUM_GATEWAY_PENDING_COUNT;
+        || getBankEntries(group.gatewayId).getWaitingCount() < BANK_WAITING_COUNT;
   }
 
   /**
    * Begins a batch interval.
    *
    * @param batchBudget the most entries that become batched in it
-   * @param acceptsBacklog whether the queues and the batches may grow to drain the backlog of an
-   *     outage
+   * @param acceptsBurst whether the queues and the batches may grow beyond what the commit rate
+   *     permits
    */
-  void startInterval(int batchBudget, boolean acceptsBacklog) {
+  void startInterval(int batchBudget, boolean acceptsBurst) {
     this.batchBudget = batchBudget;
-    this.acceptsBacklog = acceptsBacklog;
+    this.acceptsBurst = acceptsBurst;
   }
 
   /**
@@ -164,17 +179,24 @@ final class PendingTable {
       return Stage.BATCHED;
     }
     int queueLimit =
-        acceptsBacklog ? BACKLOG_QUEUE_LIMIT : Math.max(entryLimit, MINIMUM_QUEUE_LIMIT);
-    return isBelowShare || hasCapacity(bank, Stage.QUEUED, queueLimit) ? Stage.QUEUED : null;
+        acceptsBurst
+            ? MAXIMUM_QUEUE_LIMIT
+            : Math.clamp(entryLimit, MINIMUM_QUEUE_LIMIT, MAXIMUM_QUEUE_LIMIT);
+    // Only the longest queues of a bank cause refusals.
+    boolean isQueueShort =
+        queuedCount < computeBankShare(bank, queueLimit) / (bank.turns.size() + 1);
+    return isBelowShare || isQueueShort || hasCapacity(bank, Stage.QUEUED, queueLimit)
+        ? Stage.QUEUED
+        : null;
   }
 
   /**
    * Returns the oldest queued group of the next gateway, now counted as batched, or null if there
-   * is none or no capacity.
+   * is none, no capacity, or a budget of at most {@code reservedCount}.
    */
-  @Nullable PendingGroup promoteQueuedGroup(long nowMillis) {
+  @Nullable PendingGroup promoteQueuedGroup(int reservedCount, long nowMillis) {
     int fullBankCount = 0;
-    while (batchBudget > 0 && fullBankCount < turns.size()) {
+    while (batchBudget > reservedCount && fullBankCount < turns.size()) {
       BankEntries bank = turns.remove();
       if (!hasBatchCapacity(bank)) {
         turns.add(bank);
@@ -182,7 +204,16 @@ final class PendingTable {
         continue;
       }
       fullBankCount = 0;
+      if (bank.owedTurnCount > 0) {
+        bank.owedTurnCount--;
+        turns.add(bank);
+        continue;
+      }
       GatewayEntries entries = bank.turns.remove();
+      for (; entries.owedTurnCount > 0; entries = bank.turns.remove()) {
+        entries.owedTurnCount--;
+        bank.turns.add(entries);
+      }
       PendingGroup group = entries.queue.poll();
       while (group != null && !isQueued(group)) {
         group = entries.queue.poll();
@@ -194,6 +225,8 @@ final class PendingTable {
         turns.add(bank);
       }
       if (group != null) {
+        bank.owedTurnCount = group.getSize() - 1;
+        entries.owedTurnCount = group.getSize() - 1;
         moveGroup(group, Stage.BATCHED, nowMillis);
         return group;
       }
@@ -202,7 +235,10 @@ final class PendingTable {
   }
 
   void addGroup(PendingGroup group, Stage stage, long nowMillis) {
-    GatewayEntries entries = byGateway.computeIfAbsent(group.gatewayId, _ -> new GatewayEntries());
+    GatewayEntries entries =
+        byGateway.computeIfAbsent(
+            group.gatewayId, _ -> new GatewayEntries(getBankEntries(group.gatewayId)));
+    group.gatewayEntries = entries;
     for (PendingEntry entry : group.entries) {
       index.addEntry(entry);
       startStage(entry, stage, nowMillis);
@@ -210,7 +246,7 @@ final class PendingTable {
     group.session.addPendingCount(group.getSize());
     if (stage == Stage.QUEUED) {
       if (entries.queue.isEmpty()) {
-        BankEntries bank = getBankEntries(group.gatewayId);
+        BankEntries bank = entries.bank;
         if (bank.turns.isEmpty()) {
           turns.add(bank);
         }
@@ -239,8 +275,7 @@ final class PendingTable {
 
   /** Frees the slot of a batched entry. Returns false if its bank has too many late entries. */
   boolean markLate(PendingEntry entry) {
-    if (getBankEntries(entry.group.gatewayId).getCount(Stage.LATE)
-        >= Limits.MAXIMUM_GATEWAY_PENDING_COUNT) {
+    if (getBankEntries(entry.group.gatewayId).getCount(Stage.LATE) >= BANK_WAITING_COUNT) {
       return false;
     }
     markWaiting(entry, Stage.LATE);
@@ -313,7 +348,7 @@ final class PendingTable {
    * more.
    */
   void recordReceipt() {
-    entryLimit = Math.max(entryLimit, ++receiptCount + previousReceiptCount);
+    entryLimit = Math.clamp(++receiptCount + previousReceiptCount, entryLimit, MAXIMUM_ENTRY_LIMIT);
   }
 
   /**
@@ -362,11 +397,11 @@ final class PendingTable {
   }
 
   private void updateCounts(PendingEntry entry, int difference) {
-    int gatewayId = entry.group.gatewayId;
+    GatewayEntries gateway = Objects.requireNonNull(entry.group.gatewayEntries);
     int stageIndex = entry.stage.ordinal();
-    Objects.requireNonNull(byGateway.get(gatewayId)).countsByStage[stageIndex] += difference;
+    gateway.countsByStage[stageIndex] += difference;
     totals.countsByStage[stageIndex] += difference;
-    BankEntries bank = getBankEntries(gatewayId);
+    BankEntries bank = gateway.bank;
     activeBankCount -= Integer.signum(bank.getSubmittedCount());
     bank.countsByStage[stageIndex] += difference;
     activeBankCount += Integer.signum(bank.getSubmittedCount());
@@ -382,7 +417,7 @@ final class PendingTable {
 
   private boolean hasBatchCapacity(BankEntries bank) {
     return hasCapacity(
-        bank, Stage.BATCHED, Math.max(entryLimit, acceptsBacklog ? BACKLOG_ENTRY_LIMIT : 0));
+        bank, Stage.BATCHED, Math.max(entryLimit, acceptsBurst ? BURST_ENTRY_LIMIT : 0));
   }
 
   private boolean hasCapacity(BankEntries bank, Stage stage, int limit) {

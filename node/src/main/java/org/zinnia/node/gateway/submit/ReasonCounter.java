@@ -16,8 +16,8 @@ final class ReasonCounter<ReasonT extends Enum<ReasonT>> {
     counts = new AtomicLongArray(reasons.size());
   }
 
-  void incrementCount(ReasonT reason) {
-    counts.incrementAndGet(reason.ordinal());
+  void addCount(ReasonT reason, int count) {
+    counts.addAndGet(reason.ordinal(), count);
   }
 
   /** The keys are the values' names without the enum's prefix. */

@@ -2,6 +2,7 @@ package org.zinnia.node.gateway.submit;
 
 import com.google.protobuf.ByteString;
 import java.util.LinkedHashMap;
+import java.util.List;
 import java.util.Map;
 import org.zinnia.client.grpc.Wire;
 import org.zinnia.consensus.api.ReplicaState;
@@ -17,32 +18,25 @@ final class RefusalList {
   private final Map<Kind, ByteWriter> idsByKind = new LinkedHashMap<>();
   private final ByteWriter deferredIds = new ByteWriter();
 
-  void addEntry(PendingEntry entry, Wire.Refusal.Reason reason, int round, ReplicaState state) {
-    writeId(
-        entry, idsByKind.computeIfAbsent(new Kind(reason, round, state), _ -> new ByteWriter()));
+  void addEntries(
+      List<PendingEntry> entries, Wire.Refusal.Reason reason, int round, ReplicaState state) {
+    ByteWriter ids =
+        idsByKind.computeIfAbsent(new Kind(reason, round, state), _ -> new ByteWriter());
+    entries.forEach(entry -> writeId(entry, ids));
   }
 
   void addDeferredEntry(PendingEntry entry) {
     writeId(entry, deferredIds);
   }
 
-  /**
-   * {@code redirectMillis} is the pause that an overload refusal names instead of the usual one, or
-   * 0.
-   */
-  void copyRefusals(Wire.SubmitResponse.Builder response, int redirectMillis) {
+  void copyRefusals(Wire.SubmitResponse.Builder response) {
     idsByKind.forEach(
-        (kind, ids) -> {
-          Wire.Refusal.Builder refusal = Refusals.createRefusal(kind.reason);
-          if (kind.reason == Wire.Refusal.Reason.REASON_OVERLOADED && redirectMillis > 0) {
-            refusal.setRetryAfterMillis(redirectMillis);
-          }
-          response.addRefusals(
-              refusal
-                  .setIds(ByteString.copyFrom(ids.toBuffer()))
-                  .setRound(kind.round)
-                  .setState(ReplicaViews.encodeState(kind.state)));
-        });
+        (kind, ids) ->
+            response.addRefusals(
+                Refusals.createRefusal(kind.reason)
+                    .setIds(ByteString.copyFrom(ids.toBuffer()))
+                    .setRound(kind.round)
+                    .setState(ReplicaViews.encodeState(kind.state))));
     response.setDeferredIds(ByteString.copyFrom(deferredIds.toBuffer()));
   }
 

@@ -1,5 +1,6 @@
 package org.zinnia.node.gateway.submit;
 
+import java.util.Arrays;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Set;
@@ -34,9 +35,7 @@ final class Responder {
   /** Refuses a group that is not in the table. */
   void refuseNewGroup(PendingGroup group, Wire.Refusal.Reason reason) {
     recordRefusal(group, reason);
-    for (PendingEntry entry : group.entries) {
-      addRefusal(entry, reason, group.round);
-    }
+    addRefusals(Arrays.asList(group.entries), reason, group.round);
   }
 
   /** Also ends the stream's current round, whose later entries would overtake {@code entry}. */
@@ -77,7 +76,7 @@ final class Responder {
     if (stage == PendingEntry.Stage.BATCHED) {
       pending.recordReceipt();
       if (result.getOutcome() == Wire.Outcome.OUTCOME_REJECTED) {
-        rejections.incrementCount(result.getReason());
+        rejections.addCount(result.getReason(), 1);
       }
       long nowMillis = Intake.getTimeMillis();
       latency.recordSample(nowMillis - entry.group.arrivalMillis, nowMillis);
@@ -97,7 +96,7 @@ final class Responder {
   private void removeRefusedEntry(PendingEntry entry, Wire.Refusal.Reason reason, Round round) {
     List<PendingEntry> repeats = pending.listRepeats(entry);
     pending.removeEntry(entry);
-    addRefusal(entry, reason, round);
+    addRefusals(List.of(entry), reason, round);
     repeats.forEach(repeat -> refuseRepeat(repeat, reason));
   }
 
@@ -110,11 +109,12 @@ final class Responder {
             : Wire.Refusal.Reason.REASON_EXPIRED);
   }
 
-  private void addRefusal(PendingEntry entry, Wire.Refusal.Reason reason, Round round) {
-    refusals.incrementCount(reason);
+  /** {@code entries} are of one group. */
+  private void addRefusals(List<PendingEntry> entries, Wire.Refusal.Reason reason, Round round) {
+    refusals.addCount(reason, entries.size());
     sessions
-        .beginResponse(entry.group.session)
+        .beginResponse(entries.getFirst().group.session)
         .getRefusals()
-        .addEntry(entry, reason, round.number, host.getStatus().state());
+        .addEntries(entries, reason, round.number, host.getStatus().state());
   }
 }

@@ -27,7 +27,8 @@ import org.zinnia.node.gateway.common.Principal;
 /** Serves one SubmitTransfers call on a connection of its own. Intake thread only. */
 public final class SubmitConnection extends SingleStreamConnection<Wire.SubmitRequest>
     implements ResponseStream {
-  public static final int FLOW_CONTROL_WINDOW = 256 << 10;
+  /** A batch interval of a replica's capacity, in entries that are signed alone. */
+  static final int WINDOW_BYTES = 1 << 20;
 
   private static final String PATH =
       "/" + GatewayServiceGrpc.getSubmitTransfersMethod().getFullMethodName();
@@ -55,7 +56,7 @@ public final class SubmitConnection extends SingleStreamConnection<Wire.SubmitRe
       Consumer<Principal> onAuthenticated) {
     super(
         BoundedParser.createRequestParser(GatewayServiceGrpc.getSubmitTransfersMethod()),
-        FLOW_CONTROL_WINDOW,
+        WINDOW_BYTES,
         Limits.MAXIMUM_REQUEST_BYTES);
     this.authenticator = authenticator;
     this.intake = intake;

@@ -10,6 +10,7 @@ import org.jspecify.annotations.Nullable;
 import org.zinnia.client.grpc.Wire;
 import org.zinnia.node.gateway.common.FormatVersion;
 import org.zinnia.node.gateway.common.Principal;
+import org.zinnia.node.gateway.common.RepeatAllowance;
 import org.zinnia.node.gateway.common.ReplicaViews;
 import org.zinnia.protocol.epoch.EpochHistory;
 
@@ -19,12 +20,14 @@ import org.zinnia.protocol.epoch.EpochHistory;
  * read.
  */
 public final class SubmitSession implements StreamObserver<Wire.SubmitRequest> {
-  private static final int MAXIMUM_QUEUED_BYTES = 256 << 10;
+  private static final int MAXIMUM_QUEUED_BYTES = SubmitConnection.WINDOW_BYTES;
 
   /** The memory of a queued request beyond its encoded length. */
   private static final int REQUEST_OVERHEAD_BYTES = 256;
 
   private static final int LOOKUP_BYTES_PER_RESPONSE = 64 << 10;
+
+  final RepeatAllowance repeatAllowance = new RepeatAllowance();
 
   private final Principal principal;
   private final ResponseStream responses;
@@ -63,7 +66,6 @@ public final class SubmitSession implements StreamObserver<Wire.SubmitRequest> {
 
   private long groupCount;
 
-  private boolean isRedirected;
   private boolean isOverCapacity;
 
   private boolean withFinalProofs;
@@ -140,11 +142,13 @@ public final class SubmitSession implements StreamObserver<Wire.SubmitRequest> {
   void recordRequest(Wire.SubmitRequest request) {
 
     withFinalProofs = hasStarted() ? withFinalProofs : request.getWithFinalProofs();
-    if (request.getRound() > round.number) {
+    boolean endsOrder =
+        request.getRound() == 0 && round.number > 0 && !request.getGroups().isEmpty();
+    if (request.getRound() > round.number || endsOrder) {
       round = new Round(request.getRound());
       isRoundEnded = false;
     }
-    isRedirected &= getRoundRefusal() != null;
+
     knownEpoch = Math.max(knownEpoch, Math.max(0, request.getKnownEpoch()));
     queuedBytes.addAndGet(-computeWeight(request));
     resumeReading();
@@ -167,14 +171,6 @@ public final class SubmitSession implements StreamObserver<Wire.SubmitRequest> {
   void endRound(long position, Wire.Refusal.Reason reason) {
     round.recordRefusal(position, reason);
     isRoundEnded = true;
-  }
-
-  /**
-   * Makes the overload refusals of this request, or of its round, name a long pause, which
-   * redirects the caller.
-   */
-  void requestRedirect() {
-    isRedirected = true;
   }
 
   boolean isOverCapacity() {
@@ -231,9 +227,7 @@ public final class SubmitSession implements StreamObserver<Wire.SubmitRequest> {
     Wire.SubmitResponse.Builder builder = getResponse();
     response = null;
     if (refusals != null) {
-      int redirectMillis =
-          isRedirected ? GatewayRedirector.computeAbsenceMillis(principal.gatewayId()) : 0;
-      refusals.copyRefusals(builder, redirectMillis);
+      refusals.copyRefusals(builder);
       refusals = null;
     }
     if (isClosed || !hasStarted()) {

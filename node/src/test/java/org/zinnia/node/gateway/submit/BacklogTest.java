@@ -387,15 +387,8 @@ class BacklogTest {
         new ReceiptLookup(host, new ChainAccess(host), responder, tasks::add, tasks::add, null);
     var repeats = new RepeatResolver(host, pending, responder, lookup, tasks::add);
     var batcher =
-        new Batcher(
-            host,
-            pending,
-            sessions,
-            responder,
-            repeats,
-            new GatewayRedirector(0),
-            Runnable::run,
-            tasks::add);
+        new Batcher(host, pending, sessions, responder, repeats, Runnable::run, tasks::add);
+
     var sender = new SubmitSession(session.getPrincipal(), new RecordingStream(), intake);
     sessions.addSession(sender);
     pending.startInterval(isQueued ? 1 : 512, false);

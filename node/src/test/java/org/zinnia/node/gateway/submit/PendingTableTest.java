@@ -58,6 +58,28 @@ class PendingTableTest {
   }
 
   @Test
+  void givesSingleEntriesAsManyTurnsAsALargeGroupHasEntries() {
+    for (int count = 0; count < 4; count++) {
+      table.addGroup(groups.createGroup(BUSY_GATEWAY, 256), Stage.QUEUED, 0);
+    }
+    IntStream.range(0, 100).forEach(_ -> addEntry(BUSY_GATEWAY + 1, Stage.QUEUED));
+    IntStream.range(0, 100).forEach(_ -> addEntry(Ids.createGatewayId(1, 1), Stage.QUEUED));
+    table.startInterval(Integer.MAX_VALUE, true);
+
+    assertThat(Stream.generate(() -> promoteEntry(0)).limit(201))
+        .filteredOn(entry -> entry.group.gatewayId == BUSY_GATEWAY)
+        .hasSize(1);
+  }
+
+  @Test
+  void queuesABusyGatewayWhileAnotherOfItsBankFillsTheQueue() {
+    table.startInterval(0, false);
+    fillTable();
+
+    assertThat(fillTable(BUSY_GATEWAY + 1)).hasSize(2_048 / 3);
+  }
+
+  @Test
   void batchesABacklogBeyondTheLimitThatTheCommitRateSet() {
     table.startInterval(0, true);
     IntStream.rangeClosed(1, 4).forEach(this::fillTable);
@@ -152,9 +174,9 @@ class PendingTableTest {
     table.addGroup(first, Stage.QUEUED, 0);
     table.addGroup(groups.createGroup(BUSY_GATEWAY, 1), Stage.QUEUED, 0);
     table.startInterval(128, false);
-    assertThat(table.promoteQueuedGroup(0)).isSameAs(first);
+    assertThat(table.promoteQueuedGroup(0, 0)).isSameAs(first);
     assertThat(first.entries).allMatch(entry -> entry.stage == Stage.BATCHED);
-    assertThat(table.promoteQueuedGroup(0)).isNull();
+    assertThat(table.promoteQueuedGroup(0, 0)).isNull();
   }
 
   @Test
@@ -190,7 +212,7 @@ class PendingTableTest {
   }
 
   private PendingEntry promoteEntry(long nowMillis) {
-    var group = table.promoteQueuedGroup(nowMillis);
+    var group = table.promoteQueuedGroup(0, nowMillis);
     return group == null ? null : group.entries[0];
   }
 
