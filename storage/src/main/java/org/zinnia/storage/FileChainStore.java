@@ -24,6 +24,7 @@ import org.zinnia.protocol.chain.Certificate;
 import org.zinnia.protocol.codec.ByteWriter;
 import org.zinnia.protocol.codec.Encodable;
 import org.zinnia.protocol.codec.InvalidDataException;
+import org.zinnia.protocol.entry.Batch;
 import org.zinnia.protocol.file.DirectoryLock;
 import org.zinnia.protocol.hash.Digest;
 import org.zinnia.protocol.hash.MerkleFrontier;
@@ -258,6 +259,9 @@ public final class FileChainStore implements ChainStore, Closeable {
               ? output.appendRecord(type, id.encode().length + block.getEncodedLength(), payload)
               : output.appendRecord(type, payload);
       blocks.addBlock(id, block, record.position(), record.getLength());
+      if (type == LogRecord.Type.BLOCK) {
+        blocks.addBatchLocations(id, block, record.position() + record.getLength());
+      }
       updateIndex(() -> chain.restoreEntries(id, block));
       if (damagedSegment >= 0) {
         RepairedSegments.addSegment(this, damagedSegment);
@@ -318,6 +322,11 @@ public final class FileChainStore implements ChainStore, Closeable {
   @Override
   public @Nullable FullBlock getBlock(BlockId id) {
     return blocks.findBlock(id);
+  }
+
+  @Override
+  public @Nullable Batch findUncheckedBatch(BlockId id, int batchIndex) {
+    return blocks.findUncheckedBatch(id, batchIndex);
   }
 
   @Override

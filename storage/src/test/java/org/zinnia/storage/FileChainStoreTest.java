@@ -22,6 +22,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CountDownLatch;
@@ -78,6 +79,32 @@ class FileChainStoreTest {
       store.offerSnapshot(createCertificate(2), snapshot);
       assertThat(store.loadRestartSnapshot()).isNull();
       assertThat(store.loadSnapshot().checkpoint()).isEqualTo(createCertificate(2));
+    }
+  }
+
+  @Test
+  void readsOneBatchOfABlockThatHasLeftTheCache() throws IOException {
+    List<Batch> batches =
+        IntStream.rangeClosed(1, 3)
+            .mapToObj(
+                size ->
+                    createBlock(
+                            1, 1, Collections.nCopies(size, new EntryId(1, size)), new byte[size])
+                        .batches()
+                        .getFirst())
+            .toList();
+    FullBlock block = createBlock(1, 2, batches, new byte[6], null);
+    try (var store = openStore()) {
+      store.putBlock(computeId(block), block);
+      commitBlocks(store, 3_000);
+      store.sync();
+
+      for (int index = 0; index < batches.size(); index++) {
+        Batch read = store.findUncheckedBatch(computeId(block), index);
+        assertThat(read).isNotSameAs(batches.get(index));
+        assertThat(read.encode()).isEqualTo(batches.get(index).encode());
+      }
+      assertThat(store.findUncheckedBatch(computeId(block), batches.size())).isNull();
     }
   }
 

@@ -11,8 +11,8 @@ import org.zinnia.client.Credentials;
 import org.zinnia.client.connection.RuntimeCore;
 import org.zinnia.client.connection.TrackedBlock;
 import org.zinnia.client.grpc.Limits;
+import org.zinnia.client.grpc.PackedResults;
 import org.zinnia.client.grpc.Wire;
-import org.zinnia.client.grpc.WireCodec;
 import org.zinnia.protocol.codec.ByteWriter;
 import org.zinnia.protocol.codec.InvalidDataException;
 import org.zinnia.protocol.committee.BankSet;
@@ -26,7 +26,6 @@ import org.zinnia.protocol.entry.EntryKey;
 import org.zinnia.protocol.entry.Group;
 import org.zinnia.protocol.entry.Horizon;
 import org.zinnia.protocol.epoch.EpochHistory;
-import org.zinnia.protocol.hash.PathCache;
 import org.zinnia.protocol.receipt.Receipt;
 
 /**
@@ -170,15 +169,13 @@ final class Outbox {
     if (!runtime.isInHistory(block.getProof())) {
       return;
     }
-    PathCache paths = receipts.getResultsCount() > 1 ? new PathCache() : null;
-    for (Receipt receipt : WireCodec.decodeResults(receipts, block.getProof())) {
-      EntryContent content = receipt.content();
-      TrackedSubmission submission = byId.get(content.id());
-      if (submission == null
-          || !content.getKey().equals(EntryKey.of(credentials.gatewayId(), content.id()))) {
+    for (Receipt receipt :
+        PackedResults.verifyReceipts(receipts, block.getProof(), this::isAwaited)) {
+      // A replica can send a result twice.
+      TrackedSubmission submission = byId.get(receipt.content().id());
+      if (submission == null) {
         continue;
       }
-      receipt.verifyInclusion(paths);
       stream.lastReceiptMillis = nowMillis;
       if (submission.sentMillis != TrackedSubmission.NOT_SENT) {
         stream.receiptHeight = Math.max(stream.receiptHeight, block.getId().height());
@@ -256,6 +253,11 @@ final class Outbox {
         moveSubmission(submission, deferred);
       }
     }
+  }
+
+  private boolean isAwaited(EntryContent content) {
+    return byId.containsKey(content.id())
+        && content.getKey().equals(EntryKey.of(credentials.gatewayId(), content.id()));
   }
 
   private static void moveSubmission(TrackedSubmission submission, SendQueue target) {

@@ -67,6 +67,7 @@ final class SubmitStream {
             .setKnownEpoch(runtime.getHistory().getEpoch())
             .setFormatVersion(Limits.FORMAT_VERSION)
             .setWithFinalProofs(true)
+            .setWithPackedResults(true)
             .build());
   }
 

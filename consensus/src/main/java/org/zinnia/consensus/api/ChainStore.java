@@ -15,6 +15,7 @@ import org.zinnia.protocol.block.FullBlock;
 import org.zinnia.protocol.chain.BlockId;
 import org.zinnia.protocol.chain.Certificate;
 import org.zinnia.protocol.codec.ByteReader;
+import org.zinnia.protocol.entry.Batch;
 import org.zinnia.protocol.hash.Digest;
 import org.zinnia.protocol.hash.MerkleFrontier;
 
@@ -35,6 +36,14 @@ public interface ChainStore extends BlockSource {
   /** Like {@link #putBlock}, for a caller that has {@code block} as {@code encoded} too. */
   default void putBlock(BlockId id, FullBlock block, CompactBlock encoded) {
     putBlock(id, block);
+  }
+
+  /**
+   * Returns a batch of a block without reading the others, or null if that is not possible. The
+   * caller must check its content against a hash.
+   */
+  default @Nullable Batch findUncheckedBatch(BlockId id, int batchIndex) {
+    return null;
   }
 
   /** Like {@link #hasBlock}, but false for a content-only block. */

@@ -85,20 +85,25 @@ public final class BlockResults {
 
   /** Returns the encoding of {@link #getContent}. */
   public byte[] copyContent(int leafIndex) {
-    boolean hasSequence = batches[leafIndex].hasSequence(indexes[leafIndex]);
-    byte[] content = new byte[hasSequence ? EntryContent.LENGTH : EntryContent.PAYMENT_LENGTH];
-    batches[leafIndex].copyContent(indexes[leafIndex], content, 0);
-    return content;
+    return getLeaf(leafIndex).copyContent();
+  }
+
+  public ResultLeaf getLeaf(int leafIndex) {
+    return new ResultLeaf(batches[leafIndex], indexes[leafIndex], outcomes[leafIndex], leafIndex);
   }
 
   public Outcome getOutcome(int leafIndex) {
     return outcomes[leafIndex];
   }
 
-  /** Builds the results tree on first use. */
   public List<Digest> getPath(int leafIndex) {
+    return getTree().getPath(leafIndex);
+  }
+
+  /** Builds the results tree on first use. */
+  public MerkleTree getTree() {
     MerkleTree results = tree;
-    return (results == null ? buildTree() : results).getPath(leafIndex);
+    return results == null ? buildTree() : results;
   }
 
   private synchronized MerkleTree buildTree() {

@@ -29,14 +29,21 @@ public record EntryLocator(ChainStore store) {
           ? new StoreRead.Absent<>()
           : read;
     }
-    PaymentKey paymentKey = PaymentKey.ofId(key.owner(), key.id());
-    return switch (store.getPaymentIndex().findPayment(paymentKey, minimumHeight, maximumHeight)) {
+    return switch (readIdPosition(key, minimumHeight, maximumHeight)) {
       case StoreRead.Present<LogPosition>(LogPosition position) ->
           new StoreRead.Present<>(position.height());
       case StoreRead.Absent<LogPosition> _ -> new StoreRead.Absent<>();
       case StoreRead.Unavailable<LogPosition>(StoreRead.Cause cause, String description) ->
           new StoreRead.Unavailable<>(cause, description);
     };
+  }
+
+  /** Like {@link #readEntryHeight}, for a payment id, and with the index of its leaf. */
+  public StoreRead<LogPosition> readIdPosition(
+      EntryKey key, long minimumHeight, long maximumHeight) {
+    return store
+        .getPaymentIndex()
+        .findPayment(PaymentKey.ofId(key.owner(), key.id()), minimumHeight, maximumHeight);
   }
 
   /** Returns the newest height that the indexes hold for {@code key} now, or a negative value. */

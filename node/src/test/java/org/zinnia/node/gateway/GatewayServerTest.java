@@ -15,6 +15,7 @@ import java.util.Collections;
 import java.util.List;
 import java.util.Map;
 import java.util.UUID;
+import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
@@ -405,23 +406,30 @@ class GatewayServerTest {
 
   @Test
   void refusesBeyondItsLimitAndRefusesPendingEntriesWhenItLosesTheQuorum() throws Exception {
-    var entries =
-        IntStream.range(0, Limits.MAXIMUM_REQUEST_ENTRY_COUNT)
-            .mapToObj(number -> signGroup(0, number, new Operation.Cancel()))
-            .toList();
+    Operation[] cancels =
+        Collections.nCopies(256, new Operation.Cancel()).toArray(Operation[]::new);
+    var resumeCore = new CompletableFuture<Boolean>();
+    var corePause = cluster.getHost(0).runOnCore(_ -> resumeCore.join());
     try (var stream = openStream(0)) {
-      stream.sendGroups(entries);
+      for (int number = 0;
+          number <= Limits.MAXIMUM_GATEWAY_PENDING_COUNT;
+          number += cancels.length) {
+        stream.sendGroups(List.of(gateways.signGroup(gateways.getGateway(0), number, cancels)));
+      }
       var overload = stream.readAnswer().getRefusals(0);
       assertThat(overload.getReason()).isEqualTo(Reason.REASON_OVERLOADED);
       assertThat(overload.getRetryable()).isTrue();
       assertThat(overload.getRetryAfterMillis()).isPositive();
+    } finally {
+      resumeCore.complete(true);
     }
+    corePause.join();
     try (var stream = openStream(0)) {
       cluster.stopNode(2);
       cluster.stopNode(3);
       Wire.Refusal refusal;
       do {
-        stream.sendGroups(List.of(entries.getLast()));
+        stream.sendGroups(List.of(signGroup(0, 1 << 20, new Operation.Cancel())));
         refusal = stream.readAnswer().getRefusals(0);
       } while (refusal.getReason() != Reason.REASON_NOT_WRITABLE);
       assertThat(refusal.getState()).isEqualTo(Wire.ReplicaState.REPLICA_STATE_NO_QUORUM);

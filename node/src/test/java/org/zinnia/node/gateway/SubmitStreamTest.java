@@ -29,6 +29,7 @@ import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 import org.zinnia.client.Credentials;
+import org.zinnia.client.grpc.PackedResults;
 import org.zinnia.client.grpc.SingleStreamConnection;
 import org.zinnia.client.grpc.Wire;
 import org.zinnia.client.grpc.WireCodec;
@@ -36,6 +37,8 @@ import org.zinnia.consensus.api.ChainStore;
 import org.zinnia.io.TlsIdentity;
 import org.zinnia.node.TestCluster;
 import org.zinnia.node.TestNetwork;
+import org.zinnia.protocol.chain.BlockProof;
+import org.zinnia.protocol.codec.ByteReader;
 import org.zinnia.protocol.crypto.Signature;
 import org.zinnia.protocol.entry.Entry;
 import org.zinnia.protocol.entry.EntryContent;
@@ -265,6 +268,42 @@ class SubmitStreamTest {
         .map(Receipt::content)
         .containsExactly(first.content());
     assertThat(listSkips()).hasSize(1);
+  }
+
+  @Test
+  void packsTheResultsOfNewAndOfRepeatedIds() throws Exception {
+    Operation[] cancels = Collections.nCopies(256, CANCEL).toArray(Operation[]::new);
+    var request =
+        SubmitMessages.createRequest(List.of(gateways.signGroup(payer, 0, cancels)))
+            .setWithPackedResults(true)
+            .build();
+    stream.submitGroup(gateways.signGroup(payer, 1_000, CANCEL));
+
+    try (var packed = new RawStream(cluster.network, 0, payer)) {
+      for (int attempt = 0; attempt < 2; attempt++) {
+        packed.call.write(request);
+        var response = packed.call.read();
+        while (response.getBlocksCount() == 0) {
+          response = packed.call.read();
+        }
+        var block = response.getBlocks(0);
+        var proof = WireCodec.decodeValue(block.getBlockProof(), BlockProof::read);
+
+        assertThat(block.getSerializedSize()).isLessThan(256 * 80);
+        assertThat(PackedResults.verifyReceipts(block, proof, _ -> true))
+            .hasSize(256)
+            .allSatisfy(
+                receipt -> ByteReader.decode(receipt.encode(), Receipt::read).verifyInclusion());
+        assertThat(PackedResults.verifyReceipts(block, proof, content -> content.id().low() == 9))
+            .singleElement()
+            .satisfies(Receipt::verifyInclusion);
+        byte[] altered = block.getPackedResults().toByteArray();
+        altered[altered.length - 1] = Outcome.APPLIED.getCode();
+        var forged = block.toBuilder().setPackedResults(ByteString.copyFrom(altered)).build();
+        assertThatThrownBy(() -> PackedResults.verifyReceipts(forged, proof, _ -> true))
+            .hasMessageContaining("not in the block");
+      }
+    }
   }
 
   @Test

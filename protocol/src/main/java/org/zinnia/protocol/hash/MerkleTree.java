@@ -2,15 +2,13 @@ package org.zinnia.protocol.hash;
 
 import java.security.DigestException;
 import java.security.MessageDigest;
-import java.util.ArrayList;
 import java.util.List;
-import java.util.Objects;
 import java.util.Random;
 import java.util.concurrent.locks.LockSupport;
 import org.jspecify.annotations.Nullable;
 
 /** An immutable RFC 9162 tree with all nodes in flat arrays, for many paths into one tree. */
-public final class MerkleTree {
+public final class MerkleTree implements MerkleNodes {
   private static final int MINIMUM_VECTOR_LEAF_COUNT = 64;
   private static final int WARM_UP_LEAF_COUNT = 1_001;
   private static final long MAXIMUM_WARM_UP_NANOS = 20_000_000_000L;
@@ -174,6 +172,7 @@ public final class MerkleTree {
     return builder.build();
   }
 
+  @Override
   public int getLeafCount() {
     return leafCount;
   }
@@ -182,16 +181,11 @@ public final class MerkleTree {
     return leafCount == 0 ? Merkle.EMPTY_ROOT : Digest.fromBytes(levels[levels.length - 1], 0);
   }
 
-  public List<Digest> getPath(int leafIndex) {
-    Objects.checkIndex(leafIndex, leafCount);
-    List<Digest> path = new ArrayList<>(levels.length);
-    for (int level = 0; level < levels.length - 1; level++) {
-      int siblingIndex = (leafIndex >> level) ^ 1;
-      if (siblingIndex << level < leafCount) {
-        path.add(Digest.fromBytes(levels[level], siblingIndex * Digest.LENGTH));
-      }
-    }
-    return path;
+  /** Above the root's level, node 0 is the root. */
+  @Override
+  public void copyNode(int level, int index, byte[] target, int offset) {
+    byte[] nodes = levels[Math.min(level, levels.length - 1)];
+    System.arraycopy(nodes, index * Digest.LENGTH, target, offset, Digest.LENGTH);
   }
 
   static void hashInto(MessageDigest hasher, byte[] input, byte[] nodes, int nodeIndex) {

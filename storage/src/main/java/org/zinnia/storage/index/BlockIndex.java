@@ -19,6 +19,7 @@ import org.zinnia.protocol.chain.BlockId;
 import org.zinnia.protocol.codec.ByteReader;
 import org.zinnia.protocol.codec.ByteWriter;
 import org.zinnia.protocol.codec.Encodable;
+import org.zinnia.protocol.entry.Batch;
 import org.zinnia.protocol.entry.Entry;
 import org.zinnia.storage.archive.ArchiveUnavailableException;
 import org.zinnia.storage.disk.StorageMetrics;
@@ -70,6 +71,7 @@ public final class BlockIndex implements Closeable {
   private final StorageMetrics metrics;
   private final LongFunction<@Nullable LogRecord> queuedRecords;
   private final DamagedBlocks damagedBlocks = new DamagedBlocks();
+  private final BatchLocations batchLocations;
 
   // Two caches, so that a peer that fetches old blocks does not evict the newest ones.
   private final BoundedCache<BlockId, FullBlock> writtenBlocks =
@@ -89,6 +91,7 @@ public final class BlockIndex implements Closeable {
     this.chain = chain;
     this.metrics = files.disk().getMetrics();
     this.queuedRecords = queuedRecords;
+    batchLocations = new BatchLocations(files);
   }
 
   public void addBlock(BlockId id, FullBlock block, long position, int length) {
@@ -98,6 +101,20 @@ public final class BlockIndex implements Closeable {
     evictBlock(id);
     (block.isContentOnly() ? contentBlocks : writtenBlocks).putValue(id, block);
     damagedBlocks.removeBlock(id);
+  }
+
+  /** For a record that ends with the block's batches, at the log position {@code end}. */
+  public void addBatchLocations(BlockId id, FullBlock block, long end) {
+    batchLocations.addBlock(id, block, end);
+  }
+
+  /** Returns null unless the block is recent. No checksum covers the result. */
+  public @Nullable Batch findUncheckedBatch(BlockId id, int batchIndex) {
+    FullBlock block = findWrittenBlock(id);
+    if (block == null) {
+      return batchLocations.readBatch(id, batchIndex);
+    }
+    return batchIndex < block.batches().size() ? block.batches().get(batchIndex) : null;
   }
 
   public @Nullable BlockHeader findHeader(BlockId id) {

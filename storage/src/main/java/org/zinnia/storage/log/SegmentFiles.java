@@ -121,6 +121,15 @@ public record SegmentFiles(Archive archive, Path logDirectory) {
         : null;
   }
 
+  /** Fills {@code target} from {@code position}, without a checksum. Returns false on a failure. */
+  public boolean tryReadBytes(long position, byte[] target) throws IOException {
+    return archive.tryReadRange(
+        getLocalPath(LogRecord.getSegment(position)),
+        LogRecord.getOffset(position),
+        target,
+        target.length);
+  }
+
   /** Returns the sealed segments that have neither a file nor a reference to an object. */
   public List<Integer> listMissingSegments() throws IOException {
     NavigableSet<Integer> segments = listSegments();

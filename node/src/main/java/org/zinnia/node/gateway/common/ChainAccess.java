@@ -6,12 +6,14 @@ import org.jspecify.annotations.Nullable;
 import org.zinnia.consensus.Replica;
 import org.zinnia.consensus.api.ChainStore;
 import org.zinnia.history.branch.ChainSource;
+import org.zinnia.history.receipt.RecentResults;
 import org.zinnia.history.receipt.ResultReader;
 import org.zinnia.node.host.ReplicaHost;
 
 /** Reads of the replica's current store, which the host replaces after a failure. Thread-safe. */
 public final class ChainAccess implements ChainSource {
   private final ReplicaHost host;
+  private final RecentResults recentResults = new RecentResults();
   private @Nullable ChainStore store;
   private @Nullable ResultReader results;
 
@@ -32,6 +34,10 @@ public final class ChainAccess implements ChainSource {
       results = new ResultReader(current);
     }
     return results;
+  }
+
+  public RecentResults getRecentResults() {
+    return recentResults;
   }
 
   @Override

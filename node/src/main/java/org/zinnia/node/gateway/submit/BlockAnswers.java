@@ -1,17 +1,15 @@
 package org.zinnia.node.gateway.submit;
 
-import com.google.protobuf.UnsafeByteOperations;
 import java.util.ArrayList;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 import org.zinnia.client.grpc.Wire;
-import org.zinnia.client.grpc.WireCodec;
 import org.zinnia.history.receipt.ChainReader;
+import org.zinnia.history.receipt.ResultLeaf;
 import org.zinnia.node.gateway.common.Admission;
 import org.zinnia.protocol.block.FullBlock;
 import org.zinnia.protocol.chain.BlockProof;
 import org.zinnia.protocol.entry.Batch;
-import org.zinnia.protocol.entry.EntryContent;
 import org.zinnia.protocol.entry.Outcome;
 import org.zinnia.protocol.entry.ResultsTree;
 import org.zinnia.protocol.hash.MerkleTree;
@@ -21,7 +19,7 @@ import org.zinnia.protocol.hash.MerkleTree;
  * only.
  */
 final class BlockAnswers {
-  private record Match(PendingEntry entry, byte[] content, Outcome outcome, int leafIndex) {}
+  private record Match(PendingEntry entry, ResultLeaf leaf) {}
 
   private final PendingTable pending;
   private final SessionTable sessions;
@@ -63,27 +61,20 @@ final class BlockAnswers {
           for (PendingEntry entry = findFirst(batch, index);
               entry != null;
               entry = pending.getIndex().findNext(entry)) {
-            matches.add(new Match(entry, copyContent(batch, index), outcome, leafIndex));
+            matches.add(new Match(entry, new ResultLeaf(batch, index, outcome, leafIndex)));
           }
         });
     BlockProof proof = matches.isEmpty() ? null : reader.findBlockProof(block.getHeader());
     if (proof == null) {
       return;
     }
-    EncodedProof blockProof = EncodedProof.of(proof);
+
     MerkleTree results =
         knownResults != null
             ? knownResults
             : ResultsTree.build(block.batches(), block.getOutcomes());
-    for (Match match : matches) {
-      Wire.EntryResult.Builder result =
-          WireCodec.encodeResult(
-              UnsafeByteOperations.unsafeWrap(match.content),
-              match.outcome,
-              match.leafIndex,
-              results.getPath(match.leafIndex));
-      responder.addReceipt(match.entry, blockProof, result, match.content);
-    }
+    ProvenBlock proven = ProvenBlock.of(proof, results);
+    matches.forEach(match -> responder.addReceipt(match.entry, proven, match.leaf));
   }
 
   /**
@@ -110,7 +101,7 @@ final class BlockAnswers {
     while (entry != null
         && !(entry.stage == PendingEntry.Stage.BATCHED
             && batch.getDigest().equals(entry.group.batchDigest)
-            && entry.hasOperationOf(copyContent(batch, index)))) {
+            && entry.hasOperationOf(batch.getContent(index).encode()))) {
       entry = pending.getIndex().findNext(entry);
     }
     return entry;
@@ -120,12 +111,5 @@ final class BlockAnswers {
     return pending
         .getIndex()
         .findFirst(batch.getGatewayId(index), batch.getIdHigh(index), batch.getIdLow(index));
-  }
-
-  private static byte[] copyContent(Batch batch, int index) {
-    byte[] content =
-        new byte[batch.hasSequence(index) ? EntryContent.LENGTH : EntryContent.PAYMENT_LENGTH];
-    batch.copyContent(index, content, 0);
-    return content;
   }
 }

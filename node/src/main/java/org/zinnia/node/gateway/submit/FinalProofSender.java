@@ -17,6 +17,9 @@ import org.zinnia.protocol.chain.BlockProof;
  * only.
  */
 final class FinalProofSender {
+  /** How long a final proof can wait for a message with receipts. */
+  static final long MAXIMUM_DELAY_MILLIS = 200;
+
   /** While finality stalls, the callers of older blocks ask with ResolveBlocks. */
   private static final int MAXIMUM_BLOCK_COUNT = 256;
 
@@ -24,6 +27,8 @@ final class FinalProofSender {
 
   private final SessionTable sessions;
   private final NavigableMap<Long, SavedBlock> blocks = new TreeMap<>();
+
+  private boolean hasSentRecently;
 
   FinalProofSender(SessionTable sessions) {
     this.sessions = sessions;
@@ -46,8 +51,17 @@ final class FinalProofSender {
     }
   }
 
+  /** Call this twice in each {@link #MAXIMUM_DELAY_MILLIS}. */
+  void sendOverdueProofs(ChainReader reader) {
+    if (!hasSentRecently) {
+      sendProofs(reader);
+    }
+    hasSentRecently = false;
+  }
+
   /** Each proof is encoded once for all streams. A displaced block has none. */
   void sendProofs(ChainReader reader) {
+    hasSentRecently = true;
     Map<Long, SavedBlock> finalBlocks = blocks.headMap(reader.getFinalHeight(), true);
     List<SavedBlock> due = List.copyOf(finalBlocks.values());
     finalBlocks.clear();

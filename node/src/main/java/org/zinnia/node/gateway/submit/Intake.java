@@ -24,6 +24,7 @@ import org.zinnia.consensus.api.ReplicaListener;
 import org.zinnia.consensus.api.ReplicaState;
 import org.zinnia.consensus.api.ReplicaStatus;
 import org.zinnia.history.receipt.ChainReader;
+import org.zinnia.history.receipt.RecentResults;
 import org.zinnia.io.NettyTransport;
 import org.zinnia.node.gateway.common.BacklogPhase;
 import org.zinnia.node.gateway.common.ChainAccess;
@@ -53,6 +54,7 @@ public final class Intake implements ReplicaListener, AutoCloseable {
 
   private final ReplicaHost host;
   private final ReplicaViews views;
+  private final RecentResults recentResults;
   private final EventLoop thread;
   private final ScheduledThreadPoolExecutor admissionThreads;
   private final ScheduledThreadPoolExecutor lookupThread =
@@ -86,6 +88,7 @@ public final class Intake implements ReplicaListener, AutoCloseable {
     this.backlog = backlog;
     this.host = host;
     this.views = views;
+    recentResults = chain.getRecentResults();
     thread =
         NettyTransport.createDeferringLoops(
                 "zinnia-gateway",
@@ -121,6 +124,11 @@ public final class Intake implements ReplicaListener, AutoCloseable {
         () -> runTask(repeats::retryLookups),
         RETRY_INTERVAL_MILLIS,
         RETRY_INTERVAL_MILLIS,
+        TimeUnit.MILLISECONDS);
+    thread.scheduleWithFixedDelay(
+        () -> runTask(() -> finalProofs.sendOverdueProofs(chain.createReader(host.getHead()))),
+        FinalProofSender.MAXIMUM_DELAY_MILLIS / 2,
+        FinalProofSender.MAXIMUM_DELAY_MILLIS / 2,
         TimeUnit.MILLISECONDS);
     thread.scheduleWithFixedDelay(
         () -> runTask(this::updateBacklog),
@@ -183,6 +191,9 @@ public final class Intake implements ReplicaListener, AutoCloseable {
 
   @Override
   public void onBlockCommitted(FullBlock block, @Nullable MerkleTree results) {
+    if (results != null && !block.getHeader().hasFlag(BlockHeader.REPLAY)) {
+      recentResults.addBlock(block, results);
+    }
     // An entry that becomes pending later finds this block through its used id.
     // That includes every entry of a replay block.
     if (pending.hasEntries()
@@ -195,10 +206,11 @@ public final class Intake implements ReplicaListener, AutoCloseable {
   @Override
   public void onHeadChanged(ChainHead head) {
     ChainReader reader = new ChainReader(host.getStore(), head);
-    if (reader.getFinalHeight() != finalHeight) {
-      finalHeight = reader.getFinalHeight();
+    // While entries wait, the final proofs share the messages of the next block's receipts.
+    if (reader.getFinalHeight() != finalHeight && !pending.hasEntries()) {
       executeTask(() -> finalProofs.sendProofs(reader));
     }
+    finalHeight = reader.getFinalHeight();
     if (committedBlocks.isEmpty()) {
       return;
     }
@@ -212,10 +224,11 @@ public final class Intake implements ReplicaListener, AutoCloseable {
     List<CommittedBlock> blocks = committedBlocks.stream().filter(isDue).toList();
     committedBlocks.removeIf(isDue);
     executeTask(
-        () ->
-            blocks.forEach(
-                committed ->
-                    blockAnswers.answerEntries(committed.block, committed.results, reader)));
+        () -> {
+          blocks.forEach(
+              committed -> blockAnswers.answerEntries(committed.block, committed.results, reader));
+          finalProofs.sendProofs(reader);
+        });
   }
 
   @Override

@@ -49,7 +49,7 @@ final class PendingTable {
 
   private static final int MINIMUM_GATEWAY_SHARE = 1;
 
-  private static class StageCounts {
+  static class StageCounts {
     final int[] countsByStage = new int[Stage.values().length];
 
     /** The turns that it passes. A group takes one turn for each of its entries. */
@@ -184,7 +184,8 @@ final class PendingTable {
             : Math.clamp(entryLimit, MINIMUM_QUEUE_LIMIT, MAXIMUM_QUEUE_LIMIT);
     // Only the longest queues of a bank cause refusals.
     boolean isQueueShort =
-        queuedCount < computeBankShare(bank, queueLimit) / (bank.turns.size() + 1);
+        queuedCount < computeBankShare(bank, queueLimit) / (bank.turns.size() + 1)
+            && getCount(Stage.QUEUED) < 2L * queueLimit;
     return isBelowShare || isQueueShort || hasCapacity(bank, Stage.QUEUED, queueLimit)
         ? Stage.QUEUED
         : null;

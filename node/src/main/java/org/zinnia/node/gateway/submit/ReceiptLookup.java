@@ -1,8 +1,8 @@
 package org.zinnia.node.gateway.submit;
 
-import com.google.protobuf.UnsafeByteOperations;
 import java.io.UncheckedIOException;
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.List;
 import java.util.Queue;
 import java.util.concurrent.ConcurrentLinkedQueue;
@@ -13,9 +13,11 @@ import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
-import org.zinnia.client.grpc.Wire;
-import org.zinnia.client.grpc.WireCodec;
+import org.zinnia.history.receipt.BlockExcerpt;
 import org.zinnia.history.receipt.BlockResults;
+import org.zinnia.history.receipt.EntryLocator;
+import org.zinnia.history.receipt.ResultLeaf;
+import org.zinnia.ledger.api.LogPosition;
 import org.zinnia.ledger.api.StoreRead;
 import org.zinnia.node.gateway.common.ChainAccess;
 import org.zinnia.node.host.ReplicaHost;
@@ -52,6 +54,9 @@ final class ReceiptLookup {
   /** The lookup for one pending entry. The {@link Responder} gets its receipt. */
   abstract static class Request {
     final PendingEntry entry;
+
+    /** As the payment index has it, or -1. Lookup thread only. */
+    private int leafIndex = -1;
 
     Request(PendingEntry entry) {
       this.entry = entry;
@@ -147,20 +152,62 @@ final class ReceiptLookup {
       return;
     }
     long forgottenHeight = host.getHead().payments().forgottenHeight();
-    switch (chain.getResults().getLocator().readEntryHeight(key, forgottenHeight)) {
-      case StoreRead.Present<Long>(Long height) -> sweep.addLookup(key.getBank(), height, request);
-      case StoreRead.Unavailable<Long>(StoreRead.Cause cause, String _) -> {
+    EntryLocator locator = chain.getResults().getLocator();
+    StoreRead<?> read =
+        key.id().isSequence()
+            ? locator.readEntryHeight(key, forgottenHeight)
+            : locator.readIdPosition(key, forgottenHeight + 1, Long.MAX_VALUE);
+    switch (read) {
+      case StoreRead.Present<?>(LogPosition position) -> {
+        request.leafIndex = position.leafIndex();
+        sweep.addLookup(key.getBank(), position.height(), request);
+      }
+      case StoreRead.Present<?>(Object height) ->
+          sweep.addLookup(key.getBank(), (Long) height, request);
+      case StoreRead.Unavailable<?>(StoreRead.Cause cause, String _) -> {
         if (cause == StoreRead.Cause.ARCHIVE_MISSING && archiveLookup != null) {
           archiveLookup.queueRequests(List.of(request));
         } else {
           addMiss(request, Miss.INDEX_UNAVAILABLE);
         }
       }
-      case StoreRead.Absent<Long> _ -> addMiss(request, Miss.ABSENT);
+      case StoreRead.Absent<?> _ -> addMiss(request, Miss.ABSENT);
     }
   }
 
   private void answerRequests(long height, List<Request> requests) {
+    requests.sort(Comparator.comparingInt(request -> request.leafIndex));
+    if (!tryAnswerFromExcerpt(height, requests)) {
+      answerFromBlock(height, requests);
+    }
+  }
+
+  /** Returns false, and answers nothing, unless the excerpt has every result. */
+  private boolean tryAnswerFromExcerpt(long height, List<Request> requests) {
+    BlockExcerpt excerpt = chain.getRecentResults().findExcerpt(chain.getStore(), height);
+    if (excerpt == null) {
+      return false;
+    }
+    List<ResultLeaf> leaves = new ArrayList<>(requests.size());
+    for (Request request : requests) {
+      ResultLeaf leaf = excerpt.findLeaf(request.leafIndex);
+      if (leaf == null || !leaf.batch().getKey(leaf.index()).equals(request.entry.getKey())) {
+        return false;
+      }
+      leaves.add(leaf);
+    }
+    BlockProof proof = chain.createReader(host.getHead()).findBlockProof(excerpt.getHeader());
+    if (proof == null) {
+      return false;
+    }
+    ProvenBlock proven = ProvenBlock.of(proof, excerpt);
+    for (int index = 0; index < leaves.size(); index++) {
+      addReceipt(requests.get(index), proven, leaves.get(index));
+    }
+    return true;
+  }
+
+  private void answerFromBlock(long height, List<Request> requests) {
     BlockResults block =
         sweep.getBlockCount() >= LONG_SWEEP_BLOCK_COUNT
             ? chain.getResults().scanCommittedBlock(height)
@@ -177,22 +224,19 @@ final class ReceiptLookup {
       requests.forEach(request -> addMiss(request, Miss.BLOCK_UNAVAILABLE));
       return;
     }
-    EncodedProof blockProof = EncodedProof.of(proof);
+    ProvenBlock proven = ProvenBlock.of(proof, block.getTree());
     for (Request request : requests) {
       int leafIndex = block.findLeafIndex(request.entry.getKey());
       if (leafIndex < 0) {
         addMiss(request, Miss.BLOCK_UNAVAILABLE);
-        continue;
+      } else {
+        addReceipt(request, proven, block.getLeaf(leafIndex));
       }
-      byte[] content = block.copyContent(leafIndex);
-      Wire.EntryResult.Builder result =
-          WireCodec.encodeResult(
-              UnsafeByteOperations.unsafeWrap(content),
-              block.getOutcome(leafIndex),
-              leafIndex,
-              block.getPath(leafIndex));
-      answers.add(() -> responder.addReceipt(request.entry, blockProof, result, content));
     }
+  }
+
+  private void addReceipt(Request request, ProvenBlock block, ResultLeaf leaf) {
+    answers.add(() -> responder.addReceipt(request.entry, block, leaf));
   }
 
   private void addMiss(Request request, Miss miss) {

@@ -1,27 +1,45 @@
 package org.zinnia.node.gateway.submit;
 
 import java.util.ArrayDeque;
+import java.util.Objects;
 import java.util.Queue;
 import org.jspecify.annotations.Nullable;
+import org.zinnia.client.grpc.PackedResults;
 import org.zinnia.client.grpc.Wire;
+import org.zinnia.history.receipt.ResultLeaf;
 
 /** The receipts that wait for a stream's next response, grouped by block. Intake thread only. */
 final class ReceiptQueue {
   private final Queue<Wire.BlockReceipts> blocks = new ArrayDeque<>(1);
-  private Wire.BlockReceipts.@Nullable Builder openBlock;
-  private @Nullable EncodedProof openBlockProof;
+  private Wire.BlockReceipts.@Nullable Builder openReceipts;
+  private @Nullable PackedResults openResults;
+  private @Nullable ProvenBlock openBlock;
   private long byteCount;
 
-  /** Consecutive results with the same {@code blockProof} object share it in the response. */
-  void addResult(EncodedProof blockProof, Wire.EntryResult.Builder result) {
-    Wire.BlockReceipts.Builder block = openBlock;
-    if (block == null || openBlockProof != blockProof) {
-      finishBlock();
-      block = blockProof.encoded().toBuilder();
-      openBlock = block;
-      openBlockProof = blockProof;
+  /**
+   * Returns whether the last result has the same {@code block} object. The next one then shares its
+   * proof.
+   */
+  boolean hasOpenBlock(ProvenBlock block) {
+    return openBlock == block;
+  }
+
+  void addResult(ProvenBlock block, Wire.EntryResult.Builder result) {
+    if (!hasOpenBlock(block)) {
+      startBlock(block);
     }
-    block.addResults(result);
+    Objects.requireNonNull(openReceipts).addResults(result);
+  }
+
+  /** Results in the order of their leaves share a multiproof. */
+  void addPackedResult(ProvenBlock block, ResultLeaf leaf, byte[] content) {
+    if (!hasOpenBlock(block)
+        || openResults == null
+        || !openResults.addResult(leaf.leafIndex(), content, leaf.outcome())) {
+      startBlock(block);
+      openResults = new PackedResults();
+      openResults.addResult(leaf.leafIndex(), content, leaf.outcome());
+    }
   }
 
   /** Returns the size of the blocks that the last {@link #moveBlocks} has left. */
@@ -46,13 +64,23 @@ final class ReceiptQueue {
     byteCount = 0;
   }
 
+  private void startBlock(ProvenBlock block) {
+    finishBlock();
+    openBlock = block;
+    openReceipts = block.encoded().toBuilder();
+  }
+
   private void finishBlock() {
-    if (openBlock != null) {
-      Wire.BlockReceipts block = openBlock.build();
+    if (openBlock != null && openReceipts != null) {
+      if (openResults != null) {
+        openResults.writeResults(openBlock.results(), openReceipts);
+      }
+      Wire.BlockReceipts block = openReceipts.build();
       blocks.add(block);
       byteCount += block.getSerializedSize();
       openBlock = null;
-      openBlockProof = null;
+      openReceipts = null;
+      openResults = null;
     }
   }
 }

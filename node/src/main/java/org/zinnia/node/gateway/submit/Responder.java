@@ -1,11 +1,15 @@
 package org.zinnia.node.gateway.submit;
 
+import com.google.protobuf.UnsafeByteOperations;
 import java.util.Arrays;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Set;
 import org.zinnia.client.grpc.Wire;
+import org.zinnia.client.grpc.WireCodec;
+import org.zinnia.history.receipt.ResultLeaf;
 import org.zinnia.node.host.ReplicaHost;
+import org.zinnia.protocol.entry.Outcome;
 
 /** Answers pending entries, each once, with a receipt or a refusal. Intake thread only. */
 final class Responder {
@@ -63,28 +67,44 @@ final class Responder {
     return gatewayIds;
   }
 
-  /** {@code content} is that of {@code result}. */
-  void addReceipt(
-      PendingEntry entry,
-      EncodedProof blockProof,
-      Wire.EntryResult.Builder result,
-      byte[] content) {
+  void addReceipt(PendingEntry entry, ProvenBlock block, ResultLeaf leaf) {
     PendingEntry.Stage stage = entry.stage;
     if (!pending.removeEntry(entry)) {
       return;
     }
     if (stage == PendingEntry.Stage.BATCHED) {
-      pending.recordReceipt();
-      if (result.getOutcome() == Wire.Outcome.OUTCOME_REJECTED) {
-        rejections.addCount(result.getReason(), 1);
-      }
+      recordReceipt(entry, leaf.outcome());
+    }
+    SubmitSession session = sessions.beginResponse(entry.group.session);
+    ReceiptQueue receipts = session.getReceipts(stage == PendingEntry.Stage.LOOKUP);
+    if (!receipts.hasOpenBlock(block)) {
+      finalProofs.addReceipt(session, block.proof());
+    }
+    byte[] content = leaf.copyContent();
+    if (session.isWithPackedResults()) {
+      receipts.addPackedResult(block, leaf, content);
+    } else {
+      receipts.addResult(
+          block,
+          WireCodec.encodeResult(
+                  UnsafeByteOperations.unsafeWrap(content),
+                  leaf.outcome(),
+                  leaf.leafIndex(),
+                  block.results().getPath(leaf.leafIndex()))
+              .setConflict(!entry.hasOperationOf(content)));
+    }
+  }
+
+  private void recordReceipt(PendingEntry entry, Outcome outcome) {
+    pending.recordReceipt();
+    if (outcome.isRejected()) {
+      rejections.addCount(WireCodec.encodeReason(outcome), 1);
+    }
+    // The entries of a group arrive together, and are in one block.
+    if (entry.index == 0) {
       long nowMillis = Intake.getTimeMillis();
       latency.recordSample(nowMillis - entry.group.arrivalMillis, nowMillis);
     }
-    result.setConflict(!entry.hasOperationOf(content));
-    SubmitSession session = sessions.beginResponse(entry.group.session);
-    session.addResult(blockProof, result, stage == PendingEntry.Stage.LOOKUP);
-    finalProofs.addReceipt(session, blockProof.proof());
   }
 
   private void recordRefusal(PendingGroup group, Wire.Refusal.Reason reason) {

@@ -69,6 +69,7 @@ public final class SubmitSession implements StreamObserver<Wire.SubmitRequest> {
   private boolean isOverCapacity;
 
   private boolean withFinalProofs;
+  private boolean withPackedResults;
   private long unreadBytes;
   private int pendingCount;
   private int invalidKeySeconds;
@@ -135,6 +136,10 @@ public final class SubmitSession implements StreamObserver<Wire.SubmitRequest> {
     return withFinalProofs;
   }
 
+  boolean isWithPackedResults() {
+    return withPackedResults;
+  }
+
   boolean hasStarted() {
     return knownEpoch >= 0;
   }
@@ -142,6 +147,7 @@ public final class SubmitSession implements StreamObserver<Wire.SubmitRequest> {
   void recordRequest(Wire.SubmitRequest request) {
 
     withFinalProofs = hasStarted() ? withFinalProofs : request.getWithFinalProofs();
+    withPackedResults = hasStarted() ? withPackedResults : request.getWithPackedResults();
     boolean endsOrder =
         request.getRound() == 0 && round.number > 0 && !request.getGroups().isEmpty();
     if (request.getRound() > round.number || endsOrder) {
@@ -207,8 +213,8 @@ public final class SubmitSession implements StreamObserver<Wire.SubmitRequest> {
     return response;
   }
 
-  void addResult(EncodedProof blockProof, Wire.EntryResult.Builder result, boolean isLookup) {
-    (isLookup ? lookupReceipts : entryReceipts).addResult(blockProof, result);
+  ReceiptQueue getReceipts(boolean isLookup) {
+    return isLookup ? lookupReceipts : entryReceipts;
   }
 
   RefusalList getRefusals() {

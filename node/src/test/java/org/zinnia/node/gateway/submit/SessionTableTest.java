@@ -76,9 +76,11 @@ class SessionTableTest {
     var session = openSession(stream);
     var entryProof = createProof(10);
     for (int count = 0; count < 10; count++) {
-      session.addResult(createProof(100_000), Wire.EntryResult.newBuilder(), /* isLookup= */ true);
+      session
+          .getReceipts(/* isLookup= */ true)
+          .addResult(createProof(100_000), Wire.EntryResult.newBuilder());
     }
-    session.addResult(entryProof, Wire.EntryResult.newBuilder(), /* isLookup= */ false);
+    session.getReceipts(/* isLookup= */ false).addResult(entryProof, Wire.EntryResult.newBuilder());
 
     table.sendResponses(cluster.getHost(0).getHead(), ReplicaState.ACTIVE, false);
     assertThat(stream.listProofLengths()).containsExactly(10);
@@ -145,12 +147,12 @@ class SessionTableTest {
     assertThat(table.getSessionCount()).isEqualTo(16_384);
   }
 
-  private static EncodedProof createProof(int length) {
+  private static ProvenBlock createProof(int length) {
     var block =
         Wire.BlockReceipts.newBuilder()
             .setBlockProof(ByteString.copyFrom(new byte[length]))
             .build();
-    return new EncodedProof(null, block);
+    return new ProvenBlock(null, block, null);
   }
 
   private SubmitSession openSession(TestStream stream) {
