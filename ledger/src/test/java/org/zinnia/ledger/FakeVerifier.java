@@ -5,6 +5,7 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import org.zinnia.protocol.codec.ByteWriter;
+import org.zinnia.protocol.crypto.FixedKeyVerifier;
 import org.zinnia.protocol.crypto.PublicKey;
 import org.zinnia.protocol.crypto.Signature;
 import org.zinnia.protocol.crypto.SignatureVerifier;
@@ -58,6 +59,11 @@ final class FakeVerifier implements SignatureVerifier {
       boolean[] results) {
     callCount++;
     SignatureVerifier.super.verifyAll(count, keys, messages, messageLength, signatures, results);
+  }
+
+  @Override
+  public int getKeyCapacity() {
+    return FixedKeyVerifier.DEFAULT_KEY_CAPACITY;
   }
 
   @Override

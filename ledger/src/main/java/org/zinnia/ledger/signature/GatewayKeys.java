@@ -31,7 +31,10 @@ public final class GatewayKeys {
 
   /** Creates an empty set for {@link Ledger#fromSnapshot} to fill. */
   public GatewayKeys(CertificateVerifier verifier) {
-    this(new EntryVerifier(verifier), verifier.signatureVerifier(), new KeyTableQuota());
+    this(
+        new EntryVerifier(verifier),
+        verifier.signatureVerifier(),
+        new KeyTableQuota(verifier.signatureVerifier().getKeyCapacity()));
   }
 
   private GatewayKeys(

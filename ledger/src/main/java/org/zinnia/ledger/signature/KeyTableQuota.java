@@ -2,7 +2,6 @@ package org.zinnia.ledger.signature;
 
 import java.util.Set;
 import java.util.TreeSet;
-import org.zinnia.protocol.crypto.FixedKeyVerifier;
 import org.zinnia.protocol.crypto.PublicKey;
 import org.zinnia.protocol.entry.Ids;
 
@@ -14,22 +13,26 @@ import org.zinnia.protocol.entry.Ids;
 final class KeyTableQuota {
   static final int RESERVED_COUNT = 64;
 
-  /** The remainder of the verifier's capacity is for replica keys. */
-  private static final int CAPACITY = FixedKeyVerifier.DEFAULT_KEY_CAPACITY - 256;
+  private static final int REPLICA_KEY_COUNT = 256;
 
+  private final int capacity;
   private final Set<PublicKey> admittedKeys = new TreeSet<>();
   private final int[] tableCounts = new int[Ids.MAXIMUM_BANK_COUNT];
   private int usedSharedCount;
+
+  KeyTableQuota(int verifierCapacity) {
+    capacity = Math.max(0, verifierCapacity - REPLICA_KEY_COUNT);
+  }
 
   /** Returns whether {@code key} has a table or may have one. */
   synchronized boolean admitKey(int bank, int bankCount, PublicKey key) {
     if (admittedKeys.contains(key)) {
       return true;
     }
-    int reservedCount = Math.min(RESERVED_COUNT, CAPACITY / 2 / bankCount);
+    int reservedCount = Math.min(RESERVED_COUNT, capacity / 2 / bankCount);
     int sharedCount = tableCounts[bank] - reservedCount;
     if (sharedCount >= 0) {
-      if (sharedCount >= CAPACITY - bankCount * reservedCount - usedSharedCount) {
+      if (sharedCount >= capacity - bankCount * reservedCount - usedSharedCount) {
         return false;
       }
       usedSharedCount++;

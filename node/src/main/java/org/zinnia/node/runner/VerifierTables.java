@@ -5,22 +5,33 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 import org.zinnia.protocol.crypto.FixedKeyVerifier;
 import org.zinnia.protocol.crypto.SignatureVerifier;
+import org.zinnia.protocol.crypto.fixedkey.TableStore;
 
 /** The node's signature verifier, and the precomputed tables of the keys that it will meet. */
 public final class VerifierTables {
   /** The large tables of 4,000 gateways take 194 MiB. */
   private static final long LARGE_TABLE_HEAP_BYTES = 640 << 20;
 
+  /** Large tables of 48 KiB may take an eighth of the heap. */
+  private static final long HEAP_BYTES_PER_KEY = 8 * (48 << 10);
+
   private static final Logger LOG = LoggerFactory.getLogger(VerifierTables.class);
 
-  private final FixedKeyVerifier verifier =
-      FixedKeyVerifier.create(
-          Runtime.getRuntime().maxMemory() >= LARGE_TABLE_HEAP_BYTES
-              ? FixedKeyVerifier.TableSize.LARGE
-              : FixedKeyVerifier.TableSize.SMALL);
+  private final FixedKeyVerifier verifier = createVerifier(Runtime.getRuntime().maxMemory());
 
   public VerifierTables() {
     verifier.warmUp(Duration.ZERO);
+  }
+
+  static FixedKeyVerifier createVerifier(long heapBytes) {
+    return FixedKeyVerifier.create(
+        heapBytes >= LARGE_TABLE_HEAP_BYTES
+            ? FixedKeyVerifier.TableSize.LARGE
+            : FixedKeyVerifier.TableSize.SMALL,
+        Math.clamp(
+            heapBytes / HEAP_BYTES_PER_KEY,
+            FixedKeyVerifier.DEFAULT_KEY_CAPACITY,
+            TableStore.MAX_KEY_CAPACITY));
   }
 
   public SignatureVerifier getVerifier() {

@@ -96,6 +96,11 @@ public final class FixedKeyVerifier implements SignatureVerifier {
     return tableAddresses.size();
   }
 
+  @Override
+  public int getKeyCapacity() {
+    return tables.getKeyCapacity();
+  }
+
   /** Builds the table for {@code key}, unless it exists, the key is invalid or capacity is full. */
   @Override
   public void registerKey(PublicKey key) {

@@ -29,6 +29,11 @@ public interface SignatureVerifier {
   /** Hints that {@code key} will be used often. Never changes a result. */
   default void registerKey(PublicKey key) {}
 
+  /** Returns for how many keys {@link #registerKey} has an effect. */
+  default int getKeyCapacity() {
+    return 0;
+  }
+
   /** Returns whether {@code key} is the canonical encoding of a point of prime order. */
   boolean isValidKey(PublicKey key);
 }

@@ -117,6 +117,10 @@ public final class TableStore {
     boolean unused = IDLE_BUILDERS.offer(builder);
   }
 
+  public int getKeyCapacity() {
+    return keyCapacity;
+  }
+
   Comb getKeyComb() {
     return keyComb;
   }

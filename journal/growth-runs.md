@@ -1,0 +1,11 @@
+# Runs on 31 machines above the peak
+
+One machine cannot hold 31 replicas at 300,000 transfers a second, and a few replicas send a tenth of the copies. Each question below needed the [standard network test](../docs/performance.md#the-standard-network-test).
+
+## First question
+
+With payment ids and without any tuning, which resource ends first at 300,000 a second, with even load and with two busy banks: a thread, the uplink, the socket buffers, the disk or a rule?
+
+## Second question
+
+The first run lost 3.5% of its packets, also on links without configured loss. Is that the sender's burst, the rate limit or the receiver? Three machines and a plain UDP sender answer that.
