@@ -1,5 +1,7 @@
 package org.zinnia.ledger;
 
+import java.lang.management.ManagementFactory;
+import java.lang.management.ThreadMXBean;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
@@ -26,15 +28,18 @@ import org.zinnia.protocol.entry.Operation;
  * Measures one thread with 31 banks, 10 million accounts and 4,030 gateways. Accounts are drawn
  * with probability inversely proportional to their rank, and ranks are scattered over the pages.
  * Signatures are checked and ids looked up in advance, as on a replica. With the argument
- * "controls", every gateway has all limits and every transfer a deadline.
+ * "controls", every gateway has all limits and every transfer a deadline. The system property
+ * "accounts" sets their number.
  */
 public final class LedgerBenchmark {
   private static final int BANK_COUNT = 31;
-  private static final int ACCOUNTS_PER_BANK = 322_581;
+  private static final int ACCOUNTS_PER_BANK =
+      Math.ceilDiv(Integer.getInteger("accounts", 10_000_000), BANK_COUNT);
   private static final int GATEWAYS_PER_BANK = 130;
-  private static final int BATCH_SIZE = 100;
+  private static final int BATCH_SIZE = 400;
   private static final int BLOCK_SIZE = 10_000;
-  private static final int LOOKUP_AGE_BLOCKS = 10;
+  private static final int LOOKUP_AGE_BLOCKS = 15;
+  private static final ThreadMXBean THREADS = ManagementFactory.getThreadMXBean();
 
   private final SplittableRandom random = new SplittableRandom(1);
 
@@ -69,7 +74,7 @@ public final class LedgerBenchmark {
   public static void main(String[] arguments) {
     var benchmark = new LedgerBenchmark(List.of(arguments).contains("controls"));
     for (int round = 0; round < 8; round++) {
-      benchmark.measureCheckpointInterval(round < 6 ? 30 : 250);
+      benchmark.measureCheckpointInterval(round < 2 ? 30 : 150);
     }
     for (int round = 0; round < 3; round++) {
       benchmark.measureRecovery(200);
@@ -96,9 +101,9 @@ public final class LedgerBenchmark {
           batches.stream()
               .map(batch -> chain.ledger.prepareLookup(batch).get().getIfPresent())
               .toList();
-      long start = System.nanoTime();
+      long start = THREADS.getCurrentThreadCpuTime();
       chain.ledger.execute(batches, lookups, 0, chain.rules, chain.limitFinality);
-      executionMillis += getElapsedMillis(start);
+      executionMillis += (THREADS.getCurrentThreadCpuTime() - start) / 1e6;
       chain.appendBlock(List.of(), new byte[0], chain.rules);
       chain.ledger.setIndexedHeight(Math.max(0, chain.ledger.getHeight() - LOOKUP_AGE_BLOCKS));
     }

@@ -12,6 +12,6 @@ public record KeyTableLimits(
     int segmentCapacity, int retainedSegmentCount, int maximumSegmentCount) {
   public static final int MAXIMUM_SEGMENT_CAPACITY = 1 << 18;
 
-  /** A segment takes 9 MiB. */
-  public static final KeyTableLimits DEFAULT = new KeyTableLimits(MAXIMUM_SEGMENT_CAPACITY, 4, 32);
+  /** A segment takes 9 MiB. At 600,000 transfers a second, a lookup stays usable for 1.5 s. */
+  public static final KeyTableLimits DEFAULT = new KeyTableLimits(MAXIMUM_SEGMENT_CAPACITY, 8, 32);
 }

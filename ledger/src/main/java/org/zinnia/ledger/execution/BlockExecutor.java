@@ -85,6 +85,7 @@ public final class BlockExecutor {
         int end = Math.min(entryCount, start + PREFETCH_ENTRY_COUNT);
         accounts.prefetchAccounts(batch, start, end);
         recentKeys.prefetchKeys(batch, start, end);
+        state.prefetchSenders(batch, start, end);
         for (int index = start; index < end; index++, position++) {
           undoLog.selectEntry(resultCount);
           Outcome outcome = rule.executeEntry(batch, index, position);

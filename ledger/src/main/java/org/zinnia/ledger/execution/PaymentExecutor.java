@@ -2,6 +2,7 @@ package org.zinnia.ledger.execution;
 
 import java.util.Arrays;
 import java.util.List;
+import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 import org.zinnia.ledger.api.LedgerLimits;
 import org.zinnia.ledger.signature.SignatureVerdicts;
@@ -55,11 +56,12 @@ public final class PaymentExecutor {
       SignatureVerdicts signatures,
       boolean isIdUsed,
       boolean isImporting) {
-    Outcome skipReason = checkSender(batch, index, epoch);
+    Gateway gateway = state.findGateway(batch.getGatewayId(index));
+    Outcome skipReason = checkSender(gateway, batch, index, epoch);
     if (skipReason != null) {
       return skipReason;
     }
-    Gateway gateway = state.getGateway(batch.getGatewayId(index));
+    Objects.requireNonNull(gateway);
     if (!gateway.isAdmin() && !payments.isValidHorizon(batch.getHorizon(index))) {
       return Outcome.SKIPPED_WRONG_HORIZON;
     }
@@ -92,11 +94,12 @@ public final class PaymentExecutor {
 
   private Outcome executeEntry(
       Batch batch, int index, int position, int epoch, BlockVerdicts verdicts) {
-    Outcome skipReason = checkSender(batch, index, epoch);
+    Gateway gateway = state.findGateway(batch.getGatewayId(index));
+    Outcome skipReason = checkSender(gateway, batch, index, epoch);
     if (skipReason != null) {
       return skipReason;
     }
-    Gateway gateway = state.getGateway(batch.getGatewayId(index));
+    Objects.requireNonNull(gateway);
     if (!gateway.isAdmin() && !verdicts.horizons().isValid(batch, index, position)) {
       return Outcome.SKIPPED_WRONG_HORIZON;
     }
@@ -114,11 +117,11 @@ public final class PaymentExecutor {
     return outcome;
   }
 
-  private @Nullable Outcome checkSender(Batch batch, int index, int epoch) {
+  private static @Nullable Outcome checkSender(
+      @Nullable Gateway gateway, Batch batch, int index, int epoch) {
     if (batch.getEntryEpoch(index) != epoch) {
       return Outcome.SKIPPED_WRONG_EPOCH;
     }
-    Gateway gateway = state.findGateway(batch.getGatewayId(index));
     if (gateway == null || gateway.isRevoked()) {
       return Outcome.SKIPPED_UNKNOWN_KEY;
     }

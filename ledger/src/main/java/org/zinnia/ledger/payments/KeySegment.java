@@ -5,18 +5,25 @@ import java.util.Arrays;
 import org.zinnia.ledger.api.KeyTableLimits;
 
 /**
- * Keys in the order of their heights, with a hash table over them. A key is 16 bytes and a scope.
+ * Keys in the order of their heights, with a chained hash table over them. A key is 16 bytes and a
+ * scope.
  *
- * <p>The table uses open addressing with linear probing. Only the last row can be removed, which
- * restores its slot exactly, so there are no tombstones.
+ * <p>A bucket is one word: a Bloom filter of its keys, and the number of its newest row. So a
+ * search for an absent key and an insertion each read one word, and take no unpredictable branch. A
+ * row has the earlier value of its bucket, which links the chain and undoes the insertion.
  */
 final class KeySegment {
-  private static final int ROW_MASK = KeyTableLimits.MAXIMUM_SEGMENT_CAPACITY - 1;
+  /** The low bits of a bucket are its row plus one. Those of a hash select the bucket. */
+  private static final int ROW_MASK = 2 * KeyTableLimits.MAXIMUM_SEGMENT_CAPACITY - 1;
+
+  private static final int ROW_BITS = Integer.bitCount(ROW_MASK);
+  private static final long FILTER_MASK = ~(long) ROW_MASK;
+  private static final int KEYS_PER_BUCKET = 2;
   private static final int SCOPE_BITS = 10;
   private static final int SCOPE_MASK = (1 << SCOPE_BITS) - 1;
 
-  /** A row has the key's two words, and the height with the scope. */
-  private static final int ROW_LENGTH = 3;
+  /** A row has the key's two words, the height with the scope, and the earlier bucket. */
+  private static final int ROW_LENGTH = 4;
 
   /** Senders must not know them, or they could force collisions. They change no result. */
   private static final long[] SEEDS = new SecureRandom().longs(4).toArray();
@@ -27,13 +34,7 @@ final class KeySegment {
   private static final long SCOPE_SEED = SEEDS[3];
 
   private final long[] rows;
-
-  /** For each row, the earlier value of its slot: an older row with the same key, or 0. */
-  private final int[] replacedSlots;
-
-  /** A slot is 0, or a part of the hash and a row. At most half of them are used. */
-  private final int[] slots;
-
+  private final long[] buckets;
   private int rowCount;
 
   /** Whether several tables have this segment, so that none may change it. */
@@ -42,20 +43,23 @@ final class KeySegment {
   /** {@code capacity} is a power of two up to {@link KeyTableLimits#MAXIMUM_SEGMENT_CAPACITY}. */
   KeySegment(int capacity) {
     rows = new long[capacity * ROW_LENGTH];
-    replacedSlots = new int[capacity];
-    slots = new int[2 * capacity];
+    buckets = new long[Math.ceilDiv(capacity, KEYS_PER_BUCKET)];
   }
 
   private KeySegment(KeySegment original) {
     rows = original.rows.clone();
-    replacedSlots = original.replacedSlots.clone();
-    slots = original.slots.clone();
+    buckets = original.buckets.clone();
     rowCount = original.rowCount;
   }
 
+  /** Returns the key's three bits of a filter, and below them the bits that select its bucket. */
   static long computeHash(int scope, long high, long low) {
     long product = foldProduct(high ^ HIGH_SEED, low ^ LOW_SEED);
-    return foldProduct(product ^ PRODUCT_SEED, scope ^ SCOPE_SEED);
+    long hash = foldProduct(product ^ PRODUCT_SEED, scope ^ SCOPE_SEED);
+    return selectFilterBit(hash >>> 24)
+        | selectFilterBit(hash >>> 36)
+        | selectFilterBit(hash >>> 48)
+        | (hash & ROW_MASK);
   }
 
   void markShared() {
@@ -73,13 +77,13 @@ final class KeySegment {
   KeySegment createLargerCopy() {
     KeySegment copy = new KeySegment(2 * getCapacity());
     for (int row = 0; row < rowCount; row++) {
-      copy.addKey(getScope(row), getHigh(row), getLow(row), getHeight(row));
+      copy.addKey(hashRow(row), getScope(row), getHigh(row), getLow(row), getHeight(row));
     }
     return copy;
   }
 
   int getCapacity() {
-    return replacedSlots.length;
+    return rows.length / ROW_LENGTH;
   }
 
   boolean isEmpty() {
@@ -95,54 +99,59 @@ final class KeySegment {
     return getHeight(rowCount - 1);
   }
 
+  /** Returns false for all but about one absent key in 200. */
+  boolean mayHaveKey(long hash) {
+    return passesFilter(buckets[getBucketIndex(hash)], hash);
+  }
+
   /** Returns the highest height of the key, or -1. */
   long findHeight(long hash, int scope, long high, long low) {
-    int value = slots[findSlot(hash, scope, high, low)];
-    return value == 0 ? -1 : getHeight(value & ROW_MASK);
+    for (long bucket = buckets[getBucketIndex(hash)]; passesFilter(bucket, hash); ) {
+      int row = ((int) bucket & ROW_MASK) - 1;
+      if (getLow(row) == low && getHigh(row) == high && getScope(row) == scope) {
+        return getHeight(row);
+      }
+      bucket = getEarlierBucket(row);
+    }
+    return -1;
   }
 
-  /** Reads the first slot of {@code hash}, so that it is in the cache for a search. */
-  int loadSlot(long hash) {
-    return slots[(int) hash & (slots.length - 1)];
+  /** Reads the buckets of a range of {@code hashes} into the cache, and returns their sum. */
+  long prefetchBuckets(long[] hashes, int startIndex, int endIndex) {
+    long sum = 0;
+    for (int index = startIndex; index < endIndex; index++) {
+      sum += buckets[getBucketIndex(hashes[index])];
+    }
+    return sum;
   }
 
-  void addKey(int scope, long high, long low, long height) {
-    long hash = computeHash(scope, high, low);
-    int slot = findSlot(hash, scope, high, low);
-    int row = rowCount++;
-    rows[row * ROW_LENGTH] = high;
-    rows[row * ROW_LENGTH + 1] = low;
-    rows[row * ROW_LENGTH + 2] = height << SCOPE_BITS | scope;
-    replacedSlots[row] = slots[slot];
-    slots[slot] = getFingerprint(hash) | row;
+  void addKey(long hash, int scope, long high, long low, long height) {
+    int bucketIndex = getBucketIndex(hash);
+    long bucket = buckets[bucketIndex];
+    int offset = ROW_LENGTH * rowCount++;
+    rows[offset] = high;
+    rows[offset + 1] = low;
+    rows[offset + 2] = height << SCOPE_BITS | scope;
+    rows[offset + 3] = bucket;
+    buckets[bucketIndex] = ((bucket | hash) & FILTER_MASK) | rowCount;
   }
 
   void removeLastKey() {
     int row = --rowCount;
-    long hash = computeHash(getScope(row), getHigh(row), getLow(row));
-    slots[findSlot(hash, getScope(row), getHigh(row), getLow(row))] = replacedSlots[row];
+    buckets[getBucketIndex(hashRow(row))] = getEarlierBucket(row);
   }
 
   void clear() {
-    Arrays.fill(slots, 0);
+    Arrays.fill(buckets, 0);
     rowCount = 0;
   }
 
-  /** Returns the key's slot, or the empty one that it would take. */
-  private int findSlot(long hash, int scope, long high, long low) {
-    int mask = slots.length - 1;
-    int fingerprint = getFingerprint(hash);
-    for (int slot = (int) hash & mask; ; slot = (slot + 1) & mask) {
-      int value = slots[slot];
-      int row = value & ROW_MASK;
-      if (value == 0
-          || (value - row == fingerprint
-              && getLow(row) == low
-              && getHigh(row) == high
-              && getScope(row) == scope)) {
-        return slot;
-      }
-    }
+  private int getBucketIndex(long hash) {
+    return (int) hash & (buckets.length - 1);
+  }
+
+  private long hashRow(int row) {
+    return computeHash(getScope(row), getHigh(row), getLow(row));
   }
 
   private long getHigh(int row) {
@@ -161,9 +170,17 @@ final class KeySegment {
     return rows[row * ROW_LENGTH + 2] >>> SCOPE_BITS;
   }
 
-  /** The sign bit marks a used slot. */
-  private static int getFingerprint(long hash) {
-    return ((int) (hash >>> Integer.SIZE) | Integer.MIN_VALUE) & ~ROW_MASK;
+  private long getEarlierBucket(int row) {
+    return rows[row * ROW_LENGTH + 3];
+  }
+
+  private static boolean passesFilter(long bucket, long hash) {
+    return (hash & ~bucket & FILTER_MASK) == 0;
+  }
+
+  /** Uses the low 12 of {@code randomBits}. */
+  private static long selectFilterBit(long randomBits) {
+    return (1L << ROW_BITS) << (((randomBits & 0xfff) * (Long.SIZE - ROW_BITS)) >>> 12);
   }
 
   private static long foldProduct(long first, long second) {

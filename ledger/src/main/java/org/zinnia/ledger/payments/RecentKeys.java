@@ -16,6 +16,11 @@ import org.zinnia.protocol.entry.Outcome;
 public final class RecentKeys {
   private static final int INITIAL_CAPACITY = 64;
 
+  /** The kinds of keys. */
+  private static final int ID = 0;
+
+  private static final int REFERENCE = 1;
+
   private final KeyTableLimits limits;
 
   /** Oldest first. All but the last are full, and none is empty. */
@@ -24,9 +29,19 @@ public final class RecentKeys {
   private @Nullable KeySegment spareSegment;
   private long floorHeight;
 
+  /**
+   * The batch of the last {@link #prefetchKeys}, and for each entry its id's and reference's hash.
+   */
+  private @Nullable Batch hashedBatch;
+
+  private long[] hashes = {};
+
+  /** How many segments the last search has read. The next ones will probably read as many. */
+  private int searchedSegmentCount;
+
   /** Written so that the compiler keeps the loads of {@link #prefetchKeys}. */
   @SuppressWarnings("UnusedVariable")
-  private int prefetchSum;
+  private long prefetchSum;
 
   RecentKeys(KeyTableLimits limits, long floorHeight) {
     this.limits = limits;
@@ -36,37 +51,23 @@ public final class RecentKeys {
   /** Adds the keys of an entry that the block at {@code height} has not skipped. */
   public void addResult(Batch batch, int index, Outcome outcome, long height) {
     if (!batch.hasSequence(index)) {
-      getWritableSegment()
-          .addKey(getIdScope(batch, index), batch.getIdHigh(index), batch.getIdLow(index), height);
+      addKey(batch, index, ID, height);
     }
     if (outcome == Outcome.APPLIED && batch.hasReference(index)) {
-      getWritableSegment()
-          .addKey(
-              getReferenceScope(batch, index),
-              batch.getReferenceHigh(index),
-              batch.getReferenceLow(index),
-              height);
+      addKey(batch, index, REFERENCE, height);
     }
   }
 
-  /**
-   * Loads the slots of the two newest segments, in a loop short enough to overlap the cache misses.
-   * A recent lookup covers the others.
-   */
+  /** Loads the entries' buckets, in loops short enough to overlap the cache misses. */
   public void prefetchKeys(Batch batch, int startIndex, int endIndex) {
-    if (segments.isEmpty()) {
-      return;
+    if (!batch.equals(hashedBatch)) {
+      hashKeys(batch);
     }
-    KeySegment last = segments.getLast();
-    KeySegment previous = segments.get(Math.max(0, segments.size() - 2));
-    int sum = 0;
-    for (int index = startIndex; index < endIndex; index++) {
-      long idHash = hashId(batch, index);
-      long referenceHash = hashReference(batch, index);
-      sum += last.loadSlot(idHash) + last.loadSlot(referenceHash);
-      sum += previous.loadSlot(idHash) + previous.loadSlot(referenceHash);
+    int firstSegment = Math.max(0, segments.size() - Math.max(1, searchedSegmentCount));
+    for (int index = firstSegment; index < segments.size(); index++) {
+      prefetchSum += segments.get(index).prefetchBuckets(hashes, 2 * startIndex, 2 * endIndex);
     }
-    prefetchSum = sum;
+    searchedSegmentCount = 0;
   }
 
   /** Takes note that the keys up to {@code height} were never added. The table must be empty. */
@@ -76,17 +77,12 @@ public final class RecentKeys {
 
   /** Returns whether a block above {@code height} has used the entry's payment id. */
   boolean hasIdAbove(Batch batch, int index, long height) {
-    return hasKeyAbove(
-        getIdScope(batch, index), batch.getIdHigh(index), batch.getIdLow(index), height);
+    return hasKeyAbove(batch, index, ID, height);
   }
 
   /** Returns whether a block above {@code height} has paid the transfer's reference. */
   boolean hasReferenceAbove(Batch batch, int index, long height) {
-    return hasKeyAbove(
-        getReferenceScope(batch, index),
-        batch.getReferenceHigh(index),
-        batch.getReferenceLow(index),
-        height);
+    return hasKeyAbove(batch, index, REFERENCE, height);
   }
 
   /** Returns the height above which no key is missing. */
@@ -129,22 +125,55 @@ public final class RecentKeys {
     return copy;
   }
 
-  private boolean hasKeyAbove(int scope, long high, long low, long height) {
-    long hash = KeySegment.computeHash(scope, high, low);
-    for (int index = segments.size() - 1; index >= 0; index--) {
-      KeySegment segment = segments.get(index);
+  private boolean hasKeyAbove(Batch batch, int index, int kind, long height) {
+    long hash = getHash(batch, index, kind);
+    int count = 0;
+    while (count < segments.size()) {
+      KeySegment segment = segments.get(segments.size() - 1 - count);
       if (segment.getLastHeight() <= height) {
-        return false;
+        break;
       }
-      if (segment.findHeight(hash, scope, high, low) > height) {
+      if (segment.mayHaveKey(hash) && findHeight(segment, hash, batch, index, kind) > height) {
         return true;
       }
+      count++;
     }
+    searchedSegmentCount = count;
     return false;
   }
 
-  /** The first segment starts small, so that an idle ledger takes little memory. */
+  private void addKey(Batch batch, int index, int kind, long height) {
+    getWritableSegment()
+        .addKey(
+            getHash(batch, index, kind),
+            getScope(batch, index, kind),
+            getHigh(batch, index, kind),
+            getLow(batch, index, kind),
+            height);
+  }
+
+  private long getHash(Batch batch, int index, int kind) {
+    return batch.equals(hashedBatch) ? hashes[2 * index + kind] : hashKey(batch, index, kind);
+  }
+
+  private void hashKeys(Batch batch) {
+    if (hashes.length < 2 * batch.getEntryCount()) {
+      hashes = new long[2 * batch.getEntryCount()];
+    }
+    for (int index = 0; index < batch.getEntryCount(); index++) {
+      hashes[2 * index + ID] = hashKey(batch, index, ID);
+      hashes[2 * index + REFERENCE] = hashKey(batch, index, REFERENCE);
+    }
+    hashedBatch = batch;
+  }
+
   private KeySegment getWritableSegment() {
+    KeySegment last = segments.isEmpty() ? null : segments.getLast();
+    return last == null || last.isFull() || last.isShared() ? createWritableSegment() : last;
+  }
+
+  /** The first segment starts small, so that an idle ledger takes little memory. */
+  private KeySegment createWritableSegment() {
     if (segments.isEmpty()) {
       segments.add(new KeySegment(Math.min(INITIAL_CAPACITY, limits.segmentCapacity())));
     } else if (segments.getLast().isFull()) {
@@ -173,23 +202,28 @@ public final class RecentKeys {
     return segment;
   }
 
-  private static long hashId(Batch batch, int index) {
+  private static long findHeight(KeySegment segment, long hash, Batch batch, int index, int kind) {
+    return segment.findHeight(
+        hash,
+        getScope(batch, index, kind),
+        getHigh(batch, index, kind),
+        getLow(batch, index, kind));
+  }
+
+  private static long hashKey(Batch batch, int index, int kind) {
     return KeySegment.computeHash(
-        getIdScope(batch, index), batch.getIdHigh(index), batch.getIdLow(index));
+        getScope(batch, index, kind), getHigh(batch, index, kind), getLow(batch, index, kind));
   }
 
-  private static long hashReference(Batch batch, int index) {
-    return KeySegment.computeHash(
-        getReferenceScope(batch, index),
-        batch.getReferenceHigh(index),
-        batch.getReferenceLow(index));
+  private static int getScope(Batch batch, int index, int kind) {
+    return Ids.getGatewayBank(batch.getGatewayId(index)) << 1 | kind;
   }
 
-  private static int getIdScope(Batch batch, int index) {
-    return Ids.getGatewayBank(batch.getGatewayId(index)) << 1;
+  private static long getHigh(Batch batch, int index, int kind) {
+    return kind == ID ? batch.getIdHigh(index) : batch.getReferenceHigh(index);
   }
 
-  private static int getReferenceScope(Batch batch, int index) {
-    return getIdScope(batch, index) | 1;
+  private static long getLow(Batch batch, int index, int kind) {
+    return kind == ID ? batch.getIdLow(index) : batch.getReferenceLow(index);
   }
 }

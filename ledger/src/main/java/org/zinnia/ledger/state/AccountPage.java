@@ -28,7 +28,8 @@ public final class AccountPage {
   private static final ThreadLocal<long[]> CHUNK_BALANCES =
       ThreadLocal.withInitial(() -> new long[SIZE]);
 
-  private static final long[] NO_BALANCES = {};
+  /** Never written. */
+  private static final long[] NO_BALANCES = createBalances(0);
 
   private final long firstAccountId;
 
@@ -126,8 +127,9 @@ public final class AccountPage {
         : BalanceArrays.getBalance(balances, logPosition, slot);
   }
 
-  long prefetchBalance(int slot) {
-    return sparse != null ? 0 : BalanceArrays.prefetchBalance(balances, slot);
+  /** Returns a {@link BalanceArrays} array for any page, so that a prefetch needs no branch. */
+  static long[] getPrefetchArray(@Nullable AccountPage page) {
+    return page == null ? NO_BALANCES : page.balances;
   }
 
   AccountTerms getTerms(int slot) {

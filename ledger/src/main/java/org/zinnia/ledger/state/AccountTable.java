@@ -22,6 +22,8 @@ public final class AccountTable {
   @SuppressWarnings("UnusedVariable")
   private long prefetchSum;
 
+  private long[] prefetchedIds = {};
+
   @SuppressWarnings({"unchecked", "rawtypes"}) // Java cannot create a generic array.
   AccountTable(int bankCount) {
     pagesByBank = new SparseArray[bankCount];
@@ -138,11 +140,38 @@ public final class AccountTable {
     getWritablePage(creditAccount).addToBalance(AccountPage.getSlot(creditAccount), amount);
   }
 
-  /** Loads the balances that the entries name, in a loop short enough to overlap cache misses. */
+  /**
+   * Loads what the transfers of these entries will read. Each level of pointers has its own loop,
+   * in which no load depends on a missed one, so that the cache misses overlap.
+   */
   public void prefetchAccounts(Batch batch, int startIndex, int endIndex) {
-    long sum = 0;
+    int count = 2 * (endIndex - startIndex);
+    if (prefetchedIds.length < count) {
+      prefetchedIds = new long[count];
+    }
+    long[] accountIds = prefetchedIds;
     for (int index = startIndex; index < endIndex; index++) {
-      sum += loadBalance(batch.getDebitAccount(index)) + loadBalance(batch.getCreditAccount(index));
+      accountIds[2 * (index - startIndex)] = batch.getDebitAccount(index);
+      accountIds[2 * (index - startIndex) + 1] = batch.getCreditAccount(index);
+    }
+    // New arrays are young, so their stores cost the collector nothing. A cast would read the page.
+    @Nullable Object[] pages = new Object[count];
+    for (int index = 0; index < count; index++) {
+      long accountId = accountIds[index];
+      if (hasBank(accountId)) {
+        pages[index] = getPages(accountId).get(getPageIndex(accountId));
+      }
+    }
+    long[][] arrays = new long[count][];
+    for (int index = 0; index < count; index++) {
+      arrays[index] = AccountPage.getPrefetchArray((AccountPage) pages[index]);
+    }
+    long sum = 0;
+    for (int index = 0; index < count; index++) {
+      sum += BalanceArrays.prefetchBalance(arrays[index], AccountPage.getSlot(accountIds[index]));
+    }
+    for (long[] array : arrays) {
+      sum += BalanceArrays.prefetchUndoLog(array);
     }
     prefetchSum = sum;
   }
@@ -155,11 +184,6 @@ public final class AccountTable {
     }
     pages.forEach(AccountPage::freeze);
     return pages;
-  }
-
-  private long loadBalance(long accountId) {
-    AccountPage page = findPage(accountId);
-    return page == null ? 0 : page.prefetchBalance(AccountPage.getSlot(accountId));
   }
 
   private SparseArray<AccountPage> getPages(long accountId) {

@@ -112,6 +112,14 @@ final class BalanceArrays {
     return words[VALUES_INDEX + slot] + words[SHARED_BITS_INDEX + slot / Long.SIZE];
   }
 
+  /** The same for the words that the next record takes. */
+  static long prefetchUndoLog(long[] words) {
+    int record = (int) words[RECORD_COUNT_INDEX];
+    return getOldValueIndex(record) < words.length
+        ? words[getGroupIndex(record)] + words[getOldValueIndex(record)]
+        : 0;
+  }
+
   static void copyBalances(long[] words, int logPosition, long[] target, int offset) {
     System.arraycopy(words, VALUES_INDEX, target, offset, SIZE);
     VarHandle.loadLoadFence();

@@ -67,6 +67,11 @@ public final class Bank {
     return gateways.get(Ids.getGatewayIndex(gatewayId));
   }
 
+  /** The same without the cast, which would wait for the gateway to be in the cache. */
+  @Nullable Object findUnreadGateway(int gatewayId) {
+    return gateways.get(Ids.getGatewayIndex(gatewayId));
+  }
+
   public List<Gateway> listGateways() {
     return gateways.listValues();
   }

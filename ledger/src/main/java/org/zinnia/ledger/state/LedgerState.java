@@ -14,6 +14,7 @@ import org.zinnia.ledger.state.legacy.ReservationTable;
 import org.zinnia.protocol.committee.Member;
 import org.zinnia.protocol.committee.Thresholds;
 import org.zinnia.protocol.crypto.PublicKey;
+import org.zinnia.protocol.entry.Batch;
 import org.zinnia.protocol.entry.Ids;
 import org.zinnia.protocol.entry.Operation;
 import org.zinnia.protocol.entry.Operation.ApproveFundingAccount;
@@ -32,6 +33,10 @@ public final class LedgerState {
 
   private boolean hasDeadlines;
   private boolean hasStartMarkers;
+
+  /** Written so that the compiler keeps the loads of {@link #prefetchSenders}. */
+  @SuppressWarnings("UnusedVariable")
+  private long prefetchSum;
 
   /** Shares {@code reservationPages} and {@code frozenPages}. */
   public LedgerState(
@@ -134,6 +139,28 @@ public final class LedgerState {
   public @Nullable Gateway findGateway(int gatewayId) {
     int bank = Ids.getGatewayBank(gatewayId);
     return bank < banks.length ? banks[bank].findGateway(gatewayId) : null;
+  }
+
+  /**
+   * Like {@link AccountTable#prefetchAccounts}, for the groups and the senders of these entries.
+   */
+  public void prefetchSenders(Batch batch, int startIndex, int endIndex) {
+    int firstGroup = batch.getGroupIndex(startIndex);
+    @Nullable Object[] senders = new Object[batch.getGroupIndex(endIndex - 1) - firstGroup + 1];
+    long sum = 0;
+    for (int group = 0; group < senders.length; group++) {
+      int index = batch.getGroupStart(firstGroup + group);
+      int gatewayId = batch.getGatewayId(index);
+      sum += batch.getEntryEpoch(index);
+      if (Ids.getGatewayBank(gatewayId) < banks.length) {
+        senders[group] = banks[Ids.getGatewayBank(gatewayId)].findUnreadGateway(gatewayId);
+      }
+    }
+    for (Object sender : senders) {
+      sum +=
+          sender instanceof Gateway gateway && !gateway.isRevoked() ? gateway.getLimitHeight() : 0;
+    }
+    prefetchSum = sum;
   }
 
   public Gateway getGateway(int gatewayId) {

@@ -8,11 +8,13 @@ import org.jspecify.annotations.Nullable;
 /**
  * A radix table over non-negative indexes, whose leaves store only their present elements. Unlike a
  * hash table it iterates in index order and has no worst case in time or memory that a bank could
- * provoke by its choice of ids.
+ * provoke by its choice of ids. Low indexes, where dense numbering puts all elements, are also in a
+ * plain array, whose length is in proportion to the number of elements.
  */
 final class SparseArray<T> {
   private static final int LEAF_BITS = 12;
   private static final int LEAF_MASK = (1 << LEAF_BITS) - 1;
+  private static final int LOW_INDEXES_PER_ELEMENT = 4;
 
   /** The first {@code count} offsets ascend, and each has its value at the same position. */
   private static final class Leaf {
@@ -51,17 +53,22 @@ final class SparseArray<T> {
   }
 
   private @Nullable Leaf[] leaves = {};
+  private @Nullable Object[] lowValues = {};
   private int size;
 
   @SuppressWarnings("unchecked") // Only put stores elements.
   @Nullable T get(int index) {
+    return (T) (index < lowValues.length ? lowValues[index] : findValue(index));
+  }
+
+  private @Nullable Object findValue(int index) {
     int leafIndex = index >>> LEAF_BITS;
     Leaf leaf = leafIndex < leaves.length ? leaves[leafIndex] : null;
     if (leaf == null) {
       return null;
     }
     int position = leaf.findPosition(index & LEAF_MASK);
-    return position < 0 ? null : (T) leaf.values[position];
+    return position < 0 ? null : leaf.values[position];
   }
 
   /** Removes the element if {@code value} is null. */
@@ -84,6 +91,12 @@ final class SparseArray<T> {
     } else if (value != null) {
       leaf.insertValue(-position - 1, index & LEAF_MASK, value);
       size++;
+    }
+    if (index < lowValues.length) {
+      lowValues[index] = value;
+    } else if (index <= LOW_INDEXES_PER_ELEMENT * size) {
+      lowValues = new Object[computeCapacity(index)];
+      Arrays.setAll(lowValues, this::findValue);
     }
   }
 
