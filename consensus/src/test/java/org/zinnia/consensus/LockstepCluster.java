@@ -16,6 +16,7 @@ import java.util.function.UnaryOperator;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 import org.jspecify.annotations.Nullable;
+import org.zinnia.consensus.LockstepCluster.Host;
 import org.zinnia.consensus.api.Environment;
 import org.zinnia.consensus.api.ReplicaConfig;
 import org.zinnia.consensus.api.ReplicaListener;
@@ -23,6 +24,7 @@ import org.zinnia.consensus.api.ReplicaSetup;
 import org.zinnia.consensus.api.ReplicaStatus;
 import org.zinnia.consensus.message.Message;
 import org.zinnia.consensus.message.MessageCodec;
+import org.zinnia.consensus.message.OrderingMessage;
 import org.zinnia.consensus.signer.SignerState;
 import org.zinnia.consensus.signer.VotingState;
 import org.zinnia.ledger.api.KeyTableLimits;
@@ -249,6 +251,16 @@ final class LockstepCluster {
   final class Host implements Environment, ReplicaListener {
     final int bank;
     final MemoryStore store = new MemoryStore();
+
+    /** The statements of the votes that this host has sent. */
+    final List<Statement> sentVotes = new ArrayList<>();
+
+    /** While true, no signature check that starts ever finishes. */
+    boolean isVerifierStalled;
+
+    /** The incoming messages that this host loses. */
+    Predicate<Message> lossFilter = _ -> false;
+
     private final PublicKey transportKey;
     private final List<Host> links = new ArrayList<>();
     private byte @Nullable [] signerState = SignerState.createInitial().encode();
@@ -348,9 +360,12 @@ final class LockstepCluster {
 
     @Override
     public void send(List<PublicKey> peers, Message message) {
+      if (message instanceof OrderingMessage.VoteMessage(Vote vote)) {
+        sentVotes.add(vote.statement());
+      }
       Message mapped = messageMapper.apply(message);
       for (Host peer : links) {
-        if (mapped != null && peers.contains(peer.transportKey)) {
+        if (mapped != null && peers.contains(peer.transportKey) && !peer.lossFilter.test(mapped)) {
           ByteBuffer frame = MessageCodec.writeMessage(new ByteWriter(), mapped).toBuffer();
           peer.scheduleEvent(
               () -> {
@@ -385,6 +400,14 @@ final class LockstepCluster {
             store.getPaymentIndex().isOnWorker = false;
             onResult.accept(result);
           });
+    }
+
+    @Override
+    public void runSignatureTask(
+        List<Batch> batches, Consumer<List<Batch>> check, Runnable onFinished) {
+      if (!isVerifierStalled) {
+        Environment.super.runSignatureTask(batches, check, onFinished);
+      }
     }
 
     /** A restart discards the events of the previous replica. */

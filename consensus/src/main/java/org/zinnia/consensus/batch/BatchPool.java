@@ -134,6 +134,19 @@ public final class BatchPool {
     }
   }
 
+  /** Drops the other origins' batches of a stored block that has a commit certificate. */
+  public void releaseBatches(FullBlock block) {
+    for (Digest digest : block.block().getEntryPayload().batchDigests()) {
+      PooledBatch pooled = batches.get(digest);
+      if (pooled != null
+          && !pooled.isOrdered
+          && pooled.batch.getOrigin() != context.getPeers().getOwnBank()) {
+        removeBatch(pooled);
+        acknowledgements.removeDigest(digest);
+      }
+    }
+  }
+
   /** Call this when the epoch changes, or a snapshot replaces the chain. */
   public void clear() {
     batches.clear();

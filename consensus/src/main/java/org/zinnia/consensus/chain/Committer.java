@@ -331,6 +331,7 @@ public final class Committer {
   private void commitLowestBlock() {
     ExecutedBlock executed = executor.commitLowestBlock();
     store.commitBlock(executed.id(), executed.block());
+    fetcher.releaseHeader(executed.id());
     executor.markTipIndexed();
     BlockHeader header = executed.block().getHeader();
     if (header.hasFlag(BlockHeader.REPLAY) && header.epoch() == context.getEpoch()) {

@@ -171,6 +171,12 @@ public final class Executor {
     return speculativeBlocks.isEmpty() ? committedHistory : speculativeBlocks.getLast().history();
   }
 
+  /** Returns whether the uncommitted head had every check, of which a replay block needs none. */
+  boolean isHeadValidated() {
+    ExecutedBlock head = speculativeBlocks.getLast();
+    return head.results() != null || head.block().getHeader().hasFlag(BlockHeader.REPLAY);
+  }
+
   /** Returns the lowest height to which the ledger can be undone. */
   long getUndoLimit() {
     return Math.max(snapshotHeight, ledger.getUndoLimit());

@@ -203,7 +203,7 @@ public final class MainChain implements InstanceChain {
     BlockId id = block.header().computeId();
     fetcher.addProposal(id, block, pool::getBatch);
     // A late proposal's block may have been fetched. Its batches must not enter the pool again.
-    if (isReady() && !executor.isExecuted(id)) {
+    if (isReady() && !executor.isExecuted(id) && !context.getStore().hasWholeBlock(id)) {
       dissemination.fetchBatches(block.getEntryPayload().batchDigests(), leader);
     }
   }
@@ -218,7 +218,10 @@ public final class MainChain implements InstanceChain {
       return Validity.PENDING;
     }
     if (context.getStore().hasWholeBlock(id)) {
-      return moveHead(id, block.justify());
+      Validity validity = moveHead(id, block.justify());
+      return validity == Validity.VALID && !executor.isHeadValidated()
+          ? Validity.CERTIFIED
+          : validity;
     }
     Validity parentValidity = moveHead(header.getParentId(), block.justify());
     return parentValidity == Validity.VALID
@@ -294,6 +297,10 @@ public final class MainChain implements InstanceChain {
   @Override
   public void commitBlock(VerifiedCertificate committed) {
     committer.addTarget(committed);
+    if (committer.isReconciled() && committer.getRemainingCount() > BlockSlot.PIPELINE_WINDOW) {
+      // Otherwise new batches would overflow the pool, and their blocks be fetched later.
+      fetcher.storeCommittedProposals(committed.getBlockId(), pool::releaseBatches);
+    }
   }
 
   /**

@@ -11,6 +11,8 @@ import org.zinnia.protocol.chain.VerifiedCertificate;
 public interface InstanceChain extends Ancestry {
   enum Validity {
     VALID,
+    /** Executed by the outcomes that a certificate covers, without the checks that a vote needs. */
+    CERTIFIED,
     /** Data is missing and is being fetched. */
     PENDING,
     /** All data is there, and signatures are being verified in the background. */

@@ -167,7 +167,7 @@ final class Voter {
       prefetchProposal(block);
       return false;
     }
-    if (validity == InstanceChain.Validity.VALID) {
+    if (validity != InstanceChain.Validity.OBSOLETE) {
       localDelay.recordExecution(block, startMillis);
       // No descendant can be earlier, so only a valid block ends a lag.
       if (header.view() == pacemaker.getView()
@@ -177,7 +177,8 @@ final class Voter {
       fetcher.retainBlock(id, block);
       remainingEntryCount -=
           Math.max(header.resultCount(), block.getEntryPayload().outcomes().length);
-      if (!header.hasFlag(BlockHeader.LAST_IN_VIEW) || pacemaker.permitsLastBlock()) {
+      if (validity == InstanceChain.Validity.VALID
+          && (!header.hasFlag(BlockHeader.LAST_IN_VIEW) || pacemaker.permitsLastBlock())) {
         signer.signPrepare(header, block.justify(), chain, publishVote);
       }
     }

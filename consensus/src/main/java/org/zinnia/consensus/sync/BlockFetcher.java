@@ -5,6 +5,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
@@ -157,12 +158,20 @@ public final class BlockFetcher implements BlockSource {
    */
   public void storeProposals(BlockId preparedId) {
     FullBlock block;
-    for (BlockId id = preparedId;
-        !store.hasBlock(id) && (block = proposals.assembleBlock(id)) != null;
-        id = block.getHeader().getParentId()) {
-      store.putBlock(id, block);
-      headers.remove(id);
-      changeCount++;
+    BlockId id = preparedId;
+    while (!store.hasBlock(id) && (block = storeProposal(id)) != null) {
+      id = block.getHeader().getParentId();
+    }
+  }
+
+  /** Stores the held proposals that {@code committedId} covers and that have their batches. */
+  public void storeCommittedProposals(BlockId committedId, Consumer<FullBlock> onStored) {
+    long tipHeight = Objects.requireNonNull(store.getCommittedTip()).height();
+    for (FullBlock block : proposals.takeCommittedBlocks(committedId)) {
+      if (block.getHeader().height() > tipHeight) {
+        storeAssembledBlock(block.getHeader().computeId(), block);
+        onStored.accept(block);
+      }
     }
   }
 
@@ -397,7 +406,8 @@ public final class BlockFetcher implements BlockSource {
     return headers.containsKey(id);
   }
 
-  void releaseHeader(BlockId id) {
+  /** Drops a fetched header that the store has, or that is not needed. */
+  public void releaseHeader(BlockId id) {
     headers.remove(id);
   }
 
@@ -447,15 +457,39 @@ public final class BlockFetcher implements BlockSource {
   /** Returns whether the block needs no request. */
   boolean tryStoreProposal(BlockId id) {
     boolean isDerived = !isFrozen && deriver.test(id);
-    FullBlock block = proposals.assembleBlock(id);
-    if (block != null) {
-      store.putBlock(id, block);
-    }
-    if (block != null || (isDerived && store.hasBlock(id))) {
+    if (isDerived && store.hasBlock(id)) {
       headers.remove(id);
       changeCount++;
     }
-    return block != null || isDerived;
+    return storeProposal(id) != null || isDerived;
+  }
+
+  /**
+   * Stores a certified block from its held proposal. Returns null if that or a batch is missing.
+   */
+  @Nullable FullBlock storeProposal(BlockId id) {
+    FullBlock block = proposals.assembleBlock(id);
+    if (block != null) {
+      storeAssembledBlock(id, block);
+    }
+    return block;
+  }
+
+  /**
+   * Takes the header of a certified block from its held proposal, and returns whether it is held.
+   */
+  boolean tryAddProposalHeader(BlockId id) {
+    BlockHeader header = getHeader(id) == null ? proposals.findHeader(id) : null;
+    if (header != null) {
+      headers.put(id, header);
+    }
+    return header != null;
+  }
+
+  private void storeAssembledBlock(BlockId id, FullBlock block) {
+    store.putBlock(id, block);
+    headers.remove(id);
+    changeCount++;
   }
 
   private BranchDownload getDownload(BlockId tip, int maximumEpoch, BankSet holders) {

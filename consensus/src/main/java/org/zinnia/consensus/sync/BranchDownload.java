@@ -106,7 +106,7 @@ public final class BranchDownload {
     if (suffix.size() - storedCount > WALK_STEP_BLOCK_COUNT) {
       fetcher.getDownloads().forEach(other -> copyStoredCount(suffix, other));
     }
-    while (storedCount < suffix.size() && context.getStore().hasBlock(suffix.get(storedCount))) {
+    while (storedCount < suffix.size() && tryHoldBlock(suffix.get(storedCount))) {
       storedCount++;
     }
     if (storedCount == suffix.size()) {
@@ -159,7 +159,8 @@ public final class BranchDownload {
               descending,
               height -> height > stepEndHeight && fetcher.ancestors.isKnown(height));
       endHeight = stepEndHeight;
-    } while (lowestId.height() == endHeight);
+    } while (lowestId.height() == endHeight
+        || (!isLate() && fetcher.tryAddProposalHeader(lowestId)));
   }
 
   private void copyAncestors(BranchDownload other) {
@@ -178,6 +179,11 @@ public final class BranchDownload {
         && other.branch.suffix().get(count - 1).equals(suffix.get(count - 1))) {
       storedCount = count;
     }
+  }
+
+  /** A held proposal with its batches needs no request, and so does not wait until one is due. */
+  private boolean tryHoldBlock(BlockId id) {
+    return context.getStore().hasBlock(id) || (!isLate() && fetcher.storeProposal(id) != null);
   }
 
   private boolean isLate() {

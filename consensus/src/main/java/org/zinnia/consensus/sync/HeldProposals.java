@@ -1,13 +1,16 @@
 package org.zinnia.consensus.sync;
 
 import java.util.ArrayList;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 import org.zinnia.consensus.context.BoundedMap;
 import org.zinnia.protocol.block.Block;
 import org.zinnia.protocol.block.FullBlock;
+import org.zinnia.protocol.chain.BlockHeader;
 import org.zinnia.protocol.chain.BlockId;
 import org.zinnia.protocol.entry.Batch;
 import org.zinnia.protocol.hash.Digest;
@@ -24,12 +27,43 @@ final class HeldProposals {
 
   private final Map<BlockId, Proposal> proposals = new BoundedMap<>(MAXIMUM_COUNT);
 
+  /** The held proposals that a commit certificate covers. */
+  private final Set<BlockId> committedIds = new LinkedHashSet<>();
+
   void addProposal(BlockId id, Block block, Function<Digest, @Nullable Batch> batches) {
     proposals.put(id, new Proposal(block, batches));
   }
 
   void clearProposals() {
     proposals.clear();
+    committedIds.clear();
+  }
+
+  @Nullable BlockHeader findHeader(BlockId id) {
+    Proposal proposal = proposals.get(id);
+    return proposal == null ? null : proposal.block.header();
+  }
+
+  /**
+   * Removes and returns the blocks that can be assembled among the ancestors of {@code
+   * committedId}, which has a commit certificate. One that lacks a batch is left for a later call.
+   */
+  List<FullBlock> takeCommittedBlocks(BlockId committedId) {
+    BlockId id = committedId;
+    BlockHeader header;
+    while ((header = findHeader(id)) != null && committedIds.add(id)) {
+      id = header.getParentId();
+    }
+    List<FullBlock> blocks = new ArrayList<>();
+    for (BlockId heldId : committedIds) {
+      FullBlock block = assembleBlock(heldId);
+      if (block != null) {
+        blocks.add(block);
+        proposals.remove(heldId);
+      }
+    }
+    committedIds.retainAll(proposals.keySet());
+    return blocks;
   }
 
   /** Returns null unless the proposal and all its batches are held, and they fit together. */

@@ -73,6 +73,9 @@ public final class BlockIndex implements Closeable {
   private final DamagedBlocks damagedBlocks = new DamagedBlocks();
   private final BatchLocations batchLocations;
 
+  private final UncommittedBlocks uncommittedBlocks =
+      new UncommittedBlocks(BlockIndex::estimateHeapBytes);
+
   // Two caches, so that a peer that fetches old blocks does not evict the newest ones.
   private final BoundedCache<BlockId, FullBlock> writtenBlocks =
       new BoundedCache<>(WRITTEN_CACHE_BYTES, BlockIndex::estimateHeapBytes);
@@ -100,6 +103,9 @@ public final class BlockIndex implements Closeable {
         new Location(position, length, block.getHeader(), block.isContentOnly()).encode());
     evictBlock(id);
     (block.isContentOnly() ? contentBlocks : writtenBlocks).putValue(id, block);
+    if (!block.isContentOnly()) {
+      uncommittedBlocks.offerBlock(id, block, chain.getState().getTipHeight());
+    }
     damagedBlocks.removeBlock(id);
   }
 
@@ -204,6 +210,7 @@ public final class BlockIndex implements Closeable {
 
   /** Makes the next read of the block use the disk. */
   public void evictBlock(BlockId id) {
+    uncommittedBlocks.removeBlock(id);
     writtenBlocks.removeValue(id);
     readBlocks.removeValue(id);
     contentBlocks.removeValue(id);
@@ -268,7 +275,7 @@ public final class BlockIndex implements Closeable {
       prefetcher.startRead(
           id,
           Math.max(location.length(), location.header().resultCount() * Entry.LENGTH),
-          () -> readBlock(id, location, OutagePolicy.FETCH_AGAIN));
+          () -> hashBatches(readBlock(id, location, OutagePolicy.FETCH_AGAIN)));
     }
   }
 
@@ -285,6 +292,7 @@ public final class BlockIndex implements Closeable {
 
   private @Nullable FullBlock findWrittenBlock(BlockId id) {
     FullBlock block = writtenBlocks.getValue(id);
+    block = block != null ? block : uncommittedBlocks.findBlock(id);
     return block != null ? block : contentBlocks.getValue(id);
   }
 
@@ -374,6 +382,14 @@ public final class BlockIndex implements Closeable {
         && findLocation(id) != null) {
       damagedBlocks.removeBlock(id);
     }
+  }
+
+  /** The core needs the digests of the batches that it executes. */
+  private static @Nullable FullBlock hashBatches(@Nullable FullBlock block) {
+    if (block != null && !block.isContentOnly() && !block.getHeader().hasFlag(BlockHeader.REPLAY)) {
+      block.batches().forEach(Batch::getDigest);
+    }
+    return block;
   }
 
   private static int estimateHeapBytes(FullBlock block) {

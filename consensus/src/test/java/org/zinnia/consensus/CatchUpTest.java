@@ -1,0 +1,77 @@
+package org.zinnia.consensus;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.util.List;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.zinnia.consensus.LockstepCluster.Host;
+import org.zinnia.consensus.engine.BlockSlot;
+import org.zinnia.consensus.message.DisseminationMessage;
+import org.zinnia.consensus.message.SyncMessage;
+import org.zinnia.protocol.block.FullBlock;
+import org.zinnia.protocol.chain.BlockId;
+import org.zinnia.protocol.chain.Statement;
+import org.zinnia.protocol.chain.StatementKind;
+import org.zinnia.protocol.entry.Batch;
+
+/** A replica that is slower than a quorum. */
+class CatchUpTest {
+  private final LockstepCluster cluster = new LockstepCluster(4);
+  private final List<Host> hosts = cluster.getHosts(0, 1, 2, 3);
+  private Host leader;
+  private Host slow;
+
+  @BeforeEach
+  void startCluster() {
+    cluster.connectOnly(hosts);
+    cluster.settleTransfer(hosts, 1, 101);
+    leader = hosts.get(hosts.getFirst().getStatus().leader());
+    slow = hosts.get((leader.bank + 1) % hosts.size());
+  }
+
+  @Test
+  void commitsACertifiedBlockWithoutChecksOrRequestsAndCastsNoPrepareVote() {
+    slow.isVerifierStalled = true;
+    slow.lossFilter = message -> message instanceof SyncMessage;
+
+    cluster.submitTransfer(leader, 2);
+    cluster.waitForBalance(hosts, 103);
+
+    FullBlock block =
+        slow.listCommittedBlocks().reversed().stream()
+            .filter(committed -> !committed.batches().isEmpty())
+            .findFirst()
+            .orElseThrow();
+    assertThat(block.batches().getFirst().getSignatureChecks()).isNull();
+    assertThat(slow.sentVotes)
+        .contains(Statement.forBlock(StatementKind.COMMIT, block.getHeader()))
+        .doesNotContain(Statement.forBlock(StatementKind.PREPARE, block.getHeader()));
+  }
+
+  @Test
+  void movesNewBlocksFromThePoolToTheStoreWhileItIsFarBehind() {
+    slow.lossFilter =
+        message -> message instanceof SyncMessage || message instanceof DisseminationMessage;
+    cluster.submitTransfer(leader, 2);
+    cluster.waitUntil(
+        List.of(leader),
+        host ->
+            host.getStatus().committedTip().height()
+                > slow.getStatus().committedTip().height() + 2 + BlockSlot.PIPELINE_WINDOW);
+
+    slow.lossFilter = message -> message instanceof SyncMessage;
+    Batch batch =
+        cluster.submitGroups(
+            leader, List.of(cluster.signGroup(leader, List.of(cluster.createTransfer(4)))));
+    cluster.waitUntil(List.of(slow), host -> host.getReplica().isBatchPending(batch.getDigest()));
+    cluster.waitForBalance(List.of(leader), 107);
+    BlockId id = leader.getStatus().committedTip();
+    cluster.waitUntil(List.of(slow), host -> host.store.hasBlock(id));
+
+    assertThat(slow.getReplica().isBatchPending(batch.getDigest())).isFalse();
+    assertThat(slow.readPayeeBalance()).isEqualTo(101);
+    slow.lossFilter = _ -> false;
+    cluster.waitForBalance(hosts, 107);
+  }
+}
