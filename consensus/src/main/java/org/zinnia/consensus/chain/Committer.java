@@ -31,6 +31,9 @@ import org.zinnia.protocol.hash.MerkleFrontier;
 public final class Committer {
   private static final int STEP_ENTRY_COUNT = 65_536;
 
+  /** One full block. New batches wait for a step's end, and their senders drop a long backlog. */
+  private static final int CATCH_UP_STEP_ENTRY_COUNT = 16_384;
+
   /** A block costs as much as this many entries. */
   private static final int BLOCK_COST = 64;
 
@@ -197,7 +200,10 @@ public final class Committer {
 
   /** Returns whether more work is ready at once. A frozen replica only reconciles. */
   public boolean runTasks(boolean isFrozen) {
-    remainingWork = STEP_ENTRY_COUNT;
+    remainingWork =
+        isFrozen || !isReconciled() || executor.isReplaying()
+            ? STEP_ENTRY_COUNT
+            : CATCH_UP_STEP_ENTRY_COUNT;
     if (!isReconciled()) {
       reconcileChain();
     }

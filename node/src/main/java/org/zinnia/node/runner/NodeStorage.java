@@ -10,6 +10,8 @@ import java.util.concurrent.ThreadLocalRandom;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.zinnia.consensus.signer.SignerState;
+import org.zinnia.io.MonotonicClock;
+import org.zinnia.io.ThrottledLog;
 import org.zinnia.node.config.NodeConfig;
 import org.zinnia.protocol.codec.InvalidDataException;
 import org.zinnia.protocol.document.TrustFile;
@@ -30,6 +32,9 @@ record NodeStorage(FileChainStore chainStore, FileSignerStore signerStore, Path 
 
   /** In the signer directory: the verified epoch records, which outlive the data directory. */
   private static final String TRUST_FILE_NAME = "epochs.trust";
+
+  private static final long SLOW_SYNC_MILLIS = 200;
+  private static final ThrottledLog SLOW_SYNC_LOG = new ThrottledLog(NodeStorage.class);
 
   static void create(NodeConfig config, Digest chainId) throws IOException {
     FileChainStore.open(config.dataDirectory(), chainId).close();
@@ -117,9 +122,19 @@ record NodeStorage(FileChainStore chainStore, FileSignerStore signerStore, Path 
 
   /** Makes the chain durable first, because the signer state refers to stored blocks. */
   void sync(byte @Nullable [] signerState) {
+    long startMillis = MonotonicClock.getMillis();
     chainStore.sync();
+    long logMillis = MonotonicClock.getMillis() - startMillis;
     if (signerState != null) {
       signerStore.writeAndSync(signerState);
+    }
+    long totalMillis = MonotonicClock.getMillis() - startMillis;
+    if (totalMillis >= SLOW_SYNC_MILLIS) {
+      SLOW_SYNC_LOG
+          .atWarn()
+          .addKeyValue("log_ms", logMillis)
+          .addKeyValue("signer_ms", totalMillis - logMillis)
+          .log("slow disk sync");
     }
   }
 
