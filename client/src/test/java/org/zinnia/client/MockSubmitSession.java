@@ -46,7 +46,7 @@ final class MockSubmitSession {
   Wire.SubmitResponse answerRequest(Wire.SubmitRequest request) {
     var response =
         Wire.SubmitResponse.newBuilder().setView(replica.createView(request.getKnownEpoch()));
-    if (request.getRound() > round) {
+    if (request.getRound() > round || (request.getRound() == 0 && !request.getGroups().isEmpty())) {
       round = request.getRound();
       roundRefusal = null;
     }
@@ -186,7 +186,7 @@ final class MockSubmitSession {
   /** Joins the ids of one reason, as a replica does. */
   private void addRefusal(
       Wire.SubmitResponse.Builder response, EntryContent content, Reason reason) {
-    roundRefusal = Objects.requireNonNullElse(roundRefusal, reason);
+    roundRefusal = round == 0 ? null : Objects.requireNonNullElse(roundRefusal, reason);
     var refusal =
         response.getRefusalsBuilderList().stream()
             .filter(next -> next.getReason() == reason)

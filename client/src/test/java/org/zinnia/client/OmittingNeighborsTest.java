@@ -6,7 +6,6 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.extension.RegisterExtension;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
-import org.zinnia.testing.ExpectedFailure;
 
 /** The replicas at the two nearest distances omit one entry, and deliver the other receipts. */
 class OmittingNeighborsTest {
@@ -65,7 +64,6 @@ class OmittingNeighborsTest {
   }
 
   @Test
-  @ExpectedFailure("receipt within 8 s")
   void passesTwoFaultySitesWithinEightSeconds() {
     configureFaultySites(0, 4_500);
     try (var process = new SimulatedProcess(cluster)) {

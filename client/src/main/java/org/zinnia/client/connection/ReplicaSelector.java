@@ -27,6 +27,9 @@ import org.zinnia.protocol.epoch.EpochHistory;
  * so a silent one costs little time, and it sends no entries, so an outage causes no retry storm.
  */
 public final class ReplicaSelector {
+  /** After this wait a client compares its replica with others. */
+  public static final long SLOW_WAIT_MILLIS = 750;
+
   private static final int PARALLEL_PROBE_COUNT = 3;
   private static final long MINIMUM_BACKOFF_MILLIS = 200;
   private static final long MAXIMUM_BACKOFF_MILLIS = 1_500;
@@ -37,11 +40,6 @@ public final class ReplicaSelector {
 
   private static final long FAULT_SUSPENSION_MILLIS = 10_000;
   private static final int MAXIMUM_SUSPENSION_DOUBLINGS = 5;
-  private static final long MINIMUM_BUSY_SUSPENSION_MILLIS = 30_000;
-  private static final long MAXIMUM_BUSY_SUSPENSION_MILLIS = 60_000;
-
-  /** If no other replica is found in this time, the one that redirected is asked again. */
-  private static final long REDIRECT_SEARCH_MILLIS = 3_000;
 
   /** A search that lasts this long probes the suspended replicas too. */
   private static final long SUSPENDED_SEARCH_DELAY_MILLIS = 3_000;
@@ -68,8 +66,10 @@ public final class ReplicaSelector {
   /** No single replica's claim makes a client leave its own. */
   private static final int FASTER_REPLICA_COUNT = 2;
 
-  private static final long COMPARISON_INTERVAL_MILLIS = 500;
-  private static final long COMPARISON_MARGIN_MILLIS = 300;
+  /** The shorter interval applies while the wait grows by a quarter. */
+  private static final long MINIMUM_COMPARISON_INTERVAL_MILLIS = 250;
+
+  private static final long MAXIMUM_COMPARISON_INTERVAL_MILLIS = 1_000;
 
   /** A farther link that loses packets carries less than a replica over its capacity does. */
   private static final long MAXIMUM_SPREAD_ROUND_TRIP_MILLIS = 100;
@@ -101,17 +101,13 @@ public final class ReplicaSelector {
   private long nextSearchMillis;
   private long searchStartMillis = Long.MAX_VALUE;
   private long nextReturnMillis;
-  private long nextComparisonMillis;
+  private long comparisonMillis = Long.MIN_VALUE / 2;
+  private long comparedWaitMillis;
   private long backoffMillis = MINIMUM_BACKOFF_MILLIS;
   private long returnIntervalMillis = RETURN_INTERVAL_MILLIS;
 
   /** When the client stops waiting for its standby, or -1 while no other replica is writable. */
   private long standbyDeadlineMillis = -1;
-
-  /** The bank whose redirect started the current search, or -1. */
-  private int redirectingBank = -1;
-
-  private long redirectMillis;
 
   /** How many replicas the client has left for a fault since its oldest entry advanced. */
   private int consecutiveFaultCount;
@@ -166,6 +162,37 @@ public final class ReplicaSelector {
     return groupCandidates(-1, nowMillis).stream().flatMap(List::stream).toList();
   }
 
+  /** Like {@link #listCandidates}, without suspended replicas and those that never answered. */
+  public List<Integer> listMeasuredCandidates(long nowMillis) {
+    ReplicaDistances distances = caller.getRuntime().getDistances();
+    return listCandidates(nowMillis).stream()
+        .filter(bank -> !isSuspended(bank, nowMillis))
+        .filter(
+            bank ->
+                isPreferred(bank)
+                    || distances.getRoundTripMillis(caller, bank) != ReplicaDistances.UNKNOWN)
+        .toList();
+  }
+
+  /** Returns the size of the nearest distance group. */
+  public int countNearestReplicas() {
+    return caller.getRuntime().getDistances().groupByDistance(caller, order).getFirst().size();
+  }
+
+  public boolean isSuspended(int bank, long nowMillis) {
+    return nowMillis < suspendedUntilMillis[bank];
+  }
+
+  /** Returns whether a wait is a reason to move to a replica with {@code latencyMillis}. */
+  public static boolean isMuchSlower(long waitMillis, long latencyMillis) {
+    return waitMillis > Math.max(SLOW_WAIT_MILLIS, latencyMillis + latencyMillis / 2);
+  }
+
+  /** A replica far below {@code receiptHeight} may be writable, but its receipts would be late. */
+  public static boolean isCaughtUp(Wire.ReplicaView view, long receiptHeight) {
+    return view.getHeight() >= receiptHeight - MAXIMUM_LAG_BLOCK_COUNT;
+  }
+
   /**
    * Probes replicas other than {@code currentBank}, unless the last search is too recent.
    *
@@ -177,9 +204,6 @@ public final class ReplicaSelector {
     }
     nextSearchMillis = nowMillis + addJitter(backoffMillis);
     backoffMillis = Math.min(2 * backoffMillis, MAXIMUM_BACKOFF_MILLIS);
-    if (redirectingBank >= 0 && nowMillis - redirectMillis >= REDIRECT_SEARCH_MILLIS) {
-      suspendedUntilMillis[redirectingBank] = 0;
-    }
     List<Integer> others = listOthers(currentBank, nowMillis);
     List<Integer> banks =
         new ArrayList<>(consecutiveFaultCount > 1 ? rankByFaults(others, -1) : others);
@@ -199,10 +223,11 @@ public final class ReplicaSelector {
   }
 
   /**
-   * From time to time, probes the replicas that are preferred to the current one, or nearer. One
-   * that is still far below {@code receiptHeight} is writable, but would deliver its receipts late.
+   * From time to time, probes the replicas that are preferred to the current one, or nearer. The
+   * client moves to one that has caught up, and is not slower than its {@code latencyMillis}.
    */
-  public void searchBetter(int currentBank, long receiptHeight, long nowMillis) {
+  public void searchBetter(
+      int currentBank, long receiptHeight, long latencyMillis, long nowMillis) {
     if (currentBank == order.getFirst() || nowMillis < nextReturnMillis) {
       return;
     }
@@ -216,6 +241,8 @@ public final class ReplicaSelector {
     Consumer<ProbeRound> selectBetter =
         probes ->
             probes.listAnswers(answer -> isCaughtUp(answer, receiptHeight)).stream()
+                .filter(
+                    answer -> getLatencyMillis(answer) <= Math.max(SLOW_WAIT_MILLIS, latencyMillis))
                 .filter(
                     answer ->
                         hasCapacity(answer) || (isNear(answer.bank()) && !isNear(currentBank)))
@@ -274,11 +301,17 @@ public final class ReplicaSelector {
    */
   public void searchFaster(
       int currentBank, LongSupplier waitMillis, long timeoutMillis, long nowMillis) {
-    if (nowMillis < nextComparisonMillis) {
+    long startWaitMillis = waitMillis.getAsLong();
+    long intervalMillis =
+        startWaitMillis > comparedWaitMillis + comparedWaitMillis / 4
+            ? MINIMUM_COMPARISON_INTERVAL_MILLIS
+            : MAXIMUM_COMPARISON_INTERVAL_MILLIS;
+    if (startWaitMillis <= SLOW_WAIT_MILLIS || nowMillis - comparisonMillis < intervalMillis) {
       return;
     }
-    nextComparisonMillis = nowMillis + COMPARISON_INTERVAL_MILLIS;
-    boolean isOverdue = waitMillis.getAsLong() > timeoutMillis;
+    comparisonMillis = nowMillis;
+    comparedWaitMillis = startWaitMillis;
+    boolean isOverdue = startWaitMillis > timeoutMillis;
     Consumer<ProbeRound> selectFaster =
         probes -> {
           List<ProbeRound.Answer> faster =
@@ -305,16 +338,6 @@ public final class ReplicaSelector {
         .probeBest(COMPARISON_PROBE_COUNT);
   }
 
-  /** Avoids a replica that has asked for that. */
-  public void recordBusy(int bank, long requestedMillis, long nowMillis) {
-    redirectingBank = bank;
-    redirectMillis = nowMillis;
-    suspendedUntilMillis[bank] =
-        nowMillis
-            + Math.clamp(
-                requestedMillis, MINIMUM_BUSY_SUSPENSION_MILLIS, MAXIMUM_BUSY_SUSPENSION_MILLIS);
-  }
-
   /** Ignores the probes that are outstanding. */
   public void stopSearch(long nowMillis) {
     Stream.of(round, previousRound, spreadRound).filter(Objects::nonNull).forEach(ProbeRound::stop);
@@ -323,7 +346,6 @@ public final class ReplicaSelector {
     spreadRound = null;
     standbyDeadlineMillis = -1;
     searchStartMillis = Long.MAX_VALUE;
-    redirectingBank = -1;
     nextReturnMillis = nowMillis + addJitter(returnIntervalMillis);
   }
 
@@ -502,12 +524,17 @@ public final class ReplicaSelector {
   }
 
   private boolean isFaster(ProbeRound.Answer answer, long waitMillis) {
-    long latencyMillis = Integer.toUnsignedLong(answer.response().getReceiptLatencyMillis());
+    long latencyMillis = getLatencyMillis(answer);
     long roundTripMillis =
         caller.getRuntime().getDistances().getRoundTripMillis(caller, answer.bank());
     return isUsable(answer)
         && latencyMillis > 0
-        && waitMillis - 2 * latencyMillis - COMPARISON_MARGIN_MILLIS > roundTripMillis;
+        && roundTripMillis < waitMillis
+        && isMuchSlower(waitMillis - roundTripMillis, latencyMillis);
+  }
+
+  private static long getLatencyMillis(ProbeRound.Answer answer) {
+    return Integer.toUnsignedLong(answer.response().getReceiptLatencyMillis());
   }
 
   private boolean isIdle(ProbeRound.Answer answer) {
@@ -515,8 +542,7 @@ public final class ReplicaSelector {
   }
 
   private boolean isCaughtUp(ProbeRound.Answer answer, long receiptHeight) {
-    return isUsable(answer)
-        && answer.response().getView().getHeight() >= receiptHeight - MAXIMUM_LAG_BLOCK_COUNT;
+    return isUsable(answer) && isCaughtUp(answer.response().getView(), receiptHeight);
   }
 
   private boolean hasCapacity(ProbeRound.Answer answer) {

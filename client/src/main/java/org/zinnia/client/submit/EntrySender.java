@@ -4,43 +4,34 @@ import com.google.protobuf.ByteString;
 import io.grpc.Status;
 import java.util.List;
 import java.util.Objects;
-import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 import org.zinnia.client.ClientLoop;
 import org.zinnia.client.connection.Caller;
 import org.zinnia.client.connection.ReplicaSelector;
 import org.zinnia.client.connection.RuntimeCore;
-import org.zinnia.client.grpc.Limits;
 import org.zinnia.client.grpc.Wire;
 import org.zinnia.client.grpc.WireCodec;
 import org.zinnia.protocol.codec.InvalidDataException;
 import org.zinnia.protocol.committee.BankSet;
 import org.zinnia.protocol.crypto.KeyUnavailableException;
 import org.zinnia.protocol.entry.EntryId;
+import org.zinnia.protocol.entry.Group;
 import org.zinnia.protocol.epoch.EpochHistory;
 
 /**
- * Keeps one stream to a replica that delivers receipts, and sends the outbox through it. Only a
- * verified receipt counts as progress, so silence and false refusals both end in a failover.
+ * Keeps streams to replicas that deliver receipts, and handles their responses. Only a verified
+ * receipt counts as progress, so silence and false refusals both end in a failover.
  */
-final class EntrySender implements ReplicaSelector.Handler {
+final class EntrySender implements ReplicaSelector.Handler, RequestScheduler.Handler {
   private static final Logger LOGGER = LoggerFactory.getLogger(EntrySender.class);
 
-  /** How many timeouts one entry may wait while the replica delivers receipts for others. */
-  private static final int OMISSION_TIMEOUT_FACTOR = 3;
-
   private static final int MAXIMUM_INTERRUPTION_COUNT = 2;
-  private static final long KEY_RETRY_MILLIS = 1_000;
 
-  /** A client that lives for a shorter time has no use for the replicas' distances. */
+  /** A quiet client that lives for a shorter time has no use for the replicas' distances. */
   private static final long SURVEY_DELAY_MILLIS = 1_000;
 
-  /** After this wait the client compares its replica with others. */
-  private static final long SLOW_WAIT_MILLIS = 1_200;
-
-  /** With more entries in flight, a long wait may be the client's own queue. */
-  private static final int LIGHT_LOAD_ENTRY_COUNT = 256;
+  private static final long CHECK_INTERVAL_MILLIS = 50;
 
   interface Handler {
     /** Blocks of saved receipts may have become final. */
@@ -55,16 +46,13 @@ final class EntrySender implements ReplicaSelector.Handler {
   private final Outbox outbox;
   private final Handler handler;
   private final ReplicaSelector selector;
+  private final StreamPool pool;
+  private final RequestScheduler scheduler;
   private final OutageBacklog backlog = new OutageBacklog();
-  private final long timeoutMillis;
+  private final StreamTimeouts timeouts;
   private EpochHistory history;
-  private @Nullable SubmitStream stream;
-
-  /** Lengthens the timeout: if every replica is slow, leaving each too early gets no receipt. */
-  private int consecutiveTimeoutCount;
-
   private long surveyStartMillis;
-  private boolean isFlushScheduled;
+  private long nextCheckMillis;
   private boolean isGatewayRefused;
   private boolean isClosed;
   private Wire.ReplicaState lastState = Wire.ReplicaState.REPLICA_STATE_UNSPECIFIED;
@@ -80,9 +68,15 @@ final class EntrySender implements ReplicaSelector.Handler {
     this.caller = caller;
     this.outbox = outbox;
     this.handler = handler;
-    this.timeoutMillis = timeoutMillis;
+    timeouts = new StreamTimeouts(outbox, timeoutMillis);
     selector = new ReplicaSelector(caller, this, order, preferredCount);
     history = caller.getRuntime().getHistory();
+    pool =
+        new StreamPool(
+            outbox,
+            selector,
+            bank -> new SubmitStream(caller, bank, this::handleResponse, this::handleClose));
+    scheduler = new RequestScheduler(caller.getLoop(), outbox, pool, () -> history, this);
   }
 
   void start() {
@@ -93,11 +87,12 @@ final class EntrySender implements ReplicaSelector.Handler {
   void close() {
     isClosed = true;
     selector.stopSearch(caller.getLoop().getNowMillis());
-    closeStream();
+    pool.listStreams().forEach(pool::closeStream);
   }
 
   int getBank() {
-    return stream == null ? -1 : stream.bank;
+    SubmitStream primary = pool.findPrimary();
+    return primary == null ? -1 : primary.bank;
   }
 
   Wire.ReplicaState getLastState() {
@@ -108,12 +103,8 @@ final class EntrySender implements ReplicaSelector.Handler {
     return Objects.requireNonNullElse(caller.getKeyError(), lastError);
   }
 
-  /** Sends after the tasks that are already queued, so that a burst becomes one message. */
   void scheduleFlush() {
-    if (!isFlushScheduled) {
-      isFlushScheduled = true;
-      caller.getLoop().execute(this::flushOutbox);
-    }
+    scheduler.scheduleFlush();
   }
 
   /** Returns whether a replica has refused the key or the bank since the last receipt. */
@@ -122,49 +113,59 @@ final class EntrySender implements ReplicaSelector.Handler {
   }
 
   boolean isFinalityDelayReported() {
-    return stream != null && stream.isFinalityDelayed;
+    SubmitStream primary = pool.findPrimary();
+    return primary != null && primary.isFinalityDelayed;
   }
 
   /** Returns whether other work should wait for the entries of the last epoch change's outage. */
   boolean isDrainingBacklog(long nowMillis) {
-    return backlog.pollDraining(outbox, stream != null && stream.isWritable, nowMillis);
+    return backlog.pollDraining(outbox, pool.findPrimary(), nowMillis);
   }
 
   void runTasks(long nowMillis) {
     followEpoch();
-    if (nowMillis >= surveyStartMillis) {
+    checkStreams(nowMillis);
+    if (nowMillis >= surveyStartMillis || outbox.rate.isBusy()) {
       caller.getRuntime().getDistances().surveyReplicas(caller, nowMillis);
     }
-    SubmitStream current = stream;
-    if (current == null || !current.isWritable) {
-      boolean isStandby = current != null && ReplicaSelector.isChangingEpoch(current.state);
+    pool.spreadStreams(nowMillis);
+    pool.closeUnusedStreams(timeouts.baseMillis, timeouts.getLongestMillis(), nowMillis);
+    SubmitStream primary = pool.findPrimary();
+    if (primary == null || !primary.isWritable) {
+      boolean isStandby = primary != null && ReplicaSelector.isChangingEpoch(primary.state);
       selector.searchReplicas(getBank(), isStandby, nowMillis);
-    } else if (hasTimedOut(current, nowMillis)) {
-      consecutiveTimeoutCount++;
-      abandonReplica(current, "no receipt within the timeout");
-    } else if (outbox.hasUnsent()
-        && outbox.window.getThrottledMillis(nowMillis) > OMISSION_TIMEOUT_FACTOR * timeoutMillis) {
-      abandonReplica(current, "it keeps refusing entries while others wait");
-    } else if (getSlowWaitMillis(current) > SLOW_WAIT_MILLIS) {
-      selector.searchFaster(
-          current.bank, () -> getSlowWaitMillis(current), timeoutMillis, nowMillis);
-    } else if (!isDrainingBacklog(nowMillis)) {
-      selector.searchBetter(current.bank, current.receiptHeight, nowMillis);
+    } else if (getSlowWaitMillis(primary) <= ReplicaSelector.SLOW_WAIT_MILLIS
+        && !isDrainingBacklog(nowMillis)) {
+      selector.searchBetter(
+          primary.bank, pool.getReceiptHeight(), primary.latency.getMeanMillis(), nowMillis);
     }
-    if (outbox.isRetryDue(nowMillis)) {
+    if (outbox.isRetryDue(nowMillis) || outbox.hasUnsent()) {
       scheduleFlush();
     }
-    spreadLoad(nowMillis);
+    searchFreeCapacity(nowMillis);
+  }
+
+  @Override
+  public void onFlush(long nowMillis) {
+    followEpoch();
+    if (nowMillis >= nextCheckMillis) {
+      checkStreams(nowMillis);
+    }
+  }
+
+  @Override
+  public void onKeyUnavailable(SubmitStream stream, KeyUnavailableException exception) {
+    lastError = String.valueOf(exception.getMessage());
+    restartSending(stream);
   }
 
   @Override
   public void onReplicaFound(int bank) {
     if (!isClosed) {
-      closeStream();
-      selector.stopSearch(caller.getLoop().getNowMillis());
-      outbox.window.restartGrowth();
-      backlog.recordFailover(caller.getLoop().getNowMillis());
-      stream = new SubmitStream(caller, bank, this::handleResponse, this::handleClose);
+      long nowMillis = caller.getLoop().getNowMillis();
+      selector.stopSearch(nowMillis);
+      backlog.recordFailover(nowMillis);
+      pool.replacePrimary(bank, nowMillis);
       scheduleFlush();
     }
   }
@@ -172,81 +173,59 @@ final class EntrySender implements ReplicaSelector.Handler {
   @Override
   public void onStandbyFound(int bank, Wire.ReplicaState state) {
     onReplicaFound(bank);
-    if (stream != null) {
-      stream.isWritable = false;
-      stream.state = state;
+    SubmitStream primary = pool.findPrimary();
+    if (primary != null && !primary.hasResponded) {
+      primary.isWritable = false;
+      primary.state = state;
     }
   }
 
   @Override
   public void onProbeRefused(int bank, Wire.ReplicaState state, String cause) {
-    if (stream == null && state != Wire.ReplicaState.REPLICA_STATE_UNSPECIFIED) {
+    if (pool.findPrimary() == null && state != Wire.ReplicaState.REPLICA_STATE_UNSPECIFIED) {
       lastState = state;
       recordError(bank, cause);
     }
   }
 
-  private void spreadLoad(long nowMillis) {
-    SubmitStream current = stream;
-    if (current != null && current.isOverCapacity) {
+  /** Abandons the streams that are late, and follows the client's rate. */
+  private void checkStreams(long nowMillis) {
+    nextCheckMillis = nowMillis + CHECK_INTERVAL_MILLIS;
+    boolean wasBusy = outbox.rate.isBusy();
+    outbox.rate.updateRate(outbox.getUnsentCount() > Group.MAXIMUM_ITEM_COUNT, nowMillis);
+    if (outbox.rate.isBusy() && !wasBusy) {
+      pool.spreadStreams(nowMillis);
+    }
+    long medianMillis = backlog.isRecent(nowMillis) ? 0 : pool.getMedianLatencyMillis(nowMillis);
+    for (SubmitStream stream : pool.listStreams()) {
+      String cause =
+          timeouts.findFault(stream, stream == pool.findPrimary(), medianMillis, nowMillis);
+      if (cause != null) {
+        leaveReplica(stream, cause, /* keepsStream= */ true);
+      }
+    }
+    SubmitStream primary = pool.findPrimary();
+    if (primary != null && primary.isWritable) {
+      selector.searchFaster(
+          primary.bank, () -> getSlowWaitMillis(primary), timeouts.baseMillis, nowMillis);
+    }
+  }
+
+  private void searchFreeCapacity(long nowMillis) {
+    SubmitStream primary = pool.findPrimary();
+    if (primary != null && primary.isOverCapacity) {
       selector.searchFreeCapacity(
-          current.bank, current.isWritable, current.receiptHeight, nowMillis);
-    }
-  }
-
-  private void flushOutbox() {
-    isFlushScheduled = false;
-    followEpoch();
-    SubmitStream current = stream;
-    if (current != null && current.acceptsEntries()) {
-      long nowMillis = caller.getLoop().getNowMillis();
-      if (nowMillis < current.getNextRequestMillis()) {
-        isFlushScheduled = true;
-        caller.getLoop().scheduleAt(current.getNextRequestMillis(), this::flushOutbox);
-        return;
-      }
-      Wire.SubmitRequest request;
-      try {
-        request = outbox.createRequest(history, current.round, nowMillis);
-      } catch (KeyUnavailableException exception) {
-        lastError = String.valueOf(exception.getMessage());
-        restartSending();
-        isFlushScheduled = true;
-        caller.getLoop().scheduleAt(nowMillis + KEY_RETRY_MILLIS, this::flushOutbox);
-        return;
-      }
-      if (request != null) {
-        current.sendRequest(request, nowMillis);
-        flushIfUnsent();
-      }
-    }
-  }
-
-  private void flushIfUnsent() {
-    if (outbox.hasUnsent()) {
-      scheduleFlush();
+          primary.bank, primary.isWritable, primary.receiptHeight, nowMillis);
     }
   }
 
   /** Returns the part of the oldest entry's wait that another replica could shorten. */
-  private long getSlowWaitMillis(SubmitStream current) {
+  private long getSlowWaitMillis(SubmitStream stream) {
     long nowMillis = caller.getLoop().getNowMillis();
-    long waitMillis = outbox.getWaitMillis(nowMillis);
-    boolean hasBacklog =
-        backlog.isRecent(nowMillis)
-            || outbox.hasUnsent()
-            || outbox.getInFlightCount() > LIGHT_LOAD_ENTRY_COUNT;
-    return hasBacklog ? Math.min(waitMillis, nowMillis - current.lastReceiptMillis) : waitMillis;
-  }
-
-  private boolean hasTimedOut(SubmitStream current, long nowMillis) {
-    long waitMillis = outbox.getWaitMillis(nowMillis);
-    long silenceTimeoutMillis =
-        Math.max(
-            timeoutMillis * (1 + consecutiveTimeoutCount),
-            current.latency.getMinimumTimeoutMillis());
-    return Math.min(waitMillis, nowMillis - current.lastReceiptMillis) > silenceTimeoutMillis
-        || waitMillis > OMISSION_TIMEOUT_FACTOR * timeoutMillis;
+    long waitMillis = outbox.getWaitMillis(stream, nowMillis);
+    return backlog.isRecent(nowMillis)
+        ? Math.min(waitMillis, nowMillis - stream.lastReceiptMillis)
+        : waitMillis;
   }
 
   private void followEpoch() {
@@ -255,48 +234,49 @@ final class EntrySender implements ReplicaSelector.Handler {
       history = newest;
       selector.clearSuspensions();
       backlog.recordEpochChange(caller.getLoop().getNowMillis());
-      restartSending();
-      if (stream != null
-          && !stream.replica.equals(newest.getCommittee().getSeats().get(stream.bank))) {
-        closeStream();
+      for (SubmitStream stream : pool.listStreams()) {
+        if (stream == pool.findPrimary()
+            && stream.replica.equals(newest.getCommittee().getSeats().get(stream.bank))) {
+          restartSending(stream);
+        } else {
+          closeStream(stream);
+        }
       }
       scheduleFlush();
       handler.onEpochChanged(newest);
     }
   }
 
-  private void handleResponse(Wire.SubmitResponse response) {
-    SubmitStream current = Objects.requireNonNull(stream);
+  private void handleResponse(SubmitStream stream, Wire.SubmitResponse response) {
     long nowMillis = caller.getLoop().getNowMillis();
     try {
-      caller.acceptView(current.bank, response.getView());
+      caller.acceptView(stream.bank, response.getView());
       outbox.horizon.acceptResponse(response);
-      acceptReceipts(current, response, nowMillis);
+      acceptReceipts(stream, response, nowMillis);
       List<EntryId> deferredIds = WireCodec.decodeIds(response.getDeferredIds());
       for (Wire.Refusal refusal : response.getRefusalsList()) {
-        handleRefusal(current, refusal, !deferredIds.isEmpty(), nowMillis);
+        handleRefusal(stream, refusal, !deferredIds.isEmpty(), nowMillis);
       }
-      outbox.deferSubmissions(deferredIds);
+      outbox.deferSubmissions(deferredIds, stream);
     } catch (InvalidDataException exception) {
-      if (stream == current) {
-        abandonReplica(current, "invalid response: " + exception.getMessage());
-      }
+      leaveReplica(stream, "invalid response: " + exception.getMessage(), /* keepsStream= */ false);
       return;
     }
     followEpoch();
-    if (stream == current) {
-      current.isOverCapacity = response.getOverCapacity();
-      followState(current, response.getView(), nowMillis);
-      spreadLoad(nowMillis);
-      flushIfUnsent();
+    if (!stream.isClosed) {
+      stream.isOverCapacity = response.getOverCapacity();
+      followState(stream, response.getView(), nowMillis);
+      searchFreeCapacity(nowMillis);
+      scheduler.flushIfUnsent();
     }
   }
 
-  private void acceptReceipts(SubmitStream current, Wire.SubmitResponse response, long nowMillis) {
+  private void acceptReceipts(SubmitStream stream, Wire.SubmitResponse response, long nowMillis) {
     RuntimeCore runtime = caller.getRuntime();
     TrackedSubmission oldest = outbox.findOldestSubmission();
+    int startCount = stream.receiptCount;
     for (Wire.BlockReceipts receipts : response.getBlocksList()) {
-      outbox.acceptReceipts(receipts, current, nowMillis);
+      outbox.acceptReceipts(receipts, stream, nowMillis);
     }
     if (response.getFinalProofsCount() > 0) {
       for (ByteString proof : response.getFinalProofsList()) {
@@ -304,56 +284,63 @@ final class EntrySender implements ReplicaSelector.Handler {
       }
       handler.onFinalProofs();
     }
-    if (current.lastReceiptMillis == nowMillis) {
+    if (stream.receiptCount != startCount) {
+      pool.recordReceipts(stream.receiptCount - startCount);
       lastError = "";
-      consecutiveTimeoutCount = 0;
       isGatewayRefused = false;
       // An interruption restarts the waits, so other receipts must not excuse an omitted one.
       if (oldest == null || oldest.queue == null) {
-        current.interruptionCount = 0;
+        stream.interruptionCount = 0;
+        timeouts.recordProgress();
         selector.recordProgress();
       }
     }
   }
 
-  private void followState(SubmitStream current, Wire.ReplicaView view, long nowMillis) {
-    lastState = view.getState();
-    current.state = lastState;
+  private void followState(SubmitStream stream, Wire.ReplicaView view, long nowMillis) {
+    boolean isPrimary = stream == pool.findPrimary();
+    boolean isFirst = !stream.hasResponded;
+    stream.hasResponded = true;
+    stream.state = view.getState();
+    stream.isFinalityDelayed = view.getFinalityDelayed();
     boolean isCurrent = view.getEpoch() == history.getEpoch();
-    boolean isWritable = isCurrent && lastState == Wire.ReplicaState.REPLICA_STATE_ACTIVE;
+    boolean isWritable = isCurrent && stream.state == Wire.ReplicaState.REPLICA_STATE_ACTIVE;
     boolean holdsEntries = isCurrent && !isWritable && view.getHoldsEntries();
-    current.isFinalityDelayed = view.getFinalityDelayed();
-
-    if (!isWritable) {
-      recordError(current.bank, "not writable: " + lastState + " in epoch " + view.getEpoch());
+    lastState = isPrimary ? stream.state : lastState;
+    if (isPrimary && !isWritable) {
+      recordError(stream.bank, "not writable: " + lastState + " in epoch " + view.getEpoch());
     }
-    boolean wasWritable = current.isWritable;
+    boolean wasWritable = stream.isWritable;
     boolean isInterrupted =
-        wasWritable ? !isWritable : current.holdsEntries && !isWritable && !holdsEntries;
-    current.isWritable = isWritable;
-    current.holdsEntries = holdsEntries;
-    if (isWritable && !wasWritable) {
-      backlog.recordWritable(nowMillis);
-      outbox.restartWaits(nowMillis);
-      selector.stopSearch(nowMillis);
-    } else if (isInterrupted && ++current.interruptionCount > MAXIMUM_INTERRUPTION_COUNT) {
-      abandonReplica(current, "its state keeps changing without a receipt");
+        wasWritable ? !isWritable : stream.holdsEntries && !isWritable && !holdsEntries;
+    stream.isWritable = isWritable;
+    stream.holdsEntries = holdsEntries;
+    if (!isPrimary
+        && isWritable
+        && (isFirst || !wasWritable)
+        && !ReplicaSelector.isCaughtUp(view, pool.getReceiptHeight())) {
+      selector.recordDisconnect(stream.bank, nowMillis);
+      closeStream(stream);
+    } else if (isWritable && !wasWritable) {
+      stream.waitStartMillis = nowMillis;
+      if (isPrimary) {
+        backlog.recordWritable(nowMillis);
+        selector.stopSearch(nowMillis);
+      }
+    } else if (isInterrupted && ++stream.interruptionCount > MAXIMUM_INTERRUPTION_COUNT) {
+      leaveReplica(stream, "its state keeps changing without a receipt", /* keepsStream= */ false);
     } else if (isInterrupted) {
-      restartSending();
-      if (wasWritable && lastState != Wire.ReplicaState.REPLICA_STATE_EXCLUDED) {
+      restartSending(stream);
+      if (isPrimary && wasWritable && lastState != Wire.ReplicaState.REPLICA_STATE_EXCLUDED) {
         selector.postponeSearch(nowMillis);
       }
     }
   }
 
   /** The replica has dropped what was in flight. */
-  private void restartSending() {
-    outbox.window.restartGrowth();
-    outbox.requeueAll();
-    if (stream != null) {
-      stream.round++;
-      stream.receiptHeight = 0;
-    }
+  private void restartSending(SubmitStream stream) {
+    stream.restartRound();
+    outbox.requeueStream(stream);
   }
 
   /**
@@ -362,9 +349,9 @@ final class EntrySender implements ReplicaSelector.Handler {
    * @param isDeferral whether the response names transfers beyond a limit that is not final
    */
   private void handleRefusal(
-      SubmitStream current, Wire.Refusal refusal, boolean isDeferral, long nowMillis) {
-    handler.onRefusal(current.bank, refusal);
-    if (stream != current) {
+      SubmitStream stream, Wire.Refusal refusal, boolean isDeferral, long nowMillis) {
+    handler.onRefusal(stream.bank, refusal);
+    if (stream.isClosed) {
       return;
     }
     Wire.Refusal.Reason reason = refusal.getReason();
@@ -374,22 +361,21 @@ final class EntrySender implements ReplicaSelector.Handler {
         reason == Wire.Refusal.Reason.REASON_UNKNOWN_KEY
             || reason == Wire.Refusal.Reason.REASON_BANK_SUSPENDED;
     if (PermanentRefusals.isPermanent(reason) && !ids.isEmpty()) {
-      askAnotherReplica(current, outbox.acceptPermanentRefusal(reason, ids, current.bank), cause);
+      askAnotherReplica(stream, outbox.acceptPermanentRefusal(reason, ids, stream.bank), cause);
     } else if (!refusal.getRetryable() || ids.isEmpty() || lacksIndex(refusal)) {
-      abandonReplica(current, cause);
-    } else if (reason == Wire.Refusal.Reason.REASON_OVERLOADED
-        && refusal.getRetryAfterMillis() >= Limits.MINIMUM_REDIRECT_MILLIS) {
-      recordError(current.bank, cause);
-      closeStream();
-      selector.recordBusy(current.bank, refusal.getRetryAfterMillis(), nowMillis);
-      selector.searchReplicas(current.bank, false, nowMillis);
-    } else if (outbox.acceptRefusal(refusal, ids, current.round)) {
-      current.round++;
-      // The other entries of a mixed group get receipts, so that refusal is no reason to pause.
-      if (reason != Wire.Refusal.Reason.REASON_MIXED_GROUP) {
-        recordError(current.bank, cause);
-        pauseSending(refusal, !isDeferral && isCongestion(reason), nowMillis);
-      }
+      leaveReplica(stream, cause, /* keepsStream= */ false);
+    } else if (outbox.acceptRefusal(refusal, ids, stream)
+        // The other entries of a mixed group get receipts, so that refusal is no reason to pause.
+        && reason != Wire.Refusal.Reason.REASON_MIXED_GROUP) {
+      recordError(stream.bank, cause);
+      ClientLoop loop = caller.getLoop();
+      loop.scheduleAt(
+          stream.window.recordRefusal(
+              !isDeferral && isCongestion(reason),
+              refusal.getRetryAfterMillis(),
+              nowMillis,
+              loop.getRandom()),
+          this::scheduleFlush);
     }
   }
 
@@ -406,61 +392,69 @@ final class EntrySender implements ReplicaSelector.Handler {
     };
   }
 
-  private void pauseSending(Wire.Refusal refusal, boolean isCongestion, long nowMillis) {
-    ClientLoop loop = caller.getLoop();
-    loop.scheduleAt(
-        outbox.window.recordRefusal(
-            isCongestion, refusal.getRetryAfterMillis(), nowMillis, loop.getRandom()),
-        this::scheduleFlush);
-  }
-
   /** A search would pause between replicas, and could return to those of {@code refusingBanks}. */
-  private void askAnotherReplica(SubmitStream current, BankSet refusingBanks, String cause) {
+  private void askAnotherReplica(SubmitStream stream, BankSet refusingBanks, String cause) {
     long nowMillis = caller.getLoop().getNowMillis();
-    recordError(current.bank, cause);
-    selector.recordFault(current.bank, nowMillis);
+    recordError(stream.bank, cause);
+    selector.recordFault(stream.bank, nowMillis);
+    closeStream(stream);
     List<Integer> banks =
         selector.listCandidates(nowMillis).stream()
-            .filter(bank -> bank != current.bank && !refusingBanks.contains(bank))
+            .filter(bank -> bank != stream.bank && !refusingBanks.contains(bank))
             .toList();
-    if (banks.isEmpty()) {
-      closeStream();
-    } else {
+    if (pool.findPrimary() == null && !banks.isEmpty()) {
       onReplicaFound(banks.get(caller.getLoop().getRandom().nextInt(banks.size())));
     }
   }
 
-  private void handleClose(Status status) {
+  private void handleClose(SubmitStream stream, Status status) {
     isGatewayRefused |= status.getCode() == Status.Code.UNAUTHENTICATED;
-    int bank = getBank();
     long nowMillis = caller.getLoop().getNowMillis();
-    recordError(bank, Caller.describeFailure(status.asRuntimeException()));
-    if (outbox.getWaitMillis(nowMillis) > timeoutMillis / 2
+    String cause = Caller.describeFailure(status.asRuntimeException());
+    if (outbox.getWaitMillis(stream, nowMillis) > timeouts.baseMillis / 2
         || status.getCode() != Status.Code.UNAVAILABLE) {
-      selector.recordFault(bank, nowMillis);
-    } else {
-      selector.recordDisconnect(bank, nowMillis);
+      leaveReplica(stream, cause, /* keepsStream= */ false);
+      return;
     }
-    closeStream();
-    selector.searchReplicas(bank, false, nowMillis);
+    selector.recordDisconnect(stream.bank, nowMillis);
+    boolean isPrimary = stream == pool.findPrimary();
+    closeStream(stream);
+    if (isPrimary) {
+      recordError(stream.bank, cause);
+      selector.searchReplicas(stream.bank, false, nowMillis);
+    }
   }
 
-  private void abandonReplica(SubmitStream current, String cause) {
+  /** Suspends the replica. If {@code keepsStream}, it can still deliver its receipts. */
+  private void leaveReplica(SubmitStream stream, String cause, boolean keepsStream) {
+    if (stream.isClosed) {
+      return;
+    }
     long nowMillis = caller.getLoop().getNowMillis();
-    LOGGER.debug("leaving replica {}: {}", current.bank, cause);
-    recordError(current.bank, cause);
-    selector.recordFault(current.bank, nowMillis);
-    closeStream();
-    selector.searchReplicas(current.bank, false, nowMillis);
+    boolean isPrimary = stream == pool.findPrimary();
+    if (!stream.isAbandoned) {
+      LOGGER.debug("leaving replica {}: {}", stream.bank, cause);
+      recordError(stream.bank, cause);
+      selector.recordFault(stream.bank, nowMillis);
+    }
+    if (keepsStream) {
+      pool.abandonStream(stream, nowMillis);
+      scheduleFlush();
+    } else {
+      closeStream(stream);
+    }
+    if (isPrimary) {
+      selector.stopSearch(nowMillis);
+      selector.searchReplicas(stream.bank, false, nowMillis);
+    }
   }
 
-  private void closeStream() {
-    if (stream != null) {
+  private void closeStream(SubmitStream stream) {
+    if (stream == pool.findPrimary()) {
       selector.stopSearch(caller.getLoop().getNowMillis());
-      stream.close();
-      stream = null;
-      outbox.requeueAll();
     }
+    pool.closeStream(stream);
+    scheduler.flushIfUnsent();
   }
 
   private void recordError(int bank, String cause) {

@@ -1,5 +1,7 @@
 package org.zinnia.client.submit;
 
+import org.jspecify.annotations.Nullable;
+
 /**
  * The time in which a client sends the entries that it accumulated in an outage. After an epoch
  * change, everything else yields to them: auditing a fork's receipts costs the client and the
@@ -39,13 +41,14 @@ final class OutageBacklog {
   }
 
   /** Returns whether the backlog of the last epoch change remains. Once false, it stays false. */
-  boolean pollDraining(Outbox entries, boolean isWritable, long nowMillis) {
+  boolean pollDraining(Outbox entries, @Nullable SubmitStream primary, long nowMillis) {
     boolean isBusy =
         entries.hasUnsent()
             || (entries.getInFlightCount() > 0
-                && (!isWritable
+                && (primary == null
+                    || !primary.isWritable
                     || nowMillis - waitStartMillis <= BUSY_WAIT_MILLIS
-                    || entries.getWaitMillis(nowMillis) > BUSY_WAIT_MILLIS));
+                    || entries.getWaitMillis(primary, nowMillis) > BUSY_WAIT_MILLIS));
     if (!isBusy || !isRecent(nowMillis)) {
       drainDeadlineMillis = Long.MIN_VALUE;
     }

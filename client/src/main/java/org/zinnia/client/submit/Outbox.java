@@ -13,6 +13,7 @@ import org.zinnia.client.connection.TrackedBlock;
 import org.zinnia.client.grpc.Limits;
 import org.zinnia.client.grpc.PackedResults;
 import org.zinnia.client.grpc.Wire;
+import org.zinnia.client.submit.SentGroups.SentGroup;
 import org.zinnia.protocol.codec.ByteWriter;
 import org.zinnia.protocol.codec.InvalidDataException;
 import org.zinnia.protocol.committee.BankSet;
@@ -46,7 +47,7 @@ final class Outbox {
     void onFailure(TrackedSubmission submission, RuntimeException failure);
   }
 
-  final SendWindow window = new SendWindow();
+  final SubmissionRate rate = new SubmissionRate();
   final SigningHorizon horizon;
 
   private final RuntimeCore runtime;
@@ -54,14 +55,10 @@ final class Outbox {
   private final int groupLimit;
   private final Handler handler;
   private final Map<EntryId, TrackedSubmission> byId = new HashMap<>();
-  private final SendQueue cancels = new SendQueue();
-  private final SendQueue entries = new SendQueue();
-
-  /** Transfers that a replica has reported beyond a gateway limit that is not final; unverified. */
-  private final SendQueue deferred = new SendQueue();
-
+  private final SendQueue cancels = new SendQueue(SendQueue.Kind.CANCELS);
+  private final SendQueue entries = new SendQueue(SendQueue.Kind.ENTRIES);
+  private final SendQueue deferred = new SendQueue(SendQueue.Kind.DEFERRED);
   private final List<SendQueue> queues = List.of(cancels, entries, deferred);
-  private long nextGroupNumber;
   private long nextRetryMillis;
 
   Outbox(RuntimeCore runtime, Credentials credentials, int groupLimit, Handler handler) {
@@ -76,7 +73,10 @@ final class Outbox {
   void addSubmission(TrackedSubmission submission) {
     if (submission.queue == null) {
       byId.put(submission.getId(), submission);
-      submission.sentMillis = TrackedSubmission.NOT_SENT;
+      // Admin entries need their order, and the entries that a recovery displaced are no new load.
+      if (!submission.wasSent && !submission.getId().isSequence()) {
+        rate.recordSubmission();
+      }
       (submission.isCancelRequested() ? cancels : entries).addSubmission(submission);
     } else if (submission.isCancelRequested() && submission.queue != cancels) {
       submission.sentMillis = TrackedSubmission.NOT_SENT;
@@ -87,30 +87,28 @@ final class Outbox {
   void removeSubmission(TrackedSubmission submission) {
     if (submission.queue != null) {
       submission.queue.removeSubmission(submission);
+      submission.group = null;
       submission.refusingBanks = BankSet.EMPTY;
       byId.remove(submission.getId());
     }
   }
 
-  /** The stream has ended, or its replica has dropped what was in flight. */
-  void requeueAll() {
-    for (SendQueue queue : queues) {
-      queue.requeueAfter(TrackedSubmission.NOT_SENT);
-      queue.replaceSendTimes(TrackedSubmission.NOT_SENT);
-    }
+  /** {@code stream} has ended, or its replica has dropped what was in flight. */
+  void requeueStream(SubmitStream stream) {
+    stream.groups.requeueAfter(-1);
     nextRetryMillis = 0;
   }
 
-  /** Counts the wait of everything that has been sent from {@code nowMillis}. */
-  void restartWaits(long nowMillis) {
-    queues.forEach(queue -> queue.replaceSendTimes(nowMillis));
-  }
-
-  /** Returns the longest time for which the first submission of a queue has had no receipt. */
-  long getWaitMillis(long nowMillis) {
-    return Math.max(
-        entries.getWaitMillis(nowMillis),
-        Math.max(cancels.getWaitMillis(nowMillis), deferred.getWaitMillis(nowMillis)));
+  /** Returns the longest wait on {@code stream}. It includes the attempts that were refused. */
+  long getWaitMillis(SubmitStream stream, long nowMillis) {
+    long waitMillis = stream.getWaitMillis(nowMillis);
+    for (SendQueue queue : queues) {
+      TrackedSubmission first = queue.findFirst();
+      if (first != null && stream.hasSendTime(first)) {
+        waitMillis = Math.max(waitMillis, stream.getWaitMillis(first.sentMillis, nowMillis));
+      }
+    }
+    return waitMillis;
   }
 
   @Nullable TrackedSubmission findOldestSubmission() {
@@ -126,35 +124,42 @@ final class Outbox {
     return cancels.getInFlightCount() + entries.getInFlightCount() + deferred.getInFlightCount();
   }
 
+  int getUnsentCount() {
+    return cancels.getUnsentCount() + entries.getUnsentCount();
+  }
+
   boolean hasUnsent() {
-    return cancels.hasUnsent() || entries.hasUnsent();
+    return getUnsentCount() > 0;
   }
 
   boolean isRetryDue(long nowMillis) {
-    return deferred.hasUnsent() && nowMillis >= nextRetryMillis;
+    return deferred.getUnsentCount() > 0 && nowMillis >= nextRetryMillis;
   }
 
   /**
-   * Signs what the window permits, for the newest epoch of {@code history}. Returns null if that is
-   * nothing. After a {@link KeyUnavailableException}, the caller must call {@link #requeueAll}.
+   * Signs what the window of {@code stream} permits, for the newest epoch of {@code history}, and
+   * at most {@code maximumCount} entries that are not deferred. Returns null if that is nothing.
+   * After a {@link KeyUnavailableException}, the caller must call {@link #requeueStream}.
    */
-  Wire.@Nullable SubmitRequest createRequest(EpochHistory history, int round, long nowMillis) {
+  Wire.@Nullable SubmitRequest createRequest(
+      EpochHistory history, SubmitStream stream, int maximumCount, long nowMillis) {
     Horizon signed = horizon.findHorizon(history);
-    if (signed == null) {
-      queues.forEach(queue -> queue.startWait(nowMillis));
+    if (signed == null && hasUnsent()) {
+      stream.awaitResponse(nowMillis);
+    }
+    if (signed == null || stream.window.isPaused(nowMillis)) {
       return null;
     }
-    RequestBuilder request = new RequestBuilder(history, signed, round, nowMillis);
-    int windowSize = window.getSize(nowMillis);
-    request.addGroups(cancels, windowSize - cancels.getInFlightCount());
-    request.addGroups(
-        entries,
-        Math.min(
-            windowSize - entries.getInFlightCount(),
-            Limits.MAXIMUM_GATEWAY_PENDING_COUNT - getInFlightCount()));
-    if (windowSize > 0 && isRetryDue(nowMillis)) {
+    RequestBuilder request = new RequestBuilder(history, signed, stream, nowMillis);
+    for (SendQueue queue : List.of(cancels, entries)) {
+      request.addGroups(
+          queue,
+          Math.min(stream.getFreeCount(queue.kind, nowMillis), maximumCount - request.entryCount));
+    }
+    if (isRetryDue(nowMillis)) {
       nextRetryMillis = nowMillis + DEFERRED_RETRY_MILLIS;
-      request.addGroups(deferred, Limits.MAXIMUM_REQUEST_ENTRY_COUNT - getInFlightCount());
+      request.addGroups(
+          deferred, Limits.MAXIMUM_REQUEST_ENTRY_COUNT - stream.groups.getInFlightCount());
     }
     return request.buildRequest();
   }
@@ -176,30 +181,51 @@ final class Outbox {
       if (submission == null) {
         continue;
       }
-      stream.lastReceiptMillis = nowMillis;
-      if (submission.sentMillis != TrackedSubmission.NOT_SENT) {
-        stream.receiptHeight = Math.max(stream.receiptHeight, block.getId().height());
-        stream.latency.recordSample(nowMillis - submission.sentMillis);
-      }
-      removeSubmission(submission);
-      window.recordReceipt(hasUnsent());
+      recordReceipt(submission, stream, block.getId().height(), nowMillis);
       handler.onReceipt(
           submission, new Delivery(shareContent(receipt, submission), block, stream.bank));
     }
   }
 
+  private void recordReceipt(
+      TrackedSubmission submission, SubmitStream stream, long height, long nowMillis) {
+    stream.lastReceiptMillis = nowMillis;
+    stream.receiptCount++;
+    SentGroup group = submission.group;
+    boolean hasSendTime = stream.hasSendTime(submission);
+    removeSubmission(submission);
+    if (group != null && hasSendTime) {
+      stream.receiptHeight = Math.max(stream.receiptHeight, height);
+      if (group.getInFlightCount() == 0 || !stream.latency.hasSample()) {
+        stream.latency.recordSample(stream.getWaitMillis(submission.sentMillis, nowMillis));
+      }
+      growWindow(stream, hasUnsent());
+    }
+  }
+
+  /** A few submissions also wait while a group forms. */
+  private void growWindow(SubmitStream stream, boolean hasUnsent) {
+    boolean isLimiting =
+        hasUnsent && (!rate.isBusy() || getUnsentCount() > Group.MAXIMUM_ITEM_COUNT);
+    stream.window.recordReceipt(isLimiting, stream.latency.getMeanMillis());
+  }
+
   /**
-   * Requeues the refused entries. Returns true if that ends {@code currentRound}, whose later
-   * groups the replica refuses too.
+   * Requeues the refused entries. Returns true if the refusal is of the current round. On an
+   * ordered stream that ends the round, whose later groups the replica refuses too.
    */
-  boolean acceptRefusal(Wire.Refusal refusal, List<EntryId> ids, int currentRound) {
-    int round = refusal.getRound() == 0 ? currentRound : refusal.getRound();
+  boolean acceptRefusal(Wire.Refusal refusal, List<EntryId> ids, SubmitStream stream) {
+    int round = refusal.getRound() == 0 ? stream.round : refusal.getRound();
     long firstGroupNumber = Long.MAX_VALUE;
     for (EntryId id : ids) {
       TrackedSubmission submission = byId.get(id);
+      SentGroup group = submission != null && submission.isInFlight ? submission.group : null;
       // Otherwise it has been sent again already.
-      if (submission != null && SendQueue.isInFlight(submission) && submission.sentRound <= round) {
-        firstGroupNumber = Math.min(firstGroupNumber, submission.groupNumber);
+      if (submission != null
+          && group != null
+          && group.isPartOf(stream.groups)
+          && group.round <= round) {
+        firstGroupNumber = Math.min(firstGroupNumber, group.number);
         Objects.requireNonNull(submission.queue).markUnsent(submission);
         if (submission.queue == deferred
             && refusal.getReason() == Wire.Refusal.Reason.REASON_MIXED_GROUP) {
@@ -208,11 +234,12 @@ final class Outbox {
         }
       }
     }
-    if (firstGroupNumber == Long.MAX_VALUE || round < currentRound) {
+    if (firstGroupNumber == Long.MAX_VALUE || round < stream.round) {
       return false;
     }
-    for (SendQueue queue : queues) {
-      queue.requeueAfter(firstGroupNumber);
+    if (stream.isOrdered()) {
+      stream.groups.requeueAfter(firstGroupNumber);
+      stream.round++;
     }
     return true;
   }
@@ -243,13 +270,11 @@ final class Outbox {
   }
 
   /** A false claim can only let later entries overtake these, as a faulty replica can anyway. */
-  void deferSubmissions(List<EntryId> ids) {
+  void deferSubmissions(List<EntryId> ids, SubmitStream stream) {
     for (EntryId id : ids) {
       TrackedSubmission submission = byId.get(id);
-      if (submission != null
-          && submission.queue != cancels
-          && submission.sentMillis != TrackedSubmission.NOT_SENT) {
-        window.recordReceipt(submission.queue == entries && entries.hasUnsent());
+      if (submission != null && submission.queue != cancels && stream.hasSendTime(submission)) {
+        growWindow(stream, submission.queue == entries && entries.getUnsentCount() > 0);
         moveSubmission(submission, deferred);
       }
     }
@@ -282,22 +307,24 @@ final class Outbox {
   private final class RequestBuilder {
     private final EpochHistory history;
     private final Horizon signed;
-    private final int round;
+    private final SubmitStream stream;
     private final long nowMillis;
     private final List<Group> groups = new ArrayList<>();
     private final List<Group.Item> items = new ArrayList<>();
     private int entryCount;
 
-    RequestBuilder(EpochHistory history, Horizon signed, int round, long nowMillis) {
+    RequestBuilder(EpochHistory history, Horizon signed, SubmitStream stream, long nowMillis) {
       this.history = history;
       this.signed = signed;
-      this.round = round;
+      this.stream = stream;
       this.nowMillis = nowMillis;
     }
 
     /** Takes the first unsent submissions of {@code queue}, at most {@code maximumCount}. */
     void addGroups(SendQueue queue, int maximumCount) {
       int endCount = Math.min(entryCount + maximumCount, Limits.MAXIMUM_REQUEST_ENTRY_COUNT);
+      SentGroup group = null;
+      SentGroup previousGroup = null;
       boolean hasRepeats = false;
       for (TrackedSubmission next = queue.findUnsent();
           next != null && entryCount < endCount;
@@ -307,14 +334,22 @@ final class Outbox {
           handler.onExpired(next);
           continue;
         }
-        // An id that was sent before may be used, and a replica refuses new ids in its group.
-        boolean isRepeat = next.sentRound > 0;
-        if (items.size() == groupLimit || next.getId().isSequence() || isRepeat != hasRepeats) {
+        // A replica refuses new ids in a group with used ones. The ids of an earlier group are
+        // usually all used, or none.
+        if (group == null
+            || items.size() == groupLimit
+            || next.getId().isSequence()
+            || next.wasSent != hasRepeats
+            || next.group != previousGroup) {
           signGroup();
+          group = stream.groups.startGroup(queue.kind, stream.round, nowMillis);
         }
-        hasRepeats = isRepeat;
+        hasRepeats = next.wasSent;
+        previousGroup = next.group;
         items.add(new Group.Item(next.getId(), next.getOutgoingOperation()));
-        queue.markInFlight(next, nextGroupNumber, round, nowMillis);
+        next.sentMillis = stream.hasSendTime(next) ? next.sentMillis : nowMillis;
+        next.wasSent = true;
+        queue.markInFlight(next, group);
         entryCount++;
       }
       signGroup();
@@ -331,14 +366,13 @@ final class Outbox {
       groups.forEach(writer::write);
       return Wire.SubmitRequest.newBuilder()
           .setKnownEpoch(history.getEpoch())
-          .setRound(round)
+          .setRound(stream.isOrdered() ? stream.round : 0)
           .setGroups(UnsafeByteOperations.unsafeWrap(writer.toBuffer()))
           .build();
     }
 
     private void signGroup() {
       if (!items.isEmpty()) {
-        nextGroupNumber++;
         groups.add(
             Group.sign(
                 history.getChainId(),

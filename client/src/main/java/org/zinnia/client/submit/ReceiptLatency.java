@@ -1,6 +1,8 @@
 package org.zinnia.client.submit;
 
-/** The recent time from sending an entry to its receipt, and the intervals that follow from it. */
+/**
+ * The recent time from sending a group to its last receipt, and the intervals that follow from it.
+ */
 final class ReceiptLatency {
   private static final int SMOOTHING_DIVISOR = 8;
   private static final int TIMEOUT_FACTOR = 3;
@@ -10,15 +12,24 @@ final class ReceiptLatency {
 
   private static final long MAXIMUM_REQUEST_INTERVAL_MILLIS = 120;
 
-  private long meanMillis;
+  /** Negative before the first sample. */
+  private long meanMillis = -1;
 
   /** Follows a rise at once and a fall slowly. */
   private long peakMillis;
 
   void recordSample(long sampleMillis) {
-    meanMillis += (sampleMillis - meanMillis) / SMOOTHING_DIVISOR;
+    meanMillis += (sampleMillis - meanMillis) / (hasSample() ? SMOOTHING_DIVISOR : 1);
     peakMillis =
         Math.max(sampleMillis, peakMillis + (sampleMillis - peakMillis) / SMOOTHING_DIVISOR);
+  }
+
+  boolean hasSample() {
+    return meanMillis >= 0;
+  }
+
+  long getMeanMillis() {
+    return meanMillis;
   }
 
   /** Under overload every replica is slow, and a failover only adds handshakes and duplicates. */

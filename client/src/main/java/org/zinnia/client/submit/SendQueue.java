@@ -1,23 +1,44 @@
 package org.zinnia.client.submit;
 
+import java.util.Comparator;
+import java.util.NavigableSet;
 import java.util.Objects;
+import java.util.TreeSet;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
+import org.zinnia.client.submit.SentGroups.SentGroup;
 
 /**
  * Submissions that wait for an answer, in the order of insertion. Each is unsent or in flight. The
- * links are fields of the submissions, so no operation allocates, and each is in at most one queue.
+ * links are fields of the submissions, so each is in at most one queue.
  */
 final class SendQueue {
+  enum Kind {
+    CANCELS,
+    ENTRIES,
+    /** Transfers that a replica reports beyond a gateway limit that is not final; unverified. */
+    DEFERRED
+  }
+
+  final Kind kind;
+
   private @Nullable TrackedSubmission head;
   private @Nullable TrackedSubmission tail;
 
-  /** No unsent submission precedes it. Null only if none is unsent. */
+  /** It and all later submissions are unsent. */
   private @Nullable TrackedSubmission cursor;
+
+  /** The unsent submissions before {@link #cursor}. */
+  private final NavigableSet<TrackedSubmission> requeued =
+      new TreeSet<>(Comparator.comparingLong(submission -> submission.queuePosition));
 
   private long nextPosition;
   private int waitingCount;
   private int inFlightCount;
+
+  SendQueue(Kind kind) {
+    this.kind = kind;
+  }
 
   /** Appends {@code submission} as unsent. */
   void addSubmission(TrackedSubmission submission) {
@@ -35,6 +56,11 @@ final class SendQueue {
   }
 
   void removeSubmission(TrackedSubmission submission) {
+    if (submission.isInFlight) {
+      endFlight(submission);
+    } else {
+      takeUnsent(submission);
+    }
     TrackedSubmission previous = submission.previousInQueue;
     TrackedSubmission next = submission.nextInQueue;
     if (previous == null) {
@@ -47,77 +73,30 @@ final class SendQueue {
     } else {
       next.previousInQueue = previous;
     }
-    cursor = cursor == submission ? next : cursor;
     waitingCount--;
-    inFlightCount -= isInFlight(submission) ? 1 : 0;
     submission.queue = null;
     submission.previousInQueue = null;
     submission.nextInQueue = null;
-    submission.groupNumber = TrackedSubmission.NOT_SENT;
-  }
-
-  static boolean isInFlight(TrackedSubmission submission) {
-    return submission.groupNumber != TrackedSubmission.NOT_SENT;
   }
 
   /** Returns the first unsent submission, or null. */
   @Nullable TrackedSubmission findUnsent() {
-    while (cursor != null && isInFlight(cursor)) {
-      cursor = cursor.nextInQueue;
-    }
-    return cursor;
+    return requeued.isEmpty() ? cursor : requeued.first();
   }
 
-  void markInFlight(TrackedSubmission submission, long groupNumber, int round, long nowMillis) {
-    submission.groupNumber = groupNumber;
-    submission.sentRound = round;
-    startWait(submission, nowMillis);
+  /** {@code submission} must be the result of {@link #findUnsent}. */
+  void markInFlight(TrackedSubmission submission, SentGroup group) {
+    takeUnsent(submission);
+    submission.group = group;
+    submission.isInFlight = true;
+    group.addSubmission(submission);
     inFlightCount++;
   }
 
   /** Keeps the send time, so that repeated refusals lead to a timeout. */
   void markUnsent(TrackedSubmission submission) {
-    submission.groupNumber = TrackedSubmission.NOT_SENT;
-    inFlightCount--;
-    if (cursor == null || submission.queuePosition < cursor.queuePosition) {
-      cursor = submission;
-    }
-  }
-
-  /** Marks as unsent what is in flight in the groups after {@code groupNumber}. */
-  void requeueAfter(long groupNumber) {
-    int remainingCount = inFlightCount;
-    for (TrackedSubmission next = head;
-        next != null && remainingCount > 0;
-        next = next.nextInQueue) {
-      remainingCount -= isInFlight(next) ? 1 : 0;
-      if (next.groupNumber > groupNumber) {
-        markUnsent(next);
-      }
-    }
-  }
-
-  /** Sets the send time of each submission that has one. */
-  void replaceSendTimes(long sentMillis) {
-    for (TrackedSubmission next = head; next != null; next = next.nextInQueue) {
-      if (next.sentMillis != TrackedSubmission.NOT_SENT) {
-        next.sentMillis = sentMillis;
-      }
-    }
-  }
-
-  /** Counts the wait of the first submission from {@code nowMillis}, unless it has begun. */
-  void startWait(long nowMillis) {
-    if (head != null) {
-      startWait(head, nowMillis);
-    }
-  }
-
-  /** Returns how long the first submission has been without a receipt on this stream. */
-  long getWaitMillis(long nowMillis) {
-    return head == null || head.sentMillis == TrackedSubmission.NOT_SENT
-        ? 0
-        : nowMillis - head.sentMillis;
+    endFlight(submission);
+    requeued.add(submission);
   }
 
   @Nullable TrackedSubmission findFirst() {
@@ -132,13 +111,21 @@ final class SendQueue {
     return inFlightCount;
   }
 
-  boolean hasUnsent() {
-    return waitingCount > inFlightCount;
+  int getUnsentCount() {
+    return waitingCount - inFlightCount;
   }
 
-  private static void startWait(TrackedSubmission submission, long nowMillis) {
-    if (submission.sentMillis == TrackedSubmission.NOT_SENT) {
-      submission.sentMillis = nowMillis;
+  private void takeUnsent(TrackedSubmission submission) {
+    if (cursor == submission) {
+      cursor = submission.nextInQueue;
+    } else {
+      requeued.remove(submission);
     }
+  }
+
+  private void endFlight(TrackedSubmission submission) {
+    Objects.requireNonNull(submission.group).releaseSubmission();
+    submission.isInFlight = false;
+    inFlightCount--;
   }
 }

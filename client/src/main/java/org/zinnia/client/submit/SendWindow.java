@@ -3,10 +3,18 @@ package org.zinnia.client.submit;
 import java.util.random.RandomGenerator;
 import org.zinnia.client.grpc.Limits;
 
-/** Limits the entries in flight. It doubles with each round trip until an overload. */
+/**
+ * Limits the entries in flight on one stream. It doubles with each round trip until an overload. A
+ * large window also shrinks while the latency is raised, so a bulk file builds no long queue.
+ */
 final class SendWindow {
   private static final int INITIAL_SIZE = 64;
   private static final int MINIMUM_SIZE = 8;
+
+  /** Over a second of a busy client's share for one stream. Up to here the latency is ignored. */
+  private static final int BUSY_SIZE = 1_024;
+
+  private static final long TARGET_QUEUE_MILLIS = 150;
   private static final long MINIMUM_PAUSE_MILLIS = 20;
   private static final long MAXIMUM_PAUSE_MILLIS = 1_000;
 
@@ -16,10 +24,14 @@ final class SendWindow {
   private int size = INITIAL_SIZE;
   private int threshold = Limits.MAXIMUM_GATEWAY_PENDING_COUNT;
   private int receiptCount;
+
+  /** The lowest latency since the window has been above {@link #BUSY_SIZE}. */
+  private long baseLatencyMillis;
+
   private long resumeMillis;
   private long throttledSinceMillis = -1;
 
-  /** Keeps the size through an outage or a failover, and forgets the refusals. */
+  /** Keeps the size through an outage, and forgets the refusals. */
   void restartGrowth() {
     size = Math.max(size, INITIAL_SIZE);
     threshold = Limits.MAXIMUM_GATEWAY_PENDING_COUNT;
@@ -34,14 +46,38 @@ final class SendWindow {
         : nowMillis - throttledSinceMillis;
   }
 
-  /** Returns 0 during a pause. */
-  int getSize(long nowMillis) {
-    return nowMillis < resumeMillis ? 0 : size;
+  int getSize() {
+    return size;
   }
 
-  /** Above the threshold the window grows by a quarter for each round trip. */
-  void recordReceipt(boolean hasBacklog) {
-    if (hasBacklog && (size < threshold || ++receiptCount % 4 == 0)) {
+  void raiseSize(int minimumSize) {
+    size = Math.max(size, minimumSize);
+  }
+
+  /** Skips the first round trips of growth, unless the replica has reported an overload. */
+  void raiseForBusyClient() {
+    raiseSize(Math.min(BUSY_SIZE, threshold));
+  }
+
+  boolean isPaused(long nowMillis) {
+    return nowMillis < resumeMillis;
+  }
+
+  /**
+   * Above the threshold the window grows by a quarter for each round trip.
+   *
+   * @param isLimiting whether submissions wait for the window
+   */
+  void recordReceipt(boolean isLimiting, long latencyMillis) {
+    baseLatencyMillis =
+        size <= BUSY_SIZE || baseLatencyMillis == 0
+            ? latencyMillis
+            : Math.min(baseLatencyMillis, latencyMillis);
+    boolean isFourth = ++receiptCount % 4 == 0;
+    if (latencyMillis - baseLatencyMillis > TARGET_QUEUE_MILLIS) {
+      threshold = Math.min(threshold, size);
+      size -= isFourth ? 1 : 0;
+    } else if (isLimiting && (size < threshold || isFourth)) {
       size = Math.min(size + 1, Limits.MAXIMUM_GATEWAY_PENDING_COUNT);
     }
   }

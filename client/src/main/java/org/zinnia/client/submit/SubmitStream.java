@@ -1,7 +1,7 @@
 package org.zinnia.client.submit;
 
 import io.grpc.Status;
-import java.util.function.Consumer;
+import java.util.function.BiConsumer;
 import org.zinnia.client.connection.Caller;
 import org.zinnia.client.connection.RuntimeCore;
 import org.zinnia.client.connection.ShapedCall;
@@ -17,6 +17,9 @@ final class SubmitStream {
   final int bank;
   final ReplicaIdentity replica;
   final ReceiptLatency latency = new ReceiptLatency();
+  final SentGroups groups = new SentGroups();
+  final SendWindow window = new SendWindow();
+  final long openMillis;
 
   private final ShapedCall<Wire.SubmitRequest, Wire.SubmitResponse> call;
 
@@ -39,28 +42,53 @@ final class SubmitStream {
   long receiptHeight;
 
   long lastReceiptMillis;
+  int receiptCount;
 
   private long lastRequestMillis;
 
+  /** When the {@link StreamPool} last selected or abandoned it. */
+  long lastUseMillis;
+
+  /** No wait counts from before this time. */
+  long waitStartMillis = Long.MIN_VALUE;
+
+  /** The send times of earlier rounds do not count: the replica was not writable since. */
+  private int firstRound;
+
+  /** Since when the client has needed the first response. */
+  private long demandMillis = Long.MAX_VALUE;
+
+  boolean hasResponded;
+  boolean isSelected;
+  boolean isAbandoned;
+  boolean isClosed;
+
   /** Rises when a refusal makes the client send entries again. */
   int round = 1;
+
+  /** Whether the replica is asked to keep the order of the groups through a refusal. */
+  private boolean isOrdered = true;
 
   /** How often the replica has stopped being writable since its last receipt. */
   int interruptionCount;
 
   SubmitStream(
-      Caller caller, int bank, Consumer<Wire.SubmitResponse> onResponse, Consumer<Status> onClose) {
+      Caller caller,
+      int bank,
+      BiConsumer<SubmitStream, Wire.SubmitResponse> onResponse,
+      BiConsumer<SubmitStream, Status> onClose) {
     RuntimeCore runtime = caller.getRuntime();
     this.bank = bank;
     replica = runtime.getReplica(bank);
-
+    openMillis = caller.getLoop().getNowMillis();
+    lastUseMillis = openMillis;
     call =
         new ShapedCall<>(
             runtime.getTransport().createSubmitCall(replica, caller.getLoop()),
             caller,
             bank,
-            onResponse,
-            onClose);
+            response -> onResponse.accept(this, response),
+            status -> onClose.accept(this, status));
     call.start(caller.createHeaders(replica));
     call.send(
         Wire.SubmitRequest.newBuilder()
@@ -75,6 +103,70 @@ final class SubmitStream {
     return isWritable || holdsEntries;
   }
 
+  /** Returns whether it can take entries without being the primary stream. */
+  boolean isReady() {
+    return hasResponded && isWritable && !isAbandoned;
+  }
+
+  void awaitResponse(long nowMillis) {
+    demandMillis = Math.min(demandMillis, nowMillis);
+  }
+
+  void select(long nowMillis) {
+    awaitResponse(nowMillis);
+    window.raiseForBusyClient();
+    isSelected = true;
+    lastUseMillis = nowMillis;
+  }
+
+  /** Starts a round after the replica has dropped what was in flight. */
+  void restartRound() {
+    firstRound = ++round;
+    receiptHeight = 0;
+    window.restartGrowth();
+  }
+
+  void setOrdered(boolean value) {
+    round += value == isOrdered ? 0 : 1;
+    isOrdered = value;
+  }
+
+  boolean isOrdered() {
+    return isOrdered;
+  }
+
+  /** Returns how many more entries of {@code kind} the window permits. */
+  int getFreeCount(SendQueue.Kind kind, long nowMillis) {
+    return window.isPaused(nowMillis) ? 0 : window.getSize() - groups.getInFlightCount(kind);
+  }
+
+  /** Returns whether the send time of {@code submission} is of this stream, and still counts. */
+  boolean hasSendTime(TrackedSubmission submission) {
+    return submission.group != null
+        && submission.group.isPartOf(groups)
+        && submission.sentMillis != TrackedSubmission.NOT_SENT
+        && submission.group.round >= firstRound;
+  }
+
+  long getWaitMillis(long sentMillis, long nowMillis) {
+    return nowMillis - Math.max(sentMillis, waitStartMillis);
+  }
+
+  /** Returns the wait for its oldest group in flight, or else for its first response. */
+  long getWaitMillis(long nowMillis) {
+    SentGroups.SentGroup oldest = groups.findOldestGroup();
+    if (oldest != null) {
+      return getWaitMillis(oldest.sentMillis, nowMillis);
+    }
+    return hasResponded ? 0 : nowMillis - Math.min(demandMillis, nowMillis);
+  }
+
+  /** {@code defaultMillis} stands for the mean until the first receipt. */
+  long estimateLatencyMillis(long defaultMillis, long nowMillis) {
+    return Math.max(
+        latency.hasSample() ? latency.getMeanMillis() : defaultMillis, getWaitMillis(nowMillis));
+  }
+
   long getNextRequestMillis() {
     return lastRequestMillis + latency.getRequestIntervalMillis();
   }
@@ -85,6 +177,7 @@ final class SubmitStream {
   }
 
   void close() {
+    isClosed = true;
     call.cancel();
   }
 }

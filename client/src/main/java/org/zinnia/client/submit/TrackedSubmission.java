@@ -75,15 +75,14 @@ final class TrackedSubmission implements Submission {
   @Nullable TrackedSubmission nextInQueue;
   long queuePosition;
 
-  /** When the current stream first carried it. */
+  /** When the stream of {@link #group} first carried it. */
   long sentMillis = NOT_SENT;
 
-  /** The number of the group that carries it, or {@link #NOT_SENT} unless it is in flight. */
-  long groupNumber = NOT_SENT;
+  /** The last group that carried it since it entered the outbox. */
+  SentGroups.@Nullable SentGroup group;
 
-  /** The stream's round when it was last sent, or 0 if it never was. */
-  int sentRound;
-
+  boolean isInFlight;
+  boolean wasSent;
   BankSet refusingBanks = BankSet.EMPTY;
 
   /** The next submission with the same id. It belongs to the {@link SubmissionRegistry}. */

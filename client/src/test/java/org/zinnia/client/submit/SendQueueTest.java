@@ -15,7 +15,9 @@ class SendQueueTest {
   @Test
   void agreesWithAListOnRandomOperations() {
     var random = new SplittableRandom(1);
-    var queue = new SendQueue();
+    var queue = new SendQueue(SendQueue.Kind.ENTRIES);
+    var groups = new SentGroups();
+    long lastNumber = 0;
     List<TrackedSubmission> waiting = new ArrayList<>();
     Map<TrackedSubmission, Long> groupNumbers = new HashMap<>();
     for (long step = 0; step < 100_000; step++) {
@@ -34,8 +36,8 @@ class SendQueueTest {
       } else if (action == 2 && groupNumbers.remove(any) != null) {
         queue.markUnsent(any);
       } else if (action == 3) {
-        long groupNumber = Math.max(0, step - random.nextInt(20));
-        queue.requeueAfter(groupNumber);
+        long groupNumber = Math.max(0, lastNumber - random.nextInt(20));
+        groups.requeueAfter(groupNumber);
         groupNumbers.values().removeIf(number -> number > groupNumber);
       } else {
         TrackedSubmission next = queue.findUnsent();
@@ -46,12 +48,15 @@ class SendQueueTest {
                     .findFirst()
                     .orElse(null));
         if (next != null) {
-          queue.markInFlight(next, step, 1, step);
-          groupNumbers.put(next, step);
+          var group = groups.startGroup(queue.kind, 1, step);
+          queue.markInFlight(next, group);
+          lastNumber = group.number;
+          groupNumbers.put(next, lastNumber);
         }
       }
       assertThat(queue.getInFlightCount()).isEqualTo(groupNumbers.size());
-      assertThat(queue.hasUnsent()).isEqualTo(waiting.size() > groupNumbers.size());
+      assertThat(groups.getInFlightCount()).isEqualTo(groupNumbers.size());
+      assertThat(queue.getUnsentCount()).isEqualTo(waiting.size() - groupNumbers.size());
     }
     assertThat(queue.streamSubmissions()).containsExactlyElementsOf(waiting);
   }

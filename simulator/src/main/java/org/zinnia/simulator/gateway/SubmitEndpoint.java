@@ -58,7 +58,7 @@ final class SubmitEndpoint {
 
   void acceptRequest(Wire.SubmitRequest request, long nowMillis) {
     knownEpoch = Math.max(knownEpoch, request.getKnownEpoch());
-    if (request.getRound() > round) {
+    if (request.getRound() > round || (request.getRound() == 0 && !request.getGroups().isEmpty())) {
       round = request.getRound();
       roundRefusal = null;
     }

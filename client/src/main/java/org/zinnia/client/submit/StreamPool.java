@@ -1,0 +1,199 @@
+package org.zinnia.client.submit;
+
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.IntFunction;
+import org.jspecify.annotations.Nullable;
+import org.zinnia.client.connection.ReplicaSelector;
+import org.zinnia.client.submit.SentGroups.SentGroup;
+
+/**
+ * The submit streams of a client, at most one for each replica. A quiet client sends only through
+ * its <i>primary</i> stream, and a busy one also through the next replicas of its failover order.
+ *
+ * <p>An <i>abandoned</i> stream gets no more entries, but stays open, because its receipts may
+ * still come first. Its entries are sent again within a budget, so that an overload grows little.
+ */
+final class StreamPool {
+  /** A busy client uses all replicas of its site, up to this number, and more if its rate needs. */
+  private static final int MAXIMUM_SITE_STREAM_COUNT = 8;
+
+  /** After this time without a response, another replica is opened too. */
+  private static final long CONNECT_GRACE_MILLIS = 1_000;
+
+  /** A usual group of a busy client. Without it, a slow stream would cost nothing while idle. */
+  private static final int COST_ENTRY_COUNT = 64;
+
+  private static final double RESENDS_PER_RECEIPT = 0.1;
+  private static final int MINIMUM_RESEND_CAPACITY = 256;
+
+  private final Outbox outbox;
+  private final ReplicaSelector selector;
+  private final IntFunction<SubmitStream> connector;
+  private final List<SubmitStream> streams = new ArrayList<>();
+  private @Nullable SubmitStream primary;
+
+  /** That of the last primary stream. The next one starts with its size. */
+  private SendWindow primaryWindow = new SendWindow();
+
+  /** The resends that receipts have not made up for. */
+  private double resendDebt;
+
+  StreamPool(Outbox outbox, ReplicaSelector selector, IntFunction<SubmitStream> connector) {
+    this.outbox = outbox;
+    this.selector = selector;
+    this.connector = connector;
+  }
+
+  @Nullable SubmitStream findPrimary() {
+    return primary;
+  }
+
+  List<SubmitStream> listStreams() {
+    return List.copyOf(streams);
+  }
+
+  /** Makes the stream to {@code bank} the primary one, and returns it. */
+  SubmitStream replacePrimary(int bank, long nowMillis) {
+    SubmitStream previous = primary;
+    if (previous != null && !previous.isWritable) {
+      closeStream(previous);
+    } else if (previous != null
+        && (!outbox.rate.isBusy() || selector.isSuspended(previous.bank, nowMillis))) {
+      abandonStream(previous, nowMillis);
+    }
+    SubmitStream next = findStream(bank);
+    if (next == null || !next.isReady()) {
+      next = openStream(bank);
+      next.window.raiseSize(primaryWindow.getSize());
+    }
+    primary = next;
+    primaryWindow = next.window;
+    return next;
+  }
+
+  void abandonStream(SubmitStream stream, long nowMillis) {
+    stream.isAbandoned = true;
+    stream.lastUseMillis = nowMillis;
+    primary = primary == stream ? null : primary;
+  }
+
+  /** Its entries are sent again at once. */
+  void closeStream(SubmitStream stream) {
+    stream.close();
+    streams.remove(stream);
+    primary = primary == stream ? null : primary;
+    outbox.requeueStream(stream);
+  }
+
+  /**
+   * Returns the stream for the next request, or null if none can take entries. The outstanding
+   * entries and the latency are the client's own observations, so no claim attracts entries.
+   */
+  @Nullable SubmitStream selectStream(long nowMillis) {
+    SubmitStream best = primary != null && primary.acceptsEntries() ? primary : null;
+    if (streams.size() > 1) {
+      long usualMillis = getMedianLatencyMillis(nowMillis);
+      double bestCost = Double.POSITIVE_INFINITY;
+      for (SubmitStream stream : streams) {
+        if (isUsable(stream) && stream.getFreeCount(SendQueue.Kind.ENTRIES, nowMillis) > 0) {
+          double millis = Math.max(1, stream.estimateLatencyMillis(usualMillis, nowMillis));
+          double cost = (stream.groups.getInFlightCount() + COST_ENTRY_COUNT) * millis * millis;
+          best = cost < bestCost ? stream : best;
+          bestCost = Math.min(cost, bestCost);
+        }
+      }
+    }
+    return best;
+  }
+
+  /** Returns that of the usable streams that have delivered a receipt, or 0 without any. */
+  long getMedianLatencyMillis(long nowMillis) {
+    long[] latencies =
+        streams.stream()
+            .filter(stream -> isUsable(stream) && stream.latency.hasSample())
+            .mapToLong(stream -> stream.estimateLatencyMillis(0, nowMillis))
+            .sorted()
+            .toArray();
+    return latencies.length == 0 ? 0 : latencies[latencies.length / 2];
+  }
+
+  /** Opens and selects the streams that the client's rate needs. */
+  void spreadStreams(long nowMillis) {
+    streams.forEach(stream -> stream.isSelected = false);
+    if (!outbox.rate.isBusy() || streams.stream().noneMatch(SubmitStream::isReady)) {
+      return;
+    }
+    int targetCount =
+        Math.max(
+            outbox.rate.countStreams(),
+            Math.min(selector.countNearestReplicas(), MAXIMUM_SITE_STREAM_COUNT));
+    int readyCount = 0;
+    int connectingCount = 0;
+    for (int bank : selector.listMeasuredCandidates(nowMillis)) {
+      SubmitStream stream = findStream(bank);
+      if (stream == null && readyCount + connectingCount < targetCount) {
+        stream = openStream(bank);
+      }
+      if (stream != null && !stream.isAbandoned && readyCount < targetCount) {
+        stream.select(nowMillis);
+        readyCount += stream.isReady() ? 1 : 0;
+        connectingCount +=
+            !stream.hasResponded && nowMillis - stream.openMillis < CONNECT_GRACE_MILLIS ? 1 : 0;
+      }
+    }
+  }
+
+  /** Final proofs follow the receipts, so a stream stays for {@code idleMillis} after its use. */
+  void closeUnusedStreams(long idleMillis, long abandonedMillis, long nowMillis) {
+    for (SubmitStream stream : listStreams()) {
+      long unusedMillis = nowMillis - stream.lastUseMillis;
+      if (stream.isAbandoned
+          ? unusedMillis > abandonedMillis
+          : stream != primary
+              && unusedMillis > idleMillis
+              && stream.groups.getInFlightCount() == 0) {
+        closeStream(stream);
+      }
+    }
+  }
+
+  void recordReceipts(int receiptCount) {
+    resendDebt = Math.max(0, resendDebt - RESENDS_PER_RECEIPT * receiptCount);
+  }
+
+  /** Requeues the entries of abandoned streams, as far as the budget permits. */
+  void requeueAbandonedEntries() {
+    int capacity = Math.max(MINIMUM_RESEND_CAPACITY, 2 * outbox.getInFlightCount());
+    for (SubmitStream stream : streams) {
+      for (SentGroup group = stream.groups.findOldestGroup();
+          stream.isAbandoned && group != null && resendDebt < capacity;
+          group = stream.groups.findOldestGroup()) {
+        resendDebt += group.getInFlightCount();
+        group.requeueSubmissions();
+      }
+    }
+  }
+
+  /** Returns the height of the highest verified receipt that an open stream has delivered. */
+  long getReceiptHeight() {
+    return streams.stream().mapToLong(stream -> stream.receiptHeight).max().orElse(0);
+  }
+
+  private boolean isUsable(SubmitStream stream) {
+    return stream == primary ? stream.acceptsEntries() : stream.isSelected && stream.isReady();
+  }
+
+  private @Nullable SubmitStream findStream(int bank) {
+    return streams.stream().filter(stream -> stream.bank == bank).findFirst().orElse(null);
+  }
+
+  private SubmitStream openStream(int bank) {
+    SubmitStream existing = findStream(bank);
+    if (existing != null) {
+      closeStream(existing);
+    }
+    streams.add(connector.apply(bank));
+    return streams.getLast();
+  }
+}
