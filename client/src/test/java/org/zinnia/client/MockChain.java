@@ -7,6 +7,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.UUID;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.stream.IntStream;
 import org.zinnia.client.grpc.Wire;
 import org.zinnia.client.grpc.WireCodec;
@@ -38,6 +39,7 @@ import org.zinnia.protocol.epoch.EpochRecord;
 import org.zinnia.protocol.evidence.Proof;
 import org.zinnia.protocol.hash.Digest;
 import org.zinnia.protocol.hash.Merkle;
+import org.zinnia.protocol.hash.MerkleFrontier;
 import org.zinnia.protocol.hash.MerkleTree;
 import org.zinnia.protocol.receipt.Receipt;
 
@@ -54,7 +56,10 @@ final class MockChain {
   /** A transfer of more than this is rejected. */
   static final long BALANCE = 1_000;
 
-  record Execution(BlockHeader header, EntryContent content, Outcome outcome) {}
+  private static final Map<String, SoftwareSigningKey> KEYS = new ConcurrentHashMap<>();
+
+  record Execution(
+      BlockHeader header, EntryContent content, Outcome outcome, MerkleFrontier frontier) {}
 
   /** The horizon of the next block. */
   volatile Horizon horizon = Horizon.ZERO;
@@ -72,8 +77,11 @@ final class MockChain {
   }
 
   static SoftwareSigningKey createKey(String name) {
-    return SoftwareSigningKey.fromSeed(
-        Digest.compute(name.getBytes(StandardCharsets.UTF_8)).encode());
+    return KEYS.computeIfAbsent(
+        name,
+        _ ->
+            SoftwareSigningKey.fromSeed(
+                Digest.compute(name.getBytes(StandardCharsets.UTF_8)).encode()));
   }
 
   static Credentials createCredentials() {
@@ -195,14 +203,17 @@ final class MockChain {
 
   synchronized void appendBlock(EntryContent content, Outcome outcome) {
     int height = executions.size() + 1;
+    MerkleFrontier frontier =
+        (executions.isEmpty() ? MerkleFrontier.EMPTY : executions.getLast().frontier)
+            .appendLeaf(getHeader(height - 1).computeId().hashHistoryLeaf());
     BlockHeader header =
         createHeader(
             Instance.MAIN,
             height,
             Digest.ZERO,
             content.hashResult(outcome),
-            buildHistory(height).getRoot());
-    executions.add(new Execution(header, content, outcome));
+            frontier.computeRoot());
+    executions.add(new Execution(header, content, outcome, frontier));
   }
 
   /** Adds a block whose header has the present height as its horizon. */
@@ -235,6 +246,7 @@ final class MockChain {
   /** Returns the newest receipt for {@code key} above {@code startHeight}, or null. */
   synchronized Receipt findReceipt(EntryKey key, long startHeight) {
     return executions.reversed().stream()
+        .filter(next -> next.content.id().equals(key.id()))
         .filter(next -> next.header.height() > startHeight && next.content.getKey().equals(key))
         .findFirst()
         .map(this::createReceipt)
