@@ -27,8 +27,5 @@ public final class Limits {
   /** A replica closes a connection that sends HTTP/2 pings more often. */
   public static final int MINIMUM_PING_INTERVAL_SECONDS = 10;
 
-  /** An OVERLOADED refusal with at least this delay asks the gateway to use another replica. */
-  public static final int MINIMUM_REDIRECT_MILLIS = 5_000;
-
   private Limits() {}
 }
