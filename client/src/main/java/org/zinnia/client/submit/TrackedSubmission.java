@@ -4,15 +4,10 @@ import java.time.Duration;
 import java.time.Instant;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.ExecutionException;
-import java.util.concurrent.Future;
-import java.util.concurrent.TimeUnit;
-import java.util.concurrent.TimeoutException;
 import org.jspecify.annotations.Nullable;
 import org.zinnia.client.Submission;
 import org.zinnia.client.SubmissionResult;
 import org.zinnia.client.UnavailableException;
-import org.zinnia.client.transport.NettyLoop;
 import org.zinnia.protocol.committee.BankSet;
 import org.zinnia.protocol.entry.Disposition;
 import org.zinnia.protocol.entry.EntryContent;
@@ -95,8 +90,8 @@ final class TrackedSubmission implements Submission {
   private volatile @Nullable EntryId id;
   private volatile long createdMillis;
   private volatile boolean isCancelRequested;
-  private volatile CompletableFuture<SubmissionResult> savedResult = new CompletableFuture<>();
-  private volatile CompletableFuture<SubmissionResult> finalResult = new CompletableFuture<>();
+  private final ResultSlot savedResult = new ResultSlot();
+  private final ResultSlot finalResult = new ResultSlot();
 
   private State state = State.WAITING;
   private @Nullable Delivery delivery;
@@ -177,12 +172,12 @@ final class TrackedSubmission implements Submission {
 
   @Override
   public CompletableFuture<SubmissionResult> getSaved() {
-    return copyFuture(savedResult);
+    return savedResult.createFuture();
   }
 
   @Override
   public CompletableFuture<SubmissionResult> getFinal() {
-    return copyFuture(finalResult);
+    return finalResult.createFuture();
   }
 
   @Override
@@ -197,18 +192,17 @@ final class TrackedSubmission implements Submission {
 
   @Override
   public SubmissionResult getCurrentResult() {
-    CompletableFuture<SubmissionResult> current = savedResult;
-    return current.state() == Future.State.SUCCESS ? current.resultNow() : SubmissionResult.UNKNOWN;
+    return savedResult.getResultNow();
   }
 
   @Override
   public SubmissionResult awaitSaved(Duration timeout) throws InterruptedException {
-    return awaitResult(savedResult, timeout);
+    return savedResult.awaitResult(timeout);
   }
 
   @Override
   public SubmissionResult awaitFinal(Duration timeout) throws InterruptedException {
-    return awaitResult(finalResult, timeout);
+    return finalResult.awaitResult(timeout);
   }
 
   /** Names the order in a message. */
@@ -311,7 +305,7 @@ final class TrackedSubmission implements Submission {
    */
   void withdrawDelivery(@Nullable ReversalProof reversal) {
     if (state == State.FINAL) {
-      finalResult = new CompletableFuture<>();
+      finalResult.withdrawResult();
     }
     enterState(State.WAITING);
     withdrawSavedResult();
@@ -322,9 +316,7 @@ final class TrackedSubmission implements Submission {
 
   /** Withdraws a saved result that may be displaced. */
   void withdrawSavedResult() {
-    if (savedResult.isDone()) {
-      savedResult = new CompletableFuture<>();
-    }
+    savedResult.withdrawResult();
   }
 
   /** Returns true once for each delivery. */
@@ -339,55 +331,27 @@ final class TrackedSubmission implements Submission {
   }
 
   void completeSaved(SubmissionResult result) {
-    savedResult.complete(result);
+    if (!savedResult.isDone()) {
+      savedResult.setResult(result);
+    }
   }
 
   /** Completes both futures. It must be in the state FINAL. */
   void completeFinal(SubmissionResult result) {
-    if (!savedResult.complete(result)) {
-      savedResult = finalResult;
-    }
-    finalResult.complete(result);
+    savedResult.setResult(result);
+    finalResult.setResult(result);
   }
 
   /** Enters FAILED. A saved result outlasts only the end of the client. */
   void fail(RuntimeException failure) {
     enterState(State.FAILED);
-    if (!savedResult.completeExceptionally(failure) && !(failure instanceof UnavailableException)) {
-      savedResult = finalResult;
+    if (!savedResult.isDone() || !(failure instanceof UnavailableException)) {
+      savedResult.setFailure(failure);
     }
-    finalResult.completeExceptionally(failure);
+    finalResult.setFailure(failure);
   }
 
   private static long convertTime(@Nullable Instant time) {
     return time == null ? UNKNOWN_TIME : time.toEpochMilli();
-  }
-
-  /** A caller's timeout must affect no other. Unlike {@code copy()}, it wraps no exception. */
-  private static CompletableFuture<SubmissionResult> copyFuture(
-      CompletableFuture<SubmissionResult> source) {
-    CompletableFuture<SubmissionResult> copy = new CompletableFuture<>();
-    source.handle(
-        (value, failure) ->
-            failure == null ? copy.complete(value) : copy.completeExceptionally(failure));
-    return copy;
-  }
-
-  private static SubmissionResult awaitResult(
-      CompletableFuture<SubmissionResult> future, Duration timeout) throws InterruptedException {
-    if (!future.isDone() && timeout.isPositive()) {
-      NettyLoop.requireBlockingAllowed("waiting for a submission");
-    }
-    try {
-      return future.get(timeout.toNanos(), TimeUnit.NANOSECONDS);
-    } catch (TimeoutException exception) {
-      return SubmissionResult.UNKNOWN;
-    } catch (ExecutionException exception) {
-      if (exception.getCause() instanceof RuntimeException failure
-          && !(failure instanceof UnavailableException)) {
-        throw failure;
-      }
-      return SubmissionResult.UNKNOWN;
-    }
   }
 }
