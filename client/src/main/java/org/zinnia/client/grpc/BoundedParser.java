@@ -12,7 +12,6 @@ import io.grpc.MethodDescriptor;
 import io.grpc.Status;
 import java.io.IOException;
 import java.io.InputStream;
-import java.nio.ByteBuffer;
 import java.util.Objects;
 
 /**
@@ -64,7 +63,7 @@ public final class BoundedParser<T> {
       @Override
       public T parse(InputStream stream) {
         try {
-          return parseMessage(ByteBuffer.wrap(stream.readAllBytes()));
+          return parseMessage(stream.readAllBytes());
         } catch (IOException exception) {
           throw failure
               .withDescription(failure.getDescription() + ": " + exception.getMessage())
@@ -76,7 +75,7 @@ public final class BoundedParser<T> {
   }
 
   @SuppressWarnings("unchecked") // The parser is that of a prototype of T.
-  T parseMessage(ByteBuffer bytes) throws IOException {
+  T parseMessage(byte[] bytes) throws IOException {
     countElements(CodedInputStream.newInstance(bytes), descriptor, 0);
     return (T) parser.parseFrom(bytes);
   }

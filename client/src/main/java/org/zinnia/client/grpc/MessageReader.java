@@ -3,6 +3,7 @@ package org.zinnia.client.grpc;
 import io.grpc.Status;
 import io.grpc.StatusRuntimeException;
 import io.netty.buffer.ByteBuf;
+import io.netty.buffer.ByteBufUtil;
 import io.netty.buffer.Unpooled;
 import java.io.IOException;
 import java.util.function.Consumer;
@@ -113,7 +114,9 @@ final class MessageReader<T> {
         }
         data.skipBytes(PREFIX_LENGTH + (int) length);
         requestedCount--;
-        onMessage.accept(parser.parseMessage(data.nioBuffer(start + PREFIX_LENGTH, (int) length)));
+        // Protobuf would allocate 4 KB to read a direct buffer.
+        onMessage.accept(
+            parser.parseMessage(ByteBufUtil.getBytes(data, start + PREFIX_LENGTH, (int) length)));
       }
     } catch (IOException exception) {
       throw createFailure(Status.INTERNAL, "a message is malformed: " + exception.getMessage());
