@@ -1,5 +1,6 @@
 package org.zinnia.testbed.check;
 
+import org.jspecify.annotations.Nullable;
 import com.google.common.collect.Range;
 import com.google.common.collect.RangeSet;
 import com.google.common.collect.TreeRangeSet;
@@ -90,10 +91,7 @@ final class LedgerReplay {
     if (header.hasFlag(BlockHeader.REPLAY)) {
       lastReplayHeights.put(header.epoch(), height);
     }
-    for (ExportedBlock.Result result : block.results()) {
-      executeResult(header, result);
-      lastTransferHeight = height;
-    }
+    executeResults(header, block.results());
     while (!reads.isEmpty() && reads.getFirst().view().height() <= height) {
       checkRead(reads.removeFirst(), header);
     }
@@ -133,8 +131,24 @@ final class LedgerReplay {
     }
   }
 
-  private void executeResult(BlockHeader header, ExportedBlock.Result result) {
-    TransferTable.Row transfer = transfers.findTransfer(result.gateway(), result.orderNumber());
+  /** Finds all rows first, and counts the cases once, so that the cache misses overlap. */
+  private void executeResults(BlockHeader header, List<ExportedBlock.Result> results) {
+    TransferTable.@Nullable Row[] rows = new TransferTable.Row[results.size()];
+    for (int index = 0; index < rows.length; index++) {
+      ExportedBlock.Result result = results.get(index);
+      rows[index] = transfers.findTransfer(result.gateway(), result.orderNumber());
+    }
+    int correctCount = 0;
+    for (int index = 0; index < rows.length; index++) {
+      correctCount += executeResult(header, results.get(index), rows[index]) ? 1 : 0;
+      lastTransferHeight = height;
+    }
+    verdicts.addUnconditionalCases(Promise.LEDGER_IS_CORRECT, correctCount);
+  }
+
+  /** Returns whether the outcome is correct. */
+  private boolean executeResult(
+      BlockHeader header, ExportedBlock.Result result, TransferTable.@Nullable Row transfer) {
     // ReceiptCheck decides whether the gateway had a reason to cancel.
     boolean isCancel = result.outcome() == Outcome.CANCELLED;
     if (transfer == null || !(isCancel || transfer.hasContent(result))) {
@@ -142,7 +156,7 @@ final class LedgerReplay {
           Promise.LEDGER_IS_CORRECT,
           false,
           () -> "height " + height + " has " + result + ", which no gateway sent");
-      return;
+      return false;
     }
     if (transfer.getHeight() != 0) {
       verdicts.checkUnconditionalCase(
@@ -160,21 +174,19 @@ final class LedgerReplay {
             && transfer.hasFlag(TransferTable.Flag.REJECTED_WHEN_DISPLACED)
             && result.outcome() == Outcome.REJECTED_INSUFFICIENT_FUNDS;
     Outcome expected = staysRejected || isCancel ? result.outcome() : computeOutcome(result);
-    verdicts.checkUnconditionalCase(
-        Promise.LEDGER_IS_CORRECT,
-        result.outcome() == expected,
-        () ->
-            transfer
-                + " has outcome "
-                + result.outcome()
-                + " at height "
-                + height
-                + ", expected "
-                + expected);
+    if (result.outcome() != expected) {
+      verdicts.checkUnconditionalCase(
+          Promise.LEDGER_IS_CORRECT,
+          false,
+          () ->
+              "%s has outcome %s at height %d, expected %s"
+                  .formatted(transfer, result.outcome(), height, expected));
+    }
     if (result.outcome() == Outcome.APPLIED) {
       balances[result.debitAccount()] -= result.amount();
       balances[result.creditAccount()] += result.amount();
     }
+    return result.outcome() == expected;
   }
 
   private Outcome computeOutcome(ExportedBlock.Result result) {

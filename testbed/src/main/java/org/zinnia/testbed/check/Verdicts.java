@@ -55,6 +55,12 @@ public final class Verdicts {
     getUnconditional().checkCase(promise, isKept, message);
   }
 
+  /** Counts cases like {@link #checkUnconditionalCase}, all of which have kept {@code promise}. */
+  void addUnconditionalCases(Promise promise, int count) {
+    caseCounts[promise.ordinal()].add(count);
+    getUnconditional().caseCounts[promise.ordinal()].add(count);
+  }
+
   /** Keeps only the unconditional cases of every promise that is not in {@code promises}. */
   synchronized void retainPromises(Set<Promise> promises) {
     Verdicts kept = getUnconditional();

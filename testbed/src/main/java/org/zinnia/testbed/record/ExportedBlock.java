@@ -1,5 +1,14 @@
 package org.zinnia.testbed.record;
 
+import java.util.concurrent.Callable;
+import java.util.concurrent.ExecutionException;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
+import java.util.concurrent.Future;
+import java.util.Optional;
+import java.util.Objects;
+import com.google.common.base.Throwables;
+import com.google.common.util.concurrent.Uninterruptibles;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.ArrayList;
@@ -47,12 +56,29 @@ public record ExportedBlock(
         header, isDisplaced, evidenceBytes, signedEntryCount, groupCount, otherResults);
   }
 
+  /** Another thread decodes each block while {@code consumer} has the previous one. */
   public static void readFile(Path file, Consumer<ExportedBlock> consumer) throws IOException {
-    try (VarintInput input = new VarintInput(file, FORMAT)) {
+    try (VarintInput input = new VarintInput(file, FORMAT);
+        ExecutorService decoder = Executors.newSingleThreadExecutor()) {
       OrderNumbers numbers = new OrderNumbers();
-      while (input.hasRemaining()) {
-        consumer.accept(read(input, numbers));
+      Callable<Optional<ExportedBlock>> readNext =
+          () -> input.hasRemaining() ? Optional.of(read(input, numbers)) : Optional.empty();
+      for (Optional<ExportedBlock> block = awaitBlock(decoder.submit(readNext));
+          block.isPresent(); ) {
+        Future<Optional<ExportedBlock>> next = decoder.submit(readNext);
+        consumer.accept(block.get());
+        block = awaitBlock(next);
       }
+    }
+  }
+
+  private static Optional<ExportedBlock> awaitBlock(Future<Optional<ExportedBlock>> block)
+      throws IOException {
+    try {
+      return Uninterruptibles.getUninterruptibly(block);
+    } catch (ExecutionException exception) {
+      Throwables.throwIfUnchecked(Objects.requireNonNull(exception.getCause()));
+      throw new IOException(exception.getCause());
     }
   }
 
