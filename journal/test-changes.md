@@ -348,7 +348,7 @@ A separate review compared the checkers of the simulator and the testbed with `a
 | `FeedCheck` | As strict as before `a3835b62`, which dropped a lost branch's blocks before it looked for their reversals. |
 | `ClientAudit`, `FinalAudit`, `ReplayAudit` | **Weaker at first; restored.** They missed a payment under a foreign id, trusted a replica's own forgotten height, and skipped the last closed epoch. |
 | Saved entries of a segment below the forgotten height, or of the other format version | Exempt, as the ledger's rules leave them out of a replay. |
-| The testbed's read of a gateway | **Weaker.** A gateway has no used numbers to compare, so only balances show that a stale read is the checkpoint's. Lookups of orders are checked in addition. |
+| The testbed's read of a gateway | **Weaker.** A gateway has no used numbers to compare, so only balances show that a stale read is the checkpoint's. Lookups of orders are checked in addition. The read was [deleted later](testbed-scale.md#changed-checks). |
 | Seeded runs with a small retention, a third of all | They have no timed attack, so they check neither `PAUSE_IS_BOUNDED` nor `BLOCKS_ARE_BOUNDED`. |
 | `PayerHost` | Accepts a conflict for a watched receipt whose id another operation won, after 20 of 4,000 seeds failed on that documented result. The receipt is still compared with the history. |
 | `BackfillTest`, `SyncTest` | No longer wait for signing, since a replica without its index prepares no block. |

@@ -7,7 +7,6 @@ import org.zinnia.protocol.entry.Outcome;
 import org.zinnia.testbed.record.ExportedBlock;
 import org.zinnia.testbed.record.TrafficRecord;
 import org.zinnia.testbed.scenario.ClusterShape;
-import org.zinnia.testbed.scenario.Order;
 
 /** The events that the history has for each bank, by block. */
 final class FeedExpectation {
@@ -53,9 +52,7 @@ final class FeedExpectation {
   }
 
   private void addTransfer(Block block, ExportedBlock.Result result) {
-    long digest =
-        TrafficRecord.FeedChange.computeDigest(
-            new Order(result.gateway(), result.orderNumber()).computeId());
+    long digest = TrafficRecord.FeedChange.computeDigest(result.gateway(), result.orderNumber());
     int debitBank = shape.getBank(result.debitAccount());
     int creditBank = shape.getBank(result.creditAccount());
     block.eventCounts[debitBank]++;

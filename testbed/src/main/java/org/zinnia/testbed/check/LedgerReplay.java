@@ -1,6 +1,5 @@
 package org.zinnia.testbed.check;
 
-import org.jspecify.annotations.Nullable;
 import com.google.common.collect.Range;
 import com.google.common.collect.RangeSet;
 import com.google.common.collect.TreeRangeSet;
@@ -12,6 +11,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.stream.Collectors;
+import org.jspecify.annotations.Nullable;
 import org.zinnia.protocol.chain.BlockHeader;
 import org.zinnia.protocol.entry.Outcome;
 import org.zinnia.protocol.epoch.EpochRecord;

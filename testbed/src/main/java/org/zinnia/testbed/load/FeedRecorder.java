@@ -7,10 +7,8 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import org.zinnia.client.EventFeed;
-import org.zinnia.protocol.chain.BlockHeader;
 import org.zinnia.protocol.chain.BlockId;
 import org.zinnia.protocol.receipt.Receipt;
-import org.zinnia.protocol.receipt.ReversalProof;
 import org.zinnia.testbed.record.TrafficRecord;
 import org.zinnia.testbed.record.WallClock;
 import org.zinnia.testbed.scenario.Order;
@@ -26,9 +24,17 @@ final class FeedRecorder {
   private final Map<BlockId, BitSet> bookedLeavesByBlock = new HashMap<>();
 
   /** The events of the batches that end above the cursor's final height. */
-  private final Deque<List<Receipt>> nonFinalBatches = new ArrayDeque<>();
+  private final Deque<List<Event>> nonFinalBatches = new ArrayDeque<>();
 
   private long finalHeight;
+
+  /** Much smaller than its receipt, because finality can be delayed for millions of events. */
+  private record Event(
+      TrafficRecord.CertifiedBlock block, int leafIndex, int gateway, long orderNumber) {
+    long getHeight() {
+      return block.id().height();
+    }
+  }
 
   /** {@code recordsReversals} adds a record for each reversal, to compare two feeds of a bank. */
   FeedRecorder(TrafficRecord.Feed feed, boolean recordsReversals, GatewayRecorder recorder) {
@@ -43,17 +49,18 @@ final class FeedRecorder {
 
   void recordBatch(EventFeed.Batch batch) {
     withdrawEvents(
-        batch.reversals().stream().map(ReversalProof::displacedReceipt).toList(),
+        batch.reversals().stream().map(proof -> createEvent(proof.displacedReceipt())).toList(),
         batch.isFromOwnReceipts());
-    recordChanges(batch.transfers(), false);
+    List<Event> events = batch.transfers().stream().map(this::createEvent).toList();
+    recordChanges(events, false);
     recorder.writeRecord(
         new TrafficRecord.FeedCursor(WallClock.getMicros(), feed, batch.cursor().getHeight()));
-    if (!batch.transfers().isEmpty()) {
-      nonFinalBatches.add(batch.transfers());
+    if (!events.isEmpty()) {
+      nonFinalBatches.add(events);
     }
     finalHeight = batch.cursor().getFinalHeight();
     while (!nonFinalBatches.isEmpty()
-        && getHeight(nonFinalBatches.getFirst().getLast()) <= finalHeight) {
+        && nonFinalBatches.getFirst().getLast().getHeight() <= finalHeight) {
       nonFinalBatches.removeFirst();
     }
   }
@@ -63,47 +70,49 @@ final class FeedRecorder {
     withdrawEvents(
         nonFinalBatches.stream()
             .flatMap(List::stream)
-            .filter(receipt -> getHeight(receipt) > Math.max(height, finalHeight))
-            .filter(
-                receipt ->
-                    getBookedLeaves(recorder.describeBlock(receipt.blockProof()))
-                        .get(receipt.leafIndex()))
+            .filter(event -> event.getHeight() > Math.max(height, finalHeight))
+            .filter(event -> getBookedLeaves(event.block.id()).get(event.leafIndex))
             .toList(),
         true);
     nonFinalBatches.clear();
   }
 
-  private void withdrawEvents(List<Receipt> receipts, boolean isFromOwnReceipts) {
-    recordChanges(receipts, true);
-    for (Receipt receipt : recordsReversals ? receipts : List.<Receipt>of()) {
-      Order order = recorder.findOrder(receipt);
+  private Event createEvent(Receipt receipt) {
+    Order order = recorder.findOrder(receipt);
+    return new Event(
+        recorder.describeBlock(receipt.blockProof()),
+        receipt.leafIndex(),
+        order.gateway(),
+        order.number());
+  }
+
+  private void withdrawEvents(List<Event> events, boolean isFromOwnReceipts) {
+    recordChanges(events, true);
+    for (Event event : recordsReversals ? events : List.<Event>of()) {
       recorder.writeRecord(
           new TrafficRecord.FeedReversal(
               WallClock.getMicros(),
               feed,
-              order.gateway(),
-              order.number(),
-              recorder.describeBlock(receipt.blockProof()),
+              event.gateway,
+              event.orderNumber,
+              event.block,
               isFromOwnReceipts));
     }
   }
 
-  /** Writes one record for each run of {@code receipts} that shares a block. */
-  private void recordChanges(List<Receipt> receipts, boolean isReversal) {
-    for (int index = 0; index < receipts.size(); ) {
-      TrafficRecord.CertifiedBlock block = recorder.describeBlock(receipts.get(index).blockProof());
-      BlockHeader header = receipts.get(index).blockProof().header();
-      BitSet bookedLeaves = getBookedLeaves(block);
+  /** Writes one record for each run of {@code events} that shares a block. */
+  private void recordChanges(List<Event> events, boolean isReversal) {
+    for (int index = 0; index < events.size(); ) {
+      TrafficRecord.CertifiedBlock block = events.get(index).block;
+      BitSet bookedLeaves = getBookedLeaves(block.id());
       int eventCount = 0;
       long digest = 0;
-      for (;
-          index < receipts.size() && receipts.get(index).blockProof().header().equals(header);
-          index++) {
-        Receipt receipt = receipts.get(index);
-        if (bookedLeaves.get(receipt.leafIndex()) == isReversal) {
-          bookedLeaves.flip(receipt.leafIndex());
+      for (; index < events.size() && events.get(index).block.equals(block); index++) {
+        Event event = events.get(index);
+        if (bookedLeaves.get(event.leafIndex) == isReversal) {
+          bookedLeaves.flip(event.leafIndex);
           eventCount++;
-          digest += TrafficRecord.FeedChange.computeDigest(receipt.content().id());
+          digest += TrafficRecord.FeedChange.computeDigest(event.gateway, event.orderNumber);
         }
       }
       recorder.writeRecord(
@@ -112,11 +121,7 @@ final class FeedRecorder {
     }
   }
 
-  private BitSet getBookedLeaves(TrafficRecord.CertifiedBlock block) {
-    return bookedLeavesByBlock.computeIfAbsent(block.id(), _ -> new BitSet());
-  }
-
-  private static long getHeight(Receipt receipt) {
-    return receipt.blockProof().header().height();
+  private BitSet getBookedLeaves(BlockId block) {
+    return bookedLeavesByBlock.computeIfAbsent(block, _ -> new BitSet());
   }
 }

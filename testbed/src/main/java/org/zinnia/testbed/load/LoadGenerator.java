@@ -15,6 +15,7 @@ import java.util.concurrent.ExecutionException;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.Future;
+import java.util.concurrent.Phaser;
 import java.util.concurrent.RejectedExecutionException;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.random.RandomGenerator;
@@ -75,6 +76,8 @@ public final class LoadGenerator implements Closeable {
   private final List<Workload> workloads;
   private @Nullable Session session;
   private volatile @Nullable Future<?> revealTask;
+  private final Phaser activeSenders = new Phaser(1);
+  private volatile boolean isFinishing;
   private volatile long cpuMicros;
   private long unsettledMicros;
   private int previousUnaccountedCount;
@@ -171,6 +174,7 @@ public final class LoadGenerator implements Closeable {
                 ? new EventPlayer(scenario, startMicros, handler)
                 : new EventPlayer(leader, handler));
     for (Workload workload : workloads) {
+      activeSenders.register();
       tasks.add(
           startTask("load-sender", () -> sendTransfers(workload, startMicros, recorder, repeater)));
     }
@@ -258,10 +262,14 @@ public final class LoadGenerator implements Closeable {
   /** Completes the records, and writes the latency histogram and the sample files. */
   public Summary finishLoad() throws IOException {
     Session current = getSession();
+    // A sender that is behind its schedule never sleeps, so it would not see an interrupt.
+    isFinishing = true;
     int unaccountedCount =
         clients.values().stream().mapToInt(client -> client.getStatus().unaccountedCount()).sum()
             + (revealTask == null || revealTask.isDone() ? 0 : 1);
     threads.shutdownNow();
+    // A transfer that is submitted after the records have closed would appear to be forged.
+    activeSenders.arriveAndAwaitAdvance();
     current.recorder.writeRecord(
         new TrafficRecord.Finished(WallClock.getMicros(), cpuMicros, unaccountedCount));
     current.recorder.close();
@@ -324,7 +332,7 @@ public final class LoadGenerator implements Closeable {
     RandomGenerator references = ThreadLocalRandom.current();
     try {
       for (TransferRequest request = workload.createNextRequest();
-          request != null;
+          request != null && !isFinishing;
           request = workload.createNextRequest()) {
         long scheduledMicros = startMicros + request.offsetMicros();
         // Waking once a millisecond costs half a millisecond of latency and saves most system
@@ -360,6 +368,8 @@ public final class LoadGenerator implements Closeable {
       if (!pool.hasEpochConflict()) {
         throw exception;
       }
+    } finally {
+      activeSenders.arriveAndDeregister();
     }
   }
 

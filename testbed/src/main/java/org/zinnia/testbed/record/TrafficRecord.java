@@ -1,9 +1,9 @@
 package org.zinnia.testbed.record;
 
+import it.unimi.dsi.fastutil.HashCommon;
 import org.zinnia.consensus.api.ReplicaState;
 import org.zinnia.protocol.chain.BlockId;
 import org.zinnia.protocol.committee.BankSet;
-import org.zinnia.protocol.entry.EntryId;
 import org.zinnia.protocol.entry.Outcome;
 
 /**
@@ -104,9 +104,8 @@ public sealed interface TrafficRecord {
       int eventCount,
       long digest)
       implements TrafficRecord {
-    /** The low half of an order's id is a hash of its gateway and its number. */
-    public static long computeDigest(EntryId id) {
-      return id.low();
+    public static long computeDigest(int gateway, long orderNumber) {
+      return HashCommon.murmurHash3(HashCommon.murmurHash3(gateway + 1L) + orderNumber);
     }
   }
 
