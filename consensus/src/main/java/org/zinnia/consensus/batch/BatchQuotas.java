@@ -64,6 +64,6 @@ final class BatchQuotas {
   }
 
   private long getSize(Batch batch) {
-    return Math.max(batch.getEncodedLength(), quotaBytes / BATCHES_PER_QUOTA);
+    return Math.max(batch.getUnpackedLength(), quotaBytes / BATCHES_PER_QUOTA);
   }
 }

@@ -1,14 +1,13 @@
 package org.zinnia.protocol.entry;
 
 import java.nio.ByteBuffer;
-import java.security.MessageDigest;
 import java.util.Arrays;
 import java.util.List;
+import java.util.Objects;
 import java.util.UUID;
 import org.jspecify.annotations.Nullable;
 import org.zinnia.protocol.codec.ByteReader;
 import org.zinnia.protocol.codec.ByteWriter;
-import org.zinnia.protocol.codec.Domain;
 import org.zinnia.protocol.codec.Encodable;
 import org.zinnia.protocol.codec.InvalidDataException;
 import org.zinnia.protocol.crypto.PublicKey;
@@ -41,6 +40,8 @@ public final class Batch implements Encodable {
   private final byte[] items;
   private final int[] gatewayIds;
   private final @Nullable GroupTable groups;
+  private final boolean hasSequenceEntry;
+  private volatile byte @Nullable [] packedGroups;
   private @Nullable Digest digest;
   private volatile @Nullable SignatureChecks signatureChecks;
 
@@ -82,11 +83,17 @@ public final class Batch implements Encodable {
     this.items = items;
     this.gatewayIds = gatewayIds;
     this.groups = groups;
+    int index = 0;
+    while (index < entryCount && BigEndian.getLong(items, index * ITEM_LENGTH) != 0) {
+      index++;
+    }
+    hasSequenceEntry = index < entryCount;
   }
 
-  static Batch createSigned(int epoch, int origin, boolean isLegacy, byte[] items, byte[] rows) {
+  static Batch createSigned(
+      int epoch, int origin, boolean isLegacy, byte[] items, byte[] headers, byte[] signatures) {
     int[] gatewayIds = new int[items.length / ITEM_LENGTH];
-    GroupTable groups = new GroupTable(rows, gatewayIds.length);
+    GroupTable groups = new GroupTable(headers, signatures, gatewayIds.length);
     for (int index = 0; index < gatewayIds.length; index++) {
       int group = groups.getGroupIndex(index);
       gatewayIds[index] = groups.getGatewayId(group);
@@ -138,11 +145,16 @@ public final class Batch implements Encodable {
     return BatchCodec.computeLength(this);
   }
 
+  /** Returns the length of the groups as their gateways send them, which is about their memory. */
+  public int getUnpackedLength() {
+    return items.length + getGroupCount() * (Group.HEADER_LENGTH + Signature.LENGTH);
+  }
+
   public Digest getDigest() {
     // A race only repeats the computation: Digest is immutable.
     Digest result = digest;
     if (result == null) {
-      result = computeDigest();
+      result = BatchCodec.computeDigest(this);
       digest = result;
     }
     return result;
@@ -158,6 +170,11 @@ public final class Batch implements Encodable {
 
   public boolean isLegacy() {
     return isLegacy;
+  }
+
+  /** Returns whether any entry has a sequence number. */
+  public boolean hasSequenceEntry() {
+    return hasSequenceEntry;
   }
 
   public int getEntryCount() {
@@ -244,8 +261,7 @@ public final class Batch implements Encodable {
           && Arrays.equals(getLegacyEntryBytes(), other.getLegacyEntryBytes());
     }
     if (groups != null && other.groups != null) {
-      return Arrays.equals(items, other.items)
-          && Arrays.equals(groups.getRows(), other.groups.getRows());
+      return Arrays.equals(getPackedGroups(), other.getPackedGroups());
     }
     return groups == other.groups
         && Arrays.equals(items, other.items)
@@ -392,7 +408,10 @@ public final class Batch implements Encodable {
 
   /** Returns an equal batch that shares the entries of this one, and has no signature checks. */
   public Batch withoutSignatureChecks() {
-    return new Batch(epoch, origin, isLegacy, items, gatewayIds, groups);
+    Batch copy = new Batch(epoch, origin, isLegacy, items, gatewayIds, groups);
+    copy.packedGroups = packedGroups;
+    copy.digest = digest;
+    return copy;
   }
 
   public void setSignatureChecks(SignatureChecks checks) {
@@ -404,8 +423,18 @@ public final class Batch implements Encodable {
     return items;
   }
 
-  @Nullable GroupTable getGroupTable() {
-    return groups;
+  /** The batch must be signed. Do not modify the result. */
+  byte[] getPackedGroups() {
+    byte[] result = packedGroups;
+    if (result == null) {
+      result = BatchCodec.packGroups(items, Objects.requireNonNull(groups));
+      packedGroups = result;
+    }
+    return result;
+  }
+
+  void setPackedGroups(byte[] packed) {
+    packedGroups = packed;
   }
 
   void copyGroupHeader(int group, byte[] target, int offset) {
@@ -425,18 +454,6 @@ public final class Batch implements Encodable {
     }
     BigEndian.setInt(target, offset, getEntryEpoch(index));
     copyContent(index, target, offset + Integer.BYTES);
-  }
-
-  private Digest computeDigest() {
-    MessageDigest hasher = Digest.getHasher();
-    if (isLegacy) {
-      hasher.update(Domain.BATCH.createWriter().writeInt(epoch).writeByte(origin).toBuffer());
-      hasher.update(getLegacyEntryBytes());
-    } else {
-      hasher.update(Domain.GROUP_BATCH.createWriter().toBuffer());
-      hasher.update(new ByteWriter(getEncodedLength()).write(this).toBuffer());
-    }
-    return Digest.fromBytes(hasher.digest(), 0);
   }
 
   private ByteReader createItemReader(int start, int count) {

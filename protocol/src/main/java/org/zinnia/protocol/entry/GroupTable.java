@@ -3,28 +3,36 @@ package org.zinnia.protocol.entry;
 import org.zinnia.protocol.codec.InvalidDataException;
 import org.zinnia.protocol.crypto.Signature;
 
-/** The groups of a signed batch without their items: one row of header and signature for each. */
+/** The groups of a signed batch without their items: a header and a signature for each. */
 final class GroupTable {
-  static final int ROW_LENGTH = Group.HEADER_LENGTH + Signature.LENGTH;
   static final int GATEWAY_OFFSET = 4;
   static final int HORIZON_OFFSET = 8;
   static final int COUNT_OFFSET = 24;
 
-  private final byte[] rows;
+  private final byte[] headers;
+  private final byte[] signatures;
+  private final int signatureOffset;
   private final int[] starts;
   private final short[] groupIndexes;
 
-  /** Takes ownership of {@code rows}, and throws unless they have {@code entryCount} entries. */
-  GroupTable(byte[] rows, int entryCount) {
-    int groupCount = rows.length / ROW_LENGTH;
-    this.rows = rows;
+  /**
+   * Takes ownership of the arrays, and throws unless the groups have {@code entryCount} entries.
+   *
+   * @param signatures ends with the groups' signatures, so it can be the batch's packed form
+   */
+  GroupTable(byte[] headers, byte[] signatures, int entryCount) {
+    int groupCount = headers.length / Group.HEADER_LENGTH;
+    this.headers = headers;
+    this.signatures = signatures;
+    signatureOffset = signatures.length - groupCount * Signature.LENGTH;
     starts = new int[groupCount + 1];
     for (int group = 0; group < groupCount; group++) {
-      starts[group + 1] = starts[group] + (rows[group * ROW_LENGTH + COUNT_OFFSET] & 0xff) + 1;
+      starts[group + 1] =
+          starts[group] + (headers[group * Group.HEADER_LENGTH + COUNT_OFFSET] & 0xff) + 1;
     }
-    if (rows.length % ROW_LENGTH != 0 || starts[groupCount] != entryCount) {
+    if (starts[groupCount] != entryCount) {
       throw new InvalidDataException(
-          "groups of %d bytes do not have entryCount=%d".formatted(rows.length, entryCount));
+          "%d groups do not have entryCount=%d".formatted(groupCount, entryCount));
     }
     groupIndexes = new short[entryCount];
     for (int group = 0; group < groupCount; group++) {
@@ -35,8 +43,8 @@ final class GroupTable {
   }
 
   /** Do not modify the result. */
-  byte[] getRows() {
-    return rows;
+  byte[] getHeaders() {
+    return headers;
   }
 
   int getGroupCount() {
@@ -56,25 +64,30 @@ final class GroupTable {
   }
 
   int getEpoch(int group) {
-    return BigEndian.getInt(rows, group * ROW_LENGTH);
+    return BigEndian.getInt(headers, group * Group.HEADER_LENGTH);
   }
 
   int getGatewayId(int group) {
-    return BigEndian.getInt(rows, group * ROW_LENGTH + GATEWAY_OFFSET);
+    return BigEndian.getInt(headers, group * Group.HEADER_LENGTH + GATEWAY_OFFSET);
   }
 
   Horizon getHorizon(int group) {
-    int offset = group * ROW_LENGTH + HORIZON_OFFSET;
+    int offset = group * Group.HEADER_LENGTH + HORIZON_OFFSET;
     return new Horizon(
-        BigEndian.getLong(rows, offset), BigEndian.getLong(rows, offset + Long.BYTES));
+        BigEndian.getLong(headers, offset), BigEndian.getLong(headers, offset + Long.BYTES));
   }
 
   void copyHeader(int group, byte[] target, int offset) {
-    System.arraycopy(rows, group * ROW_LENGTH, target, offset, Group.HEADER_LENGTH);
+    System.arraycopy(headers, group * Group.HEADER_LENGTH, target, offset, Group.HEADER_LENGTH);
   }
 
   void copySignature(int group, byte[] target, int offset) {
     System.arraycopy(
-        rows, group * ROW_LENGTH + Group.HEADER_LENGTH, target, offset, Signature.LENGTH);
+        signatures, signatureOffset + group * Signature.LENGTH, target, offset, Signature.LENGTH);
+  }
+
+  void copySignatures(byte[] target, int offset) {
+    System.arraycopy(
+        signatures, signatureOffset, target, offset, signatures.length - signatureOffset);
   }
 }

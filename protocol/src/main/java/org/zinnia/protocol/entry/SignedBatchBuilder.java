@@ -8,13 +8,15 @@ import org.zinnia.protocol.crypto.Signature;
 /** Collects signed groups into one batch, without decoding their entries. */
 public final class SignedBatchBuilder {
   private final ByteWriter items = new ByteWriter();
-  private final ByteWriter rows = new ByteWriter();
-  private final byte[] row = new byte[GroupTable.ROW_LENGTH];
+  private final ByteWriter headers = new ByteWriter();
+  private final ByteWriter signatures = new ByteWriter();
+  private final byte[] buffer = new byte[Signature.LENGTH];
 
   public void addGroup(Batch source, int group) {
-    source.copyGroupHeader(group, row, 0);
-    source.copySignature(group, row, Group.HEADER_LENGTH);
-    rows.writeBytes(row);
+    source.copyGroupHeader(group, buffer, 0);
+    headers.writeBytes(buffer, 0, Group.HEADER_LENGTH);
+    source.copySignature(group, buffer, 0);
+    signatures.writeBytes(buffer);
     items.writeBytes(
         source.getItems(),
         source.getGroupStart(group) * Group.Item.LENGTH,
@@ -29,7 +31,8 @@ public final class SignedBatchBuilder {
     int itemCount = (header[GroupTable.COUNT_OFFSET] & 0xff) + 1;
     byte[] groupItems = reader.readBytes(itemCount * Group.Item.LENGTH);
     byte[] signature = reader.readBytes(Signature.LENGTH);
-    rows.writeBytes(header).writeBytes(signature);
+    headers.writeBytes(header);
+    signatures.writeBytes(signature);
     items.writeBytes(groupItems);
   }
 
@@ -43,6 +46,11 @@ public final class SignedBatchBuilder {
    */
   public Batch buildBatch(int epoch, int origin) {
     return Batch.createSigned(
-        epoch, origin, /* isLegacy= */ false, items.toBytes(), rows.toBytes());
+        epoch,
+        origin,
+        /* isLegacy= */ false,
+        items.toBytes(),
+        headers.toBytes(),
+        signatures.toBytes());
   }
 }
