@@ -16,6 +16,9 @@ import org.zinnia.protocol.entry.Batch;
  * tag carries over to the next block, so neither small nor large batches gain an advantage.
  */
 public final class BatchSelector {
+  /** The lookups of a backlog expire together, so this many of an origin are repeated at once. */
+  private static final int LOOKUP_COUNT = 16;
+
   private final ReplicaContext context;
   private final BatchPool pool;
   private final SignatureRefresher refresher;
@@ -73,9 +76,18 @@ public final class BatchSelector {
         queue.finishTag = 0;
         continue;
       }
+      // Ending the block here would turn a backlog of checks into many small blocks.
+      if (!next.isChecked) {
+        pool.getSignatureQueue().addProposedBatch(next);
+        continue;
+      }
       // Passing over this batch would let later key changes keep its verdicts stale for good.
-      if (!signatures.pollVerdicts(next.batch) || !lookups.pollLookup(next.batch)) {
+      if (!signatures.pollVerdicts(next.batch)) {
         break;
+      }
+      if (!lookups.pollLookup(next.batch)) {
+        queue.listCheckedBatches(LOOKUP_COUNT).forEach(pooled -> lookups.pollLookup(pooled.batch));
+        continue;
       }
       weight += BatchWeight.of(next.batch);
       selected.add(next.batch);

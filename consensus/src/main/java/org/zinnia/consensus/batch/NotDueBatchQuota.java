@@ -48,7 +48,7 @@ final class NotDueBatchQuota {
     long[] costs = new long[pool.getQueues().size()];
     int count = 0;
     for (OriginQueue queue : pool.getQueues()) {
-      long cost = queue.getOrderedNotDueCost() + (queue == ownQueue ? notDue.cost : 0);
+      long cost = (long) queue.getOrderedNotDueCost() + (queue == ownQueue ? notDue.cost : 0);
       costs[count++] = Math.max(0, cost - exemptCosts.applyAsLong(queue));
     }
     Arrays.sort(costs);

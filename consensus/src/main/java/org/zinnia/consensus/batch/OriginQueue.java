@@ -3,6 +3,7 @@ package org.zinnia.consensus.batch;
 import java.util.ArrayDeque;
 import java.util.Comparator;
 import java.util.HashSet;
+import java.util.List;
 import java.util.NavigableSet;
 import java.util.Set;
 import java.util.TreeSet;
@@ -92,6 +93,11 @@ final class OriginQueue {
   @Nullable PooledBatch findNextBatch() {
     NavigableSet<PooledBatch> batches = unorderedDue.isEmpty() ? unordered : unorderedDue;
     return batches.isEmpty() ? null : batches.first();
+  }
+
+  /** Returns the checked ones among the oldest {@code count} batches that wait for a leader. */
+  List<PooledBatch> listCheckedBatches(int count) {
+    return unordered.stream().limit(count).filter(pooled -> pooled.isChecked).toList();
   }
 
   /** Returns whether {@code pooled} is of this origin, and waits for a leader to take it. */
