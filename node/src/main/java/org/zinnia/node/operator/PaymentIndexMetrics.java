@@ -26,7 +26,7 @@ record PaymentIndexMetrics(PrometheusRegistry registry, ReplicaHost host) {
     addGauge(
         "memory_bytes",
         "Memory of their filters, outside the heap.",
-        () -> getUsage().memoryBytes());
+        () -> getUsage().getMemoryBytes());
     addGauge(
         "memory_limit_bytes",
         "Memory of the machine or container, less the maximum heap.",
@@ -44,7 +44,7 @@ record PaymentIndexMetrics(PrometheusRegistry registry, ReplicaHost host) {
   private PaymentIndexer.Usage getUsage() {
     return host.getStore() instanceof FileChainStore store
         ? store.getPayments().getUsage()
-        : new PaymentIndexer.Usage(0, 0, 0);
+        : new PaymentIndexer.Usage(0, 0, 0, 0);
   }
 
   private void addGauge(String name, String help, DoubleSupplier value) {

@@ -4,8 +4,8 @@ import java.lang.foreign.MemorySegment;
 import java.nio.LongBuffer;
 
 /**
- * A Bloom filter whose blocks are cache lines. A key sets one bit in each 32-bit half of the eight
- * words of one block. About one absent key in 7,000 passes.
+ * A Bloom filter whose blocks are cache lines. A key sets one bit in each of the eight words of one
+ * block. About one absent key in 5,000 passes.
  *
  * <p>Each method first loads one word of every key's block. No branch or address in that loop
  * depends on a loaded word, so the cache misses of consecutive keys overlap.
@@ -15,27 +15,19 @@ final class KeyFilter {
 
   private static final int BITS_PER_KEY = 22;
   private static final int WORD_COUNT = BLOCK_BYTES / Long.BYTES;
-  private static final int MASK_INDEX_BITS = 10;
-
-  /** Every word with one bit in each half. */
-  private static final long[] MASKS = new long[1 << MASK_INDEX_BITS];
-
-  static {
-    for (int index = 0; index < MASKS.length; index++) {
-      MASKS[index] = 1L << (index % Integer.SIZE) | 1L << (Integer.SIZE + index / Integer.SIZE);
-    }
-  }
+  private static final int BIT_INDEX_BITS = 6;
 
   private final MemorySegment blocks;
-
-  /** The node's limits on inlining make a segment's accessors twice as slow as a buffer's. */
   private final LongBuffer words;
-
   private final int blockCount;
+
+  /** Written so that the compiler keeps the loads of {@link #addHashes}. */
+  @SuppressWarnings("UnusedVariable")
+  private long prefetchSum;
 
   KeyFilter(MemorySegment blocks) {
     this.blocks = blocks;
-    words = blocks.asByteBuffer().order(NativeMemory.WORD.order()).asLongBuffer();
+    words = NativeMemory.viewWords(blocks);
     blockCount = words.capacity() / WORD_COUNT;
   }
 
@@ -47,81 +39,56 @@ final class KeyFilter {
     return (keyCount * BITS_PER_KEY / (Byte.SIZE * BLOCK_BYTES) + 1) * BLOCK_BYTES;
   }
 
-  static long[] computeFirstMasks(long[] hashes) {
-    long[] masks = new long[2 * hashes.length];
-    for (int index = 0; index < hashes.length; index++) {
-      masks[2 * index] = getMask(hashes[index], 0);
-      masks[2 * index + 1] = getMask(hashes[index], 1);
-    }
-    return masks;
-  }
-
   void addHashes(long[] hashes) {
-    loadFirstWords(hashes, new long[hashes.length]);
+    long sum = 0;
+    for (long hash : hashes) {
+      sum += words.get(findBlockStart(hash));
+    }
+    prefetchSum = sum;
     for (long hash : hashes) {
       int start = findBlockStart(hash);
+      long bitIndexes = computeBitIndexes(hash);
       for (int word = 0; word < WORD_COUNT; word++) {
-        words.put(start + word, words.get(start + word) | getMask(hash, word));
+        words.put(start + word, words.get(start + word) | 1L << bitIndexes);
+        bitIndexes >>>= BIT_INDEX_BITS;
       }
     }
   }
 
-  /** Fills {@link KeyQuery#candidates}, and returns their number. */
+  /**
+   * Fills {@link KeyQuery#candidates} with those of the selected keys that pass, and returns their
+   * number.
+   */
   int selectCandidates(KeyQuery query) {
     long[] hashes = query.hashes;
-    long[] masks = query.filterMasks;
-    long[] firstWords = query.loadedWords;
+    int[] source = query.selectedIndexes;
     int[] candidates = query.candidates;
-    loadFirstWords(hashes, firstWords);
-    // One absent key in four passes the first word, and one in 13 the second.
-    int count = 0;
-    for (int index = 0; index < hashes.length; index++) {
-      candidates[count] = index;
-      count += countIfZero(masks[2 * index] & ~firstWords[index]);
+    int count = query.selectedCount;
+    long sum = 0;
+    for (int index = 0; index < count; index++) {
+      sum += words.get(findBlockStart(hashes[source[index]]));
     }
-    int remainingCount = 0;
-    for (int candidate = 0; candidate < count; candidate++) {
-      int index = candidates[candidate];
-      long word = words.get(findBlockStart(hashes[index]) + 1);
-      candidates[remainingCount] = index;
-      remainingCount += countIfZero(masks[2 * index + 1] & ~word);
-    }
-    count = 0;
-    for (int candidate = 0; candidate < remainingCount; candidate++) {
-      if (hasOtherWords(hashes[candidates[candidate]])) {
-        candidates[count++] = candidates[candidate];
+    query.prefetchSum = sum;
+    // Three absent keys in ten pass each word.
+    for (int word = 0; word < WORD_COUNT && count > 0; word++, source = candidates) {
+      int passedCount = 0;
+      for (int index = 0; index < count; index++) {
+        long hash = hashes[source[index]];
+        long bitIndex = computeBitIndexes(hash) >>> (BIT_INDEX_BITS * word);
+        candidates[passedCount] = source[index];
+        passedCount += (int) (words.get(findBlockStart(hash) + word) >>> bitIndex) & 1;
       }
+      count = passedCount;
     }
     return count;
-  }
-
-  private void loadFirstWords(long[] hashes, long[] firstWords) {
-    for (int index = 0; index < hashes.length; index++) {
-      firstWords[index] = words.get(findBlockStart(hashes[index]));
-    }
-  }
-
-  private boolean hasOtherWords(long hash) {
-    int start = findBlockStart(hash);
-    for (int word = 2; word < WORD_COUNT; word++) {
-      if ((getMask(hash, word) & ~words.get(start + word)) != 0) {
-        return false;
-      }
-    }
-    return true;
-  }
-
-  private static int countIfZero(long value) {
-    return Long.numberOfLeadingZeros(value) >>> 6;
   }
 
   private int findBlockStart(long hash) {
     return (int) (((hash >>> Integer.SIZE) * blockCount) >>> Integer.SIZE) * WORD_COUNT;
   }
 
-  private static long getMask(long hash, int word) {
-    long product = hash * (word < 4 ? 0x9e3779b97f4a7c15L : 0xd6e8feb86659fd93L);
-    return MASKS[
-        (int) (product << (MASK_INDEX_BITS * (word & 3)) >>> (Long.SIZE - MASK_INDEX_BITS))];
+  /** Returns the index of the key's bit in each word, that of the first word in the lowest bits. */
+  private static long computeBitIndexes(long hash) {
+    return (hash * 0x9e3779b97f4a7c15L) >>> (Long.SIZE - WORD_COUNT * BIT_INDEX_BITS);
   }
 }

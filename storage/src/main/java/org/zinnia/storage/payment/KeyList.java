@@ -93,12 +93,12 @@ final class KeyList {
     words[offset + 2] = low;
   }
 
+  /** The key must fit. */
   void addKey(KeyList source, int index) {
-    addKey(
-        source.getNamespace(index),
-        source.getHigh(index),
-        source.getLow(index),
-        source.getPosition(index));
+    int offset = WORD_COUNT * size++;
+    words[offset] = source.words[WORD_COUNT * index];
+    words[offset + 1] = source.words[WORD_COUNT * index + 1];
+    words[offset + 2] = source.words[WORD_COUNT * index + 2];
   }
 
   void addBlock(FullBlock block) {
@@ -153,34 +153,36 @@ final class KeyList {
     return order != 0 ? order : Long.compare(getPosition(index), position);
   }
 
-  /** Returns a sorted copy. Chosen keys cost at most a merge sort. */
-  KeyList sortKeys() {
-    int[] indexes = sortIndexes();
-    long[] sorted = new long[WORD_COUNT * Math.max(1, size)];
-    for (int rank = 0; rank < size; rank++) {
-      int offset = WORD_COUNT * indexes[rank];
-      sorted[WORD_COUNT * rank] = words[offset];
-      sorted[WORD_COUNT * rank + 1] = words[offset + 1];
-      sorted[WORD_COUNT * rank + 2] = words[offset + 2];
+  /**
+   * Replaces the content by {@code count} keys of {@code source}, which must fit. The loop is
+   * short, so its cache misses overlap.
+   */
+  void gatherKeys(KeyList source, int[] indexes, int firstRank, int count) {
+    for (int index = 0; index < count; index++) {
+      int offset = WORD_COUNT * indexes[firstRank + index];
+      words[WORD_COUNT * index] = source.words[offset];
+      words[WORD_COUNT * index + 1] = source.words[offset + 1];
+      words[WORD_COUNT * index + 2] = source.words[offset + 2];
     }
-    return new KeyList(sorted, size);
+    size = count;
   }
 
-  private int[] sortIndexes() {
+  /** Returns the indexes in the order of their keys. Chosen keys cost at most a merge sort. */
+  int[] sortIndexes() {
     long indexMask = -1L >>> Long.numberOfLeadingZeros(size | 1);
     long[] prefixes = new long[size];
     Arrays.setAll(prefixes, index -> (getPrefix(index) & ~indexMask) | index);
     Arrays.sort(prefixes);
     int[] indexes = new int[size];
     Arrays.setAll(indexes, rank -> (int) (prefixes[rank] & indexMask));
-    int[] scratch = indexes.clone();
     for (int start = 0, end = 1; start < size; start = end++) {
       while (end < size && (prefixes[start] ^ prefixes[end]) <= indexMask) {
         end++;
       }
       if (end - start > 1) {
-        IntArrays.mergeSort(
-            indexes, start, end, (first, second) -> compareKey(first, this, second), scratch);
+        int[] ties = Arrays.copyOfRange(indexes, start, end);
+        IntArrays.mergeSort(ties, (first, second) -> compareKey(first, this, second));
+        System.arraycopy(ties, 0, indexes, start, ties.length);
       }
     }
     return indexes;

@@ -1,6 +1,7 @@
 package org.zinnia.storage.payment;
 
 import java.util.Arrays;
+import org.jspecify.annotations.Nullable;
 
 /** The keys of one lookup and the newest position found for each. One thread uses it. */
 final class KeyQuery {
@@ -10,22 +11,36 @@ final class KeyQuery {
   final long[] hashes;
   final long[] positions;
 
-  /** The bits of each hash in the first two words of a filter's block. */
-  final long[] filterMasks;
+  /** The first {@link #selectedCount} are the indexes of the keys that the next run can have. */
+  final int[] selectedIndexes;
 
-  /** The indexes of the keys that the last filter has passed. */
+  /** The indexes of the keys that the last run's filter has passed. */
   final int[] candidates;
 
-  /** Scratch space for one value of each key. */
-  final long[] loadedWords;
+  int selectedCount = -1;
+
+  /** Written so that the compiler keeps the loads that only fill the cache. */
+  long prefetchSum;
+
+  private @Nullable SharedFilter selectingFilter;
 
   KeyQuery(KeyList keys, KeyHasher hasher) {
     this.keys = keys;
     hashes = hasher.hashKeys(keys, 0);
     positions = new long[hashes.length];
     Arrays.fill(positions, ABSENT);
-    filterMasks = KeyFilter.computeFirstMasks(hashes);
-    loadedWords = new long[hashes.length];
+    selectedIndexes = new int[hashes.length];
     candidates = new int[hashes.length];
+  }
+
+  /** Selects the keys that pass {@code filter}, or all. Consecutive runs share the result. */
+  void selectKeys(@Nullable SharedFilter filter) {
+    if (filter == null && selectedCount != hashes.length) {
+      Arrays.setAll(selectedIndexes, index -> index);
+      selectedCount = hashes.length;
+    } else if (filter != null && !filter.equals(selectingFilter)) {
+      selectedCount = filter.selectKeys(this);
+    }
+    selectingFilter = filter;
   }
 }

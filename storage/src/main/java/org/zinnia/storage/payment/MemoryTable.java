@@ -1,22 +1,26 @@
 package org.zinnia.storage.payment;
 
+import java.lang.invoke.MethodHandles;
 import java.lang.invoke.VarHandle;
 import java.util.Arrays;
 import org.zinnia.protocol.block.FullBlock;
 
 /**
- * A hash table of the keys of the newest blocks. One thread adds to it. It never moves or removes a
- * key within an array, so any thread can read a snapshot meanwhile.
+ * A chained hash table of the keys of the newest blocks. One thread adds to it. It never moves or
+ * removes a key within an array, so any thread can read a snapshot meanwhile.
  *
  * <p>A saved table passes its arrays on to a later one. They live for seconds, so new ones would
  * fill the old generation. See journal/payment-id-latency.md.
  */
 final class MemoryTable {
-  private static final int MINIMUM_SLOT_COUNT = 16;
+  private static final int MINIMUM_CAPACITY = 16;
+  private static final long FILTER_MASK = -1L << Integer.SIZE;
+  private static final VarHandle BUCKETS = MethodHandles.arrayElementVarHandle(long[].class);
 
-  /** {@code slots} can have later keys than {@code keys}, which a lookup skips. */
+  /** The arrays can have later keys than {@code keys}, which a lookup skips. */
   @SuppressWarnings("ArrayRecordComponent")
-  record Snapshot(MemoryTable table, KeyList keys, int[] slots) implements KeySource {
+  record Snapshot(MemoryTable table, KeyList keys, long[] buckets, int[] links)
+      implements KeySource {
     @Override
     public long getKeyCount() {
       return keys.getSize();
@@ -24,13 +28,11 @@ final class MemoryTable {
 
     @Override
     public void findKeys(KeyQuery query, long maximumHeight) {
-      int mask = slots.length - 1;
-      // Without a branch on the loaded slot, the cache misses of consecutive keys overlap.
+      query.prefetchSum = prefetchBuckets(buckets, query.hashes);
       for (int index = 0; index < query.hashes.length; index++) {
-        query.loadedWords[index] = slots[(int) query.hashes[index] & mask];
-      }
-      for (int index = 0; index < query.hashes.length; index++) {
-        if (query.loadedWords[index] != 0 && query.positions[index] == KeyQuery.ABSENT) {
+        long hash = query.hashes[index];
+        if ((computeFilterBits(hash) & ~buckets[getBucketIndex(buckets, hash)]) == 0
+            && query.positions[index] == KeyQuery.ABSENT) {
           query.positions[index] = findPosition(query, index, maximumHeight);
         }
       }
@@ -42,15 +44,13 @@ final class MemoryTable {
       return table.isRecycled;
     }
 
+    /** A start adds the blocks downward, so the newest position can be anywhere in the chain. */
     private long findPosition(KeyQuery query, int queryIndex, long maximumHeight) {
-      long hash = query.hashes[queryIndex];
-      int mask = slots.length - 1;
+      long bucket =
+          (long) BUCKETS.getAcquire(buckets, getBucketIndex(buckets, query.hashes[queryIndex]));
       long position = KeyQuery.ABSENT;
-      int value;
-      for (int slot = (int) hash & mask; (value = slots[slot]) != 0; slot = slot + 1 & mask) {
-        int index = (value & mask) - 1;
-        if ((value & ~mask) == getFingerprint(hash, mask)
-            && index < keys.getSize()
+      for (int index = (int) bucket - 1; index >= 0; index = links[index] - 1) {
+        if (index < keys.getSize()
             && keys.hasSameKey(index, query.keys, queryIndex)
             && keys.getHeight(index) <= maximumHeight) {
           position = Math.max(position, keys.getPosition(index));
@@ -63,23 +63,34 @@ final class MemoryTable {
   private final KeyHasher hasher;
   private final KeyList keys;
 
-  /** Zero, or a fingerprint in the high bits and a key's index plus one. At most half are used. */
-  private int[] slots;
+  /**
+   * The high half is a Bloom filter of the bucket's keys, so that an absent key takes no
+   * unpredictable branch. The low half is the index of its last key plus one.
+   */
+  private long[] buckets;
+
+  /** For each key, the index of the previous one in its bucket plus one. */
+  private int[] links;
 
   private volatile boolean isRecycled;
+
+  /** Written so that the compiler keeps the loads of {@link #insertKeys}. */
+  @SuppressWarnings("UnusedVariable")
+  private long prefetchSum;
 
   /** Takes over {@code keys}. */
   MemoryTable(KeyHasher hasher, KeyList keys, int expectedKeyCount) {
     this.hasher = hasher;
     this.keys = keys;
-    slots = createSlots(Math.max(expectedKeyCount, keys.getSize()));
+    createArrays(Math.max(expectedKeyCount, keys.getSize()));
     insertKeys(0);
   }
 
-  private MemoryTable(KeyHasher hasher, KeyList keys, int[] slots) {
-    this.hasher = hasher;
-    this.keys = keys;
-    this.slots = slots;
+  private MemoryTable(MemoryTable recycled) {
+    hasher = recycled.hasher;
+    keys = recycled.keys;
+    buckets = recycled.buckets;
+    links = recycled.links;
   }
 
   /**
@@ -89,9 +100,9 @@ final class MemoryTable {
     isRecycled = true;
     // A lookup that reads a changed array also reads the flag.
     VarHandle.releaseFence();
-    Arrays.fill(slots, 0);
+    Arrays.fill(buckets, 0);
     keys.clear();
-    return new MemoryTable(hasher, keys, slots);
+    return new MemoryTable(this);
   }
 
   int getKeyCount() {
@@ -101,34 +112,50 @@ final class MemoryTable {
   void addBlock(FullBlock block) {
     int firstIndex = keys.getSize();
     keys.addBlock(block);
-    if (2 * keys.getSize() > slots.length) {
-      slots = createSlots(keys.getSize());
+    if (keys.getSize() > links.length) {
+      createArrays(2 * keys.getSize());
       firstIndex = 0;
     }
     insertKeys(firstIndex);
   }
 
   Snapshot createSnapshot() {
-    return new Snapshot(this, keys.createSnapshot(), slots);
+    return new Snapshot(this, keys.createSnapshot(), buckets, links);
+  }
+
+  private void createArrays(int capacity) {
+    links = new int[Math.max(MINIMUM_CAPACITY, capacity)];
+    buckets = new long[Integer.highestOneBit(links.length * 3 / 4)];
   }
 
   private void insertKeys(int firstIndex) {
-    int mask = slots.length - 1;
+    long[] hashes = hasher.hashKeys(keys, firstIndex);
+    prefetchSum = prefetchBuckets(buckets, hashes);
     int index = firstIndex;
-    for (long hash : hasher.hashKeys(keys, firstIndex)) {
-      int slot = (int) hash & mask;
-      while (slots[slot] != 0) {
-        slot = slot + 1 & mask;
-      }
-      slots[slot] = getFingerprint(hash, mask) | ++index;
+    for (long hash : hashes) {
+      int bucketIndex = getBucketIndex(buckets, hash);
+      long bucket = buckets[bucketIndex];
+      links[index++] = (int) bucket;
+      BUCKETS.setRelease(
+          buckets, bucketIndex, (bucket & FILTER_MASK) | computeFilterBits(hash) | index);
     }
   }
 
-  private static int[] createSlots(int keyCount) {
-    return new int[Math.max(MINIMUM_SLOT_COUNT, 4 * Integer.highestOneBit(keyCount))];
+  /** Without a branch on the loaded word, the cache misses of consecutive keys overlap. */
+  private static long prefetchBuckets(long[] buckets, long[] hashes) {
+    long sum = 0;
+    for (long hash : hashes) {
+      sum += buckets[getBucketIndex(buckets, hash)];
+    }
+    return sum;
   }
 
-  private static int getFingerprint(long hash, int mask) {
-    return (int) (hash >>> Integer.SIZE) & ~mask;
+  private static int getBucketIndex(long[] buckets, long hash) {
+    return (int) hash & (buckets.length - 1);
+  }
+
+  private static long computeFilterBits(long hash) {
+    int bits = 1 << (int) (hash >>> 32) | 1 << (int) (hash >>> 37) | 1 << (int) (hash >>> 42);
+    return (long) bits << Integer.SIZE;
   }
 }

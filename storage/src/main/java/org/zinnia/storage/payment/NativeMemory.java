@@ -8,6 +8,7 @@ import java.lang.foreign.MemorySegment;
 import java.lang.foreign.ValueLayout;
 import java.lang.invoke.MethodHandle;
 import java.nio.ByteOrder;
+import java.nio.LongBuffer;
 
 /** Allocates the filters outside the heap, and outside the limit of direct buffers. */
 final class NativeMemory {
@@ -27,6 +28,11 @@ final class NativeMemory {
     } catch (OutOfMemoryError error) {
       throw new IOException("cannot allocate " + byteCount + " bytes for the payment index", error);
     }
+  }
+
+  /** The node's limits on inlining make a segment's accessors twice as slow as a buffer's. */
+  static LongBuffer viewWords(MemorySegment segment) {
+    return segment.asByteBuffer().order(WORD.order()).asLongBuffer();
   }
 
   /** With small pages, each probe of a filter also misses the TLB. See journal/payment-index.md. */

@@ -78,22 +78,47 @@ final class Page {
     return length;
   }
 
-  /** Replaces the content of {@code keys}. Returns false if the page is corrupt. */
-  boolean decodeKeys(long fileOffset, KeyList keys) {
+  boolean isIntact(long fileOffset) {
     int length = getLength();
-    if (length < 0
-        || !Checksums.hasValidTrailer(getChecksumSeed(fileOffset), getBytes(), 0, length)) {
-      return false;
+    return length >= 0
+        && Checksums.hasValidTrailer(getChecksumSeed(fileOffset), getBytes(), 0, length);
+  }
+
+  /**
+   * Returns the highest position of the first key of {@code bound} up to that key's own, or {@link
+   * KeyQuery#ABSENT}. The page is intact, and its first key is not after that one.
+   */
+  long findPosition(KeyList bound) {
+    KeyList key = new KeyList(1);
+    int index = 0;
+    for (int limit = getKeyCount(); limit - index > 1; ) {
+      int middle = (index + limit) >>> 1;
+      decodeKeys(middle, middle + 1, key);
+      if (key.compareKey(0, bound, 0) <= 0) {
+        index = middle;
+      } else {
+        limit = middle;
+      }
     }
+    decodeKeys(index, index + 1, key);
+    return key.hasSameKey(0, bound, 0) ? key.getPosition(0) : KeyQuery.ABSENT;
+  }
+
+  /** Replaces the content of {@code keys}. The page is intact. */
+  void decodeKeys(KeyList keys) {
+    decodeKeys(0, getKeyCount(), keys);
+  }
+
+  private void decodeKeys(int startIndex, int endIndex, KeyList keys) {
     int namespace = buffer.getShort(NAMESPACE_OFFSET);
     int highBytes = buffer.get(HIGH_BYTES_OFFSET);
     int positionBytes = buffer.get(POSITION_BYTES_OFFSET);
     int leafBits = buffer.get(LEAF_BITS_OFFSET);
     long firstHigh = buffer.getLong(FIRST_HIGH_OFFSET);
     keys.clear();
-    for (int offset = HEADER_BYTES;
-        offset < length - Checksums.LENGTH;
-        offset += highBytes + Long.BYTES + positionBytes) {
+    int keyBytes = highBytes + Long.BYTES + positionBytes;
+    for (int index = startIndex; index < endIndex; index++) {
+      int offset = HEADER_BYTES + index * keyBytes;
       long position = readField(offset + highBytes + Long.BYTES, positionBytes);
       long height = range.firstHeight() + (position >>> leafBits);
       keys.addKey(
@@ -102,7 +127,6 @@ final class Page {
           buffer.getLong(offset + highBytes),
           height << KeyList.LEAF_BITS | (position & ((1L << leafBits) - 1)));
     }
-    return true;
   }
 
   private int getKeyCount() {

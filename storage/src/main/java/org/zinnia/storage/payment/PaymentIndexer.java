@@ -6,6 +6,7 @@ import java.nio.file.Path;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 import org.zinnia.consensus.index.PaymentRunStore;
@@ -35,7 +36,11 @@ public final class PaymentIndexer implements Closeable {
   public record Log(FailureLatch failures, Runnable syncLog) {}
 
   /** The resources of the runs in use. */
-  public record Usage(int runCount, long diskBytes, long memoryBytes) {}
+  public record Usage(int runCount, long diskBytes, long summaryBytes, long sharedFilterBytes) {
+    public long getMemoryBytes() {
+      return summaryBytes + sharedFilterBytes;
+    }
+  }
 
   private record OpenTable(MemoryTable table, BlockRange range) {}
 
@@ -78,7 +83,7 @@ public final class PaymentIndexer implements Closeable {
       lock = DirectoryLock.acquireLock(directory, "LOCK", "process that builds the payment index");
     }
     try {
-      RunFiles files = new RunFiles(disk, directory);
+      RunFiles files = new RunFiles(disk, directory, layout);
       IndexState state = new IndexState(chain.tipHeight, files.openRuns(log != null));
       PaymentIndexer indexer =
           new PaymentIndexer(files, new ChainScanner(chain.blocks, layout, state), lock, log);
@@ -108,7 +113,13 @@ public final class PaymentIndexer implements Closeable {
     return new Usage(
         runs.size(),
         runs.stream().mapToLong(run -> run.getFooter().getFileLength()).sum(),
-        runs.stream().mapToLong(run -> run.getSummary().getByteCount()).sum());
+        runs.stream().mapToLong(run -> run.getSummary().getByteCount()).sum(),
+        runs.stream()
+            .map(Run::getSharedFilter)
+            .filter(Objects::nonNull)
+            .distinct()
+            .mapToLong(SharedFilter::getByteCount)
+            .sum());
   }
 
   /** Call it after the chain has committed the block. */

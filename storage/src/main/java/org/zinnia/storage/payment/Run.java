@@ -2,6 +2,7 @@ package org.zinnia.storage.payment;
 
 import java.io.IOException;
 import java.nio.file.Path;
+import org.jspecify.annotations.Nullable;
 import org.zinnia.consensus.index.PaymentRunStore;
 import org.zinnia.storage.disk.Disk;
 
@@ -16,7 +17,23 @@ final class Run implements KeySource {
   private final RunSummary summary;
   private final PaymentRunStore.Descriptor descriptor;
 
+  private final @Nullable SharedFilter sharedFilter;
+  private final Runnable onClosed;
+
   Run(Disk disk, Path path, RunFooter footer, RunSummary summary) {
+    this(disk, path, footer, summary, null, () -> {});
+  }
+
+  /** {@code sharedFilter} has every key of the run. */
+  Run(
+      Disk disk,
+      Path path,
+      RunFooter footer,
+      RunSummary summary,
+      @Nullable SharedFilter sharedFilter,
+      Runnable onClosed) {
+    this.sharedFilter = sharedFilter;
+    this.onClosed = onClosed;
     this.disk = disk;
     this.path = path;
     this.footer = footer;
@@ -45,6 +62,10 @@ final class Run implements KeySource {
     return summary;
   }
 
+  @Nullable SharedFilter getSharedFilter() {
+    return sharedFilter;
+  }
+
   PaymentRunStore.Descriptor getDescriptor() {
     return descriptor;
   }
@@ -57,12 +78,12 @@ final class Run implements KeySource {
   /** Throws {@link IllegalStateException} if the run is closed meanwhile. */
   @Override
   public void findKeys(KeyQuery query, long maximumHeight) throws IOException {
+    query.selectKeys(sharedFilter);
     int candidateCount = summary.filter().selectCandidates(query);
     if (candidateCount == 0) {
       return;
     }
     Page page = new Page(footer.range());
-    KeyList pageKeys = new KeyList(Page.MAXIMUM_KEY_COUNT);
     KeyList bound = new KeyList(1);
     KeyList keys = query.keys;
     try (FileInput input = FileInput.open(disk, path)) {
@@ -76,8 +97,8 @@ final class Run implements KeySource {
             KeyList.getLastPosition(maximumHeight));
         int pageIndex = query.positions[index] == KeyQuery.ABSENT ? summary.findPage(bound) : -1;
         if (pageIndex >= 0) {
-          readPage(input, pageIndex, page, pageKeys);
-          query.positions[index] = findPosition(pageKeys, bound);
+          readPage(input, pageIndex, page);
+          query.positions[index] = page.findPosition(bound);
         }
       }
     }
@@ -109,32 +130,17 @@ final class Run implements KeySource {
   /** Frees the memory. Call it once. */
   void close() {
     summary.arena().close();
+    onClosed.run();
   }
 
-  private void readPage(FileInput input, int pageIndex, Page page, KeyList keys)
-      throws IOException {
+  private void readPage(FileInput input, int pageIndex, Page page) throws IOException {
     long offset = summary.getPageOffset(pageIndex);
     long endOffset =
         pageIndex + 1 < summary.getPageCount()
             ? summary.getPageOffset(pageIndex + 1)
             : footer.pageBytes();
     input.readBytes(offset, page.getBytes(), (int) (endOffset - offset));
-    input.requireIntact(
-        page.getLength() == endOffset - offset && page.decodeKeys(offset, keys), offset);
+    input.requireIntact(page.getLength() == endOffset - offset && page.isIntact(offset), offset);
     disk.getMetrics().paymentPageReadCount.increment();
-  }
-
-  /** The first key of {@code keys} is not after {@code bound}. */
-  private static long findPosition(KeyList keys, KeyList bound) {
-    int index = 0;
-    for (int limit = keys.getSize(); limit - index > 1; ) {
-      int middle = (index + limit) >>> 1;
-      if (keys.compareKey(middle, bound, 0) <= 0) {
-        index = middle;
-      } else {
-        limit = middle;
-      }
-    }
-    return keys.hasSameKey(index, bound, 0) ? keys.getPosition(index) : KeyQuery.ABSENT;
   }
 }

@@ -45,13 +45,7 @@ record RunBuilder(RunFiles files, ChainScanner scanner) {
         continue;
       }
       try {
-        Run merged =
-            files.writeRun(
-                parts.getFirst().range().withEnd(parts.getLast().range()),
-                runs.stream().mapToLong(Run::getKeyCount).sum(),
-                state::isClosing,
-                writer -> RunMerger.mergeParts(parts, writer));
-        state.addRun(merged, view.getGeneration());
+        state.addRun(files.mergeRuns(parts, state::isClosing), view.getGeneration());
       } catch (CorruptRunException exception) {
         for (Run run : runs) {
           if (run.getPath().equals(exception.getPath()) && state.removeRun(run)) {

@@ -11,6 +11,7 @@ import java.util.List;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.BooleanSupplier;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -27,7 +28,7 @@ public final class RunFiles {
   private static final int MINIMUM_FILTER_FILE_KEY_COUNT = 1 << 16;
 
   @FunctionalInterface
-  interface KeyWriter {
+  private interface KeyWriter {
     void writeKeys(RunWriter writer) throws IOException;
   }
 
@@ -39,9 +40,11 @@ public final class RunFiles {
   private final Disk disk;
   private final Path directory;
   private final KeyHasher hasher;
+  private final SharedFilters sharedFilters;
 
   /** Uses the secret of the largest run's filter file, or a new one. */
-  RunFiles(Disk disk, Path directory) throws IOException {
+  RunFiles(Disk disk, Path directory, RunLayout layout) throws IOException {
+    sharedFilters = new SharedFilters(layout);
     this.disk = disk;
     this.directory = directory;
     hasher = selectHasher();
@@ -130,43 +133,82 @@ public final class RunFiles {
     return run;
   }
 
-  /** Writes a durable run of at most {@code maximumKeyCount} keys. */
-  Run writeRun(BlockRange range, long maximumKeyCount, BooleanSupplier isCancelled, KeyWriter keys)
-      throws IOException {
-    Path path = createPath(range.firstHeight(), range.getLastHeight());
-    Run run =
-        createRun(
-            arena -> {
-              RunSummary.Builder summary = new RunSummary.Builder(arena, hasher, maximumKeyCount);
-              List<RunFooter> footer = new ArrayList<>(1);
-              disk.replaceFile(
-                  path,
-                  output -> {
-                    RunWriter writer = new RunWriter(output, range, summary, isCancelled);
-                    keys.writeKeys(writer);
-                    footer.add(writer.finishRun());
-                  });
-              return new Run(
-                  disk, path, footer.getFirst(), summary.buildSummary(footer.getFirst()));
-            });
-    trySaveFilter(run);
-    return run;
+  /** Writes a durable run with the keys of {@code parts}, whose sources are runs. */
+  Run mergeRuns(List<Part> parts, BooleanSupplier isCancelled) throws IOException {
+    List<Run> runs = parts.stream().map(part -> (Run) part.source()).toList();
+    return writeRun(
+        parts.getFirst().range().withEnd(parts.getLast().range()),
+        runs.stream().mapToLong(Run::getKeyCount).sum(),
+        filter -> runs.stream().allMatch(run -> filter.equals(run.getSharedFilter())),
+        isCancelled,
+        writer -> RunMerger.mergeParts(parts, writer));
   }
 
-  /** Writes the keys of {@code keys} that are in {@code range}. */
+  /** Writes a durable run with the keys of {@code keys} that are in {@code range}. */
   Run writeRun(BlockRange range, KeyList keys) throws IOException {
     return writeRun(
         range,
         keys.getSize(),
+        _ -> false,
         () -> false,
         writer -> {
-          KeyList sorted = keys.sortKeys();
-          for (int index = 0; index < sorted.getSize(); index++) {
-            if (sorted.getHeight(index) <= range.getLastHeight()) {
-              writer.appendKey(sorted, index);
+          int[] indexes = keys.sortIndexes();
+          KeyList sorted = new KeyList(Page.MAXIMUM_KEY_COUNT);
+          for (int rank = 0; rank < indexes.length; rank += Page.MAXIMUM_KEY_COUNT) {
+            sorted.gatherKeys(
+                keys, indexes, rank, Math.min(Page.MAXIMUM_KEY_COUNT, indexes.length - rank));
+            for (int index = 0; index < sorted.getSize(); index++) {
+              if (sorted.getHeight(index) <= range.getLastHeight()) {
+                writer.appendKey(sorted, index);
+              }
             }
           }
         });
+  }
+
+  /** {@code hasAllKeys} tells whether a shared filter needs no insertion for this run. */
+  private Run writeRun(
+      BlockRange range,
+      long maximumKeyCount,
+      Predicate<SharedFilter> hasAllKeys,
+      BooleanSupplier isCancelled,
+      KeyWriter keys)
+      throws IOException {
+    Path path = createPath(range.firstHeight(), range.getLastHeight());
+    SharedFilter shared = sharedFilters.acquireFilter(range, maximumKeyCount);
+    Runnable release = () -> sharedFilters.releaseFilter(shared);
+    RunFactory factory =
+        arena -> {
+          RunSummary.Builder summary =
+              new RunSummary.Builder(
+                  arena,
+                  hasher,
+                  maximumKeyCount,
+                  shared == null || hasAllKeys.test(shared) ? null : shared);
+          List<RunFooter> footer = new ArrayList<>(1);
+          disk.replaceFile(
+              path,
+              output -> {
+                RunWriter writer = new RunWriter(output, range, summary, isCancelled);
+                keys.writeKeys(writer);
+                footer.add(writer.finishRun());
+              });
+          return new Run(
+              disk,
+              path,
+              footer.getFirst(),
+              summary.buildSummary(footer.getFirst()),
+              shared,
+              release);
+        };
+    try {
+      Run run = createRun(factory);
+      trySaveFilter(run);
+      return run;
+    } catch (IOException | UncheckedIOException exception) {
+      release.run();
+      throw exception;
+    }
   }
 
   /** Two runs of one range get different names, so deleting one never deletes the other. */
@@ -224,7 +266,7 @@ public final class RunFiles {
   }
 
   private RunSummary scanRun(Arena arena, Path path, RunFooter footer) throws IOException {
-    RunSummary.Builder summary = new RunSummary.Builder(arena, hasher, footer.keyCount());
+    RunSummary.Builder summary = new RunSummary.Builder(arena, hasher, footer.keyCount(), null);
     try (RunReader reader = new RunReader(disk, path, footer)) {
       while (reader.readPage()) {
         summary.addPage(reader.getKeys(), reader.getPage());

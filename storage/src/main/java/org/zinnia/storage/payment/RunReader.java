@@ -41,7 +41,8 @@ final class RunReader implements Closeable {
     }
     copyBytes(Page.HEADER_BYTES);
     copyBytes(page.getLength());
-    input.requireIntact(page.decodeKeys(nextOffset, keys), nextOffset);
+    input.requireIntact(page.isIntact(nextOffset), nextOffset);
+    page.decodeKeys(keys);
     nextOffset += page.getLength();
     return true;
   }

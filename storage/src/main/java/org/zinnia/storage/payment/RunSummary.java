@@ -7,6 +7,7 @@ import java.lang.foreign.MemorySegment;
 import java.security.MessageDigest;
 import java.util.ArrayList;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 import org.zinnia.consensus.index.PaymentRunStore;
 import org.zinnia.protocol.hash.Digest;
 
@@ -64,12 +65,17 @@ record RunSummary(
     private final Arena arena;
     private final KeyHasher hasher;
     private final KeyFilter filter;
+    private final @Nullable SharedFilter sharedFilter;
     private final LongArrayList fenceWords = new LongArrayList();
     private final List<Digest> chunkDigests = new ArrayList<>();
     private final MessageDigest chunkHasher = Digest.createHasher();
     private long byteCount;
 
-    Builder(Arena arena, KeyHasher hasher, long maximumKeyCount) throws IOException {
+    /** The keys are added to {@code sharedFilter} too. */
+    Builder(
+        Arena arena, KeyHasher hasher, long maximumKeyCount, @Nullable SharedFilter sharedFilter)
+        throws IOException {
+      this.sharedFilter = sharedFilter;
       this.arena = arena;
       this.hasher = hasher;
       filter =
@@ -86,7 +92,11 @@ record RunSummary(
       fenceWords.add(keys.getHigh(0));
       fenceWords.add(keys.getLow(0));
       fenceWords.add(keys.getPosition(0));
-      filter.addHashes(hasher.hashKeys(keys, 0));
+      long[] hashes = hasher.hashKeys(keys, 0);
+      filter.addHashes(hashes);
+      if (sharedFilter != null) {
+        sharedFilter.addHashes(hashes);
+      }
       hashBytes(page.getBytes(), page.getLength());
     }
 

@@ -104,7 +104,7 @@ public final class PaymentIndexBenchmark {
         lookupNanos / count,
         commitNanos / count,
         (disk.getMetrics().paymentPageReadCount.sum() - firstReadCount) / count,
-        usage.memoryBytes() / (2.0 * transferCount),
+        usage.getMemoryBytes() / (2.0 * transferCount),
         usage.diskBytes() / (2.0 * transferCount),
         disk.getMetrics().getFileBytes() / (2.0 * transferCount),
         SYSTEM.getSystemLoadAverage());

@@ -162,6 +162,18 @@ class PaymentIndexerTest {
     assertComplete();
   }
 
+  /** Each block is a run, and 16 are a cell of the highest level. */
+  @Test
+  void keepsASharedFilterUntilItsRunsAreMergedToTheHighestLevel() {
+    for (int height = 0; height < 16; height++) {
+      Batch batch = PaymentBlocks.createBatch(224L * height, 224, false);
+      commitBlock(PaymentBlocks.createBlock(chain.getTipHeader(), List.of(batch)));
+      assertComplete();
+      PaymentIndexer.Usage usage = indexer.getUsage();
+      assertThat(usage.sharedFilterBytes()).isEqualTo(height == 15 ? 0 : 4096 * (1 + height / 8));
+    }
+  }
+
   @Test
   void repairsAFlippedBitAnywhereInItsFiles() throws IOException {
     commitBlock(PaymentBlocks.createBlock(null, List.of()));
