@@ -10,6 +10,7 @@ import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.extension.RegisterExtension;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.EnumSource;
 import org.junit.jupiter.params.provider.ValueSource;
 import org.zinnia.client.grpc.Wire;
@@ -268,6 +269,19 @@ class FailoverTest {
     process.runFor(1_800);
 
     assertThat(submission.getSaved()).isDone();
+  }
+
+  @ParameterizedTest
+  @CsvSource({"400, true", "900, false"})
+  void leavesALaggingReplicaBeforeItsNextTransferIfOthersAreFaster(
+      int latencyMillis, boolean expectsFailover) {
+    var client = openClient();
+    cluster.replicas.forEach(replica -> replica.latencyMillis = latencyMillis);
+
+    cluster.replicas.getFirst().sendLag(1_000);
+    process.runFor(750);
+
+    assertThat(client.getStatus().bank() != 0).isEqualTo(expectsFailover);
   }
 
   @Test

@@ -88,11 +88,6 @@ public final class Replica {
     }
   }
 
-  /** Returns whether other replicas have datagram paths that this one lacks. */
-  public boolean isAloneOnFallback() {
-    return context.isAloneOnFallback();
-  }
-
   public void onMessage(PublicKey key, Message message) {
     Peer peer = context.getPeers().getPeer(key);
     if (peer == null) {

@@ -23,10 +23,11 @@ final class ProbeRound {
   private static final long MINIMUM_GRACE_MILLIS = 100;
   private static final long MAXIMUM_GRACE_MILLIS = 400;
 
-  record Answer(int bank, Wire.GetStatusResponse response) {}
+  record Answer(int bank, Wire.GetStatusResponse response, long requestMillis) {}
 
   private static final class Probe {
     boolean isAwaited = true;
+    long requestMillis;
     Wire.@Nullable GetStatusResponse response;
   }
 
@@ -86,7 +87,7 @@ final class ProbeRound {
         break;
       }
       if (probe.response != null) {
-        answers.add(new Answer(banks.get(entry.getKey()), probe.response));
+        answers.add(new Answer(banks.get(entry.getKey()), probe.response, probe.requestMillis));
       }
     }
     return answers.stream().filter(filter).toList();
@@ -128,9 +129,10 @@ final class ProbeRound {
             finishProbe(probe, 2 * roundTripMillis < MAXIMUM_GRACE_MILLIS);
           }
         });
-    runtime
-        .getProbes()
-        .probeReplica(caller, bank)
+    StatusProbes.Probe shared = runtime.getProbes().probeReplica(caller, bank);
+    probe.requestMillis = shared.startMillis();
+    shared
+        .response()
         .whenCompleteAsync(
             (response, failure) -> {
               probe.response = response;

@@ -16,6 +16,7 @@ import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
+import org.zinnia.client.grpc.Limits;
 import org.zinnia.client.grpc.Wire;
 import org.zinnia.protocol.committee.BankSet;
 import org.zinnia.protocol.committee.Committee;
@@ -27,9 +28,6 @@ import org.zinnia.protocol.epoch.EpochHistory;
  * so a silent one costs little time, and it sends no entries, so an outage causes no retry storm.
  */
 public final class ReplicaSelector {
-  /** After this wait a client compares its replica with others. */
-  public static final long SLOW_WAIT_MILLIS = 750;
-
   private static final int PARALLEL_PROBE_COUNT = 3;
   private static final long MINIMUM_BACKOFF_MILLIS = 200;
   private static final long MAXIMUM_BACKOFF_MILLIS = 1_500;
@@ -185,7 +183,7 @@ public final class ReplicaSelector {
 
   /** Returns whether a wait is a reason to move to a replica with {@code latencyMillis}. */
   public static boolean isMuchSlower(long waitMillis, long latencyMillis) {
-    return waitMillis > Math.max(SLOW_WAIT_MILLIS, latencyMillis + latencyMillis / 2);
+    return waitMillis > latencyMillis + latencyMillis / 2;
   }
 
   /** A replica far below {@code receiptHeight} may be writable, but its receipts would be late. */
@@ -242,7 +240,9 @@ public final class ReplicaSelector {
         probes ->
             probes.listAnswers(answer -> isCaughtUp(answer, receiptHeight)).stream()
                 .filter(
-                    answer -> getLatencyMillis(answer) <= Math.max(SLOW_WAIT_MILLIS, latencyMillis))
+                    answer ->
+                        getLatencyMillis(answer)
+                            <= Math.max(Limits.SLOW_WAIT_MILLIS, latencyMillis))
                 .filter(
                     answer ->
                         hasCapacity(answer) || (isNear(answer.bank()) && !isNear(currentBank)))
@@ -306,7 +306,8 @@ public final class ReplicaSelector {
         startWaitMillis > comparedWaitMillis + comparedWaitMillis / 4
             ? MINIMUM_COMPARISON_INTERVAL_MILLIS
             : MAXIMUM_COMPARISON_INTERVAL_MILLIS;
-    if (startWaitMillis <= SLOW_WAIT_MILLIS || nowMillis - comparisonMillis < intervalMillis) {
+    if (startWaitMillis <= Limits.SLOW_WAIT_MILLIS
+        || nowMillis - comparisonMillis < intervalMillis) {
       return;
     }
     comparisonMillis = nowMillis;
@@ -527,10 +528,12 @@ public final class ReplicaSelector {
     long latencyMillis = getLatencyMillis(answer);
     long roundTripMillis =
         caller.getRuntime().getDistances().getRoundTripMillis(caller, answer.bank());
+    // In a stall of the cluster, the replica's latency has grown since its answer too.
+    long ageMillis = caller.getLoop().getNowMillis() - answer.requestMillis();
     return isUsable(answer)
         && latencyMillis > 0
-        && roundTripMillis < waitMillis
-        && isMuchSlower(waitMillis - roundTripMillis, latencyMillis);
+        && waitMillis > Math.max(Limits.SLOW_WAIT_MILLIS, roundTripMillis)
+        && isMuchSlower(waitMillis - Math.max(roundTripMillis, ageMillis), latencyMillis);
   }
 
   private static long getLatencyMillis(ProbeRound.Answer answer) {

@@ -12,7 +12,7 @@ final class StatusProbes {
   static final long TIMEOUT_MILLIS = 2_000;
   private static final long REUSE_MILLIS = 300;
 
-  private record Probe(long startMillis, CompletableFuture<Wire.GetStatusResponse> response) {}
+  record Probe(long startMillis, CompletableFuture<Wire.GetStatusResponse> response) {}
 
   private final Map<Integer, Probe> probes = new HashMap<>();
 
@@ -33,19 +33,21 @@ final class StatusProbes {
             });
   }
 
-  /** Runs on the caller's loop. The future completes on any thread. */
-  CompletableFuture<Wire.GetStatusResponse> probeReplica(Caller caller, int bank) {
-    if (caller.isLinkCut(bank)) {
-      return CompletableFuture.failedFuture(new UnavailableException("the emulated link is cut"));
-    }
+  /** Runs on the caller's loop. The response completes on any thread. */
+  Probe probeReplica(Caller caller, int bank) {
     long nowMillis = caller.getLoop().getNowMillis();
+    if (caller.isLinkCut(bank)) {
+      return new Probe(
+          nowMillis,
+          CompletableFuture.failedFuture(new UnavailableException("the emulated link is cut")));
+    }
     Probe probe = new Probe(nowMillis, new CompletableFuture<>());
     synchronized (this) {
       Probe last = probes.get(bank);
       if (last != null
           && nowMillis - last.startMillis
               < (last.response.isDone() ? REUSE_MILLIS : TIMEOUT_MILLIS)) {
-        return last.response;
+        return last;
       }
       probes.put(bank, probe);
     }
@@ -56,6 +58,6 @@ final class StatusProbes {
               probe.response.completeExceptionally(failure);
               return null;
             });
-    return probe.response;
+    return probe;
   }
 }

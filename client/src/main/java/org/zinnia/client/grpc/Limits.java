@@ -27,5 +27,8 @@ public final class Limits {
   /** A replica closes a connection that sends HTTP/2 pings more often. */
   public static final int MINIMUM_PING_INTERVAL_SECONDS = 10;
 
+  /** After this wait for a receipt, a replica reports its lag, and a client compares replicas. */
+  public static final int SLOW_WAIT_MILLIS = 750;
+
   private Limits() {}
 }

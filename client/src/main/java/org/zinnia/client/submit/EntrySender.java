@@ -10,6 +10,7 @@ import org.zinnia.client.ClientLoop;
 import org.zinnia.client.connection.Caller;
 import org.zinnia.client.connection.ReplicaSelector;
 import org.zinnia.client.connection.RuntimeCore;
+import org.zinnia.client.grpc.Limits;
 import org.zinnia.client.grpc.Wire;
 import org.zinnia.client.grpc.WireCodec;
 import org.zinnia.protocol.codec.InvalidDataException;
@@ -123,8 +124,7 @@ final class EntrySender implements ReplicaSelector.Handler, RequestScheduler.Han
   }
 
   void runTasks(long nowMillis) {
-    followEpoch();
-    checkStreams(nowMillis);
+    onFlush(nowMillis);
     if (nowMillis >= surveyStartMillis || outbox.rate.isBusy()) {
       caller.getRuntime().getDistances().surveyReplicas(caller, nowMillis);
     }
@@ -134,7 +134,7 @@ final class EntrySender implements ReplicaSelector.Handler, RequestScheduler.Han
     if (primary == null || !primary.isWritable) {
       boolean isStandby = primary != null && ReplicaSelector.isChangingEpoch(primary.state);
       selector.searchReplicas(getBank(), isStandby, nowMillis);
-    } else if (getSlowWaitMillis(primary) <= ReplicaSelector.SLOW_WAIT_MILLIS
+    } else if (getSlowWaitMillis(primary) <= Limits.SLOW_WAIT_MILLIS
         && !isDrainingBacklog(nowMillis)) {
       selector.searchBetter(
           primary.bank, pool.getReceiptHeight(), primary.latency.getMeanMillis(), nowMillis);
@@ -219,13 +219,16 @@ final class EntrySender implements ReplicaSelector.Handler, RequestScheduler.Han
     }
   }
 
-  /** Returns the part of the oldest entry's wait that another replica could shorten. */
+  /**
+   * Returns the part of the oldest entry's wait, or of the replica's lag, that another replica
+   * could shorten.
+   */
   private long getSlowWaitMillis(SubmitStream stream) {
     long nowMillis = caller.getLoop().getNowMillis();
     long waitMillis = outbox.getWaitMillis(stream, nowMillis);
     return backlog.isRecent(nowMillis)
         ? Math.min(waitMillis, nowMillis - stream.lastReceiptMillis)
-        : waitMillis;
+        : Math.max(waitMillis, stream.lagMillis);
   }
 
   private void followEpoch() {
@@ -302,6 +305,7 @@ final class EntrySender implements ReplicaSelector.Handler, RequestScheduler.Han
     boolean isFirst = !stream.hasResponded;
     stream.hasResponded = true;
     stream.state = view.getState();
+    stream.lagMillis = Integer.toUnsignedLong(view.getLagMillis());
     stream.isFinalityDelayed = view.getFinalityDelayed();
     boolean isCurrent = view.getEpoch() == history.getEpoch();
     boolean isWritable = isCurrent && stream.state == Wire.ReplicaState.REPLICA_STATE_ACTIVE;

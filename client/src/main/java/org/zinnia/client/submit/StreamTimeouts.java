@@ -2,6 +2,7 @@ package org.zinnia.client.submit;
 
 import org.jspecify.annotations.Nullable;
 import org.zinnia.client.connection.ReplicaSelector;
+import org.zinnia.client.grpc.Limits;
 
 /** Decides when a client has waited too long for a replica. */
 final class StreamTimeouts {
@@ -54,10 +55,14 @@ final class StreamTimeouts {
     if (outbox.hasUnsent() && stream.window.getThrottledMillis(nowMillis) > getLongestMillis()) {
       return "it keeps refusing entries while others wait";
     }
-    return medianMillis > 0
-            && ReplicaSelector.isMuchSlower(stream.getWaitMillis(nowMillis), medianMillis)
-        ? "other replicas deliver receipts much sooner"
-        : null;
+    // After a pause of this process, the receipts may be in the socket. So it takes two checks.
+    boolean wasLate = stream.wasLate;
+    long groupMillis = stream.getWaitMillis(nowMillis);
+    stream.wasLate =
+        medianMillis > 0
+            && groupMillis > Limits.SLOW_WAIT_MILLIS
+            && ReplicaSelector.isMuchSlower(groupMillis, medianMillis);
+    return wasLate && stream.wasLate ? "other replicas deliver receipts much sooner" : null;
   }
 
   private long getTimeoutMillis(int timeoutCount) {

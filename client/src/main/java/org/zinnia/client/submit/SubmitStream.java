@@ -35,6 +35,8 @@ final class SubmitStream {
   /** What the replica reported last; unverified. */
   boolean isFinalityDelayed;
 
+  long lagMillis;
+
   /** Whether the replica claims to serve more than its share of the gateways. */
   boolean isOverCapacity;
 
@@ -60,6 +62,7 @@ final class SubmitStream {
 
   boolean hasResponded;
   boolean isSelected;
+  boolean wasLate;
   boolean isAbandoned;
   boolean isClosed;
 

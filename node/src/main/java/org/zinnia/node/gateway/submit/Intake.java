@@ -329,6 +329,7 @@ public final class Intake implements ReplicaListener, AutoCloseable {
   private void updateBacklog() {
     long nowMillis = getTimeMillis();
     oldestWaitMillis = pending.pollOldestWaitMillis(nowMillis);
+    sessions.updateLag(backlog.isActive() ? 0 : oldestWaitMillis);
     int receiptMillis = responder.getLatency().getLatencyMillis(nowMillis);
     backlog.recordLoad(pending.hasQueuedEntries(), receiptMillis, nowMillis);
   }

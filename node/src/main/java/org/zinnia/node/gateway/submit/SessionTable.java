@@ -60,6 +60,7 @@ final class SessionTable {
   private final Multiset<Integer> gatewayBanks = HashMultiset.create();
 
   private final HorizonProver horizonProver = new HorizonProver();
+  private final LagReport lag = new LagReport();
   private long uncheckedBytes;
   private int localBank = -1;
   private int capacity = Integer.MAX_VALUE;
@@ -170,12 +171,22 @@ final class SessionTable {
     }
   }
 
+  /** Tells every stream if the wait of the oldest batched entry is long, and has changed. */
+  void updateLag(long waitMillis) {
+    if (lag.updateLag(waitMillis)) {
+      beginAllResponses();
+    }
+  }
+
   void sendResponses(ChainHead head, ReplicaState state, boolean holdsEntries) {
     if (answeredSessions.isEmpty()) {
       return;
     }
-    Wire.ReplicaView view = views.createView(head, state);
-    view = holdsEntries ? view.toBuilder().setHoldsEntries(true).build() : view;
+    Wire.ReplicaView view =
+        views.createView(head, state).toBuilder()
+            .setHoldsEntries(holdsEntries)
+            .setLagMillis(lag.getLagMillis())
+            .build();
     List<SubmitSession> answered = List.copyOf(answeredSessions);
     answeredSessions.clear();
     for (SubmitSession session : answered) {

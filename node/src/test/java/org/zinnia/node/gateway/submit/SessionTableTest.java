@@ -127,6 +127,24 @@ class SessionTableTest {
   }
 
   @Test
+  void tellsAnIdleStreamWhenALagBeginsGrowsAndEnds() {
+    var stream = new TestStream();
+    openSession(stream);
+    List<Integer> reportedMillis = new ArrayList<>();
+
+    for (int waitMillis : new int[] {400, 700, 800, 900, 1_100, 500, 0}) {
+      int responseCount = stream.responseCount;
+      table.updateLag(waitMillis);
+      table.sendResponses(cluster.getHost(0).getHead(), ReplicaState.ACTIVE, false);
+      if (stream.responseCount > responseCount) {
+        reportedMillis.add(stream.lastResponse.getView().getLagMillis());
+      }
+    }
+
+    assertThat(reportedMillis).containsExactly(0, 800, 1_100, 0);
+  }
+
+  @Test
   void derivesTheCapacityFromTheMedianBank() {
     assertThat(SessionTable.computeCapacity(new int[] {130, 9_000, 1, 130, 9_000, 130, 0}))
         .isEqualTo(260);
