@@ -22,7 +22,7 @@ import org.zinnia.io.NettyTransport;
  * Every thread, clock and connection that a {@link GatewayClient} uses. A simulator supplies its
  * own, and so runs the library's logic in simulated time.
  *
- * @param workers for bulk verification, which must not stall a loop
+ * @param workers for bulk verification and signing, which must not stall a loop
  * @param clock the wall clock, for access tokens, deadlines and creation times
  * @param idRandom returns the calling thread's source of payment ids for orders without a key
  * @param shutdown releases all of these

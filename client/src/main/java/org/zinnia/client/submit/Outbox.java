@@ -1,6 +1,5 @@
 package org.zinnia.client.submit;
 
-import com.google.protobuf.UnsafeByteOperations;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
@@ -14,13 +13,11 @@ import org.zinnia.client.grpc.Limits;
 import org.zinnia.client.grpc.PackedResults;
 import org.zinnia.client.grpc.Wire;
 import org.zinnia.client.submit.SentGroups.SentGroup;
-import org.zinnia.protocol.codec.ByteWriter;
 import org.zinnia.protocol.codec.InvalidDataException;
 import org.zinnia.protocol.committee.BankSet;
 import org.zinnia.protocol.committee.Committee;
 import org.zinnia.protocol.committee.Thresholds;
 import org.zinnia.protocol.crypto.KeyUnavailableException;
-import org.zinnia.protocol.crypto.Signature;
 import org.zinnia.protocol.entry.EntryContent;
 import org.zinnia.protocol.entry.EntryId;
 import org.zinnia.protocol.entry.EntryKey;
@@ -52,6 +49,7 @@ final class Outbox {
 
   private final RuntimeCore runtime;
   private final Credentials credentials;
+  private final GroupSigner signer;
   private final int groupLimit;
   private final Handler handler;
   private final Map<EntryId, TrackedSubmission> byId = new HashMap<>();
@@ -64,6 +62,7 @@ final class Outbox {
   Outbox(RuntimeCore runtime, Credentials credentials, int groupLimit, Handler handler) {
     this.runtime = runtime;
     this.credentials = credentials;
+    signer = new GroupSigner(credentials, runtime.getWorkers());
     this.groupLimit = groupLimit;
     this.handler = handler;
     horizon = new SigningHorizon(runtime);
@@ -309,8 +308,7 @@ final class Outbox {
     private final Horizon signed;
     private final SubmitStream stream;
     private final long nowMillis;
-    private final List<Group> groups = new ArrayList<>();
-    private final List<Group.Item> items = new ArrayList<>();
+    private final List<List<Group.Item>> groups = new ArrayList<>();
     private int entryCount;
 
     RequestBuilder(EpochHistory history, Horizon signed, SubmitStream stream, long nowMillis) {
@@ -337,52 +335,32 @@ final class Outbox {
         // A replica refuses new ids in a group with used ones. The ids of an earlier group are
         // usually all used, or none.
         if (group == null
-            || items.size() == groupLimit
+            || groups.getLast().size() == groupLimit
             || next.getId().isSequence()
             || next.wasSent != hasRepeats
             || next.group != previousGroup) {
-          signGroup();
+          groups.add(new ArrayList<>(1));
           group = stream.groups.startGroup(queue.kind, stream.round, nowMillis);
         }
         hasRepeats = next.wasSent;
         previousGroup = next.group;
-        items.add(new Group.Item(next.getId(), next.getOutgoingOperation()));
+        groups.getLast().add(new Group.Item(next.getId(), next.getOutgoingOperation()));
         next.sentMillis = stream.hasSendTime(next) ? next.sentMillis : nowMillis;
         next.wasSent = true;
         queue.markInFlight(next, group);
         entryCount++;
       }
-      signGroup();
     }
 
     Wire.@Nullable SubmitRequest buildRequest() {
       if (groups.isEmpty()) {
         return null;
       }
-      ByteWriter writer =
-          new ByteWriter(
-              groups.size() * (Group.HEADER_LENGTH + Signature.LENGTH)
-                  + entryCount * Group.Item.LENGTH);
-      groups.forEach(writer::write);
       return Wire.SubmitRequest.newBuilder()
           .setKnownEpoch(history.getEpoch())
           .setRound(stream.isOrdered() ? stream.round : 0)
-          .setGroups(UnsafeByteOperations.unsafeWrap(writer.toBuffer()))
+          .setGroups(signer.signGroups(history, signed, groups))
           .build();
-    }
-
-    private void signGroup() {
-      if (!items.isEmpty()) {
-        groups.add(
-            Group.sign(
-                history.getChainId(),
-                history.getEpoch(),
-                credentials.gatewayId(),
-                items.getFirst().id().isSequence() ? Horizon.ZERO : signed,
-                items,
-                credentials.key()));
-        items.clear();
-      }
     }
   }
 }
