@@ -17,7 +17,9 @@ import java.util.concurrent.Executors;
 import java.util.concurrent.Future;
 import java.util.concurrent.Phaser;
 import java.util.concurrent.RejectedExecutionException;
+import java.util.concurrent.Semaphore;
 import java.util.concurrent.ThreadLocalRandom;
+import java.util.concurrent.TimeUnit;
 import java.util.random.RandomGenerator;
 import java.util.stream.Collectors;
 import org.HdrHistogram.Histogram;
@@ -55,6 +57,9 @@ public final class LoadGenerator implements Closeable {
   private static final long READ_INTERVAL_MILLIS = 25;
   private static final long RECEIPT_TIMEOUT_MILLIS = 3000;
   private static final long PACING_MICROS = 1000;
+
+  /** A client refuses over 1,048,576 submissions that are not final, so a file waits for them. */
+  private static final int MAXIMUM_OPEN_ROW_COUNT = 1 << 19;
 
   /**
    * Checkpoints and feeds stop while replicas are down, so the drain waits only this long without
@@ -330,6 +335,7 @@ public final class LoadGenerator implements Closeable {
       throws InterruptedException {
     ClusterShape shape = scenario.shape();
     RandomGenerator references = ThreadLocalRandom.current();
+    Semaphore openRows = workload.isBulk() ? new Semaphore(MAXIMUM_OPEN_ROW_COUNT) : null;
     try {
       for (TransferRequest request = workload.createNextRequest();
           request != null && !isFinishing;
@@ -338,6 +344,11 @@ public final class LoadGenerator implements Closeable {
         // Waking once a millisecond costs half a millisecond of latency and saves most system
         // calls.
         WallClock.sleepUntil(Math.ceilDiv(scheduledMicros, PACING_MICROS) * PACING_MICROS);
+        while (openRows != null && !openRows.tryAcquire(100, TimeUnit.MILLISECONDS)) {
+          if (isFinishing) {
+            return;
+          }
+        }
         Order order = pool.createOrder(request.gateway());
         Operation transfer =
             new Operation.Transfer(
@@ -355,6 +366,9 @@ public final class LoadGenerator implements Closeable {
             .getFinal()
             .whenComplete(
                 (_, failure) -> {
+                  if (openRows != null) {
+                    openRows.release();
+                  }
                   if (failure == null) {
                     recorder.recordFinalResult(scheduledMicros, order);
                   } else {
