@@ -48,6 +48,7 @@ public final class EventStream implements AutoCloseable {
                 .setIncludeOpenings(mode == FeedMode.WITH_OPENINGS)
                 .setIncludeRejected(mode == FeedMode.WITH_REJECTED)
                 .setWithSharedPaths(true)
+                .setWithPackedResults(true)
                 .setWithWithdrawalHeight(true)
                 .build());
   }

@@ -14,6 +14,7 @@ import org.zinnia.client.grpc.Wire;
 import org.zinnia.client.grpc.WireCodec;
 import org.zinnia.protocol.chain.BlockHeader;
 import org.zinnia.protocol.chain.BlockId;
+import org.zinnia.protocol.codec.ByteWriter;
 import org.zinnia.protocol.codec.InvalidDataException;
 import org.zinnia.protocol.committee.BankSet;
 import org.zinnia.protocol.entry.Operation;
@@ -48,6 +49,7 @@ public final class FeedTracker {
 
   private final Wire.FeedState.Builder state;
   private final HashFunction hash;
+  private final ByteWriter hashInput = new ByteWriter();
   private Wire.FeedState.Mark confirmed;
   private @Nullable Audit audit;
 
@@ -326,9 +328,10 @@ public final class FeedTracker {
     return Math.max(height, delivered.getFinalHeight());
   }
 
+  /** The transfers ascend, and no legacy block follows a newer one. */
   private static boolean hasLegacyEvent(FeedVerifier.VerifiedBatch batch) {
     return Stream.concat(
-            batch.transfers().stream(),
+            batch.transfers().stream().limit(1),
             batch.reversals().stream().map(ReversalProof::displacedReceipt))
         .anyMatch(receipt -> receipt.blockProof().header().isLegacy());
   }
@@ -371,7 +374,7 @@ public final class FeedTracker {
       lastBlockHash = header.computeId().hash();
     }
     EventId id = new EventId(receipt.content().getKey(), lastBlockHash);
-    return hash.newHasher().putByte(kind).putBytes(id.encode()).hash().asLong();
+    return hash.hashBytes(hashInput.clear().writeByte(kind).write(id).toBuffer()).asLong();
   }
 
   private static Wire.FeedState.Mark createMark(Wire.EventCursor position, long sum) {

@@ -10,6 +10,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
+import org.zinnia.client.grpc.PackedResults;
 import org.zinnia.client.grpc.Wire;
 import org.zinnia.client.grpc.WireCodec;
 import org.zinnia.protocol.chain.BlockHeader;
@@ -26,7 +27,6 @@ import org.zinnia.protocol.epoch.EpochHistory;
 import org.zinnia.protocol.epoch.EpochRecord;
 import org.zinnia.protocol.evidence.Proof;
 import org.zinnia.protocol.hash.Digest;
-import org.zinnia.protocol.hash.PathCache;
 import org.zinnia.protocol.receipt.Receipt;
 import org.zinnia.protocol.receipt.ReversalProof;
 
@@ -66,7 +66,6 @@ public final class FeedVerifier {
 
   private final FeedMode mode;
   private final Map<ReversedBlock, Integer> reversedLeafIndexes = new HashMap<>();
-  private final PathCache pathCache = new PathCache();
   private final ReversalProgress reversalProgress = new ReversalProgress();
   private Wire.EventCursor position;
 
@@ -141,8 +140,10 @@ public final class FeedVerifier {
       BlockProof proof = verifyDeliverable(block.getBlockProof(), history);
       long height = proof.header().height();
       for (Receipt receipt : verifyReceipts(block, proof)) {
-        InvalidDataException.require(
-            isEvent(receipt), "an event is not an applied transfer of bank %d", position.getBank());
+        if (!isEvent(receipt)) {
+          throw new InvalidDataException(
+              "an event is not an applied transfer of bank " + position.getBank());
+        }
         if (height > lastHeight || (height == lastHeight && receipt.leafIndex() > lastLeafIndex)) {
           transfers.add(receipt);
           lastHeight = height;
@@ -350,9 +351,7 @@ public final class FeedVerifier {
     return listedTips;
   }
 
-  private List<Receipt> verifyReceipts(Wire.BlockReceipts block, BlockProof proof) {
-    List<Receipt> receipts = WireCodec.decodeResults(block, proof);
-    receipts.forEach(receipt -> receipt.verifyInclusion(pathCache));
-    return receipts;
+  private static List<Receipt> verifyReceipts(Wire.BlockReceipts block, BlockProof proof) {
+    return PackedResults.verifyReceipts(block, proof, unused -> true);
   }
 }

@@ -7,12 +7,12 @@ import org.zinnia.protocol.receipt.ReversalProof;
 /**
  * One step of a feed. It has transfers or reversals, never both.
  *
- * @param transfers the receipts of one block share one proof object
+ * @param blocks those that have transfers, ascending
  * @param reversals of one displaced block
  * @param withdrawsEvents whether the feed has delivered the displaced block's events
  */
 public record FeedBatch(
-    List<Receipt> transfers, List<ReversalProof> reversals, boolean withdrawsEvents, State state) {
+    List<BlockEvents> blocks, List<ReversalProof> reversals, boolean withdrawsEvents, State state) {
 
   /** Where the feed stands after the batch. */
   public enum State {
@@ -27,6 +27,10 @@ public record FeedBatch(
     UNPROVEN_REVERSALS,
     /** The replica has not committed the cursor's block. */
     BEHIND
+  }
+
+  public List<Receipt> createReceipts() {
+    return blocks.stream().flatMap(block -> block.createReceipts().stream()).toList();
   }
 
   static FeedBatch createEmpty(State state) {

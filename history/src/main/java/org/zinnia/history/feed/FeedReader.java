@@ -14,15 +14,16 @@ import org.zinnia.history.branch.ChainSource;
 import org.zinnia.history.branch.DisplacedBranch;
 import org.zinnia.history.receipt.BlockResults;
 import org.zinnia.history.receipt.ChainReader;
+import org.zinnia.history.receipt.ResultLeaf;
 import org.zinnia.history.receipt.ResultReader;
 import org.zinnia.ledger.api.DataUnavailableException;
+import org.zinnia.protocol.block.FullBlock;
 import org.zinnia.protocol.chain.BlockHeader;
 import org.zinnia.protocol.chain.BlockId;
 import org.zinnia.protocol.chain.BlockProof;
 import org.zinnia.protocol.codec.InvalidDataException;
 import org.zinnia.protocol.epoch.BlockVerdict;
 import org.zinnia.protocol.hash.Digest;
-import org.zinnia.protocol.receipt.Receipt;
 import org.zinnia.storage.archive.ArchiveWaits;
 
 /**
@@ -109,11 +110,11 @@ public final class FeedReader {
   }
 
   /**
-   * Returns, by height, the history paths that tie {@code previous} and the blocks of {@code
-   * transfers} to the cursor's block, where their proofs do not. A displaced block has none.
+   * Returns, by height, the history paths that tie {@code previous} and {@code blocks} to the
+   * cursor's block, where their proofs do not. A displaced block has none.
    */
   public Map<Long, List<Digest>> findAncestorPaths(
-      ChainHead head, FeedCursor.Position previous, List<Receipt> transfers) {
+      ChainHead head, FeedCursor.Position previous, List<BlockEvents> blocks) {
     Map<Long, List<Digest>> paths = new TreeMap<>();
     BiConsumer<@Nullable BlockId, @Nullable BlockProof> addPath =
         (id, proof) -> {
@@ -128,8 +129,7 @@ public final class FeedReader {
         };
     // The caller's proof of that block can be older than this one.
     addPath.accept(previous.getBlockId(), null);
-    Receipt.listBlockProofs(transfers)
-        .forEach(proof -> addPath.accept(proof.header().computeId(), proof));
+    blocks.forEach(block -> addPath.accept(block.proof().header().computeId(), block.proof()));
     return paths;
   }
 
@@ -221,21 +221,19 @@ public final class FeedReader {
         Math.min(
             position.height() + MAXIMUM_BATCH_BLOCK_COUNT,
             readsSaved ? reader.getReadableHeight() : finalHeight);
-    List<Receipt> transfers = new ArrayList<>();
+    List<BlockEvents> blocks = new ArrayList<>();
     // A failed read leaves the position before the events that were not returned.
     FeedCursor.Position next = position;
-    // A feed that is catching up would evict the recent blocks, which all others share.
-    boolean isScan = finalHeight - next.height() > 4 * MAXIMUM_BATCH_BLOCK_COUNT;
     ResultReader results = chain.getResults();
     int entryCount = 0;
+    int eventCount = 0;
     long endWaitNanos = ArchiveWaits.getWaitNanos() + MAXIMUM_BATCH_WAIT_NANOS;
     while (next.height() < endHeight
         && ArchiveWaits.getWaitNanos() < endWaitNanos
-        && transfers.size() < MAXIMUM_BATCH_EVENT_COUNT
+        && eventCount < MAXIMUM_BATCH_EVENT_COUNT
         && entryCount < MAXIMUM_BATCH_ENTRY_COUNT) {
       long height = next.height() + 1;
-      BlockResults block =
-          isScan ? results.scanCommittedBlock(height) : results.readCommittedBlock(height);
+      BlockResults block = results.scanCommittedBlock(height);
       if (block == null) {
         throw createMissingBlockException(height);
       }
@@ -252,15 +250,11 @@ public final class FeedReader {
         break;
       }
       entryCount += header.resultCount();
-      int previousCount = transfers.size();
-      block
-          .getBlock()
-          .visitResults(
-              (entries, index, outcome, leafIndex) -> {
-                if (filter.isEvent(entries, index, outcome)) {
-                  transfers.add(new ResultReader.Result(block, leafIndex).createReceipt(proof));
-                }
-              });
+      List<ResultLeaf> events = selectEvents(block.getBlock());
+      if (!events.isEmpty()) {
+        blocks.add(new BlockEvents(proof, block.getTree(), events));
+        eventCount += events.size();
+      }
       BlockId id = header.computeId();
       next =
           new FeedCursor.Position(
@@ -268,10 +262,21 @@ public final class FeedReader {
               id.hash(),
               Math.max(next.finalHeight(), Math.min(id.height(), finalHeight)),
               proof,
-              transfers.size() > previousCount ? id : next.eventBlock());
+              events.isEmpty() ? next.eventBlock() : id);
     }
     position = next;
-    return new FeedBatch(transfers, List.of(), false, state);
+    return new FeedBatch(blocks, List.of(), false, state);
+  }
+
+  private List<ResultLeaf> selectEvents(FullBlock block) {
+    List<ResultLeaf> events = new ArrayList<>();
+    block.visitResults(
+        (batch, index, outcome, leafIndex) -> {
+          if (filter.isEvent(batch, index, outcome)) {
+            events.add(new ResultLeaf(batch, index, outcome, leafIndex));
+          }
+        });
+    return events;
   }
 
   private static DataUnavailableException createMissingBlockException(long height) {

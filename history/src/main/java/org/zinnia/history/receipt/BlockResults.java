@@ -16,32 +16,54 @@ import org.zinnia.protocol.hash.MerkleTree;
 /** The entries of a block that were not skipped, by leaf index and by key. Thread-safe. */
 public final class BlockResults {
   private final FullBlock block;
-  private final Batch[] batches;
-  private final int[] indexes;
-  private final Outcome[] outcomes;
-
-  /**
-   * Open addressing with linear probing. A slot holds a leaf index plus one, or 0 if it is empty.
-   */
-  private final int[] slots;
-
+  private volatile @Nullable Index index;
   private volatile @Nullable MerkleTree tree;
 
+  /** Where each leaf's entry is, and which leaf has a key. */
+  private final class Index {
+    private final int leafCount = block.getHeader().resultCount();
+    final Batch[] batches = new Batch[leafCount];
+    final int[] indexes = new int[leafCount];
+    final Outcome[] outcomes = new Outcome[leafCount];
+
+    /** Open addressing with linear probing. A slot holds a leaf index plus one, or 0 if empty. */
+    final int[] slots = new int[Integer.highestOneBit(leafCount + 1) * 4];
+
+    Index() {
+      block.visitResults(
+          (batch, entry, outcome, leafIndex) -> {
+            batches[leafIndex] = batch;
+            indexes[leafIndex] = entry;
+            outcomes[leafIndex] = outcome;
+            int owner = getOwner(batch, entry);
+            slots[findSlot(owner, batch.getIdHigh(entry), batch.getIdLow(entry))] = leafIndex + 1;
+          });
+    }
+
+    int findSlot(int owner, long idHigh, long idLow) {
+      int mask = slots.length - 1;
+      int slot =
+          (int) hashKey(block.getHeader().resultsRoot().word0(), owner, idHigh, idLow) & mask;
+      for (int leaf = slots[slot] - 1; leaf >= 0; leaf = slots[slot] - 1) {
+        if (batches[leaf].getIdLow(indexes[leaf]) == idLow
+            && batches[leaf].getIdHigh(indexes[leaf]) == idHigh
+            && getOwner(batches[leaf], indexes[leaf]) == owner) {
+          break;
+        }
+        slot = (slot + 1) & mask;
+      }
+      return slot;
+    }
+  }
+
   public BlockResults(FullBlock block) {
+    this(block, null);
+  }
+
+  /** {@code tree} is the block's results tree, if the caller has it. */
+  BlockResults(FullBlock block, @Nullable MerkleTree tree) {
     this.block = block;
-    int count = block.getHeader().resultCount();
-    batches = new Batch[count];
-    indexes = new int[count];
-    outcomes = new Outcome[count];
-    slots = new int[Integer.highestOneBit(count + 1) * 4];
-    block.visitResults(
-        (batch, index, outcome, leafIndex) -> {
-          batches[leafIndex] = batch;
-          indexes[leafIndex] = index;
-          outcomes[leafIndex] = outcome;
-          int owner = getOwner(batch, index);
-          slots[findSlot(owner, batch.getIdHigh(index), batch.getIdLow(index))] = leafIndex + 1;
-        });
+    this.tree = tree;
   }
 
   /** Senders choose their ids, so {@code seed} must be a value that they cannot predict. */
@@ -62,7 +84,8 @@ public final class BlockResults {
 
   /** Returns -1 if this block did not consume {@code key}. */
   public int findLeafIndex(EntryKey key) {
-    return slots[findSlot(key.owner(), key.id().high(), key.id().low())] - 1;
+    Index leaves = getIndex();
+    return leaves.slots[leaves.findSlot(key.owner(), key.id().high(), key.id().low())] - 1;
   }
 
   public ResultReader.@Nullable Result findResult(EntryKey key) {
@@ -71,16 +94,16 @@ public final class BlockResults {
   }
 
   public Batch getBatch(int leafIndex) {
-    return batches[leafIndex];
+    return getIndex().batches[leafIndex];
   }
 
   /** Returns the index of the leaf's entry in {@link #getBatch}. */
   public int getBatchIndex(int leafIndex) {
-    return indexes[leafIndex];
+    return getIndex().indexes[leafIndex];
   }
 
   public EntryContent getContent(int leafIndex) {
-    return batches[leafIndex].getContent(indexes[leafIndex]);
+    return getBatch(leafIndex).getContent(getBatchIndex(leafIndex));
   }
 
   /** Returns the encoding of {@link #getContent}. */
@@ -89,11 +112,12 @@ public final class BlockResults {
   }
 
   public ResultLeaf getLeaf(int leafIndex) {
-    return new ResultLeaf(batches[leafIndex], indexes[leafIndex], outcomes[leafIndex], leafIndex);
+    return new ResultLeaf(
+        getBatch(leafIndex), getBatchIndex(leafIndex), getOutcome(leafIndex), leafIndex);
   }
 
   public Outcome getOutcome(int leafIndex) {
-    return outcomes[leafIndex];
+    return getIndex().outcomes[leafIndex];
   }
 
   public List<Digest> getPath(int leafIndex) {
@@ -115,17 +139,18 @@ public final class BlockResults {
     return results;
   }
 
-  private int findSlot(int owner, long idHigh, long idLow) {
-    int mask = slots.length - 1;
-    int slot = (int) hashKey(block.getHeader().resultsRoot().word0(), owner, idHigh, idLow) & mask;
-    for (int leaf = slots[slot] - 1; leaf >= 0; leaf = slots[slot] - 1) {
-      if (batches[leaf].getIdLow(indexes[leaf]) == idLow
-          && batches[leaf].getIdHigh(indexes[leaf]) == idHigh
-          && getOwner(batches[leaf], indexes[leaf]) == owner) {
-        break;
-      }
-      slot = (slot + 1) & mask;
+  /** A feed scans the block, and needs no index. */
+  private Index getIndex() {
+    Index leaves = index;
+    return leaves == null ? buildIndex() : leaves;
+  }
+
+  private synchronized Index buildIndex() {
+    Index leaves = index;
+    if (leaves == null) {
+      leaves = new Index();
+      index = leaves;
     }
-    return slot;
+    return leaves;
   }
 }

@@ -17,12 +17,16 @@ import org.zinnia.protocol.entry.EntryKey;
 import org.zinnia.protocol.entry.Ids;
 import org.zinnia.protocol.entry.Operation;
 import org.zinnia.protocol.entry.Outcome;
+import org.zinnia.protocol.hash.MerkleTree;
 import org.zinnia.protocol.receipt.Receipt;
 
 /** Finds results in stored blocks, through a cache of the blocks that it read last. Thread-safe. */
 public final class ResultReader {
   /** About 55 MB with the results trees. */
   private static final int MAXIMUM_CACHE_WEIGHT = 1 << 18;
+
+  /** Four full blocks. Every collection of the young generation copies them. */
+  private static final int MAXIMUM_TIP_WEIGHT = 1 << 16;
 
   /** The header, certificate and tables of a block weigh about as much as this many entries. */
   private static final int BLOCK_WEIGHT = 32;
@@ -65,6 +69,10 @@ public final class ResultReader {
   private final BoundedCache<BlockId, BlockResults> cache =
       new BoundedCache<>(MAXIMUM_CACHE_WEIGHT, ResultReader::computeWeight);
 
+  /** Keeps the newest blocks of {@link #references} until the feeds have polled. */
+  private final BoundedCache<BlockId, BlockResults> tipBlocks =
+      new BoundedCache<>(MAXIMUM_TIP_WEIGHT, ResultReader::computeWeight);
+
   /**
    * Every block that was read, until the collector frees it. The feeds and lookups after a recovery
    * scan the same blocks at about the same time, and so share their results trees.
@@ -87,6 +95,14 @@ public final class ResultReader {
 
   public EntryLocator getLocator() {
     return locator;
+  }
+
+  /** Saves the readers of a block that was just executed from reading and hashing it again. */
+  public void addExecutedBlock(FullBlock block, @Nullable MerkleTree tree) {
+    BlockId id = block.getHeader().computeId();
+    BlockResults results = new BlockResults(block, tree);
+    tipBlocks.putValue(id, results);
+    putReference(id, results);
   }
 
   /** Returns null if the block is not stored. */
@@ -218,9 +234,13 @@ public final class ResultReader {
       return cached;
     }
     BlockResults results = new BlockResults(block);
+    putReference(id, results);
+    return results;
+  }
+
+  private void putReference(BlockId id, BlockResults results) {
     references.removeValue(id);
     references.putValue(id, new WeakReference<>(results));
-    return results;
   }
 
   private static int computeWeight(BlockResults block) {

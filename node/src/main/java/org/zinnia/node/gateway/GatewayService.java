@@ -67,6 +67,7 @@ final class GatewayService extends GatewayServiceGrpc.GatewayServiceImplBase
     accounting = new ReceiptAccounting(host, views, chain, branches);
     events = new EventStreams(host, views, chain, branches, backlog);
     host.addListener(intake);
+    host.addListener(events);
     host.addListener(new LateCertificateRecorder(host.getHead(), branches, queryThreads));
     // A change between the construction of the intake and its registration would be missed.
     host.getCoreLoop().execute(() -> intake.onStatusChanged(host.getStatus()));

@@ -64,7 +64,7 @@ class FeedRecoveryTest {
 
     assertThat(refusals).anyMatch(refusal -> refusal.contains("the replica lacks its branch"));
     assertThat(listWithdrawnContents()).containsExactly(credit.content());
-    assertThat(batches).allMatch(batch -> batch.transfers().isEmpty());
+    assertThat(batches).allMatch(batch -> batch.createReceipts().isEmpty());
   }
 
   @Test
@@ -77,10 +77,12 @@ class FeedRecoveryTest {
     fork.recoverCluster();
     Host host = script.getHost(TwinFork.WINNER);
 
-    readUntil(script, host, host.openFeed(FILTER, cursor), batch -> !batch.transfers().isEmpty());
+    readUntil(
+        script, host, host.openFeed(FILTER, cursor), batch -> !batch.createReceipts().isEmpty());
 
     assertThat(listWithdrawnContents()).containsExactly(HiddenLock.TRANSFER);
-    assertThat(batches.getLast().transfers().getFirst().blockProof().header().epoch()).isEqualTo(1);
+    assertThat(batches.getLast().createReceipts().getFirst().blockProof().header().epoch())
+        .isEqualTo(1);
   }
 
   @Test
@@ -179,7 +181,7 @@ class FeedRecoveryTest {
     Entries.saveEntry(script, TwinFork.DISPLACED, HiddenLock.TRANSFER);
     Host host = script.getHost(TwinFork.DISPLACED);
     FeedReader feed = host.openFeed(FILTER, FeedCursor.createStart(0));
-    readUntil(script, host, feed, batch -> !batch.transfers().isEmpty());
+    readUntil(script, host, feed, batch -> !batch.createReceipts().isEmpty());
     batches.clear();
     return feed.getCursor();
   }

@@ -8,7 +8,10 @@ import java.util.List;
 import java.util.concurrent.ScheduledThreadPoolExecutor;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.concurrent.atomic.AtomicInteger;
+import org.jspecify.annotations.Nullable;
 import org.zinnia.client.grpc.Wire;
+import org.zinnia.consensus.api.ReplicaListener;
 import org.zinnia.history.branch.BranchRegistry;
 import org.zinnia.node.gateway.common.BacklogPhase;
 import org.zinnia.node.gateway.common.CallFailures;
@@ -19,9 +22,11 @@ import org.zinnia.node.gateway.common.GatewayThreads;
 import org.zinnia.node.gateway.common.Principal;
 import org.zinnia.node.gateway.common.ReplicaViews;
 import org.zinnia.node.host.ReplicaHost;
+import org.zinnia.protocol.block.FullBlock;
+import org.zinnia.protocol.hash.MerkleTree;
 
 /** Serves the WatchEvents streams while their callers read. The banks take turns. */
-public final class EventStreams implements AutoCloseable {
+public final class EventStreams implements ReplicaListener, AutoCloseable {
   /** After an exclusion, one replica can serve the feeds of several banks that all catch up. */
   private static final int THREAD_COUNT =
       Math.clamp(Runtime.getRuntime().availableProcessors() / 2, 2, 8);
@@ -56,6 +61,7 @@ public final class EventStreams implements AutoCloseable {
   private final FairPool<EventStream> streams =
       new FairPool<>(MAXIMUM_STREAMS_PER_BANK, FairPool.TieBreak.EVICT_REQUESTER);
 
+  private final AtomicInteger streamCount = new AtomicInteger();
   private final AtomicLongMap<String> bankUnreadBytes = AtomicLongMap.create();
 
   public EventStreams(
@@ -86,7 +92,15 @@ public final class EventStreams implements AutoCloseable {
     // With a handler, a write to a cancelled call is dropped instead of throwing.
     responses.setOnCancelHandler(stream::resumeSending);
     responses.setOnReadyHandler(stream::resumeSending);
+    streamCount.incrementAndGet();
     stream.queueTurn();
+  }
+
+  @Override
+  public void onBlockCommitted(FullBlock block, @Nullable MerkleTree results) {
+    if (streamCount.get() > 0) {
+      source.chain().getResults().addExecutedBlock(block, results);
+    }
   }
 
   @Override
@@ -148,6 +162,7 @@ public final class EventStreams implements AutoCloseable {
         responses.onError(CallFailures.convertFailure(exception));
       }
       setUnreadBytes(0);
+      streamCount.decrementAndGet();
       synchronized (streams) {
         streams.removeHolder(this);
       }

@@ -9,11 +9,14 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
+import org.zinnia.client.grpc.PackedResults;
 import org.zinnia.client.grpc.Wire;
 import org.zinnia.client.grpc.WireCodec;
+import org.zinnia.history.feed.BlockEvents;
 import org.zinnia.history.feed.FeedBatch;
 import org.zinnia.history.feed.FeedCursor;
 import org.zinnia.history.feed.PassedBlock;
+import org.zinnia.history.receipt.ResultLeaf;
 import org.zinnia.protocol.chain.BlockId;
 import org.zinnia.protocol.chain.BlockProof;
 import org.zinnia.protocol.codec.Encodable;
@@ -23,7 +26,7 @@ import org.zinnia.protocol.receipt.Receipt;
 import org.zinnia.protocol.receipt.ReversalProof;
 
 /** Converts a feed's cursors and batches to and from their messages. */
-record FeedCodec(Digest chainId, int bank, boolean sharesPaths) {
+record FeedCodec(Digest chainId, int bank, boolean sharesPaths, boolean packsResults) {
 
   /** Throws {@link InvalidDataException} for a cursor that is malformed or of another feed. */
   FeedCursor decodeCursor(Wire.WatchEventsRequest request) {
@@ -47,7 +50,7 @@ record FeedCodec(Digest chainId, int bank, boolean sharesPaths) {
     Wire.EventBatch.Builder message =
         Wire.EventBatch.newBuilder()
             .setCursor(encodeCursor(cursor))
-            .addAllBlocks(encodeReceipts(batch.transfers()))
+            .addAllBlocks(Lists.transform(batch.blocks(), this::encodeEvents))
             .setReversals(
                 switch (batch.state()) {
                   case CURRENT -> Wire.EventBatch.Reversals.REVERSALS_DELIVERED;
@@ -133,6 +136,19 @@ record FeedCodec(Digest chainId, int bank, boolean sharesPaths) {
           .add(receipt);
     }
     return blocks.values().stream().map(this::encodeBlock).toList();
+  }
+
+  private Wire.BlockReceipts encodeEvents(BlockEvents events) {
+    if (!packsResults) {
+      return encodeBlock(events.createReceipts());
+    }
+    PackedResults results = new PackedResults();
+    for (ResultLeaf leaf : events.leaves()) {
+      results.addResult(leaf.leafIndex(), leaf.copyContent(), leaf.outcome());
+    }
+    return results
+        .writeResults(events.tree(), WireCodec.encodeBlockProof(events.proof()).toBuilder())
+        .build();
   }
 
   private Wire.BlockReceipts encodeBlock(List<Receipt> receipts) {

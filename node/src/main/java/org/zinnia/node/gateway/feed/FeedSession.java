@@ -69,7 +69,8 @@ public final class FeedSession {
         new FeedCodec(
             source.host.getHead().history().getChainId(),
             principal.getBank(),
-            request.getWithSharedPaths());
+            request.getWithSharedPaths(),
+            request.getWithPackedResults());
     FeedFilter filter =
         new FeedFilter(
             principal.getBank(),
@@ -125,7 +126,7 @@ public final class FeedSession {
     }
     FeedCursor cursor = reader.getCursor();
     boolean isConfirmed = confirmationState == FeedConfirmation.State.CONFIRMED;
-    if (!batch.transfers().isEmpty()
+    if (!batch.blocks().isEmpty()
         || !batch.reversals().isEmpty()
         || batch.state() != sentState
         || isConfirmed != isSentConfirmed
@@ -141,7 +142,7 @@ public final class FeedSession {
               .encodeBatch(batch, cursor)
               .setView(isSentConfirmed ? view.build() : ReplicaViews.markUnconfirmed(view.build()));
       reader
-          .findAncestorPaths(head, sentPosition, batch.transfers())
+          .findAncestorPaths(head, sentPosition, batch.blocks())
           .forEach((height, path) -> message.putAncestorPaths(height, WireCodec.encodePath(path)));
       PassedBlock passedBlock = reader.findPassedBlock(head);
       if (passedBlock != null) {
