@@ -4,6 +4,7 @@ import java.util.List;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import org.zinnia.consensus.batch.Dissemination;
+import org.zinnia.consensus.chain.Committer;
 import org.zinnia.consensus.context.Peer;
 import org.zinnia.consensus.context.ReplicaContext;
 import org.zinnia.consensus.context.Timeouts;
@@ -15,6 +16,7 @@ import org.zinnia.consensus.message.Message;
 final class Heartbeats {
   private final ReplicaContext context;
   private final Dissemination dissemination;
+  private final Committer committer;
   private final EpochManager epochs;
   private Heartbeat.@Nullable State sentState;
   private long nextCheckMillis = Long.MIN_VALUE;
@@ -23,6 +25,7 @@ final class Heartbeats {
   Heartbeats(ReplicaParts parts, EpochManager epochs) {
     context = parts.context;
     dissemination = parts.dissemination;
+    committer = parts.committer;
     this.epochs = epochs;
   }
 
@@ -76,7 +79,8 @@ final class Heartbeats {
         consensus.isDeclining(),
         context.hasDatagramQuorum(),
         context.getRoundTrips().getLeastQuorumMillis(),
-        consensus.getDerivedHeight());
+        consensus.getDerivedHeight(),
+        committer.pollFarBehind());
   }
 
   private void sendHeartbeats(

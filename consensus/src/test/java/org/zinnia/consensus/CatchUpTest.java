@@ -8,6 +8,7 @@ import org.junit.jupiter.api.Test;
 import org.zinnia.consensus.LockstepCluster.Host;
 import org.zinnia.consensus.engine.BlockSlot;
 import org.zinnia.consensus.message.DisseminationMessage;
+import org.zinnia.consensus.message.OrderingMessage;
 import org.zinnia.consensus.message.SyncMessage;
 import org.zinnia.protocol.block.FullBlock;
 import org.zinnia.protocol.chain.BlockId;
@@ -54,16 +55,10 @@ class CatchUpTest {
     slow.lossFilter =
         message -> message instanceof SyncMessage || message instanceof DisseminationMessage;
     cluster.submitTransfer(leader, 2);
-    cluster.waitUntil(
-        List.of(leader),
-        host ->
-            host.getStatus().committedTip().height()
-                > slow.getStatus().committedTip().height() + 2 + BlockSlot.PIPELINE_WINDOW);
+    waitForLag(BlockSlot.PIPELINE_WINDOW + 2);
 
     slow.lossFilter = message -> message instanceof SyncMessage;
-    Batch batch =
-        cluster.submitGroups(
-            leader, List.of(cluster.signGroup(leader, List.of(cluster.createTransfer(4)))));
+    Batch batch = submitBatch(4);
     cluster.waitUntil(List.of(slow), host -> host.getReplica().isBatchPending(batch.getDigest()));
     cluster.waitForBalance(List.of(leader), 107);
     BlockId id = leader.getStatus().committedTip();
@@ -73,5 +68,39 @@ class CatchUpTest {
     assertThat(slow.readPayeeBalance()).isEqualTo(101);
     slow.lossFilter = _ -> false;
     cluster.waitForBalance(hosts, 107);
+  }
+
+  @Test
+  void getsNoNewBatchesWhileItIsTwoWindowsBehindAndThenTheUncommittedOnes() {
+    slow.lossFilter =
+        message -> message instanceof SyncMessage || message instanceof DisseminationMessage;
+    cluster.submitTransfer(leader, 2);
+    waitForLag(2 * BlockSlot.PIPELINE_WINDOW + 4);
+
+    slow.lossFilter = message -> message instanceof SyncMessage;
+    cluster.setMessageMapper(
+        message -> message instanceof OrderingMessage.VoteMessage ? null : message);
+    Batch batch = submitBatch(4);
+    cluster.runFor(200);
+    assertThat(slow.getReplica().isBatchPending(batch.getDigest())).isFalse();
+
+    slow.lossFilter =
+        message -> message instanceof DisseminationMessage.BatchMessage copy && copy.isRequested();
+    cluster.waitUntil(List.of(slow), host -> host.getReplica().isBatchPending(batch.getDigest()));
+    cluster.setMessageMapper(message -> message);
+    cluster.waitForBalance(hosts, 107);
+  }
+
+  private Batch submitBatch(long amount) {
+    return cluster.submitGroups(
+        leader, List.of(cluster.signGroup(leader, List.of(cluster.createTransfer(amount)))));
+  }
+
+  private void waitForLag(int blockCount) {
+    cluster.waitUntil(
+        List.of(leader),
+        host ->
+            host.getStatus().committedTip().height()
+                > slow.getStatus().committedTip().height() + blockCount);
   }
 }

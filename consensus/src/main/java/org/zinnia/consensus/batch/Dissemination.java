@@ -65,7 +65,7 @@ public final class Dissemination {
         pool.getWindow().addBatch(pooled);
       }
       pool.markFromOrigin(pooled);
-      context.getPeers().broadcast(pooled.createMessage(false));
+      context.getPeers().broadcastBatch(pooled.createMessage(false));
     }
     return pooled != null;
   }
@@ -133,10 +133,14 @@ public final class Dissemination {
   }
 
   /**
-   * If {@code peer} has just connected or entered the epoch, sends it this replica's own batches
-   * and returns all acknowledgements for it. Otherwise returns none.
+   * If {@code peer} has just connected, entered the epoch or caught up, sends it this replica's own
+   * batches and returns all acknowledgements for it. Otherwise returns none.
    */
   public List<Heartbeat.Acknowledgement> repeatToNewPeer(Peer peer) {
+    if (peer.isFarBehind()) {
+      sessions.remove(peer);
+      return List.of();
+    }
     Session session = new Session(peer.getConnectionCount(), context.getEpoch());
     long nowMillis = context.getTimeMillis();
     if (peer.getBank() < 0
@@ -308,7 +312,7 @@ public final class Dissemination {
         pooled.isResent = true;
         BatchMessage message = pooled.createMessage(false);
         idlePeers.stream()
-            .filter(peer -> !pooled.holders.contains(peer.getBank()))
+            .filter(peer -> !pooled.holders.contains(peer.getBank()) && !peer.isFarBehind())
             .forEach(peer -> context.getPeers().send(peer, message));
       }
     }

@@ -17,6 +17,9 @@ import org.zinnia.protocol.chain.VerifiedCertificate;
 final class CommitTargets {
   private static final int SKIPPED_TARGET_COUNT = 256;
 
+  /** Within this distance, a catch-up also fetches the blocks above its target. */
+  private static final int LOOKAHEAD_BLOCK_COUNT = 512;
+
   private final ReplicaContext context;
   private final Executor executor;
   private final BlockFetcher fetcher;
@@ -86,6 +89,13 @@ final class CommitTargets {
     }
     target = selected;
     return selected;
+  }
+
+  /** The target is fixed, so the links would otherwise be idle while its last blocks execute. */
+  void prefetchHighestTarget() {
+    if (highestTarget != null && getRemainingCount() <= LOOKAHEAD_BLOCK_COUNT) {
+      fetcher.getDownload(highestTarget.certificate()).pollBlocks();
+    }
   }
 
   /** The selected target is reached or conflicts. */

@@ -9,6 +9,7 @@ import org.zinnia.consensus.api.CertifiedSnapshot;
 import org.zinnia.consensus.api.ChainStore;
 import org.zinnia.consensus.api.StoredDocument;
 import org.zinnia.consensus.context.ReplicaContext;
+import org.zinnia.consensus.engine.BlockSlot;
 import org.zinnia.consensus.sync.BlockFetcher;
 import org.zinnia.consensus.sync.BranchDownload;
 import org.zinnia.ledger.Ledger;
@@ -80,6 +81,7 @@ public final class Committer {
 
   private int remainingWork;
   private long lastReplayHeight;
+  private boolean isFarBehind;
 
   public Committer(
       ReplicaContext context, Executor executor, BlockFetcher fetcher, Listener listener) {
@@ -180,6 +182,16 @@ public final class Committer {
     return lastReplayHeight > (certificate == null ? 0 : certificate.getRank().height());
   }
 
+  /**
+   * Returns whether this replica fetches whole blocks in order, and wants no new batches, which
+   * would take their bandwidth. That starts two pipeline windows behind, and ends at one.
+   */
+  public boolean pollFarBehind() {
+    isFarBehind =
+        isReconciled() && getRemainingCount() > (isFarBehind ? 1L : 2L) * BlockSlot.PIPELINE_WINDOW;
+    return isFarBehind;
+  }
+
   /** Returns how many certified blocks are still to be committed. */
   public long getRemainingCount() {
     return targets.getRemainingCount();
@@ -217,6 +229,9 @@ public final class Committer {
         break;
       }
       targets.finishTarget(current);
+    }
+    if (!isFrozen && pollFarBehind()) {
+      targets.prefetchHighestTarget();
     }
     targets.compareSkippedTargets(this::isOutranked);
     if (isReconciled() && !isFrozen && executor.deriveReplayBlock()) {

@@ -63,6 +63,11 @@ public final class Peer {
     return state;
   }
 
+  /** Returns whether the peer has said that it fetches whole blocks, and wants no new batches. */
+  public boolean isFarBehind() {
+    return state != null && state.isFarBehind();
+  }
+
   /** Returns the epoch of the last status on this connection, or the maximum before the first. */
   public int getStatusEpoch() {
     return statusEpoch;

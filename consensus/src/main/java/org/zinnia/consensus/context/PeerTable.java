@@ -6,6 +6,7 @@ import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Predicate;
@@ -203,6 +204,15 @@ public final class PeerTable {
   /** Sends to every connected peer that is not a proven culprit or a replaced machine. */
   public void broadcast(Message message) {
     environment.send(broadcastKeys, message);
+  }
+
+  /** Like {@link #broadcast}, but omits the peers that are far behind. */
+  public void broadcastBatch(Message message) {
+    environment.send(
+        broadcastKeys.stream()
+            .filter(key -> !Objects.requireNonNull(peers.get(key)).isFarBehind())
+            .toList(),
+        message);
   }
 
   private void rebuildIndexes() {

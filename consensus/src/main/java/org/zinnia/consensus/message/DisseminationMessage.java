@@ -73,6 +73,7 @@ public sealed interface DisseminationMessage extends Message {
      * @param hasDatagramQuorum whether it has a datagram path to a quorum
      * @param leastQuorumRoundTripMillis the least round trip to a quorum that it has measured
      * @param derivedHeight in a replay, the height up to which it can derive blocks; else 0
+     * @param isFarBehind whether it fetches whole blocks, and asks for no new batches
      */
     public record State(
         int epoch,
@@ -80,7 +81,8 @@ public sealed interface DisseminationMessage extends Message {
         boolean isDeclining,
         boolean hasDatagramQuorum,
         int leastQuorumRoundTripMillis,
-        long derivedHeight)
+        long derivedHeight,
+        boolean isFarBehind)
         implements Encodable {
       static State read(ByteReader reader) {
         return new State(
@@ -89,7 +91,8 @@ public sealed interface DisseminationMessage extends Message {
             reader.readBoolean(),
             reader.readBoolean(),
             reader.readInt(),
-            reader.readCounter("derivedHeight"));
+            reader.readCounter("derivedHeight"),
+            reader.readBoolean());
       }
 
       @Override
@@ -100,7 +103,8 @@ public sealed interface DisseminationMessage extends Message {
             .writeBoolean(isDeclining)
             .writeBoolean(hasDatagramQuorum)
             .writeInt(leastQuorumRoundTripMillis)
-            .writeLong(derivedHeight);
+            .writeLong(derivedHeight)
+            .writeBoolean(isFarBehind);
       }
     }
 

@@ -120,7 +120,8 @@ public final class BranchDownload {
               && linked.contains(Objects.requireNonNull(context.getStore().getCommittedTip()));
       List<BlockId> window =
           suffix.subList(storedCount, Math.min(suffix.size(), storedCount + WINDOW_BLOCK_COUNT));
-      BankSet sources = isCatchUp ? BankSet.EMPTY : holders;
+      BankSet sources =
+          isCatchUp ? context.getPeers().findSeats(peer -> !peer.isFarBehind()) : holders;
       if (isLate()) {
         fetcher.lateBudget.assignBlocks(tipId, window);
         fetcher.requestLateBlocks(window, sources);

@@ -45,7 +45,7 @@ public final class RecoveryWarmUp implements Runnable {
     long entryCount = host.getStatus().entryCount();
     boolean isBusy = entryCount - lastEntryCount >= BUSY_ENTRY_COUNT;
     if (isBusy && host.getStatus().isWritable()) {
-      if (MonotonicClock.getMillis() >= nextMillis) {
+      if (MonotonicClock.getMillis() >= nextMillis && host.getStatus().hasCompleteIndex()) {
         runRecoverySteps();
       }
       populateHeap();

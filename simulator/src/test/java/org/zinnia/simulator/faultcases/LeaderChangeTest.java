@@ -399,10 +399,14 @@ class LeaderChangeTest {
                 && receiver.getBank() == WITNESS
                 && (message instanceof OrderingMessage.Proposal
                     || message instanceof OrderingMessage.ProposalResponse));
-    long height = script.getHeight(WITNESS) + 2;
-
     script.simulation.runUntilCommitted(15);
 
+    // A block that commits without the witness gets no late vote.
+    script.cluster.getHosts(MALICIOUS).forEach(Host::crashReplica);
+    long height = script.getHeight(WITNESS) + 2;
+    script.simulation.runUntil(() -> script.getHeight(WITNESS) >= height + 13, 5_000);
+
+    assertNoHonestTimeout();
     assertThat(
             script.listVotes(
                 BankSet.of(WITNESS),
