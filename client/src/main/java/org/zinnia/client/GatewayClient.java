@@ -25,7 +25,8 @@ import org.zinnia.protocol.receipt.Receipt;
 
 /**
  * Submits the entries of one gateway and follows each until it is final. It verifies every receipt,
- * retries through any replica, and reports what a recovery changes.
+ * retries through any replica, and reports what a recovery changes. Above about 1,000 entries in a
+ * second it uses several replicas at once, and keeps no order.
  *
  * <p>It stores nothing. The ledger executes each idempotency key of a bank once, so any host and
  * any gateway of that bank can repeat a call. Thread-safe; no method waits for the network.
@@ -67,7 +68,8 @@ public final class GatewayClient implements AutoCloseable {
     }
 
     /**
-     * Sets how long a replica may deliver no receipt before the client leaves it; 3 s by default.
+     * Sets how long an entry may have no receipt before the client leaves its replica; 3 s by
+     * default.
      */
     public Builder setReceiptTimeout(Duration timeout) {
       receiptTimeout = timeout;
@@ -75,8 +77,8 @@ public final class GatewayClient implements AutoCloseable {
     }
 
     /**
-     * Sets the most entries under one signature: 1 to 256, and 256 by default. The client delays
-     * nothing to fill a group.
+     * Sets the most entries under one signature: 1 to 256, and 256 by default. Only a client with
+     * over 100 requests a second delays entries to fill a group, by at most 10 ms.
      */
     public Builder setGroupLimit(int groupLimit) {
       if (groupLimit < 1 || groupLimit > Group.MAXIMUM_ITEM_COUNT) {
