@@ -26,6 +26,7 @@ import org.zinnia.transport.api.TransportSetup;
 import org.zinnia.transport.datagram.LinkOutput;
 import org.zinnia.transport.datagram.LinkProtocol;
 import org.zinnia.transport.datagram.TrialScheduler;
+import org.zinnia.transport.datagram.UplinkPacer;
 import org.zinnia.transport.tcp.HandshakeListener;
 import org.zinnia.transport.tcp.Preface;
 
@@ -74,6 +75,7 @@ final class Connection extends SimpleChannelInboundHandler<ByteBuf>
       int remotePort,
       FrameReceiver<?> receiver,
       TrialScheduler trialScheduler,
+      UplinkPacer pacer,
       BiConsumer<Connection, Boolean> onPathChanged,
       Predicate<Connection> ownsDatagramAddress) {
     this.ownsDatagramAddress = ownsDatagramAddress;
@@ -91,6 +93,7 @@ final class Connection extends SimpleChannelInboundHandler<ByteBuf>
             handshake.remotePreface().getSecret(),
             this,
             trialScheduler,
+            pacer,
             MonotonicClock.getMicros());
     stream = new PacketStream(channel, this::onWritable);
     remoteDatagramAddress = replacePort((InetSocketAddress) channel.remoteAddress(), remotePort);

@@ -27,6 +27,7 @@ import org.zinnia.transport.api.TransportSetup;
 import org.zinnia.transport.api.TransportStatus;
 import org.zinnia.transport.datagram.TrialScheduler;
 import org.zinnia.transport.datagram.UplinkLimit;
+import org.zinnia.transport.datagram.UplinkPacer;
 import org.zinnia.transport.tcp.HandshakeListener;
 import org.zinnia.transport.tcp.PeerSockets;
 
@@ -52,6 +53,7 @@ public final class PeerTransport implements TransportStatus {
   private final PeerSockets sockets;
   private final SharedLimits limits;
   private final TrialScheduler trialScheduler = new TrialScheduler();
+  private final UplinkPacer pacer = new UplinkPacer();
   private final Map<EventExecutor, FrameSender> senders = new HashMap<>();
   private final Map<EventExecutor, FrameReceiver<?>> receivers = new HashMap<>();
   private final Map<PublicKey, Connection> connections = new ConcurrentHashMap<>();
@@ -307,6 +309,7 @@ public final class PeerTransport implements TransportStatus {
               selectRemotePort(result),
               Objects.requireNonNull(receivers.get(channel.eventLoop())),
               trialScheduler,
+              pacer,
               (changed, isUp) -> runOnCore(() -> reportPath(changed, isUp)),
               PeerTransport.this::ownsDatagramAddress);
       setup.socketHook().initializeChannel(key, channel);

@@ -11,11 +11,16 @@ import org.zinnia.transport.stream.Frames;
  */
 final class CongestionController {
   private static final int INITIAL_WINDOW_BYTES = 256 << 10;
+
+  /** A long path starts with this rate, so that a rise in load does not wait for round trips. */
+  private static final int INITIAL_BYTES_PER_MICRO = 4;
+
+  private static final int MAXIMUM_INITIAL_WINDOW_BYTES = 1280 << 10;
   private static final int INITIAL_BULK_WINDOW_BYTES = 128 << 10;
   private static final double BULK_SHARE = 0.1;
 
   /** A batch with its parity leaves at once. */
-  private static final int BURST_PACKET_COUNT = 24;
+  private static final int BURST_PACKET_COUNT = 48;
 
   private static final int BULK_BURST_PACKET_COUNT = 6;
 
@@ -65,17 +70,26 @@ final class CongestionController {
   private long roundLostCount;
   private long roundQueuedCount;
 
+  /** The losses of this round that came in long bursts, as when a paused peer's socket is full. */
+  private long roundBurstCount;
+
   /** Packets below this number were sent before the last reduction, and cause no further one. */
   private long reductionNumber;
 
   private boolean wasLossy;
+  private boolean hadBurst;
   private int slowRoundCount;
   private int slowBulkRoundCount;
   private long redundancyResumeMicros = Long.MIN_VALUE;
 
   CongestionController(RoundTripEstimator roundTrip, long nowMicros) {
     this.roundTrip = roundTrip;
-    window = new PacedWindow(INITIAL_WINDOW_BYTES, BURST_PACKET_COUNT, nowMicros);
+    int windowBytes =
+        Math.clamp(
+            INITIAL_BYTES_PER_MICRO * roundTrip.getMinimumMicros(),
+            INITIAL_WINDOW_BYTES,
+            MAXIMUM_INITIAL_WINDOW_BYTES);
+    window = new PacedWindow(windowBytes, BURST_PACKET_COUNT, nowMicros);
     bulkWindow = new PacedWindow(INITIAL_BULK_WINDOW_BYTES, BULK_BURST_PACKET_COUNT, nowMicros);
   }
 
@@ -120,6 +134,11 @@ final class CongestionController {
         : getRandomLossRate();
   }
 
+  /** Returns whether the rate depends on timely acknowledgements. */
+  boolean isWindowLimited() {
+    return slowRoundCount > 0 || window.isLimiting();
+  }
+
   double getRandomLossRate() {
     return Math.max(0, randomLossRate);
   }
@@ -148,13 +167,17 @@ final class CongestionController {
     long excessMicros = roundTrip.getExcessDelayMicros();
     if (excessMicros > 0) {
       roundQueuedCount += progress.packetCount;
-      window.growSize(2.0 * Frames.MAXIMUM_PACKET_LENGTH * progress.bytes / window.getSize());
+      window.growSize(1.5 * Frames.MAXIMUM_PACKET_LENGTH * progress.bytes / window.getSize());
     } else {
       window.growSize(progress.bytes * getGrowthRate(slowRoundCount));
     }
     updateBulkWindow(progress.bulkBytes, excessMicros);
     roundPacketCount += progress.packetCount;
     roundLostCount += progress.lostCount;
+    if (progress.lostCount
+        > Math.max(TOLERATED_BURST_LENGTH, HEAVY_LOSS_RATE * progress.packetCount)) {
+      roundBurstCount += progress.lostCount;
+    }
     return progress.largestNumber >= roundEndNumber
         && roundPacketCount >= MINIMUM_ROUND_PACKET_COUNT
         && finishRound(nowMicros);
@@ -202,14 +225,19 @@ final class CongestionController {
   private boolean finishRound(long nowMicros) {
     double lossRate = (double) roundLostCount / roundPacketCount;
     boolean hasQueue = 2 * roundQueuedCount > roundPacketCount;
-    boolean isOverloaded = hasQueue && lossRate > 1.5 * getRandomLossRate() + QUEUED_LOSS_MARGIN;
+    double scatteredLossRate = (double) (roundLostCount - roundBurstCount) / roundPacketCount;
+    double queuedLossLimit = 1.5 * getRandomLossRate() + QUEUED_LOSS_MARGIN;
+    // A pause of either end delays packets and loses a burst of them too, but in one round only.
+    boolean isOverloaded = hasQueue && (hadBurst ? lossRate : scatteredLossRate) > queuedLossLimit;
+    hadBurst = roundBurstCount > 0;
     boolean isLimited = window.isLimiting() || bulkWindow.isLimiting();
     boolean isLossy = lossRate > computeToleratedLossRate(isLimited);
     // An outage hits one round, but a policer hits them all.
     boolean isReduced = isOverloaded || (isLossy && wasLossy);
     wasLossy = isLossy;
     if (!hasQueue && !isLossy) {
-      updateRandomLossRate(lossRate, isLimited);
+      // Redundancy cannot hide a long burst, and would only fill that socket sooner.
+      updateRandomLossRate(scatteredLossRate, isLimited);
     }
     slowRoundCount = Math.max(0, slowRoundCount - 1);
     slowBulkRoundCount = Math.max(0, slowBulkRoundCount - 1);
@@ -232,6 +260,7 @@ final class CongestionController {
     roundPacketCount = 0;
     roundLostCount = 0;
     roundQueuedCount = 0;
+    roundBurstCount = 0;
     return isReduced;
   }
 }

@@ -14,6 +14,10 @@ final class DatagramPath {
 
   private static final long SILENCE_TIMEOUT_MICROS = 1_000_000;
   private static final long MINIMUM_PING_INTERVAL_MICROS = 30_000;
+
+  /** Longer than the batch interval, so that a loaded link needs no ping. */
+  private static final long TAIL_PING_MICROS = 48_000;
+
   static final long MAXIMUM_PING_INTERVAL_MICROS = 200_000;
   private static final long MINIMUM_REORDERING_MICROS = 4_000;
 
@@ -103,7 +107,7 @@ final class DatagramPath {
       lastElicitingMicros = nowMicros;
       pingIntervalMicros =
           byteCount > 0
-              ? MINIMUM_PING_INTERVAL_MICROS
+              ? TAIL_PING_MICROS
               : Math.clamp(
                   2 * pingIntervalMicros,
                   MINIMUM_PING_INTERVAL_MICROS,

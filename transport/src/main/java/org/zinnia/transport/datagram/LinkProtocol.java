@@ -36,9 +36,6 @@ public final class LinkProtocol {
   /** Over TCP, bulk data has the first claim to one frame in this many. */
   private static final int STREAM_BULK_PERIOD = 10;
 
-  /** A burst of requested data covers the granularity of timers. */
-  private static final long REQUESTED_BURST_MICROS = 4_000;
-
   private final List<SendStream> sendStreams = LANES.stream().map(SendStream::new).toList();
   private final List<ReceiveStream> receiveStreams =
       LANES.stream().map(ReceiveStream::new).toList();
@@ -49,8 +46,7 @@ public final class LinkProtocol {
   private final DatagramPath path;
   private final PacketWriter writer;
   private final LinkOutput output;
-  private double microsPerRequestedFrame;
-  private double requestedReleaseMicros = Double.NEGATIVE_INFINITY;
+  private final DataRateLimits rateLimits;
   private long streamFrameCount;
   private long invalidCount;
   private long replayedCount;
@@ -62,8 +58,9 @@ public final class LinkProtocol {
       byte[] receiveSecret,
       LinkOutput output,
       TrialScheduler trialScheduler,
+      UplinkPacer pacer,
       long nowMicros) {
-    this(sendSecret, receiveSecret, output, trialScheduler, 0, nowMicros);
+    this(sendSecret, receiveSecret, output, trialScheduler, pacer, 0, nowMicros);
   }
 
   LinkProtocol(
@@ -71,9 +68,11 @@ public final class LinkProtocol {
       byte[] receiveSecret,
       LinkOutput output,
       TrialScheduler trialScheduler,
+      UplinkPacer pacer,
       long skippedPacketCount,
       long nowMicros) {
     this.output = output;
+    rateLimits = new DataRateLimits(pacer, sendStreams.subList(1, LANES.size()));
     receiveCipher = new PacketCipher(receiveSecret);
     PacketCipher sendCipher = new PacketCipher(sendSecret);
     path =
@@ -103,7 +102,7 @@ public final class LinkProtocol {
 
   /** Limits the lanes that the peer can fill by its requests, whatever it acknowledges. */
   public void setRequestedDataRate(double bytesPerSecond) {
-    microsPerRequestedFrame = 1e6 * Frames.MAXIMUM_PACKET_LENGTH / bytesPerSecond;
+    rateLimits.setRequestedDataRate(bytesPerSecond);
   }
 
   public boolean hasMessage(Lane lane) {
@@ -175,6 +174,7 @@ public final class LinkProtocol {
     } else {
       sendStreamPackets(nowMicros);
     }
+    rateLimits.discardIdleReservation();
     long signalMicros = Math.min(acknowledger.getDeadlineMicros(), getPingMicros());
     long timerMicros = Math.min(signalMicros, getSendStream(Lane.CONTROL).getRepeatDeadline());
     return Math.min(
@@ -233,15 +233,20 @@ public final class LinkProtocol {
 
   private void readPacket(ByteBuffer packet, boolean isDatagram, long nowMicros) {
     boolean isEliciting = false;
+    boolean isUrgent = !isDatagram;
     try {
       while (packet.hasRemaining()) {
         byte type = packet.get();
         switch (type) {
           case Frames.PADDING -> packet.position(packet.limit());
-          case Frames.PING -> {}
+          case Frames.PING -> isUrgent = true;
           case Frames.ACKNOWLEDGEMENT -> readAcknowledgement(packet, isDatagram, nowMicros);
-          case Frames.SEGMENT -> readLane(packet).readSegment(packet);
-          case Frames.PARITY -> readLane(packet).readParity(packet);
+          case Frames.SEGMENT -> {
+            Lane lane = readLane(packet);
+            isUrgent |= lane.isRequested();
+            receiveStreams.get(lane.ordinal()).readSegment(packet);
+          }
+          case Frames.PARITY -> receiveStreams.get(readLane(packet).ordinal()).readParity(packet);
           default -> throw new InvalidDataException("unknown frame type=" + type);
         }
         isEliciting |= type != Frames.PADDING && type != Frames.ACKNOWLEDGEMENT;
@@ -254,16 +259,16 @@ public final class LinkProtocol {
       invalidCount++;
     }
     if (isEliciting) {
-      acknowledger.recordElicitingPacket(isDatagram, nowMicros);
+      acknowledger.recordElicitingPacket(isDatagram, isUrgent, nowMicros);
     }
   }
 
-  private ReceiveStream readLane(ByteBuffer packet) {
+  private static Lane readLane(ByteBuffer packet) {
     int ordinal = Byte.toUnsignedInt(packet.get());
     if (ordinal >= LANES.size()) {
       throw new InvalidDataException("unknown lane=" + ordinal);
     }
-    return receiveStreams.get(ordinal);
+    return LANES.get(ordinal);
   }
 
   /** Over TCP the packet fields are ignored: they would not show that UDP works both ways. */
@@ -342,7 +347,6 @@ public final class LinkProtocol {
         break;
       }
       streamFrameCount++;
-      chargeFrame(lane, nowMicros);
       getSendStream(lane).writeFrame(writer.selectLane(lane, 0), 0, nowMicros);
     }
     writer.finishPacket();
@@ -356,7 +360,6 @@ public final class LinkProtocol {
       if (lane == null) {
         break;
       }
-      chargeFrame(lane, nowMicros);
       SendStream stream = getSendStream(lane);
       double lossRate = controller.getProtectedLossRate(lane, stream.getQueuedBytes(), nowMicros);
       stream.writeFrame(writer.selectLane(lane, lossRate), lossRate, nowMicros);
@@ -371,7 +374,9 @@ public final class LinkProtocol {
           controller.getAvailableBytes(Lane.CONTROL),
           nowMicros);
     }
-    if (!writer.hasData() && getPingMicros() <= nowMicros) {
+    if (writer.hasData()
+        ? controller.isWindowLimited() && writer.getFreeLength() > 0
+        : getPingMicros() <= nowMicros) {
       writePing();
     }
     if (isAcknowledgementDue || (writer.hasOpenPacket() && acknowledger.canJoinPacket(nowMicros))) {
@@ -384,12 +389,12 @@ public final class LinkProtocol {
     writer.finishPacket();
   }
 
-  /** Returns the first lane by priority that has a frame and may send it, or null. */
+  /** Returns the first lane by priority that has a frame and may send it, charged, or null. */
   private @Nullable Lane selectLane(boolean prefersBulk, boolean isWindowed, long nowMicros) {
     for (Lane lane : prefersBulk ? LANES_WITH_BULK_FIRST : LANES) {
       if (getSendStream(lane).hasFrame()
-          && getLimitReleaseMicros(lane) <= nowMicros
-          && (!isWindowed || path.getController().getAvailableBytes(lane) > 0)) {
+          && (!isWindowed || path.getController().getAvailableBytes(lane) > 0)
+          && rateLimits.tryChargeFrame(lane, nowMicros)) {
         return lane;
       }
     }
@@ -404,21 +409,9 @@ public final class LinkProtocol {
         long windowMicros =
             path.isUsable() ? path.getController().getReleaseMicros(lane) : Long.MIN_VALUE;
         deadlineMicros =
-            Math.min(deadlineMicros, Math.max(windowMicros, getLimitReleaseMicros(lane)));
+            Math.min(deadlineMicros, Math.max(windowMicros, rateLimits.getReleaseMicros(lane)));
       }
     }
     return deadlineMicros;
-  }
-
-  private long getLimitReleaseMicros(Lane lane) {
-    return lane.isRequested() ? (long) Math.ceil(requestedReleaseMicros) : Long.MIN_VALUE;
-  }
-
-  private void chargeFrame(Lane lane, long nowMicros) {
-    if (lane.isRequested()) {
-      requestedReleaseMicros =
-          Math.max(requestedReleaseMicros, (double) (nowMicros - REQUESTED_BURST_MICROS))
-              + microsPerRequestedFrame;
-    }
   }
 }

@@ -85,6 +85,11 @@ public final class ReceiveStream {
     }
   }
 
+  /** Returns whether a segment is missing below one that has arrived. */
+  public boolean hasGap() {
+    return firstMissing < endSequence;
+  }
+
   public boolean hasMessage() {
     return currentRecord.hasRemaining() || !completeRecords.isEmpty();
   }

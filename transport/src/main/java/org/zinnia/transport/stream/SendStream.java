@@ -13,7 +13,7 @@ import org.zinnia.transport.api.Lane;
  * packets, and the other lanes by parity after each group of segments.
  */
 public final class SendStream {
-  private static final int MAXIMUM_GROUP_LENGTH = 32;
+  private static final int MAXIMUM_GROUP_LENGTH = 48;
 
   /**
    * At a high loss rate, the last parity symbol of a group also covers this many earlier segments.
@@ -27,6 +27,9 @@ public final class SendStream {
   private static final long[] MINIMUM_REPEAT_DELAYS_MICROS = {2_000, 30_000};
 
   private static final long[] MAXIMUM_REPEAT_DELAYS_MICROS = {10_000, 43_000};
+
+  /** A single repeat is for rare losses, which a quorum hides. So it waits for another packet. */
+  private static final long MAXIMUM_SINGLE_REPEAT_DELAY_MICROS = 44_000;
 
   private static final long BACKLOG_MICROS = 300_000;
   private static final long STALL_MICROS = 700_000;
@@ -59,7 +62,7 @@ public final class SendStream {
     }
   }
 
-  private record Repeat(Segment segment, long firstSentMicros) {}
+  private record Repeat(Segment segment, long firstSentMicros, long deadlineMicros) {}
 
   private final Lane lane;
   private final MessageQueue queue = new MessageQueue();
@@ -114,6 +117,13 @@ public final class SendStream {
     return pendingParityCount > 0 || !retransmissions.isEmpty() || hasNewSegment();
   }
 
+  /** Returns about how many frames are ready, without the parity of new segments. */
+  public long countPendingFrames() {
+    long newCount =
+        hasNewSegment() ? Math.ceilDiv(queue.getQueuedBytes(), Symbols.MAXIMUM_DATA_LENGTH) : 0;
+    return pendingParityCount + retransmissions.size() + newCount;
+  }
+
   /**
    * Writes one frame, and plans the redundancy for {@code lossRate}. Requires {@link #hasFrame}.
    */
@@ -141,8 +151,13 @@ public final class SendStream {
     }
     writeSegment(sink, segment, nowMicros);
     if (lane == Lane.CONTROL) {
-      for (int index = 0; index < Redundancy.computeRepeatCount(lossRate); index++) {
-        getRepeats(index).add(new Repeat(segment, nowMicros));
+      int repeatCount = Redundancy.computeRepeatCount(lossRate);
+      for (int index = 0; index < repeatCount; index++) {
+        long delayMicros =
+            repeatCount == 1
+                ? MAXIMUM_SINGLE_REPEAT_DELAY_MICROS
+                : MAXIMUM_REPEAT_DELAYS_MICROS[index];
+        getRepeats(index).add(new Repeat(segment, nowMicros, nowMicros + delayMicros));
       }
     }
   }
@@ -153,7 +168,7 @@ public final class SendStream {
     for (int index = 0; index < MAXIMUM_REPEAT_DELAYS_MICROS.length; index++) {
       Repeat repeat = peekRepeat(index);
       if (repeat != null) {
-        deadline = Math.min(deadline, repeat.firstSentMicros + MAXIMUM_REPEAT_DELAYS_MICROS[index]);
+        deadline = Math.min(deadline, repeat.deadlineMicros);
       }
     }
     return deadline;

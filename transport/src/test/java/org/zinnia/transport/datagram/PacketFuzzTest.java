@@ -61,6 +61,7 @@ class PacketFuzzTest {
               createSecret(receiveSecretByte),
               this,
               new TrialScheduler(),
+              new UplinkPacer(),
               0);
       decryptor = new PacketCipher(createSecret(sendSecretByte));
       encryptor = new PacketCipher(createSecret(sendSecretByte));

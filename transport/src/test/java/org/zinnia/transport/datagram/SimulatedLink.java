@@ -17,6 +17,9 @@ import org.zinnia.transport.api.LinkStatistics;
 final class SimulatedLink {
   static final int MINIMUM_MESSAGE_LENGTH = 16;
 
+  /** The datagrams that a socket holds with the stock limit of Linux. */
+  private static final int SOCKET_CAPACITY = 185;
+
   /** One direction of the UDP path. TCP has the same delay and bottleneck, and no loss. */
   static final class Path {
     long delayMicros;
@@ -52,19 +55,30 @@ final class SimulatedLink {
     this(network, roundTripMillis, skippedPacketCount, new TrialScheduler());
   }
 
-  /** Links with the same {@code firstScheduler} have their first ends on one node. */
   SimulatedLink(
       SimulatedNetwork network,
       long roundTripMillis,
       long skippedPacketCount,
       TrialScheduler firstScheduler) {
+    this(network, roundTripMillis, skippedPacketCount, firstScheduler, new UplinkPacer());
+  }
+
+  /** Links with the same {@code firstScheduler} and pacer have their first ends on one node. */
+  SimulatedLink(
+      SimulatedNetwork network,
+      long roundTripMillis,
+      long skippedPacketCount,
+      TrialScheduler firstScheduler,
+      UplinkPacer firstPacer) {
     this.network = network;
     byte[] firstSecret = new byte[PacketCipher.SECRET_LENGTH];
     byte[] secondSecret = new byte[PacketCipher.SECRET_LENGTH];
     network.random.nextBytes(firstSecret);
     network.random.nextBytes(secondSecret);
-    first = new End(firstSecret, secondSecret, firstScheduler, skippedPacketCount);
-    second = new End(secondSecret, firstSecret, new TrialScheduler(), skippedPacketCount);
+    first = new End(firstSecret, secondSecret, firstScheduler, firstPacer, skippedPacketCount);
+    second =
+        new End(
+            secondSecret, firstSecret, new TrialScheduler(), new UplinkPacer(), skippedPacketCount);
     first.peer = second;
     second.peer = first;
     configurePaths(path -> path.delayMicros = roundTripMillis * 500);
@@ -85,6 +99,8 @@ final class SimulatedLink {
 
     private final Map<Lane, List<Delivery>> deliveries = new EnumMap<>(Lane.class);
     private final int[] sentCounts = new int[Lane.values().length];
+    private final List<byte[]> socket = new ArrayList<>();
+    private boolean isPaused;
     private End peer;
     private long timerMicros = Long.MAX_VALUE;
     private int unsentStreamBytes;
@@ -94,10 +110,17 @@ final class SimulatedLink {
         byte[] sendSecret,
         byte[] receiveSecret,
         TrialScheduler scheduler,
+        UplinkPacer pacer,
         long skippedPacketCount) {
       protocol =
           new LinkProtocol(
-              sendSecret, receiveSecret, this, scheduler, skippedPacketCount, network.nowMicros);
+              sendSecret,
+              receiveSecret,
+              this,
+              scheduler,
+              pacer,
+              skippedPacketCount,
+              network.nowMicros);
       Arrays.stream(Lane.values()).forEach(lane -> deliveries.put(lane, new ArrayList<>()));
     }
 
@@ -114,6 +137,17 @@ final class SimulatedLink {
       network.repeat(40, durationMillis, () -> sendMessage(Lane.BATCH, 9_000));
       network.repeat(40, durationMillis, () -> sendMessage(Lane.CONTROL, 1_200));
       network.repeat(15, durationMillis, () -> sendMessage(Lane.CONTROL, 180));
+    }
+
+    /** Sends batches at {@code bytesPerSecond}, and the votes of 20 blocks a second. */
+    void sendBatches(int bytesPerSecond, long durationMillis) {
+      int count = Math.ceilDiv(bytesPerSecond / 25, 70_000);
+      for (int index = 0; index < count; index++) {
+        network.repeat(
+            40, durationMillis, () -> sendMessage(Lane.BATCH, bytesPerSecond / 25 / count));
+      }
+      network.repeat(50, durationMillis, () -> sendMessage(Lane.CONTROL, 1_000));
+      network.repeat(50, durationMillis, () -> sendMessage(Lane.CONTROL, 1_000));
     }
 
     /** Keeps 8 MB waiting in {@code lane}, or as much as fits. */
@@ -167,7 +201,26 @@ final class SimulatedLink {
       }
     }
 
+    /** Stops this end's process. Its socket keeps what fits. */
+    void pauseProcess(long durationMillis) {
+      isPaused = true;
+      network.schedule(
+          1000 * durationMillis,
+          () -> {
+            isPaused = false;
+            socket.forEach(each -> protocol.receiveDatagram(each, each.length, network.nowMicros));
+            socket.clear();
+            readMessages();
+          });
+    }
+
     void receiveDatagram(byte[] datagram) {
+      if (isPaused) {
+        if (socket.size() < SOCKET_CAPACITY) {
+          socket.add(datagram);
+        }
+        return;
+      }
       protocol.receiveDatagram(datagram, datagram.length, network.nowMicros);
       readMessages();
     }
@@ -254,6 +307,9 @@ final class SimulatedLink {
 
     /** Timers fire on whole milliseconds, as in a node. */
     private void sendPackets() {
+      if (isPaused) {
+        return;
+      }
       long deadlineMicros = Math.ceilDiv(protocol.sendPackets(network.nowMicros), 1000) * 1000;
       assertThat(deadlineMicros > network.nowMicros).as("the deadline is in the future").isTrue();
       if (deadlineMicros < timerMicros) {
