@@ -20,6 +20,8 @@ final class Heartbeats {
   private final EpochManager epochs;
   private Heartbeat.@Nullable State sentState;
   private long nextCheckMillis = Long.MIN_VALUE;
+  private long nextEarlyCheckMillis = Long.MIN_VALUE;
+  private long seenBroadcastCount;
   private long nextIdleMillis = Long.MIN_VALUE;
 
   Heartbeats(ReplicaParts parts, EpochManager epochs) {
@@ -29,11 +31,16 @@ final class Heartbeats {
     this.epochs = epochs;
   }
 
-  /** A leader always sends, and another replica if it has news. Returns when to call this again. */
+  /**
+   * A leader always sends, and another replica if it has news. That happens early if another
+   * broadcast is about to leave, so that the two share packets. Returns when to call this again.
+   */
   long runTasks() {
     long nowMillis = context.getTimeMillis();
-    if (nowMillis >= nextCheckMillis) {
+    boolean hasBroadcast = context.getPeers().getBroadcastCount() > seenBroadcastCount;
+    if (nowMillis >= (hasBroadcast ? nextEarlyCheckMillis : nextCheckMillis)) {
       Timeouts timeouts = context.getTimeouts();
+      nextEarlyCheckMillis = nowMillis + timeouts.getEarlyHeartbeatMillis();
       nextCheckMillis = nowMillis + timeouts.getHeartbeatMillis();
       Heartbeat.State state = createState();
       List<Heartbeat.Acknowledgement> acknowledgements = dissemination.pollAcknowledgements();
@@ -46,6 +53,7 @@ final class Heartbeats {
         sendHeartbeats(state, acknowledgements, context.getPeers()::broadcast);
       }
     }
+    seenBroadcastCount = context.getPeers().getBroadcastCount();
     return nextCheckMillis;
   }
 

@@ -147,7 +147,10 @@ public final class Replica {
         !epochs.isFrozen() && main.isChainReady() && !parts.executor.getLedger().isReplaying();
     long batchMillis = parts.dissemination.runTasks(main.getLeader(), needsBatches);
     long dueMillis = Math.min(Math.min(proposalMillis, batchMillis), heartbeats.runTasks());
-    parts.signer.flush();
+    // An uncommitted block will cause another vote soon.
+    boolean expectsVote = parts.executor.streamSpeculativeBlocks().findAny().isPresent();
+    long deferralMillis = expectsVote ? context.getTimeouts().getAttestationDeferralMillis() : 0;
+    dueMillis = Math.min(dueMillis, parts.signer.flush(deferralMillis));
     timeline.reportSteps();
     publishChanges(isTick);
     dueMillis = Math.min(dueMillis, parts.readIndex.runTasks(statusTracker.isActive()));

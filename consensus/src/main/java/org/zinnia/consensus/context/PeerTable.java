@@ -40,6 +40,7 @@ public final class PeerTable {
   private final Map<Integer, List<Peer>> peersByBank = new HashMap<>();
   private final Set<PublicKey> throttledKeys = ConcurrentHashMap.newKeySet();
   private List<PublicKey> broadcastKeys = List.of();
+  private long broadcastCount;
   private Set<PublicKey> revokedKeys = Set.of();
   private volatile Set<PublicKey> quarantinedKeys = Set.of();
 
@@ -203,16 +204,22 @@ public final class PeerTable {
 
   /** Sends to every connected peer that is not a proven culprit or a replaced machine. */
   public void broadcast(Message message) {
+    broadcastCount++;
     environment.send(broadcastKeys, message);
   }
 
   /** Like {@link #broadcast}, but omits the peers that are far behind. */
   public void broadcastBatch(Message message) {
+    broadcastCount++;
     environment.send(
         broadcastKeys.stream()
             .filter(key -> !Objects.requireNonNull(peers.get(key)).isFarBehind())
             .toList(),
         message);
+  }
+
+  public long getBroadcastCount() {
+    return broadcastCount;
   }
 
   private void rebuildIndexes() {

@@ -104,6 +104,11 @@ public record Timeouts(long minimumUnitMillis, long unitMillis, long viewMillis)
     return unitMillis;
   }
 
+  /** How long an ATTEST or CONFIRM vote waits for the sync of a PREPARE or COMMIT vote. */
+  public long getAttestationDeferralMillis() {
+    return minimumUnitMillis / 10;
+  }
+
   /** The status calls finality delayed after this long: gossip has had time to repair it. */
   public long getFinalityDelayMillis() {
     return 4 * unitMillis;
@@ -178,9 +183,14 @@ public record Timeouts(long minimumUnitMillis, long unitMillis, long viewMillis)
     return 35 * minimumUnitMillis;
   }
 
-  /** The time between heartbeats that carry news. It matches the default batch interval. */
+  /** The longest time between heartbeats that carry news. It matches the default batch interval. */
   public long getHeartbeatMillis() {
     return Math.ceilDiv(2 * minimumUnitMillis, 15);
+  }
+
+  /** After this long, a heartbeat joins the packets of any other broadcast. */
+  public long getEarlyHeartbeatMillis() {
+    return getHeartbeatMillis() / 3;
   }
 
   /** The longest time between the heartbeats of a replica that may lead next. */

@@ -20,27 +20,47 @@ final class DurableQueue {
   private @Nullable SignerState syncedState;
   private boolean isSyncing;
   private long syncStartMillis;
+  private boolean hasUrgentAction;
+  private long firstWaitingMillis;
 
   DurableQueue(Environment environment) {
     this.environment = environment;
   }
 
   void enqueue(Runnable action) {
-    waitingActions.add(action);
+    addAction(action, true);
   }
 
   /** Runs {@code signing} with the next sync, off the core thread, and releases its result. */
-  <T> void enqueueSigning(Supplier<T> signing, Consumer<T> release) {
+  <T> void enqueueSigning(Supplier<T> signing, Consumer<T> release, boolean isUrgent) {
     CompletableFuture<T> signed = new CompletableFuture<>();
     waitingSignings.add(() -> signed.complete(signing.get()));
-    enqueue(() -> release.accept(signed.resultNow()));
+    addAction(() -> release.accept(signed.resultNow()), isUrgent);
+  }
+
+  private void addAction(Runnable action, boolean isUrgent) {
+    if (waitingActions.isEmpty()) {
+      firstWaitingMillis = environment.getTimeMillis();
+    }
+    waitingActions.add(action);
+    hasUrgentAction |= isUrgent;
+  }
+
+  /** Starts a sync if one is due, or returns when it will be. */
+  long flush(SignerState state, long deferralMillis) {
+    if (isSyncing || waitingActions.isEmpty()) {
+      return Long.MAX_VALUE;
+    }
+    if (!hasUrgentAction && environment.getTimeMillis() < firstWaitingMillis + deferralMillis) {
+      return firstWaitingMillis + deferralMillis;
+    }
+    startSync(state);
+    return Long.MAX_VALUE;
   }
 
   @SuppressWarnings("ReferenceEquality") // Every change makes a new state object.
-  void flush(SignerState state) {
-    if (isSyncing || waitingActions.isEmpty()) {
-      return;
-    }
+  private void startSync(SignerState state) {
+    hasUrgentAction = false;
     List<Runnable> actions = waitingActions;
     waitingActions = new ArrayList<>();
     List<Runnable> signings = waitingSignings;

@@ -287,7 +287,7 @@ public final class Signer {
     int seat = bank;
     SigningKey key = Objects.requireNonNull(activeKeys.get(Instance.EPOCH_CHANGE));
     byte[] message = FreezeNotice.createSignedBytes(chainId, epoch, state.decisionHash());
-    durableQueue.enqueueSigning(() -> new FreezeNotice(seat, key.sign(message)), release);
+    durableQueue.enqueueSigning(() -> new FreezeNotice(seat, key.sign(message)), release, true);
     return new SignResult.Signed();
   }
 
@@ -299,7 +299,7 @@ public final class Signer {
     }
     SigningKey key = Objects.requireNonNull(activeKeys.get(Instance.MAIN));
     byte[] message = body.createSignedBytes(chainId, state.decisionHash());
-    durableQueue.enqueueSigning(() -> new CitationNotice(body, key.sign(message)), release);
+    durableQueue.enqueueSigning(() -> new CitationNotice(body, key.sign(message)), release, true);
     return new SignResult.Signed();
   }
 
@@ -360,9 +360,14 @@ public final class Signer {
     return durableQueue.getMeanSyncMillis();
   }
 
-  /** Starts a sync for the signatures made since the last one. */
-  public void flush() {
-    durableQueue.flush(state);
+  /**
+   * Starts a sync for the signatures made since the last one. ATTEST and CONFIRM votes wait up to
+   * {@code deferralMillis} for another vote, whose sync and packets they then share.
+   *
+   * @return when to call this again, or {@code Long.MAX_VALUE}
+   */
+  public long flush(long deferralMillis) {
+    return durableQueue.flush(state, deferralMillis);
   }
 
   /** A certificate of another kind in the state would make the report invalid. */
@@ -447,7 +452,8 @@ public final class Signer {
   }
 
   private SignResult signStatement(Statement statement, Consumer<Vote> release) {
-    durableQueue.enqueueSigning(prepareVote(statement, statement.instance()), release);
+    durableQueue.enqueueSigning(
+        prepareVote(statement, statement.instance()), release, !statement.kind().isCheckpoint());
     return new SignResult.Signed();
   }
 

@@ -73,7 +73,7 @@ class SignerAccountabilityTest {
       case 8 -> driver.enterView(view + random.nextInt(2));
       case 9, 10 -> driver.sync();
       default -> {
-        driver.signer.flush();
+        driver.signer.flush(0);
         driver.restart();
       }
     }

@@ -47,7 +47,7 @@ final class SignerDriver {
   }
 
   void sync() {
-    signer.flush();
+    signer.flush(0);
     if (storage.isSyncing()) {
       storage.completeSync();
     }

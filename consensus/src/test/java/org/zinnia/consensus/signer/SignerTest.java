@@ -280,10 +280,10 @@ class SignerTest {
   @Test
   void releasesASignatureOnlyAfterTheStateThatRecordsItIsDurable() {
     driver.signPrepare(first);
-    driver.signer.flush();
+    driver.signer.flush(0);
     driver.signCommit(first);
     driver.signReport(BankSet.EMPTY);
-    driver.signer.flush();
+    driver.signer.flush(0);
     assertThat(driver.votes).isEmpty();
 
     driver.storage.completeSync();
@@ -301,11 +301,11 @@ class SignerTest {
   void syncsTheStoreAlsoForASignatureThatChangesNoState() {
     driver.signPrepare(first);
     driver.sync();
-    driver.signer.flush();
+    driver.signer.flush(0);
     assertThat(driver.storage.isSyncing()).isFalse();
 
     driver.signTimeout(1);
-    driver.signer.flush();
+    driver.signer.flush(0);
     assertThat(driver.storage.isSyncing()).isTrue();
     assertThat(driver.storage.isWritingState()).isFalse();
     assertThat(driver.votes).hasSize(1);
