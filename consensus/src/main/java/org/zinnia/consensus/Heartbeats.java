@@ -85,6 +85,7 @@ final class Heartbeats {
         context.getEpoch(),
         consensus.getInstance(),
         consensus.isDeclining(),
+        context.getSlowness().isSlow(),
         context.hasDatagramQuorum(),
         context.getRoundTrips().getLeastQuorumMillis(),
         consensus.getDerivedHeight(),

@@ -47,6 +47,7 @@ public final class Replica {
   private final GatewayKeys gatewayKeys;
   private volatile ChainHead head;
   private long nextTickMillis;
+  private boolean hasLateChecks;
 
   /** The highest checkpoint that was known while nothing committed. */
   private long stalledCheckpointHeight;
@@ -130,7 +131,9 @@ public final class Replica {
           nowMillis
               + Math.max(1, context.getConfig().gossipIntervalMillis() / TICKS_PER_GOSSIP_INTERVAL);
       runTimers();
+      hasLateChecks = parts.batchPool.hasLateChecks();
     }
+    context.getSlowness().updateLevel(hasLateChecks);
     epochs.applyPendingChanges();
     gossip.announceFreeze();
     parts.fetcher.setRecovering(statusTracker.isStale());

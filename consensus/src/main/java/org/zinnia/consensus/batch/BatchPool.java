@@ -19,6 +19,7 @@ import org.zinnia.protocol.block.FullBlock;
 import org.zinnia.protocol.chain.BlockHeader;
 import org.zinnia.protocol.chain.EntryPayload;
 import org.zinnia.protocol.codec.InvalidDataException;
+import org.zinnia.protocol.committee.BankSet;
 import org.zinnia.protocol.entry.Batch;
 import org.zinnia.protocol.entry.Outcome;
 import org.zinnia.protocol.hash.Digest;
@@ -92,6 +93,17 @@ public final class BatchPool {
       startMillis = Math.min(startMillis, queue.getWaitStartMillis());
     }
     return startMillis;
+  }
+
+  /** Returns whether most origins have a batch that a quorum has checked, and this replica not. */
+  public boolean hasLateChecks() {
+    BankSet lateOrigins = BankSet.EMPTY;
+    for (PooledBatch pooled : batches.values()) {
+      if (pooled.isDue() && pooled.isFromOrigin && !pooled.isChecked) {
+        lateOrigins = lateOrigins.add(pooled.batch.getOrigin());
+      }
+    }
+    return 2 * lateOrigins.size() > context.getCommittee().getSize();
   }
 
   public void onBlockExecuted(FullBlock block) {

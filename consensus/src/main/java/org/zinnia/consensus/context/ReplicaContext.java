@@ -27,6 +27,7 @@ public final class ReplicaContext {
   private final PeerTable peers;
   private final RoundTripProbe roundTrips = new RoundTripProbe(this);
   private final CommitteeClock clock = new CommitteeClock(this);
+  private final SlownessMonitor slowness;
   private final EpochStore epochs;
   private boolean isDeclineRequested;
   private boolean isBacklogged;
@@ -35,6 +36,7 @@ public final class ReplicaContext {
   public ReplicaContext(ReplicaSetup setup) {
     this.setup = setup;
     peers = new PeerTable(setup.environment(), setup.config(), setup.transportKey());
+    slowness = new SlownessMonitor(this);
     epochs = new EpochStore(setup.store(), setup.trust());
   }
 
@@ -97,6 +99,10 @@ public final class ReplicaContext {
 
   public RoundTripProbe getRoundTrips() {
     return roundTrips;
+  }
+
+  public SlownessMonitor getSlowness() {
+    return slowness;
   }
 
   public CommitteeClock getClock() {

@@ -72,6 +72,16 @@ public record Timeouts(long minimumUnitMillis, long unitMillis, long viewMillis)
     return unitMillis + Math.min(unitMillis, meanSyncMillis);
   }
 
+  /** The core runs once in each heartbeat interval, so a longer gap is a pause. */
+  public long getPauseMillis() {
+    return minimumUnitMillis / 5;
+  }
+
+  /** A replica that is slow for this long declines to lead. A change of leader takes less. */
+  public long getSlownessLimitMillis() {
+    return 3 * minimumUnitMillis;
+  }
+
   /** A round trip that is shorter by less than this is not worth a change of leader. */
   public long getDistanceMarginMillis() {
     return minimumUnitMillis / 15;

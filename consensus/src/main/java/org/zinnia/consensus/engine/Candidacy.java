@@ -33,7 +33,15 @@ final class Candidacy {
         || !isReady()
         || !chain.canPrepare()
         || signer.getSyncAgeMillis() > timeouts.getStalledSyncMillis(signer.getMeanSyncMillis())
-        || context.isAloneOnFallback();
+        || context.isAloneOnFallback()
+        || isTooSlow();
+  }
+
+  /** In a recovery every machine is busy, and a change of leader would only prolong it. */
+  private boolean isTooSlow() {
+    return instance == Instance.MAIN
+        && chain.getDerivedHeight() == 0
+        && context.getSlowness().isSlowerThanPeers();
   }
 
   /**

@@ -70,6 +70,7 @@ public sealed interface DisseminationMessage extends Message {
      *
      * @param instance the consensus instance that the sender runs in {@code epoch}
      * @param isDeclining whether it asks not to lead that instance
+     * @param isSlow whether its machine has lately been paused or behind
      * @param hasDatagramQuorum whether it has a datagram path to a quorum
      * @param leastQuorumRoundTripMillis the least round trip to a quorum that it has measured
      * @param derivedHeight in a replay, the height up to which it can derive blocks; else 0
@@ -79,6 +80,7 @@ public sealed interface DisseminationMessage extends Message {
         int epoch,
         Instance instance,
         boolean isDeclining,
+        boolean isSlow,
         boolean hasDatagramQuorum,
         int leastQuorumRoundTripMillis,
         long derivedHeight,
@@ -88,6 +90,7 @@ public sealed interface DisseminationMessage extends Message {
         return new State(
             reader.readEpoch(),
             reader.readEnum(Instance.values()),
+            reader.readBoolean(),
             reader.readBoolean(),
             reader.readBoolean(),
             reader.readInt(),
@@ -101,6 +104,7 @@ public sealed interface DisseminationMessage extends Message {
             .writeInt(epoch)
             .writeByte(instance.ordinal())
             .writeBoolean(isDeclining)
+            .writeBoolean(isSlow)
             .writeBoolean(hasDatagramQuorum)
             .writeInt(leastQuorumRoundTripMillis)
             .writeLong(derivedHeight)

@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.ArrayList;
 import java.util.List;
+import org.zinnia.simulator.OriginLoad;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -66,6 +67,37 @@ class LeaderChangeTest {
     script.getHost(LEADER).pauseReplica(10_000);
 
     assertLeaderIsReplacedWithin(3 * TIMEOUTS.unitMillis());
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void replacesALeaderThatRunsAQuarterOfTheTimeUnlessAllDo(boolean areAllSlow) {
+    script.hideDistances();
+    script.runUnderLoad(5);
+
+    for (int period = 0; period < 25; period++) {
+      for (int bank : areAllSlow ? LEADERS : new int[] {LEADER}) {
+        script.getHost(bank).pauseReplica(75);
+      }
+      script.simulation.runFor(100);
+    }
+
+    assertThat(script.simulation.getStatus(WITNESS).leader() == LEADER).isEqualTo(areAllSlow);
+  }
+
+  @Test
+  void replacesALeaderThatChecksSignaturesLaterThanAQuorum() {
+    script.hideDistances();
+    List<OriginLoad> loads = new ArrayList<>();
+    for (int bank : LEADERS) {
+      loads.add(new OriginLoad(script.simulation, bank, 500, 1));
+    }
+    script.simulation.runFor(2_000);
+
+    script.getHost(LEADER).setSignaturesPerSecond(2_400);
+
+    assertLeaderIsReplacedWithin(2_500);
+    assertThat(loads).allMatch(load -> load.listLatenciesMillis().getLast() < 1_500);
   }
 
   @Test
