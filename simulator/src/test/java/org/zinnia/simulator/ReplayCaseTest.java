@@ -109,6 +109,9 @@ class ReplayCaseTest {
     commitRejectedTransfer(simulation, 0);
     commitRejectedTransfer(simulation, 2);
     simulation.runFor(6_000);
+    // A read at the checkpoint must differ from one at the winner's tip.
+    MemoryDisk disk = simulation.getHost(1).getDisk();
+    simulation.runUntil(() -> !disk.getHeader(disk.getCommittedTip()).isCheckpoint(), 30_000);
     healFork();
     dropReplayProposals();
     simulation.runUntil(() -> isReplaying(1), 30_000);

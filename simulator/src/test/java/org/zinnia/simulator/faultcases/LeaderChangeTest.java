@@ -4,7 +4,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.ArrayList;
 import java.util.List;
-import org.zinnia.simulator.OriginLoad;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -28,6 +27,7 @@ import org.zinnia.protocol.entry.Ids;
 import org.zinnia.protocol.entry.Operation;
 import org.zinnia.protocol.hash.Digest;
 import org.zinnia.simulator.Clusters;
+import org.zinnia.simulator.OriginLoad;
 import org.zinnia.simulator.TimedAttack;
 import org.zinnia.simulator.adversary.AdversaryCommand;
 import org.zinnia.simulator.adversary.AdversaryEvent;
@@ -94,7 +94,7 @@ class LeaderChangeTest {
     }
     script.simulation.runFor(2_000);
 
-    script.getHost(LEADER).setSignaturesPerSecond(2_400);
+    script.getHost(LEADER).setSignaturesPerSecond(400);
 
     assertLeaderIsReplacedWithin(2_500);
     assertThat(loads).allMatch(load -> load.listLatenciesMillis().getLast() < 1_500);

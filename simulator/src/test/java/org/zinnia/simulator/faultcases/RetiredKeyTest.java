@@ -382,6 +382,8 @@ class RetiredKeyTest {
   void keepsTheNewestEpochAfterALossOfTheDataDirectory() {
     Host host = script.getHost(0);
     script.isolateBanks(BankSet.of(0));
+    // The crash decides whether a running sync has replaced the signer state.
+    host.crashReplica();
 
     script.restartWithDisk(0, new MemoryDisk(host.getDisk().getSignerState()));
 
