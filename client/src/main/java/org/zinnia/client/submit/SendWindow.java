@@ -4,7 +4,7 @@ import java.util.random.RandomGenerator;
 import org.zinnia.client.grpc.Limits;
 
 /**
- * Limits the entries in flight on one stream. It doubles with each round trip until an overload. A
+ * Limits the entries in flight on one stream. It grows with each round trip until an overload. A
  * large window also shrinks while the latency is raised, so a bulk file builds no long queue.
  */
 final class SendWindow {
@@ -64,7 +64,7 @@ final class SendWindow {
   }
 
   /**
-   * Above the threshold the window grows by a quarter for each round trip.
+   * Above the threshold or {@link #BUSY_SIZE}, the window grows by a quarter for each round trip.
    *
    * @param isLimiting whether submissions wait for the window
    */
@@ -75,9 +75,8 @@ final class SendWindow {
             : Math.min(baseLatencyMillis, latencyMillis);
     boolean isFourth = ++receiptCount % 4 == 0;
     if (latencyMillis - baseLatencyMillis > TARGET_QUEUE_MILLIS) {
-      threshold = Math.min(threshold, size);
       size -= isFourth ? 1 : 0;
-    } else if (isLimiting && (size < threshold || isFourth)) {
+    } else if (isLimiting && (size < Math.min(threshold, BUSY_SIZE) || isFourth)) {
       size = Math.min(size + 1, Limits.MAXIMUM_GATEWAY_PENDING_COUNT);
     }
   }
