@@ -101,6 +101,7 @@ Start with [the recovery's design](recovery-design.md), [the leader rules](leade
 | [Client simulation](client-simulation.md) | The real library runs in the simulator. | Holds, without the journal |
 | [Fork attack](fork-attack.md) | The malicious replicas agree on the shared view at a barrier. | Holds |
 | [Testbed method](testbed-method.md) | Each process derives its faults from the scenario, and the checker reads only files. | Holds |
+| [The testbed at scale](testbed-scale.md) | Striped, compressed records, a parallel checker, feeds as digests, and ZGC for load shards. | Holds |
 | [Verifier tests](verifier-tests.md) | Surviving mutants must equal a list of equivalent ones. | Holds |
 
 ## Defects by root cause

@@ -12,7 +12,6 @@ import java.util.NavigableMap;
 import java.util.TreeMap;
 import java.util.function.Consumer;
 import java.util.stream.IntStream;
-import org.jspecify.annotations.Nullable;
 import org.zinnia.consensus.api.ReplicaState;
 import org.zinnia.protocol.codec.InvalidDataException;
 import org.zinnia.protocol.committee.BankSet;
@@ -52,26 +51,18 @@ final class GatewayLog {
     InvalidDataException.require(
         !files.isEmpty(), "%s has no gateway records", input.records().directory());
     transfers = new TransferTable(input.shape());
-    List<@Nullable OrderStripe> stripes =
-        IntStream.range(0, TrafficRecord.STRIPE_COUNT)
-            .parallel()
-            .mapToObj(this::readStripe)
-            .toList();
-    for (OrderStripe stripe : stripes) {
-      if (stripe != null) {
-        stripe.listFirstReceipts().forEach(firstReceipts::addReceipt);
-        stripe
-            .getResumeMicrosByEpoch()
-            .forEach((epoch, micros) -> resumeMicrosByEpoch.merge(epoch, micros, Math::min));
-      }
+    visitStripe(TrafficRecord.GENERAL_STRIPE, this::addRecord);
+    for (OrderStripe stripe : streamOrderStripes().mapToObj(this::readOrderStripe).toList()) {
+      stripe.listFirstReceipts().forEach(firstReceipts::addReceipt);
+      stripe
+          .getResumeMicrosByEpoch()
+          .forEach((epoch, micros) -> resumeMicrosByEpoch.merge(epoch, micros, Math::min));
     }
   }
 
   /** Calls {@code visitor} from several threads, but in order for the records of one gateway. */
   void visitOrderRecords(Consumer<TrafficRecord> visitor) {
-    IntStream.range(TrafficRecord.GENERAL_STRIPE + 1, TrafficRecord.STRIPE_COUNT)
-        .parallel()
-        .forEach(stripe -> visitStripe(stripe, visitor));
+    streamOrderStripes().forEach(stripe -> visitStripe(stripe, visitor));
   }
 
   FirstReceipts getFirstReceipts() {
@@ -134,11 +125,11 @@ final class GatewayLog {
     return cpuMicros;
   }
 
-  private @Nullable OrderStripe readStripe(int stripe) {
-    if (stripe == TrafficRecord.GENERAL_STRIPE) {
-      visitStripe(stripe, this::addRecord);
-      return null;
-    }
+  private static IntStream streamOrderStripes() {
+    return IntStream.range(TrafficRecord.GENERAL_STRIPE + 1, TrafficRecord.STRIPE_COUNT).parallel();
+  }
+
+  private OrderStripe readOrderStripe(int stripe) {
     OrderStripe orders = new OrderStripe(transfers, verdicts);
     visitStripe(stripe, orders::addRecord);
     orders.addEarlyReceipts();

@@ -2,7 +2,6 @@ package org.zinnia.testbed.load;
 
 import com.sun.management.HotSpotDiagnosticMXBean;
 import java.lang.management.ManagementFactory;
-import java.lang.ref.Reference;
 import java.util.stream.LongStream;
 
 /**
@@ -28,7 +27,7 @@ final class LoadHeap {
         ManagementFactory.getPlatformMXBean(HotSpotDiagnosticMXBean.class);
     if (Boolean.parseBoolean(options.getVMOption("UseZGC").getValue())) {
       // ZGC would reuse the pages of unreachable chunks, and later spread over the whole heap.
-      Reference.reachabilityFence(chunks.mapToObj(_ -> new byte[CHUNK_BYTES]).toList());
+      int _ = chunks.mapToObj(_ -> new byte[CHUNK_BYTES]).toList().hashCode();
       long limitBytes = Math.min(Math.max(byteCount, MINIMUM_SOFT_LIMIT_BYTES), heapBytes);
       options.setVMOption("SoftMaxHeapSize", Long.toString(limitBytes));
     } else {
