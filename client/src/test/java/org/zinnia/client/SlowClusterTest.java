@@ -33,6 +33,20 @@ class SlowClusterTest {
   }
 
   @Test
+  void failsOverOnlyOnceInEightSecondsWhileNoReplicaDeliversReceipts() {
+    try (var process = new SimulatedProcess(cluster)) {
+      var client = process.openClient();
+      cluster.replicas.forEach(replica -> replica.omittedIndex = 0);
+
+      client.submit(MockChain.createTransfer(1));
+      process.runFor(8_000);
+
+      assertThat(cluster.replicas.stream().mapToInt(replica -> replica.entryCount.get()).sum())
+          .isEqualTo(2);
+    }
+  }
+
+  @Test
   void keepsMostGatewaysOffTheTwoFastReplicasAfterTheReceiptTimeout() {
     cluster.setBehavior(MockReplica.Behavior.SILENT, IntStream.range(0, REPLICA_COUNT).toArray());
     for (int bank = 0; bank < REPLICA_COUNT; bank++) {

@@ -101,6 +101,10 @@ public final class ReplicaSelector {
   private long nextReturnMillis;
   private long comparisonMillis = Long.MIN_VALUE / 2;
   private long comparedWaitMillis;
+
+  /** When a compared replica last claimed to deliver receipts. */
+  private long receiptClaimMillis = Long.MIN_VALUE / 2;
+
   private long backoffMillis = MINIMUM_BACKOFF_MILLIS;
   private long returnIntervalMillis = RETURN_INTERVAL_MILLIS;
 
@@ -175,6 +179,11 @@ public final class ReplicaSelector {
   /** Returns the size of the nearest distance group. */
   public int countNearestReplicas() {
     return caller.getRuntime().getDistances().groupByDistance(caller, order).getFirst().size();
+  }
+
+  /** Returns whether the last comparisons have found a replica that claims to deliver receipts. */
+  public boolean isClusterCommitting(long nowMillis) {
+    return nowMillis - receiptClaimMillis < 2 * MAXIMUM_COMPARISON_INTERVAL_MILLIS;
   }
 
   public boolean isSuspended(int bank, long nowMillis) {
@@ -315,6 +324,9 @@ public final class ReplicaSelector {
     boolean isOverdue = startWaitMillis > timeoutMillis;
     Consumer<ProbeRound> selectFaster =
         probes -> {
+          for (ProbeRound.Answer answer : probes.listAnswers(next -> getLatencyMillis(next) > 0)) {
+            receiptClaimMillis = Math.max(receiptClaimMillis, answer.requestMillis());
+          }
           List<ProbeRound.Answer> faster =
               probes.listAnswers(answer -> isFaster(answer, waitMillis.getAsLong()));
           List<ProbeRound.Answer> alternatives =

@@ -69,8 +69,8 @@ final class EntrySender implements ReplicaSelector.Handler, RequestScheduler.Han
     this.caller = caller;
     this.outbox = outbox;
     this.handler = handler;
-    timeouts = new StreamTimeouts(outbox, timeoutMillis);
     selector = new ReplicaSelector(caller, this, order, preferredCount);
+    timeouts = new StreamTimeouts(outbox, selector, timeoutMillis);
     history = caller.getRuntime().getHistory();
     pool =
         new StreamPool(
@@ -204,6 +204,7 @@ final class EntrySender implements ReplicaSelector.Handler, RequestScheduler.Han
         leaveReplica(stream, cause, /* keepsStream= */ true);
       }
     }
+    pool.requeueAbandonedEntries();
     SubmitStream primary = pool.findPrimary();
     if (primary != null && primary.isWritable) {
       selector.searchFaster(

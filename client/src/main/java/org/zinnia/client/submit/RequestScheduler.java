@@ -74,7 +74,6 @@ final class RequestScheduler {
     if (stream == null) {
       return;
     }
-    pool.requeueAbandonedEntries();
     boolean isBusy = outbox.rate.isBusy();
     long dueMillis =
         isBusy ? nextRequestMillis : Math.max(nextRequestMillis, stream.getNextRequestMillis());

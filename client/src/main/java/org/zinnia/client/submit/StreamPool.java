@@ -75,6 +75,7 @@ final class StreamPool {
   void abandonStream(SubmitStream stream, long nowMillis) {
     stream.isAbandoned = true;
     stream.lastUseMillis = nowMillis;
+    requeueAbandonedEntries();
     primary = primary == stream ? null : primary;
   }
 

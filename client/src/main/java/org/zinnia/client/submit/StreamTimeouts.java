@@ -7,25 +7,31 @@ import org.zinnia.client.grpc.Limits;
 /** Decides when a client has waited too long for a replica. */
 final class StreamTimeouts {
   /**
-   * The timeout after each number of consecutive timeouts, in units of {@link #baseMillis}. Faulty
-   * replicas can fill two sites, which the client passes quickly. Then the cluster must be slow.
+   * Faulty replicas can fill two sites. While the cluster commits, the client passes them quickly.
    */
-  private static final double[] TIMEOUT_FACTORS = {1, 0.5, 0.5, 2, 3};
+  private static final int SHORT_TIMEOUT_COUNT = 2;
 
-  /** A replica's own slow receipts can extend its timeout to this many units. */
+  /** Otherwise each consecutive timeout is longer, up to this many times {@link #baseMillis}. */
+  private static final int MAXIMUM_FACTOR = 3;
+
+  /**
+   * A replica's own slow receipts can extend its timeout to this many times {@link #baseMillis}.
+   */
   private static final int SLOW_RECEIPT_FACTOR = 2;
 
   final long baseMillis;
   private final Outbox outbox;
+  private final ReplicaSelector selector;
   private int consecutiveTimeoutCount;
 
-  StreamTimeouts(Outbox outbox, long baseMillis) {
+  StreamTimeouts(Outbox outbox, ReplicaSelector selector, long baseMillis) {
+    this.selector = selector;
     this.outbox = outbox;
     this.baseMillis = baseMillis;
   }
 
   long getLongestMillis() {
-    return getTimeoutMillis(TIMEOUT_FACTORS.length);
+    return MAXIMUM_FACTOR * baseMillis;
   }
 
   /** The oldest submission has its receipt. */
@@ -46,7 +52,7 @@ final class StreamTimeouts {
     long waitMillis = outbox.getWaitMillis(stream, nowMillis);
     long timeoutMillis =
         Math.max(
-            getTimeoutMillis(isPrimary ? consecutiveTimeoutCount : 0),
+            isPrimary ? getTimeoutMillis(nowMillis) : baseMillis,
             Math.min(stream.latency.getMinimumTimeoutMillis(), SLOW_RECEIPT_FACTOR * baseMillis));
     if (waitMillis > timeoutMillis) {
       consecutiveTimeoutCount += isPrimary ? 1 : 0;
@@ -65,8 +71,11 @@ final class StreamTimeouts {
     return wasLate && stream.wasLate ? "other replicas deliver receipts much sooner" : null;
   }
 
-  private long getTimeoutMillis(int timeoutCount) {
-    return (long)
-        (baseMillis * TIMEOUT_FACTORS[Math.min(timeoutCount, TIMEOUT_FACTORS.length - 1)]);
+  private long getTimeoutMillis(long nowMillis) {
+    return consecutiveTimeoutCount > 0
+            && consecutiveTimeoutCount <= SHORT_TIMEOUT_COUNT
+            && selector.isClusterCommitting(nowMillis)
+        ? baseMillis / 2
+        : baseMillis * Math.min(1 + consecutiveTimeoutCount, MAXIMUM_FACTOR);
   }
 }
