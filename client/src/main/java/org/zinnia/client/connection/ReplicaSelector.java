@@ -1,24 +1,19 @@
 package org.zinnia.client.connection;
 
 import java.util.ArrayList;
-import java.util.Arrays;
 import java.util.Collections;
-import java.util.Comparator;
 import java.util.List;
-import java.util.Map;
 import java.util.Objects;
 import java.util.SplittableRandom;
 import java.util.function.Consumer;
 import java.util.function.IntPredicate;
 import java.util.function.LongSupplier;
 import java.util.function.Predicate;
-import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.zinnia.client.grpc.Limits;
 import org.zinnia.client.grpc.Wire;
-import org.zinnia.protocol.committee.BankSet;
 import org.zinnia.protocol.committee.Committee;
 import org.zinnia.protocol.entry.Ids;
 import org.zinnia.protocol.epoch.EpochHistory;
@@ -32,12 +27,6 @@ public final class ReplicaSelector {
   private static final long MINIMUM_BACKOFF_MILLIS = 200;
   private static final long MAXIMUM_BACKOFF_MILLIS = 1_500;
   private static final long RETURN_INTERVAL_MILLIS = 10_000;
-
-  /** Outlasts a shared probe answer from before the connection failed. */
-  private static final long DISCONNECT_SUSPENSION_MILLIS = 1_000;
-
-  private static final long FAULT_SUSPENSION_MILLIS = 10_000;
-  private static final int MAXIMUM_SUSPENSION_DOUBLINGS = 5;
 
   /** A search that lasts this long probes the suspended replicas too. */
   private static final long SUSPENDED_SEARCH_DELAY_MILLIS = 3_000;
@@ -57,9 +46,6 @@ public final class ReplicaSelector {
   private static final int MAXIMUM_LAG_BLOCK_COUNT = 8;
 
   private static final int COMPARISON_PROBE_COUNT = 6;
-
-  /** All the replicas of one site may be faulty, so a comparison samples two distance groups. */
-  private static final int COMPARISON_PROBES_PER_GROUP = 3;
 
   /** No single replica's claim makes a client leave its own. */
   private static final int FASTER_REPLICA_COUNT = 2;
@@ -86,10 +72,7 @@ public final class ReplicaSelector {
 
   private final Caller caller;
   private final Handler handler;
-  private final List<Integer> order;
-  private final long[] suspendedUntilMillis;
-  private final byte[] faultCounts;
-  private final int preferredCount;
+  private final ReplicaRanking ranking;
   private @Nullable ProbeRound round;
   private @Nullable ProbeRound previousRound;
   private @Nullable ProbeRound spreadRound;
@@ -111,23 +94,10 @@ public final class ReplicaSelector {
   /** When the client stops waiting for its standby, or -1 while no other replica is writable. */
   private long standbyDeadlineMillis = -1;
 
-  /** How many replicas the client has left for a fault since its oldest entry advanced. */
-  private int consecutiveFaultCount;
-
-  /** The banks of those faults, each once, with the latest fault last. */
-  private final List<Integer> faultyBanks = new ArrayList<>();
-
-  /**
-   * {@code order} has each bank once; the first is the home. The first {@code preferredCount} keep
-   * their order, and the others are ranked by distance.
-   */
-  public ReplicaSelector(Caller caller, Handler handler, List<Integer> order, int preferredCount) {
+  public ReplicaSelector(Caller caller, Handler handler, ReplicaRanking ranking) {
     this.caller = caller;
     this.handler = handler;
-    this.order = order;
-    this.preferredCount = preferredCount;
-    suspendedUntilMillis = new long[order.size()];
-    faultCounts = new byte[order.size()];
+    this.ranking = ranking;
   }
 
   /**
@@ -156,38 +126,9 @@ public final class ReplicaSelector {
         || state == Wire.ReplicaState.REPLICA_STATE_RECONFIGURING;
   }
 
-  /**
-   * Returns the banks with a seat that are not suspended, or all with a seat if all are suspended,
-   * best first.
-   */
-  public List<Integer> listCandidates(long nowMillis) {
-    return groupCandidates(-1, nowMillis).stream().flatMap(List::stream).toList();
-  }
-
-  /** Like {@link #listCandidates}, without suspended replicas and those that never answered. */
-  public List<Integer> listMeasuredCandidates(long nowMillis) {
-    ReplicaDistances distances = caller.getRuntime().getDistances();
-    return listCandidates(nowMillis).stream()
-        .filter(bank -> !isSuspended(bank, nowMillis))
-        .filter(
-            bank ->
-                isPreferred(bank)
-                    || distances.getRoundTripMillis(caller, bank) != ReplicaDistances.UNKNOWN)
-        .toList();
-  }
-
-  /** Returns the size of the nearest distance group. */
-  public int countNearestReplicas() {
-    return caller.getRuntime().getDistances().groupByDistance(caller, order).getFirst().size();
-  }
-
   /** Returns whether the last comparisons have found a replica that claims to deliver receipts. */
   public boolean isClusterCommitting(long nowMillis) {
     return nowMillis - receiptClaimMillis < 2 * MAXIMUM_COMPARISON_INTERVAL_MILLIS;
-  }
-
-  public boolean isSuspended(int bank, long nowMillis) {
-    return nowMillis < suspendedUntilMillis[bank];
   }
 
   /** Returns whether a wait is a reason to move to a replica with {@code latencyMillis}. */
@@ -211,17 +152,14 @@ public final class ReplicaSelector {
     }
     nextSearchMillis = nowMillis + addJitter(backoffMillis);
     backoffMillis = Math.min(2 * backoffMillis, MAXIMUM_BACKOFF_MILLIS);
-    List<Integer> others = listOthers(currentBank, nowMillis);
+    List<Integer> others = ranking.listOthers(currentBank, nowMillis);
     List<Integer> banks =
-        new ArrayList<>(consecutiveFaultCount > 1 ? rankByFaults(others, -1) : others);
+        new ArrayList<>(
+            ranking.getConsecutiveFaultCount() > 1 ? ranking.rankByFaults(others, -1) : others);
     searchStartMillis = Math.min(searchStartMillis, nowMillis);
     if (nowMillis - searchStartMillis
         >= (isStandby ? STANDBY_SUSPENDED_SEARCH_DELAY_MILLIS : SUSPENDED_SEARCH_DELAY_MILLIS)) {
-      BankSet seats = caller.getRuntime().getHistory().getCommittee().getBanks();
-      order.stream()
-          .filter(bank -> seats.contains(bank) && bank != currentBank && !others.contains(bank))
-          .sorted(Comparator.comparingLong(bank -> suspendedUntilMillis[bank]))
-          .forEach(banks::add);
+      banks.addAll(ranking.listRemaining(bank -> bank == currentBank || others.contains(bank)));
     }
     ProbeRound search = startRound(banks, probes -> selectReplica(probes, isStandby));
     search.probeBest(PARALLEL_PROBE_COUNT);
@@ -235,13 +173,13 @@ public final class ReplicaSelector {
    */
   public void searchBetter(
       int currentBank, long receiptHeight, long latencyMillis, long nowMillis) {
-    if (currentBank == order.getFirst() || nowMillis < nextReturnMillis) {
+    if (currentBank == ranking.getHomeBank() || nowMillis < nextReturnMillis) {
       return;
     }
     returnIntervalMillis = Math.min(2 * returnIntervalMillis, RETURN_INTERVAL_MILLIS);
     nextReturnMillis = nowMillis + addJitter(returnIntervalMillis);
     List<Integer> better =
-        groupCandidates(currentBank, nowMillis).stream()
+        ranking.groupCandidates(currentBank, nowMillis).stream()
             .takeWhile(group -> !group.contains(currentBank))
             .flatMap(List::stream)
             .toList();
@@ -267,7 +205,7 @@ public final class ReplicaSelector {
    */
   public void searchFreeCapacity(
       int currentBank, boolean isWritable, long receiptHeight, long nowMillis) {
-    if (isPreferred(currentBank) || nowMillis < nextSpreadMillis) {
+    if (ranking.isPreferred(currentBank) || nowMillis < nextSpreadMillis) {
       return;
     }
     boolean hasPaused =
@@ -277,7 +215,8 @@ public final class ReplicaSelector {
             ? FIRST_SPREAD_INTERVAL_MILLIS
             : Math.min(2 * spreadIntervalMillis, RETURN_INTERVAL_MILLIS);
     nextSpreadMillis = nowMillis + addJitter(spreadIntervalMillis);
-    List<Integer> near = listOthers(currentBank, nowMillis).stream().filter(this::isNear).toList();
+    List<Integer> near =
+        ranking.listOthers(currentBank, nowMillis).stream().filter(this::isNear).toList();
     Predicate<ProbeRound.Answer> isEquallyReady =
         answer ->
             isCaughtUp(answer, receiptHeight)
@@ -291,7 +230,7 @@ public final class ReplicaSelector {
                 .findFirst()
                 .ifPresent(
                     answer -> {
-                      suspendReplica(currentBank, caller.getLoop().getNowMillis());
+                      ranking.suspendReplica(currentBank, caller.getLoop().getNowMillis());
                       connectReplica(answer);
                     });
     if (spreadRound != null) {
@@ -334,7 +273,7 @@ public final class ReplicaSelector {
                   answer -> faster.contains(answer) || (isOverdue && isIdle(answer)));
           if (faster.size() >= FASTER_REPLICA_COUNT
               && 2 * alternatives.size() >= probes.getProbeCount()) {
-            recordFault(currentBank, caller.getLoop().getNowMillis());
+            ranking.recordFault(currentBank, caller.getLoop().getNowMillis());
             connectReplica(selectAnswer(faster, this::isNear));
           } else if (!faster.isEmpty()
               && !probes.isAwaitingAnswers()
@@ -343,11 +282,15 @@ public final class ReplicaSelector {
             probes.probeBest(COMPARISON_PROBE_COUNT);
           }
         };
-    List<Integer> banks = new ArrayList<>(sampleGroups(currentBank, nowMillis));
-    if (isOverdue || consecutiveFaultCount > 0) {
+    List<Integer> banks = new ArrayList<>(ranking.sampleGroups(currentBank, nowMillis));
+    if (isOverdue || ranking.getConsecutiveFaultCount() > 0) {
       Collections.shuffle(banks, caller.getLoop().getRandom());
     }
-    startRound(consecutiveFaultCount > 0 ? rankByFaults(banks, currentBank) : banks, selectFaster)
+    startRound(
+            ranking.getConsecutiveFaultCount() > 0
+                ? ranking.rankByFaults(banks, currentBank)
+                : banks,
+            selectFaster)
         .probeBest(COMPARISON_PROBE_COUNT);
   }
 
@@ -369,100 +312,17 @@ public final class ReplicaSelector {
   }
 
   public void recordProgress() {
-    consecutiveFaultCount = 0;
-    faultyBanks.clear();
+    ranking.recordProgress();
     backoffMillis = MINIMUM_BACKOFF_MILLIS;
-  }
-
-  public void recordDisconnect(int bank, long nowMillis) {
-    suspendedUntilMillis[bank] =
-        Math.max(suspendedUntilMillis[bank], nowMillis + DISCONNECT_SUSPENSION_MILLIS);
-  }
-
-  /** Records a timeout, a permanent refusal or invalid data. */
-  public void recordFault(int bank, long nowMillis) {
-    consecutiveFaultCount++;
-    faultyBanks.remove(Integer.valueOf(bank));
-    faultyBanks.add(bank);
-    suspendReplica(bank, nowMillis);
-  }
-
-  /** Each repetition doubles the suspension. */
-  private void suspendReplica(int bank, long nowMillis) {
-    if (nowMillis - suspendedUntilMillis[bank]
-        > FAULT_SUSPENSION_MILLIS << MAXIMUM_SUSPENSION_DOUBLINGS) {
-      faultCounts[bank] = 0;
-    }
-    suspendedUntilMillis[bank] = nowMillis + (FAULT_SUSPENSION_MILLIS << faultCounts[bank]);
-    faultCounts[bank] = (byte) Math.min(faultCounts[bank] + 1, MAXIMUM_SUSPENSION_DOUBLINGS);
   }
 
   /** Timeouts during a conflict say nothing about the replicas that remain after it. */
   public void clearSuspensions() {
-    Arrays.fill(suspendedUntilMillis, 0);
-    Arrays.fill(faultCounts, (byte) 0);
-    consecutiveFaultCount = 0;
-    faultyBanks.clear();
+    ranking.clearSuspensions();
     nextSearchMillis = 0;
     nextSpreadMillis = 0;
     backoffMillis = MINIMUM_BACKOFF_MILLIS;
     returnIntervalMillis = FIRST_RETURN_INTERVAL_MILLIS;
-  }
-
-  /** {@code currentBank} is included even if it is suspended. */
-  private List<List<Integer>> groupCandidates(int currentBank, long nowMillis) {
-    BankSet seats = caller.getRuntime().getHistory().getCommittee().getBanks();
-    List<Integer> seated = order.stream().filter(seats::contains).toList();
-    List<Integer> available =
-        seated.stream()
-            .filter(bank -> bank == currentBank || suspendedUntilMillis[bank] <= nowMillis)
-            .toList();
-    Map<Boolean, List<Integer>> byPreference =
-        (available.isEmpty() ? seated : available)
-            .stream().collect(Collectors.partitioningBy(this::isPreferred));
-    return Stream.concat(
-            byPreference.getOrDefault(true, List.of()).stream().map(List::of),
-            caller
-                .getRuntime()
-                .getDistances()
-                .groupByDistance(caller, byPreference.getOrDefault(false, List.of()))
-                .stream())
-        .toList();
-  }
-
-  private List<Integer> listOthers(int currentBank, long nowMillis) {
-    return listCandidates(nowMillis).stream().filter(bank -> bank != currentBank).toList();
-  }
-
-  /** Returns the other candidates: the first few of every distance group, and then the rest. */
-  private List<Integer> sampleGroups(int currentBank, long nowMillis) {
-    Stream<Integer> samples =
-        groupCandidates(-1, nowMillis).stream()
-            .flatMap(
-                group ->
-                    group.stream()
-                        .filter(bank -> bank != currentBank)
-                        .limit(COMPARISON_PROBES_PER_GROUP));
-    return Stream.concat(samples, listOthers(currentBank, nowMillis).stream()).distinct().toList();
-  }
-
-  /**
-   * Sorts {@code banks} by the fault count of their distance group, in which {@code slowBank}
-   * counts too, and puts {@link #faultyBanks} last. After failovers that did not help, the client
-   * would otherwise alternate between the nearest faulty sites.
-   */
-  private List<Integer> rankByFaults(List<Integer> banks, int slowBank) {
-    long[] siteFaultCounts = new long[order.size()];
-    for (List<Integer> site : caller.getRuntime().getDistances().groupByDistance(caller, order)) {
-      long count =
-          site.stream().filter(bank -> bank == slowBank || faultyBanks.contains(bank)).count();
-      site.forEach(bank -> siteFaultCounts[bank] = isPreferred(bank) ? 0 : count);
-    }
-    return banks.stream()
-        .sorted(
-            Comparator.<Integer>comparingInt(faultyBanks::indexOf)
-                .thenComparingLong(bank -> siteFaultCounts[bank]))
-        .toList();
   }
 
   /** The last round continues, because a far replica's answer can take longer than the backoff. */
@@ -561,11 +421,7 @@ public final class ReplicaSelector {
   }
 
   private boolean hasCapacity(ProbeRound.Answer answer) {
-    return !answer.response().getAtCapacity() || isPreferred(answer.bank());
-  }
-
-  private boolean isPreferred(int bank) {
-    return order.subList(0, preferredCount).contains(bank);
+    return !answer.response().getAtCapacity() || ranking.isPreferred(answer.bank());
   }
 
   private boolean isNear(int bank) {

@@ -8,6 +8,7 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 import org.zinnia.client.ClientLoop;
 import org.zinnia.client.connection.Caller;
+import org.zinnia.client.connection.ReplicaRanking;
 import org.zinnia.client.connection.ReplicaSelector;
 import org.zinnia.client.connection.RuntimeCore;
 import org.zinnia.client.grpc.Limits;
@@ -46,6 +47,7 @@ final class EntrySender implements ReplicaSelector.Handler, RequestScheduler.Han
   private final Caller caller;
   private final Outbox outbox;
   private final Handler handler;
+  private final ReplicaRanking ranking;
   private final ReplicaSelector selector;
   private final StreamPool pool;
   private final RequestScheduler scheduler;
@@ -69,20 +71,21 @@ final class EntrySender implements ReplicaSelector.Handler, RequestScheduler.Han
     this.caller = caller;
     this.outbox = outbox;
     this.handler = handler;
-    selector = new ReplicaSelector(caller, this, order, preferredCount);
+    ranking = new ReplicaRanking(caller, order, preferredCount);
+    selector = new ReplicaSelector(caller, this, ranking);
     timeouts = new StreamTimeouts(outbox, selector, timeoutMillis);
     history = caller.getRuntime().getHistory();
     pool =
         new StreamPool(
             outbox,
-            selector,
+            ranking,
             bank -> new SubmitStream(caller, bank, this::handleResponse, this::handleClose));
     scheduler = new RequestScheduler(caller.getLoop(), outbox, pool, () -> history, this);
   }
 
   void start() {
     surveyStartMillis = caller.getLoop().getNowMillis() + SURVEY_DELAY_MILLIS;
-    onReplicaFound(selector.listCandidates(caller.getLoop().getNowMillis()).getFirst());
+    onReplicaFound(ranking.listCandidates(caller.getLoop().getNowMillis()).getFirst());
   }
 
   void close() {
@@ -324,7 +327,7 @@ final class EntrySender implements ReplicaSelector.Handler, RequestScheduler.Han
         && isWritable
         && (isFirst || !wasWritable)
         && !ReplicaSelector.isCaughtUp(view, pool.getReceiptHeight())) {
-      selector.recordDisconnect(stream.bank, nowMillis);
+      ranking.recordDisconnect(stream.bank, nowMillis);
       closeStream(stream);
     } else if (isWritable && !wasWritable) {
       stream.waitStartMillis = nowMillis;
@@ -401,10 +404,10 @@ final class EntrySender implements ReplicaSelector.Handler, RequestScheduler.Han
   private void askAnotherReplica(SubmitStream stream, BankSet refusingBanks, String cause) {
     long nowMillis = caller.getLoop().getNowMillis();
     recordError(stream.bank, cause);
-    selector.recordFault(stream.bank, nowMillis);
+    ranking.recordFault(stream.bank, nowMillis);
     closeStream(stream);
     List<Integer> banks =
-        selector.listCandidates(nowMillis).stream()
+        ranking.listCandidates(nowMillis).stream()
             .filter(bank -> bank != stream.bank && !refusingBanks.contains(bank))
             .toList();
     if (pool.findPrimary() == null && !banks.isEmpty()) {
@@ -421,7 +424,7 @@ final class EntrySender implements ReplicaSelector.Handler, RequestScheduler.Han
       leaveReplica(stream, cause, /* keepsStream= */ false);
       return;
     }
-    selector.recordDisconnect(stream.bank, nowMillis);
+    ranking.recordDisconnect(stream.bank, nowMillis);
     boolean isPrimary = stream == pool.findPrimary();
     closeStream(stream);
     if (isPrimary) {
@@ -440,7 +443,7 @@ final class EntrySender implements ReplicaSelector.Handler, RequestScheduler.Han
     if (!stream.isAbandoned) {
       LOGGER.debug("leaving replica {}: {}", stream.bank, cause);
       recordError(stream.bank, cause);
-      selector.recordFault(stream.bank, nowMillis);
+      ranking.recordFault(stream.bank, nowMillis);
     }
     if (keepsStream) {
       pool.abandonStream(stream, nowMillis);

@@ -4,7 +4,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.function.IntFunction;
 import org.jspecify.annotations.Nullable;
-import org.zinnia.client.connection.ReplicaSelector;
+import org.zinnia.client.connection.ReplicaRanking;
 import org.zinnia.client.submit.SentGroups.SentGroup;
 
 /**
@@ -28,7 +28,7 @@ final class StreamPool {
   private static final int MINIMUM_RESEND_CAPACITY = 256;
 
   private final Outbox outbox;
-  private final ReplicaSelector selector;
+  private final ReplicaRanking ranking;
   private final IntFunction<SubmitStream> connector;
   private final List<SubmitStream> streams = new ArrayList<>();
   private @Nullable SubmitStream primary;
@@ -39,9 +39,9 @@ final class StreamPool {
   /** The resends that receipts have not made up for. */
   private double resendDebt;
 
-  StreamPool(Outbox outbox, ReplicaSelector selector, IntFunction<SubmitStream> connector) {
+  StreamPool(Outbox outbox, ReplicaRanking ranking, IntFunction<SubmitStream> connector) {
     this.outbox = outbox;
-    this.selector = selector;
+    this.ranking = ranking;
     this.connector = connector;
   }
 
@@ -59,7 +59,7 @@ final class StreamPool {
     if (previous != null && !previous.isWritable) {
       closeStream(previous);
     } else if (previous != null
-        && (!outbox.rate.isBusy() || selector.isSuspended(previous.bank, nowMillis))) {
+        && (!outbox.rate.isBusy() || ranking.isSuspended(previous.bank, nowMillis))) {
       abandonStream(previous, nowMillis);
     }
     SubmitStream next = findStream(bank);
@@ -128,10 +128,10 @@ final class StreamPool {
     int targetCount =
         Math.max(
             outbox.rate.countStreams(),
-            Math.min(selector.countNearestReplicas(), MAXIMUM_SITE_STREAM_COUNT));
+            Math.min(ranking.countNearestReplicas(), MAXIMUM_SITE_STREAM_COUNT));
     int readyCount = 0;
     int connectingCount = 0;
-    for (int bank : selector.listMeasuredCandidates(nowMillis)) {
+    for (int bank : ranking.listMeasuredCandidates(nowMillis)) {
       SubmitStream stream = findStream(bank);
       if (stream == null && readyCount + connectingCount < targetCount) {
         stream = openStream(bank);
