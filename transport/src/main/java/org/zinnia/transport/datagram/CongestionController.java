@@ -62,6 +62,7 @@ final class CongestionController {
   private final RoundTripEstimator roundTrip;
   private final PacedWindow window;
   private final PacedWindow bulkWindow;
+  private final OverflowDetector overflows = new OverflowDetector();
   private double randomLossRate = INITIAL_LOSS_RATE;
   private int lossWeight = INITIAL_LOSS_WEIGHT;
   private long nextPacketNumber;
@@ -78,6 +79,7 @@ final class CongestionController {
 
   private boolean wasLossy;
   private boolean hadBurst;
+  private boolean isGrowthSuspended;
   private int slowRoundCount;
   private int slowBulkRoundCount;
   private long redundancyResumeMicros = Long.MIN_VALUE;
@@ -161,9 +163,21 @@ final class CongestionController {
   boolean recordProgress(Progress progress, long nowMicros) {
     window.removeBytes(progress.bytes);
     bulkWindow.removeBytes(progress.bulkBytes);
+    boolean hasBurstLoss =
+        progress.lostCount
+            > Math.max(TOLERATED_BURST_LENGTH, HEAVY_LOSS_RATE * progress.packetCount);
+    boolean isOverflowRepeated =
+        overflows.recordAcknowledgement(
+            progress.packetCount - progress.lostCount, hasBurstLoss, nowMicros);
     if (progress.largestNumber < reductionNumber) {
       return false;
     }
+    if (isOverflowRepeated) {
+      reduceWindows(1);
+      startRound();
+      return true;
+    }
+    isGrowthSuspended = wasLossy || overflows.hasRecentOverflow(nowMicros);
     long excessMicros = roundTrip.getExcessDelayMicros();
     if (excessMicros > 0) {
       roundQueuedCount += progress.packetCount;
@@ -174,10 +188,7 @@ final class CongestionController {
     updateBulkWindow(progress.bulkBytes, excessMicros);
     roundPacketCount += progress.packetCount;
     roundLostCount += progress.lostCount;
-    if (progress.lostCount
-        > Math.max(TOLERATED_BURST_LENGTH, HEAVY_LOSS_RATE * progress.packetCount)) {
-      roundBurstCount += progress.lostCount;
-    }
+    roundBurstCount += hasBurstLoss ? progress.lostCount : 0;
     return progress.largestNumber >= roundEndNumber
         && roundPacketCount >= MINIMUM_ROUND_PACKET_COUNT
         && finishRound(nowMicros);
@@ -185,7 +196,7 @@ final class CongestionController {
 
   /** Returns the growth of a window in each round without a queue. */
   private double getGrowthRate(int remainingSlowRounds) {
-    if (wasLossy) {
+    if (isGrowthSuspended) {
       return 0;
     }
     return remainingSlowRounds > 0 ? 0.125 : 1;
@@ -242,18 +253,28 @@ final class CongestionController {
     slowRoundCount = Math.max(0, slowRoundCount - 1);
     slowBulkRoundCount = Math.max(0, slowBulkRoundCount - 1);
     if (isReduced) {
-      // An unused window first loses only its reserve. Bulk data needs none.
-      window.reduceSize(REDUCTION_FACTOR, hasQueue ? 1.5 : 3);
-      if (bulkWindow.getPeakBytes() > 0) {
-        bulkWindow.reduceSize(REDUCTION_FACTOR, 1);
-        slowBulkRoundCount = SLOW_GROWTH_ROUND_COUNT;
-      }
-      reductionNumber = nextPacketNumber;
-      slowRoundCount = SLOW_GROWTH_ROUND_COUNT;
+      // An unused window first loses only its reserve.
+      reduceWindows(hasQueue ? 1.5 : 3);
     }
     if (isOverloaded) {
       redundancyResumeMicros = nowMicros + REDUNDANCY_PAUSE_MICROS;
     }
+    startRound();
+    return isReduced;
+  }
+
+  /** {@code useMultiple} is the reserve that the window keeps. Bulk data needs none. */
+  private void reduceWindows(double useMultiple) {
+    window.reduceSize(REDUCTION_FACTOR, useMultiple);
+    if (bulkWindow.getPeakBytes() > 0) {
+      bulkWindow.reduceSize(REDUCTION_FACTOR, 1);
+      slowBulkRoundCount = SLOW_GROWTH_ROUND_COUNT;
+    }
+    reductionNumber = nextPacketNumber;
+    slowRoundCount = SLOW_GROWTH_ROUND_COUNT;
+  }
+
+  private void startRound() {
     window.startRound();
     bulkWindow.startRound();
     roundEndNumber = nextPacketNumber;
@@ -261,6 +282,5 @@ final class CongestionController {
     roundLostCount = 0;
     roundQueuedCount = 0;
     roundBurstCount = 0;
-    return isReduced;
   }
 }

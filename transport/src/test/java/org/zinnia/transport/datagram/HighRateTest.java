@@ -87,6 +87,22 @@ class HighRateTest {
     }
   }
 
+  @ParameterizedTest
+  @ValueSource(ints = {20, 80, 220})
+  void sendsBulkDataOnlyAsFastAsAPeriodicallyPausedPeerReceivesIt(int roundTripMillis) {
+    var link = new SimulatedLink(network, roundTripMillis);
+    link.first.saturateLane(Lane.BULK, 10_000);
+    network.repeat(100, 6_000, () -> link.second.pauseProcess(75));
+    network.runFor(6_000);
+    var statistics = link.first.getStatistics();
+
+    assertThat(link.second.measureMegabits(Lane.BULK, 2_000)).isGreaterThan(14);
+    assertThat(statistics.retransmittedSegments()).isLessThan(statistics.sentPackets() / 6);
+    network.runFor(4_000);
+    assertThat(link.second.measureMegabits(Lane.BULK, 9_000)).isGreaterThan(60);
+    assertThat(link.first.getStatistics().fallbacks()).isZero();
+  }
+
   private SimulatedLink createLongLink(double lossRate) {
     var link = new SimulatedLink(network, 300);
     link.configurePaths(path -> path.lossRate = lossRate);
