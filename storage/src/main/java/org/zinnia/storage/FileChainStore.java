@@ -491,24 +491,24 @@ public final class FileChainStore implements ChainStore, Closeable {
 
   @Override
   public void offerSnapshot(Certificate checkpoint, LedgerSnapshot snapshot) {
-    if (getWriter().isSnapshotDue()) {
-      saveSnapshot(checkpoint, snapshot);
-    }
+    getWriter().getSnapshots().offerSnapshot(new CertifiedSnapshot(checkpoint, snapshot));
   }
 
   /**
    * Like {@link #offerSnapshot}, but ignores the snapshot interval. {@link #close} waits for it.
    */
   public void saveSnapshot(Certificate checkpoint, LedgerSnapshot snapshot) {
-    getWriter().scheduleSnapshot(new CertifiedSnapshot(checkpoint, snapshot));
+    getWriter().getSnapshots().scheduleSnapshot(new CertifiedSnapshot(checkpoint, snapshot));
   }
 
   @Override
   public @Nullable CertifiedSnapshot loadSnapshot() {
     try {
-      return writer == null
-          ? snapshots.loadSnapshot(recoveredPosition, false)
-          : writer.loadSnapshot();
+      if (writer != null) {
+        return writer.getSnapshots().loadSnapshot();
+      }
+      SnapshotFiles.Chain saved = snapshots.loadChain(recoveredPosition, false);
+      return saved == null ? null : saved.state();
     } catch (IOException exception) {
       throw new UncheckedIOException(
           "cannot read the snapshots in " + snapshots.directory(), exception);
@@ -517,13 +517,13 @@ public final class FileChainStore implements ChainStore, Closeable {
 
   @Override
   public void offerRestartSnapshot(RestartSnapshot state) {
-    getWriter().offerRestartSnapshot(state);
+    getWriter().getSnapshots().offerRestartSnapshot(state);
   }
 
   @Override
   public @Nullable RestartSnapshot loadRestartSnapshot() {
     try {
-      return getWriter().loadRestartSnapshot();
+      return getWriter().getSnapshots().loadRestartSnapshot();
     } catch (IOException exception) {
       throw new UncheckedIOException(
           "cannot read the restart snapshot in " + snapshots.directory(), exception);
@@ -606,7 +606,7 @@ public final class FileChainStore implements ChainStore, Closeable {
     changeFiles(
         () -> {
           if (snapshots.deleteCorruptSnapshots()) {
-            getWriter().requestSnapshot();
+            getWriter().getSnapshots().requestSnapshot();
           }
         });
   }

@@ -2,16 +2,14 @@ package org.zinnia.storage;
 
 import java.io.DataOutputStream;
 import java.io.IOException;
-import java.io.RandomAccessFile;
-import java.nio.ByteBuffer;
 import java.nio.file.Files;
 import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.HexFormat;
 import java.util.List;
-import java.util.function.BiFunction;
-import java.util.function.Function;
+import java.util.function.IntFunction;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -24,23 +22,47 @@ import org.zinnia.protocol.codec.ByteReader;
 import org.zinnia.protocol.codec.ByteWriter;
 import org.zinnia.protocol.codec.Encodable;
 import org.zinnia.protocol.codec.InvalidDataException;
+import org.zinnia.protocol.hash.Digest;
 import org.zinnia.storage.disk.Checksums;
 import org.zinnia.storage.disk.DataDirectory;
 import org.zinnia.storage.disk.Disk;
 
-/** Saved snapshots. A file's name is the end position of the log at the time of the offer. */
+/**
+ * Saved snapshots, and the changes that lead from one to later states. A file's name is the end
+ * position of the log at the time of the offer.
+ */
 record SnapshotFiles(Path directory, Disk disk) {
   private static final Logger LOGGER = LoggerFactory.getLogger(SnapshotFiles.class);
 
   /** The older snapshot is the starting point if the newer one is corrupt. */
   private static final int RETAINED_COUNT = 2;
 
+  private static final String POSITION_PATTERN = "[0-7][0-9a-f]{15}";
   private static final String RESTART_FILE_NAME = "restart.snapshot";
-  private static final int MAXIMUM_FRAME_BYTES = 16 << 20;
+
+  /**
+   * A saved state.
+   *
+   * @param paths a snapshot, and the files of changes that lead from it to {@code state}
+   * @param snapshotBytes the length of the first file
+   */
+  record Chain(List<Path> paths, long snapshotBytes, CertifiedSnapshot state) {}
+
+  /** {@code previousRoot} is the state root to which the changes apply. */
+  private record ChangesLabel(Digest previousRoot, Certificate checkpoint) implements Encodable {
+    static ChangesLabel read(ByteReader reader) {
+      return new ChangesLabel(Digest.read(reader), Certificate.read(reader));
+    }
+
+    @Override
+    public void write(ByteWriter writer) {
+      writer.write(previousRoot).write(checkpoint);
+    }
+  }
 
   /** Returns the paths, oldest first. */
   static List<Path> listSnapshots(Path directory) throws IOException {
-    return Disk.listFiles(directory, "[0-7][0-9a-f]{15}\\.snapshot");
+    return Disk.listFiles(directory, POSITION_PATTERN + "\\.snapshot");
   }
 
   /** Returns -1 if there is no snapshot. */
@@ -49,26 +71,57 @@ record SnapshotFiles(Path directory, Disk disk) {
     return paths.isEmpty() ? -1 : parsePosition(paths.getLast());
   }
 
-  void saveSnapshot(long position, CertifiedSnapshot certified) throws IOException {
-    writeFile(
-        directory.resolve(HexFormat.of().toHexDigits(position) + ".snapshot"),
-        certified.checkpoint(),
-        certified.snapshot());
+  Chain saveSnapshot(long position, CertifiedSnapshot certified) throws IOException {
+    Path path = directory.resolve(HexFormat.of().toHexDigits(position) + ".snapshot");
+    LedgerSnapshot snapshot = certified.snapshot();
+    long byteCount =
+        writeFile(path, certified.checkpoint(), snapshot.getChunkCount(), snapshot::getChunk);
     Files.deleteIfExists(directory.resolve(RESTART_FILE_NAME));
-    for (Path path : listSnapshots(directory).reversed().stream().skip(RETAINED_COUNT).toList()) {
-      Files.deleteIfExists(path);
+    for (Path old : listSnapshots(directory).reversed().stream().skip(RETAINED_COUNT).toList()) {
+      Files.deleteIfExists(old);
     }
+    long oldestPosition =
+        listSnapshots(directory).stream()
+            .mapToLong(SnapshotFiles::parsePosition)
+            .min()
+            .orElse(position);
+    for (Path changes : listChanges()) {
+      if (parsePosition(changes) <= oldestPosition) {
+        Files.deleteIfExists(changes);
+      }
+    }
+    return new Chain(List.of(path), byteCount, certified);
+  }
+
+  /** Saves how {@code certified} differs from the state of {@code chain}. */
+  Chain saveChanges(long position, CertifiedSnapshot certified, Chain chain) throws IOException {
+    Path path = directory.resolve(HexFormat.of().toHexDigits(position) + ".changes");
+    List<byte[]> chunks = certified.snapshot().encodeChanges(chain.state.snapshot());
+    Digest previousRoot = chain.state.checkpoint().statement().dataDigest();
+    writeFile(
+        path, new ChangesLabel(previousRoot, certified.checkpoint()), chunks.size(), chunks::get);
+    Files.deleteIfExists(directory.resolve(RESTART_FILE_NAME));
+    return new Chain(
+        Stream.concat(chain.paths.stream(), Stream.of(path)).toList(),
+        chain.snapshotBytes,
+        certified);
   }
 
   void saveRestartSnapshot(RestartSnapshot state) throws IOException {
-    writeFile(directory.resolve(RESTART_FILE_NAME), state.id(), state.snapshot());
+    LedgerSnapshot snapshot = state.snapshot();
+    writeFile(
+        directory.resolve(RESTART_FILE_NAME),
+        state.id(),
+        snapshot.getChunkCount(),
+        snapshot::getChunk);
   }
 
   /** It needs no log position, because the caller uses it only if its block is committed. */
   @Nullable RestartSnapshot loadRestartSnapshot() throws IOException {
     Path path = directory.resolve(RESTART_FILE_NAME);
-    try {
-      return readFile(path, BlockId::read, RestartSnapshot::new);
+    try (SnapshotReader reader = new SnapshotReader(disk, path)) {
+      return new RestartSnapshot(
+          reader.readLabel(BlockId::read), LedgerSnapshot.fromChanges(List.of(reader)));
     } catch (NoSuchFileException _) {
       return null;
     } catch (InvalidDataException exception) {
@@ -80,7 +133,7 @@ record SnapshotFiles(Path directory, Disk disk) {
 
   /** Deletes the snapshots that depend on a discarded part of the log. */
   void deleteSnapshotsAfter(long endPosition) throws IOException {
-    for (Path path : listSnapshots(directory)) {
+    for (Path path : listFiles()) {
       if (parsePosition(path) > endPosition) {
         Files.delete(path);
       }
@@ -88,13 +141,12 @@ record SnapshotFiles(Path directory, Disk disk) {
     disk.syncPath(directory);
   }
 
-  /** Returns the newest intact snapshot up to {@code endPosition}. */
-  @Nullable CertifiedSnapshot loadSnapshot(long endPosition, boolean deletesCorruptFiles)
-      throws IOException {
+  /** Returns the newest intact snapshot up to {@code endPosition}, with its intact changes. */
+  @Nullable Chain loadChain(long endPosition, boolean deletesCorruptFiles) throws IOException {
     for (Path path : listSnapshots(directory).reversed()) {
       try {
         if (parsePosition(path) <= endPosition) {
-          return readSnapshot(path);
+          return readChain(path, endPosition, deletesCorruptFiles);
         }
       } catch (NoSuchFileException _) {
         LOGGER.debug("snapshot {} was replaced by a newer one", path);
@@ -111,9 +163,13 @@ record SnapshotFiles(Path directory, Disk disk) {
   /** Returns whether it has deleted any. */
   boolean deleteCorruptSnapshots() throws IOException {
     boolean hasDeleted = false;
-    for (Path path : listSnapshots(directory)) {
+    for (Path path : listFiles()) {
       try {
-        readSnapshot(path);
+        if (isSnapshot(path)) {
+          readSnapshot(path);
+        } else {
+          verifyChanges(path);
+        }
       } catch (NoSuchFileException _) {
         // A newer snapshot has replaced it.
       } catch (InvalidDataException exception) {
@@ -126,7 +182,74 @@ record SnapshotFiles(Path directory, Disk disk) {
 
   /** Throws {@link InvalidDataException} if the file is corrupt or has an unreadable page. */
   CertifiedSnapshot readSnapshot(Path path) throws IOException {
-    return readFile(path, Certificate::read, CertifiedSnapshot::new);
+    try (SnapshotReader reader = new SnapshotReader(disk, path)) {
+      return new CertifiedSnapshot(
+          reader.readLabel(Certificate::read), LedgerSnapshot.fromChanges(List.of(reader)));
+    }
+  }
+
+  private Chain readChain(Path path, long endPosition, boolean deletesCorruptFiles)
+      throws IOException {
+    List<Path> paths = new ArrayList<>(List.of(path));
+    List<SnapshotReader> readers = new ArrayList<>();
+    try {
+      readers.add(new SnapshotReader(disk, path));
+      Certificate checkpoint = readers.getFirst().readLabel(Certificate::read);
+      for (Path changes : listChanges()) {
+        if (parsePosition(changes) > parsePosition(path)
+            && parsePosition(changes) <= endPosition
+            && checkpoint
+                .statement()
+                .dataDigest()
+                .equals(findPreviousRoot(changes, deletesCorruptFiles))) {
+          paths.add(changes);
+          readers.add(new SnapshotReader(disk, changes));
+          checkpoint = readers.getLast().readLabel(ChangesLabel::read).checkpoint;
+        }
+      }
+      return new Chain(
+          paths,
+          readers.getFirst().getFileLength(),
+          new CertifiedSnapshot(checkpoint, LedgerSnapshot.fromChanges(readers)));
+    } finally {
+      for (SnapshotReader reader : readers) {
+        reader.close();
+      }
+    }
+  }
+
+  /** Returns null unless the whole file is intact. */
+  private @Nullable Digest findPreviousRoot(Path path, boolean deletesCorruptFiles)
+      throws IOException {
+    try {
+      return verifyChanges(path).previousRoot;
+    } catch (InvalidDataException exception) {
+      reportCorruption(path, exception);
+      if (deletesCorruptFiles) {
+        Files.deleteIfExists(path);
+      }
+      return null;
+    }
+  }
+
+  private ChangesLabel verifyChanges(Path path) throws IOException {
+    try (SnapshotReader reader = new SnapshotReader(disk, path)) {
+      ChangesLabel label = reader.readLabel(ChangesLabel::read);
+      reader.forEachRemaining(_ -> {});
+      return label;
+    }
+  }
+
+  private List<Path> listChanges() throws IOException {
+    return Disk.listFiles(directory, POSITION_PATTERN + "\\.changes");
+  }
+
+  private List<Path> listFiles() throws IOException {
+    return Disk.listFiles(directory, POSITION_PATTERN + "\\.(snapshot|changes)");
+  }
+
+  private static boolean isSnapshot(Path path) {
+    return path.toString().endsWith(".snapshot");
   }
 
   private void reportCorruption(Path path, InvalidDataException exception) {
@@ -134,38 +257,21 @@ record SnapshotFiles(Path directory, Disk disk) {
     LOGGER.error("snapshot {} is corrupt: {}", path, exception.getMessage());
   }
 
-  /** {@code label} identifies the block of {@code snapshot}. */
-  private void writeFile(Path path, Encodable label, LedgerSnapshot snapshot) throws IOException {
+  /** {@code label} identifies the state's block. Returns the file's length. */
+  private long writeFile(Path path, Encodable label, int chunkCount, IntFunction<byte[]> chunks)
+      throws IOException {
     ByteWriter header =
-        new ByteWriter()
-            .writeByte(DataDirectory.FORMAT_VERSION)
-            .write(label)
-            .writeInt(snapshot.getChunkCount());
+        new ByteWriter().writeByte(DataDirectory.FORMAT_VERSION).write(label).writeInt(chunkCount);
     disk.replaceFile(
         path,
         stream -> {
           DataOutputStream output = new DataOutputStream(stream);
           writeFrame(output, -1, header.toBytes());
-          for (int index = 0; index < snapshot.getChunkCount(); index++) {
-            writeFrame(output, index, snapshot.getChunk(index));
+          for (int index = 0; index < chunkCount; index++) {
+            writeFrame(output, index, chunks.apply(index));
           }
         });
-  }
-
-  private <L, T> T readFile(
-      Path path, Function<ByteReader, L> labelDecoder, BiFunction<L, LedgerSnapshot, T> constructor)
-      throws IOException {
-    try (RandomAccessFile file = Disk.openForReading(path)) {
-      ByteReader header = new ByteReader(ByteBuffer.wrap(readFrame(path, file, -1)));
-      header.readVersion("snapshot", DataDirectory.FORMAT_VERSION);
-      L label = labelDecoder.apply(header);
-      int chunkCount = header.readInt();
-      List<byte[]> chunks = new ArrayList<>();
-      for (int index = 0; index < chunkCount; index++) {
-        chunks.add(readFrame(path, file, index));
-      }
-      return constructor.apply(label, LedgerSnapshot.fromChunks(chunks));
-    }
+    return path.toFile().length();
   }
 
   static long parsePosition(Path path) {
@@ -177,28 +283,5 @@ record SnapshotFiles(Path directory, Disk disk) {
     output.writeInt(content.length);
     output.write(content);
     output.writeInt(Checksums.computeChecksum(index, content, 0, content.length));
-  }
-
-  private byte[] readFrame(Path path, RandomAccessFile file, int index) throws IOException {
-    int length = readBytes(path, file, Integer.BYTES).getInt();
-    InvalidDataException.require(
-        length >= 0 && length <= MAXIMUM_FRAME_BYTES, "frame %d has length %d", index, length);
-    byte[] content = readBytes(path, file, length).array();
-    InvalidDataException.require(
-        readBytes(path, file, Integer.BYTES).getInt()
-            == Checksums.computeChecksum(index, content, 0, length),
-        "frame %d has a wrong checksum",
-        index);
-    return content;
-  }
-
-  private ByteBuffer readBytes(Path path, RandomAccessFile file, int length) throws IOException {
-    byte[] bytes = new byte[length];
-    long offset = file.getFilePointer();
-    InvalidDataException.require(
-        disk.tryReadBytes(path, file, offset, bytes, 0, length),
-        "file is truncated or unreadable at offset %d",
-        offset);
-    return ByteBuffer.wrap(bytes);
   }
 }

@@ -4,16 +4,9 @@ import java.io.Closeable;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.util.List;
-import java.util.Objects;
-import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.Semaphore;
-import java.util.concurrent.ThreadLocalRandom;
-import java.util.concurrent.atomic.AtomicReference;
-import org.jspecify.annotations.Nullable;
-import org.zinnia.consensus.api.CertifiedSnapshot;
-import org.zinnia.consensus.api.RestartSnapshot;
 import org.zinnia.protocol.codec.Encodable;
 import org.zinnia.protocol.hash.Digest;
 import org.zinnia.storage.disk.DataDirectory;
@@ -34,40 +27,20 @@ final class StoreWriter implements Closeable {
 
   private static final int MAXIMUM_UNSAVED_TABLE_COUNT = 4;
 
-  @FunctionalInterface
-  private interface SnapshotWrite {
-    void writeSnapshot() throws IOException;
-  }
-
-  /** When a snapshot was last scheduled. */
-  private record SnapshotMark(long position, long timeNanos) {}
-
   private final Digest chainId;
   private final StoreOptions options;
   private final FailureLatch failures;
   private final MergeTree tree;
   private final ChainIndex chain;
-  private final SnapshotFiles snapshots;
+  private final SnapshotScheduler snapshots;
   private final Runnable onSealed;
   private final Runnable onTableSaved;
   private final LogWriter log;
   private final ExecutorService logExecutor = createExecutor("storage-log");
   private final ExecutorService tableExecutor = createExecutor("storage-table");
 
-  private final ExecutorService snapshotExecutor = createExecutor("storage-snapshot");
   private final Semaphore unsavedTablePermits = new Semaphore(MAXIMUM_UNSAVED_TABLE_COUNT);
-  private final AtomicReference<@Nullable SnapshotWrite> pendingWrite = new AtomicReference<>();
-  private final AtomicReference<@Nullable SnapshotWrite> pendingRestartWrite =
-      new AtomicReference<>();
-
-  /** Replicas that share a disk would otherwise all save their snapshots at the same time. */
-  private final double snapshotIntervalFactor = ThreadLocalRandom.current().nextDouble(0.75, 1.25);
-
-  private volatile SnapshotMark certifiedMark;
   private volatile int damagedSegment = -1;
-
-  /** Of the last snapshot of either kind. */
-  private SnapshotMark newestMark;
 
   StoreWriter(
       Digest chainId,
@@ -77,7 +50,7 @@ final class StoreWriter implements Closeable {
       FailureLatch failures,
       MergeTree tree,
       ChainIndex chain,
-      SnapshotFiles snapshots,
+      SnapshotFiles snapshotFiles,
       Runnable onSealed,
       Runnable onTableSaved)
       throws IOException {
@@ -88,13 +61,15 @@ final class StoreWriter implements Closeable {
     this.failures = failures;
     this.tree = tree;
     this.chain = chain;
-    this.snapshots = snapshots;
-    certifiedMark = new SnapshotMark(snapshots.findNewestPosition(), System.nanoTime());
-    newestMark = certifiedMark;
-    log = new LogWriter(snapshots.disk(), files, endPosition, failures, logExecutor);
+    log = new LogWriter(snapshotFiles.disk(), files, endPosition, failures, logExecutor);
+    snapshots = new SnapshotScheduler(options, snapshotFiles, log, chain, failures);
     if (LogRecord.getOffset(endPosition) == 0) {
       appendSegmentStart();
     }
+  }
+
+  SnapshotScheduler getSnapshots() {
+    return snapshots;
   }
 
   LogWriter getLog() {
@@ -144,87 +119,19 @@ final class StoreWriter implements Closeable {
     damagedSegment = segment;
   }
 
-  /** Any thread. The next offered snapshot is saved. */
-  void requestSnapshot() {
-    certifiedMark = new SnapshotMark(-1, System.nanoTime());
-  }
-
-  boolean isSnapshotDue() {
-    return isSnapshotDue(certifiedMark);
-  }
-
-  /**
-   * Saves the snapshot in the background. It replaces an earlier one whose save has not started.
-   */
-  void scheduleSnapshot(CertifiedSnapshot snapshot) {
-    long position = log.getEndPosition();
-    scheduleWrite(pendingWrite, () -> snapshots.saveSnapshot(position, snapshot));
-    certifiedMark = newestMark;
-  }
-
-  void offerRestartSnapshot(RestartSnapshot state) {
-    if (isSnapshotDue(newestMark)) {
-      scheduleWrite(pendingRestartWrite, () -> snapshots.saveRestartSnapshot(state));
-    }
-  }
-
-  @Nullable CertifiedSnapshot loadSnapshot() throws IOException {
-    awaitSnapshotWrites();
-    CertifiedSnapshot snapshot = snapshots.loadSnapshot(log.getEndPosition(), true);
-    certifiedMark = new SnapshotMark(snapshots.findNewestPosition(), certifiedMark.timeNanos);
-    return snapshot;
-  }
-
-  @Nullable RestartSnapshot loadRestartSnapshot() throws IOException {
-    awaitSnapshotWrites();
-    return snapshots.loadRestartSnapshot();
-  }
-
   /** Finishes the background work and syncs. Throws only for a failure that happens meanwhile. */
   @Override
   public void close() throws IOException {
     boolean hadFailed = failures.getFailure() != null;
     try (log) {
-      List.of(logExecutor, tableExecutor, snapshotExecutor).forEach(ExecutorService::close);
+      List.of(logExecutor, tableExecutor).forEach(ExecutorService::close);
+      snapshots.close();
       if (!hadFailed) {
         log.syncLog();
       }
     } catch (UncheckedIOException exception) {
       throw new IOException(exception.getMessage(), exception);
     }
-  }
-
-  private boolean isSnapshotDue(SnapshotMark mark) {
-    long position = log.getEndPosition();
-    long segmentCount = (long) LogRecord.getSegment(position) - LogRecord.getSegment(mark.position);
-    long byteCount =
-        segmentCount * options.segmentBytes()
-            + LogRecord.getOffset(position)
-            - LogRecord.getOffset(mark.position);
-    return mark.position <= chain.getState().resetPosition()
-        || byteCount >= options.snapshotIntervalBytes() * snapshotIntervalFactor
-        || (System.nanoTime() - mark.timeNanos) / 1e6
-            >= options.snapshotInterval().toMillis() * snapshotIntervalFactor;
-  }
-
-  private void scheduleWrite(
-      AtomicReference<@Nullable SnapshotWrite> pending, SnapshotWrite write) {
-    failures.requireNoFailure();
-    newestMark = new SnapshotMark(log.getEndPosition(), System.nanoTime());
-    if (pending.getAndSet(write) == null) {
-      snapshotExecutor.execute(
-          () ->
-              failures.runBackgroundTask(
-                  () -> {
-                    SnapshotWrite newest = Objects.requireNonNull(pending.getAndSet(null));
-                    log.syncLog();
-                    newest.writeSnapshot();
-                  }));
-    }
-  }
-
-  private void awaitSnapshotWrites() {
-    CompletableFuture.runAsync(() -> {}, snapshotExecutor).join();
   }
 
   private void appendSegmentStart() {

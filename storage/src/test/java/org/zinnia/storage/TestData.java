@@ -124,8 +124,13 @@ public final class TestData {
   }
 
   static Certificate createCertificate(long height) {
+    return createCertificate(
+        Statement.forAttestation(0, new BlockId(height, Digest.ZERO), Digest.ZERO));
+  }
+
+  static Certificate createCertificate(Statement statement) {
     return Certificate.of(
-        Statement.forAttestation(0, new BlockId(height, Digest.ZERO), Digest.ZERO),
+        statement,
         BankSet.of(IntStream.range(0, 21).toArray()),
         _ -> Signature.of(new byte[Signature.LENGTH]));
   }

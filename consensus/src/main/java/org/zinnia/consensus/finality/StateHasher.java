@@ -16,8 +16,14 @@ import org.zinnia.protocol.hash.Digest;
  * once, so one slice for each tick avoids a burst.
  */
 final class StateHasher {
-  /** About 4 MB, or half a million accounts. */
-  private static final int PAGES_PER_TICK = 512;
+  /** About 2 MB, or a quarter of a million accounts. */
+  private static final int MINIMUM_PAGES_PER_TICK = 512;
+
+  /**
+   * A root must be done before the next checkpoint block, or the replicas would skip different ones
+   * and certify none.
+   */
+  private static final int MAXIMUM_SLICE_COUNT = 40;
 
   private final Environment environment;
   private final Predicate<BlockId> isRequired;
@@ -25,6 +31,7 @@ final class StateHasher {
   private @Nullable ExecutedBlock nextBlock;
   private @Nullable Runnable nextSlice;
   private @Nullable BlockId currentId;
+  private long tickCount;
 
   /**
    * @param isRequired whether a waiting block must not be skipped in favor of a later one
@@ -52,6 +59,7 @@ final class StateHasher {
 
   /** Call this periodically. */
   void runTimers() {
+    tickCount++;
     Runnable slice = nextSlice;
     nextSlice = null;
     if (slice != null) {
@@ -70,14 +78,22 @@ final class StateHasher {
 
   private void hashSlice(ExecutedBlock block, int firstPage) {
     LedgerSnapshot snapshot = Objects.requireNonNull(block.snapshot());
+    int pageCount =
+        Math.max(
+            MINIMUM_PAGES_PER_TICK, Math.ceilDiv(snapshot.getPageCount(), MAXIMUM_SLICE_COUNT));
+    long startTickCount = tickCount;
     environment.<Optional<Digest>>runInBackground(
         () ->
-            snapshot.hashPages(firstPage, PAGES_PER_TICK)
+            snapshot.hashPages(firstPage, pageCount)
                 ? Optional.empty()
                 : Optional.of(snapshot.getStateRoot()),
         stateRoot -> {
           if (stateRoot.isEmpty()) {
-            nextSlice = () -> hashSlice(block, firstPage + PAGES_PER_TICK);
+            if (tickCount == startTickCount) {
+              nextSlice = () -> hashSlice(block, firstPage + pageCount);
+            } else {
+              hashSlice(block, firstPage + pageCount);
+            }
             return;
           }
           currentId = null;

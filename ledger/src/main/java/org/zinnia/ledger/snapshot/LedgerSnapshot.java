@@ -1,10 +1,12 @@
 package org.zinnia.ledger.snapshot;
 
 import java.util.ArrayList;
+import java.util.Iterator;
 import java.util.List;
 import java.util.Objects;
 import java.util.function.Function;
 import java.util.function.ToLongFunction;
+import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -31,6 +33,9 @@ import org.zinnia.protocol.receipt.RegistryProof;
  * the calling thread; reading an account or a gateway never waits for them.
  */
 public final class LedgerSnapshot {
+  /** One thread hashes so many pages in a third of a second. */
+  private static final int MINIMUM_PARALLEL_PAGE_COUNT = 1 << 16;
+
   private record Commitment(List<Digest> chunkHashes, MerkleTree tree) {}
 
   private final SnapshotContent content;
@@ -46,7 +51,27 @@ public final class LedgerSnapshot {
    * compares the state root with a certified one.
    */
   public static LedgerSnapshot fromChunks(List<byte[]> chunks) {
-    return new LedgerSnapshot(SnapshotContent.decodeChunks(chunks));
+    return fromChanges(List.of(chunks.iterator()));
+  }
+
+  /**
+   * Like {@link #fromChunks} for the first of {@code sources}. Each further one is a result of
+   * {@link #encodeChanges} for the state before it.
+   */
+  public static LedgerSnapshot fromChanges(List<? extends Iterator<byte[]>> sources) {
+    return new LedgerSnapshot(SnapshotContent.decodeChunks(new ChunkMerger(sources)));
+  }
+
+  /** Returns the chunks before the account pages, and then what differs in those pages. */
+  public List<byte[]> encodeChanges(LedgerSnapshot previous) {
+    return Stream.concat(
+            IntStream.range(0, getFirstPageChunkIndex()).mapToObj(this::getChunk),
+            PageChanges.encodeChunks(previous.content.pages(), content.pages()).stream())
+        .toList();
+  }
+
+  public int getPageCount() {
+    return content.pages().size();
   }
 
   public long getHeight() {
@@ -246,6 +271,9 @@ public final class LedgerSnapshot {
 
   private synchronized Commitment getCommitment() {
     if (commitment == null) {
+      if (getPageCount() >= MINIMUM_PARALLEL_PAGE_COUNT) {
+        content.pages().parallelStream().forEach(AccountPage::getChunkHash);
+      }
       List<Digest> hashes =
           Stream.of(
                   getLeadingChunks().stream().map(Merkle::hashLeaf),

@@ -81,7 +81,8 @@ public record SnapshotContent(
   }
 
   /** Accepts only the canonical encoding; throws {@link InvalidDataException} otherwise. */
-  static SnapshotContent decodeChunks(List<byte[]> chunks) {
+  static SnapshotContent decodeChunks(ChunkMerger source) {
+    List<byte[]> chunks = source.getLeadingChunks();
     ListIterator<byte[]> iterator = chunks.listIterator();
     Header header = decodeNext(iterator, Header::read);
     InvalidDataException.require(header.bankCount > 0, "snapshot has no bank");
@@ -100,9 +101,15 @@ public record SnapshotContent(
       claimChunks.add(iterator.next());
     }
     List<ReservationPage> reservationPages = decodeReservations(chunks, iterator, header.bankCount);
+    InvalidDataException.require(
+        !iterator.hasNext(), "snapshot has a chunk of an unexpected type before its pages");
     List<AccountPage> pages = new ArrayList<>();
     while (pages.size() < header.pageCount) {
-      AccountPage page = AccountPage.fromChunk(decodeNext(iterator, AccountProof.Page::read));
+      AccountProof.Page chunk = source.readPage();
+      if (chunk == null) {
+        throw new InvalidDataException("snapshot lacks a chunk");
+      }
+      AccountPage page = AccountPage.fromChunk(chunk);
       long firstId = page.getFirstAccountId();
       InvalidDataException.require(
           firstId >>> 32 < header.bankCount
@@ -112,7 +119,7 @@ public record SnapshotContent(
       pages.add(page);
     }
     InvalidDataException.require(
-        !iterator.hasNext(), "snapshot has chunks after its %d pages", header.pageCount);
+        source.readPage() == null, "snapshot has chunks after its %d pages", header.pageCount);
     return new SnapshotContent(
         header.chainId,
         header.epoch,

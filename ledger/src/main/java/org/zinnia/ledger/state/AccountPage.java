@@ -2,6 +2,7 @@ package org.zinnia.ledger.state;
 
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.BitSet;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 import org.zinnia.ledger.api.Account;
@@ -93,7 +94,7 @@ public final class AccountPage {
             ? createEmpty(chunk.firstAccountId())
             : new AccountPage(
                 chunk.firstAccountId(),
-                BalanceArrays.createArray(chunk.balances()),
+                BalanceArrays.createArrayWithLog(chunk.balances()),
                 AccountTerms.NOT_OPEN);
     int start = 0;
     for (Run run : chunk.runs()) {
@@ -107,7 +108,7 @@ public final class AccountPage {
       }
       start += run.count();
     }
-    boolean isValid = !page.isEmpty() && page.toChunk().runs().equals(chunk.runs());
+    boolean isValid = !page.isEmpty() && page.listRuns().equals(chunk.runs());
 
     InvalidDataException.require(
         isValid,
@@ -121,7 +122,7 @@ public final class AccountPage {
     return firstAccountId;
   }
 
-  long getBalance(int slot) {
+  public long getBalance(int slot) {
     return sparse != null
         ? sparse.getBalance(slot)
         : BalanceArrays.getBalance(balances, logPosition, slot);
@@ -229,6 +230,10 @@ public final class AccountPage {
     } else {
       BalanceArrays.copyBalances(balances, logPosition, values, 0);
     }
+    return new AccountProof.Page(firstAccountId, listRuns(), values);
+  }
+
+  private List<Run> listRuns() {
     List<Run> runs = new ArrayList<>();
     int start = 0;
     while (start < SIZE) {
@@ -237,7 +242,33 @@ public final class AccountPage {
       runs.add(new Run(end - start, terms.currency(), terms.creditLimit()));
       start = end;
     }
-    return new AccountProof.Page(firstAccountId, runs, values);
+    return runs;
+  }
+
+  /**
+   * Returns at least the slots whose balances differ from those of {@code previous}, or null if the
+   * terms of an account differ too. Both pages must be frozen.
+   */
+  public @Nullable BitSet findChangedSlots(AccountPage previous) {
+    boolean sharesTerms =
+        sparse == null
+            && previous.sparse == null
+            && slotTerms == previous.slotTerms
+            && uniformTerms.equals(previous.uniformTerms);
+    if (!sharesTerms && !listRuns().equals(previous.listRuns())) {
+      return null;
+    }
+    BitSet slots = new BitSet(SIZE);
+    if (sharesTerms && balances == previous.balances && previous.logPosition <= logPosition) {
+      BalanceArrays.markWrittenSlots(balances, previous.logPosition, logPosition, slots);
+      return slots;
+    }
+    long[] oldBalances = previous.toChunk().balances();
+    long[] newBalances = toChunk(CHUNK_BALANCES.get()).balances();
+    for (int slot = 0; slot < SIZE; slot++) {
+      slots.set(slot, oldBalances[slot] != newBalances[slot]);
+    }
+    return slots;
   }
 
   /** The page must be frozen. */

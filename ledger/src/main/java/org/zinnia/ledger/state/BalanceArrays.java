@@ -3,6 +3,7 @@ package org.zinnia.ledger.state;
 import java.lang.invoke.MethodHandles;
 import java.lang.invoke.VarHandle;
 import java.util.Arrays;
+import java.util.BitSet;
 
 /**
  * The array in which successive versions of a page share their balances. The newest version writes
@@ -36,6 +37,7 @@ final class BalanceArrays {
 
   private static final int VALUES_INDEX = SHARED_BITS_INDEX + SIZE / Long.SIZE;
   private static final int LOG_INDEX = VALUES_INDEX + SIZE;
+  private static final int LENGTH_WITH_LOG = LOG_INDEX + GROUP_COUNT * GROUP_LENGTH;
 
   private static final VarHandle WORDS = MethodHandles.arrayElementVarHandle(long[].class);
 
@@ -48,9 +50,16 @@ final class BalanceArrays {
     return words;
   }
 
+  /** Returns version 0 of an array with an empty log. */
+  static long[] createArrayWithLog(long[] balances) {
+    long[] words = new long[LENGTH_WITH_LOG];
+    System.arraycopy(balances, 0, words, VALUES_INDEX, SIZE);
+    return words;
+  }
+
   /** Returns version 0 of an array with an empty log and the balances at {@code logPosition}. */
   static long[] copyArray(long[] words, int logPosition) {
-    long[] copy = new long[LOG_INDEX + GROUP_COUNT * GROUP_LENGTH];
+    long[] copy = new long[LENGTH_WITH_LOG];
     copyBalances(words, logPosition, copy, VALUES_INDEX);
     return copy;
   }
@@ -125,6 +134,13 @@ final class BalanceArrays {
     VarHandle.loadLoadFence();
     for (int record = getRecordCount(words) - 1; record >= logPosition; record--) {
       target[offset + getSlot(words, record)] = words[getOldValueIndex(record)];
+    }
+  }
+
+  /** Adds the slots that were written between two log positions to {@code slots}. */
+  static void markWrittenSlots(long[] words, int startPosition, int endPosition, BitSet slots) {
+    for (int record = startPosition; record < endPosition; record++) {
+      slots.set(getSlot(words, record));
     }
   }
 

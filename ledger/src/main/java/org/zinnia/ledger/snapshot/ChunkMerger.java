@@ -1,0 +1,118 @@
+package org.zinnia.ledger.snapshot;
+
+import java.nio.ByteBuffer;
+import java.util.ArrayList;
+import java.util.Iterator;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+import org.zinnia.protocol.codec.ByteReader;
+import org.zinnia.protocol.codec.InvalidDataException;
+import org.zinnia.protocol.receipt.AccountProof;
+
+/**
+ * Reads the chunks of a state and those of its later {@link PageChanges} side by side, so that each
+ * page is decoded once and gets all its changes while it is in the cache.
+ */
+final class ChunkMerger {
+  private static final long END_ID = Long.MAX_VALUE;
+
+  /** Stands at a whole page, or at a record of a change chunk. */
+  private static final class Cursor {
+    final Iterator<byte[]> chunks;
+    long pageId = END_ID;
+    AccountProof.@Nullable Page wholePage;
+    ByteReader records = new ByteReader(ByteBuffer.allocate(0));
+
+    Cursor(Iterator<byte[]> chunks) {
+      this.chunks = chunks;
+    }
+
+    /** Returns the chunks before the first page. */
+    List<byte[]> readLeadingChunks() {
+      List<byte[]> leadingChunks = new ArrayList<>();
+      while (chunks.hasNext()) {
+        byte[] chunk = chunks.next();
+        if (hasType(chunk, AccountProof.Page.CHUNK_TYPE)
+            || hasType(chunk, PageChanges.CHUNK_TYPE)) {
+          enterChunk(chunk);
+          break;
+        }
+        leadingChunks.add(chunk);
+      }
+      return leadingChunks;
+    }
+
+    /** Returns the new version of {@code page}, and moves on. */
+    AccountProof.@Nullable Page applyChange(AccountProof.@Nullable Page page) {
+      AccountProof.Page result =
+          wholePage != null ? wholePage : PageChanges.applyRecord(records, page);
+      if (records.hasRemaining()) {
+        setPageId(records.readLong());
+      } else if (chunks.hasNext()) {
+        enterChunk(chunks.next());
+      } else {
+        pageId = END_ID;
+      }
+      return result;
+    }
+
+    private void enterChunk(byte[] chunk) {
+      if (hasType(chunk, PageChanges.CHUNK_TYPE)) {
+        wholePage = null;
+        records = new ByteReader(ByteBuffer.wrap(chunk));
+        SnapshotContent.readPrefix(records, PageChanges.CHUNK_TYPE);
+        setPageId(records.readLong());
+      } else {
+        wholePage = ByteReader.decode(chunk, AccountProof.Page::read);
+        setPageId(wholePage.firstAccountId());
+      }
+    }
+
+    private void setPageId(long id) {
+      if (id == END_ID) {
+        throw new InvalidDataException("a change chunk has an invalid page id");
+      }
+      pageId = id;
+    }
+  }
+
+  private final Cursor[] cursors;
+  private List<byte[]> leadingChunks = List.of();
+
+  /** {@code sources} are the chunks of a state, and then those of each set of changes. */
+  ChunkMerger(List<? extends Iterator<byte[]>> sources) {
+    cursors = sources.stream().map(Cursor::new).toArray(Cursor[]::new);
+    for (Cursor cursor : cursors) {
+      leadingChunks = cursor.readLeadingChunks();
+    }
+  }
+
+  /** Returns the last source's chunks before the account pages. */
+  List<byte[]> getLeadingChunks() {
+    return leadingChunks;
+  }
+
+  /** Returns null after the last page. */
+  AccountProof.@Nullable Page readPage() {
+    while (true) {
+      long pageId = END_ID;
+      for (Cursor cursor : cursors) {
+        pageId = Math.min(pageId, cursor.pageId);
+      }
+      if (pageId == END_ID) {
+        return null;
+      }
+      AccountProof.Page page = null;
+      for (Cursor cursor : cursors) {
+        page = cursor.pageId == pageId ? cursor.applyChange(page) : page;
+      }
+      if (page != null) {
+        return page;
+      }
+    }
+  }
+
+  private static boolean hasType(byte[] chunk, int type) {
+    return chunk.length > 1 && chunk[1] == type;
+  }
+}

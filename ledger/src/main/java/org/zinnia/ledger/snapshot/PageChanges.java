@@ -1,0 +1,114 @@
+package org.zinnia.ledger.snapshot;
+
+import java.util.ArrayList;
+import java.util.BitSet;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+import org.zinnia.ledger.state.AccountPage;
+import org.zinnia.protocol.codec.ByteReader;
+import org.zinnia.protocol.codec.ByteWriter;
+import org.zinnia.protocol.codec.InvalidDataException;
+import org.zinnia.protocol.receipt.AccountProof;
+
+/**
+ * Encodes how the account pages of one state differ from those of another, by ascending id. A page
+ * that is new, or has other terms, is its own chunk. The others are records in <i>change
+ * chunks</i>, which are no part of any state root.
+ */
+final class PageChanges {
+  static final int CHUNK_TYPE = 7;
+
+  /** The slot count of a page that no longer exists. */
+  private static final int REMOVED = 0;
+
+  private static final int TARGET_CHUNK_BYTES = 64 << 10;
+
+  private final List<byte[]> chunks = new ArrayList<>();
+  private @Nullable ByteWriter openChunk;
+
+  private PageChanges() {}
+
+  static List<byte[]> encodeChunks(List<AccountPage> previousPages, List<AccountPage> pages) {
+    PageChanges changes = new PageChanges();
+    int previousIndex = 0;
+    for (AccountPage page : pages) {
+      AccountPage previous = null;
+      while (previous == null
+          && previousIndex < previousPages.size()
+          && previousPages.get(previousIndex).getFirstAccountId() <= page.getFirstAccountId()) {
+        AccountPage candidate = previousPages.get(previousIndex++);
+        if (candidate.getFirstAccountId() == page.getFirstAccountId()) {
+          previous = candidate;
+        } else {
+          changes.startRecord(candidate, REMOVED);
+        }
+      }
+      if (!page.equals(previous)) {
+        changes.addPage(page, previous == null ? null : page.findChangedSlots(previous));
+      }
+    }
+    for (AccountPage removed : previousPages.subList(previousIndex, previousPages.size())) {
+      changes.startRecord(removed, REMOVED);
+    }
+    changes.closeChunk();
+    return changes.chunks;
+  }
+
+  /**
+   * Reads a record after its page's id, and changes {@code page} in place. Returns null if the page
+   * is removed.
+   */
+  static AccountProof.@Nullable Page applyRecord(
+      ByteReader reader, AccountProof.@Nullable Page page) {
+    if (page == null) {
+      throw new InvalidDataException("a change chunk names a page that does not exist");
+    }
+    int slotCount = readShort(reader);
+    for (int index = 0; index < slotCount; index++) {
+      int slot = readShort(reader);
+      if (slot >= AccountPage.SIZE) {
+        throw new InvalidDataException("a change chunk has slot=" + slot);
+      }
+      page.balances()[slot] = reader.readLong();
+    }
+    return slotCount == REMOVED ? null : page;
+  }
+
+  private void addPage(AccountPage page, @Nullable BitSet changedSlots) {
+    if (changedSlots == null) {
+      closeChunk();
+      chunks.add(page.toChunk().encode());
+    } else if (!changedSlots.isEmpty()) {
+      ByteWriter writer = startRecord(page, changedSlots.cardinality());
+      for (int slot = -1; (slot = changedSlots.nextSetBit(slot + 1)) >= 0; ) {
+        writeShort(writer, slot).writeLong(page.getBalance(slot));
+      }
+    }
+  }
+
+  private ByteWriter startRecord(AccountPage page, int slotCount) {
+    if (openChunk != null && openChunk.getLength() >= TARGET_CHUNK_BYTES) {
+      closeChunk();
+    }
+    if (openChunk == null) {
+      openChunk =
+          new ByteWriter().writeByte(AccountProof.Page.FORMAT_VERSION).writeByte(CHUNK_TYPE);
+    }
+    return writeShort(openChunk.writeLong(page.getFirstAccountId()), slotCount);
+  }
+
+  private void closeChunk() {
+    if (openChunk != null) {
+      chunks.add(openChunk.toBytes());
+      openChunk = null;
+    }
+  }
+
+  private static ByteWriter writeShort(ByteWriter writer, int value) {
+    return writer.writeByte(value >> Byte.SIZE).writeByte(value & 0xff);
+  }
+
+  private static int readShort(ByteReader reader) {
+    return reader.readByte() << Byte.SIZE | reader.readByte();
+  }
+}

@@ -1,0 +1,189 @@
+package org.zinnia.storage;
+
+import java.io.IOException;
+import java.nio.file.Files;
+import java.util.Objects;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.ThreadLocalRandom;
+import java.util.concurrent.atomic.AtomicReference;
+import org.jspecify.annotations.Nullable;
+import org.zinnia.consensus.api.CertifiedSnapshot;
+import org.zinnia.consensus.api.RestartSnapshot;
+import org.zinnia.storage.disk.FailureLatch;
+import org.zinnia.storage.index.ChainIndex;
+import org.zinnia.storage.log.LogRecord;
+import org.zinnia.storage.log.LogWriter;
+
+/**
+ * Decides which offered states are saved, and saves them in the background. Whole snapshots of a
+ * <i>large</i> state would write more than a quarter of what the log does, so most saves of one
+ * write only its changes.
+ */
+final class SnapshotScheduler {
+  /** The log grows by so many times the length of a large snapshot before the next one. */
+  private static final int LOG_BYTES_PER_SNAPSHOT_BYTE = 4;
+
+  private static final long MINIMUM_LARGE_BYTES = 1 << 20;
+
+  /** A large state takes long to load, which leaves a start less time for executing blocks. */
+  private static final int CHANGES_PER_INTERVAL = 4;
+
+  /** A start reads all files of changes side by side. */
+  private static final int MAXIMUM_CHANGES_COUNT = 64;
+
+  /** When a save was last scheduled. */
+  private record Mark(long position, long timeNanos) {}
+
+  private final StoreOptions options;
+  private final SnapshotFiles files;
+  private final LogWriter log;
+  private final ChainIndex chain;
+  private final FailureLatch failures;
+  private final ExecutorService executor = StoreWriter.createExecutor("storage-snapshot");
+  private final AtomicReference<FailureLatch.@Nullable FileTask> pendingWrite =
+      new AtomicReference<>();
+  private final AtomicReference<FailureLatch.@Nullable FileTask> pendingRestartWrite =
+      new AtomicReference<>();
+
+  /** Replicas that share a disk would otherwise all save their snapshots at the same time. */
+  private final double intervalFactor = ThreadLocalRandom.current().nextDouble(0.75, 1.25);
+
+  private volatile Mark certifiedMark;
+
+  /** Of the last save of either kind. */
+  private Mark newestMark;
+
+  /** The newest saved state, or null if that is not large or not loaded. */
+  private volatile SnapshotFiles.@Nullable Chain largeChain;
+
+  SnapshotScheduler(
+      StoreOptions options,
+      SnapshotFiles files,
+      LogWriter log,
+      ChainIndex chain,
+      FailureLatch failures)
+      throws IOException {
+    this.options = options;
+    this.files = files;
+    this.log = log;
+    this.chain = chain;
+    this.failures = failures;
+    certifiedMark = new Mark(files.findNewestPosition(), System.nanoTime());
+    newestMark = certifiedMark;
+  }
+
+  /** Any thread. The next offered snapshot is saved. */
+  void requestSnapshot() {
+    certifiedMark = new Mark(-1, System.nanoTime());
+  }
+
+  void offerSnapshot(CertifiedSnapshot snapshot) {
+    long intervalBytes = options.snapshotIntervalBytes();
+    if (isDue(
+        certifiedMark, largeChain == null ? intervalBytes : intervalBytes / CHANGES_PER_INTERVAL)) {
+      scheduleSnapshot(snapshot);
+    }
+  }
+
+  /** Replaces an earlier snapshot whose save has not started. */
+  void scheduleSnapshot(CertifiedSnapshot snapshot) {
+    long position = log.getEndPosition();
+    long resetPosition = chain.getState().resetPosition();
+    scheduleWrite(pendingWrite, () -> saveState(snapshot, position, resetPosition));
+    certifiedMark = newestMark;
+  }
+
+  /** It is always whole, so a large one waits until the log has grown by twice its length. */
+  void offerRestartSnapshot(RestartSnapshot state) {
+    SnapshotFiles.Chain saved = largeChain;
+    if (isDue(
+        newestMark,
+        Math.max(options.snapshotIntervalBytes(), saved == null ? 0 : 2 * saved.snapshotBytes()))) {
+      scheduleWrite(pendingRestartWrite, () -> files.saveRestartSnapshot(state));
+    }
+  }
+
+  @Nullable CertifiedSnapshot loadSnapshot() throws IOException {
+    awaitWrites();
+    SnapshotFiles.Chain saved = files.loadChain(log.getEndPosition(), true);
+    setChain(saved);
+    certifiedMark =
+        new Mark(
+            saved == null ? -1 : SnapshotFiles.parsePosition(saved.paths().getLast()),
+            certifiedMark.timeNanos);
+    return saved == null ? null : saved.state();
+  }
+
+  @Nullable RestartSnapshot loadRestartSnapshot() throws IOException {
+    awaitWrites();
+    return files.loadRestartSnapshot();
+  }
+
+  /** Finishes the scheduled saves. */
+  void close() {
+    executor.close();
+  }
+
+  private void saveState(CertifiedSnapshot snapshot, long position, long resetPosition)
+      throws IOException {
+    SnapshotFiles.Chain saved = largeChain;
+    setChain(
+        saved != null && canExtendChain(saved, position, resetPosition)
+            ? files.saveChanges(position, snapshot, saved)
+            : files.saveSnapshot(position, snapshot));
+  }
+
+  /** A scrub deletes corrupt files, and a file of changes must not replace the one before it. */
+  private boolean canExtendChain(SnapshotFiles.Chain saved, long position, long resetPosition) {
+    long firstPosition = SnapshotFiles.parsePosition(saved.paths().getFirst());
+    return firstPosition > resetPosition
+        && position > SnapshotFiles.parsePosition(saved.paths().getLast())
+        && saved.paths().size() <= MAXIMUM_CHANGES_COUNT
+        && countLogBytes(firstPosition, position)
+            < LOG_BYTES_PER_SNAPSHOT_BYTE * saved.snapshotBytes()
+        && saved.paths().stream().allMatch(Files::exists);
+  }
+
+  private void setChain(SnapshotFiles.@Nullable Chain saved) {
+    long largeBytes =
+        Math.max(
+            MINIMUM_LARGE_BYTES, options.snapshotIntervalBytes() / LOG_BYTES_PER_SNAPSHOT_BYTE);
+    largeChain = saved != null && saved.snapshotBytes() > largeBytes ? saved : null;
+  }
+
+  private boolean isDue(Mark mark, long intervalBytes) {
+    return mark.position <= chain.getState().resetPosition()
+        || countLogBytes(mark.position, log.getEndPosition()) >= intervalBytes * intervalFactor
+        || (System.nanoTime() - mark.timeNanos) / 1e6
+            >= options.snapshotInterval().toMillis() * intervalFactor;
+  }
+
+  private long countLogBytes(long startPosition, long endPosition) {
+    long segmentCount =
+        (long) LogRecord.getSegment(endPosition) - LogRecord.getSegment(startPosition);
+    return segmentCount * options.segmentBytes()
+        + LogRecord.getOffset(endPosition)
+        - LogRecord.getOffset(startPosition);
+  }
+
+  private void scheduleWrite(
+      AtomicReference<FailureLatch.@Nullable FileTask> pending, FailureLatch.FileTask write) {
+    failures.requireNoFailure();
+    newestMark = new Mark(log.getEndPosition(), System.nanoTime());
+    if (pending.getAndSet(write) == null) {
+      executor.execute(
+          () ->
+              failures.runBackgroundTask(
+                  () -> {
+                    FailureLatch.FileTask newest = Objects.requireNonNull(pending.getAndSet(null));
+                    log.syncLog();
+                    newest.run();
+                  }));
+    }
+  }
+
+  private void awaitWrites() {
+    CompletableFuture.runAsync(() -> {}, executor).join();
+  }
+}
