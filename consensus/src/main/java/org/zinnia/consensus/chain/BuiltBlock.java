@@ -19,6 +19,11 @@ record BuiltBlock(FullBlock block, @Nullable MerkleTree results, @Nullable Compa
   static int computeFlags(List<Batch> batches, byte[] outcomes) {
     int position = 0;
     for (Batch batch : batches) {
+      // Only an admin's entry can rotate a key, and it has a sequence number.
+      if (!batch.hasSequenceEntry()) {
+        position += batch.getEntryCount();
+        continue;
+      }
       for (int index = 0; index < batch.getEntryCount(); index++, position++) {
         if (batch.getOperationKind(index) == Operation.ROTATE_ADMIN_KEY
             && outcomes[position] == Outcome.APPLIED.getCode()) {

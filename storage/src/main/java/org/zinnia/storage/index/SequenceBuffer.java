@@ -9,6 +9,7 @@ import java.util.NavigableMap;
 import java.util.Objects;
 import java.util.TreeMap;
 import org.zinnia.protocol.block.FullBlock;
+import org.zinnia.protocol.entry.Batch;
 
 /**
  * The sequence numbers committed during one segment, in commit order. Each entry links to the
@@ -38,6 +39,9 @@ public final class SequenceBuffer {
   }
 
   synchronized void addBlock(FullBlock block, long height, int generation) {
+    if (block.batches().stream().noneMatch(Batch::hasSequenceEntry)) {
+      return;
+    }
     int firstEntry = entryCount;
     block.visitResults(
         (batch, index, _, _) -> {
