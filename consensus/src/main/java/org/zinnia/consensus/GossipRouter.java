@@ -45,7 +45,7 @@ final class GossipRouter {
         status
             .certificates()
             .forEach(certificate -> certificates.routeCertificate(certificate, peer.getBank()));
-        peer.setStatusEpoch(status.epoch());
+        peer.recordStatus(status.epoch(), context.getTimeMillis());
         parts.rejoin.onAnswer(peer, status);
       }
       case GossipMessage.ProofMessage(Proof proof) -> parts.proofs.addProof(proof);

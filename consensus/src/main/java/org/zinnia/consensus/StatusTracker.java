@@ -32,21 +32,15 @@ final class StatusTracker {
   private final ReplicaContext context;
   private final EpochManager epochs;
   private final LocalFaults localFaults;
+  private final CatchUpStatus catchUp;
   private @Nullable ReplicaStatus status;
-
-  /** The highest height known to be committed when the replica last regained the others. */
-  private long catchUpHeight;
-
-  /**
-   * The highest height known to be committed while it had no quorum, or -1 once that is exceeded.
-   */
-  private long cutOffHeight = -1;
 
   StatusTracker(ReplicaParts parts, EpochManager epochs) {
     this.parts = parts;
     this.epochs = epochs;
     context = parts.context;
     localFaults = new LocalFaults(parts);
+    catchUp = new CatchUpStatus(parts);
   }
 
   /**
@@ -110,7 +104,7 @@ final class StatusTracker {
     Diagnosis diagnosis =
         appendPendingBlockCount(
             localFaults.refineDiagnosis(
-                applyTrustState(applyCatchUp(createDiagnosis(unreachable, recovery))),
+                applyTrustState(catchUp.refineDiagnosis(createDiagnosis(unreachable, recovery))),
                 isStale(),
                 epochs.isFrozen() || epochs.isHalted(),
                 unreachable));
@@ -209,40 +203,6 @@ final class StatusTracker {
             required,
             awaited,
             parts.committer.getRemainingCount());
-  }
-
-  /**
-   * After a start or a time without a quorum, the replica may vote before it has executed what it
-   * missed. Reads would then be old without a mark. The target is fixed, so load cannot postpone
-   * it.
-   */
-  private Diagnosis applyCatchUp(Diagnosis diagnosis) {
-    long height = parts.executor.getCommittedId().height();
-    long knownHeight = height + parts.committer.getRemainingCount();
-    if (diagnosis.state() != ReplicaState.ACTIVE) {
-      cutOffHeight = diagnosis.state() == ReplicaState.NO_QUORUM ? knownHeight : -1;
-      boolean isBehind =
-          diagnosis.state() == ReplicaState.SYNCING || diagnosis.state() == ReplicaState.NO_QUORUM;
-      catchUpHeight = isBehind ? Long.MAX_VALUE : catchUpHeight;
-      return diagnosis;
-    }
-    // A peer is reachable before its certificates have arrived.
-    if (knownHeight == cutOffHeight) {
-      return new Diagnosis(
-          ReplicaState.NO_QUORUM,
-          "Enough replicas are reachable again, and no block has been committed since. Nobody is accused.",
-          NO_ACTION);
-    }
-    cutOffHeight = -1;
-    catchUpHeight = Math.min(catchUpHeight, knownHeight);
-    if (height >= catchUpHeight) {
-      catchUpHeight = 0;
-      return diagnosis;
-    }
-    return new Diagnosis(
-        ReplicaState.SYNCING,
-        (catchUpHeight - height) + " committed blocks remain to be fetched.",
-        NO_ACTION);
   }
 
   /** Adds what follows from the trust anchor and from second successors of an epoch. */

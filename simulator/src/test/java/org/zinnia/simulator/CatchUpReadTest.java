@@ -46,7 +46,7 @@ class CatchUpReadTest {
   @ParameterizedTest
   @ValueSource(booleans = {true, false})
   void servesCurrentReadsOnlyWithTheBlocksThatItMissed(boolean isRestart) {
-    for (long seed = 1; seed <= 3; seed++) {
+    for (long seed = 1; seed <= 10; seed++) {
       var simulation = Clusters.startCluster(seed, 7, BankSet.EMPTY);
       if (isRestart) {
         simulation.getHost(0).crashReplica();

@@ -32,6 +32,7 @@ public final class Peer {
 
   private Heartbeat.@Nullable State state;
   private int statusEpoch = Integer.MAX_VALUE;
+  private long statusMillis = Long.MIN_VALUE;
   private int bank = -1;
   private boolean isConnected;
   private boolean hasDatagramPath;
@@ -73,8 +74,14 @@ public final class Peer {
     return statusEpoch;
   }
 
-  public void setStatusEpoch(int epoch) {
+  public long getStatusMillis() {
+    return statusMillis;
+  }
+
+  /** Notes a status, whose certificates have been applied. */
+  public void recordStatus(int epoch, long nowMillis) {
     statusEpoch = epoch;
+    statusMillis = nowMillis;
   }
 
   public void setDatagramPath(boolean isUp) {
