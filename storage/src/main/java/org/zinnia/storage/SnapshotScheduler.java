@@ -32,6 +32,9 @@ final class SnapshotScheduler {
   /** A start reads all files of changes side by side. */
   private static final int MAXIMUM_CHANGES_COUNT = 64;
 
+  /** A start executes the entries above the snapshot, however tightly their batches are packed. */
+  private static final int MINIMUM_ENTRY_BYTES = 128;
+
   /** When a save was last scheduled. */
   private record Mark(long position, long timeNanos) {}
 
@@ -53,6 +56,9 @@ final class SnapshotScheduler {
 
   /** Of the last save of either kind. */
   private Mark newestMark;
+
+  /** Of the newest certified state that was loaded or scheduled. */
+  private long savedEntryCount;
 
   /** The newest saved state, or null if that is not large or not loaded. */
   private volatile SnapshotFiles.@Nullable Chain largeChain;
@@ -79,9 +85,10 @@ final class SnapshotScheduler {
   }
 
   void offerSnapshot(CertifiedSnapshot snapshot) {
-    long intervalBytes = options.snapshotIntervalBytes();
-    if (isDue(
-        certifiedMark, largeChain == null ? intervalBytes : intervalBytes / CHANGES_PER_INTERVAL)) {
+    long intervalBytes =
+        options.snapshotIntervalBytes() / (largeChain == null ? 1 : CHANGES_PER_INTERVAL);
+    long entryBytes = MINIMUM_ENTRY_BYTES * (snapshot.snapshot().getEntryCount() - savedEntryCount);
+    if (isDue(certifiedMark, intervalBytes) || entryBytes >= intervalBytes * intervalFactor) {
       scheduleSnapshot(snapshot);
     }
   }
@@ -92,6 +99,7 @@ final class SnapshotScheduler {
     long resetPosition = chain.getState().resetPosition();
     scheduleWrite(pendingWrite, () -> saveState(snapshot, position, resetPosition));
     certifiedMark = newestMark;
+    savedEntryCount = snapshot.snapshot().getEntryCount();
   }
 
   /** It is always whole, so a large one waits until the log has grown by twice its length. */
@@ -112,6 +120,7 @@ final class SnapshotScheduler {
         new Mark(
             saved == null ? -1 : SnapshotFiles.parsePosition(saved.paths().getLast()),
             certifiedMark.timeNanos);
+    savedEntryCount = saved == null ? 0 : saved.state().snapshot().getEntryCount();
     return saved == null ? null : saved.state();
   }
 

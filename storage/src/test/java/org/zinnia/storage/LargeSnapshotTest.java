@@ -17,6 +17,7 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.zinnia.consensus.api.CertifiedSnapshot;
+import org.zinnia.ledger.Ledger;
 import org.zinnia.ledger.snapshot.LedgerSnapshot;
 import org.zinnia.protocol.chain.BlockId;
 import org.zinnia.protocol.chain.Statement;
@@ -114,6 +115,24 @@ class LargeSnapshotTest {
   }
 
   /** Each state has one more account than the last. */
+  @Test
+  void savesAStateAfterManyEntriesThatTookLittleOfTheLog() throws IOException {
+    Ledger ledger = TestData.createLedger(10);
+    List<Long> savedHeights = new ArrayList<>();
+    for (long entryCount : new long[] {0, 5_000, 10_000, 15_000}) {
+      store.putDocument("padding", new byte[1]);
+      ledger.skipBalancedBlocks(ledger.getHeight() + 1, _ -> entryCount, height -> height);
+      LedgerSnapshot snapshot = ledger.takeSnapshot();
+      var statement =
+          Statement.forAttestation(
+              0, new BlockId(ledger.getHeight(), Digest.ZERO), snapshot.getStateRoot());
+      store.offerSnapshot(TestData.createCertificate(statement), snapshot);
+      savedHeights.add(store.loadSnapshot().snapshot().getHeight());
+    }
+
+    assertThat(savedHeights).containsExactly(1L, 1L, 3L, 3L);
+  }
+
   private void offerStates(int count) {
     for (int step = 0; step < count; step++) {
       store.putDocument("padding", new byte[LOG_BYTES_PER_STEP]);

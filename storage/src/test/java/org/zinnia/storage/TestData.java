@@ -136,12 +136,15 @@ public final class TestData {
   }
 
   static LedgerSnapshot createSnapshot(int accountCount) {
+    return createLedger(accountCount).takeSnapshot();
+  }
+
+  static Ledger createLedger(int accountCount) {
     PublicKey key = PublicKey.of(new byte[PublicKey.LENGTH]);
     var member = new Member("bank", "", key, new ReplicaIdentity(key, key, "a:1", "a:2"));
     var accounts = new Genesis.AccountRange(0, accountCount, Currency.parseCode("EUR"), 5, 0);
     var genesis = new Genesis("test", List.of(member), List.of(), List.of(accounts));
-    return Ledger.fromGenesis(genesis, new CertificateVerifier(CHAIN_ID, LibraryVerifier.INSTANCE))
-        .takeSnapshot();
+    return Ledger.fromGenesis(genesis, new CertificateVerifier(CHAIN_ID, LibraryVerifier.INSTANCE));
   }
 
   static Path getSegmentPath(Path dataDirectory, int segment) {

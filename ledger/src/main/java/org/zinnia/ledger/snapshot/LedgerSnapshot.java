@@ -91,6 +91,11 @@ public final class LedgerSnapshot {
     return content.payments().horizon().forgotten().height();
   }
 
+  /** Returns the number of results from the upgrade block on. */
+  public long getEntryCount() {
+    return content.payments().entryCount();
+  }
+
   public Retention getRetention() {
     return content.payments().retention();
   }
