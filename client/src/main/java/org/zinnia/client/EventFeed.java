@@ -7,6 +7,7 @@ import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import org.zinnia.client.feed.EventStream;
 import org.zinnia.client.feed.EventWithdrawal;
+import org.zinnia.client.feed.FailoverProbes;
 import org.zinnia.client.feed.FeedMode;
 import org.zinnia.client.feed.FeedTracker;
 import org.zinnia.client.feed.FeedTransport;
@@ -69,6 +70,7 @@ public final class EventFeed implements AutoCloseable {
   private final FeedMode mode;
   private final int ownBank;
   private final NonFinalEvents nonFinalEvents;
+  private final FailoverProbes probes;
 
   /** While it is set, the streams are not read. */
   private @Nullable EventWithdrawal withdrawal;
@@ -104,6 +106,7 @@ public final class EventFeed implements AutoCloseable {
     this.mode = mode;
     ownBank = tracker.getDeliveredPosition().getBank();
     nonFinalEvents = new NonFinalEvents(tracker.getMaximumHeight());
+    probes = new FailoverProbes(transport, listBanks, mode);
     epoch = transport.getHistory().getEpoch();
     banks = listBanks.get();
     tracker.distrustProvenReplicas(transport.getHistory());
@@ -165,8 +168,7 @@ public final class EventFeed implements AutoCloseable {
   @Override
   public void close() {
     isClosed = true;
-    stream.close();
-    closeSecondStream(0);
+    closeStreams(0);
   }
 
   /** Throws {@code cause} unless this feed has the receipts of all events that are not final. */
@@ -215,7 +217,29 @@ public final class EventFeed implements AutoCloseable {
     }
     boolean isAuditing = isTrusted() && secondStream != null && pollAudit();
     FeedVerifier.VerifiedBatch batch = pollStream(stream, isAuditing ? 0 : POLL_MILLIS);
+    // A lagging replica can send batches without a pause. One that is dropped here comes again.
+    FailoverProbes.Result probe = probes.pollProbes(stream, tracker.getDeliveredPosition());
+    if (probe != null) {
+      return moveToProbe(probe);
+    }
     return batch == null ? null : deliverBatch(batch);
+  }
+
+  /** Returns the probe's batch, unless the feed has advanced since the probe began. */
+  private @Nullable Batch moveToProbe(FailoverProbes.Result probe) {
+    if (stream.getReplicaBank() == banks.getFirst()) {
+      failoverReason =
+          "replica %d: %s"
+              .formatted(stream.getReplicaBank(), stream.isSilent() ? "it is silent" : "it lags");
+    }
+    if (!probe.position().equals(tracker.getDeliveredPosition())) {
+      probe.stream().close();
+      moveStream(probe.stream().getReplicaBank(), RETRY_INTERVAL_MILLIS);
+      return null;
+    }
+    closeStreams(RETRY_INTERVAL_MILLIS);
+    stream = probe.stream();
+    return deliverBatch(probe.batch());
   }
 
   /** Only a trusted replica can make the caller withdraw events without their reversals. */
@@ -350,9 +374,14 @@ public final class EventFeed implements AutoCloseable {
   }
 
   private void moveStream(int bank, long secondStreamDelayMillis) {
-    stream.close();
-    closeSecondStream(secondStreamDelayMillis);
+    closeStreams(secondStreamDelayMillis);
     stream = openStream(bank, tracker.getDeliveredPosition());
+  }
+
+  private void closeStreams(long secondStreamDelayMillis) {
+    stream.close();
+    probes.close();
+    closeSecondStream(secondStreamDelayMillis);
   }
 
   private void closeSecondStream(long delayMillis) {

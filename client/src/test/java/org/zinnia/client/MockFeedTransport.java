@@ -33,6 +33,10 @@ final class MockFeedTransport implements FeedTransport {
   /** The calls with these indexes, counted from 0, send nothing and never end. */
   final Set<Integer> silentCallIndexes = new HashSet<>();
 
+  /** Their calls send nothing while they are in this set. */
+  final Set<Integer> silentBanks = new HashSet<>();
+
+  long wallTimeMillis;
   int callCount;
   boolean answersReceipts;
   boolean hasCulprits = true;
@@ -65,7 +69,7 @@ final class MockFeedTransport implements FeedTransport {
 
       @Override
       public Wire.EventBatch pollBatch(long timeoutMillis) {
-        if (isSilent) {
+        if (isSilent || silentBanks.contains(bank)) {
           timeMillis += timeoutMillis;
           return null;
         }
@@ -138,6 +142,11 @@ final class MockFeedTransport implements FeedTransport {
   @Override
   public long getTimeMillis() {
     return timeMillis;
+  }
+
+  @Override
+  public long getWallTimeMillis() {
+    return wallTimeMillis;
   }
 
   /** Finalizes one block for each of the next {@code count} amounts, which start at 1. */

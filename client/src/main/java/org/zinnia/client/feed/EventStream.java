@@ -4,6 +4,8 @@ import org.jspecify.annotations.Nullable;
 import org.zinnia.client.UnavailableException;
 import org.zinnia.client.grpc.Limits;
 import org.zinnia.client.grpc.Wire;
+import org.zinnia.protocol.chain.BlockHeader;
+import org.zinnia.protocol.codec.ByteReader;
 import org.zinnia.protocol.codec.InvalidDataException;
 import org.zinnia.protocol.epoch.EpochHistory;
 
@@ -13,6 +15,18 @@ public final class EventStream implements AutoCloseable {
   public static final long STALL_TIMEOUT_MILLIS = 15_000;
 
   private static final long BEHIND_TIMEOUT_MILLIS = 2_000;
+
+  /** Over two of a replica's heartbeat intervals. */
+  private static final long SILENCE_MILLIS = 1_000;
+
+  /** The first batch waits for the connection, and up to 3 s for a quorum's confirmation. */
+  private static final long FIRST_SILENCE_MILLIS = 4_000;
+
+  /** Above the age of the newest final block of an idle chain. */
+  private static final long LAG_MILLIS = 1_250;
+
+  /** A feed that is further behind its replica is catching up, or waits for finality. */
+  private static final int TIP_BLOCK_COUNT = 32;
 
   /** A caller's own pause is no stall, so the replica must also have sent this many batches. */
   private static final int STALL_BATCH_COUNT = 3;
@@ -26,6 +40,13 @@ public final class EventStream implements AutoCloseable {
   private int idleBatchCount;
   private boolean isBehind;
   private boolean lacksReversals;
+  private long replicaHeight;
+
+  /** How long the next batch may take. That of a recovery has no such bound. */
+  private long silenceMillis;
+
+  /** The time of the last block, if that is near the replica's newest one. */
+  private long tipTimeMillis = Long.MAX_VALUE;
 
   /** The start of the first poll since the last batch. Only a poll requests the next batch. */
   private @Nullable Long requestMillis;
@@ -37,6 +58,10 @@ public final class EventStream implements AutoCloseable {
     epoch = transport.getHistory().getEpoch();
     verifier = new FeedVerifier(position, mode);
     progressMillis = transport.getTimeMillis();
+    silenceMillis =
+        position.getBlockHash().isEmpty() || position.getEpoch() == epoch
+            ? FIRST_SILENCE_MILLIS
+            : Long.MAX_VALUE;
     call =
         transport.startCall(
             replicaBank,
@@ -72,6 +97,20 @@ public final class EventStream implements AutoCloseable {
     return idleBatchCount >= STALL_BATCH_COUNT
         && transport.getTimeMillis() - progressMillis
             >= (isBehind ? BEHIND_TIMEOUT_MILLIS : STALL_TIMEOUT_MILLIS);
+  }
+
+  /** A wrong clock can cause this, so it only justifies a comparison with other replicas. */
+  boolean isLagging() {
+    return transport.getWallTimeMillis() - LAG_MILLIS > tipTimeMillis;
+  }
+
+  public boolean isSilent() {
+    return requestMillis != null && transport.getTimeMillis() - requestMillis >= silenceMillis;
+  }
+
+  /** Returns the committed height that the replica has claimed last. */
+  long getReplicaHeight() {
+    return replicaHeight;
   }
 
   /**
@@ -114,6 +153,16 @@ public final class EventStream implements AutoCloseable {
     }
     FeedVerifier.VerifiedBatch verified = verifier.verifyBatch(batch, history);
     isBehind = verified.isBehind();
+    replicaHeight = batch.getView().getHeight();
+    silenceMillis = verified.isSettled() ? SILENCE_MILLIS : Long.MAX_VALUE;
+    Wire.EventCursor position = verified.position();
+    tipTimeMillis =
+        verified.isSettled()
+                && !position.getBlockProof().isEmpty()
+                && position.getHeight() + TIP_BLOCK_COUNT >= replicaHeight
+            ? BlockHeader.read(new ByteReader(position.getBlockProof().asReadOnlyByteBuffer()))
+                .timestampMillis()
+            : Long.MAX_VALUE;
     idleBatchCount = verified.isProgress() ? 0 : idleBatchCount + 1;
     progressMillis = verified.isProgress() ? transport.getTimeMillis() : progressMillis;
     return verified;

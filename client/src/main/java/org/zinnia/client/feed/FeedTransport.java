@@ -42,4 +42,7 @@ public interface FeedTransport {
   EpochHistory getHistory();
 
   long getTimeMillis();
+
+  /** Returns the time since 1970, to compare with that of a block. */
+  long getWallTimeMillis();
 }

@@ -83,6 +83,11 @@ public record GrpcFeedTransport(RuntimeCore runtime, Caller caller) implements F
     return runtime.getNowMillis();
   }
 
+  @Override
+  public long getWallTimeMillis() {
+    return runtime.getClock().millis();
+  }
+
   /**
    * Holds at most one parsed batch. gRPC's blocking call runs its callbacks only during a read, so
    * after a cancel it never releases the direct buffers of an unread batch.

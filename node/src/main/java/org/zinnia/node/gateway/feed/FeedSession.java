@@ -25,7 +25,8 @@ import org.zinnia.node.host.ReplicaHost;
  */
 public final class FeedSession {
 
-  private static final long HEARTBEAT_MILLIS = 1_000;
+  /** The library looks for another replica after a second without a batch. */
+  private static final long HEARTBEAT_MILLIS = 400;
 
   /** A stream waits this long for missing data, such as the blocks of a presented certificate. */
   private static final long REFUSAL_DELAY_MILLIS = 1_000;

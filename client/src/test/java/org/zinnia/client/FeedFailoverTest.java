@@ -1,0 +1,107 @@
+package org.zinnia.client;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Random;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+import org.zinnia.client.feed.FeedMode;
+import org.zinnia.client.feed.FeedTracker;
+import org.zinnia.client.grpc.Wire;
+
+/** The feed of bank 0, whose replica is silent or lags. The times are those of the mock's clock. */
+@Timeout(60)
+class FeedFailoverTest {
+  private final MockFeedTransport replicas = new MockFeedTransport();
+  private final List<EventFeed.Batch> batches = new ArrayList<>();
+  private final EventFeed feed =
+      new EventFeed(
+          replicas,
+          () -> List.of(0, 1, 2, 3),
+          new FeedTracker(
+              Wire.EventCursor.getDefaultInstance(), replicas.getHistory(), 0, new Random(1)),
+          FeedMode.SAVED);
+
+  @BeforeEach
+  void readFirstEvent() throws Exception {
+    replicas.addTransfers(1);
+    pollFor(200);
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {1, 2})
+  void leavesSilentReplicasWithinTwoSecondsAndReturns(int silentCount) throws Exception {
+    replicas.silentBanks.addAll(List.of(0, 1).subList(0, silentCount));
+    replicas.addTransfers(2);
+
+    pollFor(2_000);
+
+    assertThat(batches.getLast().replicaBank()).isEqualTo(silentCount);
+    assertThat(batches.getLast().failoverReason()).isEqualTo("replica 0: it is silent");
+    assertEachEventOnce(3);
+
+    replicas.silentBanks.clear();
+    pollFor(8_000);
+
+    assertThat(batches.getLast().replicaBank()).isZero();
+    assertThat(batches.getLast().cursor().getHeight()).isEqualTo(3);
+    assertEachEventOnce(3);
+  }
+
+  @Test
+  void leavesALaggingReplicaForOneThatIsAhead() throws Exception {
+    replicas.wallTimeMillis = Long.MAX_VALUE;
+    setHeight(1, 40);
+    replicas.addTransfers(39);
+
+    pollFor(1_000);
+
+    assertThat(batches.getLast().replicaBank()).isEqualTo(1);
+    assertThat(batches.getLast().failoverReason()).isEqualTo("replica 0: it lags");
+
+    replicas.wallTimeMillis = 0;
+    pollFor(20_000);
+
+    assertThat(batches.getLast().cursor().getHeight()).isEqualTo(40);
+    assertEachEventOnce(40);
+  }
+
+  @Test
+  void staysIfOnlyItsClockIsAhead() throws Exception {
+    replicas.wallTimeMillis = Long.MAX_VALUE;
+    List.of(0, 1, 2, 3).forEach(bank -> setHeight(bank, 20 + bank));
+    replicas.addTransfers(19);
+
+    pollFor(10_000);
+
+    assertThat(batches).allMatch(batch -> batch.replicaBank() == 0);
+    assertThat(replicas.callCount).isBetween(2, 5);
+    assertEachEventOnce(20);
+  }
+
+  private void setHeight(int bank, long height) {
+    replicas.edits.put(bank, batch -> batch.setView(batch.getView().toBuilder().setHeight(height)));
+  }
+
+  private void pollFor(long durationMillis) throws InterruptedException {
+    long endMillis = replicas.getTimeMillis() + durationMillis;
+    while (replicas.getTimeMillis() < endMillis) {
+      EventFeed.Batch batch = feed.pollBatch();
+      if (batch != null) {
+        batches.add(batch);
+      }
+    }
+  }
+
+  private void assertEachEventOnce(int eventCount) {
+    assertThat(batches)
+        .flatMap(EventFeed.Batch::transfers)
+        .hasSize(eventCount)
+        .doesNotHaveDuplicates();
+  }
+}
