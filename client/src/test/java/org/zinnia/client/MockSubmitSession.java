@@ -80,7 +80,10 @@ final class MockSubmitSession {
         contents.stream()
             .filter(content -> replica.chain.getArrivalIndex(content.id()) != replica.omittedIndex)
             .toList();
-    Reason refusal = findReplicaRefusal(isLastOfSeveral);
+    Reason refusal =
+        contents.stream().anyMatch(replica.isCensored)
+            ? Reason.REASON_MIXED_GROUP
+            : findReplicaRefusal(isLastOfSeveral);
     if (refusal != null) {
       contents.forEach(content -> addRefusal(response, content, refusal));
     } else if (replica.state == Wire.ReplicaState.REPLICA_STATE_ACTIVE

@@ -88,6 +88,34 @@ class SpreadingTest {
   }
 
   @Test
+  void savesAnEntryThatEveryReplicaOfItsSiteRefuses() {
+    for (MockReplica replica : cluster.replicas.subList(0, NEAR_COUNT)) {
+      replica.isCensored = content -> content.operation() instanceof Operation.Cancel;
+    }
+    submitTransfers(1_100, 1, 1);
+    process.runFor(2_000);
+
+    var censored = client.cancel("key");
+    process.runFor(7_000);
+
+    assertThat(censored.getSaved()).isDone();
+  }
+
+  @Test
+  void leavesAReplicaThatAttractsEntriesByRefusingThemAtOnce() {
+    cluster.replicas.get(2).isCensored = _ -> true;
+    submitTransfers(2, 1, 500);
+    delayMillis[2] = 0;
+    submitTransfers(3, 1, 2_000);
+    clearCounts();
+
+    submitTransfers(2, 1, 200);
+
+    assertThat(cluster.replicas.get(2).streamCount).hasValue(1);
+    assertThat(cluster.replicas.get(2).entryCount).hasValue(0);
+  }
+
+  @Test
   void continuesAtTheNextSiteWhenItsOwnIsLost() {
     submitTransfers(2, 1, 1_500);
 

@@ -11,7 +11,6 @@ import org.zinnia.client.connection.Caller;
 import org.zinnia.client.connection.ReplicaRanking;
 import org.zinnia.client.connection.ReplicaSelector;
 import org.zinnia.client.connection.RuntimeCore;
-import org.zinnia.client.grpc.Limits;
 import org.zinnia.client.grpc.Wire;
 import org.zinnia.client.grpc.WireCodec;
 import org.zinnia.protocol.codec.InvalidDataException;
@@ -137,8 +136,7 @@ final class EntrySender implements ReplicaSelector.Handler, RequestScheduler.Han
     if (primary == null || !primary.isWritable) {
       boolean isStandby = primary != null && ReplicaSelector.isChangingEpoch(primary.state);
       selector.searchReplicas(getBank(), isStandby, nowMillis);
-    } else if (getSlowWaitMillis(primary) <= Limits.SLOW_WAIT_MILLIS
-        && !isDrainingBacklog(nowMillis)) {
+    } else if (!isDrainingBacklog(nowMillis)) {
       selector.searchBetter(
           primary.bank, pool.getReceiptHeight(), primary.latency.getMeanMillis(), nowMillis);
     }
@@ -419,13 +417,14 @@ final class EntrySender implements ReplicaSelector.Handler, RequestScheduler.Han
     isGatewayRefused |= status.getCode() == Status.Code.UNAUTHENTICATED;
     long nowMillis = caller.getLoop().getNowMillis();
     String cause = Caller.describeFailure(status.asRuntimeException());
+    boolean isPrimary = stream == pool.findPrimary();
     if (outbox.getWaitMillis(stream, nowMillis) > timeouts.baseMillis / 2
+        || (!isPrimary && stream.groups.getInFlightCount() > 0)
         || status.getCode() != Status.Code.UNAVAILABLE) {
       leaveReplica(stream, cause, /* keepsStream= */ false);
       return;
     }
     ranking.recordDisconnect(stream.bank, nowMillis);
-    boolean isPrimary = stream == pool.findPrimary();
     closeStream(stream);
     if (isPrimary) {
       recordError(stream.bank, cause);

@@ -73,7 +73,7 @@ final class Outbox {
     if (submission.queue == null) {
       byId.put(submission.getId(), submission);
       // Admin entries need their order, and the entries that a recovery displaced are no new load.
-      if (!submission.wasSent && !submission.getId().isSequence()) {
+      if (submission.sendCount == 0 && !submission.getId().isSequence()) {
         rate.recordSubmission();
       }
       (submission.isCancelRequested() ? cancels : entries).addSubmission(submission);
@@ -129,6 +129,16 @@ final class Outbox {
 
   boolean hasUnsent() {
     return getUnsentCount() > 0;
+  }
+
+  /** Returns the most often that one of the next entries to sign has been sent. */
+  int getNextSendCount() {
+    int sendCount = 0;
+    for (SendQueue queue : List.of(cancels, entries)) {
+      TrackedSubmission next = queue.findUnsent();
+      sendCount = Math.max(sendCount, next == null ? 0 : next.sendCount);
+    }
+    return sendCount;
   }
 
   boolean isRetryDue(long nowMillis) {
@@ -190,6 +200,7 @@ final class Outbox {
       TrackedSubmission submission, SubmitStream stream, long height, long nowMillis) {
     stream.lastReceiptMillis = nowMillis;
     stream.receiptCount++;
+    stream.excessRefusalCount = Math.max(0, stream.excessRefusalCount - 1);
     SentGroup group = submission.group;
     boolean hasSendTime = stream.hasSendTime(submission);
     removeSubmission(submission);
@@ -225,6 +236,8 @@ final class Outbox {
           && group.isPartOf(stream.groups)
           && group.round <= round) {
         firstGroupNumber = Math.min(firstGroupNumber, group.number);
+        stream.excessRefusalCount +=
+            refusal.getReason() == Wire.Refusal.Reason.REASON_OVERLOADED ? 0 : 1;
         Objects.requireNonNull(submission.queue).markUnsent(submission);
         if (submission.queue == deferred
             && refusal.getReason() == Wire.Refusal.Reason.REASON_MIXED_GROUP) {
@@ -337,16 +350,16 @@ final class Outbox {
         if (group == null
             || groups.getLast().size() == groupLimit
             || next.getId().isSequence()
-            || next.wasSent != hasRepeats
+            || (next.sendCount > 0) != hasRepeats
             || next.group != previousGroup) {
           groups.add(new ArrayList<>(1));
           group = stream.groups.startGroup(queue.kind, stream.round, nowMillis);
         }
-        hasRepeats = next.wasSent;
+        hasRepeats = next.sendCount > 0;
         previousGroup = next.group;
         groups.getLast().add(new Group.Item(next.getId(), next.getOutgoingOperation()));
         next.sentMillis = stream.hasSendTime(next) ? next.sentMillis : nowMillis;
-        next.wasSent = true;
+        next.sendCount++;
         queue.markInFlight(next, group);
         entryCount++;
       }

@@ -24,6 +24,12 @@ final class StreamPool {
   /** A usual group of a busy client. Without it, a slow stream would cost nothing while idle. */
   private static final int COST_ENTRY_COUNT = 64;
 
+  /**
+   * Then an entry stays with the primary stream, where its wait leads to a timeout. Faulty replicas
+   * could otherwise refuse it in turns.
+   */
+  private static final int MAXIMUM_SPREAD_SEND_COUNT = 3;
+
   private static final double RESENDS_PER_RECEIPT = 0.1;
   private static final int MINIMUM_RESEND_CAPACITY = 256;
 
@@ -93,7 +99,7 @@ final class StreamPool {
    */
   @Nullable SubmitStream selectStream(long nowMillis) {
     SubmitStream best = primary != null && primary.acceptsEntries() ? primary : null;
-    if (streams.size() > 1) {
+    if (streams.size() > 1 && outbox.getNextSendCount() < MAXIMUM_SPREAD_SEND_COUNT) {
       long usualMillis = getMedianLatencyMillis(nowMillis);
       double bestCost = Double.POSITIVE_INFINITY;
       for (SubmitStream stream : streams) {

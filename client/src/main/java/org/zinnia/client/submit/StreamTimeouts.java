@@ -61,6 +61,10 @@ final class StreamTimeouts {
     if (outbox.hasUnsent() && stream.window.getThrottledMillis(nowMillis) > getLongestMillis()) {
       return "it keeps refusing entries while others wait";
     }
+    // Its few outstanding entries would attract all others.
+    if (!stream.isOrdered() && stream.excessRefusalCount > Limits.MAXIMUM_REQUEST_ENTRY_COUNT) {
+      return "it refuses more entries than it saves";
+    }
     // After a pause of this process, the receipts may be in the socket. So it takes two checks.
     boolean wasLate = stream.wasLate;
     long groupMillis = stream.getWaitMillis(nowMillis);

@@ -46,6 +46,9 @@ final class SubmitStream {
   long lastReceiptMillis;
   int receiptCount;
 
+  /** The refused entries that no receipts have made up for, except those of an overload. */
+  long excessRefusalCount;
+
   private long lastRequestMillis;
 
   /** When the {@link StreamPool} last selected or abandoned it. */

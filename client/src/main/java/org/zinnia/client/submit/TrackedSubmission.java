@@ -77,7 +77,7 @@ final class TrackedSubmission implements Submission {
   SentGroups.@Nullable SentGroup group;
 
   boolean isInFlight;
-  boolean wasSent;
+  int sendCount;
   BankSet refusingBanks = BankSet.EMPTY;
 
   /** The next submission with the same id. It belongs to the {@link SubmissionRegistry}. */
