@@ -4,22 +4,21 @@ import java.lang.foreign.MemorySegment;
 import java.nio.LongBuffer;
 
 /**
- * A Bloom filter whose blocks are cache lines. A key sets one bit in each of the eight words of one
- * block. About one absent key in 5,000 passes.
+ * A Bloom filter in which a key sets five bits in each of two words of one cache line. One absent
+ * key in 80 passes the first word, and one in 3,500 passes both.
  *
- * <p>Each method first loads one word of every key's block. No branch or address in that loop
- * depends on a loaded word, so the cache misses of consecutive keys overlap.
+ * <p>Each method first loads the first word of every key. No branch or address in that loop depends
+ * on a loaded word, so the cache misses of consecutive keys overlap.
  */
 final class KeyFilter {
   static final int BLOCK_BYTES = 64;
 
   private static final int BITS_PER_KEY = 22;
-  private static final int WORD_COUNT = BLOCK_BYTES / Long.BYTES;
-  private static final int BIT_INDEX_BITS = 6;
+  private static final long FIRST_FACTOR = 0x9e3779b97f4a7c15L;
+  private static final long SECOND_FACTOR = 0xd6e8feb86659fd93L;
 
   private final MemorySegment blocks;
   private final LongBuffer words;
-  private final int blockCount;
 
   /** Written so that the compiler keeps the loads of {@link #addHashes}. */
   @SuppressWarnings("UnusedVariable")
@@ -28,7 +27,6 @@ final class KeyFilter {
   KeyFilter(MemorySegment blocks) {
     this.blocks = blocks;
     words = NativeMemory.viewWords(blocks);
-    blockCount = words.capacity() / WORD_COUNT;
   }
 
   MemorySegment getBlocks() {
@@ -39,56 +37,69 @@ final class KeyFilter {
     return (keyCount * BITS_PER_KEY / (Byte.SIZE * BLOCK_BYTES) + 1) * BLOCK_BYTES;
   }
 
+  static long computeFirstMask(long hash) {
+    return computeMask(hash * FIRST_FACTOR);
+  }
+
   void addHashes(long[] hashes) {
+    int wordCount = words.capacity();
     long sum = 0;
     for (long hash : hashes) {
-      sum += words.get(findBlockStart(hash));
+      sum += words.get(findFirstWord(hash, wordCount));
     }
     prefetchSum = sum;
     for (long hash : hashes) {
-      int start = findBlockStart(hash);
-      long bitIndexes = computeBitIndexes(hash);
-      for (int word = 0; word < WORD_COUNT; word++) {
-        words.put(start + word, words.get(start + word) | 1L << bitIndexes);
-        bitIndexes >>>= BIT_INDEX_BITS;
-      }
+      int first = findFirstWord(hash, wordCount);
+      int second = findSecondWord(hash, first);
+      words.put(first, words.get(first) | computeFirstMask(hash));
+      words.put(second, words.get(second) | computeMask(hash * SECOND_FACTOR));
     }
   }
 
   /**
-   * Fills {@link KeyQuery#candidates} with those of the selected keys that pass, and returns their
-   * number.
+   * Fills {@link KeyQuery#candidates} with the selected keys that pass, and returns their number.
    */
   int selectCandidates(KeyQuery query) {
-    long[] hashes = query.hashes;
-    int[] source = query.selectedIndexes;
-    int[] candidates = query.candidates;
-    int count = query.selectedCount;
-    long sum = 0;
-    for (int index = 0; index < count; index++) {
-      sum += words.get(findBlockStart(hashes[source[index]]));
-    }
-    query.prefetchSum = sum;
-    // Three absent keys in ten pass each word.
-    for (int word = 0; word < WORD_COUNT && count > 0; word++, source = candidates) {
-      int passedCount = 0;
-      for (int index = 0; index < count; index++) {
-        long hash = hashes[source[index]];
-        long bitIndex = computeBitIndexes(hash) >>> (BIT_INDEX_BITS * word);
-        candidates[passedCount] = source[index];
-        passedCount += (int) (words.get(findBlockStart(hash) + word) >>> bitIndex) & 1;
+    long[] hashes = query.selectedHashes;
+    long[] masks = query.selectedMasks;
+    long[] firstWords = query.loadedWords;
+    loadFirstWords(words, hashes, query.selectedCount, firstWords);
+    int count = 0;
+    for (int index = 0, end = query.selectedCount; index < end; index++) {
+      if ((masks[index] & ~firstWords[index]) == 0 && passesSecondWord(hashes[index])) {
+        query.candidates[count++] = query.selectedIndexes[index];
       }
-      count = passedCount;
     }
     return count;
   }
 
-  private int findBlockStart(long hash) {
-    return (int) (((hash >>> Integer.SIZE) * blockCount) >>> Integer.SIZE) * WORD_COUNT;
+  private boolean passesSecondWord(long hash) {
+    int index = findSecondWord(hash, findFirstWord(hash, words.capacity()));
+    return (computeMask(hash * SECOND_FACTOR) & ~words.get(index)) == 0;
   }
 
-  /** Returns the index of the key's bit in each word, that of the first word in the lowest bits. */
-  private static long computeBitIndexes(long hash) {
-    return (hash * 0x9e3779b97f4a7c15L) >>> (Long.SIZE - WORD_COUNT * BIT_INDEX_BITS);
+  private static void loadFirstWords(LongBuffer words, long[] hashes, int count, long[] target) {
+    int wordCount = words.capacity();
+    for (int index = 0; index < count; index++) {
+      target[index] = words.get(findFirstWord(hashes[index], wordCount));
+    }
+  }
+
+  private static int findFirstWord(long hash, int wordCount) {
+    return (int) (((hash >>> Integer.SIZE) * wordCount) >>> Integer.SIZE);
+  }
+
+  /** Returns a word in the other half of the first one's cache line. */
+  private static int findSecondWord(long hash, int firstWord) {
+    return firstWord ^ (4 | ((int) hash >>> 30));
+  }
+
+  /** Uses the high 30 bits of {@code product}. */
+  private static long computeMask(long product) {
+    return 1L << (product >>> 58)
+        | 1L << (product >>> 52)
+        | 1L << (product >>> 46)
+        | 1L << (product >>> 40)
+        | 1L << (product >>> 34);
   }
 }

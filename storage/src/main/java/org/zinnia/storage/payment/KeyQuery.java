@@ -14,13 +14,18 @@ final class KeyQuery {
   /** The first {@link #selectedCount} are the indexes of the keys that the next run can have. */
   final int[] selectedIndexes;
 
+  /** For each of those, its hash and its {@link KeyFilter#computeFirstMask}. */
+  final long[] selectedHashes;
+
+  final long[] selectedMasks;
+
+  /** Scratch space for one word of each key. */
+  final long[] loadedWords;
+
   /** The indexes of the keys that the last run's filter has passed. */
   final int[] candidates;
 
   int selectedCount = -1;
-
-  /** Written so that the compiler keeps the loads that only fill the cache. */
-  long prefetchSum;
 
   private @Nullable SharedFilter selectingFilter;
 
@@ -30,17 +35,29 @@ final class KeyQuery {
     positions = new long[hashes.length];
     Arrays.fill(positions, ABSENT);
     selectedIndexes = new int[hashes.length];
+    selectedHashes = new long[hashes.length];
+    selectedMasks = new long[hashes.length];
+    loadedWords = new long[hashes.length];
     candidates = new int[hashes.length];
   }
 
   /** Selects the keys that pass {@code filter}, or all. Consecutive runs share the result. */
   void selectKeys(@Nullable SharedFilter filter) {
     if (filter == null && selectedCount != hashes.length) {
-      Arrays.setAll(selectedIndexes, index -> index);
-      selectedCount = hashes.length;
+      selectedCount = 0;
+      for (int index = 0; index < hashes.length; index++) {
+        selectKey(index);
+      }
     } else if (filter != null && !filter.equals(selectingFilter)) {
-      selectedCount = filter.selectKeys(this);
+      selectedCount = 0;
+      filter.selectKeys(this);
     }
     selectingFilter = filter;
+  }
+
+  void selectKey(int index) {
+    selectedIndexes[selectedCount] = index;
+    selectedHashes[selectedCount] = hashes[index];
+    selectedMasks[selectedCount++] = KeyFilter.computeFirstMask(hashes[index]);
   }
 }

@@ -28,10 +28,11 @@ final class MemoryTable {
 
     @Override
     public void findKeys(KeyQuery query, long maximumHeight) {
-      query.prefetchSum = prefetchBuckets(buckets, query.hashes);
       for (int index = 0; index < query.hashes.length; index++) {
-        long hash = query.hashes[index];
-        if ((computeFilterBits(hash) & ~buckets[getBucketIndex(buckets, hash)]) == 0
+        query.loadedWords[index] = buckets[getBucketIndex(buckets, query.hashes[index])];
+      }
+      for (int index = 0; index < query.hashes.length; index++) {
+        if ((computeFilterBits(query.hashes[index]) & ~query.loadedWords[index]) == 0
             && query.positions[index] == KeyQuery.ABSENT) {
           query.positions[index] = findPosition(query, index, maximumHeight);
         }

@@ -5,9 +5,12 @@ import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
 
-/** Merges the keys of consecutive runs with a tree of losers. */
+/**
+ * Merges the keys of consecutive runs with a tree of losers. A <i>tag</i> is the prefix of a
+ * cursor's key, with the cursor's index in its low bits, so most comparisons read nothing else.
+ */
 final class RunMerger implements Closeable {
-  private static final long END_PREFIX = -1;
+  private static final long END_PREFIX = Long.MAX_VALUE;
 
   /** Reads the keys of one run from {@code firstHeight} to {@code lastHeight}. */
   private static final class Cursor {
@@ -42,14 +45,14 @@ final class RunMerger implements Closeable {
   }
 
   private final List<Cursor> cursors = new ArrayList<>();
-  private final long[] prefixes;
+  private final long indexMask;
 
-  /** The cursor that lost at each interior node. Cursor {@code i} is node {@code size + i}. */
-  private final int[] losers;
+  /** The tag that lost at each interior node. Cursor {@code i} is node {@code size + i}. */
+  private final long[] losers;
 
   private RunMerger(int size) {
-    prefixes = new long[size];
-    losers = new int[size];
+    indexMask = -1L >>> Long.numberOfLeadingZeros(size);
+    losers = new long[size];
   }
 
   /** The sources of {@code parts} are runs. Heights that two parts share are taken once. */
@@ -73,43 +76,47 @@ final class RunMerger implements Closeable {
   }
 
   private void writeKeys(RunWriter writer) throws IOException {
-    for (int index = 0; index < prefixes.length; index++) {
-      prefixes[index] = cursors.get(index).advanceKey();
-    }
-    for (int winner = findWinner(1); prefixes[winner] != END_PREFIX; ) {
-      Cursor cursor = cursors.get(winner);
+    for (long winner = findWinner(1); !isEnd(winner); ) {
+      int index = (int) (winner & indexMask);
+      Cursor cursor = cursors.get(index);
       writer.appendKey(cursor.keys, cursor.index);
-      prefixes[winner] = cursor.advanceKey();
-      for (int node = (prefixes.length + winner) / 2; node > 0; node /= 2) {
-        winner = compareCursors(node, winner, losers[node]);
+      winner = advanceCursor(index);
+      for (int node = (losers.length + index) / 2; node > 0; node /= 2) {
+        winner = compareTags(node, winner, losers[node]);
       }
     }
   }
 
-  private int findWinner(int node) {
-    return node >= prefixes.length
-        ? node - prefixes.length
-        : compareCursors(node, findWinner(2 * node), findWinner(2 * node + 1));
+  /** Reads the first key of each cursor below {@code node}. */
+  private long findWinner(int node) throws IOException {
+    return node >= losers.length
+        ? advanceCursor(node - losers.length)
+        : compareTags(node, findWinner(2 * node), findWinner(2 * node + 1));
+  }
+
+  private long advanceCursor(int index) throws IOException {
+    return (cursors.get(index).advanceKey() & ~indexMask) | index;
   }
 
   /** Stores the loser at {@code node}, and returns the winner. A branch would be mispredicted. */
-  private int compareCursors(int node, int first, int second) {
-    // Clearing the sign makes END_PREFIX the largest value.
-    long difference = (prefixes[second] & Long.MAX_VALUE) - (prefixes[first] & Long.MAX_VALUE);
-    if (difference == 0) {
+  private long compareTags(int node, long first, long second) {
+    long difference = second - first;
+    if ((first ^ second) <= indexMask && !isEnd(first)) {
       difference = -(long) compareKeys(first, second);
     }
-    int exchange = (first ^ second) & (int) (difference >> (Long.SIZE - 1));
+    long exchange = (first ^ second) & (difference >> (Long.SIZE - 1));
     losers[node] = second ^ exchange;
     return first ^ exchange;
   }
 
-  private int compareKeys(int first, int second) {
-    if (prefixes[first] == END_PREFIX || prefixes[second] == END_PREFIX) {
-      return Long.compareUnsigned(prefixes[first], prefixes[second]);
-    }
-    Cursor cursor = cursors.get(first);
-    Cursor other = cursors.get(second);
+  private int compareKeys(long firstTag, long secondTag) {
+    Cursor cursor = cursors.get((int) (firstTag & indexMask));
+    Cursor other = cursors.get((int) (secondTag & indexMask));
     return cursor.keys.compareKey(cursor.index, other.keys, other.index);
+  }
+
+  /** No key has this prefix, because no bank has the highest namespace. */
+  private boolean isEnd(long tag) {
+    return (tag | indexMask) == END_PREFIX;
   }
 }

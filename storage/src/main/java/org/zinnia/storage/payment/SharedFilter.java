@@ -36,17 +36,18 @@ final class SharedFilter {
     }
   }
 
-  /** Fills {@link KeyQuery#selectedIndexes} with the keys that pass, and returns their number. */
-  int selectKeys(KeyQuery query) {
+  /** Calls {@link KeyQuery#selectKey} for each key that passes. */
+  void selectKeys(KeyQuery query) {
     long[] hashes = query.hashes;
-    query.prefetchSum = prefetchWords(hashes);
-    int count = 0;
+    long[] loadedWords = query.loadedWords;
     for (int index = 0; index < hashes.length; index++) {
-      if ((computeMask(hashes[index]) & ~words.get(getWordIndex(hashes[index]))) == 0) {
-        query.selectedIndexes[count++] = index;
+      loadedWords[index] = words.get(getWordIndex(hashes[index]));
+    }
+    for (int index = 0; index < hashes.length; index++) {
+      if ((computeMask(hashes[index]) & ~loadedWords[index]) == 0) {
+        query.selectKey(index);
       }
     }
-    return count;
   }
 
   private long prefetchWords(long[] hashes) {
