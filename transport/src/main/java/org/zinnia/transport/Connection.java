@@ -65,8 +65,6 @@ final class Connection extends SimpleChannelInboundHandler<ByteBuf>
   /** Null until the core thread has admitted the peer. */
   private @Nullable ScheduledFuture<?> ticker;
 
-  private long readMicros;
-  private boolean isReading;
   private int silentTickCount;
 
   Connection(
@@ -189,7 +187,7 @@ final class Connection extends SimpleChannelInboundHandler<ByteBuf>
   @Override
   protected void channelRead0(ChannelHandlerContext context, ByteBuf packet) {
     silentTickCount = 0;
-    link.receiveStreamPacket(packet.nioBuffer(), getReadMicros());
+    link.receiveStreamPacket(packet.nioBuffer(), MonotonicClock.getMicros());
   }
 
   @Override
@@ -199,14 +197,14 @@ final class Connection extends SimpleChannelInboundHandler<ByteBuf>
 
   @Override
   public void onDatagram(byte[] datagram, int length) {
-    if (link.receiveDatagram(datagram, length, getReadMicros())) {
+    // A time from before the arrival would lower the minimum round trip, and so show a queue.
+    if (link.receiveDatagram(datagram, length, MonotonicClock.getMicros())) {
       silentTickCount = 0;
     }
   }
 
   @Override
   public void onReadComplete() {
-    isReading = false;
     link.setReadingPaused(receiver.isReadingPaused(this));
     inboxes.forEach(receiver::updateInbox);
     sendPackets();
@@ -265,15 +263,6 @@ final class Connection extends SimpleChannelInboundHandler<ByteBuf>
 
   private boolean isRunning() {
     return ticker != null && channel.isActive();
-  }
-
-  /** Reads the clock once for all the packets of a poll. */
-  private long getReadMicros() {
-    if (!isReading) {
-      isReading = true;
-      readMicros = MonotonicClock.getMicros();
-    }
-    return readMicros;
   }
 
   private void startOnLoop() {

@@ -6,7 +6,7 @@ import java.util.Map;
 /** What an operator can observe of a transport. Thread-safe. */
 public interface TransportStatus {
   /** The version of the peer protocol. Nodes with different versions refuse each other. */
-  int PROTOCOL_VERSION = 3;
+  int PROTOCOL_VERSION = 4;
 
   TransportCounters getCounters();
 
