@@ -44,6 +44,9 @@ public interface ReplicaListener {
   /** A recovery has reached a step, for the first time since the start of this process. */
   default void onRecoveryStep(RecoveryStep step) {}
 
+  /** Proposals have waited for {@code millis} more, summed over all of them. */
+  default void onVotesDelayed(VoteDelayCause cause, long millis) {}
+
   /** This replica has begun to time out {@code view}. */
   default void onViewTimedOut(long view, int leader, TimeoutReason reason) {}
 

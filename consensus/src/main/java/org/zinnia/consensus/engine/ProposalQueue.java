@@ -63,6 +63,10 @@ final class ProposalQueue {
     return true;
   }
 
+  int getCount() {
+    return proposals.size();
+  }
+
   boolean isVacant(Rank rank) {
     return finishedRank.isBelow(rank) && !proposals.containsKey(rank);
   }

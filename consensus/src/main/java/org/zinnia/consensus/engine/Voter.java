@@ -5,6 +5,7 @@ import java.util.TreeMap;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import org.zinnia.consensus.api.TimeoutReason;
+import org.zinnia.consensus.api.VoteDelayCause;
 import org.zinnia.consensus.context.CommitteeClock;
 import org.zinnia.consensus.context.Peer;
 import org.zinnia.consensus.context.ReplicaContext;
@@ -45,6 +46,8 @@ final class Voter {
   private @Nullable BlockId verifyingId;
 
   private long verifyingSinceMillis;
+  private @Nullable VoteDelayCause delayCause;
+  private long reportedMillis;
 
   Voter(
       ReplicaContext context,
@@ -83,6 +86,7 @@ final class Voter {
   }
 
   void addProposal(BlockId id, Block block, Peer sender) {
+    reportDelay(delayCause);
     if (proposals.add(new QueuedProposal(id, block, sender))
         && block.header().view() <= pacemaker.getView()) {
       prefetchProposal(block);
@@ -156,7 +160,15 @@ final class Voter {
     BlockHeader header = block.header();
 
     long startMillis = id.equals(verifyingId) ? verifyingSinceMillis : context.getTimeMillis();
+    reportDelay(delayCause);
     InstanceChain.Validity validity = chain.acceptProposal(id, block);
+    reportDelay(VoteDelayCause.EXECUTION);
+    delayCause =
+        switch (validity) {
+          case PENDING -> VoteDelayCause.DATA;
+          case VERIFYING -> VoteDelayCause.CHECKS;
+          default -> null;
+        };
     if (validity == InstanceChain.Validity.VERIFYING) {
       verifyingId = id;
       verifyingSinceMillis = startMillis;
@@ -183,6 +195,14 @@ final class Voter {
       }
     }
     return true;
+  }
+
+  private void reportDelay(@Nullable VoteDelayCause cause) {
+    long elapsedMillis = context.getTimeMillis() - reportedMillis;
+    reportedMillis += elapsedMillis;
+    if (cause != null && elapsedMillis > 0) {
+      context.getListener().onVotesDelayed(cause, elapsedMillis * proposals.getCount());
+    }
   }
 
   /** An epoch change must end although more clocks than the fault bound lie. It dates no entry. */

@@ -1,5 +1,6 @@
 package org.zinnia.node.operator;
 
+import io.prometheus.metrics.core.metrics.Counter;
 import io.prometheus.metrics.core.metrics.CounterWithCallback;
 import io.prometheus.metrics.core.metrics.GaugeWithCallback;
 import io.prometheus.metrics.core.metrics.Histogram;
@@ -19,6 +20,7 @@ import org.jspecify.annotations.Nullable;
 import org.zinnia.consensus.api.ReplicaListener;
 import org.zinnia.consensus.api.ReplicaState;
 import org.zinnia.consensus.api.ReplicaStatus;
+import org.zinnia.consensus.api.VoteDelayCause;
 import org.zinnia.node.host.GatewayStatistics;
 import org.zinnia.node.host.ReplicaHost;
 import org.zinnia.protocol.block.FullBlock;
@@ -42,6 +44,13 @@ public final class NodeMetrics implements ReplicaListener {
           .classicOnly()
           .withoutExemplars()
           .classicUpperBounds(0.05, 0.1, 0.2, 0.3, 0.4, 0.5, 0.75, 1, 2, 5, 10)
+          .register(registry);
+  private final Counter voteDelay =
+      Counter.builder()
+          .name("zinnia_vote_delay_seconds")
+          .help("Time from the arrival of proposals to their validation, by cause.")
+          .labelNames("cause")
+          .withoutExemplars()
           .register(registry);
 
   public NodeMetrics(
@@ -85,6 +94,11 @@ public final class NodeMetrics implements ReplicaListener {
       commitLatency.observe(TimeSeries.measureLatencyMillis(block.getHeader()) / 1000.0);
     }
     committedEntries.add(block.getHeader().resultCount());
+  }
+
+  @Override
+  public void onVotesDelayed(VoteDelayCause cause, long millis) {
+    voteDelay.labelValues(cause.name()).inc(millis / 1000.0);
   }
 
   @Override

@@ -13,6 +13,7 @@ import org.zinnia.consensus.api.ReplicaListener;
 import org.zinnia.consensus.api.ReplicaState;
 import org.zinnia.consensus.api.ReplicaStatus;
 import org.zinnia.consensus.api.TimeoutReason;
+import org.zinnia.consensus.api.VoteDelayCause;
 import org.zinnia.io.MonotonicClock;
 import org.zinnia.protocol.block.FullBlock;
 import org.zinnia.protocol.chain.Certificate;
@@ -132,6 +133,11 @@ final class ReplicaEvents implements ReplicaListener {
   @Override
   public void onRecoveryStep(RecoveryStep step) {
     notifyListeners(listener -> listener.onRecoveryStep(step));
+  }
+
+  @Override
+  public void onVotesDelayed(VoteDelayCause cause, long millis) {
+    notifyListeners(listener -> listener.onVotesDelayed(cause, millis));
   }
 
   @Override
