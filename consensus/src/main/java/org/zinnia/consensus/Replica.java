@@ -186,7 +186,12 @@ public final class Replica {
    * of the newest blocks, and never reads the payment index.
    */
   public @Nullable Outcome checkAdmission(Batch batch, int index) {
-    return parts.executor.getLedger().checkAdmission(batch, index);
+    return checkAdmission(batch, index, 0);
+  }
+
+  /** The same, for a caller that has found the id unused up to {@code searchedHeight}. */
+  public @Nullable Outcome checkAdmission(Batch batch, int index, long searchedHeight) {
+    return parts.executor.getLedger().checkAdmission(batch, index, searchedHeight);
   }
 
   /**

@@ -447,12 +447,17 @@ public final class Ledger {
    * index, so it finds only the ids of the newest blocks.
    */
   public @Nullable Outcome checkAdmission(Batch batch, int index) {
+    return checkAdmission(batch, index, 0);
+  }
+
+  /** The same, for a caller that has found the id unused up to {@code searchedHeight}. */
+  public @Nullable Outcome checkAdmission(Batch batch, int index, long searchedHeight) {
     return paymentExecutor.checkAdmission(
         batch,
         index,
         epoch,
         keys.createVerdicts(),
-        paymentHistory.isIdRecent(batch, index, getForgottenHeight()),
+        paymentHistory.isIdRecent(batch, index, Math.max(searchedHeight, getForgottenHeight())),
         !isImportComplete(Ids.getGatewayBank(batch.getGatewayId(index))));
   }
 

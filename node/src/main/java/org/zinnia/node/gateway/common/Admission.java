@@ -51,6 +51,9 @@ public final class Admission {
   private final Wire.Refusal.@Nullable Reason[] refusals;
   private @Nullable Digest batchDigest;
 
+  /** The core searches only the blocks above those of the index. */
+  private long searchedHeight;
+
   /**
    * Checks the signatures and looks the ids up, so it can wait for the disk. Without a complete
    * index an old repeat is sent, and its block skips it.
@@ -64,6 +67,7 @@ public final class Admission {
     long minimumHeight = host.getHead().payments().forgottenHeight() + 1;
     if (host.getStore().getPaymentIndex().lookUpBatch(candidates, minimumHeight, Long.MAX_VALUE)
         instanceof StoreRead.Present<BatchLookup>(BatchLookup lookup)) {
+      searchedHeight = lookup.coveredHeight();
       for (int index = 0; index < refusals.length; index++) {
         repeats.set(index, lookup.idHeights()[index] != BatchLookup.ABSENT);
       }
@@ -171,7 +175,9 @@ public final class Admission {
     Wire.Refusal.Reason firstRefusal = null;
     for (int index = start; index < end; index++) {
       Outcome skipReason =
-          repeats.get(index) ? Outcome.SKIPPED_ID_USED : replica.checkAdmission(candidates, index);
+          repeats.get(index)
+              ? Outcome.SKIPPED_ID_USED
+              : replica.checkAdmission(candidates, index, searchedHeight);
       if (isUsed(skipReason)) {
         repeats.set(index);
         repeatCount++;
