@@ -113,7 +113,7 @@ public final class Batch implements Encodable {
 
   /** Returns the batch of the concatenated groups that remain in {@code encodedGroups}. */
   public static Batch decodeGroups(int epoch, int origin, ByteBuffer encodedGroups) {
-    SignedBatchBuilder builder = new SignedBatchBuilder();
+    SignedBatchBuilder builder = new SignedBatchBuilder(encodedGroups.remaining());
     ByteReader reader = new ByteReader(encodedGroups);
     while (reader.hasRemaining()) {
       builder.readGroup(reader);

@@ -7,10 +7,22 @@ import org.zinnia.protocol.crypto.Signature;
 
 /** Collects signed groups into one batch, without decoding their entries. */
 public final class SignedBatchBuilder {
-  private final ByteWriter items = new ByteWriter();
-  private final ByteWriter headers = new ByteWriter();
-  private final ByteWriter signatures = new ByteWriter();
+  private final ByteWriter items;
+  private final ByteWriter headers;
+  private final ByteWriter signatures;
   private final byte[] buffer = new byte[Signature.LENGTH];
+
+  /** Reserves the memory for groups with {@code encodedLength} bytes together. It can take more. */
+  public SignedBatchBuilder(int encodedLength) {
+    int groupCount = encodedLength / (Group.HEADER_LENGTH + Group.Item.LENGTH + Signature.LENGTH);
+    items = new ByteWriter(encodedLength);
+    headers = new ByteWriter(groupCount * Group.HEADER_LENGTH);
+    signatures = new ByteWriter(groupCount * Signature.LENGTH);
+  }
+
+  public SignedBatchBuilder() {
+    this(0);
+  }
 
   public void addGroup(Batch source, int group) {
     source.copyGroupHeader(group, buffer, 0);
