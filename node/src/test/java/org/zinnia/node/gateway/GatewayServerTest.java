@@ -237,7 +237,7 @@ class GatewayServerTest {
     }
     Path segment = dataDirectory.resolve("log/0000000000.log");
     byte[] bytes = Files.readAllBytes(segment);
-    byte[] content = new Group.Item(id, transfer).encode();
+    byte[] content = id.encode();
     bytes[new String(bytes, ISO_8859_1).indexOf(new String(content, ISO_8859_1))] ^= 1;
     Files.write(segment, bytes);
     cluster.startNode(0, Map.of(), NodeHooks.NONE);
