@@ -1,12 +1,13 @@
 package org.zinnia.ledger;
 
+import com.sun.management.ThreadMXBean;
 import java.lang.management.ManagementFactory;
-import java.lang.management.ThreadMXBean;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.SplittableRandom;
 import java.util.UUID;
+import java.util.stream.Gatherers;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.zinnia.ledger.api.BatchLookup;
@@ -21,6 +22,7 @@ import org.zinnia.protocol.entry.Batch;
 import org.zinnia.protocol.entry.EntryContent;
 import org.zinnia.protocol.entry.EntryId;
 import org.zinnia.protocol.entry.GatewayLimits;
+import org.zinnia.protocol.entry.Group;
 import org.zinnia.protocol.entry.Ids;
 import org.zinnia.protocol.entry.Operation;
 
@@ -28,8 +30,8 @@ import org.zinnia.protocol.entry.Operation;
  * Measures one thread with 31 banks, 10 million accounts and 4,030 gateways. Accounts are drawn
  * with probability inversely proportional to their rank, and ranks are scattered over the pages.
  * Signatures are checked and ids looked up in advance, as on a replica. With the argument
- * "controls", every gateway has all limits and every transfer a deadline. The system property
- * "accounts" sets their number.
+ * "controls", every gateway has all limits and every transfer a deadline. The system properties
+ * "accounts" and "groupSize" replace the defaults.
  */
 public final class LedgerBenchmark {
   private static final int BANK_COUNT = 31;
@@ -37,9 +39,10 @@ public final class LedgerBenchmark {
       Math.ceilDiv(Integer.getInteger("accounts", 10_000_000), BANK_COUNT);
   private static final int GATEWAYS_PER_BANK = 130;
   private static final int BATCH_SIZE = 400;
+  private static final int GROUP_SIZE = Integer.getInteger("groupSize", 1);
   private static final int BLOCK_SIZE = 10_000;
   private static final int LOOKUP_AGE_BLOCKS = 15;
-  private static final ThreadMXBean THREADS = ManagementFactory.getThreadMXBean();
+  private static final ThreadMXBean THREADS = (ThreadMXBean) ManagementFactory.getThreadMXBean();
 
   private final SplittableRandom random = new SplittableRandom(1);
 
@@ -95,15 +98,18 @@ public final class LedgerBenchmark {
 
   private void measureCheckpointInterval(int blockCount) {
     double executionMillis = 0;
+    long allocatedBytes = 0;
     for (int count = 0; count < blockCount; count++) {
       var batches = generateBlock();
       List<BatchLookup> lookups =
           batches.stream()
               .map(batch -> chain.ledger.prepareLookup(batch).get().getIfPresent())
               .toList();
+      allocatedBytes -= THREADS.getCurrentThreadAllocatedBytes();
       long start = THREADS.getCurrentThreadCpuTime();
       chain.ledger.execute(batches, lookups, 0, chain.rules, chain.limitFinality);
       executionMillis += (THREADS.getCurrentThreadCpuTime() - start) / 1e6;
+      allocatedBytes += THREADS.getCurrentThreadAllocatedBytes();
       chain.appendBlock(List.of(), new byte[0], chain.rules);
       chain.ledger.setIndexedHeight(Math.max(0, chain.ledger.getHeight() - LOOKUP_AGE_BLOCKS));
     }
@@ -113,9 +119,10 @@ public final class LedgerBenchmark {
     start = System.nanoTime();
     snapshot.getStateRoot();
     System.out.printf(
-        "%d transfers: %.0f ns each, snapshot %.1f ms, state root %.1f ms%n",
+        "%d transfers: %.0f ns and %d bytes each, snapshot %.1f ms, state root %.1f ms%n",
         blockCount * BLOCK_SIZE,
         executionMillis * 1e6 / blockCount / BLOCK_SIZE,
+        allocatedBytes / blockCount / BLOCK_SIZE,
         snapshotMillis,
         getElapsedMillis(start));
   }
@@ -142,18 +149,26 @@ public final class LedgerBenchmark {
   }
 
   private List<Batch> generateBlock() {
-    var batches =
-        Fixtures.createBatches(
-            Stream.generate(this::generateEntry).limit(BLOCK_SIZE).toList(), BATCH_SIZE);
+    List<Batch> batches =
+        Stream.generate(this::generateGroup)
+            .limit(BLOCK_SIZE / GROUP_SIZE)
+            .gather(Gatherers.windowFixed(BATCH_SIZE / GROUP_SIZE))
+            .map(groups -> Batch.of(0, 0, groups))
+            .toList();
     chain.ledger.getGatewayKeys().checkSignatures(batches);
     return batches;
   }
 
-  private TestEntry generateEntry() {
-    long debitAccount = generateAccount();
-    int bank = Ids.getAccountBank(debitAccount);
-    int gatewayIndex = random.nextInt(GATEWAYS_PER_BANK);
-    int gatewayId = Ids.createGatewayId(bank, gatewayIndex + 1);
+  private Group generateGroup() {
+    int bank = Ids.getAccountBank(generateAccount());
+    int gatewayId = Ids.createGatewayId(bank, 1 + random.nextInt(GATEWAYS_PER_BANK));
+    return TestEntry.signGroup(
+        Stream.generate(() -> generateEntry(gatewayId)).limit(GROUP_SIZE).toList());
+  }
+
+  private TestEntry generateEntry(int gatewayId) {
+    long debitAccount =
+        Ids.createAccountId(Ids.getGatewayBank(gatewayId), Ids.getAccountIndex(generateAccount()));
     var transfer =
         new Operation.Transfer(
             debitAccount,

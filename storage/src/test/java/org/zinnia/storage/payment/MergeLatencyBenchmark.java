@@ -20,6 +20,7 @@ public final class MergeLatencyBenchmark {
   private static final int BATCH_SIZE = 500;
   private static final int BATCH_COUNT = 20;
   private static final int BLOCK_SIZE = BATCH_COUNT * BATCH_SIZE;
+  private static final int WINDOW_SECONDS = 20;
 
   private MergeLatencyBenchmark() {}
 
@@ -48,8 +49,15 @@ public final class MergeLatencyBenchmark {
       System.out.printf(
           "%.1f s, at most %d runs%n", (System.nanoTime() - startNanos) / 1e9, highestRunCount);
     }
-    printPercentiles("commit", commitNanos);
-    printPercentiles("sync", syncNanos);
+    int windowLength = (int) (rate * WINDOW_SECONDS / BLOCK_SIZE);
+    for (int start = 0; start < blockCount; start += windowLength) {
+      int end = Math.min(blockCount, start + windowLength);
+      System.out.printf(
+          "from %d s: commit %s; sync %s%n",
+          start / windowLength * WINDOW_SECONDS,
+          formatPercentiles(Arrays.copyOfRange(commitNanos, start, end)),
+          formatPercentiles(Arrays.copyOfRange(syncNanos, start, end)));
+    }
   }
 
   private static List<Batch> createBatches(long firstNumber) {
@@ -59,13 +67,11 @@ public final class MergeLatencyBenchmark {
         .toList();
   }
 
-  private static void printPercentiles(String name, long[] nanos) {
+  private static String formatPercentiles(long[] nanos) {
     Arrays.sort(nanos);
-    System.out.printf(
-        "%s: median %.1f ms, p90 %.1f ms, p99 %.1f ms, maximum %.1f ms%n",
-        name,
+    return String.format(
+        "median %.1f, p99 %.1f, maximum %.1f ms",
         nanos[nanos.length / 2] / 1e6,
-        nanos[nanos.length * 9 / 10] / 1e6,
         nanos[nanos.length * 99 / 100] / 1e6,
         nanos[nanos.length - 1] / 1e6);
   }
