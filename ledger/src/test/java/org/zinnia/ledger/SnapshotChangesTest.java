@@ -11,10 +11,12 @@ import static org.zinnia.ledger.Fixtures.createTransfer;
 import static org.zinnia.ledger.Fixtures.listChunks;
 
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.Collections;
 import java.util.Iterator;
 import java.util.List;
 import java.util.Random;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import net.jqwik.api.Example;
 import net.jqwik.api.ForAll;
@@ -23,6 +25,7 @@ import org.zinnia.ledger.snapshot.LedgerSnapshot;
 import org.zinnia.ledger.state.AccountPage;
 import org.zinnia.protocol.codec.InvalidDataException;
 import org.zinnia.protocol.committee.Genesis;
+import org.zinnia.protocol.entry.Ids;
 import org.zinnia.protocol.entry.Operation;
 
 class SnapshotChangesTest {
@@ -92,6 +95,29 @@ class SnapshotChangesTest {
           .isInstanceOf(InvalidDataException.class)
           .hasMessageContaining("names a page that does not exist");
     }
+  }
+
+  /** Each page has one account. So many pages are decoded and hashed in parallel. */
+  @Example
+  void applyToAStateOfManyPages() {
+    Genesis.AccountRange[] ranges =
+        IntStream.range(0, 70_000)
+            .mapToObj(index -> Ids.createAccountId(index % 4, (1 + index / 4) * AccountPage.SIZE))
+            .map(accountId -> new Genesis.AccountRange(accountId, 1, USD, 7, 3))
+            .toArray(Genesis.AccountRange[]::new);
+    var chain = new TestChain(createGenesis(ranges));
+    var before = chain.ledger.takeSnapshot();
+    chain.executeEntries(createEntry(GATEWAY, 0, createTransfer(512, 512 * 17_000, 1)));
+    var after = chain.ledger.takeSnapshot();
+    List<byte[]> chunks = listChunks(before);
+
+    LedgerSnapshot loaded = decodeChanges(List.of(chunks, after.encodeChanges(before)));
+
+    assertThat(loaded.getAccount(512 * 17_000).balance()).isEqualTo(8);
+    assertThat(loaded.getStateRoot()).isEqualTo(after.getStateRoot());
+    chunks.set(50_000, Arrays.copyOf(chunks.get(50_000), 20));
+    assertThatThrownBy(() -> LedgerSnapshot.fromChunks(chunks))
+        .isInstanceOf(InvalidDataException.class);
   }
 
   private TestEntry generateEntry(Random random) {

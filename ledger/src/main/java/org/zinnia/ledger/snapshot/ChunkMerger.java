@@ -4,6 +4,11 @@ import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.Iterator;
 import java.util.List;
+import java.util.Spliterator;
+import java.util.Spliterators;
+import java.util.function.Consumer;
+import java.util.stream.Stream;
+import java.util.stream.StreamSupport;
 import org.jspecify.annotations.Nullable;
 import org.zinnia.protocol.codec.ByteReader;
 import org.zinnia.protocol.codec.InvalidDataException;
@@ -90,6 +95,27 @@ final class ChunkMerger {
   /** Returns the last source's chunks before the account pages. */
   List<byte[]> getLeadingChunks() {
     return leadingChunks;
+  }
+
+  /**
+   * Returns up to {@code maximumCount} pages. A parallel stream reads them on one thread at a time.
+   */
+  Stream<AccountProof.Page> streamPages(int maximumCount) {
+    Spliterator<AccountProof.Page> pages =
+        new Spliterators.AbstractSpliterator<>(Long.MAX_VALUE, Spliterator.ORDERED) {
+          private int count;
+
+          @Override
+          public boolean tryAdvance(Consumer<? super AccountProof.Page> action) {
+            AccountProof.Page page = count < maximumCount ? readPage() : null;
+            if (page != null) {
+              count++;
+              action.accept(page);
+            }
+            return page != null;
+          }
+        };
+    return StreamSupport.stream(pages, false);
   }
 
   /** Returns null after the last page. */

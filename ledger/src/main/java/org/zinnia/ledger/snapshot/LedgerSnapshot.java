@@ -33,9 +33,6 @@ import org.zinnia.protocol.receipt.RegistryProof;
  * the calling thread; reading an account or a gateway never waits for them.
  */
 public final class LedgerSnapshot {
-  /** One thread hashes so many pages in a third of a second. */
-  private static final int MINIMUM_PARALLEL_PAGE_COUNT = 1 << 16;
-
   private record Commitment(List<Digest> chunkHashes, MerkleTree tree) {}
 
   private final SnapshotContent content;
@@ -276,7 +273,7 @@ public final class LedgerSnapshot {
 
   private synchronized Commitment getCommitment() {
     if (commitment == null) {
-      if (getPageCount() >= MINIMUM_PARALLEL_PAGE_COUNT) {
+      if (getPageCount() >= SnapshotContent.MINIMUM_PARALLEL_PAGE_COUNT) {
         content.pages().parallelStream().forEach(AccountPage::getChunkHash);
       }
       List<Digest> hashes =

@@ -6,6 +6,7 @@ import java.util.Iterator;
 import java.util.List;
 import java.util.ListIterator;
 import java.util.function.Function;
+import java.util.stream.Stream;
 import org.zinnia.ledger.api.LedgerLimits;
 import org.zinnia.ledger.state.AccountPage;
 import org.zinnia.ledger.state.BankRecord;
@@ -38,6 +39,9 @@ public record SnapshotContent(
     PaymentRecord payments,
     List<ReservationPage> reservationPages,
     List<AccountPage> pages) {
+  /** One thread hashes so many pages in a third of a second. */
+  static final int MINIMUM_PARALLEL_PAGE_COUNT = 1 << 16;
+
   private static final int FORMAT_VERSION = AccountProof.Page.FORMAT_VERSION;
   private static final int HEADER_TYPE = 1;
   private static final int PAYMENTS_TYPE = 6;
@@ -103,21 +107,7 @@ public record SnapshotContent(
     List<ReservationPage> reservationPages = decodeReservations(chunks, iterator, header.bankCount);
     InvalidDataException.require(
         !iterator.hasNext(), "snapshot has a chunk of an unexpected type before its pages");
-    List<AccountPage> pages = new ArrayList<>();
-    while (pages.size() < header.pageCount) {
-      AccountProof.Page chunk = source.readPage();
-      if (chunk == null) {
-        throw new InvalidDataException("snapshot lacks a chunk");
-      }
-      AccountPage page = AccountPage.fromChunk(chunk);
-      long firstId = page.getFirstAccountId();
-      InvalidDataException.require(
-          firstId >>> 32 < header.bankCount
-              && (pages.isEmpty() || pages.getLast().getFirstAccountId() < firstId),
-          "the page of account %s is out of order or of no bank",
-          Ids.formatAccountId(firstId));
-      pages.add(page);
-    }
+    List<AccountPage> pages = decodePages(source, header);
     InvalidDataException.require(
         source.readPage() == null, "snapshot has chunks after its %d pages", header.pageCount);
     return new SnapshotContent(
@@ -157,6 +147,34 @@ public record SnapshotContent(
     }
     chunks.addAll(ClaimChunks.encodeChunks(banks));
     return chunks;
+  }
+
+  /** Other threads build and hash the pages of a large state while one reads the next ones. */
+  private static List<AccountPage> decodePages(ChunkMerger source, Header header) {
+    Stream<AccountProof.Page> chunks = source.streamPages(header.pageCount);
+    List<AccountPage> pages =
+        header.pageCount < MINIMUM_PARALLEL_PAGE_COUNT
+            ? chunks.map(AccountPage::fromChunk).toList()
+            : chunks.parallel().map(SnapshotContent::createHashedPage).toList();
+    InvalidDataException.require(pages.size() == header.pageCount, "snapshot lacks a chunk");
+    long previousId = -1;
+    for (AccountPage page : pages) {
+      long firstId = page.getFirstAccountId();
+      if (firstId >>> 32 >= header.bankCount || firstId <= previousId) {
+        throw new InvalidDataException(
+            "the page of account "
+                + Ids.formatAccountId(firstId)
+                + " is out of order or of no bank");
+      }
+      previousId = firstId;
+    }
+    return pages;
+  }
+
+  private static AccountPage createHashedPage(AccountProof.Page chunk) {
+    AccountPage page = AccountPage.fromChunk(chunk);
+    page.getChunkHash();
+    return page;
   }
 
   private static PaymentRecord decodePayments(List<byte[]> chunks, ListIterator<byte[]> iterator) {

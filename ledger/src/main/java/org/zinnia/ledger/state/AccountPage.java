@@ -110,10 +110,12 @@ public final class AccountPage {
     }
     boolean isValid = !page.isEmpty() && page.listRuns().equals(chunk.runs());
 
-    InvalidDataException.require(
-        isValid,
-        "the page of account %s is empty or repeats a run",
-        Ids.formatAccountId(chunk.firstAccountId()));
+    if (!isValid) {
+      throw new InvalidDataException(
+          "the page of account "
+              + Ids.formatAccountId(chunk.firstAccountId())
+              + " is empty or repeats a run");
+    }
     page.freeze();
     return page;
   }

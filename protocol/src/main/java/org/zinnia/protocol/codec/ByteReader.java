@@ -79,6 +79,12 @@ public final class ByteReader {
     return requireBytes(8).getLong();
   }
 
+  public void readLongs(long[] target, int offset, int count) {
+    ByteBuffer source = requireBytes(Math.multiplyExact(count, Long.BYTES));
+    source.asLongBuffer().get(target, offset, count);
+    source.position(source.position() + count * Long.BYTES);
+  }
+
   /** Reads a view, height or count. It is below 2^62, so adding two cannot overflow. */
   public long readCounter(String fieldName) {
     return requireRange(fieldName, readLong(), (1L << 62) - 1);

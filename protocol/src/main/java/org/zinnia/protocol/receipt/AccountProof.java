@@ -68,8 +68,8 @@ public record AccountProof(
       long[] balances = new long[SIZE];
       int slot = 0;
       for (Run run : runs) {
-        for (int index = 0; run.currency != 0 && index < run.count; index++) {
-          balances[slot + index] = reader.readLong();
+        if (run.currency != 0) {
+          reader.readLongs(balances, slot, run.count);
         }
         slot += run.count;
       }
