@@ -1,6 +1,5 @@
 package org.zinnia.consensus;
 
-import java.util.List;
 import org.zinnia.consensus.context.Peer;
 import org.zinnia.consensus.message.DisseminationMessage;
 import org.zinnia.protocol.entry.Batch;
@@ -20,8 +19,8 @@ final class DisseminationRouter {
     switch (message) {
       case DisseminationMessage.BatchMessage(Batch batch, _, Digest predecessor) ->
           parts.dissemination.onBatch(peer, batch, predecessor);
-      case DisseminationMessage.BatchRequest(List<Digest> digests) ->
-          parts.dissemination.onBatchRequest(peer, digests);
+      case DisseminationMessage.BatchRequest request ->
+          parts.dissemination.onBatchRequest(peer, request);
       case DisseminationMessage.Heartbeat heartbeat -> heartbeats.onHeartbeat(peer, heartbeat);
     }
   }

@@ -27,8 +27,14 @@ final class BatchBandwidthModel implements MessageFilter {
   private record Delivery(int receiver, Digest digest) {}
 
   private static final class SendQueue {
-    final ArrayDeque<BatchMessage> messages = new ArrayDeque<>();
+    final ArrayDeque<BatchMessage> copies = new ArrayDeque<>();
+    final ArrayDeque<BatchMessage> originals = new ArrayDeque<>();
     long creditBytes;
+
+    /** Requested copies have the higher priority. */
+    ArrayDeque<BatchMessage> getLane() {
+      return copies.isEmpty() ? originals : copies;
+    }
   }
 
   private final Simulation simulation;
@@ -56,7 +62,8 @@ final class BatchBandwidthModel implements MessageFilter {
       return Verdict.DELIVER;
     }
     Link link = new Link(sender.getBank(), receiver.getBank());
-    queues.computeIfAbsent(link, _ -> new SendQueue()).messages.add(sent);
+    SendQueue queue = queues.computeIfAbsent(link, _ -> new SendQueue());
+    (sent.isRequested() ? queue.copies : queue.originals).add(sent);
     return Verdict.DROP;
   }
 
@@ -72,16 +79,16 @@ final class BatchBandwidthModel implements MessageFilter {
           queue.creditBytes +=
               bytesPerStep
                   / Math.max(outboundCounts.get(link.sender), inboundCounts.get(link.receiver));
-          while (!queue.messages.isEmpty()
-              && queue.creditBytes >= queue.messages.element().batch().getEncodedLength()) {
-            BatchMessage message = queue.messages.remove();
+          while (!queue.getLane().isEmpty()
+              && queue.creditBytes >= queue.getLane().element().batch().getEncodedLength()) {
+            BatchMessage message = queue.getLane().remove();
             queue.creditBytes -= message.batch().getEncodedLength();
             deliverBatch(link, message);
             // A server holds requests while its link is full, and acknowledgements cancel them.
-            queue.messages.removeIf(next -> next.isRequested() && isDelivered(link, next));
+            queue.copies.removeIf(next -> isDelivered(link, next));
           }
         });
-    queues.values().removeIf(queue -> queue.messages.isEmpty());
+    queues.values().removeIf(queue -> queue.getLane().isEmpty());
     simulation.getCluster().getScheduler().scheduleAfter(STEP_MILLIS, this::transmitBatches);
   }
 

@@ -37,15 +37,15 @@ public final class Dissemination {
 
   private final ProposedDigests proposed = new ProposedDigests();
   private final Map<Peer, Session> sessions = new WeakHashMap<>();
-  private final LateArrivals lateArrivals = new LateArrivals();
+  private final LateArrivals lateArrivals;
   private long nextExpiryMillis = Long.MIN_VALUE;
-  private long nextLatenessMillis = Long.MIN_VALUE;
   private boolean isCatchingUp;
   private @Nullable Digest lastSubmitted;
 
   public Dissemination(ReplicaContext context, BatchPool pool) {
     this.context = context;
     this.pool = pool;
+    lateArrivals = new LateArrivals(context);
     fetcher = new HolderFetcher<>(context, this::findSources, this::sendRequest);
     server = new BatchServer(context);
     pool.setMissingBatchListener(fetcher::addItem);
@@ -96,7 +96,7 @@ public final class Dissemination {
       proposed.removeDigest(batch.getDigest());
       long delayMillis = fetcher.removeItem(batch.getDigest());
       if (delayMillis > 0 && isFromOrigin) {
-        lateArrivals.recordArrival(peer.getBank(), context.getTimeMillis(), delayMillis);
+        lateArrivals.recordArrival(peer.getBank(), delayMillis);
       }
       PooledBatch held = pool.findUncommittedBatch(batch.getDigest());
       // The origin's own message takes precedence over a holder's copy.
@@ -107,11 +107,11 @@ public final class Dissemination {
     }
   }
 
-  public void onBatchRequest(Peer peer, List<Digest> digests) {
-    for (Digest digest : digests) {
+  public void onBatchRequest(Peer peer, BatchRequest request) {
+    for (Digest digest : request.digests()) {
       PooledBatch pooled = pool.findServedBatch(digest);
       if (pooled != null) {
-        server.addRequest(peer, pooled);
+        server.addRequest(peer, pooled, request.isHedged());
         if (peer.getBank() >= 0 && !pooled.holders.contains(peer.getBank())) {
           pool.chargeCopy(pooled, peer.getBank());
         }
@@ -176,34 +176,7 @@ public final class Dissemination {
     long nowMillis = context.getTimeMillis();
     lateArrivals.recordArrival(
         batch.getOrigin(),
-        nowMillis,
         held == null ? context.getTimeouts().getDeadlineMillis(0) : nowMillis - held.knownMillis);
-  }
-
-  /** While most origins' batches arrive late, a request at the usual time only causes copies. */
-  private void updateLateness() {
-    long nowMillis = context.getTimeMillis();
-    if (nowMillis >= nextLatenessMillis) {
-      Timeouts timeouts = context.getTimeouts();
-      nextLatenessMillis = nowMillis + timeouts.getFetchStepMillis();
-      long latenessMillis =
-          lateArrivals.computeDelayMillis(
-              nowMillis - timeouts.getDeadlineMillis(0), context.getCommittee().getSize());
-      fetcher.setExtraDelayMillis(Math.min(2 * latenessMillis, timeouts.unitMillis()));
-    }
-  }
-
-  /**
-   * Returns for how long a missing batch may be waiting on this replica's links, or 0 unless many
-   * are missing and those of most origins arrive late. Faulty seats can add missing batches, so a
-   * batch that is far later than the others is fetched as usual.
-   */
-  private long computeBacklogMillis() {
-    int seatCount = context.getCommittee().getSize();
-    long sinceMillis = context.getTimeMillis() - context.getTimeouts().unitMillis();
-    return fetcher.getItemCount() > 2 * seatCount
-        ? 2 * lateArrivals.computeDelayMillis(sinceMillis, seatCount)
-        : 0;
   }
 
   /**
@@ -220,10 +193,13 @@ public final class Dissemination {
     }
     pool.getWindow().publishCapacity();
     context.setPacingMillis(pool.getWindow().getPacingMillis());
-    updateLateness();
-    long backlogMillis = isChainReady ? computeBacklogMillis() : 0;
-    context.setBacklogged(backlogMillis > 0);
-    long dueMillis = Math.min(fetcher.sendRequests(backlogMillis), server.sendBatches(leader));
+    boolean hasBacklog = lateArrivals.hasBacklog();
+    context.setBacklogged(
+        isChainReady && hasBacklog && fetcher.getItemCount() > context.getCommittee().getSize());
+    long dueMillis =
+        Math.min(
+            fetcher.sendRequests(lateArrivals.getWaitMillis(), hasBacklog),
+            server.sendBatches(leader));
     // A replica that catches up executes certified blocks, which need no signature checks.
     boolean isLeader = leader == context.getPeers().getOwnBank();
     return isChainReady
@@ -267,9 +243,11 @@ public final class Dissemination {
     return pool.getAcknowledgements().getHolders(digest).union(proposers);
   }
 
-  private void sendRequest(Peer peer, List<Digest> digests) {
+  private void sendRequest(Peer peer, List<Digest> digests, boolean isHedged) {
     int count = Math.min(digests.size(), Message.MAXIMUM_DIGEST_COUNT);
-    context.getPeers().send(peer, new BatchRequest(List.copyOf(digests.subList(0, count))));
+    context
+        .getPeers()
+        .send(peer, new BatchRequest(List.copyOf(digests.subList(0, count)), isHedged));
   }
 
   /** Only more requesters than the fault bound count, so faulty seats cannot frame an origin. */

@@ -2,21 +2,22 @@ package org.zinnia.consensus.batch;
 
 import java.util.ArrayList;
 import java.util.Comparator;
+import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.PriorityQueue;
-import java.util.function.BiConsumer;
 import java.util.function.Function;
 import org.zinnia.consensus.context.Peer;
 import org.zinnia.consensus.context.ReplicaContext;
+import org.zinnia.consensus.context.RoundTripProbe;
 import org.zinnia.consensus.context.Timeouts;
 import org.zinnia.protocol.committee.BankSet;
 
 /**
- * Requests missing items from the nearest seats that hold them, and from more of them at each step,
- * so that holders which do not answer cost little time. An item is dropped one unit after its last
- * request; its owner adds it again if it is still needed.
+ * Requests each missing item from one near seat that holds it, and then from several more at each
+ * step, so that holders which do not answer cost little time. An item is dropped one unit after its
+ * last request; its owner adds it again if it is still needed.
  */
 public final class HolderFetcher<K> {
   private static final int MAXIMUM_ITEM_COUNT = 32_768;
@@ -25,59 +26,58 @@ public final class HolderFetcher<K> {
   /** Requests are grouped for this long, which keeps a correct peer within its budget. */
   private static final long GROUPING_MILLIS = 5;
 
+  /** Sends one request. */
+  public interface RequestSender<K> {
+    /** {@code isHedged} if other holders get a request for the same keys at the same time. */
+    void sendRequest(Peer peer, List<K> keys, boolean isHedged);
+  }
+
+  private record Target(Peer peer, boolean isHedged) {}
+
   private static final class Item<K> {
     final K key;
-    final long firstRequestMillis;
+    final long addedMillis;
     long lastRequestMillis;
     long stepMillis;
     BankSet askedSeats = BankSet.EMPTY;
 
-    Item(K key, long firstRequestMillis) {
+    Item(K key, long addedMillis) {
       this.key = key;
-      this.firstRequestMillis = firstRequestMillis;
-      lastRequestMillis = firstRequestMillis;
-      stepMillis = firstRequestMillis;
+      this.addedMillis = addedMillis;
+      lastRequestMillis = addedMillis;
     }
   }
 
   private final ReplicaContext context;
   private final Function<K, BankSet> findHolders;
-  private final BiConsumer<Peer, List<K>> sendRequest;
-  private final LinkedHashMap<K, Item<K>> items = new LinkedHashMap<>();
+  private final RequestSender<K> sender;
+  private final Map<K, Item<K>> items = new HashMap<>();
   private final PriorityQueue<Item<K>> steps =
       new PriorityQueue<>(Comparator.comparingLong(item -> item.stepMillis));
   private long nextPassMillis = Long.MIN_VALUE;
-  private long extraDelayMillis;
+  private int rotation;
 
   /** {@code findHolders} returns no seat for an item that is no longer needed. */
   public HolderFetcher(
-      ReplicaContext context,
-      Function<K, BankSet> findHolders,
-      BiConsumer<Peer, List<K>> sendRequest) {
+      ReplicaContext context, Function<K, BankSet> findHolders, RequestSender<K> sender) {
     this.context = context;
     this.findHolders = findHolders;
-    this.sendRequest = sendRequest;
-  }
-
-  /** Postpones the first request for an item, and each further one. */
-  void setExtraDelayMillis(long delayMillis) {
-    extraDelayMillis = delayMillis;
+    this.sender = sender;
   }
 
   public void addItem(K key) {
     if (items.size() < MAXIMUM_ITEM_COUNT && !items.containsKey(key)) {
-      Item<K> item =
-          new Item<>(key, context.getTimeMillis() + context.getTimeouts().getFetchDelayMillis());
-      item.stepMillis += extraDelayMillis;
+      Item<K> item = new Item<>(key, context.getTimeMillis());
+      item.stepMillis = item.addedMillis + context.getTimeouts().getFetchDelayMillis();
       items.put(key, item);
       steps.add(item);
     }
   }
 
-  /** Returns for how long the item was missing beyond the delay before a request, or 0. */
+  /** Returns for how long the item was missing, or 0. */
   public long removeItem(K key) {
     Item<K> item = items.remove(key);
-    return item == null ? 0 : Math.max(0, context.getTimeMillis() - item.firstRequestMillis);
+    return item == null ? 0 : context.getTimeMillis() - item.addedMillis;
   }
 
   public int getItemCount() {
@@ -87,56 +87,96 @@ public final class HolderFetcher<K> {
   /**
    * Sends the requests that are due, and returns when the next are.
    *
-   * @param backlogMillis for how long an item may be waiting to be read from this replica's links,
-   *     or 0. Copies would only add to that backlog, so one younger item is requested in each step.
+   * @param waitMillis for how long an item may be on its way without a request
+   * @param hasBacklog whether an answer may take as long too, so that each step asks one holder
    */
-  public long sendRequests(long backlogMillis) {
+  public long sendRequests(long waitMillis, boolean hasBacklog) {
     long nowMillis = context.getTimeMillis();
     if (!steps.isEmpty() && nowMillis >= Math.max(nextPassMillis, steps.element().stepMillis)) {
-      nextPassMillis =
-          nowMillis
-              + (backlogMillis > 0 ? context.getTimeouts().getFetchStepMillis() : GROUPING_MILLIS);
-      Map<Peer, List<K>> requests = new LinkedHashMap<>();
-      List<Peer> nearestPeers =
-          context
-              .getRoundTrips()
-              .findNearestPeers(context.getCommittee().getBanks(), Integer.MAX_VALUE);
+      nextPassMillis = nowMillis + GROUPING_MILLIS;
+      rotation++;
+      Pass pass = new Pass(waitMillis, hasBacklog);
       while (!steps.isEmpty() && steps.element().stepMillis <= nowMillis) {
-        runStep(steps.remove(), backlogMillis, nearestPeers, requests);
+        pass.runStep(steps.remove());
       }
-      requests.forEach(sendRequest);
+      pass.requests.forEach(
+          (target, keys) -> sender.sendRequest(target.peer, keys, target.isHedged));
     }
     return steps.isEmpty() ? Long.MAX_VALUE : Math.max(nextPassMillis, steps.element().stepMillis);
   }
 
-  private void runStep(
-      Item<K> item, long backlogMillis, List<Peer> nearestPeers, Map<Peer, List<K>> requests) {
-    if (!item.equals(items.get(item.key))) {
-      return;
+  private final class Pass {
+    final Map<Target, List<K>> requests = new LinkedHashMap<>();
+    private final long nowMillis = context.getTimeMillis();
+    private final Timeouts timeouts = context.getTimeouts();
+    private final RoundTripProbe roundTrips = context.getRoundTrips();
+    private final long waitMillis;
+    private final boolean hasBacklog;
+    private List<Peer> nearestPeers = List.of();
+
+    Pass(long waitMillis, boolean hasBacklog) {
+      this.waitMillis = waitMillis;
+      this.hasBacklog = hasBacklog;
     }
-    long nowMillis = context.getTimeMillis();
-    Timeouts timeouts = context.getTimeouts();
-    BankSet holders = findHolders.apply(item.key);
-    if (nowMillis - item.firstRequestMillis < backlogMillis
-        && !item.equals(items.firstEntry().getValue())) {
-      item.lastRequestMillis = nowMillis;
-    } else {
-      BankSet unrequestedSeats = holders.subtract(item.askedSeats);
-      for (Peer holder :
-          nearestPeers.stream()
-              .filter(peer -> unrequestedSeats.contains(peer.getBank()))
-              .limit(HOLDERS_PER_STEP)
-              .toList()) {
-        item.askedSeats = item.askedSeats.add(holder.getBank());
-        item.lastRequestMillis = nowMillis;
-        requests.computeIfAbsent(holder, _ -> new ArrayList<>()).add(item.key);
+
+    void runStep(Item<K> item) {
+      if (!item.equals(items.get(item.key))) {
+        return;
+      }
+      BankSet holders = findHolders.apply(item.key);
+      long delayMillis = timeouts.getFetchStepMillis();
+      long readyMillis = (hasBacklog ? item.lastRequestMillis : item.addedMillis) + waitMillis;
+      if (nowMillis < readyMillis) {
+        delayMillis = Math.min(delayMillis, readyMillis - nowMillis);
+      } else {
+        delayMillis += requestItem(item, holders.subtract(item.askedSeats));
+      }
+      if (holders.isEmpty()
+          || nowMillis - item.lastRequestMillis > waitMillis + timeouts.unitMillis()) {
+        items.remove(item.key);
+      } else {
+        item.stepMillis = nowMillis + delayMillis;
+        steps.add(item);
       }
     }
-    if (holders.isEmpty() || nowMillis - item.lastRequestMillis > timeouts.unitMillis()) {
-      items.remove(item.key);
-    } else {
-      item.stepMillis = nowMillis + timeouts.getFetchStepMillis() + extraDelayMillis;
-      steps.add(item);
+
+    /** Returns how much longer than one step to wait for the answer. */
+    private long requestItem(Item<K> item, BankSet seats) {
+      List<Peer> peers = listNearestPeers(seats);
+      boolean isHedged = !hasBacklog && !item.askedSeats.isEmpty();
+      if (peers.isEmpty()) {
+        return 0;
+      }
+      List<Peer> asked = isHedged ? peers : List.of(selectNeighbor(peers));
+      for (Peer holder : asked) {
+        item.askedSeats = item.askedSeats.add(holder.getBank());
+        requests
+            .computeIfAbsent(new Target(holder, isHedged), _ -> new ArrayList<>())
+            .add(item.key);
+      }
+      item.lastRequestMillis = nowMillis;
+      return isHedged
+          ? 0
+          : Math.min(roundTrips.getRoundTripMillis(asked.getFirst()), timeouts.unitMillis() / 3);
+    }
+
+    private List<Peer> listNearestPeers(BankSet seats) {
+      if (nearestPeers.isEmpty()) {
+        nearestPeers =
+            roundTrips.findNearestPeers(context.getCommittee().getBanks(), Integer.MAX_VALUE);
+      }
+      return nearestPeers.stream()
+          .filter(peer -> seats.contains(peer.getBank()))
+          .limit(HOLDERS_PER_STEP)
+          .toList();
+    }
+
+    /** Holders that are about equally near take turns, so that no single uplink serves a region. */
+    private Peer selectNeighbor(List<Peer> peers) {
+      Peer selected = peers.get(Math.floorMod(rotation, peers.size()));
+      int extraMillis =
+          roundTrips.getRoundTripMillis(selected) - roundTrips.getRoundTripMillis(peers.getFirst());
+      return extraMillis <= timeouts.getDistanceMarginMillis() ? selected : peers.getFirst();
     }
   }
 }

@@ -33,7 +33,9 @@ final class ProposalFetcher {
     this.context = context;
     this.votes = votes;
     this.isMissing = isMissing;
-    fetcher = new HolderFetcher<>(context, this::findVoters, this::sendRequests);
+    fetcher =
+        new HolderFetcher<>(
+            context, this::findVoters, (peer, statements, _) -> sendRequests(peer, statements));
   }
 
   void retainBlock(BlockId id, Block block) {
@@ -60,7 +62,7 @@ final class ProposalFetcher {
 
   /** Returns when more requests are due. */
   long runTasks() {
-    return fetcher.sendRequests(0);
+    return fetcher.sendRequests(0, /* hasBacklog= */ false);
   }
 
   private BankSet findVoters(Statement statement) {

@@ -51,14 +51,20 @@ public sealed interface DisseminationMessage extends Message {
     }
   }
 
-  record BatchRequest(List<Digest> digests) implements DisseminationMessage {
+  /** {@code isHedged} if other holders get the same request at the same time. */
+  record BatchRequest(List<Digest> digests, boolean isHedged) implements DisseminationMessage {
+    public BatchRequest(List<Digest> digests) {
+      this(digests, false);
+    }
+
     static BatchRequest read(ByteReader reader) {
-      return new BatchRequest(reader.readList("digests", MAXIMUM_DIGEST_COUNT, Digest::read));
+      return new BatchRequest(
+          reader.readList("digests", MAXIMUM_DIGEST_COUNT, Digest::read), reader.readBoolean());
     }
 
     @Override
     public void write(ByteWriter writer) {
-      writer.writeList(digests);
+      writer.writeList(digests).writeBoolean(isHedged);
     }
   }
 

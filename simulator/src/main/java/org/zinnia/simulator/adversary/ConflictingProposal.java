@@ -54,7 +54,7 @@ final class ConflictingProposal {
         && !response.blocks().isEmpty()) {
       batches = response.blocks().getFirst().batches();
       sendProposal();
-    } else if (message instanceof DisseminationMessage.BatchRequest(List<Digest> digests)
+    } else if (message instanceof DisseminationMessage.BatchRequest(List<Digest> digests, _)
         && batches != null
         && plan.secondSide().contains(bank)) {
       Set<Digest> requested = new HashSet<>(digests);

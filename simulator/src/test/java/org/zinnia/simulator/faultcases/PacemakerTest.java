@@ -230,7 +230,7 @@ class PacemakerTest {
           if (message instanceof OrderingMessage.Proposal(Block block, _)
               && block.header().view() == failedView) {
             abandonedDigests.addAll(block.getEntryPayload().batchDigests());
-          } else if (message instanceof DisseminationMessage.BatchRequest(List<Digest> digests)
+          } else if (message instanceof DisseminationMessage.BatchRequest(List<Digest> digests, _)
               && sender.getReplica().getStatus().view() > failedView) {
             requestedDigests.addAll(digests);
           }
