@@ -38,6 +38,18 @@ public interface Environment {
   }
 
   /**
+   * The banks whose links are congested.
+   *
+   * @param queuedCount packets wait in a queue on the path
+   * @param backloggedCount batches are being sent, but more slowly than they are added
+   */
+  record LinkCounts(int queuedCount, int backloggedCount) {}
+
+  default LinkCounts countCongestedLinks() {
+    return new LinkCounts(0, 0);
+  }
+
+  /**
    * Makes every earlier {@link ChainStore} write durable, then {@code signerState} if it is not
    * null, and then runs {@code onDurable}. The core has at most one call outstanding. After a
    * failure the host never runs the callback and discards the replica.

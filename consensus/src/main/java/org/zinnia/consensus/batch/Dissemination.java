@@ -81,6 +81,9 @@ public final class Dissemination {
     }
     boolean isFromOrigin = batch.getOrigin() == peer.getBank();
     PooledBatch known = isFromOrigin ? null : pool.findServedBatch(batch.getDigest());
+    if (!isFromOrigin) {
+      fetcher.recordAnswer(peer.getBank());
+    }
     if (known != null) {
       pool.chargeCopy(known, peer.getBank());
     }
@@ -194,11 +197,16 @@ public final class Dissemination {
     pool.getWindow().publishCapacity();
     context.setPacingMillis(pool.getWindow().getPacingMillis());
     boolean hasBacklog = lateArrivals.hasBacklog();
+    // Full uplinks delay and lose packets, and copies would add to that.
+    boolean isSaturated = pool.getWindow().isUplinkSaturated();
+    long waitMillis =
+        Math.max(
+            lateArrivals.getWaitMillis(), isSaturated ? context.getTimeouts().unitMillis() : 0);
     context.setBacklogged(
         isChainReady && hasBacklog && fetcher.getItemCount() > context.getCommittee().getSize());
     long dueMillis =
         Math.min(
-            fetcher.sendRequests(lateArrivals.getWaitMillis(), hasBacklog),
+            fetcher.sendRequests(waitMillis, hasBacklog || isSaturated),
             server.sendBatches(leader));
     // A replica that catches up executes certified blocks, which need no signature checks.
     boolean isLeader = leader == context.getPeers().getOwnBank();

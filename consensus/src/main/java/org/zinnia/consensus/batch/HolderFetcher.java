@@ -15,9 +15,9 @@ import org.zinnia.consensus.context.Timeouts;
 import org.zinnia.protocol.committee.BankSet;
 
 /**
- * Requests each missing item from one near seat that holds it, and then from several more at each
- * step, so that holders which do not answer cost little time. An item is dropped one unit after its
- * last request; its owner adds it again if it is still needed.
+ * Requests each missing item from one near holder that has answered before, and otherwise from
+ * several more at each step, so that holders which do not answer cost little time. An item is
+ * dropped one unit after its last request; its owner adds it again if it is still needed.
  */
 public final class HolderFetcher<K> {
   private static final int MAXIMUM_ITEM_COUNT = 32_768;
@@ -57,6 +57,9 @@ public final class HolderFetcher<K> {
   private long nextPassMillis = Long.MIN_VALUE;
   private int rotation;
 
+  /** The seats that have answered a request, and have not ignored one since. */
+  private BankSet responsiveSeats = BankSet.EMPTY;
+
   /** {@code findHolders} returns no seat for an item that is no longer needed. */
   public HolderFetcher(
       ReplicaContext context, Function<K, BankSet> findHolders, RequestSender<K> sender) {
@@ -78,6 +81,10 @@ public final class HolderFetcher<K> {
   public long removeItem(K key) {
     Item<K> item = items.remove(key);
     return item == null ? 0 : context.getTimeMillis() - item.addedMillis;
+  }
+
+  void recordAnswer(int bank) {
+    responsiveSeats = responsiveSeats.add(bank);
   }
 
   public int getItemCount() {
@@ -143,11 +150,17 @@ public final class HolderFetcher<K> {
     /** Returns how much longer than one step to wait for the answer. */
     private long requestItem(Item<K> item, BankSet seats) {
       List<Peer> peers = listNearestPeers(seats);
-      boolean isHedged = !hasBacklog && !item.askedSeats.isEmpty();
+      if (item.askedSeats.size() == 1) {
+        responsiveSeats = responsiveSeats.subtract(item.askedSeats);
+      }
       if (peers.isEmpty()) {
         return 0;
       }
-      List<Peer> asked = isHedged ? peers : List.of(selectNeighbor(peers));
+      List<Peer> responsive =
+          peers.stream().filter(peer -> responsiveSeats.contains(peer.getBank())).toList();
+      boolean isHedged = !hasBacklog && (responsive.isEmpty() || !item.askedSeats.isEmpty());
+      List<Peer> asked =
+          isHedged ? peers : List.of(selectNeighbor(responsive.isEmpty() ? peers : responsive));
       for (Peer holder : asked) {
         item.askedSeats = item.askedSeats.add(holder.getBank());
         requests

@@ -22,6 +22,7 @@ final class SubmissionWindow {
 
   private final ReplicaContext context;
   private final SequencedMap<Digest, Flight> flights = new LinkedHashMap<>();
+  private final UplinkRateLimit rateLimit;
   private int limit = BatchWeight.ORIGIN_SHARE;
   private int inFlightCount;
   private long delayMillis;
@@ -31,6 +32,7 @@ final class SubmissionWindow {
 
   SubmissionWindow(ReplicaContext context) {
     this.context = context;
+    rateLimit = new UplinkRateLimit(context);
   }
 
   /** Returns how many more entries fit. Any thread. */
@@ -56,15 +58,21 @@ final class SubmissionWindow {
             delayMillis - timeouts.getTargetQueueMillis(), 0, timeouts.getMaximumPacingMillis());
   }
 
+  boolean isUplinkSaturated() {
+    return rateLimit.isSaturated();
+  }
+
   /** Call this after every event. */
   void publishCapacity() {
-    capacity = context.getTimeMillis() < nextBatchMillis ? 0 : Math.max(0, limit - inFlightCount);
+    int permittedCount = Math.clamp(limit - inFlightCount, 0, rateLimit.pollCapacity());
+    capacity = context.getTimeMillis() < nextBatchMillis ? 0 : permittedCount;
   }
 
   void addBatch(PooledBatch pooled) {
     if (!flights.containsKey(pooled.getDigest())) {
       int entryCount = pooled.batch.getEntryCount();
       inFlightCount += entryCount;
+      rateLimit.recordSubmission(entryCount);
       nextBatchMillis = context.getTimeMillis() + getPacingMillis() / 2;
       publishCapacity();
       flights.put(
@@ -80,6 +88,7 @@ final class SubmissionWindow {
       delayMillis = finishMillis - flight.startMillis;
       updateLimit(flight.totalEntryCount);
       inFlightCount -= flight.entryCount;
+      rateLimit.recordDelivery(flight.entryCount);
     }
   }
 

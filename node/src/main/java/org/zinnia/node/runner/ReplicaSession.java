@@ -1,8 +1,12 @@
 package org.zinnia.node.runner;
 
+import com.google.common.collect.Comparators;
 import java.io.IOException;
 import java.security.SecureRandom;
+import java.util.Collections;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.concurrent.Callable;
 import java.util.concurrent.Executor;
 import java.util.function.Consumer;
@@ -22,6 +26,7 @@ import org.zinnia.protocol.entry.Batch;
 import org.zinnia.protocol.epoch.EpochHistory;
 import org.zinnia.protocol.epoch.TrustState;
 import org.zinnia.storage.archive.ArchiveWaits;
+import org.zinnia.transport.api.LinkLoad;
 
 /**
  * One loaded replica with its storage and its {@link Environment}. Once it has ended, by a failure
@@ -121,6 +126,17 @@ final class ReplicaSession implements Environment {
   @Override
   public long getQueuedBytes(PublicKey peer, Priority priority) {
     return link.transport.getQueuedBytes(peer, PeerLink.selectLane(priority));
+  }
+
+  @Override
+  public LinkCounts countCongestedLinks() {
+    Map<Integer, LinkLoad> loadsByBank = new HashMap<>();
+    link.transport
+        .listConnections()
+        .forEach(each -> loadsByBank.merge(each.bank(), each.load(), Comparators::max));
+    return new LinkCounts(
+        Collections.frequency(loadsByBank.values(), LinkLoad.QUEUED),
+        Collections.frequency(loadsByBank.values(), LinkLoad.BACKLOGGED));
   }
 
   @Override
