@@ -96,7 +96,7 @@ final class UplinkRateLimit {
     floorPerMillisecond = clearCount >= SAMPLES_PER_UNIT ? 0 : floorPerMillisecond;
     if (remainingDrainCount > 0) {
       remainingDrainCount--;
-    } else if (congestedCount >= SAMPLES_PER_UNIT && links.backloggedCount() > 0) {
+    } else if (congestedCount >= 2 * SAMPLES_PER_UNIT && links.backloggedCount() > 0) {
       double rate =
           Math.max(
               MINIMUM_ENTRIES_PER_MILLISECOND,
