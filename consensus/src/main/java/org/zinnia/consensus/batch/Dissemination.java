@@ -168,6 +168,8 @@ public final class Dissemination {
         if (dropped != null && findSources(dropped).isEmpty()) {
           fetcher.removeItem(dropped);
         }
+        // The leader is often the first known holder, and its uplink carries the proposals.
+        fetcher.setBusySeats(BankSet.of(leader));
         fetcher.addItem(digest);
       }
     }

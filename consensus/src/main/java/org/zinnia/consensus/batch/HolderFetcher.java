@@ -56,6 +56,7 @@ public final class HolderFetcher<K> {
       new PriorityQueue<>(Comparator.comparingLong(item -> item.stepMillis));
   private long nextPassMillis = Long.MIN_VALUE;
   private int rotation;
+  private BankSet busySeats = BankSet.EMPTY;
 
   /** The seats that have answered a request, and have not ignored one since. */
   private BankSet responsiveSeats = BankSet.EMPTY;
@@ -81,6 +82,11 @@ public final class HolderFetcher<K> {
   public long removeItem(K key) {
     Item<K> item = items.remove(key);
     return item == null ? 0 : context.getTimeMillis() - item.addedMillis;
+  }
+
+  /** A first request goes to {@code seats} only if no other holder is known after one step. */
+  void setBusySeats(BankSet seats) {
+    busySeats = seats;
   }
 
   void recordAnswer(int bank) {
@@ -149,7 +155,13 @@ public final class HolderFetcher<K> {
 
     /** Returns how much longer than one step to wait for the answer. */
     private long requestItem(Item<K> item, BankSet seats) {
-      List<Peer> peers = listNearestPeers(seats);
+      boolean isFirst = item.askedSeats.isEmpty();
+      List<Peer> peers = listNearestPeers(isFirst ? seats.subtract(busySeats) : seats);
+      if (peers.isEmpty()
+          && isFirst
+          && nowMillis - item.addedMillis >= timeouts.getFetchStepMillis()) {
+        peers = listNearestPeers(seats);
+      }
       if (item.askedSeats.size() == 1) {
         responsiveSeats = responsiveSeats.subtract(item.askedSeats);
       }
@@ -158,7 +170,7 @@ public final class HolderFetcher<K> {
       }
       List<Peer> responsive =
           peers.stream().filter(peer -> responsiveSeats.contains(peer.getBank())).toList();
-      boolean isHedged = !hasBacklog && (responsive.isEmpty() || !item.askedSeats.isEmpty());
+      boolean isHedged = !hasBacklog && (responsive.isEmpty() || !isFirst);
       List<Peer> asked =
           isHedged ? peers : List.of(selectNeighbor(responsive.isEmpty() ? peers : responsive));
       for (Peer holder : asked) {
@@ -189,7 +201,7 @@ public final class HolderFetcher<K> {
       Peer selected = peers.get(Math.floorMod(rotation, peers.size()));
       int extraMillis =
           roundTrips.getRoundTripMillis(selected) - roundTrips.getRoundTripMillis(peers.getFirst());
-      return extraMillis <= timeouts.getDistanceMarginMillis() ? selected : peers.getFirst();
+      return extraMillis <= timeouts.getDistanceMarginMillis() / 4 ? selected : peers.getFirst();
     }
   }
 }

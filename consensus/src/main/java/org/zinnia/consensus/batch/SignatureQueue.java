@@ -24,10 +24,10 @@ import org.zinnia.protocol.entry.Batch;
  */
 final class SignatureQueue {
   /** A task takes a few milliseconds, for which a host with one thread reads no message. */
-  private static final int TASK_ENTRY_COUNT = 1_024;
+  private static final int TASK_COST = 1_024;
 
-  /** Fewer entries wait for more, because each task wakes threads and evicts their caches. */
-  private static final int MINIMUM_TASK_ENTRY_COUNT = 512;
+  /** Smaller tasks wait for more, because each task wakes threads and evicts their caches. */
+  private static final int MINIMUM_TASK_COST = 512;
 
   private static final class Origin {
     /**
@@ -56,7 +56,7 @@ final class SignatureQueue {
   private final SequencedSet<PooledBatch> proposed = new LinkedHashSet<>();
   private final Map<Integer, Origin> origins = new TreeMap<>();
   private long virtualTime;
-  private int entryCount;
+  private int queuedCost;
   private int taskCount;
   private long deadlineMillis = Long.MAX_VALUE;
 
@@ -80,7 +80,7 @@ final class SignatureQueue {
     }
     if (!origin.others.contains(pooled)) {
       origin.cost += pooled.cost;
-      entryCount += pooled.batch.getEntryCount();
+      queuedCost += pooled.cost;
     }
     if (hasCorrectHolder) {
       origin.others.remove(pooled);
@@ -95,7 +95,7 @@ final class SignatureQueue {
     if (!pooled.isInCheck && !proposed.contains(pooled)) {
       removeBatch(pooled);
       proposed.add(pooled);
-      entryCount += pooled.batch.getEntryCount();
+      queuedCost += pooled.cost;
       deadlineMillis = Long.MIN_VALUE;
     }
   }
@@ -106,8 +106,8 @@ final class SignatureQueue {
     boolean wasQueued =
         wasProposed || origin.acknowledged.remove(pooled) || origin.others.remove(pooled);
     origin.cost -= wasQueued && !wasProposed ? pooled.cost : 0;
-    entryCount -= wasQueued ? pooled.batch.getEntryCount() : 0;
-    deadlineMillis = entryCount == 0 ? Long.MAX_VALUE : deadlineMillis;
+    queuedCost -= wasQueued ? pooled.cost : 0;
+    deadlineMillis = queuedCost == 0 ? Long.MAX_VALUE : deadlineMillis;
   }
 
   /**
@@ -116,10 +116,8 @@ final class SignatureQueue {
    * @param isLeader a leader proposes only checked batches, so it does not wait for more
    */
   long startTasks(Ledger ledger, boolean isLeader) {
-    while (entryCount > 0 && taskCount < context.getEnvironment().getSignatureTaskLimit()) {
-      if (!isLeader
-          && entryCount < MINIMUM_TASK_ENTRY_COUNT
-          && context.getTimeMillis() < deadlineMillis) {
+    while (queuedCost > 0 && taskCount < context.getEnvironment().getSignatureTaskLimit()) {
+      if (!isLeader && queuedCost < MINIMUM_TASK_COST && context.getTimeMillis() < deadlineMillis) {
         return deadlineMillis;
       }
       List<PooledBatch> selected = selectBatches();
@@ -139,13 +137,13 @@ final class SignatureQueue {
   void clear() {
     proposed.clear();
     origins.clear();
-    entryCount = 0;
+    queuedCost = 0;
     deadlineMillis = Long.MAX_VALUE;
   }
 
   private List<PooledBatch> selectBatches() {
     List<PooledBatch> selected = new ArrayList<>();
-    for (int count = 0; count < TASK_ENTRY_COUNT && entryCount > 0; ) {
+    for (int cost = 0; cost < TASK_COST && queuedCost > 0; ) {
       PooledBatch pooled = proposed.isEmpty() ? selectFairBatch() : proposed.getFirst();
       if (pooled == null) {
         break;
@@ -154,7 +152,7 @@ final class SignatureQueue {
       removeBatch(pooled);
       pooled.isInCheck = true;
       selected.add(pooled);
-      count += pooled.batch.getEntryCount();
+      cost += pooled.cost;
     }
     return selected;
   }

@@ -26,6 +26,9 @@ class NeighborFetchTest {
   @Test
   void votesWithBatchesFromNeighborsWhileTheOriginAndTheLeaderSendNone() {
     script.runUnderLoad(2);
+    // A block that is prepared without the voter gets no late vote.
+    script.getHost(leaders[3]).crashReplica();
+    script.getHost(leaders[4]).crashReplica();
     List<Message> blockRequests = new ArrayList<>();
     script.dropMessages(
         (sender, receiver, message) -> {
