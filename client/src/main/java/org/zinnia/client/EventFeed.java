@@ -336,10 +336,14 @@ public final class EventFeed implements AutoCloseable {
     if (isSecondStreamDue()) {
       secondStream = openStream(ownBank, tracker.getDeliveredPosition());
     }
+    EventStream probe = secondStream;
     FeedVerifier.VerifiedBatch batch = pollSecondStream();
-    if (batch != null && batch.isStale()) {
+    if (probe == null || batch == null) {
+      return;
+    }
+    if (batch.isStale() || !FailoverProbes.isCurrent(probe, tracker.getDeliveredPosition())) {
       closeSecondStream(RETRY_INTERVAL_MILLIS);
-    } else if (batch != null) {
+    } else {
       moveStream(ownBank, 0);
     }
   }
@@ -376,6 +380,7 @@ public final class EventFeed implements AutoCloseable {
   private void moveStream(int bank, long secondStreamDelayMillis) {
     closeStreams(secondStreamDelayMillis);
     stream = openStream(bank, tracker.getDeliveredPosition());
+    stream.shortenFirstSilence();
   }
 
   private void closeStreams(long secondStreamDelayMillis) {

@@ -54,9 +54,9 @@ class FeedFailoverTest {
   }
 
   @Test
-  void leavesALaggingReplicaForOneThatIsAhead() throws Exception {
+  void leavesALaggingReplicaUntilItIsCurrent() throws Exception {
     replicas.wallTimeMillis = Long.MAX_VALUE;
-    setHeight(1, 40);
+    setHeight(0, 3);
     replicas.addTransfers(39);
 
     pollFor(1_000);
@@ -65,6 +65,11 @@ class FeedFailoverTest {
     assertThat(batches.getLast().failoverReason()).isEqualTo("replica 0: it lags");
 
     replicas.wallTimeMillis = 0;
+    pollFor(12_000);
+
+    assertThat(batches.getLast().replicaBank()).isEqualTo(1);
+
+    replicas.edits.clear();
     pollFor(20_000);
 
     assertThat(batches.getLast().cursor().getHeight()).isEqualTo(40);
@@ -80,7 +85,7 @@ class FeedFailoverTest {
     pollFor(10_000);
 
     assertThat(batches).allMatch(batch -> batch.replicaBank() == 0);
-    assertThat(replicas.callCount).isBetween(2, 5);
+    assertThat(replicas.callCount).isBetween(2, 8);
     assertEachEventOnce(20);
   }
 

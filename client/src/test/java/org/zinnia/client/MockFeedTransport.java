@@ -81,6 +81,7 @@ final class MockFeedTransport implements FeedTransport {
         batch.getViewBuilder().setEpoch(getHistory().getEpoch());
         // The block at each height has one transfer, whose number is one less.
         MockChain branch = branches.getOrDefault(bank, chain);
+        batch.getViewBuilder().setHeight(branch.listExecutions().size());
         Receipt receipt = branch.findReceipt(cursor.getHeight());
         if (receipt != null) {
           BlockProof proof = receipt.blockProof();

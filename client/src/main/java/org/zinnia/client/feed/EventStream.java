@@ -22,8 +22,13 @@ public final class EventStream implements AutoCloseable {
   /** The first batch waits for the connection, and up to 3 s for a quorum's confirmation. */
   private static final long FIRST_SILENCE_MILLIS = 4_000;
 
-  /** Above the age of the newest final block of an idle chain. */
-  private static final long LAG_MILLIS = 1_250;
+  /** After a move, the first batch needs a connection and a round trip between replicas. */
+  private static final long MOVED_SILENCE_MILLIS = 1_500;
+
+  /** Above the age of the newest block of an idle chain, and of the newest final one. */
+  private static final long SAVED_LAG_MILLIS = 900;
+
+  private static final long FINAL_LAG_MILLIS = 1_500;
 
   /** A feed that is further behind its replica is catching up, or waits for finality. */
   private static final int TIP_BLOCK_COUNT = 32;
@@ -34,6 +39,7 @@ public final class EventStream implements AutoCloseable {
   private final FeedTransport transport;
   private final int replicaBank;
   private final int epoch;
+  private final long lagMillis;
   private final FeedVerifier verifier;
   private final FeedTransport.Call call;
   private long progressMillis;
@@ -45,8 +51,7 @@ public final class EventStream implements AutoCloseable {
   /** How long the next batch may take. That of a recovery has no such bound. */
   private long silenceMillis;
 
-  /** The time of the last block, if that is near the replica's newest one. */
-  private long tipTimeMillis = Long.MAX_VALUE;
+  private boolean isLagging;
 
   /** The start of the first poll since the last batch. Only a poll requests the next batch. */
   private @Nullable Long requestMillis;
@@ -56,6 +61,7 @@ public final class EventStream implements AutoCloseable {
     this.transport = transport;
     this.replicaBank = replicaBank;
     epoch = transport.getHistory().getEpoch();
+    lagMillis = mode == FeedMode.SAVED ? SAVED_LAG_MILLIS : FINAL_LAG_MILLIS;
     verifier = new FeedVerifier(position, mode);
     progressMillis = transport.getTimeMillis();
     silenceMillis =
@@ -101,15 +107,20 @@ public final class EventStream implements AutoCloseable {
 
   /** A wrong clock can cause this, so it only justifies a comparison with other replicas. */
   boolean isLagging() {
-    return transport.getWallTimeMillis() - LAG_MILLIS > tipTimeMillis;
+    return isLagging;
   }
 
   public boolean isSilent() {
     return requestMillis != null && transport.getTimeMillis() - requestMillis >= silenceMillis;
   }
 
+  /** The feed has had batches until now, so the first one of this stream is due sooner. */
+  public void shortenFirstSilence() {
+    silenceMillis = silenceMillis == FIRST_SILENCE_MILLIS ? MOVED_SILENCE_MILLIS : silenceMillis;
+  }
+
   /** Returns the committed height that the replica has claimed last. */
-  long getReplicaHeight() {
+  public long getReplicaHeight() {
     return replicaHeight;
   }
 
@@ -156,13 +167,13 @@ public final class EventStream implements AutoCloseable {
     replicaHeight = batch.getView().getHeight();
     silenceMillis = verified.isSettled() ? SILENCE_MILLIS : Long.MAX_VALUE;
     Wire.EventCursor position = verified.position();
-    tipTimeMillis =
+    isLagging =
         verified.isSettled()
-                && !position.getBlockProof().isEmpty()
-                && position.getHeight() + TIP_BLOCK_COUNT >= replicaHeight
-            ? BlockHeader.read(new ByteReader(position.getBlockProof().asReadOnlyByteBuffer()))
-                .timestampMillis()
-            : Long.MAX_VALUE;
+            && !position.getBlockProof().isEmpty()
+            && position.getHeight() + TIP_BLOCK_COUNT >= replicaHeight
+            && BlockHeader.read(new ByteReader(position.getBlockProof().asReadOnlyByteBuffer()))
+                    .timestampMillis()
+                < transport.getWallTimeMillis() - lagMillis;
     idleBatchCount = verified.isProgress() ? 0 : idleBatchCount + 1;
     progressMillis = verified.isProgress() ? transport.getTimeMillis() : progressMillis;
     return verified;

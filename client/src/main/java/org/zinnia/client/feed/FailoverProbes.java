@@ -13,8 +13,8 @@ import org.zinnia.client.grpc.Wire;
  */
 public final class FailoverProbes implements AutoCloseable {
   private static final long PROBE_INTERVAL_MILLIS = 250;
-  private static final long PROBE_TIMEOUT_MILLIS = 2_000;
-  private static final long ROUND_INTERVAL_MILLIS = 5_000;
+  private static final long PROBE_TIMEOUT_MILLIS = 1_500;
+  private static final long ROUND_INTERVAL_MILLIS = 2_000;
 
   /** Replicas that keep up differ by fewer blocks, also over a heartbeat interval. */
   private static final int MINIMUM_LEAD_BLOCK_COUNT = 16;
@@ -84,6 +84,11 @@ public final class FailoverProbes implements AutoCloseable {
     probes.forEach(probe -> probe.stream.close());
     probes.clear();
     rank = 0;
+  }
+
+  /** Returns whether the replica of {@code probe} can take over a feed at {@code position}. */
+  public static boolean isCurrent(EventStream probe, Wire.EventCursor position) {
+    return probe.getReplicaHeight() + MINIMUM_LEAD_BLOCK_COUNT / 2 >= position.getHeight();
   }
 
   private static boolean isAhead(EventStream probe, EventStream current) {

@@ -14,7 +14,6 @@ import org.zinnia.client.grpc.Wire;
 import org.zinnia.client.grpc.WireCodec;
 import org.zinnia.protocol.chain.BlockHeader;
 import org.zinnia.protocol.chain.BlockId;
-import org.zinnia.protocol.codec.ByteWriter;
 import org.zinnia.protocol.codec.InvalidDataException;
 import org.zinnia.protocol.committee.BankSet;
 import org.zinnia.protocol.entry.Operation;
@@ -49,7 +48,6 @@ public final class FeedTracker {
 
   private final Wire.FeedState.Builder state;
   private final HashFunction hash;
-  private final ByteWriter hashInput = new ByteWriter();
   private Wire.FeedState.Mark confirmed;
   private @Nullable Audit audit;
 
@@ -62,6 +60,7 @@ public final class FeedTracker {
   private @Nullable BlockHeader lastHeader;
 
   private Digest lastBlockHash = Digest.ZERO;
+  private long lastBlockSalt;
 
   /**
    * Throws {@link InvalidDataException} if {@code cursor} is of another chain or bank.
@@ -372,9 +371,14 @@ public final class FeedTracker {
     if (!header.equals(lastHeader)) {
       lastHeader = header;
       lastBlockHash = header.computeId().hash();
+      lastBlockSalt = hash.hashBytes(lastBlockHash.encode()).asLong();
     }
+    if (!header.isLegacy()) {
+      return hash.hashLong(lastBlockSalt + 2L * receipt.leafIndex() + kind).asLong();
+    }
+    // Stored cursors have this sum for the blocks of format versions 1 to 3.
     EventId id = new EventId(receipt.content().getKey(), lastBlockHash);
-    return hash.hashBytes(hashInput.clear().writeByte(kind).write(id).toBuffer()).asLong();
+    return hash.newHasher().putByte(kind).putBytes(id.encode()).hash().asLong();
   }
 
   private static Wire.FeedState.Mark createMark(Wire.EventCursor position, long sum) {

@@ -19,6 +19,7 @@ import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.zinnia.client.grpc.PackedResults;
 import org.zinnia.client.grpc.Wire;
 import org.zinnia.client.grpc.WireCodec;
 import org.zinnia.consensus.api.ChainHead;
@@ -35,6 +36,7 @@ import org.zinnia.node.gateway.common.ReplicaViews;
 import org.zinnia.node.gateway.feed.FeedSession;
 import org.zinnia.node.gateway.query.PaymentQueries;
 import org.zinnia.node.host.ReplicaHost;
+import org.zinnia.protocol.chain.BlockProof;
 import org.zinnia.protocol.entry.EntryKey;
 import org.zinnia.protocol.entry.Ids;
 import org.zinnia.protocol.hash.Digest;
@@ -138,6 +140,48 @@ class BackfillReadTest {
                             || !batches.isEmpty()))
         .isInstanceOf(DataUnavailableException.class);
     assertThat(batches).isEmpty();
+  }
+
+  @Test
+  void servesEqualPackedAndUnpackedEventsFromExecutedBlocksWithoutReadingThem() {
+    var host = createHost(false, Collections.singletonMap("getBlock", null));
+    var chain = new ChainAccess(host);
+    var store = cluster.getHost(0).getStore();
+    var reader = chain.createReader(host.getHead());
+    for (long height = 1; height <= reader.getReadableHeight(); height++) {
+      chain.getResults().addExecutedBlock(store.getBlock(store.getCommittedId(height)), null);
+    }
+
+    var packed = readFirstEvents(host, chain, true);
+    var unpacked = readFirstEvents(host, chain, false);
+
+    assertThat(packed.getResultsList()).isEmpty();
+    assertThat(unpacked.getPackedResults().isEmpty()).isTrue();
+    var proof = WireCodec.decodeValue(packed.getBlockProof(), BlockProof::read);
+    assertThat(PackedResults.verifyReceipts(packed, proof, _ -> true))
+        .hasSize(1)
+        .isEqualTo(PackedResults.verifyReceipts(unpacked, proof, _ -> true));
+  }
+
+  private static Wire.BlockReceipts readFirstEvents(
+      ReplicaHost host, ChainAccess chain, boolean isPacked) {
+    var session =
+        new FeedSession(
+            new FeedSession.Source(host, new ReplicaViews(host), chain, new BranchRegistry(chain)),
+            Wire.WatchEventsRequest.newBuilder()
+                .setFormatVersion(4)
+                .setWithPackedResults(isPacked)
+                .build(),
+            createPrincipal(),
+            0);
+    List<Wire.BlockReceipts> blocks = new ArrayList<>();
+    TestNetwork.waitUntil(
+        "an event",
+        () -> {
+          session.sendBatch(0, () -> {}, batch -> blocks.addAll(batch.getBlocksList()));
+          return !blocks.isEmpty();
+        });
+    return blocks.getFirst();
   }
 
   private static void assertRefusesFirstTransfer(ReplicaHost host) {
