@@ -448,6 +448,24 @@ class PaymentFileTest {
   }
 
   @Test
+  void checksTheCurrenciesOfManyOpenedDebitAccounts() throws IOException {
+    String admin = " --admin-key @bank0/admin.key --genesis @genesis.json";
+    banks.runJson(0, "account create 0:100 --currency EUR --count 100" + admin);
+    String rows =
+        IntStream.range(100, 200)
+            .mapToObj(index -> "row" + index + "," + index + ",BANKDEF1,0,0.01,EUR\n")
+            .collect(Collectors.joining("", HEADER, ""));
+    String dryRun = SUBMIT_CSV + CALLER + " --dry-run";
+
+    bank.writeCsv(rows);
+    assertThat(banks.runJson(0, dryRun).get("transfer_count").asInt()).isEqualTo(100);
+    bank.writeCsv(rows.replace("199,BANKDEF1,0,0.01,EUR", "199,BANKDEF1,0,0.01,USD"));
+    banks.assertError(1, dryRun, "debits account 0:199 in USD, but the account is in EUR");
+    bank.writeCsv(rows + "last,200,BANKDEF1,0,0.01,EUR\n");
+    banks.assertError(1, dryRun, "0:200, which is not in the last checkpoint");
+  }
+
+  @Test
   void sendsNothingFromAFileThatExceedsTheHeap() throws Exception {
     bank.writeCsv(
         IntStream.range(0, 60_000)

@@ -19,6 +19,7 @@ import java.util.Locale;
 import java.util.Map;
 import java.util.Objects;
 import java.util.function.Consumer;
+import java.util.regex.Pattern;
 import org.apache.commons.io.ByteOrderMark;
 import org.apache.commons.io.input.BOMInputStream;
 import org.jspecify.annotations.Nullable;
@@ -42,6 +43,8 @@ public record CsvTable(
   /** No column name contains any of them. The first wins a tie, as in a comma and then a tab. */
   private static final String DELIMITERS = ",;\t";
 
+  private static final Pattern INTEGER = Pattern.compile("-?[0-9]{1,30}");
+
   private static final CsvMapper MAPPER =
       CsvMapper.builder().enable(CsvReadFeature.WRAP_AS_ARRAY).build();
 
@@ -57,7 +60,7 @@ public record CsvTable(
     public long getInteger(String column, long minimum, long maximum) {
       String text = getText(column);
       InvalidDataException.require(
-          text.matches("-?[0-9]{1,30}"),
+          INTEGER.matcher(text).matches(),
           "%s is \"%s\"; expected a whole number in plain digits, without separators, decimals or an exponent",
           column,
           text);
@@ -149,6 +152,9 @@ public record CsvTable(
   /** Two stray quotation marks make one cell of all the rows between them. */
   private void checkEnclosedRows(List<String> cells, char delimiter) {
     for (String cell : cells) {
+      if (cell.indexOf(delimiter) < 0) {
+        continue;
+      }
       InvalidDataException.require(
           cell.lines()
               .skip(1)

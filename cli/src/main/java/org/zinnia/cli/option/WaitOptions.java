@@ -2,6 +2,7 @@ package org.zinnia.cli.option;
 
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.Iterator;
 import java.util.List;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
@@ -13,6 +14,9 @@ import picocli.CommandLine.Option;
 
 /** How long, and for which receipt, a command waits. */
 public final class WaitOptions {
+  /** Half of the client's limit. While finality is delayed, a file gets no further than this. */
+  private static final int MAXIMUM_OPEN_COUNT = 1 << 19;
+
   @Option(
       names = "--wait",
       paramLabel = "LEVEL",
@@ -60,31 +64,49 @@ public final class WaitOptions {
   public void awaitSubmissions(
       List<Submission> submissions, Consumer<String> progress, BooleanSupplier isSettledOtherwise)
       throws InterruptedException {
-    List<Submission> unsettled = new ArrayList<>(submissions);
+    awaitSubmissions(submissions.iterator(), submissions.size(), progress, isSettledOtherwise);
+  }
+
+  /**
+   * Takes {@code totalCount} submissions from {@code source}, which can create them, while few
+   * enough are open. It leaves the rest after a timeout.
+   */
+  public void awaitSubmissions(
+      Iterator<Submission> source,
+      int totalCount,
+      Consumer<String> progress,
+      BooleanSupplier isSettledOtherwise)
+      throws InterruptedException {
+    List<Submission> open = new ArrayList<>();
+    List<Submission> unsettled = new ArrayList<>();
     ThrottledProgress throttled = new ThrottledProgress(progress);
-    long lowestCount = Long.MAX_VALUE;
+    int takenCount = 0;
+    long highestCount = -1;
     long deadlineNanos = 0;
     while (true) {
+      open.removeIf(Submission::isFinalResultDone);
+      for (; source.hasNext() && open.size() < MAXIMUM_OPEN_COUNT; takenCount++) {
+        open.add(source.next());
+        unsettled.add(open.getLast());
+      }
       unsettled.removeIf(
           submission -> submission.isFinalResultDone() || isSettled(submission.getCurrentResult()));
-      long unsavedCount =
-          unsettled.stream().filter(submission -> !submission.isSavedResultDone()).count();
-      if (unsettled.size() + unsavedCount < lowestCount) {
-        lowestCount = unsettled.size() + unsavedCount;
+      long savedCount =
+          takenCount
+              - unsettled.stream().filter(submission -> !submission.isSavedResultDone()).count();
+      int settledCount = takenCount - unsettled.size();
+      if (savedCount + settledCount > highestCount) {
+        highestCount = savedCount + settledCount;
         deadlineNanos = System.nanoTime() + getTimeout().toNanos();
       }
-      if (unsettled.isEmpty()
+      if (settledCount == totalCount
           || System.nanoTime() - deadlineNanos >= 0
           || isSettledOtherwise.getAsBoolean()) {
         return;
       }
-      if (submissions.size() > 1) {
+      if (totalCount > 1) {
         throttled.accept(
-            "%d of %d saved, %d settled"
-                .formatted(
-                    submissions.size() - unsavedCount,
-                    submissions.size(),
-                    submissions.size() - unsettled.size()));
+            "%d of %d saved, %d settled".formatted(savedCount, totalCount, settledCount));
       }
       // A recovery replaces the futures, so they are polled; less often if there are many.
       Thread.sleep(10 + unsettled.size() / 1_000);

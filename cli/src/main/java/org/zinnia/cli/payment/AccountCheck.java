@@ -3,18 +3,23 @@ package org.zinnia.cli.payment;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
+import java.util.stream.Collectors;
 import org.zinnia.client.QueryClient;
 import org.zinnia.node.report.GenesisAccounts;
 import org.zinnia.protocol.codec.InvalidDataException;
 import org.zinnia.protocol.committee.Genesis;
 import org.zinnia.protocol.entry.Currency;
 import org.zinnia.protocol.entry.Ids;
+import org.zinnia.protocol.receipt.AccountProof;
 
 /**
  * A transfer in the log has no currency, so only this check keeps 100 JPY in a file from moving
  * 1.00 EUR. The ledger checks that the credit account has the currency of the debit account.
  */
 public final class AccountCheck {
+  private static final int MAXIMUM_SINGLE_READ_COUNT = 64;
+
   private final GenesisAccounts genesisAccounts;
   private final QueryClient queries;
   private final Map<Long, String> currencies = new HashMap<>();
@@ -26,15 +31,15 @@ public final class AccountCheck {
 
   /** Throws unless each debit account belongs to {@code bank} and has the payment's currency. */
   public void checkPayments(List<Payment> payments, int bank) {
+    loadCurrencies(payments, bank);
     for (Payment payment : payments) {
       long debitAccount = payment.transfer().debitAccount();
+      if (Ids.getAccountBank(debitAccount) != bank) {
+        throw new InvalidDataException(
+            "transfer \"%s\" debits account %s, but --gateway belongs to bank %d"
+                .formatted(payment.id(), Ids.formatAccountId(debitAccount), bank));
+      }
       String label = "transfer \"" + payment.id() + '"';
-      InvalidDataException.require(
-          Ids.getAccountBank(debitAccount) == bank,
-          "%s debits account %s, but --gateway belongs to bank %d",
-          label,
-          Ids.formatAccountId(debitAccount),
-          bank);
       requireCurrency(debitAccount, payment.currency(), label + " debits account");
       // A bank cannot read another bank's account, so only the genesis shows this mistake early.
       long creditAccount = payment.transfer().creditAccount();
@@ -48,13 +53,28 @@ public final class AccountCheck {
   void requireCurrency(long account, java.util.Currency expected, String label) {
     String currency =
         currencies.computeIfAbsent(account, _ -> Currency.formatCode(findCurrency(account, label)));
-    InvalidDataException.require(
-        currency.equals(expected.getCurrencyCode()),
-        "%s %s in %s, but the account is in %s",
-        label,
-        Ids.formatAccountId(account),
-        expected,
-        currency);
+    if (!currency.equals(expected.getCurrencyCode())) {
+      throw new InvalidDataException(
+          "%s %s in %s, but the account is in %s"
+              .formatted(label, Ids.formatAccountId(account), expected, currency));
+    }
+  }
+
+  /** Lists the bank's accounts once, if that saves many reads of single ones. */
+  private void loadCurrencies(List<Payment> payments, int bank) {
+    Set<Long> openedAccounts =
+        payments.stream()
+            .map(payment -> payment.transfer().debitAccount())
+            .filter(account -> Ids.getAccountBank(account) == bank)
+            .filter(account -> genesisAccounts.findRange(account) == null)
+            .collect(Collectors.toSet());
+    if (openedAccounts.size() > MAXIMUM_SINGLE_READ_COUNT) {
+      for (AccountProof proof : queries.listProvenAccounts().getAccounts()) {
+        if (openedAccounts.contains(proof.accountId())) {
+          currencies.put(proof.accountId(), Currency.formatCode(proof.getCurrency()));
+        }
+      }
+    }
   }
 
   private int findCurrency(long account, String label) {

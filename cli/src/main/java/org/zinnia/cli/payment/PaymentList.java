@@ -7,8 +7,7 @@ import org.zinnia.protocol.codec.InvalidDataException;
 
 /** Collects the payments of one file, which have distinct idempotency keys. */
 final class PaymentList {
-  /** Below the client's limit of open submissions. */
-  static final int MAXIMUM_PAYMENT_COUNT = 500_000;
+  static final int MAXIMUM_PAYMENT_COUNT = 2_000_000;
 
   private final Map<String, Payment> byKey = new LinkedHashMap<>();
 

@@ -1,11 +1,17 @@
 package org.zinnia.cli.payment;
 
+import com.google.common.base.Throwables;
 import com.google.common.collect.Lists;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Objects;
 import java.util.UUID;
+import java.util.concurrent.ExecutionException;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
+import java.util.concurrent.Future;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
@@ -21,6 +27,10 @@ import org.zinnia.protocol.entry.EntryId;
  */
 public record PaymentLookups(QueryClient queries, Duration timeout, Consumer<String> progress) {
   private static final int CHUNK_SIZE = 4096;
+
+  /** A chunk waits for several round trips between replicas. */
+  private static final int CONCURRENT_CHUNK_COUNT = 16;
+
   private static final long RETRY_MILLIS = 250;
 
   /** With {@code createdAt}, replicas also search for keys that the ledger has forgotten. */
@@ -63,9 +73,23 @@ public record PaymentLookups(QueryClient queries, Duration timeout, Consumer<Str
       throws InterruptedException {
     ThrottledProgress throttled = new ThrottledProgress(progress);
     List<PaymentLookup> results = new ArrayList<>(arguments.size());
-    for (List<K> chunk : Lists.partition(arguments, CHUNK_SIZE)) {
-      results.addAll(lookUpChunk(chunk, lookUp));
-      throttled.accept("%d of %d looked up".formatted(results.size(), arguments.size()));
+    ExecutorService threads =
+        Executors.newFixedThreadPool(
+            CONCURRENT_CHUNK_COUNT, Thread.ofPlatform().name("zinnia-lookup").daemon().factory());
+    try {
+      List<Future<List<PaymentLookup>>> chunks = new ArrayList<>();
+      for (List<K> chunk : Lists.partition(arguments, CHUNK_SIZE)) {
+        chunks.add(threads.submit(() -> lookUpChunk(chunk, lookUp)));
+      }
+      for (Future<List<PaymentLookup>> chunk : chunks) {
+        results.addAll(chunk.get());
+        throttled.accept("%d of %d looked up".formatted(results.size(), arguments.size()));
+      }
+    } catch (ExecutionException exception) {
+      Throwables.throwIfUnchecked(Objects.requireNonNull(exception.getCause()));
+      throw new IllegalStateException(exception);
+    } finally {
+      threads.shutdownNow();
     }
     return results;
   }

@@ -1,5 +1,6 @@
 package org.zinnia.cli.payment;
 
+import com.google.common.collect.Iterators;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.ArrayList;
@@ -7,10 +8,12 @@ import java.util.Iterator;
 import java.util.List;
 import java.util.Objects;
 import java.util.concurrent.Future;
+import java.util.function.Consumer;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 import org.zinnia.cli.base.CommandException;
 import org.zinnia.cli.base.ExitCodes;
+import org.zinnia.cli.option.WaitOptions;
 import org.zinnia.client.OrderTooOldException;
 import org.zinnia.client.PaymentConflictException;
 import org.zinnia.client.PaymentLookup;
@@ -172,16 +175,27 @@ public final class PaymentRun {
     return rows.stream().filter(row -> row.earlierReceipt == null).map(row -> row.payment).toList();
   }
 
-  /** Passes each payment without a final result to {@code sender}, which submits or cancels it. */
-  public List<Submission> sendPayments(Function<Payment, Submission> sender) {
-    List<Submission> submissions = new ArrayList<>();
-    for (Row row : rows) {
-      if (row.earlierReceipt == null || !row.earlierReceipt.blockProof().isFinal()) {
-        row.submission = sender.apply(row.payment);
-        submissions.add(row.submission);
-      }
-    }
-    return submissions;
+  /**
+   * Passes the payments without a final result to {@code sender}, which submits or cancels them,
+   * and waits. Returns the submissions, which lack the last payments after a timeout.
+   */
+  public List<Submission> settlePayments(
+      Function<Payment, Submission> sender, WaitOptions wait, Consumer<String> progress)
+      throws InterruptedException {
+    List<Row> openRows =
+        rows.stream()
+            .filter(row -> row.earlierReceipt == null || !row.earlierReceipt.blockProof().isFinal())
+            .toList();
+    Iterator<Submission> source =
+        Iterators.transform(
+            openRows.iterator(),
+            row -> {
+              Submission submission = sender.apply(row.payment);
+              row.submission = submission;
+              return submission;
+            });
+    wait.awaitSubmissions(source, openRows.size(), progress, () -> false);
+    return openRows.stream().map(row -> row.submission).filter(Objects::nonNull).toList();
   }
 
   /** Returns the outcomes as of now. One that a recovery has put in doubt is unknown. */

@@ -123,7 +123,7 @@ record PaymentFileRun(
     Instant submissionTime = content.getSubmissionTime();
     try (GatewayClient client = caller.createClientBuilder(runtime).open()) {
       List<Submission> submissions =
-          run.sendPayments(
+          run.settlePayments(
               payment ->
                   switch (action) {
                     case SUBMIT ->
@@ -137,8 +137,9 @@ record PaymentFileRun(
                     case CANCEL ->
                         client.cancel(
                             EntryId.fromKey(payment.idempotencyKey()), content.createdAt());
-                  });
-      waitOptions.awaitSubmissions(submissions, progress);
+                  },
+              waitOptions,
+              progress);
       List<PaymentResult> results = run.listResults();
       writeResults(content, results, summary);
       List<PaymentResult> unknownResults =

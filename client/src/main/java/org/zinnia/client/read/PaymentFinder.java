@@ -22,6 +22,7 @@ import org.zinnia.client.connection.Caller;
 import org.zinnia.client.connection.RuntimeCore;
 import org.zinnia.client.grpc.GatewayServiceGrpc;
 import org.zinnia.client.grpc.Limits;
+import org.zinnia.client.grpc.PackedResults;
 import org.zinnia.client.grpc.Wire;
 import org.zinnia.client.grpc.WireCodec;
 import org.zinnia.protocol.chain.BlockProof;
@@ -32,7 +33,6 @@ import org.zinnia.protocol.entry.EntryKey;
 import org.zinnia.protocol.entry.Ids;
 import org.zinnia.protocol.entry.Operation;
 import org.zinnia.protocol.entry.Outcome;
-import org.zinnia.protocol.hash.PathCache;
 import org.zinnia.protocol.receipt.Receipt;
 
 /**
@@ -267,7 +267,7 @@ public final class PaymentFinder {
       Wire.FindPaymentsRequest.Builder request,
       Predicate<Receipt> filter,
       Function<Receipt, K> keyGetter) {
-    request.setKnownEpoch(runtime.getHistory().getEpoch());
+    request.setKnownEpoch(runtime.getHistory().getEpoch()).setWithPackedResults(true);
     Comparator<Receipt> order =
         Comparator.comparing(this::isOwn)
             .thenComparingLong(receipt -> receipt.blockProof().header().height())
@@ -299,10 +299,7 @@ public final class PaymentFinder {
         runtime.isInHistory(proof),
         "the block at height %d is certified only in a closed epoch",
         proof.header().height());
-    List<Receipt> receipts = WireCodec.decodeResults(block, proof);
-    PathCache paths = new PathCache();
-    receipts.forEach(receipt -> receipt.verifyInclusion(paths));
-    return receipts;
+    return PackedResults.verifyReceipts(block, proof, unused -> true);
   }
 
   private CompletableFuture<ReplicaSearch.Reply<EntryKey>> requestOldEntry(int bank, EntryKey key) {

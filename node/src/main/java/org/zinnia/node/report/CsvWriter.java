@@ -34,7 +34,12 @@ public final class CsvWriter {
 
   /** Returns {@code text} with an apostrophe before each part that a spreadsheet would evaluate. */
   public static String escapeFormula(String text) {
-    return FORMULA_START.matcher(text).replaceAll("'");
+    boolean isPlain =
+        !text.isEmpty()
+            && Character.isLetterOrDigit(text.charAt(0))
+            && text.indexOf(';') < 0
+            && text.indexOf('\t') < 0;
+    return isPlain ? text : FORMULA_START.matcher(text).replaceAll("'");
   }
 
   /** Numbers stay numbers, and text stays text. */

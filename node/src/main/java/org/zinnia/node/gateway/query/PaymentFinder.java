@@ -13,6 +13,7 @@ import java.util.function.Function;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 import org.zinnia.client.grpc.Limits;
+import org.zinnia.client.grpc.PackedResults;
 import org.zinnia.client.grpc.Wire;
 import org.zinnia.client.grpc.WireCodec;
 import org.zinnia.consensus.api.ChainHead;
@@ -50,6 +51,7 @@ public final class PaymentFinder {
   private final ChainReader reader;
 
   private final int callerBank;
+  private final boolean packsResults;
   private final long minimumHeight;
   private final Iterator<PaymentKey> keys;
   private final NavigableMap<Long, List<Hit>> hitsByHeight = new TreeMap<>();
@@ -65,6 +67,7 @@ public final class PaymentFinder {
     this.host = host;
     this.chain = chain;
     this.callerBank = callerBank;
+    packsResults = request.getWithPackedResults();
     head = views.getReadableHead();
     reader = chain.createReader(head);
 
@@ -178,20 +181,30 @@ public final class PaymentFinder {
       return;
     }
     BlockProof proof = PaymentQueries.requireProof(reader, block.getBlock().getHeader());
-    List<Receipt> receipts =
-        IntStream.of(leafIndexes)
-            .mapToObj(leafIndex -> new ResultReader.Result(block, leafIndex).createReceipt(proof))
-            .toList();
-    Wire.BlockReceipts encoded =
-        WireCodec.encodeBlockProof(proof).toBuilder()
-            .addAllResults(WireCodec.encodeResults(receipts, /* sharesPaths= */ false))
-            .build();
+    Wire.BlockReceipts encoded = encodeReceipts(block, leafIndexes, proof).build();
     responseBytes += encoded.getSerializedSize();
     InvalidDataException.require(
         responseBytes <= Limits.MAXIMUM_RESPONSE_BYTES / 2,
         "the receipts exceed %d bytes; ask for fewer ids and references",
         Limits.MAXIMUM_RESPONSE_BYTES / 2);
     response.addBlocks(encoded);
+  }
+
+  private Wire.BlockReceipts.Builder encodeReceipts(
+      BlockResults block, int[] leafIndexes, BlockProof proof) {
+    Wire.BlockReceipts.Builder message = WireCodec.encodeBlockProof(proof).toBuilder();
+    if (packsResults) {
+      PackedResults results = new PackedResults();
+      for (int leafIndex : leafIndexes) {
+        results.addResult(leafIndex, block.copyContent(leafIndex), block.getOutcome(leafIndex));
+      }
+      return results.writeResults(block.getTree(), message);
+    }
+    List<Receipt> receipts =
+        IntStream.of(leafIndexes)
+            .mapToObj(leafIndex -> new ResultReader.Result(block, leafIndex).createReceipt(proof))
+            .toList();
+    return message.addAllResults(WireCodec.encodeResults(receipts, /* sharesPaths= */ false));
   }
 
   /** A bank sees what it has sent, and the applied transfers to it. */
