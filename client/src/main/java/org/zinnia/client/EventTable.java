@@ -3,10 +3,13 @@ package org.zinnia.client;
 import com.google.protobuf.InvalidProtocolBufferException;
 import java.sql.Connection;
 import java.sql.SQLException;
+import java.util.ArrayList;
 import java.util.Base64;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import org.zinnia.client.grpc.Wire;
 import org.zinnia.client.relay.Sql;
 import org.zinnia.protocol.codec.InvalidDataException;
@@ -156,28 +159,41 @@ public final class EventTable {
         == 1;
   }
 
-  boolean hasEvent(Connection connection, EventId id) throws SQLException {
-    return !Sql.queryRows(
-            connection,
-            1,
-            row -> true,
-            "SELECT height FROM zinnia_events WHERE bank = ? AND event_id = ?",
-            bank,
-            id.toString())
-        .isEmpty();
-  }
-
-  void addEvent(Connection connection, Receipt receipt, Operation.Transfer transfer)
-      throws SQLException {
-    Sql.executeUpdate(
-        connection,
-        "INSERT INTO zinnia_events VALUES (?, ?, ?, ?, ?, ?)",
-        bank,
-        EventId.of(receipt).toString(),
-        receipt.blockProof().header().height(),
-        transfer.debitAccount(),
-        transfer.creditAccount(),
-        transfer.amount());
+  /** Adds the rows of {@code transfers}, which ascend, and returns those that had none. */
+  List<Receipt> addEvents(Connection connection, List<Receipt> transfers) throws SQLException {
+    if (transfers.isEmpty()) {
+      return transfers;
+    }
+    Set<String> ids =
+        new HashSet<>(
+            Sql.queryRows(
+                connection,
+                0,
+                row -> row.getString(1),
+                "SELECT event_id FROM zinnia_events WHERE bank = ? AND height BETWEEN ? AND ?",
+                bank,
+                transfers.getFirst().blockProof().header().height(),
+                transfers.getLast().blockProof().header().height()));
+    List<Receipt> added = new ArrayList<>();
+    List<Object[]> rows = new ArrayList<>();
+    for (Receipt receipt : transfers) {
+      String id = EventId.of(receipt).toString();
+      if (ids.add(id)) {
+        Operation.Transfer transfer = (Operation.Transfer) receipt.content().operation();
+        added.add(receipt);
+        rows.add(
+            new Object[] {
+              bank,
+              id,
+              receipt.blockProof().header().height(),
+              transfer.debitAccount(),
+              transfer.creditAccount(),
+              transfer.amount()
+            });
+      }
+    }
+    Sql.executeUpdates(connection, "INSERT INTO zinnia_events VALUES (?, ?, ?, ?, ?, ?)", rows);
+    return added;
   }
 
   /** Returns whether the event was booked. */

@@ -5,6 +5,7 @@ import java.nio.file.Path;
 import java.sql.Connection;
 import java.sql.SQLException;
 import java.time.Duration;
+import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.SortedMap;
@@ -207,13 +208,12 @@ public final class FeedRelay implements AutoCloseable {
       }
     }
     long prunedHeight = table.readPrunedHeight(connection);
-    for (Receipt receipt : batch.transfers()) {
-      if (receipt.blockProof().header().height() > prunedHeight
-          && !table.hasEvent(connection, EventId.of(receipt))) {
-        Operation.Transfer transfer = (Operation.Transfer) receipt.content().operation();
-        table.addEvent(connection, receipt, transfer);
-        books.bookTransfer(connection, transfer, receipt);
-      }
+    List<Receipt> transfers =
+        batch.transfers().stream()
+            .filter(receipt -> receipt.blockProof().header().height() > prunedHeight)
+            .toList();
+    for (Receipt receipt : table.addEvents(connection, transfers)) {
+      books.bookTransfer(connection, (Operation.Transfer) receipt.content().operation(), receipt);
     }
     Sql.requireNoRollback(table.readPosition(connection).equals(next));
     return true;

@@ -1,9 +1,13 @@
 package org.zinnia.client;
 
+import com.google.common.collect.Lists;
 import java.sql.Connection;
 import java.sql.SQLException;
 import java.time.Instant;
+import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import org.jspecify.annotations.Nullable;
 import org.zinnia.client.relay.OrderRows;
 import org.zinnia.client.submit.SubmissionRequest;
@@ -43,6 +47,9 @@ public final class OrderTable {
           """,
           "CREATE INDEX zinnia_orders_by_state ON zinnia_orders (gateway_id, state, order_number)");
 
+  /** An argument of {@link #addOrders}, with the values of {@link #addOrder}. */
+  public record NewOrder(String idempotencyKey, Operation operation, Instant createdAt) {}
+
   private final int gatewayId;
   private final OrderRows rows;
 
@@ -77,21 +84,41 @@ public final class OrderTable {
   public boolean addOrder(
       Connection connection, String idempotencyKey, Operation operation, Instant createdAt)
       throws SQLException {
-    EntryId.fromKey(idempotencyKey);
-    SubmissionRequest.checkCreationTime(createdAt, Instant.now());
+    return !addOrders(connection, List.of(new NewOrder(idempotencyKey, operation, createdAt)))
+        .isEmpty();
+  }
+
+  /**
+   * Like {@link #addOrder} for each of {@code orders}, in few round trips. Returns those that are
+   * new. It adds none if it throws {@link IllegalArgumentException}.
+   */
+  public List<NewOrder> addOrders(Connection connection, List<NewOrder> orders)
+      throws SQLException {
+    for (NewOrder order : orders) {
+      EntryId.fromKey(order.idempotencyKey);
+      SubmissionRequest.checkCreationTime(order.createdAt, Instant.now());
+    }
     requireTransaction(connection);
     OrderRows.requireCurrentSchema(connection);
-    // The lock comes first, so that the lookup sees the order of a concurrent transaction.
-    rows.reserveNumbers(connection, 1);
-    long number = rows.readNextNumber(connection) - 1;
-    Order previous = rows.findOrder(connection, idempotencyKey);
-    if (previous == null) {
-      rows.insertOrder(connection, number, idempotencyKey, operation, createdAt);
-    } else if (!previous.operation().equals(operation)) {
-      throw new IllegalArgumentException(
-          "idempotencyKey \"%s\" was used for a different operation".formatted(idempotencyKey));
+    // The lock comes first, so that the lookup sees the orders of a concurrent transaction.
+    rows.reserveNumbers(connection, orders.size());
+    long firstNumber = rows.readNextNumber(connection) - orders.size();
+    Map<String, Operation> operations = new HashMap<>();
+    rows.findOrders(connection, Lists.transform(orders, NewOrder::idempotencyKey))
+        .forEach((key, order) -> operations.put(key, order.operation()));
+    List<NewOrder> newOrders = new ArrayList<>();
+    for (NewOrder order : orders) {
+      Operation previous = operations.putIfAbsent(order.idempotencyKey, order.operation);
+      if (previous == null) {
+        newOrders.add(order);
+      } else if (!previous.equals(order.operation)) {
+        throw new IllegalArgumentException(
+            "idempotencyKey \"%s\" was used for a different operation"
+                .formatted(order.idempotencyKey));
+      }
     }
-    return previous == null;
+    rows.insertOrders(connection, firstNumber, newOrders);
+    return newOrders;
   }
 
   public @Nullable Order findOrder(Connection connection, String idempotencyKey)

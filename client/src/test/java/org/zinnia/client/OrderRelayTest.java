@@ -118,6 +118,31 @@ class OrderRelayTest {
   }
 
   @Test
+  void addsOnlyTheNewOrdersOfAListOrNoneAfterAConflict() throws Exception {
+    addOrders(2);
+    List<OrderTable.NewOrder> orders =
+        LongStream.of(1, 2, 3, 1, 4)
+            .mapToObj(
+                amount ->
+                    new OrderTable.NewOrder("" + amount, createTransfer(amount), Instant.EPOCH))
+            .toList();
+    var conflict = new OrderTable.NewOrder("2", createTransfer(5), Instant.EPOCH);
+
+    List<OrderTable.NewOrder> added =
+        database.runTransaction(
+            connection -> {
+              assertThatThrownBy(
+                      () -> table.addOrders(connection, List.of(orders.getLast(), conflict)))
+                  .hasMessageContaining("\"2\" was used for a different operation");
+              return table.addOrders(connection, orders.subList(0, 4));
+            });
+    finishOrders(new Host());
+
+    assertThat(added).containsExactly(orders.get(0), orders.get(2));
+    assertPaidOnce(2, 1, 3);
+  }
+
+  @Test
   void paysOnceWhileTheHostsAreOnDifferentSidesOfAFork() throws Exception {
     var first = new Host();
     var second = new Host();

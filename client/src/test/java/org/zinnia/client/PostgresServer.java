@@ -30,6 +30,10 @@ final class PostgresServer implements AutoCloseable {
   private int port;
 
   PostgresServer() throws IOException {
+    this(false);
+  }
+
+  PostgresServer(boolean syncsDisk) throws IOException {
     requireInstallation(Files.isDirectory(INSTALLATIONS), "PostgreSQL is not installed");
     try (var files = Files.find(INSTALLATIONS, 3, (file, _) -> file.endsWith("bin/pg_ctl"))) {
       controlProgram = files.max(Comparator.naturalOrder()).orElse(null);
@@ -53,7 +57,9 @@ final class PostgresServer implements AutoCloseable {
       try (var socket = new ServerSocket(0, 1, InetAddress.getLoopbackAddress())) {
         port = socket.getLocalPort();
       }
-      String options = "-F -h 127.0.0.1 -k '' -c dynamic_shared_memory_type=mmap -p " + port;
+      String options =
+          "-c fsync=%b -h 127.0.0.1 -k '' -c dynamic_shared_memory_type=mmap -p %d"
+              .formatted(syncsDisk, port);
       failure = runControlProgram("start", "-t", "300", "-l", "server.log", "-o", options);
     } while (!failure.isEmpty() && ++attemptCount < 5);
     assertThat(failure).isEmpty();

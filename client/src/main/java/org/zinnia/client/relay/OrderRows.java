@@ -1,12 +1,17 @@
 package org.zinnia.client.relay;
 
+import com.google.common.collect.Lists;
 import java.nio.ByteBuffer;
 import java.sql.Connection;
 import java.sql.ResultSet;
 import java.sql.SQLException;
 import java.time.Instant;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.HashMap;
 import java.util.HexFormat;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 import org.zinnia.client.Order;
@@ -23,6 +28,12 @@ import org.zinnia.protocol.hash.Digest;
 public final class OrderRows {
   /** The layout of {@link OrderTable#SCHEMA}. Releases up to 0.3.0 have version 1. */
   private static final int FORMAT_VERSION = 2;
+
+  private static final int LOOKUP_KEY_COUNT = 50;
+
+  /** For an IN list, a planner scans the table while it is small, and keeps that plan. */
+  private static final String SELECT_ORDER =
+      "SELECT * FROM zinnia_orders WHERE idempotency_key = ?";
 
   private static final String SELECT_OPEN_ORDERS =
       "SELECT * FROM zinnia_orders WHERE gateway_id = ? AND state = 'OPEN' AND %s ORDER BY order_number";
@@ -91,20 +102,28 @@ public final class OrderRows {
     return numbers.getFirst();
   }
 
-  public void insertOrder(
-      Connection connection, long number, String key, Operation operation, Instant createdAt)
+  /** The orders get consecutive numbers from {@code firstNumber}. */
+  public void insertOrders(
+      Connection connection, long firstNumber, List<OrderTable.NewOrder> orders)
       throws SQLException {
-    Sql.executeUpdate(
+    List<Object[]> rows = new ArrayList<>();
+    for (OrderTable.NewOrder order : orders) {
+      rows.add(
+          new Object[] {
+            order.idempotencyKey(),
+            gatewayId,
+            firstNumber + rows.size(),
+            formatOperation(order.operation()),
+            order.createdAt().toEpochMilli(),
+            order.operation() instanceof Operation.Transfer transfer
+                ? Objects.requireNonNullElse(transfer.notAfterMillis(), Long.MAX_VALUE)
+                : Long.MAX_VALUE
+          });
+    }
+    Sql.executeUpdates(
         connection,
         "INSERT INTO zinnia_orders (idempotency_key, gateway_id, order_number, operation, created_millis, not_after_millis, is_cancel_requested, state) VALUES (?, ?, ?, ?, ?, ?, 0, 'OPEN')",
-        key,
-        gatewayId,
-        number,
-        formatOperation(operation),
-        createdAt.toEpochMilli(),
-        operation instanceof Operation.Transfer transfer
-            ? Objects.requireNonNullElse(transfer.notAfterMillis(), Long.MAX_VALUE)
-            : Long.MAX_VALUE);
+        rows);
   }
 
   /** Gives the open orders of {@code otherGatewayId} to this gateway, and returns their count. */
@@ -123,14 +142,24 @@ public final class OrderRows {
 
   /** Returns the order of any gateway. */
   public @Nullable Order findOrder(Connection connection, String key) throws SQLException {
-    List<Row> rows =
-        Sql.queryRows(
-            connection,
-            1,
-            OrderRows::readRow,
-            "SELECT * FROM zinnia_orders WHERE idempotency_key = ?",
-            key);
-    return rows.isEmpty() ? null : rows.getFirst().order;
+    // A database can take different keys as equal.
+    return findOrders(connection, List.of(key)).values().stream().findAny().orElse(null);
+  }
+
+  /** Returns, by key, the orders of any gateway that have one of {@code keys}. */
+  public Map<String, Order> findOrders(Connection connection, List<String> keys)
+      throws SQLException {
+    Map<String, Order> orders = new HashMap<>();
+    for (List<String> part : Lists.partition(keys, LOOKUP_KEY_COUNT)) {
+      Sql.queryRows(
+              connection,
+              0,
+              OrderRows::readRow,
+              String.join(" UNION ALL ", Collections.nCopies(part.size(), SELECT_ORDER)),
+              part.toArray())
+          .forEach(row -> orders.put(row.order.idempotencyKey(), row.order));
+    }
+    return orders;
   }
 
   public boolean requestCancel(Connection connection, String key) throws SQLException {
@@ -166,19 +195,24 @@ public final class OrderRows {
   }
 
   /**
-   * Stores the state of {@code order}. Returns false if another relay has done that, or if the
-   * database has lost the order. Its key can then belong to another one.
+   * Stores the states of {@code orders}. The result is 0 for one that another relay has stored, or
+   * that the database has lost, and otherwise 1. A lost order's key can belong to another one.
    */
-  boolean finishOrder(Connection connection, Order order) throws SQLException {
-    return Sql.executeUpdate(
-            connection,
-            "UPDATE zinnia_orders SET state = ? WHERE idempotency_key = ? AND gateway_id = ? AND operation = ? AND created_millis = ? AND state = 'OPEN'",
-            order.state().name(),
-            order.idempotencyKey(),
-            gatewayId,
-            formatOperation(order.operation()),
-            order.createdAt().toEpochMilli())
-        == 1;
+  int[] finishOrders(Connection connection, List<Order> orders) throws SQLException {
+    // Without "+ 0", a planner with old statistics scans all open orders for each row.
+    return Sql.executeUpdates(
+        connection,
+        "UPDATE zinnia_orders SET state = ? WHERE idempotency_key = ? AND gateway_id + 0 = ? AND operation = ? AND created_millis = ? AND state = 'OPEN'",
+        Lists.transform(
+            orders,
+            order ->
+                new Object[] {
+                  order.state().name(),
+                  order.idempotencyKey(),
+                  gatewayId,
+                  formatOperation(order.operation()),
+                  order.createdAt().toEpochMilli()
+                }));
   }
 
   private static String formatOperation(Operation operation) {

@@ -1,5 +1,6 @@
 package org.zinnia.client.relay;
 
+import com.google.common.collect.Lists;
 import java.sql.Connection;
 import java.sql.SQLException;
 import java.time.Instant;
@@ -35,6 +36,7 @@ public final class OrderSession implements AutoCloseable {
   private static final int WINDOW_SIZE = 32_768;
   private static final int TRANSACTION_ORDER_COUNT = 1_024;
   private static final long CANCEL_POLL_MILLIS = 250;
+  private static final long MAXIMUM_CANCEL_POLL_MILLIS = 5_000;
 
   /** A restored database can have open orders below the cursor, so that restarts this often. */
   private static final long RESCAN_INTERVAL_MILLIS = 2_000;
@@ -97,13 +99,18 @@ public final class OrderSession implements AutoCloseable {
     storeResults(nowMillis);
     submitOpenOrders();
     if (nowMillis >= nextCancelPollMillis && !sentOrders.isEmpty()) {
-      nextCancelPollMillis = nowMillis + CANCEL_POLL_MILLIS;
+      long startMillis = runtime.getNowMillis();
       // These include the orders beyond the window, which a suspension keeps full.
       Instant now = runtime.getClock().instant();
       for (OrderRows.Row row :
           readRows(connection -> rows.listOrdersToCancel(connection, now, WINDOW_SIZE))) {
         submitOrder(row, /* isCancel= */ true);
       }
+      // The query reads every open order, so a large backlog gets it less often.
+      long durationMillis = runtime.getNowMillis() - startMillis;
+      nextCancelPollMillis =
+          startMillis
+              + Math.clamp(10 * durationMillis, CANCEL_POLL_MILLIS, MAXIMUM_CANCEL_POLL_MILLIS);
     }
     checkKey(nowMillis);
   }
@@ -187,8 +194,10 @@ public final class OrderSession implements AutoCloseable {
     groupSize = Math.max(1, group.size() / 4);
     Sql.setIdleTimeout(connection);
     Order first = null;
-    for (FinalOrder next : group) {
-      if (rows.finishOrder(connection, next.order)) {
+    int[] rowCounts = rows.finishOrders(connection, Lists.transform(group, FinalOrder::order));
+    for (int index = 0; index < group.size(); index++) {
+      FinalOrder next = group.get(index);
+      if (rowCounts[index] == 1) {
         first = first == null ? next.order : first;
         sink.storeResult(connection, next.order, next.receipt);
       }

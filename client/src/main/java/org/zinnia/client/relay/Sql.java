@@ -165,6 +165,25 @@ public final class Sql {
     }
   }
 
+  /** Runs {@code sql} for each element of {@code parameterRows}, and returns the row counts. */
+  public static int[] executeUpdates(
+      Connection connection, String sql, List<Object[]> parameterRows) throws SQLException {
+    int[] rowCounts = new int[parameterRows.size()];
+    try (PreparedStatement statement = connection.prepareStatement(sql)) {
+      // Another driver can answer a batch without the counts.
+      boolean usesBatch = isPostgres(connection);
+      for (int index = 0; index < rowCounts.length; index++) {
+        setParameters(statement, parameterRows.get(index));
+        if (usesBatch) {
+          statement.addBatch();
+        } else {
+          rowCounts[index] = statement.executeUpdate();
+        }
+      }
+      return usesBatch ? statement.executeBatch() : rowCounts;
+    }
+  }
+
   /** Returns at most {@code maximumCount} rows, or all of them if that is 0. */
   public static <T> List<T> queryRows(
       Connection connection,
