@@ -82,7 +82,7 @@ final class MockSubmitSession {
             .toList();
     Reason refusal =
         contents.stream().anyMatch(replica.isCensored)
-            ? Reason.REASON_MIXED_GROUP
+            ? replica.censorReason
             : findReplicaRefusal(isLastOfSeveral);
     if (refusal != null) {
       contents.forEach(content -> addRefusal(response, content, refusal));

@@ -10,6 +10,7 @@ import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.extension.RegisterExtension;
+import org.zinnia.client.grpc.Wire;
 import org.zinnia.protocol.entry.Operation;
 
 /** Which replicas get a client's groups. Banks 0 to 3 are near, and all times are simulated. */
@@ -91,12 +92,13 @@ class SpreadingTest {
   void savesAnEntryThatEveryReplicaOfItsSiteRefuses() {
     for (MockReplica replica : cluster.replicas.subList(0, NEAR_COUNT)) {
       replica.isCensored = content -> content.operation() instanceof Operation.Cancel;
+      replica.censorReason = Wire.Refusal.Reason.REASON_OVERLOADED;
     }
     submitTransfers(1_100, 1, 1);
     process.runFor(2_000);
 
     var censored = client.cancel("key");
-    process.runFor(7_000);
+    submitTransfers(1, 10, 7_000);
 
     assertThat(censored.getSaved()).isDone();
   }
