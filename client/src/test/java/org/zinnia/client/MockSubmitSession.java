@@ -79,6 +79,7 @@ final class MockSubmitSession {
     contents =
         contents.stream()
             .filter(content -> replica.chain.getArrivalIndex(content.id()) != replica.omittedIndex)
+            .filter(replica.isOmitted.negate())
             .toList();
     Reason refusal =
         contents.stream().anyMatch(replica.isCensored)

@@ -2,10 +2,13 @@ package org.zinnia.client;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.extension.RegisterExtension;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.zinnia.protocol.entry.Operation;
 
 /** The replicas at the two nearest distances omit one entry, and deliver the other receipts. */
 class OmittingNeighborsTest {
@@ -74,6 +77,52 @@ class OmittingNeighborsTest {
       process.runFor(8_000);
 
       assertThat(omitted.getSaved()).as("receipt within 8 s").isDone();
+    }
+  }
+
+  /** Each faulty replica omits the entries above its own amount, so most failovers save one. */
+  @Test
+  void passesFaultySitesThatEachSaveOnlyTheOldestEntry() {
+    configureFaultySites(0, 4_500);
+    var saved = new AtomicInteger();
+    for (MockReplica replica : cluster.replicas.subList(0, FAULTY_COUNT)) {
+      replica.omittedIndex = -1;
+      var allowedAmount = new AtomicInteger();
+      replica.isOmitted =
+          content -> {
+            int limit =
+                allowedAmount.updateAndGet(last -> last > 0 ? last : saved.incrementAndGet());
+            return ((Operation.Transfer) content.operation()).amount() > limit;
+          };
+    }
+    try (var process = new SimulatedProcess(cluster)) {
+      var client = process.openClient(builder -> builder.setGroupLimit(1));
+      process.runFor(3_000);
+
+      var submissions =
+          LongStream.rangeClosed(1, 20)
+              .mapToObj(amount -> client.submit(MockChain.createTransfer(amount)))
+              .toList();
+      process.runFor(8_000);
+
+      assertThat(submissions).allMatch(Submission::isSavedResultDone);
+    }
+  }
+
+  @Test
+  void passesTwoFaultySitesWithinEightSecondsWhileTheOthersAreIdle() {
+    configureFaultySites(0, 0);
+    try (var process = new SimulatedProcess(cluster)) {
+      var client = process.openClient();
+      process.runFor(3_000);
+
+      var omitted = client.submit(MockChain.createTransfer(1));
+      for (int number = 0; number < 20; number++) {
+        cluster.chain.executeEntry(MockChain.createContent(number, new Operation.Cancel()));
+        process.runFor(400);
+      }
+
+      assertThat(omitted.getSaved()).isDone();
     }
   }
 

@@ -85,9 +85,10 @@ public final class ReplicaSelector {
   private long comparisonMillis = Long.MIN_VALUE / 2;
   private long comparedWaitMillis;
 
-  /** When a compared replica last claimed to deliver receipts. */
-  private long receiptClaimMillis = Long.MIN_VALUE / 2;
+  /** When compared replicas last claimed to deliver receipts, or to have new blocks. */
+  private long commitClaimMillis = Long.MIN_VALUE / 2;
 
+  private long comparedHeight = Long.MAX_VALUE;
   private long backoffMillis = MINIMUM_BACKOFF_MILLIS;
   private long returnIntervalMillis = RETURN_INTERVAL_MILLIS;
 
@@ -126,9 +127,9 @@ public final class ReplicaSelector {
         || state == Wire.ReplicaState.REPLICA_STATE_RECONFIGURING;
   }
 
-  /** Returns whether the last comparisons have found a replica that claims to deliver receipts. */
+  /** Returns whether the last comparisons suggest that the cluster commits blocks. */
   public boolean isClusterCommitting(long nowMillis) {
-    return nowMillis - receiptClaimMillis < 2 * MAXIMUM_COMPARISON_INTERVAL_MILLIS;
+    return nowMillis - commitClaimMillis < 2 * MAXIMUM_COMPARISON_INTERVAL_MILLIS;
   }
 
   /** Returns whether a wait is a reason to move to a replica with {@code latencyMillis}. */
@@ -263,9 +264,7 @@ public final class ReplicaSelector {
     boolean isOverdue = startWaitMillis > timeoutMillis;
     Consumer<ProbeRound> selectFaster =
         probes -> {
-          for (ProbeRound.Answer answer : probes.listAnswers(next -> getLatencyMillis(next) > 0)) {
-            receiptClaimMillis = Math.max(receiptClaimMillis, answer.requestMillis());
-          }
+          recordCommitClaims(probes);
           List<ProbeRound.Answer> faster =
               probes.listAnswers(answer -> isFaster(answer, waitMillis.getAsLong()));
           List<ProbeRound.Answer> alternatives =
@@ -342,6 +341,22 @@ public final class ReplicaSelector {
                     Wire.ReplicaState.REPLICA_STATE_UNSPECIFIED,
                     Caller.describeFailure(failure)));
     return round;
+  }
+
+  /** An idle replica has no latency to report, but its height rises. */
+  private void recordCommitClaims(ProbeRound probes) {
+    List<ProbeRound.Answer> answers = probes.listAnswers(this::isUsable);
+    boolean isCommitting = answers.stream().anyMatch(answer -> getLatencyMillis(answer) > 0);
+    if (!probes.isAwaitingAnswers() && !answers.isEmpty()) {
+      long[] heights =
+          answers.stream()
+              .mapToLong(answer -> answer.response().getView().getHeight())
+              .sorted()
+              .toArray();
+      isCommitting |= heights[heights.length / 2] > comparedHeight;
+      comparedHeight = heights[heights.length / 2];
+    }
+    commitClaimMillis = isCommitting ? caller.getLoop().getNowMillis() : commitClaimMillis;
   }
 
   private void selectReplica(ProbeRound probes, boolean isStandby) {

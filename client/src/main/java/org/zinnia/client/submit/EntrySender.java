@@ -72,7 +72,7 @@ final class EntrySender implements ReplicaSelector.Handler, RequestScheduler.Han
     this.handler = handler;
     ranking = new ReplicaRanking(caller, order, preferredCount);
     selector = new ReplicaSelector(caller, this, ranking);
-    timeouts = new StreamTimeouts(outbox, selector, timeoutMillis);
+    timeouts = new StreamTimeouts(outbox, selector, backlog, timeoutMillis);
     history = caller.getRuntime().getHistory();
     pool =
         new StreamPool(
@@ -136,7 +136,9 @@ final class EntrySender implements ReplicaSelector.Handler, RequestScheduler.Han
     if (primary == null || !primary.isWritable) {
       boolean isStandby = primary != null && ReplicaSelector.isChangingEpoch(primary.state);
       selector.searchReplicas(getBank(), isStandby, nowMillis);
-    } else if (!isDrainingBacklog(nowMillis)) {
+    } else if (!isDrainingBacklog(nowMillis)
+        && !outbox.isFailoverPending()
+        && outbox.getWaitMillis(primary, nowMillis) <= timeouts.baseMillis / 2) {
       selector.searchBetter(
           primary.bank, pool.getReceiptHeight(), primary.latency.getMeanMillis(), nowMillis);
     }
@@ -197,7 +199,7 @@ final class EntrySender implements ReplicaSelector.Handler, RequestScheduler.Han
     if (outbox.rate.isBusy() && !wasBusy) {
       pool.spreadStreams(nowMillis);
     }
-    long medianMillis = backlog.isRecent(nowMillis) ? 0 : pool.getMedianLatencyMillis(nowMillis);
+    long medianMillis = pool.getMedianLatencyMillis(nowMillis);
     for (SubmitStream stream : pool.listStreams()) {
       String cause =
           timeouts.findFault(stream, stream == pool.findPrimary(), medianMillis, nowMillis);
@@ -296,8 +298,10 @@ final class EntrySender implements ReplicaSelector.Handler, RequestScheduler.Han
       // An interruption restarts the waits, so other receipts must not excuse an omitted one.
       if (oldest == null || oldest.queue == null) {
         stream.interruptionCount = 0;
-        timeouts.recordProgress();
-        selector.recordProgress();
+        if (!outbox.isFailoverPending()) {
+          timeouts.recordProgress();
+          selector.recordProgress();
+        }
       }
     }
   }

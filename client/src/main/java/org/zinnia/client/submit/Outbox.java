@@ -119,6 +119,12 @@ final class Outbox {
     return oldest;
   }
 
+  /** Returns whether the oldest submission has been through a failover. */
+  boolean isFailoverPending() {
+    TrackedSubmission oldest = findOldestSubmission();
+    return oldest != null && oldest.hasMoved;
+  }
+
   int getInFlightCount() {
     return cancels.getInFlightCount() + entries.getInFlightCount() + deferred.getInFlightCount();
   }
@@ -358,7 +364,10 @@ final class Outbox {
         hasRepeats = next.sendCount > 0;
         previousGroup = next.group;
         groups.getLast().add(new Group.Item(next.getId(), next.getOutgoingOperation()));
-        next.sentMillis = stream.hasSendTime(next) ? next.sentMillis : nowMillis;
+        if (!stream.hasSendTime(next)) {
+          next.hasMoved = next.group != null;
+          next.sentMillis = nowMillis;
+        }
         next.sendCount++;
         queue.markInFlight(next, group);
         entryCount++;

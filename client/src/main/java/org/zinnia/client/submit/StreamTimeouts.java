@@ -11,20 +11,17 @@ final class StreamTimeouts {
    */
   private static final int SHORT_TIMEOUT_COUNT = 2;
 
-  /** Otherwise each consecutive timeout is longer, up to this many times {@link #baseMillis}. */
+  /** In a stall each consecutive timeout is longer, up to this many times {@link #baseMillis}. */
   private static final int MAXIMUM_FACTOR = 3;
-
-  /**
-   * A replica's own slow receipts can extend its timeout to this many times {@link #baseMillis}.
-   */
-  private static final int SLOW_RECEIPT_FACTOR = 2;
 
   final long baseMillis;
   private final Outbox outbox;
   private final ReplicaSelector selector;
+  private final OutageBacklog backlog;
   private int consecutiveTimeoutCount;
 
-  StreamTimeouts(Outbox outbox, ReplicaSelector selector, long baseMillis) {
+  StreamTimeouts(Outbox outbox, ReplicaSelector selector, OutageBacklog backlog, long baseMillis) {
+    this.backlog = backlog;
     this.selector = selector;
     this.outbox = outbox;
     this.baseMillis = baseMillis;
@@ -34,7 +31,7 @@ final class StreamTimeouts {
     return MAXIMUM_FACTOR * baseMillis;
   }
 
-  /** The oldest submission has its receipt. */
+  /** The oldest submission has its receipt, and so has each that has been through a failover. */
   void recordProgress() {
     consecutiveTimeoutCount = 0;
   }
@@ -50,11 +47,9 @@ final class StreamTimeouts {
       return null;
     }
     long waitMillis = outbox.getWaitMillis(stream, nowMillis);
-    long timeoutMillis =
-        Math.max(
-            isPrimary ? getTimeoutMillis(nowMillis) : baseMillis,
-            Math.min(stream.latency.getMinimumTimeoutMillis(), SLOW_RECEIPT_FACTOR * baseMillis));
-    if (waitMillis > timeoutMillis) {
+    if (waitMillis > baseMillis / 2
+        && waitMillis
+            > getTimeoutMillis(stream, isPrimary ? consecutiveTimeoutCount : 0, nowMillis)) {
       consecutiveTimeoutCount += isPrimary ? 1 : 0;
       return "no receipt within the timeout";
     }
@@ -70,16 +65,24 @@ final class StreamTimeouts {
     long groupMillis = stream.getWaitMillis(nowMillis);
     stream.wasLate =
         medianMillis > 0
+            && !backlog.isRecent(nowMillis)
             && groupMillis > Limits.SLOW_WAIT_MILLIS
             && ReplicaSelector.isMuchSlower(groupMillis, medianMillis);
     return wasLate && stream.wasLate ? "other replicas deliver receipts much sooner" : null;
   }
 
-  private long getTimeoutMillis(long nowMillis) {
-    return consecutiveTimeoutCount > 0
-            && consecutiveTimeoutCount <= SHORT_TIMEOUT_COUNT
-            && selector.isClusterCommitting(nowMillis)
-        ? baseMillis / 2
-        : baseMillis * Math.min(1 + consecutiveTimeoutCount, MAXIMUM_FACTOR);
+  private long getTimeoutMillis(SubmitStream stream, int timeoutCount, long nowMillis) {
+    boolean isCommitting = selector.isClusterCommitting(nowMillis);
+    boolean isAfterOutage = backlog.isRecent(nowMillis);
+    if (isCommitting && !isAfterOutage && timeoutCount > 0 && timeoutCount <= SHORT_TIMEOUT_COUNT) {
+      return baseMillis / 2;
+    }
+    // The replica's own slow receipts extend its timeout, most of all while a backlog drains.
+    long extendedMillis =
+        Math.min(
+            stream.latency.getMinimumTimeoutMillis(),
+            isAfterOutage ? getLongestMillis() : baseMillis + baseMillis / 2);
+    int factor = isCommitting && !isAfterOutage ? 1 : Math.min(1 + timeoutCount, MAXIMUM_FACTOR);
+    return Math.max(extendedMillis, factor * baseMillis);
   }
 }

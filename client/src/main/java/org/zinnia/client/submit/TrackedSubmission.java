@@ -78,6 +78,10 @@ final class TrackedSubmission implements Submission {
 
   boolean isInFlight;
   int sendCount;
+
+  /** Whether its wait has restarted, as after a failover. */
+  boolean hasMoved;
+
   BankSet refusingBanks = BankSet.EMPTY;
 
   /** The next submission with the same id. It belongs to the {@link SubmissionRegistry}. */
