@@ -285,6 +285,34 @@ class FailoverTest {
   }
 
   @Test
+  void leavesItsDegradedReplicaForOneThatIsNeitherDegradedNorLeadingAndReturnsLater() {
+    var client = openClient();
+    cluster.replicas.get(0).isDegraded = true;
+    cluster.replicas.get(1).isDegraded = true;
+    cluster.replicas.get(3).isLeading = true;
+
+    cluster.replicas.getFirst().sendLag(0);
+    process.runFor(400);
+    assertThat(client.getStatus().bank()).isEqualTo(2);
+    process.runFor(60_000);
+    assertThat(cluster.replicas.getFirst().streamCount).hasValue(1);
+
+    cluster.replicas.getFirst().isDegraded = false;
+    process.runUntil(() -> client.getStatus().bank() == 0);
+  }
+
+  @Test
+  void staysIfEveryReplicaIsDegraded() {
+    var client = openClient();
+    cluster.replicas.forEach(replica -> replica.isDegraded = true);
+
+    process.awaitSaved(client.submit(createTransfer(1)));
+    process.runFor(30_000);
+
+    assertThat(client.getStatus().bank()).isZero();
+  }
+
+  @Test
   void leavesAReplicaThatAnswersJustWithinTheTimeout() {
     var client = openClient();
     cluster.replicas.forEach(replica -> replica.latencyMillis = 400);

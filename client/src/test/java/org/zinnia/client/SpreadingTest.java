@@ -118,6 +118,21 @@ class SpreadingTest {
   }
 
   @Test
+  void avoidsADegradedReplicaAndSparesTheLeader() {
+    cluster.replicas.get(1).isDegraded = true;
+    cluster.replicas.get(2).isLeading = true;
+    submitTransfers(2, 1, 1_500);
+    clearCounts();
+
+    submitTransfers(2, 1, 600);
+
+    assertThat(cluster.replicas.get(1).entryCount).hasValue(0);
+    assertThat(cluster.replicas.get(2).entryCount).hasValueLessThan(listEntryCounts().get(3) / 2);
+    assertThat(cluster.replicas.subList(NEAR_COUNT, REPLICA_COUNT))
+        .anyMatch(replica -> replica.streamCount.get() > 0);
+  }
+
+  @Test
   void continuesAtTheNextSiteWhenItsOwnIsLost() {
     submitTransfers(2, 1, 1_500);
 

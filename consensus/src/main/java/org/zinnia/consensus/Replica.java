@@ -89,6 +89,11 @@ public final class Replica {
     }
   }
 
+  /** Returns whether this replica's machine is slow now, while most others are not. */
+  public boolean isDegraded() {
+    return context.getSlowness().isDegraded();
+  }
+
   public void onMessage(PublicKey key, Message message) {
     Peer peer = context.getPeers().getPeer(key);
     if (peer == null) {

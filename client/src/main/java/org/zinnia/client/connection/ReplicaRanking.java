@@ -154,7 +154,7 @@ public final class ReplicaRanking {
         .toList();
   }
 
-  boolean isPreferred(int bank) {
+  public boolean isPreferred(int bank) {
     return order.subList(0, preferredCount).contains(bank);
   }
 

@@ -55,6 +55,11 @@ public final class ReplicaSelector {
 
   private static final long MAXIMUM_COMPARISON_INTERVAL_MILLIS = 1_000;
 
+  private static final long COMPARISON_MARGIN_MILLIS = 150;
+
+  /** Above this the cluster has queues, which differ between replicas, so the margin grows. */
+  private static final long BUSY_LATENCY_MILLIS = 1_000;
+
   /** A farther link that loses packets carries less than a replica over its capacity does. */
   private static final long MAXIMUM_SPREAD_ROUND_TRIP_MILLIS = 100;
 
@@ -132,11 +137,6 @@ public final class ReplicaSelector {
     return nowMillis - commitClaimMillis < 2 * MAXIMUM_COMPARISON_INTERVAL_MILLIS;
   }
 
-  /** Returns whether a wait is a reason to move to a replica with {@code latencyMillis}. */
-  public static boolean isMuchSlower(long waitMillis, long latencyMillis) {
-    return waitMillis > latencyMillis + latencyMillis / 2;
-  }
-
   /** A replica far below {@code receiptHeight} may be writable, but its receipts would be late. */
   public static boolean isCaughtUp(Wire.ReplicaView view, long receiptHeight) {
     return view.getHeight() >= receiptHeight - MAXIMUM_LAG_BLOCK_COUNT;
@@ -193,20 +193,24 @@ public final class ReplicaSelector {
                             <= Math.max(Limits.SLOW_WAIT_MILLIS, latencyMillis))
                 .filter(
                     answer ->
-                        hasCapacity(answer) || (isNear(answer.bank()) && !isNear(currentBank)))
+                        hasCapacity(answer)
+                            || (isNear(answer.bank())
+                                && !isNear(currentBank)
+                                && !answer.response().getView().getDegraded()))
                 .findFirst()
                 .ifPresent(this::connectReplica);
     startRound(better, selectBetter).probeBest(PARALLEL_PROBE_COUNT);
   }
 
   /**
-   * Leaves a replica that is over its capacity for a near one that is not. This also happens during
-   * an epoch change, when nothing is in flight. A move restarts the timeouts, so it suspends the
-   * replica as a timeout would: faulty replicas cannot pass a client back and forth.
+   * Leaves a replica that is degraded or over its capacity, for a near one that is neither. This
+   * also happens during an epoch change, when nothing is in flight. A move restarts the timeouts,
+   * so it suspends the replica as a timeout would: faulty replicas cannot pass a client back and
+   * forth.
    */
   public void searchFreeCapacity(
       int currentBank, boolean isWritable, long receiptHeight, long nowMillis) {
-    if (ranking.isPreferred(currentBank) || nowMillis < nextSpreadMillis) {
+    if (nowMillis < nextSpreadMillis) {
       return;
     }
     boolean hasPaused =
@@ -415,12 +419,16 @@ public final class ReplicaSelector {
     long latencyMillis = getLatencyMillis(answer);
     long roundTripMillis =
         caller.getRuntime().getDistances().getRoundTripMillis(caller, answer.bank());
+    long marginMillis =
+        Math.max(
+            COMPARISON_MARGIN_MILLIS,
+            Math.min(latencyMillis - BUSY_LATENCY_MILLIS, latencyMillis / 2));
     // In a stall of the cluster, the replica's latency has grown since its answer too.
     long ageMillis = caller.getLoop().getNowMillis() - answer.requestMillis();
     return isUsable(answer)
         && latencyMillis > 0
         && waitMillis > Math.max(Limits.SLOW_WAIT_MILLIS, roundTripMillis)
-        && isMuchSlower(waitMillis - Math.max(roundTripMillis, ageMillis), latencyMillis);
+        && waitMillis - Math.max(roundTripMillis, ageMillis) > latencyMillis + marginMillis;
   }
 
   private static long getLatencyMillis(ProbeRound.Answer answer) {
@@ -436,7 +444,10 @@ public final class ReplicaSelector {
   }
 
   private boolean hasCapacity(ProbeRound.Answer answer) {
-    return !answer.response().getAtCapacity() || ranking.isPreferred(answer.bank());
+    Wire.ReplicaView view = answer.response().getView();
+    return !view.getDegraded()
+        && (ranking.isPreferred(answer.bank())
+            || !(answer.response().getAtCapacity() || view.getLeading()));
   }
 
   private boolean isNear(int bank) {

@@ -117,7 +117,7 @@ final class EntrySender implements ReplicaSelector.Handler, RequestScheduler.Han
 
   boolean isFinalityDelayReported() {
     SubmitStream primary = pool.findPrimary();
-    return primary != null && primary.isFinalityDelayed;
+    return primary != null && primary.view.getFinalityDelayed();
   }
 
   /** Returns whether other work should wait for the entries of the last epoch change's outage. */
@@ -217,7 +217,9 @@ final class EntrySender implements ReplicaSelector.Handler, RequestScheduler.Han
 
   private void searchFreeCapacity(long nowMillis) {
     SubmitStream primary = pool.findPrimary();
-    if (primary != null && primary.isOverCapacity) {
+    if (primary != null
+        && (primary.view.getDegraded()
+            || (primary.isOverCapacity && !ranking.isPreferred(primary.bank)))) {
       selector.searchFreeCapacity(
           primary.bank, primary.isWritable, primary.receiptHeight, nowMillis);
     }
@@ -232,7 +234,7 @@ final class EntrySender implements ReplicaSelector.Handler, RequestScheduler.Han
     long waitMillis = outbox.getWaitMillis(stream, nowMillis);
     return backlog.isRecent(nowMillis)
         ? Math.min(waitMillis, nowMillis - stream.lastReceiptMillis)
-        : Math.max(waitMillis, stream.lagMillis);
+        : Math.max(waitMillis, Integer.toUnsignedLong(stream.view.getLagMillis()));
   }
 
   private void followEpoch() {
@@ -311,8 +313,7 @@ final class EntrySender implements ReplicaSelector.Handler, RequestScheduler.Han
     boolean isFirst = !stream.hasResponded;
     stream.hasResponded = true;
     stream.state = view.getState();
-    stream.lagMillis = Integer.toUnsignedLong(view.getLagMillis());
-    stream.isFinalityDelayed = view.getFinalityDelayed();
+    stream.view = view;
     boolean isCurrent = view.getEpoch() == history.getEpoch();
     boolean isWritable = isCurrent && stream.state == Wire.ReplicaState.REPLICA_STATE_ACTIVE;
     boolean holdsEntries = isCurrent && !isWritable && view.getHoldsEntries();

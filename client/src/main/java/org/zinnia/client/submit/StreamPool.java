@@ -5,6 +5,7 @@ import java.util.List;
 import java.util.function.IntFunction;
 import org.jspecify.annotations.Nullable;
 import org.zinnia.client.connection.ReplicaRanking;
+import org.zinnia.client.grpc.Wire;
 import org.zinnia.client.submit.SentGroups.SentGroup;
 
 /**
@@ -23,6 +24,9 @@ final class StreamPool {
 
   /** A usual group of a busy client. Without it, a slow stream would cost nothing while idle. */
   private static final int COST_ENTRY_COUNT = 64;
+
+  private static final int LEADER_COST_FACTOR = 3;
+  private static final int DEGRADED_COST_FACTOR = 32;
 
   /**
    * Then an entry stays with the primary stream, where its wait leads to a timeout. Faulty replicas
@@ -105,7 +109,11 @@ final class StreamPool {
       for (SubmitStream stream : streams) {
         if (isUsable(stream) && stream.getFreeCount(SendQueue.Kind.ENTRIES, nowMillis) > 0) {
           double millis = Math.max(1, stream.estimateLatencyMillis(usualMillis, nowMillis));
-          double cost = (stream.groups.getInFlightCount() + COST_ENTRY_COUNT) * millis * millis;
+          double cost =
+              (stream.groups.getInFlightCount() + COST_ENTRY_COUNT)
+                  * millis
+                  * millis
+                  * getCostFactor(stream.view);
           best = cost < bestCost ? stream : best;
           bestCost = Math.min(cost, bestCost);
         }
@@ -144,7 +152,7 @@ final class StreamPool {
       }
       if (stream != null && !stream.isAbandoned && readyCount < targetCount) {
         stream.select(nowMillis);
-        readyCount += stream.isReady() ? 1 : 0;
+        readyCount += stream.isReady() && !stream.view.getDegraded() ? 1 : 0;
         connectingCount +=
             !stream.hasResponded && nowMillis - stream.openMillis < CONNECT_GRACE_MILLIS ? 1 : 0;
       }
@@ -185,6 +193,11 @@ final class StreamPool {
   /** Returns the height of the highest verified receipt that an open stream has delivered. */
   long getReceiptHeight() {
     return streams.stream().mapToLong(stream -> stream.receiptHeight).max().orElse(0);
+  }
+
+  /** A claim can only make its own replica less attractive. */
+  private static int getCostFactor(Wire.ReplicaView view) {
+    return view.getDegraded() ? DEGRADED_COST_FACTOR : view.getLeading() ? LEADER_COST_FACTOR : 1;
   }
 
   private boolean isUsable(SubmitStream stream) {

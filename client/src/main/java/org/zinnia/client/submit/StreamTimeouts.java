@@ -67,7 +67,7 @@ final class StreamTimeouts {
         medianMillis > 0
             && !backlog.isRecent(nowMillis)
             && groupMillis > Limits.SLOW_WAIT_MILLIS
-            && ReplicaSelector.isMuchSlower(groupMillis, medianMillis);
+            && groupMillis > medianMillis + medianMillis / 2;
     return wasLate && stream.wasLate ? "other replicas deliver receipts much sooner" : null;
   }
 

@@ -33,9 +33,7 @@ final class SubmitStream {
   boolean holdsEntries;
 
   /** What the replica reported last; unverified. */
-  boolean isFinalityDelayed;
-
-  long lagMillis;
+  Wire.ReplicaView view = Wire.ReplicaView.getDefaultInstance();
 
   /** Whether the replica claims to serve more than its share of the gateways. */
   boolean isOverCapacity;

@@ -13,17 +13,24 @@ import org.zinnia.consensus.api.ReplicaStatus;
 import org.zinnia.history.receipt.ChainReader;
 import org.zinnia.ledger.api.DataUnavailableException;
 import org.zinnia.node.host.ReplicaHost;
+import org.zinnia.protocol.committee.ReplicaIdentity;
 import org.zinnia.protocol.epoch.EpochHistory;
 
 /** What the API tells callers about this replica's state. Thread-safe. */
 public final class ReplicaViews {
   private static final int MAXIMUM_RECORD_BYTES = Limits.MAXIMUM_RESPONSE_BYTES / 4;
 
+  /** A machine that was slow is usually slow again soon, and each time some transfers are late. */
+  private static final long DEGRADED_MILLIS = 30_000;
+
   private record EncodedRecords(EpochHistory history, List<ByteString> records) {}
 
   private final ReplicaHost host;
 
   private volatile @Nullable EncodedRecords encodedRecords;
+
+  private volatile boolean isDegraded;
+  private long degradedUntilMillis = Long.MIN_VALUE;
 
   public ReplicaViews(ReplicaHost host) {
     this.host = host;
@@ -71,6 +78,14 @@ public final class ReplicaViews {
     }
   }
 
+  /** Returns whether the views have changed. One thread only. */
+  public boolean recordDegradation(boolean isDegradedNow, long nowMillis) {
+    degradedUntilMillis = isDegradedNow ? nowMillis + DEGRADED_MILLIS : degradedUntilMillis;
+    boolean wasDegraded = isDegraded;
+    isDegraded = nowMillis < degradedUntilMillis;
+    return isDegraded != wasDegraded;
+  }
+
   public boolean isWritable(ReplicaStatus status) {
     return host.isWritable(status);
   }
@@ -114,12 +129,17 @@ public final class ReplicaViews {
   }
 
   public Wire.ReplicaView createView(ChainHead head, ReplicaState state) {
+    ReplicaStatus status = host.getStatus();
+    ReplicaIdentity leader = status.committee().getSeats().get(status.leader());
     return Wire.ReplicaView.newBuilder()
         .setState(encodeState(state))
         .setEpoch(head.history().getEpoch())
         .setHeight(new ChainReader(host.getStore(), head).getReadableHeight())
         .setStale(head.isStale() || isCutOff(state) || isChangingEpoch(state))
-        .setFinalityDelayed(host.getStatus().finality().isDelayed())
+        .setFinalityDelayed(status.finality().isDelayed())
+        .setDegraded(isDegraded)
+        .setLeading(
+            leader != null && leader.transportKey().equals(host.getTransportKey().getPublicKey()))
         .build();
   }
 

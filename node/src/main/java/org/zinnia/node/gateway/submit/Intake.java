@@ -18,6 +18,7 @@ import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 import org.zinnia.client.grpc.Wire;
+import org.zinnia.consensus.Replica;
 import org.zinnia.consensus.api.ChainHead;
 import org.zinnia.consensus.api.ReplicaListener;
 import org.zinnia.consensus.api.ReplicaState;
@@ -44,6 +45,7 @@ public final class Intake implements ReplicaListener, AutoCloseable {
   private static final Logger LOGGER = LoggerFactory.getLogger(Intake.class);
 
   private static final long RETRY_INTERVAL_MILLIS = 250;
+  private static final long DEGRADATION_INTERVAL_MILLIS = 100;
 
   /** {@code request} is null at the end of the caller's input. */
   private record QueuedRequest(SubmitSession session, Wire.@Nullable SubmitRequest request) {}
@@ -82,6 +84,7 @@ public final class Intake implements ReplicaListener, AutoCloseable {
   private int announcedEpoch;
   private boolean holdsEntries;
   private boolean isDelayAnnounced;
+  private boolean isCheckingDegradation;
 
   public Intake(ReplicaHost host, ReplicaViews views, ChainAccess chain, BacklogPhase backlog) {
     this.backlog = backlog;
@@ -122,6 +125,11 @@ public final class Intake implements ReplicaListener, AutoCloseable {
         () -> runTask(() -> finalProofs.sendOverdueProofs(chain.createReader(host.getHead()))),
         FinalProofSender.MAXIMUM_DELAY_MILLIS / 2,
         FinalProofSender.MAXIMUM_DELAY_MILLIS / 2,
+        TimeUnit.MILLISECONDS);
+    thread.scheduleWithFixedDelay(
+        () -> runTask(this::checkDegradation),
+        DEGRADATION_INTERVAL_MILLIS,
+        DEGRADATION_INTERVAL_MILLIS,
         TimeUnit.MILLISECONDS);
     thread.scheduleWithFixedDelay(
         () -> runTask(this::updateBacklog),
@@ -328,6 +336,24 @@ public final class Intake implements ReplicaListener, AutoCloseable {
     boolean canBatchEarly =
         status.isReplayDerived() && status.epoch() == announcedEpoch && !host.isDiskLow();
     return canBatchEarly && pending.hasQueuedEntries() ? backlog.takeEarlyLimit() : 0;
+  }
+
+  /** The work of a start or a recovery says nothing about the machine. */
+  private void checkDegradation() {
+    if (!isCheckingDegradation) {
+      isCheckingDegradation = true;
+      host.callReplica(Replica::isDegraded)
+          .exceptionally(_ -> false)
+          .thenAcceptAsync(
+              isDegraded -> {
+                isCheckingDegradation = false;
+                boolean isSteady = host.getStatus().isWritable() && !backlog.isActive();
+                if (views.recordDegradation(isDegraded && isSteady, getTimeMillis())) {
+                  sessions.beginAllResponses();
+                }
+              },
+              this::executeTask);
+    }
   }
 
   private void updateBacklog() {

@@ -145,6 +145,19 @@ class SessionTableTest {
   }
 
   @Test
+  void marksItsViewsAsDegradedForThirtySecondsAfterTheLastSlowness() {
+    var views = new ReplicaViews(cluster.getHost(0));
+    var head = cluster.getHost(0).getHead();
+
+    assertThat(views.recordDegradation(true, 0)).isTrue();
+    assertThat(views.recordDegradation(true, 5_000)).isFalse();
+    assertThat(views.recordDegradation(false, 34_000)).isFalse();
+    assertThat(views.createView(head, ReplicaState.ACTIVE).getDegraded()).isTrue();
+    assertThat(views.recordDegradation(false, 35_000)).isTrue();
+    assertThat(views.createView(head, ReplicaState.ACTIVE).getDegraded()).isFalse();
+  }
+
+  @Test
   void derivesTheCapacityFromTheMedianBank() {
     assertThat(SessionTable.computeCapacity(new int[] {130, 9_000, 1, 130, 9_000, 130, 0}))
         .isEqualTo(260);
