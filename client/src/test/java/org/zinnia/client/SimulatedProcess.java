@@ -41,6 +41,9 @@ final class SimulatedProcess implements ClientLoop, ClientTransport, AutoCloseab
   final ClientRuntime runtime;
   final List<ReversalProof> reversals = new ArrayList<>();
 
+  /** Added to each response with receipts on a submit stream, as by a slow cluster. */
+  long receiptDelayMillis;
+
   private final MockCluster cluster;
   private final Queue<Task> tasks =
       new PriorityQueue<>(
@@ -261,7 +264,12 @@ final class SimulatedProcess implements ClientLoop, ClientTransport, AutoCloseab
 
             @Override
             public void sendMessage(ResponseT response) {
-              deliver(() -> listener.onMessage(response));
+              boolean hasReceipts =
+                  response instanceof Wire.SubmitResponse submitted
+                      && submitted.getBlocksCount() > 0;
+              scheduleAt(
+                  nowMillis + DELAY_MILLIS + (hasReceipts ? receiptDelayMillis : 0),
+                  () -> listener.onMessage(response));
             }
 
             @Override

@@ -2,6 +2,7 @@ package org.zinnia.client;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.util.ArrayList;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.extension.RegisterExtension;
@@ -43,6 +44,26 @@ class SlowClusterTest {
 
       assertThat(cluster.replicas.stream().mapToInt(replica -> replica.entryCount.get()).sum())
           .isEqualTo(2);
+    }
+  }
+
+  @Test
+  void staysAtOneReplicaOnceItHasSeenThatAllTakeLongerThanItsTimeout() {
+    cluster.replicas.forEach(replica -> replica.latencyMillis = 5_000);
+    try (var process = new SimulatedProcess(cluster)) {
+      var client = process.openClient();
+      process.receiptDelayMillis = 5_000;
+      var submissions = new ArrayList<Submission>();
+
+      for (int second = 0; second < 60; second++) {
+        submissions.add(client.submit(MockChain.createTransfer(1)));
+        process.runFor(1_000);
+      }
+
+      assertThat(submissions.subList(0, 50)).allMatch(Submission::isSavedResultDone);
+      assertThat(cluster.replicas.stream().mapToInt(replica -> replica.streamCount.get()).sum())
+          .as("streams, including the return to its own replica")
+          .isLessThanOrEqualTo(4);
     }
   }
 

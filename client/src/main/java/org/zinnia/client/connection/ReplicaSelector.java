@@ -9,6 +9,7 @@ import java.util.function.Consumer;
 import java.util.function.IntPredicate;
 import java.util.function.LongSupplier;
 import java.util.function.Predicate;
+import java.util.function.ToLongFunction;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -94,6 +95,7 @@ public final class ReplicaSelector {
   private long commitClaimMillis = Long.MIN_VALUE / 2;
 
   private long comparedHeight = Long.MAX_VALUE;
+  private long comparedLatencyMillis;
   private long backoffMillis = MINIMUM_BACKOFF_MILLIS;
   private long returnIntervalMillis = RETURN_INTERVAL_MILLIS;
 
@@ -135,6 +137,11 @@ public final class ReplicaSelector {
   /** Returns whether the last comparisons suggest that the cluster commits blocks. */
   public boolean isClusterCommitting(long nowMillis) {
     return nowMillis - commitClaimMillis < 2 * MAXIMUM_COMPARISON_INTERVAL_MILLIS;
+  }
+
+  /** Returns the median latency that the replicas of the last comparison claimed. */
+  public long getClusterLatencyMillis() {
+    return comparedLatencyMillis;
   }
 
   /** A replica far below {@code receiptHeight} may be writable, but its receipts would be late. */
@@ -352,15 +359,17 @@ public final class ReplicaSelector {
     List<ProbeRound.Answer> answers = probes.listAnswers(this::isUsable);
     boolean isCommitting = answers.stream().anyMatch(answer -> getLatencyMillis(answer) > 0);
     if (!probes.isAwaitingAnswers() && !answers.isEmpty()) {
-      long[] heights =
-          answers.stream()
-              .mapToLong(answer -> answer.response().getView().getHeight())
-              .sorted()
-              .toArray();
-      isCommitting |= heights[heights.length / 2] > comparedHeight;
-      comparedHeight = heights[heights.length / 2];
+      long height = computeMedian(answers, answer -> answer.response().getView().getHeight());
+      isCommitting |= height > comparedHeight;
+      comparedHeight = height;
+      comparedLatencyMillis = computeMedian(answers, ReplicaSelector::getLatencyMillis);
     }
     commitClaimMillis = isCommitting ? caller.getLoop().getNowMillis() : commitClaimMillis;
+  }
+
+  private static long computeMedian(
+      List<ProbeRound.Answer> answers, ToLongFunction<ProbeRound.Answer> value) {
+    return answers.stream().mapToLong(value).sorted().toArray()[answers.size() / 2];
   }
 
   private void selectReplica(ProbeRound probes, boolean isStandby) {

@@ -295,6 +295,7 @@ final class EntrySender implements ReplicaSelector.Handler, RequestScheduler.Han
     }
     if (stream.receiptCount != startCount) {
       pool.recordReceipts(stream.receiptCount - startCount);
+      timeouts.recordReceipts(stream, nowMillis);
       lastError = "";
       isGatewayRefused = false;
       // An interruption restarts the waits, so other receipts must not excuse an omitted one.

@@ -5,7 +5,6 @@ package org.zinnia.client.submit;
  */
 final class ReceiptLatency {
   private static final int SMOOTHING_DIVISOR = 8;
-  private static final int TIMEOUT_FACTOR = 3;
 
   /** Above the latency of an unloaded cluster that spans the world. */
   private static final long PACING_THRESHOLD_MILLIS = 500;
@@ -32,9 +31,8 @@ final class ReceiptLatency {
     return meanMillis;
   }
 
-  /** Under overload every replica is slow, and a failover only adds handshakes and duplicates. */
-  long getMinimumTimeoutMillis() {
-    return TIMEOUT_FACTOR * peakMillis;
+  long getPeakMillis() {
+    return peakMillis;
   }
 
   /**

@@ -83,6 +83,7 @@ final class StreamPool {
   }
 
   void abandonStream(SubmitStream stream, long nowMillis) {
+    stream.abandonedWaitMillis = stream.getWaitMillis(nowMillis);
     stream.isAbandoned = true;
     stream.lastUseMillis = nowMillis;
     requeueAbandonedEntries();

@@ -20,6 +20,9 @@ final class StreamTimeouts {
   private final OutageBacklog backlog;
   private int consecutiveTimeoutCount;
 
+  /** How long the slow ones among the recent receipts took, on any stream. */
+  private long receiptMillis;
+
   StreamTimeouts(Outbox outbox, ReplicaSelector selector, OutageBacklog backlog, long baseMillis) {
     this.backlog = backlog;
     this.selector = selector;
@@ -29,6 +32,14 @@ final class StreamTimeouts {
 
   long getLongestMillis() {
     return MAXIMUM_FACTOR * baseMillis;
+  }
+
+  /** {@code stream} has delivered receipts. An abandoned one shows that the timeout was short. */
+  void recordReceipts(SubmitStream stream, long nowMillis) {
+    receiptMillis =
+        stream.isAbandoned
+            ? Math.max(receiptMillis, nowMillis - stream.lastUseMillis + stream.abandonedWaitMillis)
+            : stream.latency.getPeakMillis();
   }
 
   /** The oldest submission has its receipt, and so has each that has been through a failover. */
@@ -48,8 +59,7 @@ final class StreamTimeouts {
     }
     long waitMillis = outbox.getWaitMillis(stream, nowMillis);
     if (waitMillis > baseMillis / 2
-        && waitMillis
-            > getTimeoutMillis(stream, isPrimary ? consecutiveTimeoutCount : 0, nowMillis)) {
+        && waitMillis > getTimeoutMillis(isPrimary ? consecutiveTimeoutCount : 0, nowMillis)) {
       consecutiveTimeoutCount += isPrimary ? 1 : 0;
       return "no receipt within the timeout";
     }
@@ -71,18 +81,23 @@ final class StreamTimeouts {
     return wasLate && stream.wasLate ? "other replicas deliver receipts much sooner" : null;
   }
 
-  private long getTimeoutMillis(SubmitStream stream, int timeoutCount, long nowMillis) {
-    boolean isCommitting = selector.isClusterCommitting(nowMillis);
-    boolean isAfterOutage = backlog.isRecent(nowMillis);
-    if (isCommitting && !isAfterOutage && timeoutCount > 0 && timeoutCount <= SHORT_TIMEOUT_COUNT) {
-      return baseMillis / 2;
+  /**
+   * If every replica is slow, a failover only adds handshakes and duplicates. Faulty replicas can
+   * neither raise the median of the claims, nor hold a client with their own slow receipts.
+   */
+  private long getTimeoutMillis(int timeoutCount, long nowMillis) {
+    long claimedMillis = selector.getClusterLatencyMillis();
+    long timeoutMillis;
+    if (!selector.isClusterCommitting(nowMillis) || backlog.isRecent(nowMillis)) {
+      timeoutMillis = Math.max(baseMillis * (1 + timeoutCount), MAXIMUM_FACTOR * receiptMillis);
+    } else if (timeoutCount == 0) {
+      timeoutMillis =
+          Math.max(baseMillis, Math.min(MAXIMUM_FACTOR * receiptMillis, 2 * claimedMillis));
+    } else if (timeoutCount <= SHORT_TIMEOUT_COUNT) {
+      timeoutMillis = Math.max(baseMillis / 2, Math.min(receiptMillis, claimedMillis));
+    } else {
+      timeoutMillis = Math.max(baseMillis, 2 * claimedMillis);
     }
-    // The replica's own slow receipts extend its timeout, most of all while a backlog drains.
-    long extendedMillis =
-        Math.min(
-            stream.latency.getMinimumTimeoutMillis(),
-            isAfterOutage ? getLongestMillis() : baseMillis + baseMillis / 2);
-    int factor = isCommitting && !isAfterOutage ? 1 : Math.min(1 + timeoutCount, MAXIMUM_FACTOR);
-    return Math.max(extendedMillis, factor * baseMillis);
+    return Math.min(timeoutMillis, getLongestMillis());
   }
 }

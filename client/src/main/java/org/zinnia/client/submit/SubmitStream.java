@@ -65,6 +65,10 @@ final class SubmitStream {
   boolean isSelected;
   boolean wasLate;
   boolean isAbandoned;
+
+  /** The wait of its oldest group when it was abandoned. */
+  long abandonedWaitMillis;
+
   boolean isClosed;
 
   /** Rises when a refusal makes the client send entries again. */

@@ -8,11 +8,11 @@ class ReceiptLatencyTest {
   private final ReceiptLatency latency = new ReceiptLatency();
 
   @Test
-  void extendsTheTimeoutButDoesNotPaceAfterOneSlowReceipt() {
+  void raisesThePeakButDoesNotPaceAfterOneSlowReceipt() {
     recordSamples(400, 50);
     recordSamples(1_200, 1);
 
-    assertThat(latency.getMinimumTimeoutMillis()).isEqualTo(3_600);
+    assertThat(latency.getPeakMillis()).isEqualTo(1_200);
     assertThat(latency.getRequestIntervalMillis()).isZero();
   }
 
@@ -25,7 +25,7 @@ class ReceiptLatencyTest {
 
     recordSamples(400, 50);
     assertThat(latency.getRequestIntervalMillis()).isZero();
-    assertThat(latency.getMinimumTimeoutMillis()).isLessThan(1_300);
+    assertThat(latency.getPeakMillis()).isLessThan(433);
   }
 
   private void recordSamples(long sampleMillis, int count) {
