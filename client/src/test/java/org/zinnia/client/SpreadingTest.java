@@ -94,7 +94,7 @@ class SpreadingTest {
       replica.isCensored = content -> content.operation() instanceof Operation.Cancel;
       replica.censorReason = Wire.Refusal.Reason.REASON_OVERLOADED;
     }
-    submitTransfers(1_100, 1, 1);
+    submitTransfers(1_500, 1, 1);
     process.runFor(2_000);
 
     var censored = client.cancel("key");

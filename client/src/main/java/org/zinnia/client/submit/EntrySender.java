@@ -194,9 +194,9 @@ final class EntrySender implements ReplicaSelector.Handler, RequestScheduler.Han
   /** Abandons the streams that are late, and follows the client's rate. */
   private void checkStreams(long nowMillis) {
     nextCheckMillis = nowMillis + CHECK_INTERVAL_MILLIS;
-    boolean wasBusy = outbox.rate.isBusy();
+    int streamCount = outbox.rate.isBusy() ? outbox.rate.countStreams() : 0;
     outbox.rate.updateRate(outbox.getUnsentCount() > Group.MAXIMUM_ITEM_COUNT, nowMillis);
-    if (outbox.rate.isBusy() && !wasBusy) {
+    if (outbox.rate.isBusy() && outbox.rate.countStreams() > streamCount) {
       pool.spreadStreams(nowMillis);
     }
     long medianMillis = pool.getMedianLatencyMillis(nowMillis);

@@ -9,27 +9,37 @@ final class SubmissionRate {
   private static final double ENTRIES_PER_SECOND_PER_STREAM = 750;
   private static final double TIME_CONSTANT_MILLIS = 1_000;
 
+  /** Once a client is busy, the number of its streams follows a rise this much sooner. */
+  private static final double FAST_FACTOR = 4;
+
   /** Connections cost handshakes, so a peak counts for this long. */
   private static final long PEAK_MILLIS = 10_000;
 
   /** An exponential average, which also counts a burst as the rate of one second. */
   private double entriesPerSecond;
 
+  private double fastEntriesPerSecond;
   private double peakEntriesPerSecond;
   private long peakMillis;
   private long updateMillis;
 
   void recordSubmission() {
     entriesPerSecond++;
+    fastEntriesPerSecond += FAST_FACTOR;
   }
 
   /** The peak does not expire while {@code hasBacklog}. */
   void updateRate(boolean hasBacklog, long nowMillis) {
-    entriesPerSecond *= Math.exp((updateMillis - nowMillis) / TIME_CONSTANT_MILLIS);
+    double exponent = (updateMillis - nowMillis) / TIME_CONSTANT_MILLIS;
+    entriesPerSecond *= Math.exp(exponent);
+    fastEntriesPerSecond *= Math.exp(FAST_FACTOR * exponent);
     updateMillis = nowMillis;
-    if (entriesPerSecond >= peakEntriesPerSecond
-        || (nowMillis - peakMillis > PEAK_MILLIS && !hasBacklog)) {
-      peakEntriesPerSecond = entriesPerSecond;
+    double rate =
+        entriesPerSecond > BUSY_ENTRIES_PER_SECOND
+            ? Math.max(entriesPerSecond, fastEntriesPerSecond)
+            : entriesPerSecond;
+    if (rate >= peakEntriesPerSecond || (nowMillis - peakMillis > PEAK_MILLIS && !hasBacklog)) {
+      peakEntriesPerSecond = rate;
       peakMillis = nowMillis;
     }
   }

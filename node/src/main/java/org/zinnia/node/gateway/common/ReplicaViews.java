@@ -4,6 +4,8 @@ import com.google.protobuf.ByteString;
 import io.grpc.Status;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 import org.zinnia.client.grpc.Limits;
 import org.zinnia.client.grpc.Wire;
 import org.zinnia.client.grpc.WireCodec;
@@ -18,6 +20,7 @@ import org.zinnia.protocol.epoch.EpochHistory;
 
 /** What the API tells callers about this replica's state. Thread-safe. */
 public final class ReplicaViews {
+  private static final Logger LOGGER = LoggerFactory.getLogger(ReplicaViews.class);
   private static final int MAXIMUM_RECORD_BYTES = Limits.MAXIMUM_RESPONSE_BYTES / 4;
 
   /** A machine that was slow is usually slow again soon, and each time some transfers are late. */
@@ -83,6 +86,12 @@ public final class ReplicaViews {
     degradedUntilMillis = isDegradedNow ? nowMillis + DEGRADED_MILLIS : degradedUntilMillis;
     boolean wasDegraded = isDegraded;
     isDegraded = nowMillis < degradedUntilMillis;
+    if (isDegraded != wasDegraded) {
+      LOGGER
+          .atInfo()
+          .addKeyValue("degraded", isDegraded)
+          .log("gateways leave this replica while its machine is slower than most");
+    }
     return isDegraded != wasDegraded;
   }
 
