@@ -14,11 +14,18 @@ import org.jspecify.annotations.Nullable;
 final class DeferringIoHandler implements IoHandler {
   private final IoHandler delegate;
   private final long maximumDeferralNanos;
+  private final long pollIntervalNanos;
   private final boolean defersTasks;
+  private long nextPollNanos = System.nanoTime();
   private volatile @Nullable Thread parkedThread;
 
-  /** With {@code defersTasks}, a task from another thread also waits for the timer. */
-  DeferringIoHandler(IoHandler delegate, long maximumDeferralNanos, boolean defersTasks) {
+  /**
+   * @param pollIntervalNanos for how long after a poll that found input the sockets are not awaited
+   * @param defersTasks whether a task from another thread also waits
+   */
+  DeferringIoHandler(
+      IoHandler delegate, long maximumDeferralNanos, long pollIntervalNanos, boolean defersTasks) {
+    this.pollIntervalNanos = pollIntervalNanos;
     this.delegate = delegate;
     this.maximumDeferralNanos = maximumDeferralNanos;
     this.defersTasks = defersTasks;
@@ -26,16 +33,24 @@ final class DeferringIoHandler implements IoHandler {
 
   @Override
   public int run(IoHandlerContext context) {
-    long deadlineNanos = context.deadlineNanos();
-    if (deadlineNanos != -1 && context.delayNanos(System.nanoTime()) <= maximumDeferralNanos) {
-      // Published before canBlock reads the task queue, so that no wake-up is lost.
-      parkedThread = Thread.currentThread();
-      while (context.canBlock()) {
-        LockSupport.parkNanos(context.delayNanos(System.nanoTime()));
-      }
-      parkedThread = null;
+    // Published before canBlock reads the task queue, so that no wake-up is lost.
+    parkedThread = Thread.currentThread();
+    long delayNanos;
+    while (context.canBlock() && (delayNanos = computeDelayNanos(context)) > 0) {
+      LockSupport.parkNanos(delayNanos);
     }
-    return delegate.run(context);
+    parkedThread = null;
+    int handledCount = delegate.run(context);
+    if (handledCount > 0) {
+      nextPollNanos = System.nanoTime() + pollIntervalNanos;
+    }
+    return handledCount;
+  }
+
+  private long computeDelayNanos(IoHandlerContext context) {
+    long nowNanos = System.nanoTime();
+    long timerNanos = context.deadlineNanos() == -1 ? Long.MAX_VALUE : context.delayNanos(nowNanos);
+    return timerNanos <= maximumDeferralNanos ? timerNanos : nextPollNanos - nowNanos;
   }
 
   @Override

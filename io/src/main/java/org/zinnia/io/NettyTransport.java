@@ -36,13 +36,33 @@ public final class NettyTransport {
    */
   public static EventLoopGroup createDeferringLoops(
       String threadName, int threadCount, Duration maximumDeferral, boolean defersTasks) {
+    return createDeferringLoops(
+        threadName, threadCount, maximumDeferral, Duration.ZERO, defersTasks);
+  }
+
+  /** Returns deferring loops that poll at most once in each {@code pollInterval} while busy. */
+  public static EventLoopGroup createPollingLoops(
+      String threadName, int threadCount, Duration pollInterval) {
+    return createDeferringLoops(
+        threadName, threadCount, pollInterval.multipliedBy(3).dividedBy(2), pollInterval, false);
+  }
+
+  private static EventLoopGroup createDeferringLoops(
+      String threadName,
+      int threadCount,
+      Duration maximumDeferral,
+      Duration pollInterval,
+      boolean defersTasks) {
     IoHandlerFactory factory = createIoHandlerFactory();
     return createEventLoops(
         threadName,
         threadCount,
         executor ->
             new DeferringIoHandler(
-                factory.newHandler(executor), maximumDeferral.toNanos(), defersTasks));
+                factory.newHandler(executor),
+                maximumDeferral.toNanos(),
+                pollInterval.toNanos(),
+                defersTasks));
   }
 
   public static Class<? extends SocketChannel> getChannelType() {

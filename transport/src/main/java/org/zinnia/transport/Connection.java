@@ -37,7 +37,6 @@ import org.zinnia.transport.tcp.Preface;
 final class Connection extends SimpleChannelInboundHandler<ByteBuf>
     implements LinkOutput, PeerDatagramSocket.Listener {
   private static final int TICKS_PER_TIMEOUT = 8;
-  private static final int BATCH_ARRIVAL_MILLIS = 2;
   private static final ThrottledLog LOG = new ThrottledLog(Connection.class);
 
   final PublicKey peer;
@@ -208,10 +207,6 @@ final class Connection extends SimpleChannelInboundHandler<ByteBuf>
     link.setReadingPaused(receiver.isReadingPaused(this));
     inboxes.forEach(receiver::updateInbox);
     sendPackets();
-    if (link.expectsBatchSegment()) {
-      // The loop does not poll until a timer that is this near, so the rest causes one wake-up.
-      sendTimer.requestRun(MonotonicClock.getMillis() + BATCH_ARRIVAL_MILLIS);
-    }
   }
 
   @Override

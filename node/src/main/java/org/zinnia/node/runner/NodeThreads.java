@@ -38,13 +38,15 @@ public record NodeThreads(
     PeerReadExecutor peerReadExecutor,
     ScheduledExecutorService maintenanceExecutor) {
   private static final long SHUTDOWN_TIMEOUT_SECONDS = 10;
-  private static final Duration MAXIMUM_POLL_DEFERRAL = Duration.ofMillis(3);
+
+  /** In a virtual machine, waking a thread costs more than handling ten packets. */
+  private static final Duration POLL_INTERVAL = Duration.ofMillis(2);
 
   /** The queued tasks outlast the execution of a full block, during which the core adds none. */
   private static final int SIGNATURE_TASKS_PER_WORKER = 4;
 
   /** Sockets take a fraction of the time that signatures take, and each loop adds wake-ups. */
-  private static final int WORKERS_PER_SOCKET_LOOP = 3;
+  private static final int WORKERS_PER_SOCKET_LOOP = 4;
 
   /** Two threads hash a block in less time than the core takes to execute it. */
   private static final int HASH_THREAD_COUNT = 2;
@@ -52,17 +54,14 @@ public record NodeThreads(
   public static NodeThreads create(int workerCount) {
     EventLoopGroup coreGroup =
         workerCount == 0
-            ? NettyTransport.createDeferringLoops("zinnia-core", 1, MAXIMUM_POLL_DEFERRAL, false)
+            ? NettyTransport.createPollingLoops("zinnia-core", 1, POLL_INTERVAL)
             : NettyTransport.createEventLoops("zinnia-core", 1);
     return new NodeThreads(
         coreGroup.next(),
         workerCount == 0
             ? coreGroup
-            : NettyTransport.createDeferringLoops(
-                "zinnia-peer",
-                Math.ceilDiv(workerCount, WORKERS_PER_SOCKET_LOOP),
-                MAXIMUM_POLL_DEFERRAL,
-                false),
+            : NettyTransport.createPollingLoops(
+                "zinnia-peer", Math.ceilDiv(workerCount, WORKERS_PER_SOCKET_LOOP), POLL_INTERVAL),
         // A scheduled task waits for the next poll, where an executed one would starve the sockets.
         workerCount == 0
             ? task -> coreGroup.schedule(task, 0, TimeUnit.NANOSECONDS)

@@ -109,11 +109,6 @@ public final class LinkProtocol {
     return receiveStreams.get(lane.ordinal()).hasMessage();
   }
 
-  /** Returns whether the rest of a batch is probably about to arrive. */
-  public boolean expectsBatchSegment() {
-    return receiveStreams.get(Lane.BATCH.ordinal()).expectsSegment();
-  }
-
   /** Asks the peer to send no new segment, because its messages are not being taken. */
   public void setReadingPaused(boolean isPaused) {
     for (ReceiveStream stream : receiveStreams) {

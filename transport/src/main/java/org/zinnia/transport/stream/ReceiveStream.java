@@ -90,11 +90,6 @@ public final class ReceiveStream {
     return firstMissing < endSequence;
   }
 
-  /** Returns whether the newest segment is not the last of its record. */
-  public boolean expectsSegment() {
-    return endSequence > recordStart && !hasFlag(endSequence - 1, Symbols.END);
-  }
-
   public boolean hasMessage() {
     return currentRecord.hasRemaining() || !completeRecords.isEmpty();
   }
