@@ -126,7 +126,10 @@ class ImportedKeyTest {
             process.awaitFailure(
                 isImporting ? transfer : imported, SubmissionRefusedException.class))
         .hasMessageContaining(
-            isImporting ? "bank 0 has not sent CompleteImport" : "bank 0 has sent CompleteImport");
+            isImporting ? "bank 0 has not sent CompleteImport" : "bank 0 has sent CompleteImport")
+        .matches(
+            failure ->
+                failure.getMessage().contains("zinnia journal complete-import") == isImporting);
     assertThat(process.awaitFinal(isImporting ? imported : transfer).receipt()).isNotNull();
   }
 

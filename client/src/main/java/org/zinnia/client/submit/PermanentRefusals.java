@@ -35,7 +35,7 @@ final class PermanentRefusals {
               .formatted(Ids.getGatewayBank(gatewayId));
     } else {
       cause =
-          "bank %d has not sent CompleteImport since the upgrade to payment ids; finish `zinnia journal import` for all of its journals and order tables, and repeat the key"
+          "bank %d has not sent CompleteImport since the upgrade to payment ids; finish `zinnia journal import` for all of its journals and order tables, have its admin run `zinnia journal complete-import`, and repeat the key"
               .formatted(Ids.getGatewayBank(gatewayId));
     }
     return new SubmissionRefusedException(
