@@ -9,3 +9,11 @@ With payment ids and without any tuning, which resource ends first at 300,000 a 
 ## Second question
 
 The first run lost 3.5% of its packets, also on links without configured loss. Is that the sender's burst, the rate limit or the receiver? Three machines and a plain UDP sender answer that.
+
+## Third question
+
+Do packed batches, the node-wide pacer, spreading and the new limits hold with 30 copies of each batch, with even load, with two busy banks and with slow replicas? No local run has that many links.
+
+## Fourth question
+
+What breaks first when a region dies, when the busy banks change, beside a bulk file, and under ten liars? Each moves load between regions, which needs their real delays and uplinks.
