@@ -17,3 +17,7 @@ Do packed batches, the node-wide pacer, spreading and the new limits hold with 3
 ## Fourth question
 
 What breaks first when a region dies, when the busy banks change, beside a bulk file, and under ten liars? Each moves load between regions, which needs their real delays and uplinks.
+
+## Fifth question
+
+Do one holder for each fetch and the mark of a degraded replica remove the tail at 300,000 a second? Is a batch interval of 20 ms better than 40? Do the new limits keep honest banks fast under ten liars?
