@@ -1,4 +1,6 @@
 package org.zinnia.consensus;
+import org.zinnia.consensus.context.Timeouts;
+import org.zinnia.consensus.context.ReplicaContext;
 
 import org.zinnia.consensus.context.Peer;
 import org.zinnia.consensus.message.PaymentRunMessage;
@@ -67,9 +69,23 @@ final class SyncRouter {
     InvalidDataException.require(!request.ids().isEmpty(), "block request names no block");
     EpochChange change = epochs.getChange();
     if (request.instance() == Instance.MAIN) {
-      parts.syncServer.onBlockRequest(peer, request.ids());
+      parts.syncServer.onBlockRequest(peer, request.ids(), isBusyWithVotes());
     } else if (change != null) {
       change.onBlockRequest(peer, request.ids().getFirst());
     }
+  }
+
+  /**
+   * Returns whether this replica leads, is slow, or sees commits lag. Once they have stopped, they
+   * may be waiting for the peer that catches up.
+   */
+  private boolean isBusyWithVotes() {
+    ReplicaContext context = parts.context;
+    Timeouts timeouts = context.getTimeouts();
+    return !epochs.isFrozen()
+        && context.getTimeMillis() - parts.lastCommitMillis < timeouts.getDeadlineMillis(0)
+        && (epochs.getMain().getLeader() == context.getPeers().getOwnBank()
+            || context.getSlowness().isSlow()
+            || parts.executor.getUncommittedMillis() > timeouts.getDeadlineMillis(0) / 2);
   }
 }

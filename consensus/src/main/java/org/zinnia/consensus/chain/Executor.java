@@ -140,6 +140,11 @@ public final class Executor {
     return speculativeBlocks.stream().map(ExecutedBlock::block);
   }
 
+  /** Returns by how much block time the head is ahead of the lowest uncommitted block. */
+  public long getUncommittedMillis() {
+    return speculativeBlocks.isEmpty() ? 0 : getHeadHeader().timestampMillis() - speculativeBlocks.getFirst().block().getHeader().timestampMillis();
+  }
+
   /** Returns whether the replay queue is not empty as of the committed tip. */
   public boolean isReplaying() {
     return isReplayingAtHead()

@@ -1,4 +1,5 @@
 package org.zinnia.consensus.sync;
+import org.zinnia.consensus.context.Peer;
 
 import java.util.ArrayList;
 import java.util.List;
@@ -121,7 +122,7 @@ public final class BranchDownload {
       List<BlockId> window =
           suffix.subList(storedCount, Math.min(suffix.size(), storedCount + WINDOW_BLOCK_COUNT));
       BankSet sources =
-          isCatchUp ? context.getPeers().findSeats(peer -> !peer.isFarBehind()) : holders;
+          isCatchUp ? context.getPeers().findSeats(BranchDownload::hasSpareCapacity) : holders;
       if (isLate()) {
         fetcher.lateBudget.assignBlocks(tipId, window);
         fetcher.requestLateBlocks(window, sources);
@@ -185,6 +186,10 @@ public final class BranchDownload {
   /** A held proposal with its batches needs no request, and so does not wait until one is due. */
   private boolean tryHoldBlock(BlockId id) {
     return context.getStore().hasBlock(id) || (!isLate() && fetcher.storeProposal(id) != null);
+  }
+
+  private static boolean hasSpareCapacity(Peer peer) {
+    return !peer.isFarBehind() && (peer.getState() == null || !peer.getState().isSlow());
   }
 
   private boolean isLate() {

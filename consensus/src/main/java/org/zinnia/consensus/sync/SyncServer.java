@@ -1,4 +1,7 @@
 package org.zinnia.consensus.sync;
+import org.zinnia.consensus.context.IntervalTimer;
+import java.util.WeakHashMap;
+import java.util.Map;
 
 import java.util.ArrayList;
 import java.util.List;
@@ -27,13 +30,18 @@ public final class SyncServer {
   /** A range is served if its tip is at most this far from the committed chain. */
   private static final int MAXIMUM_UNCOMMITTED_COUNT = 64;
 
+  /** How often a replica that is busy with its votes serves one peer's request for whole blocks. */
+  private static final long BUSY_INTERVAL_MILLIS = 1_000;
+
+  private final ReplicaContext context;
   private final ChainStore store;
   private final ResponseQueue responses;
   private final RetainedSnapshots snapshots;
   private final PaymentRunServer runServer;
+private final Map<Peer, IntervalTimer> busyTimers = new WeakHashMap<>();
 
   public SyncServer(ReplicaContext context) {
-    store = context.getStore();
+    this.context = context;store = context.getStore();
     responses = new ResponseQueue(context);
     snapshots = new RetainedSnapshots(context);
     runServer = new PaymentRunServer(store.getPaymentRuns(), responses);
@@ -59,9 +67,15 @@ public final class SyncServer {
     responses.addJob(peer, () -> readRange(request, unknown), unknown);
   }
 
-  public void onBlockRequest(Peer peer, List<BlockId> ids) {
-    responses.addJob(
-        peer, () -> readBlocks(ids), new SyncMessage.BlockResponse(ids.getFirst(), List.of()));
+  /**
+   * A refusal sends the peer to another holder at once, which a late answer would not.
+   *
+   * @param isBusy whether the answers would delay commits
+   */
+  public void onBlockRequest(Peer peer, List<BlockId> ids, boolean isBusy) {
+    Message refusal = new SyncMessage.BlockResponse(ids.getFirst(), List.of());
+    boolean isRefused = isBusy && !busyTimers.computeIfAbsent(peer, _ -> new IntervalTimer(BUSY_INTERVAL_MILLIS)).tryRestart(context.getTimeMillis());
+    responses.addJob(peer, () -> isRefused ? ResponseQueue.Response.of(refusal) : readBlocks(ids), refusal);
   }
 
   /** A frozen replica orders nothing, so it reads twice as much for each peer. */
