@@ -72,7 +72,9 @@ final class Heartbeats {
     // The epoch change discards every uncommitted batch.
     if (heartbeat.state().epoch() == context.getEpoch() && !epochs.isFrozen()) {
       // The peers repeat those of the uncommitted batches once this replica has caught up.
-      if (sentState == null || !sentState.isFarBehind()) { dissemination.onAcknowledgements(peer, heartbeat.acknowledgements()); }
+      if (sentState == null || !sentState.isFarBehind()) {
+        dissemination.onAcknowledgements(peer, heartbeat.acknowledgements());
+      }
       List<Heartbeat.Acknowledgement> repeated = dissemination.repeatToNewPeer(peer);
       if (!repeated.isEmpty()) {
         sendHeartbeats(createState(), repeated, message -> context.getPeers().send(peer, message));

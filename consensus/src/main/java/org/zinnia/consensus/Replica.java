@@ -36,6 +36,9 @@ public final class Replica {
   /** Periodic work runs this many times in each gossip interval. */
   private static final int TICKS_PER_GOSSIP_INTERVAL = 5;
 
+  /** With more committed blocks to execute, a batch is certified before this replica can vote. */
+  private static final int MAXIMUM_CHECKING_LAG = 8;
+
   private final ReplicaParts parts;
   private final ReplicaContext context;
   private final EpochManager epochs;
@@ -153,7 +156,9 @@ public final class Replica {
     // A replica that is late with its replay has no use yet for the batches of the others.
     boolean needsBatches =
         !epochs.isFrozen() && main.isChainReady() && !parts.executor.getLedger().isReplaying();
-    long batchMillis = parts.dissemination.runTasks(main.getLeader(), needsBatches);
+    boolean needsChecks =
+        needsBatches && parts.committer.getRemainingCount() <= MAXIMUM_CHECKING_LAG;
+    long batchMillis = parts.dissemination.runTasks(main.getLeader(), needsBatches, needsChecks);
     long dueMillis = Math.min(Math.min(proposalMillis, batchMillis), heartbeats.runTasks());
     // An uncommitted block will cause another vote soon.
     boolean expectsVote = parts.executor.streamSpeculativeBlocks().findAny().isPresent();

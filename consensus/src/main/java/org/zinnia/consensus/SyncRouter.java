@@ -1,8 +1,8 @@
 package org.zinnia.consensus;
-import org.zinnia.consensus.context.Timeouts;
-import org.zinnia.consensus.context.ReplicaContext;
 
 import org.zinnia.consensus.context.Peer;
+import org.zinnia.consensus.context.ReplicaContext;
+import org.zinnia.consensus.context.Timeouts;
 import org.zinnia.consensus.message.PaymentRunMessage;
 import org.zinnia.consensus.message.SyncMessage;
 import org.zinnia.consensus.recovery.EpochChange;

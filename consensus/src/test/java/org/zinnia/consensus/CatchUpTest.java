@@ -2,16 +2,19 @@ package org.zinnia.consensus;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.util.ArrayList;
 import java.util.List;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.zinnia.consensus.LockstepCluster.Host;
 import org.zinnia.consensus.engine.BlockSlot;
 import org.zinnia.consensus.message.DisseminationMessage;
+import org.zinnia.consensus.message.Message;
 import org.zinnia.consensus.message.OrderingMessage;
 import org.zinnia.consensus.message.SyncMessage;
 import org.zinnia.protocol.block.FullBlock;
 import org.zinnia.protocol.chain.BlockId;
+import org.zinnia.protocol.chain.Instance;
 import org.zinnia.protocol.chain.Statement;
 import org.zinnia.protocol.chain.StatementKind;
 import org.zinnia.protocol.entry.Batch;
@@ -89,6 +92,29 @@ class CatchUpTest {
     cluster.waitUntil(List.of(slow), host -> host.getReplica().isBatchPending(batch.getDigest()));
     cluster.setMessageMapper(message -> message);
     cluster.waitForBalance(hosts, 107);
+  }
+
+  @Test
+  void getsOneAnswerWithBlocksEachSecondFromTheLeader() {
+    List<Integer> blockCounts = new ArrayList<>();
+    slow.lossFilter =
+        message ->
+            message instanceof SyncMessage.BlockResponse response
+                && blockCounts.add(response.blocks().size());
+    Message request =
+        new SyncMessage.BlockRequest(Instance.MAIN, List.of(leader.getStatus().committedTip()));
+
+    for (int count = 0; count < 2; count++) {
+      slow.sendToAll(request);
+      cluster.runFor(200);
+    }
+    assertThat(blockCounts).containsExactlyInAnyOrder(1, 1, 1, 1, 1, 0);
+
+    cluster.runFor(1_000);
+    blockCounts.clear();
+    slow.sendToAll(request);
+    cluster.runFor(200);
+    assertThat(blockCounts).containsExactly(1, 1, 1);
   }
 
   private Batch submitBatch(long amount) {

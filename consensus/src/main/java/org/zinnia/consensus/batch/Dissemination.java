@@ -188,8 +188,9 @@ public final class Dissemination {
    * Returns when more work is due.
    *
    * @param isChainReady false while this replica fetches whole blocks, and so no batches
+   * @param needsChecks false while it executes certified blocks, which need no signature checks
    */
-  public long runTasks(int leader, boolean isChainReady) {
+  public long runTasks(int leader, boolean isChainReady, boolean needsChecks) {
     isCatchingUp = !isChainReady;
     if (context.getTimeMillis() >= nextExpiryMillis) {
       nextExpiryMillis = context.getTimeMillis() + context.getTimeouts().unitMillis();
@@ -210,9 +211,9 @@ public final class Dissemination {
         Math.min(
             fetcher.sendRequests(waitMillis, hasBacklog || isSaturated),
             server.sendBatches(leader));
-    // A replica that catches up executes certified blocks, which need no signature checks.
+
     boolean isLeader = leader == context.getPeers().getOwnBank();
-    return isChainReady
+    return needsChecks
         ? Math.min(dueMillis, pool.getSignatureQueue().startTasks(pool.getLedger(), isLeader))
         : dueMillis;
   }

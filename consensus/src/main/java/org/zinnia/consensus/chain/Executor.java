@@ -142,7 +142,10 @@ public final class Executor {
 
   /** Returns by how much block time the head is ahead of the lowest uncommitted block. */
   public long getUncommittedMillis() {
-    return speculativeBlocks.isEmpty() ? 0 : getHeadHeader().timestampMillis() - speculativeBlocks.getFirst().block().getHeader().timestampMillis();
+    return speculativeBlocks.isEmpty()
+        ? 0
+        : getHeadHeader().timestampMillis()
+            - speculativeBlocks.getFirst().block().getHeader().timestampMillis();
   }
 
   /** Returns whether the replay queue is not empty as of the committed tip. */

@@ -1,5 +1,4 @@
 package org.zinnia.consensus.sync;
-import org.zinnia.consensus.context.Peer;
 
 import java.util.ArrayList;
 import java.util.List;
@@ -7,6 +6,7 @@ import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 import org.zinnia.consensus.api.Branch;
 import org.zinnia.consensus.context.IntervalTimer;
+import org.zinnia.consensus.context.Peer;
 import org.zinnia.consensus.context.ReplicaContext;
 import org.zinnia.consensus.message.Message;
 import org.zinnia.protocol.chain.BlockHeader;

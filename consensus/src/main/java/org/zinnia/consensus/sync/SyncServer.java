@@ -1,14 +1,14 @@
 package org.zinnia.consensus.sync;
-import org.zinnia.consensus.context.IntervalTimer;
-import java.util.WeakHashMap;
-import java.util.Map;
 
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
+import java.util.WeakHashMap;
 import org.jspecify.annotations.Nullable;
 import org.zinnia.consensus.api.Branch;
 import org.zinnia.consensus.api.CertifiedSnapshot;
 import org.zinnia.consensus.api.ChainStore;
+import org.zinnia.consensus.context.IntervalTimer;
 import org.zinnia.consensus.context.Peer;
 import org.zinnia.consensus.context.ReplicaContext;
 import org.zinnia.consensus.message.Message;
@@ -38,10 +38,11 @@ public final class SyncServer {
   private final ResponseQueue responses;
   private final RetainedSnapshots snapshots;
   private final PaymentRunServer runServer;
-private final Map<Peer, IntervalTimer> busyTimers = new WeakHashMap<>();
+  private final Map<Peer, IntervalTimer> busyTimers = new WeakHashMap<>();
 
   public SyncServer(ReplicaContext context) {
-    this.context = context;store = context.getStore();
+    this.context = context;
+    store = context.getStore();
     responses = new ResponseQueue(context);
     snapshots = new RetainedSnapshots(context);
     runServer = new PaymentRunServer(store.getPaymentRuns(), responses);
@@ -74,8 +75,13 @@ private final Map<Peer, IntervalTimer> busyTimers = new WeakHashMap<>();
    */
   public void onBlockRequest(Peer peer, List<BlockId> ids, boolean isBusy) {
     Message refusal = new SyncMessage.BlockResponse(ids.getFirst(), List.of());
-    boolean isRefused = isBusy && !busyTimers.computeIfAbsent(peer, _ -> new IntervalTimer(BUSY_INTERVAL_MILLIS)).tryRestart(context.getTimeMillis());
-    responses.addJob(peer, () -> isRefused ? ResponseQueue.Response.of(refusal) : readBlocks(ids), refusal);
+    boolean isRefused =
+        isBusy
+            && !busyTimers
+                .computeIfAbsent(peer, _ -> new IntervalTimer(BUSY_INTERVAL_MILLIS))
+                .tryRestart(context.getTimeMillis());
+    responses.addJob(
+        peer, () -> isRefused ? ResponseQueue.Response.of(refusal) : readBlocks(ids), refusal);
   }
 
   /** A frozen replica orders nothing, so it reads twice as much for each peer. */
