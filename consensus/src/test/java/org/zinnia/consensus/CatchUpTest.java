@@ -117,6 +117,21 @@ class CatchUpTest {
     assertThat(blockCounts).containsExactly(1, 1, 1);
   }
 
+  @Test
+  void requestsNoBlockWhoseBatchArrivesShortlyAfterItsCommitCertificate() {
+    slow.lossFilter = message -> message instanceof DisseminationMessage.BatchMessage;
+    long fetchedBytes = slow.getStatus().fetchedBytes();
+    Batch batch = submitBatch(2);
+    cluster.waitForBalance(List.of(leader), 103);
+    cluster.runFor(100);
+
+    slow.lossFilter = _ -> false;
+    leader.sendToAll(new DisseminationMessage.BatchMessage(batch, false, null));
+    cluster.waitForBalance(hosts, 103);
+
+    assertThat(slow.getStatus().fetchedBytes()).isEqualTo(fetchedBytes);
+  }
+
   private Batch submitBatch(long amount) {
     return cluster.submitGroups(
         leader, List.of(cluster.signGroup(leader, List.of(cluster.createTransfer(amount)))));

@@ -486,6 +486,10 @@ public final class BlockFetcher implements BlockSource {
     return header != null;
   }
 
+  boolean hasProposal(BlockId id) {
+    return proposals.findHeader(id) != null;
+  }
+
   private void storeAssembledBlock(BlockId id, FullBlock block) {
     store.putBlock(id, block);
     headers.remove(id);

@@ -140,6 +140,11 @@ public final class BranchDownload {
     return isRefuted;
   }
 
+  /** Returns whether the block's proposal is held, and its batches may still arrive in time. */
+  public boolean isAwaitingBatches(BlockId id) {
+    return lastPollMillis < firstRequestMillis && !fetcher.isFrozen() && fetcher.hasProposal(id);
+  }
+
   public long getRemainingCount() {
     return (long) descending.size() - storedCount;
   }
