@@ -47,9 +47,12 @@ class SlowClusterTest {
     }
   }
 
-  @Test
-  void staysAtOneReplicaOnceItHasSeenThatAllTakeLongerThanItsTimeout() {
-    cluster.replicas.forEach(replica -> replica.latencyMillis = 5_000);
+  @ParameterizedTest
+  @CsvSource({"5000, 0", "0, 5000"})
+  void staysAtOneReplicaOnceItHasSeenThatAllTakeLongerThanItsTimeout(
+      int latencyMillis, int oldestWaitMillis) {
+    cluster.replicas.forEach(replica -> replica.latencyMillis = latencyMillis);
+    cluster.replicas.forEach(replica -> replica.oldestWaitMillis = oldestWaitMillis);
     try (var process = new SimulatedProcess(cluster)) {
       var client = process.openClient();
       process.receiptDelayMillis = 5_000;

@@ -362,7 +362,7 @@ public final class ReplicaSelector {
       long height = computeMedian(answers, answer -> answer.response().getView().getHeight());
       isCommitting |= height > comparedHeight;
       comparedHeight = height;
-      comparedLatencyMillis = computeMedian(answers, ReplicaSelector::getLatencyMillis);
+      comparedLatencyMillis = computeMedian(answers, ReplicaSelector::getWaitMillis);
     }
     commitClaimMillis = isCommitting ? caller.getLoop().getNowMillis() : commitClaimMillis;
   }
@@ -444,8 +444,14 @@ public final class ReplicaSelector {
     return Integer.toUnsignedLong(answer.response().getReceiptLatencyMillis());
   }
 
+  /** An overloaded replica delivers receipts so rarely that it often has no latency to report. */
+  private static long getWaitMillis(ProbeRound.Answer answer) {
+    return Math.max(
+        getLatencyMillis(answer), Integer.toUnsignedLong(answer.response().getOldestWaitMillis()));
+  }
+
   private boolean isIdle(ProbeRound.Answer answer) {
-    return isUsable(answer) && answer.response().getReceiptLatencyMillis() == 0;
+    return isUsable(answer) && getWaitMillis(answer) == 0;
   }
 
   private boolean isCaughtUp(ProbeRound.Answer answer, long receiptHeight) {

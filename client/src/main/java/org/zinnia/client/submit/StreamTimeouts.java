@@ -11,7 +11,7 @@ final class StreamTimeouts {
    */
   private static final int SHORT_TIMEOUT_COUNT = 2;
 
-  /** In a stall each consecutive timeout is longer, up to this many times {@link #baseMillis}. */
+  /** Otherwise each consecutive timeout is longer, up to this many times {@link #baseMillis}. */
   private static final int MAXIMUM_FACTOR = 3;
 
   final long baseMillis;
@@ -96,7 +96,7 @@ final class StreamTimeouts {
     } else if (timeoutCount <= SHORT_TIMEOUT_COUNT) {
       timeoutMillis = Math.max(baseMillis / 2, Math.min(receiptMillis, claimedMillis));
     } else {
-      timeoutMillis = Math.max(baseMillis, 2 * claimedMillis);
+      timeoutMillis = baseMillis * (1 + timeoutCount - SHORT_TIMEOUT_COUNT);
     }
     return Math.min(timeoutMillis, getLongestMillis());
   }

@@ -193,6 +193,7 @@ final class GatewayService extends GatewayServiceGrpc.GatewayServiceImplBase
         () ->
             queries.getStatus(request).toBuilder()
                 .setReceiptLatencyMillis(intake.getLatencyMillis())
+                .setOldestWaitMillis(intake.getOldestWaitMillis())
                 .setAtCapacity(intake.isAtCapacity())
                 .build());
   }

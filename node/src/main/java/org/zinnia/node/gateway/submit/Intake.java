@@ -155,6 +155,11 @@ public final class Intake implements ReplicaListener, AutoCloseable {
     return receiptMillis == 0 ? 0 : Math.clamp(oldestWaitMillis, receiptMillis, Integer.MAX_VALUE);
   }
 
+  /** Returns how long the oldest batched entry has waited, or 0. Any thread. */
+  public int getOldestWaitMillis() {
+    return Math.clamp(oldestWaitMillis, 0, Integer.MAX_VALUE);
+  }
+
   /** Returns whether the replica serves its share of the gateways already. Any thread. */
   public boolean isAtCapacity() {
     return sessions.isAtCapacity();
