@@ -1,0 +1,86 @@
+# Catching up at 300,000 transfers a second
+
+## Problem
+
+At a852eaac, one of 31 replicas was still 400 blocks behind 15 s after a load of 300,000 a second. In the [first run with payment ids](growth-runs.md), the replica whose host withheld three cores
+fell 1,500 blocks behind. Its counters showed why: it received 55 MB/s, of which 4 MB/s were the blocks that it needed next. The rest were new batches, which precede bulk data on every link. Its core was idle for most of the time.
+
+Reading the code showed three more costs:
+
+- A certified block was not taken from its held proposal at once. The download waited 250 ms, and asked a peer for a header that it had. Meanwhile the workers checked signatures for votes that nobody needed.
+- New batches overflowed their quotas or expired before the replica reached them. One missing batch of forty costs a whole block.
+- The cache of written blocks held four full blocks, so a fetched block was read from the disk again, and its batches were hashed on the core.
+
+## Roofline
+
+A replica that receives or executes `C` entries a second clears a backlog at `C` less the load. Certified execution and indexing take about 0.6 µs on the core, which gives 1.6 million a second.
+A link of 1 Gbit/s carries 1.0 million single transfers. So 30 s of backlog at 300,000 a second need 13 s, if no byte arrives twice.
+
+## Options
+
+| Option | Verdict |
+|---|---|
+| Fetch only the missing batches of a block, ahead of new ones | Rejected by reasoning. A batch that still waits in its origin's queue arrives twice. So a replica with less than twice the load's capacity stays as far behind as that queue is long. |
+| Fetch whole blocks ahead of new batches | Rejected by reasoning. The origins then drop batches, and the rest of their blocks arrive twice. |
+| **A replica that is far behind asks for no new batches** | Chosen. Each byte is needed, arrives in order, and comes from the nearest peers. The peers send no more in total. |
+
+The flag starts at 128 blocks and ends at 64. Ending it near the tip would need the last round of requests to be shorter than a distant peer's answer. With one threshold, each change of the flag would leave a new gap.
+
+Below that, a certified block is assembled and executed at once. The old code cast a prepare vote after such an execution, when a block had been fetched. It no longer does.
+If faulty seats complete a prepare certificate only at the replicas that skip, the others get it by gossip, within Δ.
+
+## Measurements
+
+Single runs on 16 cores of a shared machine, with `reference`. Other changes landed between them, so no row isolates one.
+
+| Code | Replicas; load | Fault | Result |
+|---|---|---|---|
+| Immediate assembly | 4; 150,000 | One at 15% for 20 s | **Never caught up** in 12 s: it received 1 MB/s |
+| The same | 7; 140,000 | One at 15% for 17 s | 275 blocks behind, current 10 s later |
+| The same | 4; 150,000 | Restart, 722 blocks behind | 600,000 entries a second |
+| The same | 7; 200,000 | Empty disk after 8 million entries | Current 8 s after its start, with its index 12 s later. The index arrived at 25 MB/s. |
+| The flag, and faster execution | 7; 300,000 in groups of 48 | One at 25% for 22 s | 284 blocks behind, current 5 s later |
+| The same | The same | Killed for 18 s | Active 13 s after its start, at 1.5 million entries a second. The p99 of all was 635 ms, and 606 before. |
+| Windows that survive pauses | 7; 100,000 signed alone | One at 25% for 20 s | 204 blocks behind, current 5 s later |
+
+One alternating comparison turned these changes and those of [the core thread](core-thread.md) off and on, three times each: 7 replicas on 32 cores, 200,000 transfers signed alone, and one replica at 25% for 20 s.
+That overloaded the machine, and **all six runs failed**. It also predates a fix of the transport, which had held bulk data to a tenth of a link after a pause.
+
+| | Off | On |
+|---|---|---|
+| Fetched after the limit ended, MB/s | Mostly 2 to 13 | Mostly 11 to 24, where the load is 21 |
+| Blocks behind 20 s later | 469, 514, 562, and rising | 448, 433, 435, and level |
+| p99, s | 21.8, 12.7, 11.5 | 9.0, 1.7, 5.1 |
+
+On 31 machines, five replicas at 25% for 30 s were current about 25 s later. A replica whose host withheld half of its time still stayed 400 blocks behind, with a saturated core.
+It now ignores acknowledgements, and any replica stops its checks at 8 blocks instead of 64. Neither was timed alone.
+
+## Serving
+
+When ten of 31 replicas restarted, each pulled up to 760 Mbit/s, and the p99 rose from 1.2 to 9.4 s. All 21 others were needed for every vote, also two whose hosts withheld over four cores, and those served blocks too.
+
+A fixed budget for the node would be too high for such a machine and too low for the others. A delayed answer would hold the requester's next block until its timeout.
+So a replica that leads, is slow, or sees commits lag refuses at once, except for one request a second from each peer, and requesters avoid slow peers. The lag of commits is the same signal at every voter.
+It is ignored once commits have stopped, because the requester may be what the quorum lacks.
+
+## Constants that were checked
+
+| Constant | At 300,000 and 600,000 a second | Change |
+|---|---|---|
+| Window of 64 blocks | 3.2 s and 1.7 s, against a round trip of 0.3 s | None |
+| 256 recent blocks | 13 s and 7 s. A batch that is later can be ordered again, and its entries are skipped. | None |
+| A step of the committer, 65,536 entries | New batches of a large origin overflowed its delivery limit during one step | One block, outside a recovery |
+| 32 MiB a second for each peer | 300,000 single transfers. A replica asks several peers. | None |
+| Snapshot after 500 MB of log | Packed batches made that 11 million entries for a restart to execute | Also after 4 million entries |
+| `snapshot_sync_distance`, 4,096 blocks | 205 s and 110 s. Blocks arrive faster than the index of their keys does after a jump. | None |
+
+## Wrong guesses
+
+- The slow replica was expected to lack CPU. With the process stopped for 85% of the time, the links were the limit: their windows collapsed, and in one run stayed near 1 MB/s for 12 s after the limit had ended.
+- Taking a header from its proposal also removed, by accident, the 250 ms that a late batch had before its whole block was requested. A test now covers that wait.
+- Fetching toward the newest prepare certificate would ask peers for blocks that they lack, and each miss sends later requests to distant peers. The lookahead uses the newest commit certificate.
+
+## Changed checks
+
+`LeaderChangeTest.votesForProposalsThatTheLeaderSendsOnlyToOthers` required prepare votes for blocks that had already committed. It now runs that phase, then stops two other seats, and requires the same number of votes,
+which the quorum now needs, no timeout, and no fetched block in either phase. `CatchUpReadTest` has ten seeds instead of three: a replica that had been cut off took an old certificate as its target, and called itself active too early.
