@@ -70,6 +70,8 @@ Start with [the recovery's design](recovery-design.md), [the leader rules](leade
 | Entry | Decision | Status |
 |---|---|---|
 | [Datagram transport](datagram-transport.md) | Replicas send numbered UDP segments with parity, and fall back to TCP. | Holds |
+| [Transport at high rates](transport-at-high-rates.md) | One pacer for all links, and a pause is not congestion. | Holds |
+| [Fixed cost](fixed-cost.md) | Only batches and two votes cause packets. A slow leader declines. | Holds |
 | [Wide-area transport](wide-area-transport.md) | TCP with BBR on lossy paths. | Replaced by datagrams |
 | [Packet loss](packet-loss.md) | A voter asks its three nearest peers for a missing batch. | Holds; it now asks the nearest holders |
 | [Threading](threading.md) | One core loop, one flush for each iteration, and any failure is a crash. | Holds |

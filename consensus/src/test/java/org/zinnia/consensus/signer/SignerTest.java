@@ -298,6 +298,18 @@ class SignerTest {
   }
 
   @Test
+  void defersAnAttestationUntilAnotherVoteNeedsASync() {
+    driver.signAttestation(first);
+    assertThat(driver.signer.flush(30)).isEqualTo(30);
+    assertThat(driver.storage.isSyncing()).isFalse();
+
+    driver.signTimeout(1);
+    assertThat(driver.signer.flush(30)).isEqualTo(Long.MAX_VALUE);
+    driver.storage.completeSync();
+    assertThat(driver.votes).hasSize(2);
+  }
+
+  @Test
   void syncsTheStoreAlsoForASignatureThatChangesNoState() {
     driver.signPrepare(first);
     driver.sync();
