@@ -42,7 +42,7 @@ Start with [the recovery's design](recovery-design.md), [the leader rules](leade
 | [Paying once in the client](paying-once-in-the-client.md) | Journals, claims, aborts and reservations tied orders to sequence numbers. | Failed; replaced in 0.4.0 by payment ids |
 | [Importing old keys](journal-import.md) | The import sends nothing until the given journals explain every order in the log. | Holds |
 | [Payment id rules](payment-id-rules.md) | The ledger executes each id, and pays each reference, once within a retention. | Holds |
-| [Payment index](payment-index.md) | Each replica derives the index: three levels of runs, with Bloom filters. | Holds |
+| [Payment index](payment-index.md) | Each replica derives the index: three levels of runs, with Bloom filters and a shared one for the small runs. | Holds |
 | [Latency after payment ids](payment-id-latency.md) | The index reuses the arrays of its saved tables, which had caused full collections. | Holds |
 | [Run digests](run-digest-needs-a-quorum.md) | A replica takes a run of the index only if a quorum of other seats name it. | Holds |
 | [Key table and replay lookups](key-table-and-replay-lookups.md) | A replica keeps the keys of all uncommitted blocks, and workers look replay blocks up. | Holds |
@@ -58,6 +58,7 @@ Start with [the recovery's design](recovery-design.md), [the leader rules](leade
 | Entry | Decision | Status |
 |---|---|---|
 | [Ledger state](ledger-state.md) | Pages of 512 balances, written in place, and undone from the outcomes. | Holds |
+| [State at scale](state-at-scale.md) | Execution prefetches in stages, and a large state saves only its changes between whole snapshots. | Holds |
 | [Checkpoint bursts](checkpoint-bursts.md) | Pages share rows of 16 balances, and are hashed in slices. | Writes in place replaced the rows |
 | [Ledger controls](ledger-controls.md) | Limits, suspensions and deadlines are log entries. New banks and key resets are committee changes. | Holds |
 | [Storage layout](storage-layout.md) | An append-only log with `O_DIRECT`, and indexes on disk. | Holds |

@@ -4,7 +4,8 @@
 
 The ledger must know whether a bank has used an id or paid a reference. The default retention has 2^31 such keys, which fit neither the heap nor a snapshot.
 The answer must be exact, survive a rollback of any depth, and need no block, because old blocks may be archived or not yet fetched.
-The targets were 1.5 µs of processor time for a transfer with both keys, and 3 bytes of memory for a key, at a billion keys. **The memory target is met. The time is 2.3 µs.**
+The targets were 1.5 µs of processor time for a transfer with both keys, and 3 bytes of memory for a key, at a billion keys. **The memory target is met. The time target is not shown at that size:** the last tenth of the fill took 1.95 µs on an overloaded machine, and the whole fill 1.4 µs.
+Up to 60 million keys it is 0.8 µs. [The second version](#fewer-probes) has those figures; the sections before it describe the first.
 
 ## Options
 
@@ -65,5 +66,50 @@ The first version took about 4 µs with 30 to 120 million keys. These are single
 Wrong guess: that a filter of 1.4 MB is cheap to probe because it stays in a cache. A bare array load took 16 ns at 1.4 MB and 18 ns at 200 MB, with eight filters in turn.
 So about 22 runs cost 0.75 µs for two keys before any other work, and only fewer probes can reach the target.
 
-Not tried: one more filter over all runs of a level, for an estimated 0.2 µs a level, and interleaving the filters of a level. Each needs its own handling of rollbacks, gaps and starts.
-At 300,000 transfers a second, the index now takes 0.7 cores, of which 0.03 are on the core's thread.
+## Fewer probes
+
+**Roofline.** A transfer has two keys. At a billion, each needs a probe of 7 large runs, about 2 filters for everything newer, and a table. A bare load from such a filter took 13 to 14 ns, so lookups cannot go below 0.27 µs.
+Each of three writes hashes 38 bytes with SHA-256 (about 30 ns), misses a filter twice and passes through the page cache, for an estimated 0.1 µs. So this design ends near 0.6 µs.
+
+| Change | Gain, side by side on the shared Xeon, one run each |
+|---|---|
+| **A shared filter** of 8 bits a key over all runs in 2^25 offsets. A merge inherits it, a rollback leaves it alone, and it is not saved. In the same step, a hit searches its page without decoding it. | At 100 million keys, lookups fell from 705 to 219 ns and the total from 1,369 to 922. It takes 64 MiB from the first run on, and up to 192 MiB. |
+| The table of new keys has a Bloom filter in each bucket, instead of linear probing | Lookups from about 220 to 180 ns. Not side by side. |
+| A run's filter sets five bits in each of two words, so the first load decides 99% | With 16 runs and no shared filter, a replay block's lookups fell from 82 to 42 ms. The total at 150 million keys did not change. |
+| The merge compares tags that hold the cursor's index, and a table is written without a sorted copy | None beyond the noise. A table's garbage is 6 MB instead of 20, by calculation. |
+
+All together on a quiet EPYC, alternating, with 60 million keys. Each figure is the mean of a run without its first tenth, in ns for each transfer.
+
+| | Total | Lookup | On the writer's thread |
+|---|---|---|---|
+| Before | 1,573, 1,160, 1,129 | 639, 490, 477 | 83, 69, 67 |
+| After | 867, 774, 774 | 161, 132, 130 | 71, 56, 54 |
+
+A billion keys were run twice on the shared Xeon, whose 32 cores other tests overloaded. The first run had a filter with one bit in each of eight words, and a profiler. The second has the final code.
+
+| Million keys | 100 | 200 | 300 | 400 | 500 | 600 | 700 | 800 | 900 | 1,000 |
+|---|---|---|---|---|---|---|---|---|---|---|
+| First run, µs | 0.84 | 1.24 | 1.28 | 0.99 | 1.28 | 1.22 | 1.39 | 1.43 | 2.03 | 2.10 |
+| Its load average | 58 | 46 | 32 | 31 | 28 | 34 | 44 | 30 | 49 | 40 |
+| Second run, µs | 0.89 | 1.23 | 1.36 | 1.06 | 1.60 | 1.58 | 1.56 | 1.27 | 1.65 | 1.95 |
+| Of that, lookup | 0.18 | 0.23 | 0.31 | 0.38 | 0.48 | 0.52 | 0.55 | 0.61 | 0.64 | 0.83 |
+| Its load average | 85 | 47 | 29 | 32 | 43 | 33 | 46 | 84 | 104 | 115 |
+
+A key took 2.94 bytes of memory at the end, and more than 3 in most earlier tenths. The first version's 2.3 µs was measured at load averages of 6 to 26, so a quiet run is still needed.
+Each further large run added about 0.07 µs. The default retention has 16 of them, so it will miss 1.5 µs even on a quiet machine. After a restart, the small runs have no shared filter until their next merge, and cost what they did before.
+
+Wrong guesses:
+
+- That one bit in each word, tested word by word without a branch, is the cheapest probe. It took 24 to 32 ns against a bare load's 13, and made lookups after a restart three times slower than the first version's. A first word that decides nearly all keys took 17 to 23 ns in that test.
+- That a filter's insertions were bound by their arithmetic. Writing two words instead of eight left them at 12% of the background threads' time.
+- That merges need pacing. `MergeLatencyBenchmark` at 600,000 transfers a second for 180 s, at load averages up to 110, had a sync p99 of 11 to 29 ms in each 20 s, and 23 ms during the merge of 2.5 GB.
+  That merge took about 37 s, the runs peaked at 78, and the builder caught up. The longest sync took 404 ms, outside that merge and while other tests used the disk. The existing sync after each 4 MiB was kept. A disk with a bandwidth cap was not measured.
+
+Not built, in the order of their promise:
+
+| Option | Estimate | Cost |
+|---|---|---|
+| Interleave the blocks of eight large runs' filters | A bare load took 6.7 instead of 13.5 ns, measured. So 0.2 µs at a billion keys, and twice that at the default retention. | Equal filter sizes, and 3 GB allocated at once. |
+| Two levels, of 2^19 and 2^26 offsets | 0.15 µs net, and a third fewer bytes written | 128 small runs to download, and a start must rebuild the shared filters. |
+| One region of each filter for each namespace | 0.1 µs, because a run is written one namespace at a time | The key counts must be known before the write. |
+| Digests of small runs only when a peer asks | 0.07 µs | Listing the runs would read files. |
