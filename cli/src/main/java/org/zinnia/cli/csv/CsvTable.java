@@ -10,6 +10,7 @@ import java.math.BigInteger;
 import java.nio.charset.Charset;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Collections;
 import java.util.Comparator;
@@ -19,6 +20,7 @@ import java.util.Locale;
 import java.util.Map;
 import java.util.Objects;
 import java.util.function.Consumer;
+import java.util.function.Function;
 import java.util.regex.Pattern;
 import org.apache.commons.io.ByteOrderMark;
 import org.apache.commons.io.input.BOMInputStream;
@@ -43,6 +45,7 @@ public record CsvTable(
   /** No column name contains any of them. The first wins a tie, as in a comma and then a tab. */
   private static final String DELIMITERS = ",;\t";
 
+  private static final int CHUNK_ROW_COUNT = 8_192;
   private static final Pattern INTEGER = Pattern.compile("-?[0-9]{1,30}");
 
   private static final CsvMapper MAPPER =
@@ -84,12 +87,30 @@ public record CsvTable(
     }
   }
 
+  /** The cells of a data row, and its number as a spreadsheet shows it. */
+  private record NumberedRow(int number, List<String> cells) {}
+
   /** Skips rows without any value. Errors name the row as a spreadsheet numbers it. */
   public void visitRows(Path file, Consumer<Row> visitor) throws IOException {
+    visitRows(file, row -> row, visitor);
+  }
+
+  /**
+   * Like the other overload. {@code parser} runs on several threads, and {@code visitor} in the
+   * order of the rows. The error is that of the first invalid row.
+   */
+  public <T> void visitRows(Path file, Function<Row, T> parser, Consumer<T> visitor)
+      throws IOException {
     char delimiter = statedDelimiter == null ? detectDelimiter(file) : statedDelimiter;
     int rowNumber = 1;
     boolean hasDataRow = false;
-    List<String> header = List.of();
+    List<String> header = new ArrayList<>();
+    List<NumberedRow> chunk = new ArrayList<>();
+    Function<List<String>, T> cellParser =
+        cells -> {
+          checkEnclosedRows(cells, delimiter);
+          return parser.apply(parseRow(header, cells, delimiter));
+        };
     try (Reader input = openReader(file);
         MappingIterator<String[]> rows =
             MAPPER
@@ -97,28 +118,63 @@ public record CsvTable(
                 .with(CsvSchema.emptySchema().withColumnSeparator(delimiter))
                 .readValues(input)) {
       for (; rows.hasNextValue(); rowNumber++) {
-        List<String> cells = Arrays.stream(rows.nextValue()).map(String::strip).toList();
+        List<String> cells = Arrays.asList(rows.nextValue());
+        cells.replaceAll(String::strip);
         // Excel reads the delimiter from a first line such as "sep=;".
         if (cells.stream().allMatch(String::isEmpty)
             || (rowNumber == 1 && cells.getFirst().equals("sep="))) {
           continue;
         }
         if (header.isEmpty()) {
-          header = parseHeader(cells);
+          runForRow(file, rowNumber, () -> header.addAll(parseHeader(cells)));
         } else {
-          checkEnclosedRows(cells, delimiter);
-          visitor.accept(parseRow(header, cells, delimiter));
+          chunk.add(new NumberedRow(rowNumber, cells));
           hasDataRow = true;
+        }
+        if (chunk.size() == CHUNK_ROW_COUNT) {
+          visitChunk(file, chunk, cellParser, visitor);
         }
       }
     } catch (JacksonException exception) {
+      visitChunk(file, chunk, cellParser, visitor);
       throw new InvalidDataException(
           file + ", row " + rowNumber + ": invalid CSV: " + exception.getOriginalMessage());
+    }
+    visitChunk(file, chunk, cellParser, visitor);
+    InvalidDataException.require(
+        hasDataRow, "%s has no data row; expected the columns %s", file, requiredColumns);
+  }
+
+  /** Empties {@code chunk}. */
+  private static <T> void visitChunk(
+      Path file, List<NumberedRow> chunk, Function<List<String>, T> parser, Consumer<T> visitor) {
+    List<Runnable> visits =
+        chunk.parallelStream().map(row -> prepareVisit(row.cells, parser, visitor)).toList();
+    for (int index = 0; index < visits.size(); index++) {
+      runForRow(file, chunk.get(index).number, visits.get(index));
+    }
+    chunk.clear();
+  }
+
+  /** The result throws the parser's error, so that it stays in the order of the rows. */
+  private static <T> Runnable prepareVisit(
+      List<String> cells, Function<List<String>, T> parser, Consumer<T> visitor) {
+    try {
+      T value = parser.apply(cells);
+      return () -> visitor.accept(value);
+    } catch (RuntimeException exception) {
+      return () -> {
+        throw exception;
+      };
+    }
+  }
+
+  private static void runForRow(Path file, int rowNumber, Runnable action) {
+    try {
+      action.run();
     } catch (InvalidDataException exception) {
       throw new InvalidDataException(file + ", row " + rowNumber + ": " + exception.getMessage());
     }
-    InvalidDataException.require(
-        hasDataRow, "%s has no data row; expected the columns %s", file, requiredColumns);
   }
 
   private static char detectDelimiter(Path file) throws IOException {

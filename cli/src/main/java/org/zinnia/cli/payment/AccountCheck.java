@@ -39,13 +39,19 @@ public final class AccountCheck {
             "transfer \"%s\" debits account %s, but --gateway belongs to bank %d"
                 .formatted(payment.id(), Ids.formatAccountId(debitAccount), bank));
       }
-      String label = "transfer \"" + payment.id() + '"';
-      requireCurrency(debitAccount, payment.currency(), label + " debits account");
+      requireCurrency(debitAccount, payment, "debits");
       // A bank cannot read another bank's account, so only the genesis shows this mistake early.
       long creditAccount = payment.transfer().creditAccount();
       if (genesisAccounts.findRange(creditAccount) != null) {
-        requireCurrency(creditAccount, payment.currency(), label + " credits account");
+        requireCurrency(creditAccount, payment, "credits");
       }
+    }
+  }
+
+  private void requireCurrency(long account, Payment payment, String verb) {
+    if (!payment.currency().getCurrencyCode().equals(currencies.get(account))) {
+      requireCurrency(
+          account, payment.currency(), "transfer \"" + payment.id() + "\" " + verb + " account");
     }
   }
 

@@ -32,8 +32,8 @@ public record CsvPaymentReader(
             delimiter)
         .visitRows(
             file,
-            row -> {
-              Payment payment = parsePayment(row);
+            this::parsePayment,
+            payment -> {
               payments.addPayment(payment);
               UUID reference = payment.transfer().reference();
               String earlierId =

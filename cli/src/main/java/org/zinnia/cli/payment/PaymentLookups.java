@@ -29,7 +29,7 @@ public record PaymentLookups(QueryClient queries, Duration timeout, Consumer<Str
   private static final int CHUNK_SIZE = 4096;
 
   /** A chunk waits for several round trips between replicas. */
-  private static final int CONCURRENT_CHUNK_COUNT = 16;
+  private static final int CONCURRENT_CHUNK_COUNT = 32;
 
   private static final long RETRY_MILLIS = 250;
 

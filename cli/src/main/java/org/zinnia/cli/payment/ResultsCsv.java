@@ -1,5 +1,6 @@
 package org.zinnia.cli.payment;
 
+import com.google.common.collect.Lists;
 import java.io.IOException;
 import java.io.Writer;
 import java.util.List;
@@ -17,6 +18,7 @@ import tools.jackson.dataformat.csv.CsvMapper;
 
 /** The results of a payment file as CSV, in the order of the file. */
 public final class ResultsCsv {
+  private static final int CHUNK_ROW_COUNT = 8_192;
   private static final List<String> COLUMNS =
       List.of(
           "id",
@@ -43,7 +45,9 @@ public final class ResultsCsv {
             .without(SerializationFeature.FLUSH_AFTER_WRITE_VALUE)
             .writeValues(output)) {
       rows.write(COLUMNS);
-      results.forEach(result -> rows.write(formatRow(result)));
+      for (List<PaymentResult> chunk : Lists.partition(results, CHUNK_ROW_COUNT)) {
+        chunk.parallelStream().map(ResultsCsv::formatRow).toList().forEach(rows::write);
+      }
     } catch (JacksonException exception) {
       throw new IOException(exception.getOriginalMessage(), exception);
     }
