@@ -91,6 +91,8 @@ Start with [the recovery's design](recovery-design.md), [the leader rules](leade
 | [Gateway placement](gateway-placement.md) | A replica with too many gateways redirects other banks' streams. | Holds |
 | [Gateway shares](gateway-shares.md) | A full pool evicts from its largest party. | Holds |
 | [Event feed](event-feed.md) | The cursor holds its block's proof, and a keyed sum detects omissions. | Holds |
+| [Feeds at 300,000 a second](feed-throughput.md) | Serve the executed block under a multiproof, and move only to a replica that is ahead. | Holds |
+| [Files and relays at high rates](client-throughput.md) | Concurrent lookups, and one batch of statements for each transaction. | Holds |
 | [Back office](back-office.md) | Changed payments come from reversal proofs, and statements are computed back from a checkpoint. | Holds |
 | [Incident bundle](audit-bundle.md) | A bundle has both branches as whole blocks, and the verifier repeats the analysis. | Holds |
 | [Omitted epoch records](omitted-epoch-records.md) | After epoch 8, documents and anchors have a hash of the records, which are loaded when a rule needs them. | Holds |

@@ -1,0 +1,54 @@
+# Feeds at 300,000 transfers a second
+
+## The problem
+
+Every transfer is an event for two banks. A typical feed then has 20,000 events a second, and that of a bank which sends half of all transfers has 160,000.
+Each must stay within 2 s of the chain. Two things stood against that:
+
+- For each block, a feed indexed every key and hashed the results tree again, although the core had just built that tree. It then built a `Receipt` with 14 `Digest` objects for each event, only to encode it.
+- A feed left a replica only after 15 s without progress. In a run on 31 machines, feeds on replicas with stolen processors were up to 34 s behind, while the others had a median of 72 ms.
+
+## Roofline
+
+These are estimates. A bank with one entry in 15 needs about 3 hashes of a multiproof for each event, so 170 bytes with the entry. Its client hashes one leaf and 4 nodes, at about 0.12 µs each.
+A bank with every entry needs 74 bytes and 2 hashes. The replica has to read two account ids of each entry, and to copy the events: under 0.05 µs for each transfer.
+
+## Serving
+
+| Option | Verdict |
+|---|---|
+| Pack each subscribed bank's events on the core at the commit | Least memory, but the core is the scarcest thread, and a final feed needs another proof. Not built. |
+| Keep blocks and trees for 2 s | 80 MB that each young collection copies. Not built. |
+| Keep the last 65,536 entries, and older blocks through weak references | Chosen. A feed at the tip reads and hashes nothing, and one that is further behind reads the disk as before. |
+| Build a `Receipt` in the client only on demand | Not built. Every caller reads all receipts, and decoding them is a seventh of the client's time. Their paths are views of the multiproof. |
+
+The key index of a block is now built on first use, which a feed never makes. The multiproof is that of the submit stream.
+
+Four replicas at 46,000 transfers a second, one run each on an overloaded machine: a replica's feed threads took 0.060 cores before and 0.018 after. Each feed had over 40% of the transfers.
+The executed block, the lazy index and the multiproof were not measured apart. With seven replicas at 60,000 a second, those threads took 0.016 cores, or 0.27 µs a transfer.
+
+In the client, a quarter of the time went to the keyed sum, which encoded and hashed a 53-byte id for each event. For blocks of version 4 it now hashes the leaf index with a secret
+value of the block, and takes 6%. Older blocks keep their sum, because stored cursors have it. What remains is about 1 µs an event, half of it SHA-256.
+The window of non-final events was a map that hashed a header for each event. It is now a queue, still of at most 16,384 receipts.
+
+## Failover
+
+| Option | Verdict |
+|---|---|
+| Shorter timeouts | A change of leader would move every feed, and each move costs an audit at the own replica later. Not built. |
+| The replica says that it lags | Built first. It needs a new field, and a replica that is cut off knows least. Dropped. |
+| The client suspects, and moves only to a replica that is ahead | Chosen. A second of silence or an old newest block starts probes. A wrong clock can only cause probes. |
+
+The probes go to the nearest other replica, then the 2nd, 4th, 8th and 16th, 250 ms apart, so they leave a failed region. The heartbeat went from 1 s to 400 ms.
+
+Two mistakes were found by reading, before a run. The age of the newest block was first compared at each poll, which includes the wait for a heartbeat, so an idle chain caused probes.
+And a replica that was 2 s behind passed the test for a return, because its first batch waits until it has the blocks of the call's time. The return now compares its height with the feed's.
+
+Seven replicas on `reference` at 60,000 a second, one run each:
+
+| The bank's replica | Its feed's greatest lag | The other feeds' |
+|---|---|---|
+| Paused for 10 s | 1.23 s | 0.14 s |
+| At 5% of its processors for 12 s | 1.35 s | 0.11 s |
+
+A lead of 16 blocks is 0.8 s under load, but 6 s on an idle chain. The first batch of a new feed may take 4 s before probes start, and that after a recovery 15 s.
