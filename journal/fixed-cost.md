@@ -37,3 +37,6 @@ A leader whose host withholds processor time stays inside the deadline, and dela
 
 An absolute threshold would make every leader decline on a shared machine. So heartbeats report slowness at a lower threshold, and a replica declines only while most seats report none.
 In `LeaderChangeTest`, a leader that runs a quarter of the time, or checks too slowly, is replaced within 2.5 s, and stays if all replicas pause alike.
+
+In `growth.json` on 31 machines, the lead passed over three slow replicas and a distant one in the first 20 s, and then stayed. In a run that collapsed, it changed seven times in 35 s, at about 0.5 s each.
+Requiring a quorum of prompt seats would prevent that, but would keep a hopeless leader beside five limited and six slow machines. The successor is the next seat of the schedule, and a distant one leads for 10 s.

@@ -31,6 +31,7 @@ Such a link showed a queue for up to a minute, so bulk data kept only its tenth.
 
 The roofline is 120 ns a transfer, for encryption and copies. The peer threads took 1,950 ns, of which Java samples explain a quarter: hashing batches, AES-GCM and parity, in that order.
 They still used 0.28 cores while sending a quarter of the packets, so most of the cost is waking three threads in a virtual machine. Now two threads poll every 2 ms while they are busy.
+The mean on 31 machines fell from 0.55 to 0.45 cores at about 290,000 a second, in one run each on different hosts.
 
 ## Not kept
 

@@ -18,6 +18,7 @@ import org.zinnia.consensus.message.GossipMessage;
 import org.zinnia.consensus.message.Message;
 import org.zinnia.consensus.message.MessageCodec;
 import org.zinnia.consensus.message.OrderingMessage;
+import org.zinnia.consensus.message.PaymentRunMessage;
 import org.zinnia.protocol.chain.BlockId;
 import org.zinnia.protocol.chain.Certificate;
 import org.zinnia.protocol.chain.Rank;
@@ -106,7 +107,9 @@ class MessageMutationTest {
     return simulation.getMonitor().getEpochChangeCount() > 0;
   }
 
-  /** These messages need an abandoned block or a displaced final receipt, which few runs have. */
+  /**
+   * These need an abandoned block, a displaced final receipt or a lost run, which few runs have.
+   */
   private static void sendRareGossip(Simulation simulation) {
     var id = new BlockId(1, Digest.ZERO);
     Certificate confirmed =
@@ -117,8 +120,13 @@ class MessageMutationTest {
         new CitationNotice.Body(
             simulation.getStatus(1).epoch(), 0, new Rank(1 << 20, 1), List.of(id));
     var notice = new CitationNotice(body, SimulatedConsortium.getReplicaKey(0).sign(body.encode()));
+    var chunkRequest = new PaymentRunMessage.RunChunkRequest(Digest.ZERO, 0);
     for (Message message :
         List.of(
+            new PaymentRunMessage.RunDigestsRequest(Digest.ZERO),
+            new PaymentRunMessage.RunDigestsResponse(Digest.ZERO, List.of(Digest.ZERO)),
+            chunkRequest,
+            new PaymentRunMessage.RunChunkResponse(chunkRequest, new byte[] {1}),
             new GossipMessage.DisplacedConfirmation(confirmed),
             new GossipMessage.CitationNoticeMessage(notice))) {
       simulation
