@@ -51,4 +51,7 @@ Seven replicas on `reference` at 60,000 a second, one run each:
 | Paused for 10 s | 1.23 s | 0.14 s |
 | At 5% of its processors for 12 s | 1.35 s | 0.11 s |
 
+On 31 machines, one run each, with the first version of the failover: in `growth-moving.json` no feed was more than 0.55 s behind, and the feed threads took 0.028 cores on average, or 0.09 µs a transfer.
+In `growth-region-lost.json` the p99 was 0.54 s, but two feeds reached 2.12 s. That run had a stall when the ten replicas restarted; the cause of those two was not examined.
+
 A lead of 16 blocks is 0.8 s under load, but 6 s on an idle chain. The first batch of a new feed may take 4 s before probes start, and that after a recovery 15 s.
