@@ -37,6 +37,14 @@ class ConventionsTest {
   }
 
   @ParameterizedTest
+  @CsvSource({"genesis create", "proposal create retention"})
+  void showsNoDefaultForTheRequiredRetentionEntries(String command) {
+    assertThat(CommandRun.execute(directory, command + " --help").output())
+        .containsPattern("executed;\\s+1\\s+at\\s+least\\.")
+        .doesNotContainPattern("least\\.\\s+Default");
+  }
+
+  @ParameterizedTest
   @CsvSource({
     "key, 2, expected one of the commands",
     "key show, 2, FILE",

@@ -4,6 +4,7 @@ import java.time.Duration;
 import org.zinnia.cli.base.Inputs;
 import org.zinnia.protocol.codec.InvalidDataException;
 import org.zinnia.protocol.entry.Retention;
+import picocli.CommandLine.Help.Visibility;
 import picocli.CommandLine.Option;
 
 /** How long the ledger remembers payment ids and references. */
@@ -22,7 +23,8 @@ final class RetentionOptions {
       names = "--retention-entries",
       required = true,
       paramLabel = "N",
-      description = "An id is also kept until this many later entries have executed.")
+      description = "An id is also kept until this many later entries have executed; 1 at least.",
+      showDefaultValue = Visibility.NEVER)
   private long entryCount;
 
   Retention parseRetention() {
