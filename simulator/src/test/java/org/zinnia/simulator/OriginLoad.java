@@ -16,7 +16,7 @@ import org.zinnia.protocol.hash.Digest;
 import org.zinnia.simulator.world.GroupSigner;
 import org.zinnia.simulator.world.Host;
 
-/** One origin that offers valid entries at a fixed rate, and submits what its window allows. */
+/** One origin that offers valid entries at a fixed rate. Only an honest one obeys its window. */
 public final class OriginLoad {
   private static final int POLL_MILLIS = 10;
   private static final int INTERVAL_MILLIS = 40;
@@ -84,8 +84,9 @@ public final class OriginLoad {
   }
 
   private void submitBatches() {
-    int groupCount =
-        (int) Math.min(waitingCount, host.getReplica().getSubmissionCapacity()) / groupSize;
+    int capacity =
+        host.isMalicious() ? Integer.MAX_VALUE : host.getReplica().getSubmissionCapacity();
+    int groupCount = (int) Math.min(waitingCount, capacity) / groupSize;
     int batchLimit = Math.min(BATCH_GROUP_COUNT, BATCH_ENTRY_COUNT / groupSize);
     for (; groupCount > 0; groupCount -= batchLimit) {
       List<Group> groups =

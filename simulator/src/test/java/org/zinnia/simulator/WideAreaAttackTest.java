@@ -3,6 +3,7 @@ package org.zinnia.simulator;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.Arrays;
+import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -60,6 +61,23 @@ class WideAreaAttackTest {
     var simulation = startSimulation(seed, BEST_CONNECTED);
     var attacker = new SelectiveAttacker(simulation);
     attacker.sendBurst(2, 8000, 0);
+    assertLeaderIsKept(simulation, attacker, 2_500);
+  }
+
+  /** Their executed entries have raised the quota for batches that are not due to its limit. */
+  @Test
+  void keepsAnHonestLeaderThatGetsWithheldBatchesFromBusyOrigins() {
+    var simulation = startSimulation(BEST_CONNECTED);
+    List<OriginLoad> loads =
+        Arrays.stream(simulation.getCluster().getOptions().malicious().toArray())
+            .mapToObj(bank -> new OriginLoad(simulation, bank, 10_000, 1))
+            .toList();
+    simulation.runFor(1_800);
+    loads.forEach(load -> load.setRate(0));
+    simulation.runFor(200);
+    var attacker = new SelectiveAttacker(simulation);
+    attacker.sendBurst(8, 500, 0);
+    new BatchBandwidthModel(simulation, 400);
     assertLeaderIsKept(simulation, attacker, 2_500);
   }
 

@@ -1,16 +1,18 @@
 package org.zinnia.consensus.batch;
 
+import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
-import java.util.SequencedMap;
 import java.util.Set;
-import java.util.TreeMap;
 import java.util.function.BiConsumer;
+import org.jspecify.annotations.Nullable;
 import org.zinnia.consensus.context.ReplicaContext;
 import org.zinnia.protocol.committee.BankSet;
 import org.zinnia.protocol.committee.Thresholds;
+import org.zinnia.protocol.entry.Ids;
 import org.zinnia.protocol.hash.Digest;
 
 /** Which seats have promised to hold each uncommitted batch, and since when a quorum has. */
@@ -30,19 +32,79 @@ final class Acknowledgements {
 
     /** Since when a quorum has had the batch from its origin, or the end of the grace period. */
     long owedMillis = NOT_DUE;
+
+    private final Digest digest;
+    private final List<Promise> promises = new ArrayList<>();
+
+    /** No promise expires before this time. */
+    private long expiryMillis = Long.MAX_VALUE;
+
+    private Tally(Digest digest) {
+      this.digest = digest;
+    }
+
+    private Promise findPromise(int bank) {
+      return promises.stream().filter(promise -> promise.bank == bank).findFirst().orElseThrow();
+    }
   }
 
-  private static final Tally EMPTY_TALLY = new Tally();
+  private static final class Promise {
+    final Tally tally;
+    final int bank;
+    long expiryMillis;
+    @Nullable Promise older;
+    @Nullable Promise newer;
+
+    Promise(Tally tally, int bank) {
+      this.tally = tally;
+      this.bank = bank;
+    }
+  }
+
+  /** One seat's promises in a linked list, from which a commit removes one without a lookup. */
+  private static final class SeatPromises {
+    @Nullable Promise oldest;
+    @Nullable Promise newest;
+    int count;
+
+    void addPromise(Promise promise) {
+      promise.older = newest;
+      if (newest == null) {
+        oldest = promise;
+      } else {
+        newest.newer = promise;
+      }
+      newest = promise;
+      count++;
+    }
+
+    void removePromise(Promise promise) {
+      if (promise.older == null) {
+        oldest = promise.newer;
+      } else {
+        promise.older.newer = promise.newer;
+      }
+      if (promise.newer == null) {
+        newest = promise.older;
+      } else {
+        promise.newer.older = promise.older;
+      }
+      count--;
+    }
+  }
+
+  private static final Tally EMPTY_TALLY = new Tally(Digest.ZERO);
 
   private final ReplicaContext context;
   private final BiConsumer<Digest, Tally> onChanged;
   private final Map<Digest, Tally> tallies = new LinkedHashMap<>();
-  private final Map<Integer, LinkedHashMap<Digest, Long>> expiriesBySeat = new TreeMap<>();
+  private final SeatPromises[] seats = new SeatPromises[Ids.MAXIMUM_BANK_COUNT];
 
   /** {@code onChanged} sees each digest whose holders have changed. */
   Acknowledgements(ReplicaContext context, BiConsumer<Digest, Tally> onChanged) {
     this.context = context;
     this.onChanged = onChanged;
+    Arrays.setAll(seats, _ -> new SeatPromises());
   }
 
   Tally getTally(Digest digest) {
@@ -61,52 +123,64 @@ final class Acknowledgements {
     return tallies.keySet();
   }
 
+  /** Runs for each seat and batch, so it makes one lookup. */
   void addHolder(Digest digest, int bank, long expiryMillis, boolean isFromOrigin) {
-    SequencedMap<Digest, Long> expiries = getExpiries(bank);
-    expiries.put(digest, expiryMillis);
-    if (expiries.size() > COUNT_PER_SEAT) {
-      removeHolder(expiries.firstEntry().getKey(), bank);
+    Tally tally = tallies.computeIfAbsent(digest, Tally::new);
+    Promise promise =
+        tally.holders.contains(bank) ? tally.findPromise(bank) : new Promise(tally, bank);
+    promise.expiryMillis = expiryMillis;
+    tally.expiryMillis = Math.min(tally.expiryMillis, expiryMillis);
+    if (!tally.holders.contains(bank)) {
+      tally.promises.add(promise);
+      seats[bank].addPromise(promise);
     }
-    Tally tally = tallies.computeIfAbsent(digest, _ -> new Tally());
     if (!(isFromOrigin ? tally.recipients : tally.holders).contains(bank)) {
       tally.holders = tally.holders.add(bank);
       tally.recipients = isFromOrigin ? tally.recipients.add(bank) : tally.recipients;
-      updateTally(digest, tally);
+      updateTally(tally);
+    }
+    if (seats[bank].count > COUNT_PER_SEAT) {
+      removePromise(Objects.requireNonNull(seats[bank].oldest));
     }
   }
 
   void removeDigest(Digest digest) {
-    for (int bank : getHolders(digest).toArray()) {
-      getExpiries(bank).remove(digest);
+    Tally tally = tallies.remove(digest);
+    if (tally != null) {
+      tally.promises.forEach(promise -> seats[promise.bank].removePromise(promise));
     }
-    tallies.remove(digest);
   }
 
   void removeExpired() {
     long nowMillis = context.getTimeMillis();
-    for (int bank : List.copyOf(expiriesBySeat.keySet())) {
-      getExpiries(bank).entrySet().stream()
-          .filter(entry -> entry.getValue() <= nowMillis)
-          .map(Map.Entry::getKey)
-          .toList()
-          .forEach(digest -> removeHolder(digest, bank));
+    for (Tally tally :
+        tallies.values().stream().filter(each -> each.expiryMillis <= nowMillis).toList()) {
+      tally.expiryMillis = Long.MAX_VALUE;
+      for (Promise promise : List.copyOf(tally.promises)) {
+        if (promise.expiryMillis <= nowMillis) {
+          removePromise(promise);
+        } else {
+          tally.expiryMillis = Math.min(tally.expiryMillis, promise.expiryMillis);
+        }
+      }
     }
   }
 
   void clear() {
     tallies.clear();
-    expiriesBySeat.clear();
+    Arrays.setAll(seats, _ -> new SeatPromises());
   }
 
-  private void removeHolder(Digest digest, int bank) {
-    getExpiries(bank).remove(digest);
-    Tally tally = Objects.requireNonNull(tallies.get(digest));
-    tally.holders = tally.holders.subtract(BankSet.of(bank));
+  private void removePromise(Promise promise) {
+    Tally tally = promise.tally;
+    seats[promise.bank].removePromise(promise);
+    tally.promises.remove(promise);
+    tally.holders = tally.holders.subtract(BankSet.of(promise.bank));
     tally.recipients = tally.recipients.intersect(tally.holders);
-    updateTally(digest, tally);
+    updateTally(tally);
   }
 
-  private void updateTally(Digest digest, Tally tally) {
+  private void updateTally(Tally tally) {
     tally.dueMillis = computeQuorumMillis(tally.holders, tally.dueMillis);
     long graceEndMillis =
         tally.dueMillis == NOT_DUE
@@ -115,18 +189,14 @@ final class Acknowledgements {
     tally.owedMillis =
         Math.min(graceEndMillis, computeQuorumMillis(tally.recipients, tally.owedMillis));
     if (tally.holders.isEmpty()) {
-      tallies.remove(digest);
+      tallies.remove(tally.digest);
     }
-    onChanged.accept(digest, tally);
+    onChanged.accept(tally.digest, tally);
   }
 
   private long computeQuorumMillis(BankSet seats, long previousMillis) {
     return seats.size() < context.getCommittee().getQuorum()
         ? NOT_DUE
         : Math.min(previousMillis, context.getTimeMillis());
-  }
-
-  private SequencedMap<Digest, Long> getExpiries(int bank) {
-    return expiriesBySeat.computeIfAbsent(bank, _ -> new LinkedHashMap<>());
   }
 }

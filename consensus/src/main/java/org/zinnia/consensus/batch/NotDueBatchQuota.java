@@ -12,8 +12,8 @@ import org.zinnia.protocol.committee.Thresholds;
  * short wait. An origin's throughput of one unit is exempt, up to a second limit.
  */
 final class NotDueBatchQuota {
-  /** The voters also serve each other, which spreads this many times the leader's own limit. */
-  private static final int SPREAD_FACTOR = 6;
+  /** Voters also serve each other. At 6, a burst of withheld batches removes a correct leader. */
+  private static final int SPREAD_FACTOR = 4;
 
   private final BatchPool pool;
   private final int faultBound;

@@ -5,6 +5,7 @@ import java.util.List;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import org.zinnia.consensus.Replica;
+import org.zinnia.consensus.api.Environment;
 import org.zinnia.consensus.api.ReplicaConfig;
 import org.zinnia.history.branch.BranchRegistry;
 import org.zinnia.history.feed.FeedCursor;
@@ -34,6 +35,7 @@ public final class Host {
   private @Nullable SimulatedReplica process;
   private @Nullable Long wallClockOffsetMillis;
   private long queuedBytes;
+  private Environment.LinkCounts linkCounts = new Environment.LinkCounts(0, 0);
   private int signaturesPerSecond = Integer.MAX_VALUE;
   private long signatureCheckCount;
   private boolean hasSpaceForBackfill = true;
@@ -239,6 +241,15 @@ public final class Host {
   /** Makes every lane of this host's links report a backlog, without delaying any message. */
   public void setQueuedBytes(long byteCount) {
     queuedBytes = byteCount;
+  }
+
+  /** Makes this host report congested links, without delaying any message. */
+  public void setLinkCounts(Environment.LinkCounts counts) {
+    linkCounts = counts;
+  }
+
+  Environment.LinkCounts getLinkCounts() {
+    return linkCounts;
   }
 
   /** Limits the rate at which this host checks the entries of arrived batches. */

@@ -178,6 +178,11 @@ final class SimulatedReplica implements Environment, ReplicaListener {
   }
 
   @Override
+  public LinkCounts countCongestedLinks() {
+    return host.getLinkCounts();
+  }
+
+  @Override
   public long getQueuedBytes(PublicKey peer, Priority priority) {
     return host.getQueuedBytes();
   }

@@ -1,0 +1,117 @@
+package org.zinnia.simulator;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.util.ArrayList;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.zinnia.consensus.api.Environment.LinkCounts;
+import org.zinnia.consensus.api.ReplicaConfig;
+import org.zinnia.consensus.message.DisseminationMessage.BatchMessage;
+import org.zinnia.protocol.committee.BankSet;
+import org.zinnia.simulator.world.ClusterOptions;
+import org.zinnia.simulator.world.Host;
+import org.zinnia.simulator.world.MessageFilter;
+
+/** What limits an origin of valid entries, among seven seats with round trips of 200 ms. */
+class OriginCapacityTest {
+  private static final int LEADER = 0;
+  private static final int ORIGIN = 1;
+  private static final BankSet FAULTY = BankSet.of(5, 6);
+
+  private final Simulation simulation = startSimulation();
+
+  @Test
+  void carriesAnOriginFarAboveTheRateOfHeavyOrigins() {
+    new BatchBandwidthModel(simulation, 100_000);
+    var load = new OriginLoad(simulation, ORIGIN, 200_000, 64);
+
+    simulation.runFor(3_000);
+
+    assertThat(load.getSubmittedCount()).isGreaterThan(570_000);
+  }
+
+  @Test
+  void carriesALightOriginWhileValidEntriesOfFaultyOnesSaturateTheChecks() {
+    new BatchBandwidthModel(simulation, 100_000);
+    simulation.getCluster().getHosts().forEach(host -> host.setSignaturesPerSecond(30_000));
+    var load = new OriginLoad(simulation, ORIGIN, 5_000, 1);
+    for (int bank : FAULTY.toArray()) {
+      new OriginLoad(simulation, bank, 25_000, 1);
+    }
+
+    simulation.runFor(5_000);
+
+    assertThat(load.getCommittedCount()).isGreaterThan(20_000);
+    assertThat(load.listLatenciesMillis().getLast()).isLessThan(1_000);
+    assertThat(simulation.getStatus(ORIGIN).leader()).isEqualTo(LEADER);
+  }
+
+  /** The faulty seats and one more are not most of the links. */
+  @ParameterizedTest
+  @CsvSource({"3, 1, 1000, 1500", "1, 2, 1950, 2050", "6, 0, 1950, 2050"})
+  void lowersTheRateToAFloorOnlyWhileMostLinksAreCongestedAndOneHasABacklog(
+      int queuedCount, int backloggedCount, long minimumCount, long maximumCount) {
+    var load = new OriginLoad(simulation, ORIGIN, 1_000, 1);
+    simulation.runFor(5_000);
+    simulation.getHost(ORIGIN).setLinkCounts(new LinkCounts(queuedCount, backloggedCount));
+    simulation.runFor(15_000);
+    load.resetCounts();
+
+    simulation.runFor(2_000);
+    assertThat(load.getSubmittedCount()).isBetween(minimumCount, maximumCount);
+
+    simulation.getHost(ORIGIN).setLinkCounts(new LinkCounts(0, 0));
+    simulation.runFor(8_000);
+    assertThat(load.getSubmittedCount()).isGreaterThan(9_900);
+  }
+
+  @Test
+  void fetchesEachBatchOfABrokenLinkFromOneHolder() {
+    List<BatchMessage> droppedBatches = new ArrayList<>();
+    List<BatchMessage> copies = new ArrayList<>();
+    simulation
+        .getNetwork()
+        .addFilter(
+            (sender, receiver, message) -> {
+              if (receiver.getBank() != 2 || !(message instanceof BatchMessage sent)) {
+                return MessageFilter.Verdict.DELIVER;
+              }
+              (sent.isRequested() ? copies : droppedBatches).add(sent);
+              return sent.isRequested()
+                  ? MessageFilter.Verdict.DELIVER
+                  : MessageFilter.Verdict.DROP;
+            });
+    for (Host host : simulation.getCluster().getHosts()) {
+      if (host.getBank() != LEADER) {
+        simulation.getNetwork().setDelay(host, simulation.getHost(2), 10);
+        simulation.getNetwork().setDelay(simulation.getHost(2), host, 10);
+      }
+    }
+    new OriginLoad(simulation, ORIGIN, 1_000, 1);
+    simulation.runFor(2_000);
+    droppedBatches.clear();
+    copies.clear();
+
+    simulation.runFor(4_000);
+
+    assertThat(droppedBatches).hasSize(100);
+    assertThat(copies).hasSizeBetween(95, 110);
+  }
+
+  private static Simulation startSimulation() {
+    var simulation =
+        new Simulation(new ClusterOptions(1, 7, FAULTY, ReplicaConfig.DEFAULT, 100, false));
+    for (Host sender : simulation.getCluster().getHosts()) {
+      for (Host receiver : simulation.getCluster().getHosts()) {
+        simulation.getNetwork().setDelay(sender, receiver, 100);
+      }
+    }
+    simulation.runUntilCommitted(3);
+    simulation.moveLeadTo(LEADER);
+    simulation.runFor(2_000);
+    return simulation;
+  }
+}
