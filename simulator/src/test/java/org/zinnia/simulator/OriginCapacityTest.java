@@ -64,8 +64,10 @@ class OriginCapacityTest {
     assertThat(load.getSubmittedCount()).isBetween(minimumCount, maximumCount);
 
     simulation.getHost(ORIGIN).setLinkCounts(new LinkCounts(0, 0));
-    simulation.runFor(8_000);
-    assertThat(load.getSubmittedCount()).isGreaterThan(9_900);
+    simulation.runFor(6_000);
+    load.resetCounts();
+    simulation.runFor(2_000);
+    assertThat(load.getSubmittedCount()).isGreaterThanOrEqualTo(1_950);
   }
 
   @Test
