@@ -17,7 +17,9 @@ Start with [the recovery's design](recovery-design.md), [the leader rules](leade
 | [Block finality](block-finality.md) | Two more rounds, without a state root, make every block final. | Holds |
 | [Block time](block-time.md) | Leaders use the `f + 1`-th earliest clock, and voters allow the `f + 1`-th latest. | Holds |
 | [Overload](overload.md) | An origin's window follows the time to a quorum's acknowledgements. | Holds |
-| [Heavy origins](heavy-origins.md) | Origins far above the median share one rate of acknowledgements. | Holds, with a known issue |
+| [Heavy origins](heavy-origins.md) | Origins far above the median share one rate of acknowledgements. | Holds for junk |
+| [Origin throughput](origin-throughput.md) | An origin's limits grow with the entries that it executes. Batches store shared bytes once. | Holds |
+| [Overloaded uplinks](link-overload.md) | An origin stays just below its uplink's rate, and a late batch is fetched from one holder. | Holds |
 
 ### Recovery and governance
 

@@ -68,6 +68,8 @@ Faulty origins can send valid entries and obey their window, and then look like 
 
 ## What remains
 
+[Limits that follow an origin's throughput](origin-throughput.md) later removed the last two points.
+
 - Origins that stay just within their allowance are not limited. By calculation ten of them add about 80,000 entries a second at the peak. No mode does this.
 - Nothing limits what a faulty origin sends before its quota is full, or after.
 - Under this attack a correct origin far above the median keeps only its allowance and a share of the rate, and its gateways must move.
