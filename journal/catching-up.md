@@ -63,6 +63,9 @@ A fixed budget for the node would be too high for such a machine and too low for
 So a replica that leads, is slow, or sees commits lag refuses at once, except for one request a second from each peer, and requesters avoid slow peers. The lag of commits is the same signal at every voter.
 It is ignored once commits have stopped, because the requester may be what the quorum lacks.
 
+In the next run, a replica that was far behind received 85 MB/s and stored 35. Its 30 peers had 130 MB queued for it, twice what its 40 requests ask for.
+So the requests shared one full link, expired, and were answered twice. Their total now follows the answers' latency. A replica with a congested uplink also refuses to serve.
+
 ## Constants that were checked
 
 | Constant | At 300,000 and 600,000 a second | Change |

@@ -92,6 +92,9 @@ final class BlockTransfers {
     int index = 0;
     while (index < ids.size()
         && requests.getSize() + unverifiedResponseCount < MAXIMUM_REQUEST_COUNT
+        && (form == Form.CONTENT
+            || fetcher.isRecovering()
+            || requests.getSize() < requests.getTotalWindowSize())
         && requests.hasAvailablePeer(holders)) {
       Group group = collectGroup(ids, index, form);
       if (group.ids.isEmpty()) {

@@ -68,6 +68,7 @@ final class RequestTable<K, V> {
   private final List<Map.Entry<K, Request<V>>> overdueRequests = new ArrayList<>();
 
   private final Map<Peer, Long> lateAnswerMillis = new WeakHashMap<>();
+  private final TotalWindow totalWindow;
 
   RequestTable(ReplicaContext context, SourceSelector selector, int capacity) {
     this(context, selector, capacity, RequestTimeout.createFixed(context));
@@ -79,6 +80,7 @@ final class RequestTable<K, V> {
     this.context = context;
     this.selector = selector;
     this.capacity = capacity;
+    totalWindow = new TotalWindow(capacity);
   }
 
   int getSize() {
@@ -100,6 +102,13 @@ final class RequestTable<K, V> {
   /** One slow seat can raise the timeout, so the caller must then repeat slow requests. */
   boolean isTimeoutRaised() {
     return timeout.isRaised();
+  }
+
+  /**
+   * Returns how many outstanding requests this replica's own link answers well within the timeout.
+   */
+  int getTotalWindowSize() {
+    return totalWindow.getSize();
   }
 
   boolean isFull() {
@@ -297,6 +306,8 @@ final class RequestTable<K, V> {
     selector.recordLatency(latencyMillis);
     if (isUseful) {
       timeout.recordUsefulAnswer(latencyMillis, false);
+      totalWindow.recordRequest(
+          latencyMillis > selector.getRequestTimeoutMillis() / QUEUEING_DIVISOR);
     }
     int divisor =
         context.getStore().getLowestHeight() > 0 ? BACKFILL_QUEUEING_DIVISOR : QUEUEING_DIVISOR;
@@ -339,6 +350,7 @@ final class RequestTable<K, V> {
         overdueRequests.add(Map.Entry.copyOf(entry));
         iterator.remove();
         timeout.recordExpiry(request.peer);
+        totalWindow.recordRequest(/* isSlow= */ true);
         selector.recordFailure(request.peer);
         windows.remove(request.peer);
         onExpired.accept(request.value);
