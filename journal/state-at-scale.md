@@ -72,6 +72,7 @@ Two testbed runs had 4 replicas on one machine, G1 with 8 GB, 64 gateways and 20
 
 The first run also had a leader change after the start. Loading and hashing alone took 4.7 s before and 4.0 s after that change, in two alternating runs.
 A checkpoint's changes had 10.5 MB, beside 47 MB of log. With one whole snapshot for four times its length of log, that is 47% of the log's bytes. No run was long enough for a second whole snapshot, or for more than 13 files of changes.
+The longest chain, 64 generated files, loaded and hashed in 5.1 to 5.9 s, against 5.5 to 6.7 s when each file was checked in a pass of its own (three alternating runs). So the worst start is an estimated 11 s, and misses the target of 10 s.
 
 What remains:
 

@@ -78,6 +78,11 @@ class SnapshotChangesTest {
 
     assertThat(changes).hasSize(after.getChunkCount() - after.getPageCount() + 1);
     assertThat(changes.getLast()).hasSize(2 + 4 * 10);
+    List<byte[]> truncated = new ArrayList<>(changes);
+    truncated.add(Arrays.copyOf(truncated.removeLast(), 41));
+    assertThatThrownBy(() -> decodeChanges(List.of(listChunks(before), truncated)))
+        .isInstanceOf(InvalidDataException.class)
+        .hasMessageContaining("truncated");
   }
 
   @Example

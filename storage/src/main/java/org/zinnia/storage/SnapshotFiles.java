@@ -188,23 +188,43 @@ record SnapshotFiles(Path directory, Disk disk) {
     }
   }
 
+  /** It looks for a corrupt file of changes only after a failure, because that reads each twice. */
   private Chain readChain(Path path, long endPosition, boolean deletesCorruptFiles)
       throws IOException {
+    List<Path> changes = new ArrayList<>(listChanges());
+    changes.removeIf(
+        other -> parsePosition(other) <= parsePosition(path) || parsePosition(other) > endPosition);
+    try {
+      return readChain(path, changes);
+    } catch (InvalidDataException exception) {
+      List<Path> intactChanges = new ArrayList<>();
+      for (Path other : changes) {
+        if (hasIntactChanges(other, deletesCorruptFiles)) {
+          intactChanges.add(other);
+        }
+      }
+      if (intactChanges.equals(changes)) {
+        throw exception;
+      }
+      return readChain(path, intactChanges);
+    }
+  }
+
+  /** Applies each of {@code changes} that follows the state so far. */
+  private Chain readChain(Path path, List<Path> changes) throws IOException {
     List<Path> paths = new ArrayList<>(List.of(path));
     List<SnapshotReader> readers = new ArrayList<>();
     try {
       readers.add(new SnapshotReader(disk, path));
       Certificate checkpoint = readers.getFirst().readLabel(Certificate::read);
-      for (Path changes : listChanges()) {
-        if (parsePosition(changes) > parsePosition(path)
-            && parsePosition(changes) <= endPosition
-            && checkpoint
-                .statement()
-                .dataDigest()
-                .equals(findPreviousRoot(changes, deletesCorruptFiles))) {
-          paths.add(changes);
-          readers.add(new SnapshotReader(disk, changes));
-          checkpoint = readers.getLast().readLabel(ChangesLabel::read).checkpoint;
+      for (Path other : changes) {
+        readers.add(new SnapshotReader(disk, other));
+        ChangesLabel label = readers.getLast().readLabel(ChangesLabel::read);
+        if (label.previousRoot.equals(checkpoint.statement().dataDigest())) {
+          paths.add(other);
+          checkpoint = label.checkpoint;
+        } else {
+          readers.removeLast().close();
         }
       }
       return new Chain(
@@ -218,25 +238,23 @@ record SnapshotFiles(Path directory, Disk disk) {
     }
   }
 
-  /** Returns null unless the whole file is intact. */
-  private @Nullable Digest findPreviousRoot(Path path, boolean deletesCorruptFiles)
-      throws IOException {
+  private boolean hasIntactChanges(Path path, boolean deletesCorruptFiles) throws IOException {
     try {
-      return verifyChanges(path).previousRoot;
+      verifyChanges(path);
+      return true;
     } catch (InvalidDataException exception) {
       reportCorruption(path, exception);
       if (deletesCorruptFiles) {
         Files.deleteIfExists(path);
       }
-      return null;
+      return false;
     }
   }
 
-  private ChangesLabel verifyChanges(Path path) throws IOException {
+  private void verifyChanges(Path path) throws IOException {
     try (SnapshotReader reader = new SnapshotReader(disk, path)) {
-      ChangesLabel label = reader.readLabel(ChangesLabel::read);
+      reader.readLabel(ChangesLabel::read);
       reader.forEachRemaining(_ -> {});
-      return label;
     }
   }
 

@@ -1,5 +1,6 @@
 package org.zinnia.ledger.snapshot;
 
+import java.nio.BufferUnderflowException;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.Iterator;
@@ -21,12 +22,15 @@ import org.zinnia.protocol.receipt.AccountProof;
 final class ChunkMerger {
   private static final long END_ID = Long.MAX_VALUE;
 
+  /** After the version, the type and the first page's id. */
+  private static final int FIRST_RECORD_OFFSET = 2 + Long.BYTES;
+
   /** Stands at a whole page, or at a record of a change chunk. */
   private static final class Cursor {
     final Iterator<byte[]> chunks;
     long pageId = END_ID;
     AccountProof.@Nullable Page wholePage;
-    ByteReader records = new ByteReader(ByteBuffer.allocate(0));
+    ByteBuffer records = ByteBuffer.allocate(0);
 
     Cursor(Iterator<byte[]> chunks) {
       this.chunks = chunks;
@@ -52,7 +56,7 @@ final class ChunkMerger {
       AccountProof.Page result =
           wholePage != null ? wholePage : PageChanges.applyRecord(records, page);
       if (records.hasRemaining()) {
-        setPageId(records.readLong());
+        setPageId(records.getLong());
       } else if (chunks.hasNext()) {
         enterChunk(chunks.next());
       } else {
@@ -64,9 +68,10 @@ final class ChunkMerger {
     private void enterChunk(byte[] chunk) {
       if (hasType(chunk, PageChanges.CHUNK_TYPE)) {
         wholePage = null;
-        records = new ByteReader(ByteBuffer.wrap(chunk));
-        SnapshotContent.readPrefix(records, PageChanges.CHUNK_TYPE);
-        setPageId(records.readLong());
+        ByteReader reader = new ByteReader(ByteBuffer.wrap(chunk));
+        SnapshotContent.readPrefix(reader, PageChanges.CHUNK_TYPE);
+        setPageId(reader.readLong());
+        records = ByteBuffer.wrap(chunk).position(FIRST_RECORD_OFFSET);
       } else {
         wholePage = ByteReader.decode(chunk, AccountProof.Page::read);
         setPageId(wholePage.firstAccountId());
@@ -129,8 +134,12 @@ final class ChunkMerger {
         return null;
       }
       AccountProof.Page page = null;
-      for (Cursor cursor : cursors) {
-        page = cursor.pageId == pageId ? cursor.applyChange(page) : page;
+      try {
+        for (Cursor cursor : cursors) {
+          page = cursor.pageId == pageId ? cursor.applyChange(page) : page;
+        }
+      } catch (BufferUnderflowException _) {
+        throw new InvalidDataException("a change chunk is truncated");
       }
       if (page != null) {
         return page;

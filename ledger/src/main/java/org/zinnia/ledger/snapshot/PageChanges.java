@@ -1,11 +1,11 @@
 package org.zinnia.ledger.snapshot;
 
+import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 import org.zinnia.ledger.state.AccountPage;
-import org.zinnia.protocol.codec.ByteReader;
 import org.zinnia.protocol.codec.ByteWriter;
 import org.zinnia.protocol.codec.InvalidDataException;
 import org.zinnia.protocol.receipt.AccountProof;
@@ -56,20 +56,20 @@ final class PageChanges {
 
   /**
    * Reads a record after its page's id, and changes {@code page} in place. Returns null if the page
-   * is removed.
+   * is removed. Throws {@link java.nio.BufferUnderflowException} if the record is truncated.
    */
   static AccountProof.@Nullable Page applyRecord(
-      ByteReader reader, AccountProof.@Nullable Page page) {
+      ByteBuffer records, AccountProof.@Nullable Page page) {
     if (page == null) {
       throw new InvalidDataException("a change chunk names a page that does not exist");
     }
-    int slotCount = readShort(reader);
+    int slotCount = records.getChar();
     for (int index = 0; index < slotCount; index++) {
-      int slot = readShort(reader);
+      int slot = records.getChar();
       if (slot >= AccountPage.SIZE) {
         throw new InvalidDataException("a change chunk has slot=" + slot);
       }
-      page.balances()[slot] = reader.readLong();
+      page.balances()[slot] = records.getLong();
     }
     return slotCount == REMOVED ? null : page;
   }
@@ -106,9 +106,5 @@ final class PageChanges {
 
   private static ByteWriter writeShort(ByteWriter writer, int value) {
     return writer.writeByte(value >> Byte.SIZE).writeByte(value & 0xff);
-  }
-
-  private static int readShort(ByteReader reader) {
-    return reader.readByte() << Byte.SIZE | reader.readByte();
   }
 }
