@@ -21,3 +21,7 @@ What breaks first when a region dies, when the busy banks change, beside a bulk 
 ## Fifth question
 
 Do one holder for each fetch and the mark of a degraded replica remove the tail at 300,000 a second? Is a batch interval of 20 ms better than 40? Do the new limits keep honest banks fast under ten liars?
+
+## Sixth question
+
+Does a tenuring threshold of 1 shorten the pauses on slow hosts? Do slow voters that refuse bulk requests end the stall at the restart of a region? What is the goodput at twice the capacity?
