@@ -91,6 +91,8 @@ Start with [the recovery's design](recovery-design.md), [the leader rules](leade
 |---|---|---|
 | [Gateway path](gateway-path.md) | Proofs are cached by header, calls carry a token, and a failover probes first. | Holds, except the journal and the lookups of displaced entries |
 | [Gateway placement](gateway-placement.md) | A replica with too many gateways redirects other banks' streams. | Holds |
+| [Gateway spreading](gateway-spreading.md) | A busy client signs a group each 10 ms, and spreads the groups over replicas by their latency. | Holds |
+| [Slow replicas and gateways](slow-replicas-and-gateways.md) | A gateway leaves a slow replica early, keeps its stream open, and resends within a budget. | Holds |
 | [Gateway shares](gateway-shares.md) | A full pool evicts from its largest party. | Holds |
 | [Event feed](event-feed.md) | The cursor holds its block's proof, and a keyed sum detects omissions. | Holds |
 | [Feeds at 300,000 a second](feed-throughput.md) | Serve the executed block under a multiproof, and move only to a replica that is ahead. | Holds |

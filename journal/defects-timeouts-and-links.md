@@ -197,10 +197,10 @@ Ten of 31 mock replicas at the two nearest distances omitted an entry. With fast
 **Cause.** Without two fast replicas, no comparison succeeds, so only timeouts move the gateway. That search avoided the site of the last fault alone, and a replica's suspension of 10 s ends during the next two timeouts.
 **Fix.** `ReplicaSelector` remembers every fault since the oldest entry advanced. It ranks the sites by their fault count, and the faulty replicas last, the oldest fault first.
 
-**What remains.** The own replica and one more of each site cost timeouts of 3, 6 and 9 s. Shorter timeouts would leave every replica too early in an overload, and sending to several at once would multiply its load. Neither was tried.
+**What remains.** The own replica and one more of each site cost timeouts of 3, 6 and 9 s. Shorter timeouts would leave every replica too early in an overload, and sending to several at once would multiply its load. Both were [tried later](slow-replicas-and-gateways.md).
 
 **Cost.** In a general stall a gateway moves to farther sites sooner. It probes nearer ones about 10 s after its next receipt.
-**Tests.** `OmittingNeighborsTest.returnsToNoFaultySiteBeforeItHasTriedTheOthers`, which fails in all three cases without the fix, and the expected failure `passesTwoFaultySitesWithinEightSeconds`.
+**Tests.** `OmittingNeighborsTest.returnsToNoFaultySiteBeforeItHasTriedTheOthers`, which fails in all three cases without the fix, and `passesTwoFaultySitesWithinEightSeconds`.
 
 ## A scrub timed out on a slow object store
 

@@ -92,9 +92,12 @@ public final class Replica {
     }
   }
 
-  /** Returns whether this replica's machine is slow now, while most others are not. */
+  /**
+   * Returns whether this replica's machine has been slow for about a second, while most others are
+   * not.
+   */
   public boolean isDegraded() {
-    return context.getSlowness().isDegraded();
+    return context.getSlowness().isSlowerThanPeers();
   }
 
   public void onMessage(PublicKey key, Message message) {

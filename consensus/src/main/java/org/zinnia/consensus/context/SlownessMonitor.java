@@ -36,20 +36,12 @@ public final class SlownessMonitor {
 
   /** Returns whether this replica has been slow for long, while most seats are not slow at all. */
   public boolean isSlowerThanPeers() {
-    return hasReachedLimit && isMajorityPrompt();
-  }
-
-  /** Like {@link #isSlowerThanPeers}, after half the time. One pause is still not enough. */
-  public boolean isDegraded() {
-    return levelMillis > context.getTimeouts().getSlownessLimitMillis() && isMajorityPrompt();
-  }
-
-  private boolean isMajorityPrompt() {
-    return 2
-            * context
-                .getPeers()
-                .findSeats(peer -> peer.getState() != null && !peer.getState().isSlow())
-                .size()
-        > context.getCommittee().getSize();
+    return hasReachedLimit
+        && 2
+                * context
+                    .getPeers()
+                    .findSeats(peer -> peer.getState() != null && !peer.getState().isSlow())
+                    .size()
+            > context.getCommittee().getSize();
   }
 }

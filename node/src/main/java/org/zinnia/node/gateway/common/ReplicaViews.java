@@ -23,7 +23,10 @@ public final class ReplicaViews {
   private static final Logger LOGGER = LoggerFactory.getLogger(ReplicaViews.class);
   private static final int MAXIMUM_RECORD_BYTES = Limits.MAXIMUM_RESPONSE_BYTES / 4;
 
-  /** A machine that was slow is usually slow again soon, and each time some transfers are late. */
+  /** A single period of slowness, as in a warm-up, marks the views only for this long. */
+  private static final long FIRST_DEGRADED_MILLIS = 3_000;
+
+  /** A machine that is slow again within this time usually stays so, and is marked for as long. */
   private static final long DEGRADED_MILLIS = 30_000;
 
   private record EncodedRecords(EpochHistory history, List<ByteString> records) {}
@@ -33,7 +36,9 @@ public final class ReplicaViews {
   private volatile @Nullable EncodedRecords encodedRecords;
 
   private volatile boolean isDegraded;
-  private long degradedUntilMillis = Long.MIN_VALUE;
+  private long slowMillis = Long.MIN_VALUE / 2;
+  private long holdMillis;
+  private boolean wasSlow;
 
   public ReplicaViews(ReplicaHost host) {
     this.host = host;
@@ -82,10 +87,15 @@ public final class ReplicaViews {
   }
 
   /** Returns whether the views have changed. One thread only. */
-  public boolean recordDegradation(boolean isDegradedNow, long nowMillis) {
-    degradedUntilMillis = isDegradedNow ? nowMillis + DEGRADED_MILLIS : degradedUntilMillis;
+  public boolean recordDegradation(boolean isSlow, long nowMillis) {
+    if (isSlow && !wasSlow) {
+      holdMillis =
+          nowMillis - slowMillis < DEGRADED_MILLIS ? DEGRADED_MILLIS : FIRST_DEGRADED_MILLIS;
+    }
+    wasSlow = isSlow;
+    slowMillis = isSlow ? nowMillis : slowMillis;
     boolean wasDegraded = isDegraded;
-    isDegraded = nowMillis < degradedUntilMillis;
+    isDegraded = nowMillis - slowMillis < holdMillis;
     if (isDegraded != wasDegraded) {
       LOGGER
           .atInfo()

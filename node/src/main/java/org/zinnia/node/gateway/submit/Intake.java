@@ -33,8 +33,11 @@ import org.zinnia.node.host.ReplicaHost;
 import org.zinnia.protocol.block.FullBlock;
 import org.zinnia.protocol.chain.BlockHeader;
 import org.zinnia.protocol.codec.InvalidDataException;
+import org.zinnia.protocol.committee.Thresholds;
 import org.zinnia.protocol.hash.MerkleTree;
 import org.zinnia.storage.archive.ArchiveWaits;
+import org.zinnia.transport.api.LinkLoad;
+import org.zinnia.transport.api.PeerConnection;
 
 /**
  * The thread that owns the submit streams and their pending entries. Requests wait in their
@@ -80,6 +83,7 @@ public final class Intake implements ReplicaListener, AutoCloseable {
   private long finalHeight;
 
   private volatile long oldestWaitMillis;
+  private volatile boolean hasFullLinks;
   private ReplicaState announcedState;
   private int announcedEpoch;
   private boolean holdsEntries;
@@ -160,9 +164,12 @@ public final class Intake implements ReplicaListener, AutoCloseable {
     return Math.clamp(oldestWaitMillis, 0, Integer.MAX_VALUE);
   }
 
-  /** Returns whether the replica serves its share of the gateways already. Any thread. */
+  /**
+   * Returns whether the replica serves its share of the gateways, or its links are full. Any
+   * thread.
+   */
   public boolean isAtCapacity() {
-    return sessions.isAtCapacity();
+    return sessions.isAtCapacity() || hasFullLinks;
   }
 
   /** Any thread. */
@@ -353,12 +360,23 @@ public final class Intake implements ReplicaListener, AutoCloseable {
               isDegraded -> {
                 isCheckingDegradation = false;
                 boolean isSteady = host.getStatus().isWritable() && !backlog.isActive();
+                hasFullLinks = isSteady && areLinksFull();
                 if (views.recordDegradation(isDegraded && isSteady, getTimeMillis())) {
                   sessions.beginAllResponses();
                 }
               },
               this::executeTask);
     }
+  }
+
+  /** Faulty peers can slow only their own links. */
+  private boolean areLinksFull() {
+    return host.getTransport().listConnections().stream()
+            .filter(connection -> connection.load() != LinkLoad.NORMAL)
+            .mapToInt(PeerConnection::bank)
+            .distinct()
+            .count()
+        > Thresholds.getFaultBound(host.getStatus().committee().getSize());
   }
 
   private void updateBacklog() {

@@ -145,12 +145,14 @@ class SessionTableTest {
   }
 
   @Test
-  void marksItsViewsAsDegradedForThirtySecondsAfterTheLastSlowness() {
+  void marksItsViewsAsDegradedBrieflyAndForThirtySecondsAfterARepetition() {
     var views = new ReplicaViews(cluster.getHost(0));
     var head = cluster.getHost(0).getHead();
 
     assertThat(views.recordDegradation(true, 0)).isTrue();
-    assertThat(views.recordDegradation(true, 5_000)).isFalse();
+    assertThat(views.recordDegradation(false, 2_900)).isFalse();
+    assertThat(views.recordDegradation(false, 3_000)).isTrue();
+    assertThat(views.recordDegradation(true, 5_000)).isTrue();
     assertThat(views.recordDegradation(false, 34_000)).isFalse();
     assertThat(views.createView(head, ReplicaState.ACTIVE).getDegraded()).isTrue();
     assertThat(views.recordDegradation(false, 35_000)).isTrue();
