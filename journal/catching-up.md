@@ -63,8 +63,9 @@ A fixed budget for the node would be too high for such a machine and too low for
 So a replica that leads, is slow, or sees commits lag refuses at once, except for one request a second from each peer, and requesters avoid slow peers. The lag of commits is the same signal at every voter.
 It is ignored once commits have stopped, because the requester may be what the quorum lacks.
 
-In the next run, a replica that was far behind received 85 MB/s and stored 35. Its 30 peers had 130 MB queued for it, twice what its 40 requests ask for.
-So the requests shared one full link, expired, and were answered twice. Their total now follows the answers' latency. A replica with a congested uplink also refuses to serve.
+In the next run, a replica that was far behind received 85 MB/s and stored 35. Its 30 peers had about 110 MB queued for it, and each link carried 1 to 6 MB/s.
+So the requests, of about 2.4 MB each, probably expired and were answered twice. Their total now follows the answers' latency, and a replica with a congested uplink refuses to serve.
+A simulation of ten replicas behind one shared link needed 65 answers for 60 requests, and 68 before, so it does not reproduce the waste. **No run on machines has confirmed the changes of this section.**
 
 ## Constants that were checked
 
