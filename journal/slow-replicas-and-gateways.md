@@ -43,7 +43,9 @@ With links limited to about half of the offered load, the log had 1.05 entries f
 
 ### Under junk
 
-Mock replicas show a gateway passing two faulty sites within 8 s. **Real processes did not show the target of 10 s.** 31 replicas ran on 16 shared hardware threads at 5,000 a second, and the ten best-connected sent three kinds of junk.
+Mock replicas show a gateway passing two faulty sites within 8 s. In one run of `ten-liars-peak.json` on 31 machines, the longest wait was 6.3 s.
+
+**On a saturated machine the target of 10 s was missed.** 31 replicas ran on 16 shared hardware threads at 5,000 a second, and the ten best-connected sent three kinds of junk.
 Other work took ever more of the machine, as the p99 before the attack shows, so the rows do not compare the changes. No run has the old client.
 
 | Client | p99 before the attack, s | Longest wait, s | Without a receipt after 10 s | Connections of 1,000 gateways |
@@ -53,7 +55,7 @@ Other work took ever more of the machine, as the p99 before the attack shows, so
 | Timeouts follow the claimed latency; the `degraded` mark | 9.2 | 43 | 14,579 | 13,144 |
 | An overloaded replica reports its oldest wait; timeouts grow after three failovers | 45 | 48 | 132,217 | 10,340 |
 
-In the third run 73% of the timeouts came after 3 to 4 s, and in the fourth 26%. The next attempt is to repeat this on 31 machines, and to limit the moves of a gateway by its resend budget.
+In the third run 73% of the timeouts came after 3 to 4 s, and in the fourth 26%. The next attempt is to repeat these three kinds on 31 machines, and to limit the moves of a gateway by its resend budget.
 
 ## Wrong guesses
 
