@@ -19,7 +19,13 @@ import org.zinnia.protocol.epoch.EpochHistory;
  */
 public final class BlockCache {
   private record Key(
-      BlockHeader header, int certificateEpoch, boolean isFinal, boolean hasWinnerPath) {}
+      BlockHeader header, int certificateEpoch, boolean isFinal, boolean hasWinnerPath) {
+    /** Only verified headers are stored, and few of those share a height. */
+    @Override
+    public int hashCode() {
+      return Long.hashCode(header.height());
+    }
+  }
 
   private final ConcurrentMap<Key, TrackedBlock> blocks;
 

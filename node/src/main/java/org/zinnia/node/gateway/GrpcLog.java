@@ -1,5 +1,7 @@
 package org.zinnia.node.gateway;
 
+import io.netty.handler.codec.http2.Http2Error;
+import io.netty.handler.codec.http2.Http2Exception;
 import java.util.logging.Handler;
 import java.util.logging.LogRecord;
 import java.util.logging.SimpleFormatter;
@@ -30,6 +32,11 @@ final class GrpcLog extends Handler {
 
   @Override
   public void publish(LogRecord record) {
+    // A caller that leaves a feed while a batch is on its way causes this.
+    if (record.getThrown() instanceof Http2Exception failure
+        && failure.error() == Http2Error.STREAM_CLOSED) {
+      return;
+    }
     LOG.atWarn()
         .addKeyValue("source", record.getLoggerName())
         .addKeyValue("cause", () -> String.valueOf(record.getThrown()))
