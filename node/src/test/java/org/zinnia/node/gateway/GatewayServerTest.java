@@ -16,6 +16,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.FutureTask;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
@@ -411,11 +412,18 @@ class GatewayServerTest {
     var resumeCore = new CompletableFuture<Boolean>();
     var corePause = cluster.getHost(0).runOnCore(_ -> resumeCore.join());
     try (var stream = openStream(0)) {
-      for (int number = 0;
-          number <= Limits.MAXIMUM_GATEWAY_PENDING_COUNT;
-          number += cancels.length) {
-        stream.sendGroups(List.of(gateways.signGroup(gateways.getGateway(0), number, cancels)));
-      }
+      // The replica stops reading while a refusal is unread.
+      Thread.startVirtualThread(
+          new FutureTask<>(
+              () -> {
+                for (int number = 0;
+                    number <= Limits.MAXIMUM_GATEWAY_PENDING_COUNT;
+                    number += cancels.length) {
+                  stream.sendGroups(
+                      List.of(gateways.signGroup(gateways.getGateway(0), number, cancels)));
+                }
+                return true;
+              }));
       var overload = stream.readAnswer().getRefusals(0);
       assertThat(overload.getReason()).isEqualTo(Reason.REASON_OVERLOADED);
       assertThat(overload.getRetryable()).isTrue();

@@ -15,6 +15,7 @@ import org.zinnia.protocol.entry.Ids;
  */
 final class PendingIndex {
   private static final int MINIMUM_BUCKET_COUNT = 1_024;
+  private static final int BANK_SLOT_COUNT = 256;
 
   /** Senders choose their ids, so they must not know the hash function. */
   private final long seed = new SecureRandom().nextLong();
@@ -22,8 +23,14 @@ final class PendingIndex {
   private @Nullable PendingEntry[] buckets = new PendingEntry[MINIMUM_BUCKET_COUNT];
   private int entryCount;
 
+  /** Most entries of a block are of banks without any pending entry, and need no hash. */
+  private final int[] entryCountsByBankSlot = new int[BANK_SLOT_COUNT];
+
   /** Returns the first entry with the key of this id of {@code gatewayId}, or null. */
   @Nullable PendingEntry findFirst(int gatewayId, long idHigh, long idLow) {
+    if (entryCountsByBankSlot[getBankSlot(gatewayId)] == 0) {
+      return null;
+    }
     int owner = getOwner(gatewayId, idHigh);
     return findInChain(buckets[getBucket(owner, idHigh, idLow)], owner, idHigh, idLow);
   }
@@ -38,6 +45,7 @@ final class PendingIndex {
   }
 
   void addEntry(PendingEntry entry) {
+    entryCountsByBankSlot[getBankSlot(entry.group.gatewayId)]++;
     if (++entryCount > buckets.length) {
       resizeTable(4 * buckets.length);
     }
@@ -57,6 +65,7 @@ final class PendingIndex {
     }
     entry.next = null;
     entryCount--;
+    entryCountsByBankSlot[getBankSlot(entry.group.gatewayId)]--;
   }
 
   List<PendingEntry> listEntries(Predicate<PendingEntry> filter) {
@@ -103,6 +112,11 @@ final class PendingIndex {
       entry = entry.next;
     }
     return entry;
+  }
+
+  /** A skipped entry can name any gateway. */
+  private static int getBankSlot(int gatewayId) {
+    return Ids.getGatewayBank(gatewayId) & (BANK_SLOT_COUNT - 1);
   }
 
   private static int getOwner(PendingEntry entry) {
