@@ -256,7 +256,7 @@ class SubmitStreamTest {
   void batchesAGroupWithFewRepeatsAndAnswersThemWithTheirFirstReceipts() throws Exception {
     Receipt first =
         listReceipts(stream.submitGroup(gateways.signGroup(payer, 7, CANCEL))).getFirst();
-    Operation[] cancels = Collections.nCopies(17, CANCEL).toArray(Operation[]::new);
+    Operation[] cancels = repeatOperation(CANCEL, 17);
 
     stream.sendRound(1, gateways.signGroup(payer, 0, cancels));
     var answers = stream.readAnswers(17);
@@ -271,8 +271,22 @@ class SubmitStreamTest {
   }
 
   @Test
+  void batchesNoRepeatOfAnEntryThatCanStillBeRefused() throws Exception {
+    stream.submitGroup(gateways.signGroup(payer, 100, repeatOperation(CANCEL, 64)));
+    Group original = gateways.signGroup(payer, 0, TRANSFER);
+
+    stream.sendGroups(
+        List.of(
+            gateways.signItems(payer, 0, new Horizon(9, 0), original.items()),
+            gateways.signGroup(payer, 0, TRANSFER, TRANSFER)));
+
+    assertThat(listRefusals(stream.readAnswers(3)))
+        .containsExactlyInAnyOrder("0 WRONG_HORIZON", "0 EXPIRED", "1 MIXED_GROUP");
+  }
+
+  @Test
   void packsTheResultsOfNewAndOfRepeatedIds() throws Exception {
-    Operation[] cancels = Collections.nCopies(256, CANCEL).toArray(Operation[]::new);
+    Operation[] cancels = repeatOperation(CANCEL, 256);
     var request =
         SubmitMessages.createRequest(List.of(gateways.signGroup(payer, 0, cancels)))
             .setWithPackedResults(true)

@@ -47,6 +47,10 @@ public final class Admission {
 
   private final Batch candidates;
   private final BitSet repeats = new BitSet();
+
+  /** The entry that these repeat can still be refused. A block would then execute them. */
+  private final BitSet pendingRepeats = new BitSet();
+
   private final BitSet withheldGroups = new BitSet();
   private final Wire.Refusal.@Nullable Reason[] refusals;
   private @Nullable Digest batchDigest;
@@ -118,9 +122,10 @@ public final class Admission {
     return batch;
   }
 
-  /** Adds the entries that the caller knows to be repeats, before {@link #admitGroups}. */
+  /** Adds the entries that repeat a pending one, before {@link #admitGroups}. */
   public void addRepeats(BitSet indexes) {
     repeats.or(indexes);
+    pendingRepeats.or(indexes);
   }
 
   /** Submits the admissible groups as one batch, and returns this object. Core thread only. */
@@ -189,6 +194,7 @@ public final class Admission {
     Wire.Refusal.Reason earlierRefusal = order.findEarlierRefusal(group);
     if (earlierRefusal == null
         && firstRefusal == null
+        && (repeatCount == 0 || pendingRepeats.get(start, end).isEmpty())
         && order.getRepeatAllowance(group).admitGroup(end - start - repeatCount, repeatCount)) {
       return true;
     }
