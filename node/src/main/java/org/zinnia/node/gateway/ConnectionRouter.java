@@ -1,6 +1,7 @@
 package org.zinnia.node.gateway;
 
 import io.netty.channel.Channel;
+import io.netty.channel.ChannelFutureListener;
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.ChannelInboundHandlerAdapter;
 import io.netty.handler.ssl.AbstractSniHandler;
@@ -15,8 +16,8 @@ import org.zinnia.node.gateway.submit.Intake;
 import org.zinnia.node.gateway.submit.SubmitConnection;
 
 /**
- * Reads the TLS server name of each accepted connection. It moves a submit connection to one of the
- * intake's loops, and passes any other to gRPC's acceptor. It belongs in the pipeline of the server
+ * Reads the TLS server name of each accepted connection. It moves a submit connection to the intake
+ * thread, and passes any other to gRPC's acceptor. It belongs in the pipeline of the server
  * channel.
  */
 final class ConnectionRouter extends ChannelInboundHandlerAdapter {
@@ -84,7 +85,10 @@ final class ConnectionRouter extends ChannelInboundHandlerAdapter {
                   return;
                 }
                 if (isSubmit) {
-                  intake.getLoops().registerConnection(channel);
+                  intake
+                      .getLoop()
+                      .register(channel)
+                      .addListener(ChannelFutureListener.CLOSE_ON_FAILURE);
                 } else {
                   guard.addConnection(channel);
                   serverContext.fireChannelRead(channel);

@@ -84,7 +84,6 @@ public final class GatewayServer implements AutoCloseable {
     Function<Channel, SubmitConnection> submitHandlerFactory =
         channel ->
             new SubmitConnection(
-                channel.eventLoop(),
                 authenticator,
                 service.getIntake(),
                 submitBytes,

@@ -2,6 +2,7 @@ package org.zinnia.node.gateway.submit;
 
 import io.grpc.Status;
 import io.netty.channel.EventLoop;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -25,6 +26,7 @@ import org.zinnia.consensus.api.ReplicaState;
 import org.zinnia.consensus.api.ReplicaStatus;
 import org.zinnia.history.receipt.ChainReader;
 import org.zinnia.history.receipt.RecentResults;
+import org.zinnia.io.NettyTransport;
 import org.zinnia.node.gateway.common.BacklogPhase;
 import org.zinnia.node.gateway.common.ChainAccess;
 import org.zinnia.node.gateway.common.GatewayThreads;
@@ -58,7 +60,6 @@ public final class Intake implements ReplicaListener, AutoCloseable {
   private final ReplicaHost host;
   private final ReplicaViews views;
   private final RecentResults recentResults;
-  private final SubmitLoops loops;
   private final EventLoop thread;
   private final ScheduledThreadPoolExecutor admissionThreads;
   private final ScheduledThreadPoolExecutor lookupThread =
@@ -95,10 +96,16 @@ public final class Intake implements ReplicaListener, AutoCloseable {
     this.host = host;
     this.views = views;
     recentResults = chain.getRecentResults();
-    int helperCount = Math.max(1, host.getConfig().workerThreads() / 2);
-    loops = new SubmitLoops(host.getConfig().batchIntervalMillis(), helperCount);
-    thread = loops.getIntakeThread();
-    admissionThreads = GatewayThreads.createScheduler("zinnia-gateway-admission", helperCount);
+    thread =
+        NettyTransport.createDeferringLoops(
+                "zinnia-gateway",
+                1,
+                Duration.ofMillis(host.getConfig().batchIntervalMillis()),
+                false)
+            .next();
+    admissionThreads =
+        GatewayThreads.createScheduler(
+            "zinnia-gateway-admission", Math.max(1, host.getConfig().workerThreads() / 2));
     sessions = new SessionTable(views);
     finalProofs = new FinalProofSender(sessions);
     responder = new Responder(host, pending, sessions, finalProofs);
@@ -142,11 +149,7 @@ public final class Intake implements ReplicaListener, AutoCloseable {
         TimeUnit.MILLISECONDS);
   }
 
-  public SubmitLoops getLoops() {
-    return loops;
-  }
-
-  EventLoop getLoop() {
+  public EventLoop getLoop() {
     return thread;
   }
 
@@ -202,7 +205,7 @@ public final class Intake implements ReplicaListener, AutoCloseable {
     requests.add(new QueuedRequest(session, request));
     queuedCount.incrementAndGet();
     if (!isDrainScheduled.get() && isDrainScheduled.compareAndSet(false, true)) {
-      executeTask(() -> drainRequests(System.nanoTime()));
+      executeTask(this::drainRequests);
     }
   }
 
@@ -255,7 +258,7 @@ public final class Intake implements ReplicaListener, AutoCloseable {
 
   @Override
   public void close() {
-    loops.stopLoops();
+    GatewayThreads.stopLoops(thread.parent());
     GatewayThreads.stopScheduler(admissionThreads);
     GatewayThreads.stopScheduler(lookupThread);
     GatewayThreads.stopScheduler(archiveLookupThread);
@@ -290,21 +293,19 @@ public final class Intake implements ReplicaListener, AutoCloseable {
   }
 
   /** The first request after a pause is batched at once; later ones wait for the batch interval. */
-  private void drainRequests(long intervalStartNanos) {
+  private void drainRequests() {
     int count = queuedCount.getAndSet(0);
     if (count == 0 && !pending.hasQueuedEntries()) {
       isDrainScheduled.set(false);
       if (queuedCount.get() > 0 && isDrainScheduled.compareAndSet(false, true)) {
-        executeTask(() -> drainRequests(System.nanoTime()));
+        executeTask(this::drainRequests);
       }
       return;
     }
     thread.schedule(
-        this::pollRequests,
-        intervalStartNanos
-            + TimeUnit.MILLISECONDS.toNanos(host.getConfig().batchIntervalMillis())
-            - System.nanoTime(),
-        TimeUnit.NANOSECONDS);
+        () -> runTask(this::drainRequests),
+        host.getConfig().batchIntervalMillis(),
+        TimeUnit.MILLISECONDS);
     ReplicaStatus status = host.getStatus();
     // Held entries wait for announceStatus, which sees every change of the status in order.
     int epoch = holdsEntries ? announcedEpoch : status.epoch();
@@ -319,11 +320,6 @@ public final class Intake implements ReplicaListener, AutoCloseable {
     }
     finishInterval(epoch, nowMillis);
     updateBacklog();
-  }
-
-  private void pollRequests() {
-    long startNanos = System.nanoTime();
-    loops.pollSockets(() -> executeTask(() -> drainRequests(startNanos)));
   }
 
   /** The queues leave half of the budget to the interval's requests, of which most are small. */

@@ -9,7 +9,6 @@ import io.netty.handler.codec.http2.DefaultHttp2Headers;
 import io.netty.handler.codec.http2.Http2CodecUtil;
 import io.netty.handler.codec.http2.Http2Headers;
 import io.netty.handler.codec.http2.Http2Settings;
-import io.netty.util.concurrent.EventExecutor;
 import java.util.List;
 import java.util.Objects;
 import java.util.function.Consumer;
@@ -25,9 +24,7 @@ import org.zinnia.node.gateway.common.CallerIdentity;
 import org.zinnia.node.gateway.common.FairPool;
 import org.zinnia.node.gateway.common.Principal;
 
-/**
- * Serves one SubmitTransfers call on a connection of its own. Use it only on its channel's loop.
- */
+/** Serves one SubmitTransfers call on a connection of its own. Intake thread only. */
 public final class SubmitConnection extends SingleStreamConnection<Wire.SubmitRequest>
     implements ResponseStream {
   /** A batch interval of a replica's capacity, in entries that are signed alone. */
@@ -39,10 +36,6 @@ public final class SubmitConnection extends SingleStreamConnection<Wire.SubmitRe
   private static final ByteBuf PREFACE = Http2CodecUtil.connectionPrefaceBuf();
   private static final Escaper MESSAGE_ESCAPER = new PercentEscaper("-_.,:;=", false);
 
-  private static final Status TOO_MANY_BYTES =
-      Status.RESOURCE_EXHAUSTED.withDescription(
-          "the replica has too many buffered request bytes; retry");
-
   /** The caller closes first, because closing with unread input resets the connection. */
   private static final long CLOSE_TIMEOUT_SECONDS = 5;
 
@@ -50,20 +43,13 @@ public final class SubmitConnection extends SingleStreamConnection<Wire.SubmitRe
   private final Intake intake;
   private final FairPool<SubmitConnection> requestBytes;
   private final Consumer<Principal> onAuthenticated;
-  private final EventExecutor loop;
-
-  /** Null on the intake thread. */
-  private @Nullable HandOverStream handOver;
-
   private @Nullable SubmitSession session;
   private @Nullable Status unsentStatus;
   private boolean hasPreface;
   private boolean hasHeaders;
   private boolean isFinished;
 
-  /** The connections of all loops share {@code requestBytes}, under its lock. */
   public SubmitConnection(
-      EventExecutor loop,
       Authenticator authenticator,
       Intake intake,
       FairPool<SubmitConnection> requestBytes,
@@ -72,7 +58,6 @@ public final class SubmitConnection extends SingleStreamConnection<Wire.SubmitRe
         BoundedParser.createRequestParser(GatewayServiceGrpc.getSubmitTransfersMethod()),
         WINDOW_BYTES,
         Limits.MAXIMUM_REQUEST_BYTES);
-    this.loop = loop;
     this.authenticator = authenticator;
     this.intake = intake;
     this.requestBytes = requestBytes;
@@ -97,7 +82,7 @@ public final class SubmitConnection extends SingleStreamConnection<Wire.SubmitRe
       isFinished = true;
       unsentStatus = status;
       // The status would wait behind the unread responses, which hold their memory meanwhile.
-      closeAfter(isReady() || status.isOk() ? CLOSE_TIMEOUT_SECONDS : 0, status);
+      closeAfter(isReady() ? CLOSE_TIMEOUT_SECONDS : 0, status);
       onWritable();
     }
   }
@@ -143,8 +128,7 @@ public final class SubmitConnection extends SingleStreamConnection<Wire.SubmitRe
     if (caller.principal() == null) {
       closeStream(caller.failure());
     } else {
-      handOver = intake.getLoop().inEventLoop() ? null : new HandOverStream(this, loop);
-      session = new SubmitSession(caller.principal(), handOver != null ? handOver : this, intake);
+      session = new SubmitSession(caller.principal(), this, intake);
       session.start();
       onAuthenticated.accept(caller.principal());
     }
@@ -174,23 +158,9 @@ public final class SubmitConnection extends SingleStreamConnection<Wire.SubmitRe
                   MESSAGE_HEADER,
                   MESSAGE_ESCAPER.escape(Objects.requireNonNullElse(status.getDescription(), ""))),
           true);
-    } else {
-      resumeSession();
-    }
-  }
-
-  void resumeSession() {
-    if (session != null && !isFinished) {
-      if (handOver != null) {
-        handOver.updateReadiness();
-      }
+    } else if (session != null && !isFinished) {
       session.onReady();
     }
-  }
-
-  void abortStream(Status status) {
-    closeStream(status);
-    closeConnection(status);
   }
 
   @Override
@@ -205,24 +175,18 @@ public final class SubmitConnection extends SingleStreamConnection<Wire.SubmitRe
         session == null
             ? CallerIdentity.createAnonymousOwner(null)
             : session.getPrincipal().getOwner();
-    List<SubmitConnection> evicted;
-    synchronized (requestBytes) {
-      evicted = requestBytes.putHolder(this, owner, byteCount);
-    }
-    for (SubmitConnection connection : evicted) {
-      if (connection.loop.inEventLoop()) {
-        connection.abortStream(TOO_MANY_BYTES);
-      } else {
-        HandOverStream.executeTask(connection.loop, () -> connection.abortStream(TOO_MANY_BYTES));
-      }
+    for (SubmitConnection evicted : requestBytes.putHolder(this, owner, byteCount)) {
+      Status status =
+          Status.RESOURCE_EXHAUSTED.withDescription(
+              "the replica has too many buffered request bytes; retry");
+      evicted.closeStream(status);
+      evicted.closeConnection(status);
     }
   }
 
   @Override
   protected void onClosed(Status status) {
-    synchronized (requestBytes) {
-      requestBytes.removeHolder(this);
-    }
+    requestBytes.removeHolder(this);
     isFinished = true;
     unsentStatus = null;
     closeSession();
