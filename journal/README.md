@@ -49,7 +49,7 @@ Start with [the recovery's design](recovery-design.md), [the leader rules](leade
 | [Run digests](run-digest-needs-a-quorum.md) | A replica takes a run of the index only if a quorum of other seats name it. | Holds |
 | [Key table and replay lookups](key-table-and-replay-lookups.md) | A replica keeps the keys of all uncommitted blocks, and workers look replay blocks up. | Holds |
 | [Payment ids in consensus](payment-ids-in-consensus.md) | Lookups run with the signature checks, and a replica without its index follows the others. | Holds |
-| [Groups at the origin](groups-at-the-origin.md) | One thread checks a signed group and looks up its ids before the core gets it. | Holds |
+| [Groups at the origin](groups-at-the-origin.md) | One thread checks a signed group and looks up its ids before the core gets it. | Now [several threads](gateway-capacity.md), and a group can keep a few repeats |
 | [Reversals after the retention](reversals-after-the-retention.md) | The first result above the fork decides a displaced id's disposition. | Holds |
 | [Order table](order-table.md) | An order is created, and an event booked, in the bank's own database transaction. | Holds; since 0.4.0 it assigns no sequence number |
 | [Payment files](payment-files.md) | Keys come from a message's identifiers, and `RJCT` needs a final receipt. | Holds; the ledger now refuses a repeated UETR |
@@ -90,6 +90,8 @@ Start with [the recovery's design](recovery-design.md), [the leader rules](leade
 | Entry | Decision | Status |
 |---|---|---|
 | [Gateway path](gateway-path.md) | Proofs are cached by header, calls carry a token, and a failover probes first. | Holds, except the journal and the lookups of displaced entries |
+| [Gateway capacity](gateway-capacity.md) | A replica's limits are sized for 131,072 entries a second, and a few repeats stay in their group. | Holds |
+| [Packed receipts](packed-receipts.md) | A stream's receipts share a multiproof, and a repeat reads one batch. | Holds |
 | [Gateway placement](gateway-placement.md) | A replica with too many gateways redirects other banks' streams. | Holds |
 | [Gateway spreading](gateway-spreading.md) | A busy client signs a group each 10 ms, and spreads the groups over replicas by their latency. | Holds |
 | [Slow replicas and gateways](slow-replicas-and-gateways.md) | A gateway leaves a slow replica early, keeps its stream open, and resends within a budget. | Holds |

@@ -358,3 +358,5 @@ A separate review compared the checkers of the simulator and the testbed with `a
 | `ManyEpochsTest` | Builds 1,000 epochs instead of extrapolating from four, under the same bound. |
 | `ArchitectureTest` | Each class of `org.zinnia.client` is its own slice, because that package has both the entry points and the value types. |
 | `RecordDownloadTest`, `OTHER_SUCCESSOR` | Changed for a stricter rule. When all replicas contradict the anchor the client now stops, which a new test requires; the old case has `f` of them. One confirming replica still outweighs the others, since the anchor exists to select a successor. |
+| `refusesBeyondItsLimitAndRefusesPendingEntriesWhenItLosesTheQuorum` | A replica now takes its 4,096 entries, so it pauses the core and sends 65,792. The assertions are the same. |
+| The test that a caller gets no winner path unless it asks | That half is deleted with the option. |
