@@ -85,7 +85,7 @@ All together on a quiet EPYC, alternating, with 60 million keys. Each figure is 
 | Before | 1,573, 1,160, 1,129 | 639, 490, 477 | 83, 69, 67 |
 | After | 867, 774, 774 | 161, 132, 130 | 71, 56, 54 |
 
-A billion keys were run twice on the shared Xeon, whose 32 cores other tests overloaded. The first run had a filter with one bit in each of eight words, and a profiler. The second has the final code.
+A billion keys were run twice on the shared Xeon, whose 32 cores other tests overloaded. The first run had a filter with one bit in each of eight words, and a profiler. The second lacks only the counting sort below.
 
 | Million keys | 100 | 200 | 300 | 400 | 500 | 600 | 700 | 800 | 900 | 1,000 |
 |---|---|---|---|---|---|---|---|---|---|---|
@@ -97,6 +97,10 @@ A billion keys were run twice on the shared Xeon, whose 32 cores other tests ove
 
 A key took 2.94 bytes of memory at the end, and more than 3 in most earlier tenths. The first version's 2.3 µs was measured at load averages of 6 to 26, so a quiet run is still needed.
 Each further large run added about 0.07 µs. The default retention has 16 of them, so it will miss 1.5 µs even on a quiet machine. After a restart, the small runs have no shared filter until their next merge, and cost what they did before.
+
+A profile of a replica at 290,000 transfers a second on an EPYC then showed 30% of the two background threads' samples in the sort of a table. The JVM's vectorized sort had hidden that on the Xeon.
+With that intrinsic off, a counting sort before the comparisons takes 29 to 34 ns a key instead of 84 to 91 (three alternating runs), and the total at 50 million keys fell from 880 to 748 ns (one run).
+With the intrinsic it is slower, 33 to 35 ns instead of 25 to 29. Prefetching the table's buckets 256 keys at a time took the writer's thread from 67 to 63 ns, which is within the noise.
 
 Wrong guesses:
 

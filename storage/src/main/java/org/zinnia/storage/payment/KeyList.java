@@ -20,6 +20,8 @@ final class KeyList {
   private static final int NAMESPACE_BITS = 13;
   private static final int POSITION_BITS = Long.SIZE - NAMESPACE_BITS;
   private static final int WORD_COUNT = 3;
+  private static final int KEYS_PER_BUCKET = 6;
+  private static final int BUCKET_BITS = 18;
 
   /** For each key: the namespace and the position, the high word, the low word. */
   private long[] words;
@@ -170,9 +172,7 @@ final class KeyList {
   /** Returns the indexes in the order of their keys. Chosen keys cost at most a merge sort. */
   int[] sortIndexes() {
     long indexMask = -1L >>> Long.numberOfLeadingZeros(size | 1);
-    long[] prefixes = new long[size];
-    Arrays.setAll(prefixes, index -> (getPrefix(index) & ~indexMask) | index);
-    Arrays.sort(prefixes);
+    long[] prefixes = sortPrefixes(indexMask);
     int[] indexes = new int[size];
     Arrays.setAll(indexes, rank -> (int) (prefixes[rank] & indexMask));
     for (int start = 0, end = 1; start < size; start = end++) {
@@ -186,5 +186,43 @@ final class KeyList {
       }
     }
     return indexes;
+  }
+
+  /**
+   * Returns the sorted prefixes, each with its key's index in {@code indexMask}. A counting sort by
+   * namespace and leading bits leaves only a few random keys in each bucket to compare.
+   */
+  private long[] sortPrefixes(long indexMask) {
+    int[] firstBuckets = new int[(1 << NAMESPACE_BITS) + 1];
+    for (int index = 0; index < size; index++) {
+      firstBuckets[getNamespace(index) + 1]++;
+    }
+    for (int next = 1; next < firstBuckets.length; next++) {
+      firstBuckets[next] =
+          firstBuckets[next - 1] + Math.ceilDiv(firstBuckets[next], KEYS_PER_BUCKET);
+    }
+    int[] starts = new int[firstBuckets[firstBuckets.length - 1] + 1];
+    for (int index = 0; index < size; index++) {
+      starts[findBucket(index, firstBuckets)]++;
+    }
+    for (int bucket = 1; bucket < starts.length; bucket++) {
+      starts[bucket] += starts[bucket - 1];
+    }
+    long[] prefixes = new long[size];
+    for (int index = 0; index < size; index++) {
+      prefixes[--starts[findBucket(index, firstBuckets)]] = (getPrefix(index) & ~indexMask) | index;
+    }
+    for (int bucket = 1; bucket < starts.length; bucket++) {
+      Arrays.sort(prefixes, starts[bucket - 1], starts[bucket]);
+    }
+    return prefixes;
+  }
+
+  /** Uses fewer leading bits than a prefix keeps, so that equal prefixes share a bucket. */
+  private int findBucket(int index, int[] firstBuckets) {
+    int namespace = getNamespace(index);
+    long bucketCount = (long) firstBuckets[namespace + 1] - firstBuckets[namespace];
+    return firstBuckets[namespace]
+        + (int) (((getHigh(index) >>> (Long.SIZE - BUCKET_BITS)) * bucketCount) >>> BUCKET_BITS);
   }
 }

@@ -14,6 +14,10 @@ import org.zinnia.protocol.block.FullBlock;
  */
 final class MemoryTable {
   private static final int MINIMUM_CAPACITY = 16;
+
+  /** Their buckets fit the first-level cache. */
+  private static final int PREFETCH_KEY_COUNT = 256;
+
   private static final long FILTER_MASK = -1L << Integer.SIZE;
   private static final VarHandle BUCKETS = MethodHandles.arrayElementVarHandle(long[].class);
 
@@ -131,22 +135,28 @@ final class MemoryTable {
 
   private void insertKeys(int firstIndex) {
     long[] hashes = hasher.hashKeys(keys, firstIndex);
-    prefetchSum = prefetchBuckets(buckets, hashes);
-    int index = firstIndex;
-    for (long hash : hashes) {
-      int bucketIndex = getBucketIndex(buckets, hash);
-      long bucket = buckets[bucketIndex];
-      links[index++] = (int) bucket;
-      BUCKETS.setRelease(
-          buckets, bucketIndex, (bucket & FILTER_MASK) | computeFilterBits(hash) | index);
+    for (int start = 0; start < hashes.length; start += PREFETCH_KEY_COUNT) {
+      int end = Math.min(hashes.length, start + PREFETCH_KEY_COUNT);
+      prefetchSum = prefetchBuckets(buckets, hashes, start, end);
+      for (int index = start; index < end; index++) {
+        insertKey(firstIndex + index, hashes[index]);
+      }
     }
   }
 
+  private void insertKey(int index, long hash) {
+    int bucketIndex = getBucketIndex(buckets, hash);
+    long bucket = buckets[bucketIndex];
+    links[index] = (int) bucket;
+    BUCKETS.setRelease(
+        buckets, bucketIndex, (bucket & FILTER_MASK) | computeFilterBits(hash) | (index + 1));
+  }
+
   /** Without a branch on the loaded word, the cache misses of consecutive keys overlap. */
-  private static long prefetchBuckets(long[] buckets, long[] hashes) {
+  private static long prefetchBuckets(long[] buckets, long[] hashes, int start, int end) {
     long sum = 0;
-    for (long hash : hashes) {
-      sum += buckets[getBucketIndex(buckets, hash)];
+    for (int index = start; index < end; index++) {
+      sum += buckets[getBucketIndex(buckets, hashes[index])];
     }
     return sum;
   }
