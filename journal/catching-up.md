@@ -66,6 +66,7 @@ It is ignored once commits have stopped, because the requester may be what the q
 In the next run, a replica that was far behind received 85 MB/s and stored 35. Its 30 peers had about 110 MB queued for it, and each link carried 1 to 6 MB/s.
 So the requests, of about 2.4 MB each, probably expired and were answered twice. Their total now follows the answers' latency, and a replica with a congested uplink refuses to serve.
 A simulation of ten replicas behind one shared link needed 65 answers for 60 requests, and 68 before, so it does not reproduce the waste. **No run on machines has confirmed the changes of this section.**
+On one machine, two of seven replicas restarted after 20 s under 120,000 a second. They were active 8 s later, and the p99 went from 737 to 909 ms (one run).
 
 ## Constants that were checked
 
