@@ -22,8 +22,9 @@ The changes were not measured one by one. The datagrams hardly fell, because byt
 
 ## One machine
 
-Each of 31 replicas on one machine needs about 14 s of the optimizing compiler in its first minute, spread evenly over Netty, the JDK and this code. On 16 cores at 12,000 a second,
+With ten replicas on one machine, each needed about 14 s of the optimizing compiler in its first minute, spread evenly over Netty, the JDK and this code. With 31 on 16 cores at 12,000 a second,
 the compilers took 0.16 of the 0.47 cores of a replica, and the core thread 0.21: signatures 0.03, sockets and their emulation 0.05, acknowledged digests 0.02, and votes 0.01.
+That run was saturated, with a p99 of 6 s. `peak.json` on 32 idle cores has not been run since these changes. The next attempts are longer intervals, and no optimizing compiler outside the hot packages.
 
 ## Slow leaders
 
