@@ -32,6 +32,12 @@ In the simulator with 31 seats and twice the links' capacity, the first step alo
 | **Queues on most links, and a backlog on one** | Chosen. The faulty seats cannot cause the first. The peers' own uplinks can, so the second is needed too, and the rate stays above 60% of its value at the start of the congestion. |
 | Always ask one holder | Rejected. Faulty holders then cost a step each time, and one of nine seeds of the test with withheld bursts failed. A holder is now asked alone only if it answered its last request. |
 
+## Overloaded processors
+
+In the simulator, 31 seats were offered twice the signatures that they could check. At 30,000 a second for 30 s, and at 120,000 for 12 s, they committed 97% of the capacity or more after the first 3 s, and the leader stayed.
+But the origins' shares were uneven: in 3 s one committed 2,033 entries and another 23,430, and the p99 reached 2.6 s, or 7.3 s at the lower rate. We did not find the cause.
+Charging the checks of proposed batches to their origin's share lowered the p99 to 1.3 s, but left one origin with nothing for 3 s, and was not kept. A smaller credit for an idle origin changed little.
+
 ## Acknowledgements
 
 They took 9% of the core thread at 775 batches a second. A seat's promises are now a linked list, so that adding one takes one lookup less, and a commit takes none for each seat. The gain was not measured.
