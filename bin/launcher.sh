@@ -158,6 +158,9 @@ add_node_options() {
   # journal/recovery-cpu.md has the gain.
   java_options+=(-XX:InitialRAMPercentage=12.5 -XX:MaxHeapFreeRatio=100 -XX:MinHeapFreeRatio=10
     -XX:GCTimeRatio=3)
+  # Account pages outlive several collections, each of which would copy them again.
+  # journal/growth-runs.md has the gain.
+  java_options+=(-XX:MaxTenuringThreshold=1)
   [[ $OSTYPE != linux* ]] || java_options+=(-XX:+UseTransparentHugePages)
 }
 

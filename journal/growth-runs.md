@@ -25,3 +25,7 @@ Do one holder for each fetch and the mark of a degraded replica remove the tail 
 ## Sixth question
 
 Does a tenuring threshold of 1 shorten the pauses on slow hosts? Do slow voters that refuse bulk requests end the stall at the restart of a region? What is the goodput at twice the capacity?
+
+## Seventh question
+
+The figures of this version: each growth scenario, `heavy-loss`, and twice the capacity.
