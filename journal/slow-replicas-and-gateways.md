@@ -46,7 +46,7 @@ With links limited to about half of the offered load, the log had 1.05 entries f
 Mock replicas show a gateway passing two faulty sites within 8 s. In one run of `ten-liars-peak.json` on 31 machines, the longest wait was 6.3 s.
 
 **On a saturated machine the target of 10 s was missed.** 31 replicas ran on 16 shared hardware threads at 5,000 a second, and the ten best-connected sent three kinds of junk.
-Other work took ever more of the machine, as the p99 before the attack shows, so the rows do not compare the changes. No run has the old client.
+Other work took a varying part of the machine, as the p99 before the attack shows, so the rows do not compare the changes. No run has the old client.
 
 | Client | p99 before the attack, s | Longest wait, s | Without a receipt after 10 s | Connections of 1,000 gateways |
 |---|---|---|---|---|
@@ -54,8 +54,11 @@ Other work took ever more of the machine, as the p99 before the attack shows, so
 | Also while their heights rise, and until all moved entries are saved | 6.0 | 42 | 708 | 11,817 |
 | Timeouts follow the claimed latency; the `degraded` mark | 9.2 | 43 | 14,579 | 13,144 |
 | An overloaded replica reports its oldest wait; timeouts grow after three failovers | 45 | 48 | 132,217 | 10,340 |
+| The final code | 18 | 40 | 572 | 11,181 |
+| The same without comparisons, the mark and the short timeouts | 2.4 | 44 | 5,271 | 2,935 |
 
-In the third run 73% of the timeouts came after 3 to 4 s, and in the fourth 26%. The next attempt is to repeat these three kinds on 31 machines, and to limit the moves of a gateway by its resend budget.
+In the third run 73% of the timeouts came after 3 to 4 s, and in the fourth 26%. The last run saved more (4,317 a second against 3,969) on a less busy machine, so the moves may cost a saturated cluster some capacity.
+The next attempt is to repeat these three kinds on 31 machines, and to limit the moves of a gateway by its resend budget.
 
 ## Wrong guesses
 
