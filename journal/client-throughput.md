@@ -25,6 +25,21 @@ A `UNION ALL` of single lookups gave the figure above. The plans were inferred f
 Three more changes were not timed apart: rows are parsed and formatted on several threads, `FindPayments` uses multiproofs, and the accounts of a file with over 64 debit accounts
 outside the genesis are listed once instead of read one by one.
 
+## All changes together
+
+An idle machine with 32 AMD EPYC cores, old and new alternately. The old code got smaller cases to save time. Each figure includes its client's cold start, so the ratios overstate the gain, most of all for the feed.
+
+| Case | Before | After |
+|---|---|---|
+| CSV file | 100,000 rows: 18.3, 15.3, 15.7 s | 500,000 rows: 14.3, 13.8, 13.6 s |
+| The same file again | | 9.8, 9.2, 9.3 s |
+| pacs.008 of 500,000 transfers | | 27.3, 29.0, 27.6 s |
+| CSV file of 2 million rows | Refused | 29.6, 27.5, 29.1 s, in 4.4 GiB |
+| Orders settled a second | A backlog of 10,000: 659, 729, 622 | 200,000, while they are added: 22,200, 21,300, 20,500 |
+| Orders added a second | 698, 753, 650 | 28,400, 26,500, 23,300 |
+| Events booked a second | 50,000: 2,210, 2,340, 2,470 | 300,000: 42,500, 40,700, 37,100 |
+| Events a second of a feed that catches up | 100,000, without multiproofs: 55,000, 66,000, 64,800 | 1 million: 464,000, 428,000, 415,000 |
+
 ## What limits them now
 
 - A file's phases run in sequence, because nothing may be sent before the whole file is valid. Sending starts slowly: the client's windows need about 4 s to reach 100,000 a second.

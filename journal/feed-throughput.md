@@ -29,6 +29,7 @@ The executed block, the lazy index and the multiproof were not measured apart. W
 
 In the client, a quarter of the time went to the keyed sum, which encoded and hashed a 53-byte id for each event. For blocks of version 4 it now hashes the leaf index with a secret
 value of the block, and takes 6%. Older blocks keep their sum, because stored cursors have it. What remains is about 1 µs an event, half of it SHA-256.
+A feed with every entry [catches up](client-throughput.md#all-changes-together) at 415,000 events a second or more: 2.6 times the busiest feed at 300,000 transfers, but only 1.3 times that at 600,000.
 The window of non-final events was a map that hashed a header for each event. It is now a queue, still of at most 16,384 receipts.
 
 ## Failover
