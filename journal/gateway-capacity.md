@@ -44,7 +44,7 @@ A flood from a program that ignores refusals was not run.
   It lost both pairs: p99 6,316 against 4,792 ms at 105,000 a second, and 9,273 against 2,318 ms at 62,000. It also cost up to a fifth more CPU. The machine was saturated, more so in the runs with the loops, and gateways moved in all four,
   so this does not prove the design wrong. But every batch waited for the slowest loop, and the replicas that need help are those that lack CPU.
 - **A repeat of a pending entry was batched too.** If that entry was then refused, the repeat was refused with it, and still executed. No promise broke, because a refusal leaves the outcome unknown, but a randomized test saw a balance without a receipt.
-  Only ids that a block has used ride along now.
+  Only ids that a block has used are batched now. That test timed out in 5 of 12 runs before the fix, and in none of 35 after it.
 - **The exemption of short queues had no bound.** The shares of 64 flooding gateways form a harmonic sum, which filled the table. It now ends at twice the queue limit.
 - **A batch interval of 20 ms** should save 15 ms at p99. At 300,000 a second on 31 machines, p50 rose to 5 s, in one run whose hosts also withheld more CPU. The interval stays 40 ms.
 - **Pending entries as the source of promotion.** A replica with 1,400 own entries a second of 105,000 promoted 11 MB a second, and one with 10,000 of 39,000 about 5. So it follows the total rate.
