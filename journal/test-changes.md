@@ -360,3 +360,32 @@ A separate review compared the checkers of the simulator and the testbed with `a
 | `RecordDownloadTest`, `OTHER_SUCCESSOR` | Changed for a stricter rule. When all replicas contradict the anchor the client now stops, which a new test requires; the old case has `f` of them. One confirming replica still outweighs the others, since the anchor exists to select a successor. |
 | `refusesBeyondItsLimitAndRefusesPendingEntriesWhenItLosesTheQuorum` | A replica now takes its 4,096 entries, so it pauses the core and sends 65,792. The assertions are the same. |
 | The test that a caller gets no winner path unless it asks | That half is deleted with the option. |
+
+## Independent check of the work on throughput
+
+A reviewer who wrote none of it read every change to a checker or an existing test from `7e63f4cc` to `42caa590`, and `2b1cc594`. No existing scenario changed. "Fails" means that the former test was run on the new code.
+
+| Change | Verdict |
+|---|---|
+| `2b1cc594`: `ClientAudit`, `FinalAudit`, `ReplayAudit` | Stricter in all three. The forgotten height now comes from the blocks, not from the replica under test. |
+| `HorizonModel`, `LedgerModel` | Follow the new rule in both directions: a group with an old expiry time must be skipped, and no other may be. |
+| `ConflictingProposal`, `CostlyEntries`, `Forgery`, and the tests that construct a group or a heartbeat | Only new parameters. |
+| `WideAreaAttackTest.carriesALargeBankWhileFaultyOriginsSendJunk` | **Another workload, same limit.** The bank sends valid entries. With its former invalid ones the test still fails (18,965 of 30,000), since only executed entries raise a limit. Accepted: an honest origin checks signatures before it batches. |
+| `BatchBandwidthModel` | Requested copies now precede new batches, which favors a fetch. The rate of the existing tests is unchanged. |
+| `NeighborFetchTest` | **Weaker.** Two seats crash, so that every block needs the voter. The former test fails: the voter misses two of the first ten prepare votes. The review added that no view times out and that there are at least ten votes. A second test has the former workload, and requires the height without a block request. |
+| `LeaderChangeTest.votesForProposalsThatTheLeaderSendsOnlyToOthers` | **Weaker** in the same way, for a changed rule: a certified block gets no prepare vote. The former test fails with no vote. It still forbids a fetched block in both phases, and now also a timeout. |
+| `ThrottlingReplicaTest` | **Weaker.** Without the redirect, far replicas at 300 ms delay the receipt to 1.5 s; the limit was 1 s. `7e63f4cc` also misses it without the redirect. The test had moved them to 30 ms, and the review added the 300 ms case with 1.6 s. |
+| `GatewayRedirectorTest` | Deleted with its class. |
+| `OmittingNeighborsTest` | No longer an expected failure, with the same limits. |
+| `ReceiptLatencyTest`, `SendQueueTest` | As strict. The first asserts the peak, of which the former value was three times. |
+| `MockSubmitSession` | Takes round 0 as unordered, as a replica does. |
+| `CatchUpReadTest`, `MessageMutationTest`, `ImportedKeyTest`, `NodeScrubCommandTest` | Stricter: more seeds, messages or assertions. |
+| `ReplayCaseTest`, `RetiredKeyTest`, `SubmitStreamTest` | Establish a state that their unchanged assertions assume: a tip that is no checkpoint, a settled sync, a key on the second replica. |
+| `GatewayServerTest` | As strict. It corrupts the id, which a packed batch stores whole, and sends to the new limit. |
+| `ReturnTest`, `OldKeyRepeats` | The former expectation was the wrong answer. The replacement also checks the balance, and `JournalImportTest` has the removed file. |
+| `RecordDownloadTest`, `FeedReversalTest` | As the rows above say. |
+| `LegacyClaimTest`, `FormatFixtureTest`, `SignerTest`, `FeedRecoveryTest` | The same assertions through another API. |
+| `feed_matches_history` | Stricter: more banks, repeated events, and a lag of at most 2 s at the end. **Weaker:** it compares a count and a 64-bit sum for each block, and skips a partly delivered block that is not yet due. |
+| `PromiseCheckerTest`, `FeedCheckTest` | Stricter: an added and a replaced event are cases too. |
+| The checker's parallel passes, `LedgerReplay`, `ReceiptCheck` | The same conditions. Each gateway's records stay in order on one thread. |
+| The testbed's read of a gateway | Deleted. It only checked that a gateway of the genesis exists. |

@@ -29,23 +29,24 @@ class NeighborFetchTest {
     // A block that is prepared without the voter gets no late vote.
     script.getHost(leaders[3]).crashReplica();
     script.getHost(leaders[4]).crashReplica();
-    List<Message> blockRequests = new ArrayList<>();
-    script.dropMessages(
-        (sender, receiver, message) -> {
-          if (sender.getBank() == voter && message instanceof SyncMessage.BlockRequest) {
-            blockRequests.add(message);
-          }
-          return receiver.getBank() == voter
-              && message.isBulk()
-              && BankSet.of(origin, leader).contains(sender.getBank());
-        });
-    script.runUntilAll(BankSet.of(voter), status -> status.view() > 1);
+
+    assertThat(runViewWithWithheldBatches()).isEmpty();
 
     // The last block's certificate can end the view before the fetched batches arrive.
     assertThat(listPrepareVotes(voter))
+        .hasSizeGreaterThan(9)
         .containsAll(
             listPrepareVotes(leader).stream().filter(vote -> !vote.isLastInView()).toList());
-    assertThat(blockRequests).isEmpty();
+  }
+
+  @Test
+  void requestsNoBlockIfTheOthersFormAQuorumWithoutTheVoter() {
+    script.runUnderLoad(2);
+
+    assertThat(runViewWithWithheldBatches()).isEmpty();
+
+    long height = script.getHeight(leader);
+    script.simulation.runUntil(() -> script.getHeight(voter) >= height, 500);
   }
 
   @Test
@@ -68,6 +69,23 @@ class NeighborFetchTest {
     script.runUnderLoad(15);
 
     assertThat(askedBanks).isNotEmpty().doesNotContain(faultyBank);
+  }
+
+  /** Returns the voter's block requests. The view must end without a timeout. */
+  private List<Message> runViewWithWithheldBatches() {
+    List<Message> blockRequests = new ArrayList<>();
+    script.dropMessages(
+        (sender, receiver, message) -> {
+          if (sender.getBank() == voter && message instanceof SyncMessage.BlockRequest) {
+            blockRequests.add(message);
+          }
+          return receiver.getBank() == voter
+              && message.isBulk()
+              && BankSet.of(origin, leader).contains(sender.getBank());
+        });
+    script.runUntilAll(BankSet.of(voter), status -> status.view() > 1);
+    assertThat(script.listHonestVotes(vote -> vote.kind() == StatementKind.TIMEOUT)).isEmpty();
+    return blockRequests;
   }
 
   private List<Statement> listPrepareVotes(int bank) {
