@@ -371,7 +371,7 @@ A reviewer who wrote none of it read every change to a checker or an existing te
 | `HorizonModel`, `LedgerModel` | Follow the new rule in both directions: a group with an old expiry time must be skipped, and no other may be. |
 | `ConflictingProposal`, `CostlyEntries`, `Forgery`, and the tests that construct a group or a heartbeat | Only new parameters. |
 | `WideAreaAttackTest.carriesALargeBankWhileFaultyOriginsSendJunk` | **Another workload, same limit.** The bank sends valid entries. With its former invalid ones the test still fails (18,965 of 30,000), since only executed entries raise a limit. Accepted: an honest origin checks signatures before it batches. |
-| `BatchBandwidthModel` | Requested copies now precede new batches, which favors a fetch. The rate of the existing tests is unchanged. |
+| `BatchBandwidthModel` | Requested copies now precede new batches, as the message priorities have it. The rate of the existing tests is unchanged. |
 | `NeighborFetchTest` | **Weaker.** Two seats crash, so that every block needs the voter. The former test fails: the voter misses two of the first ten prepare votes. The review added that no view times out and that there are at least ten votes. A second test has the former workload, and requires the height without a block request. |
 | `LeaderChangeTest.votesForProposalsThatTheLeaderSendsOnlyToOthers` | **Weaker** in the same way, for a changed rule: a certified block gets no prepare vote. The former test fails with no vote. It still forbids a fetched block in both phases, and now also a timeout. |
 | `ThrottlingReplicaTest` | **Weaker.** Without the redirect, far replicas at 300 ms delay the receipt to 1.5 s; the limit was 1 s. `7e63f4cc` also misses it without the redirect. The test had moved them to 30 ms, and the review added the 300 ms case with 1.6 s. |
@@ -389,3 +389,12 @@ A reviewer who wrote none of it read every change to a checker or an existing te
 | `PromiseCheckerTest`, `FeedCheckTest` | Stricter: an added and a replaced event are cases too. |
 | The checker's parallel passes, `LedgerReplay`, `ReceiptCheck` | The same conditions. Each gateway's records stay in order on one thread. |
 | The testbed's read of a gateway | Deleted. It only checked that a gateway of the genesis exists. |
+
+The reviewer also broke four new safety rules on purpose, and existing tests caught each:
+
+| Fault | Caught by |
+|---|---|
+| A prepare vote for a block that was executed without checks | `CatchUpTest` |
+| A new key keeps the version of the key set | `PaymentIdTest`, `StaleSignatureTest` |
+| A merge omits keys from the shared filter | `PaymentIndexerTest` |
+| The ledger ignores the signed expiry time | The ledger's `HorizonTest` |
