@@ -537,7 +537,15 @@ class PromiseCheckerTest {
 
   @Test
   void findsAStallThatNoStatusShowed() throws IOException {
-    editor.editSamples(2, sample -> RecordEditor.changeHeight(sample, 1));
+    editor.editSamples(
+        2,
+        sample ->
+            RecordEditor.changeSample(
+                RecordEditor.changeHeight(sample, 1),
+                ReplicaState.ACTIVE,
+                sample.isSigning(),
+                sample.members(),
+                sample.attackFlags()));
     assertViolation(Promise.STALL_IS_VISIBLE, "replica 2 is ACTIVE after more than");
   }
 
