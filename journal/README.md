@@ -147,6 +147,7 @@ Each file starts with the cause and what prevents it. Its sections are the singl
 |---|---|
 | [Baseline](baseline.md) | The first commit that passed the scenarios |
 | [First version](first-version-figures.md) | All figures of 0.1.0 |
+| [Earlier figures](earlier-figures.md) | The figures of 0.2.0 and 0.3.0, with forks and restarts |
 | [Roofline](roofline.md) | A transfer's CPU time against its lower bound |
 | [One machine](one-machine.md) | 31 replicas on 32 cores, and a regression in the cold start |
 | [Runs on 31 machines](growth-runs.md) | What limited 300,000 transfers a second, run by run |

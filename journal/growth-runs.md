@@ -1,31 +1,82 @@
 # Runs on 31 machines above the peak
 
 One machine cannot hold 31 replicas at 300,000 transfers a second, and a few replicas send a tenth of the copies. Each question below needed the [standard network test](../docs/performance.md#the-standard-network-test).
+Every figure is one run, and each question had other hosts, so **no difference here is one change's gain**; the entries of the changes have those. Latencies are p50 / p99 / the worst bank's p99, in ms.
 
-## First question
+## Which resource ends first, without tuning?
 
-With payment ids and without any tuning, which resource ends first at 300,000 a second, with even load and with two busy banks: a thread, the uplink, the socket buffers, the disk or a rule?
+`00f9cf16`, `growth.json`: 214,163 saved a second, 9,306 / 20,677 / 24,232, failed. Three of eight cores were idle.
 
-## Second question
+- From about 225,000 a second, 3.5% of the packets were lost, also on links without configured loss, and 185 bytes arrived for each entry instead of 146.
+- Ten leaders missed their deadline in 45 s, and a backlog gave up to 160 small blocks a second.
+- The load generator's collector paused for 100 to 350 ms, which alone would have set a bank's p99.
 
-The first run lost 3.5% of its packets, also on links without configured loss. Is that the sender's burst, the rate limit or the receiver? Three machines and a plain UDP sender answer that.
+**Wrong guess:** the 30 copies of each batch overflow a queue. On three machines, a plain sender's bursts of 1,280 packets every 40 ms lost nothing.
+The loss came in episodes: a pause made batches late, fetches from three holders and retransmissions added bursts, and those made more batches late.
 
-## Third question
+## Do packed batches, the pacer, spreading and the new limits hold?
 
-Do packed batches, the node-wide pacer, spreading and the new limits hold with 30 copies of each batch, with even load, with two busy banks and with slow replicas? No local run has that many links.
+`1197c3ec`. No leader changed.
 
-## Fourth question
+| Scenario | Saved a second | Latency | Also |
+|---|---|---|---|
+| `growth` | about 220,000 | Shards' p99 488 to 1,814 | Void: eight load shards started too late. |
+| `growth` | 282,693 | 665 / 1,253 / 2,247 | Failed: two shards started too late, and one replica ended 200 blocks behind. |
+| `growth-concentrated` | | Shards' p99 471 to 1,091 | Passed. The report was lost. |
+| `growth-ceiling` | 602,774 | 795 / 1,356 / 1,786 | Passed. |
+| `growth-slow-replicas` | 300,084 | 575 / 1,054 / 1,882 | Passed. |
 
-What breaks first when a region dies, when the busy banks change, beside a bulk file, and under ten liars? Each moves load between regions, which needs their real delays and uplinks.
+A lagging replica received 410 to 610 Mbit/s where 285 sufficed. Feeds stayed on it for up to 34 s.
 
-## Fifth question
+## What breaks when load moves between regions?
 
-Do one holder for each fetch and the mark of a degraded replica remove the tail at 300,000 a second? Is a batch interval of 20 ms better than 40? Do the new limits keep honest banks fast under ten liars?
+`dcca95a9`. The bulk file and the changing banks passed. With a region dead, p99 was 1.2 s, but **9.4 s once it restarted**, and one transfer took 12.3 s.
+Ten replicas pulled 200 to 760 Mbit/s each from the 21 that every commit needed, two of which had four or five cores withheld. Slow voters now refuse most block requests; `d060bd9f` had 3.5 s in that phase.
 
-## Sixth question
+## Do one holder for each fetch and the mark of a slow replica remove the tail?
 
-Does a tenuring threshold of 1 shorten the pauses on slow hosts? Do slow voters that refuse bulk requests end the stall at the restart of a region? What is the goodput at twice the capacity?
+`51b38133`, `growth.json`, one shard missing, not checked: the shards' p99 was 716 to 1,884. The mark fell on ten replicas, most of which kept up, so the others sent up to 660 Mbit/s. It now needs twice as much slowness.
 
-## Seventh question
+With `batch_interval_ms = 20`, the next run collapsed to a p50 of 5 s. Its hosts also withheld more, so the cause is unproven. The interval stays 40.
+One machine could not start its shard in either run, and was replaced before `peak.json` and `ten-liars-peak.json`.
 
-The figures of this version: each growth scenario, `heavy-loss`, and twice the capacity.
+## Does a tenuring threshold of 1 help?
+
+`d060bd9f`, `growth.json` for 34 s, one run each on the same machines. Both passed.
+
+| Threshold | Latency | Pauses of a replica, ms: mean total; longest | Withheld cores: mean; highest |
+|---|---|---|---|
+| 15 | 498 / 1,250 / 2,324 | 223; 115 | 0.58; 3.4 |
+| 1 | 456 / 660 / 877 | 170; 61 | 0.49; 2.4 |
+
+It is now the default, because [the ledger's benchmark](state-at-scale.md) agrees on the pauses. Most of the difference in p99 may be the hosts'. No run has lasted long enough to show what it costs in old collections.
+
+## What are this version's figures?
+
+[Performance](../docs/performance.md) has them. On one set of machines, `heavy-loss` and the overload passed with 0.7 cores withheld on average. Ten minutes later the hosts withheld 1.5, and **all three runs of `growth.json` saved only about 250,000 a second.**
+
+In the second of them, seven replicas had 1.2 to 4.8 cores withheld and fell 200 to 1,100 blocks behind, although they checked no signature. Their gateways moved to the other 24, which then sent about 450 Mbit/s each.
+There the tunnels dropped up to 1,300 packets a second, and the origins slowed down. Most healthy machines still had one to three idle cores, so the uplink appears to be the limit.
+The cause of the worst run of `growth-concentrated.json` was not examined.
+
+### The roofline
+
+| For a transfer signed alone | Best run | Bound |
+|---|---|---|
+| Signature and index lookup | 3.7 µs | 2.1 with tables in cache |
+| Peer transport | 1.3 | 0.12 |
+| Core thread | 1.2 | 0.2 |
+| Gateway threads | 0.9 | 0.05 |
+| Index tables and merges | 0.6 | |
+| Sum, with the rest | 8.4 | Target 7 |
+| An origin's uplink, with 31 origins; with 24 | About 300 and 450 Mbit/s | 246 and 318, at 106 bytes |
+
+In a profile of the workers, 30% of a signature's time waits for table entries, and 36% is point arithmetic.
+Key tables of 240 KiB would save an estimated 15%, for 770 MB of heap and five times the work at each start. They were not built.
+
+### Attempts that are left
+
+1. Fewer bytes from an origin: receipts for a moved gateway took about 800 bytes a transfer, and parity 12% on links that lose 0.2%.
+2. Give a replica that cannot catch up no bandwidth while uplinks are full. Each of the seven pulled 220 to 430 Mbit/s.
+3. Let a gateway submit through a slow replica whose links are free, and take the receipt from a fast one.
+4. The transport's and the core's cost, which decide whether a slow host can follow at all.

@@ -348,6 +348,7 @@ A separate review compared the checkers of the simulator and the testbed with `a
 | `FeedCheck` | As strict as before `a3835b62`, which dropped a lost branch's blocks before it looked for their reversals. |
 | `ClientAudit`, `FinalAudit`, `ReplayAudit` | **Weaker at first; restored.** They missed a payment under a foreign id, trusted a replica's own forgotten height, and skipped the last closed epoch. |
 | Saved entries of a segment below the forgotten height, or of the other format version | Exempt, as the ledger's rules leave them out of a replay. |
+| `PromiseCheckerTest.findsAStallThatNoStatusShowed` | Plants the state `ACTIVE` as well as the height. It relied on the real run for the state, and failed once on a loaded machine. Changed after the review. |
 | The testbed's read of a gateway | **Weaker.** A gateway has no used numbers to compare, so only balances show that a stale read is the checkpoint's. Lookups of orders are checked in addition. The read was [deleted later](testbed-scale.md#changed-checks). |
 | Seeded runs with a small retention, a third of all | They have no timed attack, so they check neither `PAUSE_IS_BOUNDED` nor `BLOCKS_ARE_BOUNDED`. |
 | `PayerHost` | Accepts a conflict for a watched receipt whose id another operation won, after 20 of 4,000 seeds failed on that documented result. The receipt is still compared with the history. |
@@ -388,6 +389,7 @@ A reviewer who wrote none of it read every change to a checker or an existing te
 | `feed_matches_history` | Stricter: more banks, repeated events, and a lag of at most 2 s at the end. **Weaker:** it compares a count and a 64-bit sum for each block, and skips a partly delivered block that is not yet due. |
 | `PromiseCheckerTest`, `FeedCheckTest` | Stricter: an added and a replaced event are cases too. |
 | The checker's parallel passes, `LedgerReplay`, `ReceiptCheck` | The same conditions. Each gateway's records stay in order on one thread. |
+| `PromiseCheckerTest.findsAStallThatNoStatusShowed` | Plants the state `ACTIVE` as well as the height. It relied on the real run for the state, and failed once on a loaded machine. Changed after the review. |
 | The testbed's read of a gateway | Deleted. It only checked that a gateway of the genesis exists. |
 
 The reviewer also broke four new safety rules on purpose, and existing tests caught each:
