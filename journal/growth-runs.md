@@ -30,7 +30,7 @@ A lagging replica received 410 to 610 Mbit/s where 285 sufficed. Feeds stayed on
 
 ## What breaks when load moves between regions?
 
-`dcca95a9`. The bulk file and the changing banks passed. With a region dead, p99 was 1.2 s, but **9.4 s once it restarted**, and one transfer took 12.3 s.
+`5a938fe6`. The bulk file and the changing banks passed. With a region dead, p99 was 1.2 s, but **9.4 s once it restarted**, and one transfer took 12.3 s.
 Ten replicas pulled 200 to 760 Mbit/s each from the 21 that every commit needed, two of which had four or five cores withheld. Slow voters now refuse most block requests; `d060bd9f` had 3.5 s in that phase.
 
 ## Do one holder for each fetch and the mark of a slow replica remove the tail?
