@@ -80,3 +80,7 @@ Key tables of 240 KiB would save an estimated 15%, for 770 MB of heap and five t
 2. Give a replica that cannot catch up no bandwidth while uplinks are full. Each of the seven pulled 220 to 430 Mbit/s.
 3. Let a gateway submit through a slow replica whose links are free, and take the receipt from a fast one.
 4. The transport's and the core's cost, which decide whether a slow host can follow at all.
+
+## Does a fork at 60,000 and at 300,000 a second recover with signed groups and payment ids?
+
+Each side must fetch the other's branch over its own links, and 31 machines must hold millions of receipts that are not final.
