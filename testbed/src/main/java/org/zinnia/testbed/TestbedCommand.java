@@ -8,6 +8,7 @@ import org.zinnia.testbed.command.DemoCommand;
 import org.zinnia.testbed.command.LifetimeCommand;
 import org.zinnia.testbed.command.LoadCommand;
 import org.zinnia.testbed.command.LookupCommand;
+import org.zinnia.testbed.command.RepeatCommand;
 import org.zinnia.testbed.command.RunCommand;
 import org.zinnia.testbed.command.SimulateCommand;
 import org.zinnia.testbed.command.StoreCommand;
@@ -26,6 +27,7 @@ import picocli.CommandLine.Command;
       StoreCommand.class,
       LoadCommand.class,
       LookupCommand.class,
+      RepeatCommand.class,
       CheckCommand.class,
       SimulateCommand.class
     })

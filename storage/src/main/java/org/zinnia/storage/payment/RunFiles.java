@@ -28,7 +28,7 @@ public final class RunFiles {
   private static final int MINIMUM_FILTER_FILE_KEY_COUNT = 1 << 16;
 
   @FunctionalInterface
-  private interface KeyWriter {
+  interface KeyWriter {
     void writeKeys(RunWriter writer) throws IOException;
   }
 
@@ -146,24 +146,11 @@ public final class RunFiles {
 
   /** Writes a durable run with the keys of {@code keys} that are in {@code range}. */
   Run writeRun(BlockRange range, KeyList keys) throws IOException {
-    return writeRun(
-        range,
-        keys.getSize(),
-        _ -> false,
-        () -> false,
-        writer -> {
-          int[] indexes = keys.sortIndexes();
-          KeyList sorted = new KeyList(Page.MAXIMUM_KEY_COUNT);
-          for (int rank = 0; rank < indexes.length; rank += Page.MAXIMUM_KEY_COUNT) {
-            sorted.gatherKeys(
-                keys, indexes, rank, Math.min(Page.MAXIMUM_KEY_COUNT, indexes.length - rank));
-            for (int index = 0; index < sorted.getSize(); index++) {
-              if (sorted.getHeight(index) <= range.getLastHeight()) {
-                writer.appendKey(sorted, index);
-              }
-            }
-          }
-        });
+    return writeRun(range, keys.getSize(), writer -> writer.appendUnsortedKeys(keys));
+  }
+
+  Run writeRun(BlockRange range, long maximumKeyCount, KeyWriter keys) throws IOException {
+    return writeRun(range, maximumKeyCount, _ -> false, () -> false, keys);
   }
 
   /** {@code hasAllKeys} tells whether a shared filter needs no insertion for this run. */

@@ -27,6 +27,18 @@ record RunLayout(List<Integer> levelBits) {
   }
 
   /**
+   * Returns the end of the largest cell around {@code offset} that is complete at {@code
+   * endOffset}, or else {@code endOffset}.
+   */
+  long findRunLimit(long offset, long endOffset) {
+    return levelBits.reversed().stream()
+        .mapToLong(bits -> ((offset >> bits) + 1) << bits)
+        .filter(limit -> limit <= endOffset)
+        .findFirst()
+        .orElse(endOffset);
+  }
+
+  /**
    * Returns the lists of consecutive runs that are due to be merged, lower levels first.
    *
    * @param firstHeight the blocks below it need no index

@@ -36,6 +36,21 @@ final class RunWriter {
     pageKeys.addKey(keys, index);
   }
 
+  /** Appends those of {@code keys} that are not above the range. They follow all earlier ones. */
+  void appendUnsortedKeys(KeyList keys) throws IOException {
+    int[] indexes = keys.sortIndexes();
+    KeyList sorted = new KeyList(Page.MAXIMUM_KEY_COUNT);
+    for (int rank = 0; rank < indexes.length; rank += Page.MAXIMUM_KEY_COUNT) {
+      sorted.gatherKeys(
+          keys, indexes, rank, Math.min(Page.MAXIMUM_KEY_COUNT, indexes.length - rank));
+      for (int index = 0; index < sorted.getSize(); index++) {
+        if (sorted.getHeight(index) <= range.getLastHeight()) {
+          appendKey(sorted, index);
+        }
+      }
+    }
+  }
+
   RunFooter finishRun() throws IOException {
     if (pageKeys.getSize() > 0) {
       writePage();

@@ -138,7 +138,8 @@ public final class ClusterInitializer {
         "Zinnia test cluster",
         IntStream.range(0, shape.replicaCount()).mapToObj(this::createMember).toList(),
         gateways,
-        accounts);
+        accounts,
+        shape.retention());
   }
 
   private Member createMember(int bank) {

@@ -79,6 +79,7 @@ final class HistoryBlocks {
   /** The height of the saved snapshot, or a negative number if there is none. */
   final long snapshotHeight;
 
+  private final HistoryHorizons horizons;
   private final List<FixedNonceKey> replicaKeys;
   private final List<FixedNonceKey> gatewayKeys;
 
@@ -92,6 +93,7 @@ final class HistoryBlocks {
     shape = specification.shape();
     genesis = cluster.readGenesis();
     chainId = genesis.computeChainId();
+    horizons = new HistoryHorizons(genesis, shape.getHistoryHeight(), this::skipBlocks);
     TestKeys keys = new TestKeys(specification.keySeed());
     replicaKeys = deriveKeys(keys, TestKeys.Role.REPLICA, shape.replicaCount());
     gatewayKeys = deriveKeys(keys, TestKeys.Role.GATEWAY, shape.gatewayCount());
@@ -120,25 +122,33 @@ final class HistoryBlocks {
   Ledger createLedger(long height) {
     Ledger ledger =
         Ledger.fromGenesis(genesis, new CertificateVerifier(chainId, LibraryVerifier.INSTANCE));
-    ledger.skipBalancedBlocks(
-        height, blockHeight -> 2 * countPairs(blockHeight), HistoryBlocks::getTimeMillis);
+    skipBlocks(ledger, height);
     return ledger;
+  }
+
+  /** Returns the height up to which a replica that starts from the snapshot needs no key. */
+  long getForgottenHeight() {
+    return horizons.getForgottenHeight(Math.max(0, snapshotHeight));
   }
 
   /** The last block is empty, so that the checker's replay can start from it. */
   Content signContent(long height) {
     RandomGenerator random = new SplittableRandom(height);
     List<Group> entries = new ArrayList<>();
-    for (long pair = countPairs(height - 1); pair < countPairs(height); pair++) {
+    Horizon horizon = horizons.getHorizon(height - 1);
+    long endPair = shape.countHistoryPairs(height);
+    for (long pair = shape.countHistoryPairs(height - 1); pair < endPair; pair++) {
       int gateway = (int) (pair % shape.gatewayCount());
       int bank = shape.getBank(gateway);
       long firstAccount = Ids.createAccountId(bank, random.nextInt(shape.countAccounts(bank)));
       long secondAccount = Ids.createAccountId(bank, random.nextInt(shape.countAccounts(bank)));
       long amount = 1 + random.nextLong(Math.clamp(shape.openingBalance(), 1, 1000));
       long number = 2 * (pair / shape.gatewayCount());
-      entries.add(signTransfer(new Order(gateway, number), firstAccount, secondAccount, amount));
       entries.add(
-          signTransfer(new Order(gateway, number + 1), secondAccount, firstAccount, amount));
+          signTransfer(new Order(gateway, number), firstAccount, secondAccount, amount, horizon));
+      entries.add(
+          signTransfer(
+              new Order(gateway, number + 1), secondAccount, firstAccount, amount, horizon));
     }
     List<Batch> batches =
         entries.isEmpty()
@@ -175,7 +185,7 @@ final class HistoryBlocks {
         isLastInView ? height : parent.checkpointHeight(),
         BlockHeader.CURRENT_RULES | (isLastInView ? BlockHeader.LAST_IN_VIEW : 0),
         getTimeMillis(height),
-        Horizon.ZERO);
+        horizons.getHorizon(height));
   }
 
   FullBlock createBlock(Tip tip, Content content) {
@@ -200,21 +210,22 @@ final class HistoryBlocks {
         bank -> replicaKeys.get(bank).sign(message));
   }
 
-  /** The whole history is younger than the retention, so its horizon never moves. */
   private static long getTimeMillis(long height) {
     return height * BLOCK_INTERVAL_MILLIS;
   }
 
-  private long countPairs(long height) {
-    return Math.min(height * ClusterShape.HISTORY_PAIRS_PER_BLOCK, shape.getHistoryPairCount());
+  private void skipBlocks(Ledger ledger, long height) {
+    ledger.skipBalancedBlocks(
+        height, last -> 2 * shape.countHistoryPairs(last), HistoryBlocks::getTimeMillis);
   }
 
-  private Group signTransfer(Order order, long debitAccount, long creditAccount, long amount) {
+  private Group signTransfer(
+      Order order, long debitAccount, long creditAccount, long amount, Horizon horizon) {
     EntryId id = order.computeId();
     Operation transfer =
         new Operation.Transfer(debitAccount, creditAccount, amount, new UUID(id.low(), id.high()));
     EntryContent content = new EntryContent(shape.toGatewayId(order.gateway()), id, transfer);
-    return Group.sign(chainId, 0, Horizon.ZERO, content, gatewayKeys.get(order.gateway()));
+    return Group.sign(chainId, 0, horizon, content, gatewayKeys.get(order.gateway()));
   }
 
   private static List<FixedNonceKey> deriveKeys(TestKeys keys, TestKeys.Role role, int count) {

@@ -80,7 +80,7 @@ public final class HistoryGenerator {
       Consumer<String> progress)
       throws IOException {
     Path source = cluster.getReplicaRoot().resolve("history");
-    Tip tip = parts == null ? blocks.getGenesisTip() : parts.installParts(source);
+    Tip tip = parts == null ? blocks.getGenesisTip() : parts.installParts(source, progress);
     byte[] signerState =
         new HistoryGenerator(blocks, tip, progress)
             .completeStore(source, parts == null ? StoreOptions.DEFAULTS : parts.getStoreOptions());
@@ -96,6 +96,7 @@ public final class HistoryGenerator {
    */
   private byte[] completeStore(Path directory, StoreOptions options) throws IOException {
     try (FileChainStore store = FileChainStore.open(directory, blocks.chainId, options)) {
+      store.getPaymentIndex().forgetPayments(blocks.getForgottenHeight());
       if (store.getCommittedTip() == null) {
         HistoryBlocks.commitBlock(store, FullBlock.createGenesis(blocks.chainId));
       }
@@ -106,6 +107,7 @@ public final class HistoryGenerator {
       StoredDocument.COMMIT_CERTIFICATE.saveValue(store, signTip(StatementKind.COMMIT));
       StoredDocument.CHECKPOINT_CERTIFICATE.saveValue(store, signCheckpoint(ledger.takeSnapshot()));
       store.sealSegment();
+      store.getPayments().awaitIdle();
     }
     Certificate lock = signTip(StatementKind.PREPARE);
     VotingState voting =

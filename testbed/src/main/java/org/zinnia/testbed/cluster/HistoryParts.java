@@ -11,10 +11,6 @@ import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
 import java.util.Objects;
-import java.util.concurrent.ExecutionException;
-import java.util.concurrent.ExecutorService;
-import java.util.concurrent.Executors;
-import java.util.concurrent.Future;
 import java.util.concurrent.locks.LockSupport;
 import java.util.function.Consumer;
 import java.util.stream.IntStream;
@@ -101,7 +97,7 @@ public final class HistoryParts {
             .filter(part -> part % shardCount == shardIndex)
             .boxed()
             .toList();
-    runTasks(
+    HistoryTasks.runTasks(
         parts,
         Runtime.getRuntime().availableProcessors(),
         part -> {
@@ -120,17 +116,31 @@ public final class HistoryParts {
   }
 
   /**
-   * Makes the empty {@code root} a data directory that ends with the parts, and returns its tip.
+   * Makes the empty {@code root} a data directory that ends with the parts and has their payment
+   * index, and returns its tip.
    */
-  Tip installParts(Path root) throws IOException {
+  Tip installParts(Path root, Consumer<String> progress) throws IOException {
     DataDirectory directory = new DataDirectory(Files.createDirectories(root));
     directory.prepareLayout(new Disk(FaultInjector.NONE), blocks.chainId);
     List<Integer> parts = new ArrayList<>(IntStream.range(0, countParts()).boxed().toList());
     // Otherwise all machines would read from the same disk at once.
     Collections.shuffle(parts);
-    runTasks(parts, DOWNLOAD_COUNT, part -> extractFiles(waitForObject("files", part), root));
+    HistoryTasks.runTasks(
+        parts, DOWNLOAD_COUNT, part -> extractFiles(waitForObject("files", part), root));
     Files.createFile(directory.getLogDirectory().resolve(SegmentFiles.createName(segmentCount)));
-    return waitForTip(countParts());
+    Tip tip = waitForTip(countParts());
+    progress.accept("Downloaded the block index of " + countParts() + " parts");
+    if (segmentCount > 0) {
+      long forgottenHeight = blocks.getForgottenHeight();
+      new HistoryIndex(blocks.shape)
+          .writeRuns(
+              root,
+              new ArchiveLocation.Bucket(objects),
+              forgottenHeight == 0 ? 0 : forgottenHeight + 1,
+              tip.header().height(),
+              progress);
+    }
+    return tip;
   }
 
   private int countParts() {
@@ -144,6 +154,7 @@ public final class HistoryParts {
         LongStream.range(
                 Math.max(1, (long) firstSegment * blocksPerSegment),
                 (long) endSegment * blocksPerSegment)
+            .parallel()
             .mapToObj(height -> blocks.signContent(height).summary())
             .toList();
     Tip start = waitForTip(part);
@@ -175,12 +186,18 @@ public final class HistoryParts {
                 firstSegment,
                 start.header().computeId(),
                 start.history())) {
+      // Each replica's machine computes the payment index, so the runs of a part only take space.
+      store.getPaymentIndex().forgetPayments((long) endSegment * blocksPerSegment);
       if (firstSegment == 0) {
         HistoryBlocks.commitBlock(store, FullBlock.createGenesis(blocks.chainId));
       }
       for (int segment = firstSegment; segment < endSegment; segment++) {
-        while (tip.header().height() + 1 < (segment + 1L) * blocksPerSegment) {
-          FullBlock block = blocks.createBlock(tip, blocks.signContent(tip.header().height() + 1));
+        for (HistoryBlocks.Content content :
+            LongStream.range(tip.header().height() + 1, (segment + 1L) * blocksPerSegment)
+                .parallel()
+                .mapToObj(blocks::signContent)
+                .toList()) {
+          FullBlock block = blocks.createBlock(tip, content);
           HistoryBlocks.commitBlock(store, block);
           tip = tip.append(block.getHeader());
         }
@@ -270,35 +287,6 @@ public final class HistoryParts {
         }
         LockSupport.parkNanos(attemptCount * 500_000_000L);
       }
-    }
-  }
-
-  @FunctionalInterface
-  private interface PartTask {
-    void run(int part) throws IOException;
-  }
-
-  /** Starts the parts in their order, because a part waits for the one before it. */
-  private static void runTasks(List<Integer> parts, int threadCount, PartTask task)
-      throws IOException {
-    ExecutorService executor = Executors.newFixedThreadPool(threadCount);
-    try {
-      List<Future<Boolean>> results = new ArrayList<>();
-      for (int part : parts) {
-        results.add(
-            executor.submit(
-                () -> {
-                  task.run(part);
-                  return true;
-                }));
-      }
-      for (Future<Boolean> result : results) {
-        result.get();
-      }
-    } catch (ExecutionException | InterruptedException exception) {
-      throw new IOException("cannot complete the history: " + exception.getMessage(), exception);
-    } finally {
-      executor.shutdownNow();
     }
   }
 }

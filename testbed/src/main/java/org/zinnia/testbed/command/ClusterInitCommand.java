@@ -13,6 +13,7 @@ import org.zinnia.testbed.cluster.HistoryGenerator;
 import org.zinnia.testbed.layout.ClusterDirectory;
 import org.zinnia.testbed.layout.ClusterSpecification;
 import org.zinnia.testbed.scenario.ClusterShape;
+import org.zinnia.testbed.scenario.ScenarioParser;
 import org.zinnia.testbed.scenario.WanProfile;
 import org.zinnia.testbed.store.TestObjectStore;
 import picocli.CommandLine.Command;
@@ -90,6 +91,13 @@ final class ClusterInitCommand extends BaseCommand {
   private long historyBytes;
 
   @Option(
+      names = "--scenario",
+      paramLabel = "FILE",
+      description =
+          "Take the counts, the balance, the history and the retention from this scenario.")
+  private @Nullable Path scenarioFile;
+
+  @Option(
       names = "--host",
       paramLabel = "NAME",
       description = "With --hosts: generate the history for this machine's replicas.")
@@ -107,12 +115,15 @@ final class ClusterInitCommand extends BaseCommand {
   @Override
   public Integer call() throws IOException {
     ClusterShape shape =
-        new ClusterShape(replicaCount, gatewayCount, accountCount, openingBalance, historyBytes);
+        scenarioFile != null
+            ? ScenarioParser.parseFile(scenarioFile).shape()
+            : new ClusterShape(
+                replicaCount, gatewayCount, accountCount, openingBalance, historyBytes);
     int firstPort =
         basePort != null
             ? basePort
             : hosts.isEmpty()
-                ? ClusterSpecification.reserveBasePort(replicaCount)
+                ? ClusterSpecification.reserveBasePort(shape.replicaCount())
                 : DEFAULT_HOST_BASE_PORT;
     ClusterSpecification specification =
         new ClusterSpecification(
@@ -144,7 +155,7 @@ final class ClusterInitCommand extends BaseCommand {
             .put("genesis", cluster.getGenesisFile().toString())
             .put("key_directory", cluster.getKeyDirectory().toString())
             .put("base_port", firstPort),
-        "Created " + replicaCount + " replicas of chain " + chainId + ".",
+        "Created " + shape.replicaCount() + " replicas of chain " + chainId + ".",
         "Genesis: " + cluster.getGenesisFile(),
         "Keys:    "
             + cluster.getKeyDirectory()

@@ -14,6 +14,8 @@ import org.zinnia.cli.base.ExitCodes;
 import org.zinnia.client.ClientRuntime;
 import org.zinnia.client.Credentials;
 import org.zinnia.client.QueryClient;
+import org.zinnia.client.grpc.WireCodec;
+import org.zinnia.protocol.entry.Horizon;
 import org.zinnia.testbed.layout.ClusterDirectory;
 import org.zinnia.testbed.layout.ClusterSpecification;
 import org.zinnia.testbed.layout.TestKeys;
@@ -26,12 +28,15 @@ import picocli.CommandLine.Option;
 @Command(
     name = "lookup",
     description = {
-      "Time lookups of random receipts of the generated history, one at a time.",
+      "Time lookups of random retained payments of the generated history, by id, one at a time.",
       "Each goes to the gateway's own replica without emulated delay, and is verified."
     },
     footer = "  zinnia-testbed lookup --dir /tmp/cluster --count 5000")
 public final class LookupCommand extends BaseCommand {
   private static final int MAXIMUM_GATEWAY_COUNT = 128;
+
+  /** A key above the horizon stays for at least a minute. */
+  private static final int LOOKUPS_PER_HORIZON_READ = 100;
 
   @Mixin private ClusterOption clusterOption;
 
@@ -62,8 +67,7 @@ public final class LookupCommand extends BaseCommand {
   public Integer call() throws IOException {
     ClusterDirectory cluster = clusterOption.getCluster();
     ClusterSpecification specification = cluster.readSpecification();
-    long orderCount = specification.shape().getHistoryOrderCount();
-    if (orderCount == 0) {
+    if (specification.shape().historyBytes() == 0) {
       throw new CommandException(
           ExitCodes.USAGE, cluster.directory() + " was created without --history-bytes");
     }
@@ -77,8 +81,8 @@ public final class LookupCommand extends BaseCommand {
       if (readers.isEmpty()) {
         throw new CommandException(ExitCodes.USAGE, "bank " + bank + " has no gateway");
       }
-      measureLookups(readers, orderCount, warmupCount);
-      printLatencies(measureLookups(readers, orderCount, lookupCount));
+      measureLookups(readers, specification.shape(), warmupCount);
+      printLatencies(measureLookups(readers, specification.shape(), lookupCount));
     }
     return ExitCodes.SUCCESS;
   }
@@ -100,15 +104,32 @@ public final class LookupCommand extends BaseCommand {
         .toList();
   }
 
+  /** Throws unless each gateway has a transfer of the generated history above the horizon. */
+  static long readHorizonHeight(QueryClient client, ClusterShape shape) {
+    long height = WireCodec.decodeValue(client.getStatus().getHorizon(), Horizon::read).height();
+    if (shape.countHistoryPairs(height) + shape.gatewayCount() > shape.getHistoryPairCount()) {
+      throw new CommandException(
+          ExitCodes.USAGE, "no generated history is above the horizon at height " + height);
+    }
+    return height;
+  }
+
   /** Returns the latencies in microseconds. */
-  private Histogram measureLookups(List<Reader> readers, long orderCount, int count) {
+  private Histogram measureLookups(List<Reader> readers, ClusterShape shape, int count) {
+    long orderCount = shape.getHistoryOrderCount();
+    long firstNumber = 0;
     RandomGenerator random = ThreadLocalRandom.current();
     Histogram latencies = new Histogram(3);
     for (int index = 0; index < count; index++) {
       Reader reader = readers.get(index % readers.size());
+      if (index % LOOKUPS_PER_HORIZON_READ == 0) {
+        long expiredPairCount = shape.countHistoryPairs(readHorizonHeight(reader.client, shape));
+        firstNumber = 2 * Math.ceilDiv(expiredPairCount, shape.gatewayCount());
+      }
       long number =
           random.nextLong(
-              recentCount == null ? 0 : Math.max(0, orderCount - recentCount), orderCount);
+              recentCount == null ? firstNumber : Math.max(firstNumber, orderCount - recentCount),
+              orderCount);
       long startNanos = System.nanoTime();
       if (reader.client.findPayment(new Order(reader.gateway, number).computeId()).receipt()
           == null) {

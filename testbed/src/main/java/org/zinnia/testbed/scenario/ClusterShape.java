@@ -1,26 +1,33 @@
 package org.zinnia.testbed.scenario;
 
 import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
 import org.zinnia.protocol.codec.InvalidDataException;
 import org.zinnia.protocol.committee.BankSet;
 import org.zinnia.protocol.committee.Genesis;
 import org.zinnia.protocol.crypto.Signature;
 import org.zinnia.protocol.entry.Group;
 import org.zinnia.protocol.entry.Ids;
+import org.zinnia.protocol.entry.Retention;
 
 /**
  * The sizes of a test cluster, and its numbering: gateway {@code g} and account {@code a} belong to
  * banks {@code g % replicaCount} and {@code a % replicaCount}.
  *
  * @param historyBytes the size of the entries that are generated before the replicas first start
+ * @param retention null for the default
  */
 public record ClusterShape(
-    int replicaCount, int gatewayCount, int accountCount, long openingBalance, long historyBytes) {
+    int replicaCount,
+    int gatewayCount,
+    int accountCount,
+    long openingBalance,
+    long historyBytes,
+    @Nullable Retention retention) {
   public static final int MINIMUM_REPLICA_COUNT = 4;
   public static final int MAXIMUM_ACCOUNT_COUNT = 2_000_000_000;
 
-  /** The blocks of a larger history would span more than the default retention. */
-  private static final long MAXIMUM_HISTORY_BYTES = 700_000_000_000L;
+  private static final long MAXIMUM_HISTORY_BYTES = 10_000_000_000_000L;
 
   /** The encoded length of a transfer that is signed alone. */
   public static final int TRANSFER_LENGTH =
@@ -33,6 +40,15 @@ public record ClusterShape(
 
   public ClusterShape(int replicaCount, int gatewayCount, int accountCount, long openingBalance) {
     this(replicaCount, gatewayCount, accountCount, openingBalance, 0);
+  }
+
+  public ClusterShape(
+      int replicaCount,
+      int gatewayCount,
+      int accountCount,
+      long openingBalance,
+      long historyBytes) {
+    this(replicaCount, gatewayCount, accountCount, openingBalance, historyBytes, null);
   }
 
   public ClusterShape {
@@ -50,6 +66,11 @@ public record ClusterShape(
 
   public long getHistoryPairCount() {
     return getHistoryOrderCount() / 2 * gatewayCount;
+  }
+
+  /** Returns the number of pairs in the generated blocks up to {@code height}. */
+  public long countHistoryPairs(long height) {
+    return Math.min(height * HISTORY_PAIRS_PER_BLOCK, getHistoryPairCount());
   }
 
   /** Returns the height of the empty block that ends the generated history, or 0. */

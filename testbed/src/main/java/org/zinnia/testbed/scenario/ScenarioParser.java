@@ -9,6 +9,7 @@ import java.util.Objects;
 import java.util.Set;
 import org.zinnia.protocol.codec.InvalidDataException;
 import org.zinnia.protocol.entry.Group;
+import org.zinnia.protocol.entry.Retention;
 
 /** Reads scenario files. An unknown key or a value out of range is an error that names it. */
 public final class ScenarioParser {
@@ -36,6 +37,7 @@ public final class ScenarioParser {
         "accounts",
         "opening_balance",
         "history_bytes",
+        "retention",
         "wan",
         "timing_scale",
         "load",
@@ -48,7 +50,8 @@ public final class ScenarioParser {
             root.getField("gateways").readInt(0, Integer.MAX_VALUE),
             root.getField("accounts").readInt(0, Integer.MAX_VALUE),
             root.getField("opening_balance").readLong(0, Long.MAX_VALUE),
-            root.readOptional("history_bytes", 0L, field -> field.readLong(0, Long.MAX_VALUE)));
+            root.readOptional("history_bytes", 0L, field -> field.readLong(0, Long.MAX_VALUE)),
+            root.hasField("retention") ? readRetention(root.getField("retention")) : null);
     JsonFields load = root.getField("load");
     LoadProfile profile =
         load.hasField("trace")
@@ -62,6 +65,13 @@ public final class ScenarioParser {
         root.readOptional("drain_s", DEFAULT_DRAIN_SECONDS, ScenarioParser::readSeconds),
         root.readOptional("audit", false, JsonFields::readBoolean),
         root.readOptional("events", List.of(), new EventParser(shape, profile)::readEvents));
+  }
+
+  private static Retention readRetention(JsonFields retention) {
+    retention.requireKeys("time_s", "entry_count");
+    return new Retention(
+        1000L * retention.getField("time_s").readInt(1, Integer.MAX_VALUE),
+        retention.getField("entry_count").readLong(1, Retention.MAXIMUM_VALUE));
   }
 
   private static LoadProfile readGeneratedLoad(JsonFields load, ClusterShape shape) {

@@ -89,6 +89,7 @@ class ArchivedHistoryTest {
     try {
       runCommand(new TestbedCommand(), 0, "cluster", "start", dir);
       readOldestTransfer();
+      assertThat(runCommand(new TestbedCommand(), 0, "repeat", dir).get("height").asLong()).isOne();
       runCommand(new TestbedCommand(), 0, "cluster", "stop", dir, "--replica=0");
       objectStore.close();
       runCommand(new TestbedCommand(), 0, "cluster", "start", dir);

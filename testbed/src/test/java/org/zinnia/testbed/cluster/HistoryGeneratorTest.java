@@ -17,6 +17,7 @@ import org.zinnia.protocol.chain.Certificate;
 import org.zinnia.protocol.codec.ByteReader;
 import org.zinnia.protocol.crypto.LibraryVerifier;
 import org.zinnia.protocol.entry.ResultsTree;
+import org.zinnia.protocol.entry.Retention;
 import org.zinnia.protocol.epoch.EpochHistory;
 import org.zinnia.protocol.hash.MerkleFrontier;
 import org.zinnia.storage.FileChainStore;
@@ -26,7 +27,9 @@ import org.zinnia.testbed.scenario.ClusterShape;
 import org.zinnia.testbed.scenario.WanProfile;
 
 class HistoryGeneratorTest {
-  private static final ClusterShape SHAPE = new ClusterShape(7, 10, 100, 2000, 1_000_000);
+  /** The horizon moves after the second block, so the third is signed with another one. */
+  private static final ClusterShape SHAPE =
+      new ClusterShape(7, 10, 100, 2000, 1_100_000, new Retention(1, 1));
 
   @TempDir Path directory;
 
@@ -57,6 +60,7 @@ class HistoryGeneratorTest {
             .isEqualTo(block.getOutcomes());
         assertThat(block.getHeader().resultsRoot())
             .isEqualTo(ResultsTree.build(block.batches(), block.getOutcomes()).getRoot());
+        assertThat(block.getHeader().getHorizon()).isEqualTo(ledger.getHorizon());
         parent = block.getHeader();
       }
       var checkpoint =
@@ -67,6 +71,7 @@ class HistoryGeneratorTest {
       assertThat(checkpoint.statement().dataDigest())
           .isEqualTo(ledger.takeSnapshot().getStateRoot());
     }
+    assertThat(parent.getHorizon().height()).isOne();
     assertThat(parent.entryCount())
         .isEqualTo(SHAPE.getHistoryOrderCount() * SHAPE.gatewayCount())
         .isGreaterThanOrEqualTo(SHAPE.historyBytes() / ClusterShape.TRANSFER_LENGTH);
