@@ -49,7 +49,9 @@ public final class TestbedRuns {
   public record CommandResult(int exitCode, String output, String errors) {
     /** Returns the JSON output. */
     public JsonNode requireExitCode(int expected) {
-      assertThat(exitCode).as("%s%s", output, errors).isEqualTo(expected);
+      // A report is long, and CI's summary has only the start of the message.
+      var violations = output.lines().filter(line -> line.contains("\"message\":")).toList();
+      assertThat(exitCode).as("%s%n%s%s", violations, output, errors).isEqualTo(expected);
       return Documents.parseJson(output.getBytes(StandardCharsets.UTF_8));
     }
   }

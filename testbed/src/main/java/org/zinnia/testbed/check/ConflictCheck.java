@@ -15,9 +15,15 @@ import org.zinnia.testbed.record.TrafficRecord;
 final class ConflictCheck {
   private final BankSet honestReplicas;
   private final List<StatusTimeline> timelines;
+  private final FirstReceipts receipts;
   private final Verdicts verdicts;
 
-  ConflictCheck(BankSet honestReplicas, List<StatusTimeline> timelines, Verdicts verdicts) {
+  ConflictCheck(
+      BankSet honestReplicas,
+      List<StatusTimeline> timelines,
+      FirstReceipts receipts,
+      Verdicts verdicts) {
+    this.receipts = receipts;
     this.honestReplicas = honestReplicas;
     this.timelines = timelines;
     this.verdicts = verdicts;
@@ -28,7 +34,8 @@ final class ConflictCheck {
 
   /**
    * A transfer that was first sent during a freeze of the replica that accepted it must be in a
-   * later epoch, and must not be saved before that freeze ends.
+   * later epoch, and its block must have no receipt before that freeze ends. The transfer's own
+   * first receipt can be earlier, from another origin on a branch that was then lost.
    */
   void checkAcceptance(TransferTable.Row transfer, int origin, BlockHeader header) {
     long sentMicros = transfer.getSentMicros();
@@ -40,8 +47,9 @@ final class ConflictCheck {
       boolean isInFrozenEpoch =
           freeze.first().state() == ReplicaState.CONFLICT
               && header.epoch() <= freeze.first().epoch();
+      TrafficRecord.Saved receipt = receipts.findReceipt(header.computeId(), false);
       boolean isSavedDuringFreeze =
-          transfer.getSavedMicros() != 0 && freeze.contains(sentMicros, transfer.getSavedMicros());
+          receipt != null && freeze.contains(sentMicros, receipt.timeMicros());
       verdicts.checkCase(
           Promise.CONFLICT_REFUSES_WRITES,
           !isInFrozenEpoch && !isSavedDuringFreeze,

@@ -183,7 +183,8 @@ public final class PromiseChecker {
   private LedgerReplay replayHistory(HistoryCheck histories, FaultBounds bounds)
       throws IOException {
     ChainExport chain = histories.getReferenceChain();
-    ConflictCheck conflicts = new ConflictCheck(input.getHonestReplicas(), timelines, verdicts);
+    ConflictCheck conflicts =
+        new ConflictCheck(input.getHonestReplicas(), timelines, log.getFirstReceipts(), verdicts);
     List<TrafficRecord.BalanceRead> reads =
         log.getReads().stream()
             .filter(read -> input.getHonestReplicas().contains(read.replica()))

@@ -263,6 +263,47 @@ class PromiseCheckerTest {
   }
 
   @Test
+  void findsABlockOfTheNextEpochThatWasSavedWhileItsOriginWasFrozen() throws IOException {
+    freezeReplicaZeroInEpochOne();
+    assertViolation(Promise.CONFLICT_REFUSES_WRITES, "replica 0 accepted transfer");
+  }
+
+  @Test
+  void acceptsAReceiptOfALostBranchDuringTheFreezeOfTheLaterOrigin() throws IOException {
+    freezeReplicaZeroInEpochOne();
+    editor.editGatewayRecords(
+        record ->
+            record instanceof TrafficRecord.Saved saved && saved.block().epoch() > 0
+                ? new TrafficRecord.Saved(
+                    saved.timeMicros(),
+                    saved.gateway(),
+                    saved.orderNumber(),
+                    new TrafficRecord.CertifiedBlock(
+                        new BlockId(saved.block().id().height(), Digest.ZERO), 0, false, false),
+                    saved.outcome())
+                : record);
+
+    var input = run.input();
+    var result =
+        PromiseChecker.checkRun(
+            new CheckInput(
+                input.shape(), input.genesisHistory(), input.scenario(), editor.records()));
+
+    assertThat(result.verdicts().getViolations())
+        .noneMatch(violation -> violation.message().contains("accepted transfer"));
+  }
+
+  private void freezeReplicaZeroInEpochOne() throws IOException {
+    editor.editSamples(
+        0,
+        sample ->
+            sample.epoch() == 0
+                ? sample
+                : RecordEditor.changeSample(
+                    sample, ReplicaState.RECOVERING, false, sample.members(), 0));
+  }
+
+  @Test
   void findsAWriteThatWasAcceptedDuringAConflict() throws IOException {
     // Replica 0 now appears to have been frozen while it took the transfers of epoch 0.
     editor.editSamples(
