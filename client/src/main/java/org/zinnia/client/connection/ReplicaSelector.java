@@ -64,6 +64,9 @@ public final class ReplicaSelector {
   /** A farther link that loses packets carries less than a replica over its capacity does. */
   private static final long MAXIMUM_SPREAD_ROUND_TRIP_MILLIS = 100;
 
+  /** This link is better than a degraded replica, or than an overloaded uplink. */
+  private static final long MAXIMUM_FAR_ROUND_TRIP_MILLIS = 200;
+
   private static final long FIRST_SPREAD_INTERVAL_MILLIS = 400;
 
   /** Receives the results of probes, on the client's loop. */
@@ -203,20 +206,24 @@ public final class ReplicaSelector {
                         hasCapacity(answer)
                             || (isNear(answer.bank())
                                 && !isNear(currentBank)
-                                && !answer.response().getView().getDegraded()))
+                                && !isOverloaded(answer.response().getView())))
                 .findFirst()
                 .ifPresent(this::connectReplica);
     startRound(better, selectBetter).probeBest(PARALLEL_PROBE_COUNT);
   }
 
   /**
-   * Leaves a replica that is degraded or over its capacity, for a near one that is neither. This
+   * Leaves a replica that is degraded or over its capacity, for the nearest that is neither. This
    * also happens during an epoch change, when nothing is in flight. A move restarts the timeouts,
    * so it suspends the replica as a timeout would: faulty replicas cannot pass a client back and
    * forth.
    */
   public void searchFreeCapacity(
-      int currentBank, boolean isWritable, long receiptHeight, long nowMillis) {
+      int currentBank,
+      Wire.ReplicaView view,
+      boolean isWritable,
+      long receiptHeight,
+      long nowMillis) {
     if (nowMillis < nextSpreadMillis) {
       return;
     }
@@ -227,8 +234,12 @@ public final class ReplicaSelector {
             ? FIRST_SPREAD_INTERVAL_MILLIS
             : Math.min(2 * spreadIntervalMillis, RETURN_INTERVAL_MILLIS);
     nextSpreadMillis = nowMillis + addJitter(spreadIntervalMillis);
-    List<Integer> near =
-        ranking.listOthers(currentBank, nowMillis).stream().filter(this::isNear).toList();
+    long limitMillis =
+        isOverloaded(view) ? MAXIMUM_FAR_ROUND_TRIP_MILLIS : MAXIMUM_SPREAD_ROUND_TRIP_MILLIS;
+    List<Integer> banks =
+        ranking.listOthers(currentBank, nowMillis).stream()
+            .filter(bank -> getRoundTripMillis(bank) <= limitMillis)
+            .toList();
     Predicate<ProbeRound.Answer> isEquallyReady =
         answer ->
             isCaughtUp(answer, receiptHeight)
@@ -240,15 +251,17 @@ public final class ReplicaSelector {
             probes.listAnswers(isEquallyReady).stream()
                 .filter(this::hasCapacity)
                 .findFirst()
-                .ifPresent(
+                .ifPresentOrElse(
                     answer -> {
                       ranking.suspendReplica(currentBank, caller.getLoop().getNowMillis());
                       connectReplica(answer);
-                    });
+                    },
+                    () ->
+                        probes.probeBest(probes.isAwaitingAnswers() ? 0 : COMPARISON_PROBE_COUNT));
     if (spreadRound != null) {
       spreadRound.stop();
     }
-    spreadRound = new ProbeRound(caller, near, selectUnderloaded, (bank, failure) -> {});
+    spreadRound = new ProbeRound(caller, banks, selectUnderloaded, (bank, failure) -> {});
     spreadRound.probeBest(COMPARISON_PROBE_COUNT);
   }
 
@@ -426,8 +439,7 @@ public final class ReplicaSelector {
 
   private boolean isFaster(ProbeRound.Answer answer, long waitMillis) {
     long latencyMillis = getLatencyMillis(answer);
-    long roundTripMillis =
-        caller.getRuntime().getDistances().getRoundTripMillis(caller, answer.bank());
+    long roundTripMillis = getRoundTripMillis(answer.bank());
     long marginMillis =
         Math.max(
             COMPARISON_MARGIN_MILLIS,
@@ -466,8 +478,15 @@ public final class ReplicaSelector {
   }
 
   private boolean isNear(int bank) {
-    return caller.getRuntime().getDistances().getRoundTripMillis(caller, bank)
-        <= MAXIMUM_SPREAD_ROUND_TRIP_MILLIS;
+    return getRoundTripMillis(bank) <= MAXIMUM_SPREAD_ROUND_TRIP_MILLIS;
+  }
+
+  private long getRoundTripMillis(int bank) {
+    return caller.getRuntime().getDistances().getRoundTripMillis(caller, bank);
+  }
+
+  private static boolean isOverloaded(Wire.ReplicaView view) {
+    return view.getDegraded() || view.getUplinkBusy();
   }
 
   private boolean isUsable(ProbeRound.Answer answer) {

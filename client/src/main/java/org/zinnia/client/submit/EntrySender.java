@@ -221,7 +221,7 @@ final class EntrySender implements ReplicaSelector.Handler, RequestScheduler.Han
         && (primary.view.getDegraded()
             || (primary.isOverCapacity && !ranking.isPreferred(primary.bank)))) {
       selector.searchFreeCapacity(
-          primary.bank, primary.isWritable, primary.receiptHeight, nowMillis);
+          primary.bank, primary.view, primary.isWritable, primary.receiptHeight, nowMillis);
     }
   }
 

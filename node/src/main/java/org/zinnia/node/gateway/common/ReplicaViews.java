@@ -36,6 +36,7 @@ public final class ReplicaViews {
   private volatile @Nullable EncodedRecords encodedRecords;
 
   private volatile boolean isDegraded;
+  private volatile boolean isUplinkBusy;
   private long slowMillis = Long.MIN_VALUE / 2;
   private long holdMillis;
   private boolean wasSlow;
@@ -105,6 +106,13 @@ public final class ReplicaViews {
     return isDegraded != wasDegraded;
   }
 
+  /** Returns whether the views have changed. One thread only. */
+  public boolean recordUplinkBusy(boolean isBusy) {
+    boolean hasChanged = isBusy != isUplinkBusy;
+    isUplinkBusy = isBusy;
+    return hasChanged;
+  }
+
   public boolean isWritable(ReplicaStatus status) {
     return host.isWritable(status);
   }
@@ -157,6 +165,7 @@ public final class ReplicaViews {
         .setStale(head.isStale() || isCutOff(state) || isChangingEpoch(state))
         .setFinalityDelayed(status.finality().isDelayed())
         .setDegraded(isDegraded)
+        .setUplinkBusy(isUplinkBusy)
         .setLeading(
             leader != null && leader.transportKey().equals(host.getTransportKey().getPublicKey()))
         .build();

@@ -70,6 +70,7 @@ public final class Intake implements ReplicaListener, AutoCloseable {
   private final AtomicInteger queuedCount = new AtomicInteger();
   private final AtomicBoolean isDrainScheduled = new AtomicBoolean();
   private final PendingTable pending = new PendingTable();
+  private final GatewayCapacity capacity = new GatewayCapacity(getTimeMillis());
   private final SessionTable sessions;
   private final FinalProofSender finalProofs;
   private final Responder responder;
@@ -347,6 +348,10 @@ public final class Intake implements ReplicaListener, AutoCloseable {
   }
 
   /** The work of a start or a recovery says nothing about the machine. */
+  private boolean isSteady() {
+    return host.getStatus().isWritable() && !backlog.isActive();
+  }
+
   private void checkDegradation() {
     if (!isCheckingDegradation) {
       isCheckingDegradation = true;
@@ -355,9 +360,8 @@ public final class Intake implements ReplicaListener, AutoCloseable {
           .thenAcceptAsync(
               isDegraded -> {
                 isCheckingDegradation = false;
-                boolean isSteady = host.getStatus().isWritable() && !backlog.isActive();
-                hasFullLinks = isSteady && areLinksFull();
-                if (views.recordDegradation(isDegraded && isSteady, getTimeMillis())) {
+                hasFullLinks = isSteady() && areLinksFull();
+                if (views.recordDegradation(isDegraded && isSteady(), getTimeMillis())) {
                   sessions.beginAllResponses();
                 }
               },
@@ -450,9 +454,21 @@ public final class Intake implements ReplicaListener, AutoCloseable {
     sessions.closeFinishedSessions();
     sessions.closeSlowSessions();
     sessions.closeRevokedSessions(host);
+    updateCapacity(nowMillis);
+  }
+
+  private void updateCapacity(long nowMillis) {
+    ReplicaStatus status = host.getStatus();
+    capacity.recordUplink(
+        host.getTransport().getCounters().sentBytes.sum(), hasFullLinks, isSteady(), nowMillis);
+    if (views.recordUplinkBusy(capacity.isUplinkBusy())) {
+      sessions.beginAllResponses();
+    }
     sessions.updateCapacity(
-        Objects.requireNonNullElse(host.findLocalSeat(host.getStatus()), -1),
-        SessionTable.computeCapacity(host.getGatewayKeys().countKeysByBank()));
+        Objects.requireNonNullElse(host.findLocalSeat(status), -1),
+        capacity.computeCapacity(
+            host.getGatewayKeys().countKeysByBank(),
+            status.committee().getBanks().subtract(status.unreachable()).size()));
   }
 
   static long getTimeMillis() {

@@ -4,7 +4,6 @@ import com.google.common.collect.HashMultiset;
 import com.google.common.collect.Multiset;
 import io.grpc.Status;
 import java.util.ArrayList;
-import java.util.Arrays;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
@@ -41,10 +40,8 @@ final class SessionTable {
   /** Within this time a pending entry, such as the rotation of the key, gets its answer. */
   private static final int INVALID_KEY_TIMEOUT_SECONDS = 10;
 
-  private static final int MINIMUM_CAPACITY = 64;
-
-  /** With 14 of 31 seats excluded, each remaining replica serves the gateways of 1.8 banks. */
-  private static final int CAPACITY_BANK_COUNT = 2;
+  /** Clients act on answers that are up to 300 ms old, so a replica reports its capacity early. */
+  private static final int CAPACITY_MARGIN_DIVISOR = 16;
 
   private final ReplicaViews views;
   private final Set<SubmitSession> sessions = new LinkedHashSet<>();
@@ -79,15 +76,6 @@ final class SessionTable {
     return gatewayBanks.elementSet().size() * gatewayBanks.count(bank);
   }
 
-  /**
-   * Returns how many gateways are one replica's share. It follows the median bank, which no
-   * minority of banks controls.
-   */
-  static int computeCapacity(int[] keyCountsByBank) {
-    int[] sorted = Arrays.stream(keyCountsByBank).sorted().toArray();
-    return Math.max(MINIMUM_CAPACITY, CAPACITY_BANK_COUNT * sorted[sorted.length / 2]);
-  }
-
   /** Any thread. */
   boolean isAtCapacity() {
     return isAtCapacity;
@@ -100,7 +88,7 @@ final class SessionTable {
   void updateCapacity(int newLocalBank, int newCapacity) {
     localBank = newLocalBank;
     capacity = newCapacity;
-    isAtCapacity = sessionsByGateway.size() >= capacity;
+    publishCapacity();
     long gatewayCount = sessionsByGateway.keySet().stream().filter(this::isLocal).count();
     for (Map.Entry<Integer, List<SubmitSession>> gateway : sessionsByGateway.entrySet()) {
       boolean isOverCapacity = !isLocal(gateway.getKey()) && ++gatewayCount > capacity;
@@ -122,7 +110,7 @@ final class SessionTable {
       gatewayBanks.add(session.getPrincipal().getBank());
     }
     siblings.add(session);
-    isAtCapacity = sessionsByGateway.size() >= capacity;
+    publishCapacity();
     session.setOverCapacity(
         sessionsByGateway.size() > capacity && !isLocal(session.getPrincipal().gatewayId()));
     if (siblings.size() > MAXIMUM_SESSIONS_PER_GATEWAY) {
@@ -233,6 +221,10 @@ final class SessionTable {
                 slow.getUnreadBytes() + " response bytes are unread"));
       }
     }
+  }
+
+  private void publishCapacity() {
+    isAtCapacity = sessionsByGateway.size() >= capacity - capacity / CAPACITY_MARGIN_DIVISOR;
   }
 
   private boolean isLocal(int gatewayId) {

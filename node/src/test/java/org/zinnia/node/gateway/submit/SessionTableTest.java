@@ -160,14 +160,6 @@ class SessionTableTest {
   }
 
   @Test
-  void derivesTheCapacityFromTheMedianBank() {
-    assertThat(SessionTable.computeCapacity(new int[] {130, 9_000, 1, 130, 9_000, 130, 0}))
-        .isEqualTo(260);
-    assertThat(SessionTable.computeCapacity(cluster.getHost(0).getGatewayKeys().countKeysByBank()))
-        .isEqualTo(64);
-  }
-
-  @Test
   void admitsAStreamOfAnotherBankWhileOneBankHoldsAll() {
     for (int index = 0; index < 16_384; index++) {
       openSession(new TestStream(), 0, 1 + index / 8);
