@@ -64,6 +64,28 @@ class FeedConnectionTest {
     }
   }
 
+  /** A cursor's certificate would expose a test's fork to the other side. */
+  @Test
+  void sendsAndReceivesNothingOverACutLink() throws Exception {
+    var unreachableStreamCount = new AtomicInteger();
+    var cursor = Wire.EventCursor.getDefaultInstance();
+    for (int bank = 0; bank < MockChain.SIZE; bank++) {
+      replaceServer(
+          bank,
+          createFeedService(
+              cursor, bank == 0 || bank == 3 ? new AtomicInteger() : unreachableStreamCount));
+    }
+    cluster.shaper = (gatewayId, bank, isOutbound) -> bank == 0 ? 0 : LinkShaper.CUT;
+    try (var feed = openFeed()) {
+      assertThat(feed.readBatch().replicaBank()).isZero();
+
+      cluster.shaper = (gatewayId, bank, isOutbound) -> bank == 3 ? 0 : LinkShaper.CUT;
+
+      assertThat(feed.readBatch().replicaBank()).isEqualTo(3);
+      assertThat(unreachableStreamCount).hasValue(0);
+    }
+  }
+
   /** An honest replica sends no transfer and no reversal at or below start_height. */
   @Test
   void returnsNoCursorWithAChangedStartHeight() throws Exception {

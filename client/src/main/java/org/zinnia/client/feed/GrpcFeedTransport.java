@@ -13,7 +13,6 @@ import java.util.concurrent.LinkedBlockingQueue;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.TimeoutException;
 import org.jspecify.annotations.Nullable;
-import org.zinnia.client.ClientLoop;
 import org.zinnia.client.UnavailableException;
 import org.zinnia.client.connection.Caller;
 import org.zinnia.client.connection.RuntimeCore;
@@ -25,6 +24,8 @@ import org.zinnia.protocol.epoch.EpochHistory;
 
 /** Makes a feed's calls on the runtime's shared connections. */
 public record GrpcFeedTransport(RuntimeCore runtime, Caller caller) implements FeedTransport {
+  private static final String LINK_CUT = "the emulated link is cut";
+
   @Override
   public Call startCall(int bank, Wire.WatchEventsRequest request) {
     ReplicaIdentity replica = runtime.getReplica(bank);
@@ -34,11 +35,15 @@ public record GrpcFeedTransport(RuntimeCore runtime, Caller caller) implements F
         channel.newCall(
             GatewayServiceGrpc.getWatchEventsMethod(),
             CallOptions.DEFAULT.withExecutor(runtime.getWorkers()));
-    QueuedCall queued = new QueuedCall(call, caller.getLoop());
+    QueuedCall queued = new QueuedCall(call, caller, bank);
     call.start(queued, caller.createHeaders(replica));
-    call.request(1);
-    call.sendMessage(request);
-    call.halfClose();
+    if (caller.isLinkCut(bank)) {
+      call.cancel(LINK_CUT, null);
+    } else {
+      call.request(1);
+      call.sendMessage(request);
+      call.halfClose();
+    }
     return queued;
   }
 
@@ -97,11 +102,13 @@ public record GrpcFeedTransport(RuntimeCore runtime, Caller caller) implements F
     private record Item(Wire.@Nullable EventBatch batch, Status status) {}
 
     private final ClientCall<?, Wire.EventBatch> call;
-    private final ClientLoop loop;
+    private final Caller caller;
+    private final int bank;
     private final BlockingQueue<Item> items = new LinkedBlockingQueue<>();
 
-    QueuedCall(ClientCall<?, Wire.EventBatch> call, ClientLoop loop) {
-      this.loop = loop;
+    QueuedCall(ClientCall<?, Wire.EventBatch> call, Caller caller, int bank) {
+      this.caller = caller;
+      this.bank = bank;
       this.call = call;
     }
 
@@ -117,7 +124,11 @@ public record GrpcFeedTransport(RuntimeCore runtime, Caller caller) implements F
 
     @Override
     public Wire.@Nullable EventBatch pollBatch(long timeoutMillis) throws InterruptedException {
-      Item item = items.poll(loop.isCurrentThread() ? 0 : timeoutMillis, TimeUnit.MILLISECONDS);
+      Item item =
+          items.poll(caller.getLoop().isCurrentThread() ? 0 : timeoutMillis, TimeUnit.MILLISECONDS);
+      if (caller.isLinkCut(bank)) {
+        throw new UnavailableException(LINK_CUT);
+      }
       if (item == null) {
         return null;
       }
