@@ -36,6 +36,7 @@
     <module>cli</module>
     <module>testbed</module>
     <module>bank-example</module>
+    <module>promise-check</module>
   </modules>
 
   <properties>

@@ -1,0 +1,39 @@
+package org.zinnia.promises.record;
+
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * What a client was told about one executed entry.
+ *
+ * @param id as in {@link Order}
+ * @param transfer null for a cancel
+ * @param outcome APPLIED, CANCELLED or the reason of a rejection
+ * @param block null if the response has no receipt
+ */
+public record Execution(
+    String id,
+    @Nullable Transfer transfer,
+    String outcome,
+    int epoch,
+    long height,
+    @Nullable Block block,
+    boolean isFinal) {
+  /** The block of a receipt, and the entry's index in it. */
+  public record Block(String hash, long timeMillis, boolean isReplay, int entryIndex) {}
+
+  public boolean isApplied() {
+    return outcome.equals("APPLIED");
+  }
+
+  /** Compares all fields except the finality, and the blocks only if both are known. */
+  public boolean isSameAs(@Nullable Execution other) {
+    return other != null
+        && id.equals(other.id)
+        && Objects.equals(transfer, other.transfer)
+        && outcome.equals(other.outcome)
+        && epoch == other.epoch
+        && height == other.height
+        && (block == null || other.block == null || block.equals(other.block));
+  }
+}

@@ -1,0 +1,5 @@
+/** The format of a record. */
+@NullMarked
+package org.zinnia.promises.record;
+
+import org.jspecify.annotations.NullMarked;

@@ -1,0 +1,182 @@
+package org.zinnia.promises.run;
+
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.io.Writer;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Set;
+import org.jspecify.annotations.Nullable;
+import org.zinnia.promises.client.Client;
+import org.zinnia.promises.record.Event;
+import org.zinnia.promises.record.Event.Action;
+import org.zinnia.promises.record.Execution;
+import org.zinnia.promises.record.Line;
+import org.zinnia.promises.record.Order;
+
+/** Writes the record, and holds what the banks' databases would: it outlives their hosts. */
+final class Recorder implements AutoCloseable {
+  private static final int MAXIMUM_STORED_RECEIPT_COUNT = 50_000;
+
+  private final Writer output;
+  private final Map<Long, Event.Request> openRequests = new LinkedHashMap<>();
+  private final Set<String> stoppedClients = new HashSet<>();
+  private final Map<String, Order> undecidedOrders = new LinkedHashMap<>();
+  private final List<Order> failedOrders = new ArrayList<>();
+  private final List<StoredReceipt> storedReceipts = new ArrayList<>();
+  private final Map<Feed, Event.Batch> lastBatches = new HashMap<>();
+  private final Map<Long, String> blockHashes = new HashMap<>();
+  private long requestCount;
+  private long highestHeight;
+  private boolean hasConflictingReceipts;
+
+  record StoredReceipt(Order order, String encoded, long height) {}
+
+  record Feed(String client, Action action, int bank) {}
+
+  Recorder(Path file) throws IOException {
+    output = Files.newBufferedWriter(file);
+  }
+
+  /** Does nothing while {@code client} is killed. */
+  synchronized void sendRequest(
+      Client client,
+      Action action,
+      int bank,
+      @Nullable Order order,
+      @Nullable Integer replica,
+      String argument) {
+    if (stoppedClients.contains(client.getName())) {
+      return;
+    }
+    Event.Request request =
+        new Event.Request(++requestCount, client.getName(), action, bank, order, replica, argument);
+    recordEvent(request);
+    if (action != Action.CUT_LINKS) {
+      openRequests.put(request.id(), request);
+    }
+    if (order != null && (action == Action.SUBMIT || action == Action.CANCEL)) {
+      undecidedOrders.put(order.id(), order);
+    }
+    client.sendRequest(request);
+  }
+
+  synchronized void recordEvent(Event event) {
+    try {
+      output.write(new Line(event).formatJson() + "\n");
+    } catch (IOException exception) {
+      throw new UncheckedIOException(exception);
+    }
+    if (event instanceof Event.Response response) {
+      Event.Request request = openRequests.get(response.requestId());
+      if (request != null) {
+        applyResponse(request, response);
+      }
+    }
+  }
+
+  /** Kills {@code client}, and returns the requests that it leaves open. */
+  List<Event.Request> killClient(Client client) throws InterruptedException {
+    synchronized (this) {
+      stoppedClients.add(client.getName());
+    }
+    client.killProcess();
+    synchronized (this) {
+      recordEvent(new Event.ClientKilled(client.getName()));
+      List<Event.Request> abandoned = listOpenRequests(client);
+      abandoned.forEach(request -> openRequests.remove(request.id()));
+      return abandoned;
+    }
+  }
+
+  synchronized void startClient(Client client) throws IOException {
+    client.startProcess();
+    stoppedClients.remove(client.getName());
+  }
+
+  synchronized List<Event.Request> listOpenRequests(Client client) {
+    return openRequests.values().stream()
+        .filter(request -> request.client().equals(client.getName()))
+        .toList();
+  }
+
+  synchronized List<Order> listUndecidedOrders() {
+    return List.copyOf(undecidedOrders.values());
+  }
+
+  /** Returns the orders that have been finally rejected or cancelled since the last call. */
+  synchronized List<Order> takeFailedOrders() {
+    List<Order> orders = List.copyOf(failedOrders);
+    failedOrders.clear();
+    return orders;
+  }
+
+  synchronized List<StoredReceipt> listStoredReceipts() {
+    return List.copyOf(storedReceipts);
+  }
+
+  synchronized Event.@Nullable Batch findLastBatch(Feed feed) {
+    return lastBatches.get(feed);
+  }
+
+  synchronized long getHighestHeight() {
+    return highestHeight;
+  }
+
+  synchronized boolean hasConflictingReceipts() {
+    return hasConflictingReceipts;
+  }
+
+  @Override
+  public synchronized void close() throws IOException {
+    output.close();
+  }
+
+  private void applyResponse(Event.Request request, Event.Response response) {
+    if (response instanceof Event.Batch batch) {
+      lastBatches.put(new Feed(request.client(), request.action(), request.bank()), batch);
+      return;
+    }
+    if (response instanceof Event.Result result && request.order() != null) {
+      applyResult(request.order(), result, request.action());
+      if (result.execution() != null
+          && !result.execution().isFinal()
+          && request.client().startsWith("library")
+          && request.action().isFollowedUntilFinal()) {
+        return;
+      }
+    }
+    openRequests.remove(request.id());
+  }
+
+  private void applyResult(Order order, Event.Result result, Action action) {
+    Execution execution = result.execution();
+    boolean isFinal = execution != null && execution.isFinal();
+    if (action.isFollowedUntilFinal() && (isFinal || result.verdict() == Event.Verdict.TOO_OLD)) {
+      boolean isFirst = undecidedOrders.remove(order.id()) != null;
+      if (isFirst && execution != null && !execution.isApplied()) {
+        failedOrders.add(order);
+      }
+    }
+    if (execution == null) {
+      return;
+    }
+    highestHeight = Math.max(highestHeight, execution.height());
+    Execution.Block block = execution.block();
+    if (block != null) {
+      String previous = blockHashes.put(execution.height(), block.hash());
+      hasConflictingReceipts |=
+          !Objects.requireNonNullElse(previous, block.hash()).equals(block.hash());
+    }
+    if (!result.detail().isEmpty() && storedReceipts.size() < MAXIMUM_STORED_RECEIPT_COUNT) {
+      storedReceipts.add(new StoredReceipt(order, result.detail(), execution.height()));
+    }
+  }
+}

@@ -1,0 +1,249 @@
+package org.zinnia.promises.run;
+
+import java.io.IOException;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.List;
+import java.util.Random;
+import java.util.concurrent.TimeoutException;
+import java.util.function.Consumer;
+import java.util.function.Predicate;
+import org.zinnia.promises.client.Conversions;
+import org.zinnia.promises.record.Event.Fault;
+import org.zinnia.promises.record.Event.Fork;
+import org.zinnia.promises.record.Event.Recovered;
+import org.zinnia.protocol.committee.BankSet;
+import org.zinnia.simulator.adversary.ForkMode;
+import org.zinnia.simulator.adversary.MisbehaviorMode;
+import org.zinnia.testbed.cluster.ReplicaGroup;
+import org.zinnia.testbed.record.StatusSample;
+import org.zinnia.testbed.scenario.ClusterShape;
+import org.zinnia.testbed.scenario.Event;
+import org.zinnia.testbed.scenario.Event.ProcessAction;
+import org.zinnia.testbed.scenario.Machines;
+
+/** Injects the faults of the replicas through the testbed, within the documented bounds. */
+final class ReplicaFaults {
+  /** These leave no proof, so the culprits keep their seats for a later fork. */
+  private static final List<MisbehaviorMode> MISBEHAVIORS =
+      List.of(
+          MisbehaviorMode.SILENT,
+          MisbehaviorMode.ACCUSE,
+          MisbehaviorMode.CORRUPT_SYNC,
+          MisbehaviorMode.WITHHOLD_BATCHES,
+          MisbehaviorMode.NO_VOTES);
+
+  private static final Duration FORK_TIMEOUT = Duration.ofSeconds(15);
+
+  private final ReplicaGroup replicas;
+  private final Recorder recorder;
+  private final Hosts hosts;
+  private final Consumer<String> progress;
+  private final Random random;
+  private final BankSet allBanks;
+  private final BankSet honest;
+  private BankSet culprits;
+  private BankSet seats;
+  private Machines machines;
+  private boolean hasLostSignerState;
+
+  ReplicaFaults(
+      ReplicaGroup replicas,
+      ClusterShape shape,
+      BankSet culprits,
+      Recorder recorder,
+      Hosts hosts,
+      Random random,
+      Consumer<String> progress) {
+    this.replicas = replicas;
+    this.culprits = culprits;
+    this.recorder = recorder;
+    this.hosts = hosts;
+    this.random = random;
+    this.progress = progress;
+    allBanks = shape.getAllBanks();
+    honest = allBanks.subtract(culprits);
+    seats = allBanks;
+    machines = Machines.createInitial(shape);
+  }
+
+  static BankSet selectBanks(Random random, BankSet candidates, int count) {
+    List<Integer> banks = new ArrayList<>(Conversions.toList(candidates));
+    Collections.shuffle(banks, random);
+    return BankSet.of(banks.stream().limit(count).mapToInt(Integer::intValue).toArray());
+  }
+
+  BankSet getSeats() {
+    return seats;
+  }
+
+  /** Waits until every seat signs and has the whole history, and returns the epoch. */
+  int waitUntilHealthy() throws IOException, InterruptedException, TimeoutException {
+    List<StatusSample> statuses =
+        waitForSeats(
+            seats,
+            "every seat signs and has the whole history",
+            status -> status.isHealthy() && status.members().equals(seats));
+    return statuses.getFirst().epoch();
+  }
+
+  void injectFault(FaultKind kind) throws IOException, InterruptedException, TimeoutException {
+    BankSet some = selectBanks(random, seats, 1 + random.nextInt(1 + seats.size() / 2));
+    switch (kind) {
+      case KILL -> interruptProcesses(ProcessAction.KILL, some);
+      case KILL_ALL -> interruptProcesses(ProcessAction.KILL, seats);
+      case RESTART -> interruptProcesses(ProcessAction.STOP, random.nextBoolean() ? seats : some);
+      case PAUSE -> interruptProcesses(ProcessAction.PAUSE, some);
+      case PARTITION ->
+          applyUntilHealed(
+              new Event.Partition(List.of(some, allBanks.subtract(some)), random.nextBoolean()));
+      case SLOW_DOWN -> {
+        applyEvent(new Event.DelaySyncs(some, 50 + random.nextInt(1500)));
+        applyUntilHealed(new Event.BlockUdp(selectBanks(random, seats, 1)));
+        applyEvent(new Event.DelaySyncs(some, 0));
+      }
+      case WIPE, RESTORE -> loseDisk(kind);
+      case MISBEHAVE -> misbehave();
+      case REPLACE -> changeSeats();
+      case FORK -> forkLog();
+    }
+    Thread.sleep(random.nextInt(4000));
+  }
+
+  private void interruptProcesses(ProcessAction action, BankSet banks)
+      throws IOException, InterruptedException {
+    applyEvent(new Event.ProcessFault(action, banks, false));
+    sleepDuringFault();
+    applyEvent(
+        new Event.ProcessFault(
+            action == ProcessAction.PAUSE ? ProcessAction.RESUME : ProcessAction.START,
+            banks,
+            false));
+  }
+
+  private void applyUntilHealed(Event event) throws IOException, InterruptedException {
+    applyEvent(event);
+    sleepDuringFault();
+    applyEvent(new Event.Heal());
+  }
+
+  /** A replica needs a quorum of others to catch up, so that takes at least four seats. */
+  private void loseDisk(FaultKind kind) throws IOException, InterruptedException, TimeoutException {
+    if (seats.size() < ClusterShape.MINIMUM_REPLICA_COUNT) {
+      return;
+    }
+    waitUntilHealthy();
+    BankSet bank = selectBanks(random, honest, 1);
+    if (kind == FaultKind.RESTORE) {
+      applyEvent(new Event.ProcessFault(ProcessAction.COPY_DISK, bank, false));
+      sleepDuringFault();
+      applyEvent(new Event.ProcessFault(ProcessAction.RESTORE_DISK, bank, true));
+    } else {
+      boolean keepsSignerState = random.nextInt(3) > 0;
+      hasLostSignerState |= !keepsSignerState;
+      applyEvent(new Event.ProcessFault(ProcessAction.WIPE, bank, keepsSignerState));
+    }
+    applyEvent(new Event.ProcessFault(ProcessAction.START, bank, false));
+  }
+
+  /** Does nothing once the culprits are excluded. */
+  private void misbehave() throws IOException, InterruptedException {
+    BankSet liars = selectBanks(random, culprits, (seats.size() - 1) / 3);
+    if (!liars.isEmpty()) {
+      applyEvent(
+          new Event.Misbehave(MISBEHAVIORS.get(random.nextInt(MISBEHAVIORS.size())), liars, 0));
+      interruptProcesses(ProcessAction.KILL, selectBanks(random, honest, 1));
+      sleepDuringFault();
+      applyEvent(new Event.Misbehave(MisbehaviorMode.NONE, liars, 0));
+    }
+  }
+
+  /** Readmits the excluded banks, or else gives an honest bank a new machine and new keys. */
+  private void changeSeats() throws IOException, InterruptedException, TimeoutException {
+    waitUntilHealthy();
+    BankSet excluded = allBanks.subtract(seats);
+    BankSet banks = excluded.isEmpty() ? selectBanks(random, honest, 1) : excluded;
+    applyEvent(new Event.ProcessFault(ProcessAction.KILL, banks, false));
+    applyEvent(
+        new Event.ChangeSeats(
+            excluded.isEmpty() ? Event.SeatAction.REPLACE : Event.SeatAction.READMIT,
+            banks,
+            BankSet.EMPTY));
+    seats = allBanks;
+  }
+
+  /** Does nothing once the culprits are excluded. */
+  private void forkLog() throws IOException, InterruptedException, TimeoutException {
+    if (culprits.isEmpty()) {
+      return;
+    }
+    int epoch = waitUntilHealthy();
+    BankSet first = selectBanks(random, honest, honest.size() / 2);
+    BankSet second = honest.subtract(first);
+    recorder.recordEvent(new Fork(epoch, seats.size(), hasLostSignerState));
+    hosts.setForkCuts(List.of(second, allBanks.subtract(second)), random.nextInt(4) > 0);
+    ForkMode mode = random.nextBoolean() ? ForkMode.SAME_VIEW : ForkMode.CROSS_VIEW;
+    applyEvent(new Event.Fork(mode, culprits, List.of(first, second), BankSet.EMPTY, false));
+    Waits.pollUntil(FORK_TIMEOUT, recorder::hasConflictingReceipts);
+    sleepDuringFault();
+    applyEvent(new Event.Heal());
+    hosts.setForkCuts(List.of(BankSet.EMPTY, BankSet.EMPTY), false);
+    if (random.nextBoolean()) {
+      Thread.sleep(random.nextInt(800));
+      interruptProcesses(
+          random.nextBoolean() ? ProcessAction.KILL : ProcessAction.PAUSE,
+          selectBanks(random, honest, 1 + random.nextInt(honest.size())));
+    }
+    // On a slow machine the culprits may have signed nothing contradictory before the heal.
+    if (recorder.hasConflictingReceipts()) {
+      waitForSeats(honest, "the recovery has ended", status -> status.epoch() > epoch);
+    }
+    seats =
+        waitForSeats(honest, "the honest replicas sign", StatusSample::isHealthy)
+            .getFirst()
+            .members();
+    culprits = BankSet.EMPTY;
+    recorder.recordEvent(new Recovered(epoch));
+  }
+
+  /**
+   * Returns the statuses of {@code banks} once they are of one epoch and meet {@code condition}.
+   */
+  private List<StatusSample> waitForSeats(
+      BankSet banks, String description, Predicate<StatusSample> condition)
+      throws IOException, InterruptedException, TimeoutException {
+    List<StatusSample> statuses = new ArrayList<>();
+    long startMicros = System.currentTimeMillis() * 1000;
+    Waits.waitUntil(
+        description,
+        () -> {
+          statuses.clear();
+          statuses.addAll(replicas.readStatuses(machines.getCurrent(banks)));
+          return statuses.size() == banks.size()
+              && statuses.stream()
+                  .allMatch(
+                      status ->
+                          status.timeMicros() > startMicros
+                              && status.epoch() == statuses.getFirst().epoch()
+                              && condition.test(status));
+        });
+    return statuses;
+  }
+
+  private void sleepDuringFault() throws InterruptedException {
+    Thread.sleep(List.of(200, 1500, 4000, 8000).get(random.nextInt(4)));
+  }
+
+  private void applyEvent(Event event) throws IOException {
+    String description =
+        event.formatDescription()
+            + (event instanceof Event.ProcessFault fault && fault.keepsSignerState()
+                ? ", keeping the signer state"
+                : "");
+    recorder.recordEvent(new Fault(description));
+    progress.accept(description);
+    machines = machines.applyEvent(event);
+    replicas.applyEvent(event);
+  }
+}

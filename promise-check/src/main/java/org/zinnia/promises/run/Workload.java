@@ -1,0 +1,238 @@
+package org.zinnia.promises.run;
+
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Random;
+import java.util.UUID;
+import org.jspecify.annotations.Nullable;
+import org.zinnia.promises.client.Client;
+import org.zinnia.promises.record.Event.Action;
+import org.zinnia.promises.record.Order;
+import org.zinnia.promises.record.Transfer;
+import org.zinnia.protocol.entry.EntryId;
+
+/** Sends new orders, repeats, cancels, lookups and reads through random clients. */
+final class Workload {
+  static final int ACCOUNTS_PER_BANK = 6;
+  static final long OPENING_BALANCE = 20_000;
+
+  private static final int TICK_MILLIS = 20;
+  private static final int MAXIMUM_OPEN_ORDER_COUNT = 20_000;
+  private static final int MAXIMUM_OPEN_READ_COUNT = 40;
+  private static final int MAXIMUM_COMMAND_COUNT = 2;
+  private static final List<Action> READS =
+      List.of(
+          Action.FIND_KEY,
+          Action.FIND_KEY,
+          Action.FIND_REFERENCE,
+          Action.READ_BALANCE,
+          Action.READ_BALANCE,
+          Action.READ_BALANCE,
+          Action.READ_PROVEN_BALANCE,
+          Action.LIST_ACCOUNTS);
+
+  private final Recorder recorder;
+  private final Hosts hosts;
+  private final RunOptions options;
+  private final Random random;
+  private final List<Order> orders = new ArrayList<>();
+  private List<Client> orderClients = List.of();
+  private List<Client> readClients = List.of();
+
+  /** The index of the library host that sends the busy rate, or -1. */
+  private int busyHost = -1;
+
+  Workload(Recorder recorder, Hosts hosts, RunOptions options) {
+    this.recorder = recorder;
+    this.hosts = hosts;
+    this.options = options;
+    random = new Random(options.seed());
+  }
+
+  /** Returns when the thread is interrupted. */
+  void sendLoad() {
+    try {
+      for (long tick = 0; ; tick++) {
+        Thread.sleep(TICK_MILLIS);
+        if (tick % (8_000 / TICK_MILLIS) == 0) {
+          busyHost = random.nextBoolean() ? random.nextInt(hosts.libraries.size()) : -1;
+        }
+        sendTick();
+      }
+    } catch (InterruptedException _) {
+      // The load has ended.
+    }
+  }
+
+  /** Presents {@code count} stored receipts, which may be old or displaced. */
+  void watchStoredReceipts(int count) {
+    List<Recorder.StoredReceipt> receipts = recorder.listStoredReceipts();
+    for (int index = 0; index < count && !receipts.isEmpty(); index++) {
+      Recorder.StoredReceipt receipt = selectRecent(receipts);
+      sendOrder(select(hosts.libraries), Action.WATCH_RECEIPT, receipt.order(), receipt.encoded());
+    }
+  }
+
+  private void sendTick() {
+    selectClients();
+    if (orderClients.isEmpty()) {
+      return;
+    }
+    for (int index = random.nextInt(3); index > 0; index--) {
+      sendNewOrder(select(orderClients), select(hosts.banks));
+    }
+    if (busyHost >= 0 && orderClients.contains(hosts.libraries.get(busyHost))) {
+      for (int index = 0; index < options.busyRate() * TICK_MILLIS / 1000; index++) {
+        sendNewOrder(hosts.libraries.get(busyHost), hosts.banks.getFirst());
+      }
+    }
+    if (orders.isEmpty()) {
+      return;
+    }
+    if (random.nextBoolean()) {
+      sendVariant(selectRecent(orders), select(orderClients));
+    }
+    for (Order failed : recorder.takeFailedOrders()) {
+      if (random.nextInt(4) == 0) {
+        sendUnderNewKey(failed, select(hosts.libraries), failed.transfer().amount());
+      }
+    }
+    if (!readClients.isEmpty()) {
+      sendRead(select(readClients));
+    }
+    if (!hosts.isForkIsolated && random.nextInt(10) == 0) {
+      watchStoredReceipts(1);
+    }
+  }
+
+  /** Omits each client that has too many open requests. A command is a whole process. */
+  private void selectClients() {
+    orderClients = new ArrayList<>();
+    readClients = new ArrayList<>();
+    for (Client client : hosts.listClients()) {
+      var open = recorder.listOpenRequests(client);
+      if (client == hosts.commands
+          && (open.size() >= MAXIMUM_COMMAND_COUNT || random.nextInt(20) > 0)) {
+        continue;
+      }
+      long orderCount =
+          open.stream().filter(request -> request.action().isFollowedUntilFinal()).count();
+      if (orderCount < MAXIMUM_OPEN_ORDER_COUNT) {
+        orderClients.add(client);
+      }
+      if (open.size() - orderCount < MAXIMUM_OPEN_READ_COUNT) {
+        readClients.add(client);
+      }
+    }
+  }
+
+  private void sendNewOrder(Client client, int bank) {
+    long nowMillis = System.currentTimeMillis();
+    Long deadlineMillis =
+        random.nextInt(12) == 0 ? nowMillis + select(List.of(-500, 60, 300, 2000, 8000)) : null;
+    Order order =
+        addOrder(
+            nowMillis,
+            new Transfer(
+                selectAccount(bank),
+                selectAccount(select(hosts.banks)),
+                1 + random.nextInt(random.nextInt(6) == 0 ? 15_000 : 500),
+                new UUID(random.nextLong(), random.nextLong()).toString(),
+                deadlineMillis));
+    sendOrder(client, Action.SUBMIT, order, "");
+    if (random.nextInt(8) == 0) {
+      sendVariant(order, select(hosts.libraries));
+    }
+  }
+
+  /** Repeats or cancels {@code order}, or reuses its key or its reference for another one. */
+  private void sendVariant(Order order, Client client) {
+    long amount = order.transfer().amount();
+    switch (random.nextInt(10)) {
+      case 0, 1, 2 -> sendOrder(client, Action.CANCEL, order, "");
+      case 3, 4 -> sendUnderNewKey(order, client, amount);
+      case 5 -> sendUnderNewKey(order, client, amount + 1);
+      case 6 ->
+          sendOrder(
+              client,
+              Action.SUBMIT,
+              new Order(
+                  order.key(), order.id(), order.createdMillis(), copyTransfer(order, amount + 1)),
+              "");
+      default -> sendOrder(client, Action.SUBMIT, order, "");
+    }
+  }
+
+  /** Keeps the creation time, so the reference must be paid once even beyond the retention. */
+  private void sendUnderNewKey(Order order, Client client, long amount) {
+    sendOrder(
+        client, Action.SUBMIT, addOrder(order.createdMillis(), copyTransfer(order, amount)), "");
+  }
+
+  private void sendRead(Client client) {
+    Action action = select(READS);
+    int bank = select(hosts.banks);
+    boolean isLibrary = hosts.libraries.contains(client);
+    Integer replica = isLibrary && random.nextBoolean() ? select(hosts.honestReplicas) : null;
+    if (action == Action.FIND_KEY || action == Action.FIND_REFERENCE) {
+      Order order = selectRecent(orders);
+      sendIfSupported(client, action, getBank(order), order, replica, "");
+    } else {
+      sendIfSupported(client, action, bank, null, replica, selectAccount(bank));
+    }
+    sendIfSupported(client, Action.READ_STATUS, bank, null, select(hosts.honestReplicas), "");
+  }
+
+  private void sendOrder(Client client, Action action, Order order, String argument) {
+    sendIfSupported(client, action, getBank(order), order, null, argument);
+  }
+
+  private void sendIfSupported(
+      Client client,
+      Action action,
+      int bank,
+      @Nullable Order order,
+      @Nullable Integer replica,
+      String argument) {
+    if (client.supportsAction(action)) {
+      recorder.sendRequest(client, action, bank, order, replica, argument);
+    }
+  }
+
+  private Order addOrder(long createdMillis, Transfer transfer) {
+    String key = "order " + orders.size() + "/%";
+    String id = Transfer.parseBank(transfer.debit()) + "/" + EntryId.fromKey(key).toHex();
+    orders.add(new Order(key, id, createdMillis, transfer));
+    return orders.getLast();
+  }
+
+  static int getBank(Order order) {
+    return Transfer.parseBank(order.transfer().debit());
+  }
+
+  private static Transfer copyTransfer(Order order, long amount) {
+    Transfer transfer = order.transfer();
+    return new Transfer(
+        transfer.debit(),
+        transfer.credit(),
+        amount,
+        transfer.reference(),
+        transfer.deadlineMillis());
+  }
+
+  private String selectAccount(int bank) {
+    return bank + ":" + random.nextInt(1 + random.nextInt(ACCOUNTS_PER_BANK));
+  }
+
+  private <T> T select(List<T> candidates) {
+    return candidates.get(random.nextInt(candidates.size()));
+  }
+
+  /** Returns any element, or one whose distance from the end is log-uniform. */
+  private <T> T selectRecent(List<T> candidates) {
+    return random.nextInt(4) == 0
+        ? select(candidates)
+        : candidates.get(
+            candidates.size() - (int) Math.pow(candidates.size(), random.nextDouble()));
+  }
+}
