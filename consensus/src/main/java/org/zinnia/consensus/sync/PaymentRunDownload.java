@@ -53,7 +53,7 @@ final class PaymentRunDownload {
   private int writingCount;
 
   /** Grows with each answer. On a slow link, parallel answers would all be late. */
-  private int requestLimit = MINIMUM_REQUEST_COUNT;
+  private int requestLimit;
 
   private long lastProgressMillis;
 
@@ -63,7 +63,9 @@ final class PaymentRunDownload {
       RequestTimeout timeout,
       PaymentRunStore.Descriptor run,
       PaymentRunStore.Download file,
-      BankSet holders) {
+      BankSet holders,
+      int requestLimit) {
+    this.requestLimit = Math.max(requestLimit, MINIMUM_REQUEST_COUNT);
     this.context = context;
     this.selector = selector;
     this.timeout = timeout;
@@ -81,6 +83,10 @@ final class PaymentRunDownload {
 
   Phase getPhase() {
     return phase;
+  }
+
+  int getRequestLimit() {
+    return requestLimit;
   }
 
   boolean isStalled() {

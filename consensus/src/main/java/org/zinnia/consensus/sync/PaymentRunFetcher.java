@@ -1,5 +1,6 @@
 package org.zinnia.consensus.sync;
 
+import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
@@ -32,6 +33,9 @@ public final class PaymentRunFetcher {
           .thenComparingLong(Descriptor::byteCount)
           .thenComparing(Descriptor::digest);
 
+  /** The store reads a fetched run to build its filter. The link must not be idle meanwhile. */
+  private static final int MAXIMUM_FINISHING_COUNT = 2;
+
   /** A proven ancestor holds only while {@code descendantId} is committed. */
   private record Ancestors(BlockId descendantId, AncestorFetcher fetcher) {}
 
@@ -51,6 +55,10 @@ public final class PaymentRunFetcher {
   private int listEpoch;
   private @Nullable Ancestors ancestors;
   private @Nullable PaymentRunDownload download;
+  private final List<PaymentRunDownload> finishingDownloads = new ArrayList<>();
+
+  /** That of the previous download, since the link is the same. */
+  private int requestLimit;
 
   public PaymentRunFetcher(ReplicaContext context) {
     this.context = context;
@@ -135,25 +143,37 @@ public final class PaymentRunFetcher {
 
   /** The correct seats stop naming a run once they have merged it into a larger one. */
   private void advanceDownload(List<Gap> gaps) {
+    finishingDownloads.removeIf(this::hasEnded);
     PaymentRunDownload current = download;
     if (current == null) {
       return;
     }
+    requestLimit = current.getRequestLimit();
     BankSet holders = getHolders(current.getRun());
     if (holders.size() <= getFaultBound() || !overlapsGap(gaps, current.getRun())) {
       current.abandonRun();
     }
-    switch (current.getPhase()) {
-      case FETCHING -> current.runTimers(holders);
-      case FINISHING -> {}
-      case FINISHED -> download = null;
+    if (hasEnded(current)) {
+      download = null;
+    } else if (current.getPhase() == PaymentRunDownload.Phase.FETCHING) {
+      current.runTimers(holders);
+    } else if (finishingDownloads.size() < MAXIMUM_FINISHING_COUNT) {
+      finishingDownloads.add(current);
+      download = null;
+    }
+  }
+
+  /** A disk that has refused the run is tried again only after new lists. */
+  private boolean hasEnded(PaymentRunDownload candidate) {
+    return switch (candidate.getPhase()) {
+      case FETCHING, FINISHING -> false;
+      case FINISHED -> true;
       case ABANDONED -> {
-        // A disk that refuses the run is tried again only after new lists.
-        download = null;
         runsByBank.clear();
         holdersByRun = null;
+        yield true;
       }
-    }
+    };
   }
 
   private void startDownload(PaymentRunStore runStore, List<Descriptor> storedRuns) {
@@ -164,13 +184,21 @@ public final class PaymentRunFetcher {
         getHoldersByRun().keySet().stream()
             .filter(run -> getHolders(run).size() >= requiredCount)
             .filter(run -> overlapsGap(gaps, run) && !storedRuns.contains(run))
+            .filter(
+                run -> finishingDownloads.stream().noneMatch(other -> other.getRun().equals(run)))
             .filter(run -> checkHistory(run.lastId()))
             .toList();
     if (!candidates.isEmpty()) {
       Descriptor run = candidates.getFirst();
       download =
           new PaymentRunDownload(
-              context, selector, timeout, run, runStore.startDownload(run), getHolders(run));
+              context,
+              selector,
+              timeout,
+              run,
+              runStore.startDownload(run),
+              getHolders(run),
+              requestLimit);
     }
   }
 

@@ -114,7 +114,7 @@ final class HistoryBlocks {
   private static long selectSnapshotHeight(ClusterShape shape) {
     long distance =
         StoreOptions.DEFAULTS.snapshotIntervalBytes()
-            / (2L * ClusterShape.TRANSFER_LENGTH * ClusterShape.HISTORY_PAIRS_PER_BLOCK);
+            / (2L * ClusterShape.HISTORY_TRANSFER_LENGTH * ClusterShape.HISTORY_PAIRS_PER_BLOCK);
     return Math.floorDiv(shape.getHistoryHeight() - distance, BLOCKS_PER_VIEW) * BLOCKS_PER_VIEW;
   }
 

@@ -46,7 +46,7 @@ import org.zinnia.testbed.layout.ClusterDirectory;
  * then for its segments. Its index and its references to objects are one further object.
  */
 public final class HistoryParts {
-  /** About 64 MB. */
+  /** About 59 MB. */
   private static final int BLOCKS_PER_SEGMENT = 150;
 
   private static final Duration WAIT_TIMEOUT = Duration.ofMinutes(15);

@@ -33,6 +33,9 @@ public record ClusterShape(
   public static final int TRANSFER_LENGTH =
       Group.HEADER_LENGTH + Group.Item.LENGTH + Signature.LENGTH;
 
+  /** The length of a generated transfer in the log, whose batches omit repeated fields. */
+  public static final int HISTORY_TRANSFER_LENGTH = 110;
+
   /**
    * A generated history consists of pairs of transfers, in blocks as large as those at peak load.
    */
@@ -61,7 +64,7 @@ public record ClusterShape(
 
   /** Returns how many orders of each gateway the generated history has. */
   public long getHistoryOrderCount() {
-    return 2 * Math.ceilDiv(historyBytes, 2L * TRANSFER_LENGTH * gatewayCount);
+    return 2 * Math.ceilDiv(historyBytes, 2L * HISTORY_TRANSFER_LENGTH * gatewayCount);
   }
 
   public long getHistoryPairCount() {

@@ -46,7 +46,7 @@ class ArchivedHistoryTest {
   /** Two parts, with one block in each segment. */
   private static final int SEGMENT_COUNT = LogPart.SEGMENT_COUNT + 2;
 
-  private static final ClusterShape SHAPE = new ClusterShape(4, 8, 100, 2000, 33_650_000);
+  private static final ClusterShape SHAPE = new ClusterShape(4, 8, 100, 2000, 25_352_800);
 
   @TempDir Path directory;
   private ClusterDirectory cluster;

@@ -29,7 +29,7 @@ import org.zinnia.testbed.scenario.WanProfile;
 class HistoryGeneratorTest {
   /** The horizon moves after the second block, so the third is signed with another one. */
   private static final ClusterShape SHAPE =
-      new ClusterShape(7, 10, 100, 2000, 1_100_000, new Retention(1, 1));
+      new ClusterShape(7, 10, 100, 2000, 830_000, new Retention(1, 1));
 
   @TempDir Path directory;
 
@@ -74,7 +74,7 @@ class HistoryGeneratorTest {
     assertThat(parent.getHorizon().height()).isOne();
     assertThat(parent.entryCount())
         .isEqualTo(SHAPE.getHistoryOrderCount() * SHAPE.gatewayCount())
-        .isGreaterThanOrEqualTo(SHAPE.historyBytes() / ClusterShape.TRANSFER_LENGTH);
+        .isGreaterThanOrEqualTo(SHAPE.historyBytes() / ClusterShape.HISTORY_TRANSFER_LENGTH);
     assertThat(ledger.getAccount(SHAPE.toAccountId(3)).balance()).isEqualTo(SHAPE.openingBalance());
   }
 
