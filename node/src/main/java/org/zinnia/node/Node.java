@@ -1,6 +1,7 @@
 package org.zinnia.node;
 
 import java.io.IOException;
+import java.lang.management.ManagementFactory;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
@@ -10,7 +11,9 @@ import java.util.concurrent.locks.LockSupport;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 import org.zinnia.consensus.Replica;
+import org.zinnia.consensus.api.ReplicaListener;
 import org.zinnia.consensus.api.ReplicaStatus;
+import org.zinnia.ledger.signature.GatewayKeys;
 import org.zinnia.node.config.NodeConfig;
 import org.zinnia.node.gateway.GatewayServer;
 import org.zinnia.node.hook.NodeHooks;
@@ -62,6 +65,13 @@ public final class Node implements AutoCloseable {
     LibraryPreloader.awaitNetwork();
     NodeThreads threads = NodeThreads.create(config.workerThreads());
     Node node = new Node(threads, new ReplicaRunner(config, hooks, keys, anchor, threads));
+    node.runner.addListener(
+        new ReplicaListener() {
+          @Override
+          public void onStateLoaded(GatewayKeys gatewayKeys) {
+            threads.maintenanceExecutor().execute(gatewayKeys::registerKeys);
+          }
+        });
     try {
       OperatorServer operatorServer = node.startOperatorServerAndLoad(config, hooks);
       CompletableFuture<?> preparation =
@@ -227,6 +237,7 @@ public final class Node implements AutoCloseable {
         .addKeyValue("gateway_address", config.gatewayListenAddress())
         .addKeyValue("operator_address", config.operatorListenAddress())
         .addKeyValue("worker_threads", config.workerThreads())
+        .addKeyValue("uptime_ms", ManagementFactory.getRuntimeMXBean().getUptime())
         .log("node started");
   }
 }

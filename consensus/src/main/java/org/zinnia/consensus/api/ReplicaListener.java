@@ -1,6 +1,7 @@
 package org.zinnia.consensus.api;
 
 import org.jspecify.annotations.Nullable;
+import org.zinnia.ledger.signature.GatewayKeys;
 import org.zinnia.protocol.block.FullBlock;
 import org.zinnia.protocol.chain.Certificate;
 import org.zinnia.protocol.crypto.PublicKey;
@@ -8,6 +9,11 @@ import org.zinnia.protocol.hash.MerkleTree;
 
 /** Notifications from the core, on its thread. They must be quick and must not call the core. */
 public interface ReplicaListener {
+  /**
+   * A start has loaded the saved state with {@code keys}, and next executes the blocks above it.
+   */
+  default void onStateLoaded(GatewayKeys keys) {}
+
   /**
    * The block joined the committed chain. Not repeated for stored blocks at a restart.
    *

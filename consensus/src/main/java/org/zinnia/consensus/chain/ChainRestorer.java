@@ -60,6 +60,7 @@ final class ChainRestorer {
             : checkpointHeight;
     RestartSnapshot restart = store.loadRestartSnapshot();
     tryLoadRestartSnapshot(restart, checkpointHeight, certifiedHeight);
+    context.getListener().onStateLoaded(executor.getLedger().getGatewayKeys());
     BlockId id;
     while ((id = store.getCommittedId(executor.getCommittedId().height() + 1)) != null
         && epochStarter.beginEpochs()

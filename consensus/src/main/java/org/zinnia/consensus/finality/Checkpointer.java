@@ -147,9 +147,7 @@ public final class Checkpointer {
         state == null ? null : context.getStore().getHeader(state.checkpoint().getBlockId());
     // By its block, so that a restart or a catch-up does not make an old checkpoint look new.
     checkpointMillis = header == null ? 0 : header.timestampMillis();
-    if (getForgottenHeight() > 0) {
-      context.getStore().getPaymentIndex().forgetPayments(getForgottenHeight());
-    }
+    context.getStore().getPaymentIndex().forgetPayments(getForgottenHeight());
   }
 
   /** Adopts a state that a restart has recomputed, if it has the certified root. */

@@ -107,8 +107,10 @@ public final class MemoryPaymentIndex implements PaymentIndex {
 
   @Override
   public synchronized void forgetPayments(long finalForgottenHeight) {
-    removeBlocks(keysByHeight.headMap(finalForgottenHeight, true));
-    lowestHeight = Math.max(lowestHeight, finalForgottenHeight + 1);
+    if (finalForgottenHeight > 0) {
+      removeBlocks(keysByHeight.headMap(finalForgottenHeight, true));
+      lowestHeight = Math.max(lowestHeight, finalForgottenHeight + 1);
+    }
   }
 
   /** The genesis block has no entries, so an index from height 1 has every height. */

@@ -35,6 +35,9 @@ public interface PaymentIndex {
 
   Status getStatus();
 
-  /** Allows the keys up to {@code finalForgottenHeight} to be dropped. For the writer's thread. */
+  /**
+   * Allows the keys up to {@code finalForgottenHeight} to be dropped. For the writer's thread,
+   * which calls it after each start too, also with 0.
+   */
   void forgetPayments(long finalForgottenHeight);
 }

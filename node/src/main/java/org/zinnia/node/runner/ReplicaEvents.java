@@ -15,6 +15,7 @@ import org.zinnia.consensus.api.ReplicaStatus;
 import org.zinnia.consensus.api.TimeoutReason;
 import org.zinnia.consensus.api.VoteDelayCause;
 import org.zinnia.io.MonotonicClock;
+import org.zinnia.ledger.signature.GatewayKeys;
 import org.zinnia.protocol.block.FullBlock;
 import org.zinnia.protocol.chain.Certificate;
 import org.zinnia.protocol.crypto.PublicKey;
@@ -96,6 +97,11 @@ final class ReplicaEvents implements ReplicaListener {
         last.fetchedBytes(),
         last.payments(),
         last.paymentIndex());
+  }
+
+  @Override
+  public void onStateLoaded(GatewayKeys keys) {
+    notifyListeners(listener -> listener.onStateLoaded(keys));
   }
 
   @Override

@@ -81,9 +81,8 @@ record FilePaymentIndex(RunFiles files, IndexState state, Runnable onChange)
 
   @Override
   public void forgetPayments(long finalForgottenHeight) {
-    if (state.forgetPayments(finalForgottenHeight)) {
-      onChange.run();
-    }
+    state.forgetPayments(finalForgottenHeight);
+    onChange.run();
   }
 
   /** Searches the parts that reach the tip without a gap, the newest first. */

@@ -147,14 +147,11 @@ final class IndexState {
     view = createView(new Coverage(List.of(), height), appendKeptHeight(-1));
   }
 
-  /** Returns whether {@code height} is higher than before. */
-  synchronized boolean forgetPayments(long height) {
-    if (height <= 0 || height < firstNeededHeight) {
-      return false;
+  synchronized void forgetPayments(long height) {
+    if (height > 0 && height >= firstNeededHeight) {
+      firstNeededHeight = height + 1;
+      setCoverage(view.coverage);
     }
-    firstNeededHeight = height + 1;
-    setCoverage(view.coverage);
-    return true;
   }
 
   synchronized List<Run> takeRetiredRuns() {

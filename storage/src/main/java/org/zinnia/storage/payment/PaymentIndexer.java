@@ -68,7 +68,11 @@ public final class PaymentIndexer implements Closeable {
             : new IndexThreads(new RunBuilder(files, scanner), log.failures, log.syncLog);
   }
 
-  /** Without a {@code log}, the index changes no file and fills no gap below its newest blocks. */
+  /**
+   * Without a {@code log}, the index changes no file and fills no gap below its newest blocks.
+   * Otherwise that work starts with {@link PaymentIndex#forgetPayments} or a change of the chain,
+   * because the forgotten heights look like a gap until then.
+   */
   public static PaymentIndexer open(Disk disk, Path directory, Chain chain, @Nullable Log log)
       throws IOException {
     return open(disk, directory, chain, log, RunLayout.STANDARD);
@@ -89,7 +93,6 @@ public final class PaymentIndexer implements Closeable {
           new PaymentIndexer(files, new ChainScanner(chain.blocks, layout, state), lock, log);
       indexer.scanner.confirmRuns();
       indexer.loadOpenTable(chain);
-      indexer.scheduleBuilder();
       return indexer;
     } catch (IOException | RuntimeException exception) {
       if (lock != null) {

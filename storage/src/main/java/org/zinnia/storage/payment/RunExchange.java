@@ -6,6 +6,7 @@ import java.nio.ByteBuffer;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -90,6 +91,7 @@ record RunExchange(RunFiles files, IndexState state, Runnable onChange) implemen
     private final Descriptor descriptor;
     private final Path path;
     private final Path temporaryPath;
+    private final long startNanos = System.nanoTime();
     private int chunkCount;
 
     FileDownload(Descriptor descriptor, Path path) {
@@ -114,6 +116,7 @@ record RunExchange(RunFiles files, IndexState state, Runnable onChange) implemen
     public void finishRun() {
       try {
         files.getDisk().syncPath(temporaryPath);
+        long fetchMillis = TimeUnit.NANOSECONDS.toMillis(System.nanoTime() - startNanos);
         files.getDisk().renameFile(temporaryPath, path);
         Run run = openRun();
         if (!run.getDescriptor().equals(descriptor)) {
@@ -121,6 +124,12 @@ record RunExchange(RunFiles files, IndexState state, Runnable onChange) implemen
           throw new IOException(path + " differs from the run that the peers have named");
         }
         files.getDisk().getMetrics().fetchedPaymentRunCount.increment();
+        LOGGER
+            .atInfo()
+            .addKeyValue("first_height", descriptor.firstHeight())
+            .addKeyValue("bytes", descriptor.byteCount())
+            .addKeyValue("fetch_ms", fetchMillis)
+            .log("fetched a run of the payment index");
         state.addUnconfirmedRun(run);
         onChange.run();
       } catch (IOException exception) {

@@ -255,6 +255,22 @@ class PaymentIndexerTest {
   }
 
   @Test
+  void readsNoForgottenBlockAfterARestart() throws IOException {
+    commitBlocks(300);
+    indexer.saveOpenTable();
+    indexer.awaitIdle();
+    long forgottenHeight = indexer.getRunStore().listRuns().getLast().lastId().height();
+    indexer.getIndex().forgetPayments(forgottenHeight);
+
+    reopenIndexer();
+    assertNoWrongAnswer();
+    indexer.getIndex().forgetPayments(forgottenHeight);
+    indexer.awaitIdle();
+
+    assertThat(chain.readCount).hasValue(0);
+  }
+
+  @Test
   void deletesOnlyTheRunsUpToTheForgottenHeight() throws IOException {
     commitBlocks(300);
     indexer.awaitIdle();

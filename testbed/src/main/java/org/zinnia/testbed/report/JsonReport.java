@@ -193,6 +193,10 @@ public final class JsonReport {
         .put("backfill_s", roundFigure(result.catchUp().backfillSeconds()))
         .put("epoch", result.history().getEpoch())
         .put("height", result.tipHeight());
+    result.catchUp().restartSecondsByEvent().stream()
+        .mapToDouble(Double::doubleValue)
+        .map(JsonReport::roundFigure)
+        .forEach(json.putArray("restart_s_by_event")::add);
     ObjectNode feeds = json.putObject("feed_current_s_by_bank");
     recovery
         .feedCurrentSecondsByBank()
