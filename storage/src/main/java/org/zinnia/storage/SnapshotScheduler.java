@@ -16,17 +16,16 @@ import org.zinnia.storage.log.LogRecord;
 import org.zinnia.storage.log.LogWriter;
 
 /**
- * Decides which offered states are saved, and saves them in the background. Whole snapshots of a
- * <i>large</i> state would write more than a quarter of what the log does, so most saves of one
- * write only its changes.
+ * Decides which offered states are saved, and saves them in the background. Most saves of a
+ * <i>large</i> state write only its changes, which is cheap enough to do more often.
  */
 final class SnapshotScheduler {
-  /** The log grows by so many times the length of a large snapshot before the next one. */
+  /** The log grows by at least so many times the length of a large snapshot before the next one. */
   private static final int LOG_BYTES_PER_SNAPSHOT_BYTE = 4;
 
   private static final long MINIMUM_LARGE_BYTES = 1 << 20;
 
-  /** A large state takes long to load, which leaves a start less time for executing blocks. */
+  /** Executing the blocks above the saved state is the longest step of a start. */
   private static final int CHANGES_PER_INTERVAL = 4;
 
   /** A start reads all files of changes side by side. */
@@ -150,15 +149,14 @@ final class SnapshotScheduler {
         && position > SnapshotFiles.parsePosition(saved.paths().getLast())
         && saved.paths().size() <= MAXIMUM_CHANGES_COUNT
         && countLogBytes(firstPosition, position)
-            < LOG_BYTES_PER_SNAPSHOT_BYTE * saved.snapshotBytes()
+            < Math.max(
+                options.snapshotIntervalBytes(),
+                LOG_BYTES_PER_SNAPSHOT_BYTE * saved.snapshotBytes())
         && saved.paths().stream().allMatch(Files::exists);
   }
 
   private void setChain(SnapshotFiles.@Nullable Chain saved) {
-    long largeBytes =
-        Math.max(
-            MINIMUM_LARGE_BYTES, options.snapshotIntervalBytes() / LOG_BYTES_PER_SNAPSHOT_BYTE);
-    largeChain = saved != null && saved.snapshotBytes() > largeBytes ? saved : null;
+    largeChain = saved != null && saved.snapshotBytes() > MINIMUM_LARGE_BYTES ? saved : null;
   }
 
   private boolean isDue(Mark mark, long intervalBytes) {

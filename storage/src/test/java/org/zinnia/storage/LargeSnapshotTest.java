@@ -25,7 +25,7 @@ import org.zinnia.protocol.hash.Digest;
 import org.zinnia.protocol.hash.MerkleFrontier;
 import org.zinnia.storage.disk.Disk;
 
-/** A state of 1.6 MB, which is large beside a snapshot interval of 1 MB. */
+/** A state of 1.6 MB, and a snapshot interval of 1 MB. */
 class LargeSnapshotTest {
   private static final int ACCOUNT_COUNT = 200_000;
   private static final int LOG_BYTES_PER_STEP = 320_000;
@@ -66,6 +66,21 @@ class LargeSnapshotTest {
     try (var reader = FileChainStore.openReadOnly(directory, null)) {
       assertThat(reader.loadSnapshot().snapshot().getStateRoot()).isEqualTo(roots.getLast());
     }
+  }
+
+  @Test
+  void savesChangesBetweenTheSnapshotsOfAStateThatIsSmallBesideTheInterval() throws IOException {
+    store.close();
+    store =
+        FileChainStore.open(
+            directory, CHAIN_ID, OPTIONS.withSnapshotInterval(8_000_000, Duration.ofDays(1)));
+    for (int step = 0; step < 5; step++) {
+      store.putDocument("padding", new byte[2_200_000]);
+      offerStates(1);
+    }
+
+    assertThat(listFiles("changes")).hasSize(3);
+    assertThat(listFiles("snapshot")).hasSize(2);
   }
 
   @Test
