@@ -7,6 +7,7 @@ import java.util.stream.Collectors;
 import org.zinnia.cli.base.BaseCommand;
 import org.zinnia.cli.base.ExitCodes;
 import org.zinnia.cli.base.Inputs;
+import org.zinnia.cli.http.ServeCommand;
 import org.zinnia.cli.option.CallerOptions;
 import org.zinnia.client.ClientRuntime;
 import org.zinnia.client.QueryClient;
@@ -27,12 +28,13 @@ import tools.jackson.databind.node.ObjectNode;
 
 @Command(
     name = "gateway",
-    description = "Manage the keys that may debit a bank's accounts.",
+    description = "Manage the keys that may debit a bank's accounts, and serve one over HTTP.",
     subcommands = {
       GatewayCommand.Add.class,
       GatewayLimitCommand.class,
       GatewayCommand.ListGateways.class,
-      GatewayCommand.Revoke.class
+      GatewayCommand.Revoke.class,
+      ServeCommand.class
     },
     footer = "  zinnia gateway revoke 0:2 --admin-key admin.key --genesis genesis.json")
 public final class GatewayCommand extends BaseCommand {

@@ -2,13 +2,14 @@ package org.zinnia.cli.csv;
 
 import com.google.common.base.CharMatcher;
 import com.google.common.collect.Lists;
+import com.google.common.io.ByteSource;
+import com.google.common.io.MoreFiles;
 import java.io.BufferedReader;
 import java.io.IOException;
 import java.io.InputStreamReader;
 import java.io.Reader;
 import java.math.BigInteger;
 import java.nio.charset.Charset;
-import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -92,16 +93,18 @@ public record CsvTable(
 
   /** Skips rows without any value. Errors name the row as a spreadsheet numbers it. */
   public void visitRows(Path file, Consumer<Row> visitor) throws IOException {
-    visitRows(file, row -> row, visitor);
+    visitRows(file.toString(), MoreFiles.asByteSource(file), row -> row, visitor);
   }
 
   /**
-   * Like the other overload. {@code parser} runs on several threads, and {@code visitor} in the
-   * order of the rows. The error is that of the first invalid row.
+   * Like the other overload, for the {@code source} that errors call {@code name}. {@code parser}
+   * runs on several threads, and {@code visitor} in the order of the rows. The error is that of the
+   * first invalid row.
    */
-  public <T> void visitRows(Path file, Function<Row, T> parser, Consumer<T> visitor)
+  public <T> void visitRows(
+      String name, ByteSource source, Function<Row, T> parser, Consumer<T> visitor)
       throws IOException {
-    char delimiter = statedDelimiter == null ? detectDelimiter(file) : statedDelimiter;
+    char delimiter = statedDelimiter == null ? detectDelimiter(source) : statedDelimiter;
     int rowNumber = 1;
     boolean hasDataRow = false;
     List<String> header = new ArrayList<>();
@@ -111,7 +114,7 @@ public record CsvTable(
           checkEnclosedRows(cells, delimiter);
           return parser.apply(parseRow(header, cells, delimiter));
         };
-    try (Reader input = openReader(file);
+    try (Reader input = openReader(source);
         MappingIterator<String[]> rows =
             MAPPER
                 .readerFor(String[].class)
@@ -126,32 +129,32 @@ public record CsvTable(
           continue;
         }
         if (header.isEmpty()) {
-          runForRow(file, rowNumber, () -> header.addAll(parseHeader(cells)));
+          runForRow(name, rowNumber, () -> header.addAll(parseHeader(cells)));
         } else {
           chunk.add(new NumberedRow(rowNumber, cells));
           hasDataRow = true;
         }
         if (chunk.size() == CHUNK_ROW_COUNT) {
-          visitChunk(file, chunk, cellParser, visitor);
+          visitChunk(name, chunk, cellParser, visitor);
         }
       }
     } catch (JacksonException exception) {
-      visitChunk(file, chunk, cellParser, visitor);
+      visitChunk(name, chunk, cellParser, visitor);
       throw new InvalidDataException(
-          file + ", row " + rowNumber + ": invalid CSV: " + exception.getOriginalMessage());
+          name + ", row " + rowNumber + ": invalid CSV: " + exception.getOriginalMessage());
     }
-    visitChunk(file, chunk, cellParser, visitor);
+    visitChunk(name, chunk, cellParser, visitor);
     InvalidDataException.require(
-        hasDataRow, "%s has no data row; expected the columns %s", file, requiredColumns);
+        hasDataRow, "%s has no data row; expected the columns %s", name, requiredColumns);
   }
 
   /** Empties {@code chunk}. */
   private static <T> void visitChunk(
-      Path file, List<NumberedRow> chunk, Function<List<String>, T> parser, Consumer<T> visitor) {
+      String name, List<NumberedRow> chunk, Function<List<String>, T> parser, Consumer<T> visitor) {
     List<Runnable> visits =
         chunk.parallelStream().map(row -> prepareVisit(row.cells, parser, visitor)).toList();
     for (int index = 0; index < visits.size(); index++) {
-      runForRow(file, chunk.get(index).number, visits.get(index));
+      runForRow(name, chunk.get(index).number, visits.get(index));
     }
     chunk.clear();
   }
@@ -169,16 +172,16 @@ public record CsvTable(
     }
   }
 
-  private static void runForRow(Path file, int rowNumber, Runnable action) {
+  private static void runForRow(String name, int rowNumber, Runnable action) {
     try {
       action.run();
     } catch (InvalidDataException exception) {
-      throw new InvalidDataException(file + ", row " + rowNumber + ": " + exception.getMessage());
+      throw new InvalidDataException(name + ", row " + rowNumber + ": " + exception.getMessage());
     }
   }
 
-  private static char detectDelimiter(Path file) throws IOException {
-    try (BufferedReader input = new BufferedReader(openReader(file))) {
+  private static char detectDelimiter(ByteSource source) throws IOException {
+    try (BufferedReader input = new BufferedReader(openReader(source))) {
       String header =
           input
               .lines()
@@ -195,10 +198,10 @@ public record CsvTable(
    * Every column that is interpreted accepts only ASCII, so a byte that is not UTF-8 is either
    * refused there or is in an ignored column.
    */
-  private static Reader openReader(Path file) throws IOException {
+  private static Reader openReader(ByteSource source) throws IOException {
     BOMInputStream input =
         BOMInputStream.builder()
-            .setInputStream(Files.newInputStream(file))
+            .setInputStream(source.openStream())
             .setByteOrderMarks(ByteOrderMark.UTF_8, ByteOrderMark.UTF_16LE, ByteOrderMark.UTF_16BE)
             .get();
     return new InputStreamReader(

@@ -30,6 +30,18 @@ public final class WaitOptions {
       description = "How long to wait for the next receipt.")
   private int timeoutSeconds = 30;
 
+  /** For picocli, which sets the options. */
+  public WaitOptions() {}
+
+  public WaitOptions(SubmissionResult.Finality finality, int timeoutSeconds) {
+    this.finality = finality;
+    this.timeoutSeconds = timeoutSeconds;
+  }
+
+  public SubmissionResult.Finality getFinality() {
+    return finality;
+  }
+
   public Duration getTimeout() {
     return Duration.ofSeconds(timeoutSeconds);
   }

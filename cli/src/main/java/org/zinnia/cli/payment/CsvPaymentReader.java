@@ -1,12 +1,11 @@
 package org.zinnia.cli.payment;
 
+import com.google.common.io.ByteSource;
+import com.google.common.io.MoreFiles;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.Currency;
-import java.util.HashMap;
 import java.util.List;
-import java.util.Map;
-import java.util.UUID;
 import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 import org.zinnia.cli.base.Inputs;
@@ -24,28 +23,18 @@ public record CsvPaymentReader(
       Pattern.compile("[0-9]([.,][0-9]+)?[Ee]\\+[0-9]+");
 
   public List<Payment> readPayments(Path file) throws IOException {
+    return readPayments(file.toString(), MoreFiles.asByteSource(file));
+  }
+
+  /** {@code name} stands for {@code source} in error messages. */
+  public List<Payment> readPayments(String name, ByteSource source) throws IOException {
     PaymentList payments = new PaymentList();
-    Map<UUID, String> idsByReference = new HashMap<>();
     new CsvTable(
             List.of("id", "debit_index", "credit_bic", "credit_index", "amount", "currency"),
             List.of("reference", "not_after"),
             delimiter)
-        .visitRows(
-            file,
-            this::parsePayment,
-            payment -> {
-              payments.addPayment(payment);
-              UUID reference = payment.transfer().reference();
-              String earlierId =
-                  reference.equals(Payment.NO_REFERENCE)
-                      ? null
-                      : idsByReference.putIfAbsent(reference, payment.id());
-              if (earlierId != null) {
-                throw new InvalidDataException(
-                    "\"%s\" and \"%s\" have the same reference".formatted(earlierId, payment.id()));
-              }
-            });
-    InvalidDataException.require(payments.getCount() > 0, "%s has no transfers", file);
+        .visitRows(name, source, this::parsePayment, payments::addPaymentWithUniqueReference);
+    InvalidDataException.require(payments.getCount() > 0, "%s has no transfers", name);
     return payments.listPayments();
   }
 

@@ -1,9 +1,10 @@
 package org.zinnia.cli.payment;
 
 import com.google.common.base.Throwables;
+import com.google.common.io.ByteSource;
+import com.google.common.io.MoreFiles;
 import com.prowidesoftware.swift.model.mx.dic.SupplementaryData1;
 import jakarta.xml.bind.JAXBException;
-import java.io.BufferedInputStream;
 import java.io.IOException;
 import java.io.InputStream;
 import java.lang.reflect.ParameterizedType;
@@ -32,6 +33,11 @@ public record PacsReader(BankDirectory banks) {
   public PacsMessage readMessage(Path file) throws IOException {
     InvalidDataException.require(
         Files.size(file) <= MAXIMUM_FILE_BYTES, "%s is larger than 1 GiB", file);
+    return readMessage(file.toString(), MoreFiles.asByteSource(file));
+  }
+
+  /** {@code name} stands for {@code source} in error messages. */
+  public PacsMessage readMessage(String name, ByteSource source) throws IOException {
     XMLInputFactory factory = XMLInputFactory.newDefaultFactory();
     factory.setProperty(XMLInputFactory.SUPPORT_DTD, false);
     factory.setProperty(XMLInputFactory.IS_SUPPORTING_EXTERNAL_ENTITIES, false);
@@ -39,7 +45,7 @@ public record PacsReader(BankDirectory banks) {
     factory.setProperty("jdk.xml.totalEntitySizeLimit", 0);
     factory.setProperty("jdk.xml.maxGeneralEntitySizeLimit", 0);
     XMLStreamReader reader = null;
-    try (InputStream input = new BufferedInputStream(Files.newInputStream(file))) {
+    try (InputStream input = source.openBufferedStream()) {
       reader = factory.createXMLStreamReader(input);
       PacsKind kind = skipToMessage(reader);
       if (kind == null) {
@@ -52,7 +58,7 @@ public record PacsReader(BankDirectory banks) {
     } catch (XMLStreamException | JAXBException | InvalidDataException exception) {
       int line = reader == null ? 1 : reader.getLocation().getLineNumber();
       throw new InvalidDataException(
-          file + (line > 0 ? ", line " + line : "") + ": " + describeError(exception));
+          name + (line > 0 ? ", line " + line : "") + ": " + describeError(exception));
     }
   }
 

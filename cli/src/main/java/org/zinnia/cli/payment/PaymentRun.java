@@ -1,11 +1,13 @@
 package org.zinnia.cli.payment;
 
+import com.google.common.collect.Comparators;
 import com.google.common.collect.Iterators;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.ArrayList;
 import java.util.Iterator;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
 import java.util.concurrent.Future;
 import java.util.function.Consumer;
@@ -14,12 +16,12 @@ import org.jspecify.annotations.Nullable;
 import org.zinnia.cli.base.CommandException;
 import org.zinnia.cli.base.ExitCodes;
 import org.zinnia.cli.option.WaitOptions;
+import org.zinnia.client.GatewayClient;
 import org.zinnia.client.OrderTooOldException;
 import org.zinnia.client.PaymentConflictException;
 import org.zinnia.client.PaymentLookup;
 import org.zinnia.client.Submission;
 import org.zinnia.client.SubmissionResult;
-import org.zinnia.protocol.codec.InvalidDataException;
 import org.zinnia.protocol.entry.Ids;
 import org.zinnia.protocol.entry.Operation;
 import org.zinnia.protocol.entry.Outcome;
@@ -59,11 +61,14 @@ public final class PaymentRun {
 
   private final List<Row> rows;
 
+  /** The result of {@link ReturnCheck#checkReturns}. */
+  private Map<String, Instant> originalTimes = Map.of();
+
   private PaymentRun(List<Row> rows) {
     this.rows = rows;
   }
 
-  /** Throws {@link InvalidDataException} if the log has one of the keys with other values. */
+  /** Throws {@link KeyConflictException} if the log has one of the keys with other values. */
   public static PaymentRun lookUpPayments(
       List<Payment> payments, @Nullable Instant createdAt, PaymentLookups lookups)
       throws InterruptedException {
@@ -91,7 +96,8 @@ public final class PaymentRun {
         receipt = formerReceipt;
       }
       if (receipt != null && payment.conflictsWith(receipt.content())) {
-        throw new InvalidDataException(
+        throw new KeyConflictException(
+            receipt,
             "the id of \"%s\" was used for a different transfer: %s; nothing was sent"
                 .formatted(payment.id(), describeEntry(receipt)));
       }
@@ -170,9 +176,23 @@ public final class PaymentRun {
     }
   }
 
-  /** Returns the payments whose keys the log lacks. */
-  public List<Payment> listNewPayments() {
-    return rows.stream().filter(row -> row.earlierReceipt == null).map(row -> row.payment).toList();
+  /** Throws unless the log justifies each return whose key it lacks. */
+  public void checkReturns(ReturnCheck check) throws InterruptedException {
+    originalTimes =
+        check.checkReturns(
+            rows.stream()
+                .filter(row -> row.earlierReceipt == null)
+                .map(row -> row.payment)
+                .toList());
+  }
+
+  /** Call {@link #checkReturns} first, because a return is as old as its original. */
+  public Submission submitPayment(GatewayClient client, Payment payment, Instant createdAt) {
+    return client.submit(
+        payment.idempotencyKey(),
+        payment.transfer(),
+        Comparators.min(
+            createdAt, originalTimes.getOrDefault(payment.idempotencyKey(), createdAt)));
   }
 
   /**

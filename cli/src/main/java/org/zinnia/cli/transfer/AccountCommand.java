@@ -6,15 +6,13 @@ import org.zinnia.cli.base.CommandException;
 import org.zinnia.cli.base.ExitCodes;
 import org.zinnia.cli.base.FieldTable;
 import org.zinnia.cli.option.CallerOptions;
+import org.zinnia.cli.payment.AccountJson;
 import org.zinnia.client.ClientRuntime;
 import org.zinnia.client.QueryClient;
 import org.zinnia.client.grpc.Wire;
-import org.zinnia.protocol.chain.Statement;
 import org.zinnia.protocol.codec.InvalidDataException;
 import org.zinnia.protocol.document.IdParser;
-import org.zinnia.protocol.entry.Currency;
 import org.zinnia.protocol.entry.Ids;
-import org.zinnia.protocol.receipt.AccountProof;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
@@ -67,7 +65,9 @@ public final class AccountCommand extends BaseCommand {
       try (ClientRuntime runtime = caller.createRuntime()) {
         QueryClient client = caller.createQueryClient(runtime);
         ObjectNode json =
-            verifiesProof ? readProvenAccount(client, accountId) : readAccount(client, accountId);
+            verifiesProof
+                ? AccountJson.describeProof(fetchProvenAccount(client, accountId))
+                : readAccount(client, accountId);
         printResult(json, FieldTable.formatFields(json));
       }
       return ExitCodes.SUCCESS;
@@ -75,43 +75,11 @@ public final class AccountCommand extends BaseCommand {
 
     private ObjectNode readAccount(QueryClient client, long accountId) {
       Wire.GetAccountResponse response = client.getAccount(accountId);
-      Wire.ReplicaView view = response.getView();
-      if (!response.hasAccount() && view.getStale()) {
-        throw new CommandException(
-            ExitCodes.UNAVAILABLE,
-            "the replica's state at height %d is stale, and lacks account %s, which may exist"
-                .formatted(view.getHeight(), account));
+      ObjectNode json = AccountJson.describeResponse(accountId, response);
+      if (json == null) {
+        throw new InvalidDataException(AccountJson.describeAbsence(accountId, response));
       }
-      InvalidDataException.require(
-          response.hasAccount(),
-          "account %s does not exist at height %d",
-          account,
-          view.getHeight());
-      Wire.Account value = response.getAccount();
-      return describeAccount(value.getCurrency(), value.getBalance(), value.getCreditLimit())
-          .put("epoch", view.getEpoch())
-          .put("height", view.getHeight())
-          .put("stale", view.getStale());
-    }
-
-    private ObjectNode readProvenAccount(QueryClient client, long accountId) {
-      QueryClient.ProvenAccount proven = fetchProvenAccount(client, accountId);
-      Statement checkpoint = proven.checkpoint().statement();
-      AccountProof proof = proven.proof();
-      return describeAccount(
-              Currency.formatCode(proof.getCurrency()), proof.getBalance(), proof.getCreditLimit())
-          .put("epoch", checkpoint.epoch())
-          .put("height", checkpoint.getHeight())
-          .put("stale", proven.isStale());
-    }
-
-    private ObjectNode describeAccount(String currency, long balance, long creditLimit) {
-      return createObject()
-          .put("account", account)
-          .put("currency", currency)
-          .put("balance", Long.toString(balance))
-          .put("credit_limit", Long.toString(creditLimit))
-          .put("verified", verifiesProof);
+      return json;
     }
   }
 }

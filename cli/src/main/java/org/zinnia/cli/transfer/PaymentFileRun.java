@@ -1,10 +1,8 @@
 package org.zinnia.cli.transfer;
 
-import com.google.common.collect.Comparators;
 import java.io.IOException;
 import java.time.Instant;
 import java.util.List;
-import java.util.Map;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import org.zinnia.cli.base.CommandException;
@@ -66,14 +64,12 @@ record PaymentFileRun(
       return ExitCodes.SUCCESS;
     }
     PaymentRun run;
-    Map<String, Instant> originalTimes;
     try {
       PaymentLookups lookups = new PaymentLookups(queries, waitOptions.getTimeout(), progress);
       run = PaymentRun.lookUpPayments(content.payments(), content.createdAt(), lookups);
-      originalTimes =
-          action == Action.SUBMIT
-              ? new ReturnCheck(lookups, accounts).checkReturns(run.listNewPayments())
-              : Map.of();
+      if (action == Action.SUBMIT) {
+        run.checkReturns(new ReturnCheck(lookups, accounts));
+      }
     } catch (UnavailableException exception) {
       progress.accept(
           "Nothing was sent, because the file cannot be compared with the log: %s. An earlier run may have paid it; repeat the command."
@@ -92,7 +88,7 @@ record PaymentFileRun(
           "repeated_count", run.listResults().stream().filter(PaymentResult::isRepeated).count());
       return ExitCodes.SUCCESS;
     }
-    return sendPayments(content, run, originalTimes, summary);
+    return sendPayments(content, run, summary);
   }
 
   /**
@@ -113,12 +109,7 @@ record PaymentFileRun(
     }
   }
 
-  /** {@code originalTimes} is the result of {@link ReturnCheck#checkReturns}. */
-  private int sendPayments(
-      PaymentFileOptions.Content content,
-      PaymentRun run,
-      Map<String, Instant> originalTimes,
-      ObjectNode summary)
+  private int sendPayments(PaymentFileOptions.Content content, PaymentRun run, ObjectNode summary)
       throws IOException, InterruptedException {
     Instant submissionTime = content.getSubmissionTime();
     try (GatewayClient client = caller.createClientBuilder(runtime).open()) {
@@ -126,14 +117,7 @@ record PaymentFileRun(
           run.settlePayments(
               payment ->
                   switch (action) {
-                    case SUBMIT ->
-                        client.submit(
-                            payment.idempotencyKey(),
-                            payment.transfer(),
-                            Comparators.min(
-                                submissionTime,
-                                originalTimes.getOrDefault(
-                                    payment.idempotencyKey(), submissionTime)));
+                    case SUBMIT -> run.submitPayment(client, payment, submissionTime);
                     case CANCEL ->
                         client.cancel(
                             EntryId.fromKey(payment.idempotencyKey()), content.createdAt());

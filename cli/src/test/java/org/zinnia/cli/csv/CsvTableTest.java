@@ -3,6 +3,7 @@ package org.zinnia.cli.csv;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import com.google.common.io.MoreFiles;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -34,7 +35,10 @@ class CsvTableTest {
     assertThatThrownBy(
             () ->
                 table.visitRows(
-                    file, row -> row.getInteger("number", 0, VALID_ROW_COUNT), numbers::add))
+                    file.toString(),
+                    MoreFiles.asByteSource(file),
+                    row -> row.getInteger("number", 0, VALID_ROW_COUNT),
+                    numbers::add))
         .hasMessageContaining("row 20003: number is \"x\"");
 
     assertThat(numbers).isEqualTo(expected);

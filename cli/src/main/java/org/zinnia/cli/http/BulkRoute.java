@@ -1,0 +1,227 @@
+package org.zinnia.cli.http;
+
+import com.google.common.io.ByteSource;
+import java.io.BufferedWriter;
+import java.io.ByteArrayOutputStream;
+import java.io.IOException;
+import java.io.OutputStreamWriter;
+import java.io.Writer;
+import java.nio.charset.StandardCharsets;
+import java.nio.file.Path;
+import java.time.Instant;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.concurrent.RejectedExecutionException;
+import org.jspecify.annotations.Nullable;
+import org.zinnia.cli.option.WaitOptions;
+import org.zinnia.cli.payment.BankDirectory;
+import org.zinnia.cli.payment.CsvPaymentReader;
+import org.zinnia.cli.payment.JsonPaymentReader;
+import org.zinnia.cli.payment.KeyConflictException;
+import org.zinnia.cli.payment.PacsMessage;
+import org.zinnia.cli.payment.PacsReader;
+import org.zinnia.cli.payment.Payment;
+import org.zinnia.cli.payment.PaymentLookups;
+import org.zinnia.cli.payment.PaymentResult;
+import org.zinnia.cli.payment.PaymentRun;
+import org.zinnia.cli.payment.ResultsCsv;
+import org.zinnia.cli.payment.ReturnCheck;
+import org.zinnia.cli.payment.StatusReport;
+import org.zinnia.client.UnavailableException;
+import org.zinnia.protocol.codec.InvalidDataException;
+import tools.jackson.core.JsonGenerator;
+
+/**
+ * Pays a JSON array, a CSV file or an ISO 20022 message with the checks of 'transfer submit', and
+ * answers in the same format.
+ */
+record BulkRoute(LogAccess log, @Nullable Path settlementAccountsFile) {
+  static final int MAXIMUM_BODY_LENGTH = 64 << 20;
+
+  private static final String BODY_NAME = "the body";
+  private static final String CSV_TYPE = "text/csv";
+  private static final String XML_TYPE = "application/xml";
+
+  /** A CSV row of 25 bytes becomes a payment of 400. */
+  private static final int PARSED_BYTES_PER_BYTE = 16;
+
+  /** A payment's lookup, result and row in the response. Its submission is counted separately. */
+  private static final int PAYMENT_BYTES = 2 << 10;
+
+  /**
+   * The payments of a request.
+   *
+   * @param creationTimes by key, for the payments that have their own
+   * @param createdAt for all others
+   */
+  private record Content(
+      String mediaType,
+      List<Payment> payments,
+      Map<String, Instant> creationTimes,
+      @Nullable Instant createdAt,
+      @Nullable PacsMessage message) {}
+
+  /** Blocks. */
+  Response submitPayments(Request request) throws IOException, InterruptedException {
+    WaitOptions wait = request.getWaitOptions();
+    long parsedBytes = (long) PARSED_BYTES_PER_BYTE * request.body().length;
+    request.memory().requireBytes(parsedBytes);
+    Content content = readContent(request);
+    int count = content.payments.size();
+    request.memory().requireBytes((long) PAYMENT_BYTES * count + request.body().length);
+    if (count > log.maximumOpenCount()) {
+      throw new ProblemException(
+          413,
+          "the body has %d payments, and the gateway's limit is %d; split it"
+              .formatted(count, log.maximumOpenCount()));
+    }
+    log.requireCapacity(count);
+    PaymentRun run;
+    try {
+      run = compareWithLog(content, wait);
+    } catch (UnavailableException exception) {
+      return reportResults(
+          content,
+          content.payments.stream().map(PaymentResult::createUnknown).toList(),
+          wait,
+          exception);
+    }
+    Instant defaultTime = Objects.requireNonNullElseGet(content.createdAt, Instant::now);
+    RejectedExecutionException failure = null;
+    try {
+      run.settlePayments(
+          payment ->
+              run.submitPayment(
+                  log.client(),
+                  payment,
+                  content.creationTimes.getOrDefault(payment.idempotencyKey(), defaultTime)),
+          wait,
+          _ -> {});
+    } catch (RejectedExecutionException exception) {
+      failure = exception;
+    }
+    return reportResults(content, run.listResults(), wait, failure);
+  }
+
+  private Content readContent(Request request) throws IOException {
+    Instant createdAt = JsonPaymentReader.parseCreationTime(request.findParameter("created_at"));
+    boolean hasDecimalComma = request.getFlag("decimal_comma");
+    ByteSource body = ByteSource.wrap(request.body());
+    return switch (request.mediaType()) {
+      case Response.JSON_TYPE -> {
+        JsonPaymentReader.Orders orders = JsonPaymentReader.readOrders(request.body());
+        yield new Content(
+            Response.JSON_TYPE, orders.payments(), orders.creationTimes(), createdAt, null);
+      }
+      case CSV_TYPE -> {
+        CsvPaymentReader reader =
+            new CsvPaymentReader(listBanks(), log.getBank(), null, hasDecimalComma);
+        yield new Content(
+            CSV_TYPE, reader.readPayments(BODY_NAME, body), Map.of(), createdAt, null);
+      }
+      case XML_TYPE, "text/xml" -> {
+        InvalidDataException.require(
+            createdAt == null,
+            "created_at is not for a message, whose creation time is its CreDtTm");
+        BankDirectory banks = listBanks();
+        if (settlementAccountsFile != null) {
+          banks.readSettlementAccounts(settlementAccountsFile, null);
+        }
+        PacsMessage message = new PacsReader(banks).readMessage(BODY_NAME, body);
+        yield new Content(XML_TYPE, message.payments(), Map.of(), message.creationTime(), message);
+      }
+      default ->
+          throw new ProblemException(
+              415,
+              "Content-Type is \"%s\"; expected %s, %s or %s"
+                  .formatted(request.mediaType(), Response.JSON_TYPE, CSV_TYPE, XML_TYPE));
+    };
+  }
+
+  /** A new member that this process does not know would be taken for the clearing house. */
+  private BankDirectory listBanks() {
+    return new BankDirectory(LogAccess.readReplicas(log.paymentQueries()::listEpochs).getMembers());
+  }
+
+  private PaymentRun compareWithLog(Content content, WaitOptions wait) throws InterruptedException {
+    log.accounts().checkPayments(content.payments, log.getBank());
+    PaymentLookups lookups = new PaymentLookups(log.paymentQueries(), wait.getTimeout(), _ -> {});
+    // Any creation time makes the replicas search beyond the retention.
+    Instant createdAt = content.creationTimes.values().stream().findAny().orElse(content.createdAt);
+    PaymentRun run;
+    try {
+      run = PaymentRun.lookUpPayments(content.payments, createdAt, lookups);
+    } catch (KeyConflictException conflict) {
+      String detail = String.valueOf(conflict.getMessage());
+      throw conflict.getReceipt().blockProof().isFinal()
+          ? ProblemException.ofConflict(detail, conflict.getReceipt())
+          : new UnavailableException(detail + ", and that receipt is not final");
+    } catch (InvalidDataException refusal) {
+      throw LogAccess.convertRefusal(refusal);
+    }
+    run.checkReturns(new ReturnCheck(lookups, log.accounts()));
+    return run;
+  }
+
+  /** {@code failure} is why some payments were not sent. */
+  private Response reportResults(
+      Content content, List<PaymentResult> results, WaitOptions wait, @Nullable Throwable failure)
+      throws IOException {
+    int statusCode = results.stream().allMatch(row -> isDecided(row, wait)) ? 200 : 202;
+    if (content.mediaType.equals(Response.JSON_TYPE)) {
+      String cause =
+          failure == null
+              ? UnknownReason.describeDelay(log.client().getStatus())
+              : String.valueOf(failure.getMessage());
+      return Response.ofJson(
+          statusCode,
+          Response.JSON_TYPE,
+          json -> {
+            json.writeStartArray();
+            results.forEach(row -> writeRow(json, row, wait, failure, cause));
+            json.writeEndArray();
+          });
+    }
+    ByteArrayOutputStream output = new ByteArrayOutputStream();
+    try (Writer writer =
+        new BufferedWriter(new OutputStreamWriter(output, StandardCharsets.UTF_8))) {
+      if (content.message == null) {
+        ResultsCsv.writeResults(writer, results);
+      } else {
+        StatusReport.writeResults(writer, content.message, results);
+      }
+    }
+    return new Response(statusCode, content.mediaType + "; charset=utf-8", output.toByteArray());
+  }
+
+  private static boolean isDecided(PaymentResult row, WaitOptions wait) {
+    return row.isFinal() || wait.isSettled(row.result());
+  }
+
+  private static void writeRow(
+      JsonGenerator json,
+      PaymentResult row,
+      WaitOptions wait,
+      @Nullable Throwable failure,
+      String cause) {
+    json.writeStartObject().writeStringProperty("key", row.payment().idempotencyKey());
+    switch (row.failure()) {
+      // REJECTED would invite another payment, although the key can be paid with other values.
+      case KEY_CONFLICT ->
+          json.writeStringProperty("outcome", "CONFLICT").writeStringProperty("finality", "FINAL");
+      case TOO_OLD -> ResultJson.writeUnknownFields(json, UnknownReason.TOO_OLD, "");
+      case AMBIGUOUS_RETURN ->
+          throw new IllegalStateException("a JSON payment is no return: " + row);
+      case null -> {
+        if (isDecided(row, wait)) {
+          ResultJson.writeDecidedFields(json, row.result());
+        } else {
+          ResultJson.writeUnknownFields(
+              json, UnknownReason.classifyResult(row.result(), failure), cause);
+        }
+      }
+    }
+    json.writeEndObject();
+  }
+}
