@@ -79,4 +79,14 @@ What remains:
 - Hashing follows the changed pages, not the changed accounts. Sixteen pages at once in vector lanes would save an estimated third. Near a billion accounts, a root would take longer than the interval of 5 s.
 - Taking a snapshot stops the core for 15 to 23 ms, because it visits every page.
 - While no checkpoint is certified, restart snapshots are whole, and twice their length of log apart. A start then takes longer than 10 s.
-- A bank can have only 16.7 million accounts. That limit also bounds the memory that a faulty bank can claim, so it was not raised.
+
+## More than 16.7 million accounts in a bank
+
+The limit also bounds the memory that a faulty bank can claim at every replica: 300 MB.
+
+| Option | Verdict |
+|---|---|
+| A higher constant | At 134 million accounts, ten faulty banks could claim 24 GB. |
+| A pool that all banks share | One faulty bank could take all of it, and the pool must still fit the smallest replica. |
+| A value in the genesis alone | A running chain could never grow. |
+| **A decision of the consortium for one bank, and any size in the genesis** | Chosen. Those who provide the memory approve it. A limit only rises, so the decision needs no date. |

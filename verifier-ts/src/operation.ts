@@ -113,6 +113,7 @@ const LAYOUTS = {
     fields: defineStructure({ retention: RETENTION, version_millis: I64 }),
     byteCount: 24,
   },
+  approve_account_limit: { fields: defineStructure({ bank: U8, page_count: I32 }), byteCount: 5 },
 };
 
 type Kind = keyof typeof LAYOUTS;

@@ -83,6 +83,7 @@ const VECTOR_NAMES: [Codec<unknown>, string[]][] = [
       "import",
       "complete_import",
       "approve_retention",
+      "approve_account_limit",
       "malformed",
     ],
   ],

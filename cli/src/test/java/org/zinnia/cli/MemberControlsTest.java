@@ -155,6 +155,16 @@ class MemberControlsTest {
     assertThat(banks.runJson(0, "account get 0:0" + GATEWAY).get("balance").asString())
         .isEqualTo("994");
 
+    String firstRetention = "proposal" + proposalCount + ".json";
+    approveProposal("retention --retention-time 7d --retention-entries 9", 0, 1, 2);
+    approveProposal("retention --retention-time 2d --retention-entries 9", 0, 1, 2);
+    banks.assertError(1, "proposal submit @" + firstRetention + GENESIS, "is obsolete");
+    banks.assertError(
+        1,
+        "proposal create account-limit 0 --accounts 5 --output @few.json" + GENESIS,
+        "must be above 16777216");
+    approveProposal("account-limit 0 --accounts 100000000", 0, 1, 2);
+
     approveProposal("suspend-bank 0", 1, 2, 3);
     assertThat(
             banks

@@ -22,6 +22,7 @@ import org.zinnia.protocol.codec.InvalidDataException;
 import org.zinnia.protocol.crypto.PublicKey;
 import org.zinnia.protocol.entry.Batch;
 import org.zinnia.protocol.entry.Outcome;
+import org.zinnia.protocol.entry.Retention;
 import org.zinnia.protocol.epoch.CommitteeChange;
 import org.zinnia.protocol.epoch.EpochRecord;
 import org.zinnia.protocol.epoch.Waiver;
@@ -313,6 +314,11 @@ public final class Replica {
   /** Reads the committed state. */
   public boolean isBankSuspended(int bank) {
     return parts.executor.getLedger().isSuspended(bank, parts.executor.getCommittedId().height());
+  }
+
+  /** Reads the committed state. */
+  public Retention getRetention() {
+    return parts.executor.getLedger().findRetention(parts.executor.getCommittedId().height());
   }
 
   /** Reads the committed state, but the used numbers include those of uncommitted blocks. */

@@ -174,6 +174,11 @@ public final class Ledger {
     return state.getPayments().getRetention();
   }
 
+  /** Returns the retention after the block at {@code blockHeight}, which can still be undone. */
+  public Retention findRetention(long blockHeight) {
+    return adminExecutor.findRetention(blockHeight);
+  }
+
   /** Returns the height of the first block of version 4, or 0 if there is none yet. */
   public long getUpgradeHeight() {
     return state.getPayments().getUpgradeHeight();

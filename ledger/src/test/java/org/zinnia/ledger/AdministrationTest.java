@@ -148,7 +148,7 @@ class AdministrationTest {
 
   @Test
   void limitsAccountPagesInABank() {
-    int accountCount = (LedgerLimits.MAXIMUM_PAGES_PER_BANK - 1) * AccountPage.SIZE;
+    int accountCount = (Operation.ApproveAccountLimit.DEFAULT_PAGE_COUNT - 1) * AccountPage.SIZE;
     var fullChain =
         new TestChain(
             createGenesis(new Genesis.AccountRange(AccountPage.SIZE, accountCount, EUR, 0, 0)));
@@ -161,6 +161,42 @@ class AdministrationTest {
                     0,
                     new Operation.OpenAccount(Ids.createAccountId(1, -1), EUR))))
         .containsExactly(REJECTED_LIMIT_EXCEEDED, APPLIED, APPLIED);
+  }
+
+  @Test
+  void raisesTheAccountLimitOfOneBankAtAnAdminQuorum() {
+    int genesisPageCount = Operation.ApproveAccountLimit.DEFAULT_PAGE_COUNT + 5;
+    var wideChain =
+        new TestChain(
+            createGenesis(
+                new Genesis.AccountRange(
+                    AccountPage.SIZE, (genesisPageCount - 1) * AccountPage.SIZE, EUR, 0, 0)));
+    var first = new Operation.OpenAccount(Ids.createAccountId(0, -1), EUR);
+    var second = new Operation.OpenAccount(Ids.createAccountId(0, -1_000), EUR);
+    wideChain.executeEntries(
+        Fixtures.createApprovals(0, new Operation.ApproveAccountLimit(1, 50_000)));
+    var approvals =
+        Fixtures.createApprovals(1, new Operation.ApproveAccountLimit(0, genesisPageCount + 1));
+    assertThat(wideChain.executeEntries(approvals[0], approvals[1], createEntry(ADMIN, 2, first)))
+        .containsExactly(APPLIED, APPLIED, REJECTED_LIMIT_EXCEEDED);
+
+    assertThat(
+            wideChain.executeEntries(
+                approvals[2], createEntry(ADMIN, 3, first), createEntry(ADMIN, 4, second)))
+        .containsExactly(APPLIED, APPLIED, REJECTED_LIMIT_EXCEEDED);
+
+    var snapshot = wideChain.ledger.takeSnapshot();
+    assertThat(wideChain.restoreLedger(snapshot).takeSnapshot().getStateRoot())
+        .isEqualTo(snapshot.getStateRoot());
+    assertThat(
+            wideChain.executeEntries(
+                createEntry(ADMIN, 5, new Operation.ApproveAccountLimit(0, genesisPageCount)),
+                createEntry(ADMIN, 6, new Operation.ApproveAccountLimit(0, Integer.MAX_VALUE)),
+                createEntry(ADMIN, 7, new Operation.ApproveAccountLimit(99, 50_000))))
+        .containsExactly(REJECTED_ALREADY_EXISTS, REJECTED_MALFORMED, REJECTED_MALFORMED);
+    wideChain.rollBackTo(2);
+    assertThat(wideChain.executeEntries(createEntry(ADMIN, 3, first)))
+        .containsExactly(REJECTED_LIMIT_EXCEEDED);
   }
 
   @Test

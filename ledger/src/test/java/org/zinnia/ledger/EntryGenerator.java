@@ -120,7 +120,8 @@ final class EntryGenerator {
       case 0, 1, 2 -> new Operation.ApproveSuspension(0, version % 2 == 0, version);
       case 3, 4 -> new Operation.ApproveCreditLimit(Fixtures.PAYER, version % 2 * 50L, version);
       case 5 ->
-          switch (random.nextInt(3)) {
+          switch (random.nextInt(4)) {
+            case 3 -> new Operation.ApproveAccountLimit(version % 2, 40_000 + version % 5);
             case 0 -> new Operation.ApproveDeadlines();
             case 1 -> new Operation.CompleteImport();
             default ->

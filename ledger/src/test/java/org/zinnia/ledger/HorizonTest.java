@@ -201,6 +201,8 @@ class HorizonTest {
     chain.executeEntries(approvals[2]);
     executeCancels(20 * DAY, 4);
 
+    assertThat(chain.ledger.findRetention(3)).isEqualTo(RETENTION);
+    assertThat(chain.ledger.findRetention(4)).isEqualTo(longer);
     assertThat(chain.restoreLedger(chain.ledger.takeSnapshot()).getRetention()).isEqualTo(longer);
     assertThat(chain.ledger.getHorizon())
         .as("the larger margin expires no order")

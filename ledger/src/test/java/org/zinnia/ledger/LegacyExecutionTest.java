@@ -100,7 +100,8 @@ class LegacyExecutionTest {
                     GATEWAY, 0, new Operation.Malformed("7f%016x%016x%016x".formatted(1, 2, 3))),
                 createEntry(GATEWAY, 1, new Operation.Import(GATEWAY, 0)),
                 createEntry(ADMIN, 0, new Operation.CompleteImport()),
-                createEntry(ADMIN, 1, new Operation.ApproveRetention(Retention.DEFAULT, 1))))
+                createEntry(ADMIN, 1, new Operation.ApproveRetention(Retention.DEFAULT, 1)),
+                createEntry(ADMIN, 2, new Operation.ApproveAccountLimit(0, 40_000))))
         .containsOnly(REJECTED_MALFORMED);
     assertThat(chain.ledger.getGateway(GATEWAY).getFirstUnusedSequence()).isEqualTo(2);
   }

@@ -7,11 +7,13 @@ import java.util.List;
 import org.jspecify.annotations.Nullable;
 import org.zinnia.cli.base.Inputs;
 import org.zinnia.client.ClientRuntime;
+import org.zinnia.protocol.codec.InvalidDataException;
 import org.zinnia.protocol.committee.Member;
 import org.zinnia.protocol.document.IdParser;
 import org.zinnia.protocol.document.KeyFiles;
 import org.zinnia.protocol.document.Proposal;
 import org.zinnia.protocol.entry.Operation;
+import org.zinnia.protocol.entry.Operation.ApproveAccountLimit;
 import org.zinnia.protocol.epoch.BankChanges;
 import org.zinnia.protocol.epoch.EpochHistory;
 import picocli.CommandLine.Command;
@@ -135,6 +137,35 @@ final class BankProposals {
     @Override
     Operation createApproval(long nowMillis) {
       return new Operation.ApproveSuspension(bank, false, nowMillis);
+    }
+  }
+
+  @Command(
+      name = "account-limit",
+      description = "Propose that a bank may have more than 16,777,216 accounts.",
+      footer = "  zinnia proposal create account-limit 3 --accounts 100000000" + FILES)
+  static final class RaiseAccountLimit extends LedgerDecision {
+    @Parameters(paramLabel = "BANK", description = "The bank's id.")
+    private Integer bank;
+
+    @Option(
+        names = "--accounts",
+        required = true,
+        paramLabel = "N",
+        description = "The new limit, which is rounded up to a multiple of 512.")
+    private Long accountCount;
+
+    @Override
+    Operation createApproval(long nowMillis) {
+      long pageSize = ApproveAccountLimit.ACCOUNTS_PER_PAGE;
+      long pageCount = Math.ceilDiv(accountCount, pageSize);
+      InvalidDataException.require(
+          ApproveAccountLimit.isValidPageCount(pageCount),
+          "--accounts %d must be above %d and at most %d",
+          accountCount,
+          ApproveAccountLimit.DEFAULT_PAGE_COUNT * pageSize,
+          ApproveAccountLimit.MAXIMUM_PAGE_COUNT * pageSize);
+      return new ApproveAccountLimit(bank, (int) pageCount);
     }
   }
 

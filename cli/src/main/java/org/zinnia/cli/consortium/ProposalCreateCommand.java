@@ -47,6 +47,7 @@ import picocli.CommandLine.Parameters;
       BankProposals.SuspendBank.class,
       BankProposals.ResumeBank.class,
       BankProposals.SetCreditLimit.class,
+      BankProposals.RaiseAccountLimit.class,
       ProposalCreateCommand.SetRetention.class,
       BankProposals.EnableDeadlines.class
     },

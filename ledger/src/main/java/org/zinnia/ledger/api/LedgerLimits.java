@@ -11,7 +11,6 @@ public final class LedgerLimits {
   /** Revoked gateways count, the admin identity does not. */
   public static final int MAXIMUM_GATEWAYS_PER_BANK = 16_384;
 
-  public static final int MAXIMUM_PAGES_PER_BANK = 32_768;
   public static final int MAXIMUM_ADMIN_KEYS_PER_BANK = 4096;
   public static final int MAXIMUM_APPROVALS_PER_BANK = 16_384;
 

@@ -25,6 +25,7 @@ import org.zinnia.protocol.entry.Operation.RegisterGateway;
 import org.zinnia.protocol.entry.Operation.RevokeGateway;
 import org.zinnia.protocol.entry.Operation.RotateAdminKey;
 import org.zinnia.protocol.entry.Outcome;
+import org.zinnia.protocol.entry.Retention;
 
 /**
  * Applies and undoes administrative operations. One that would change nothing is rejected, so an
@@ -101,6 +102,7 @@ public final class AdminExecutor {
       case Operation.ApproveCreditLimit approval ->
           decisions.approveCreditLimit(bank, approval, block);
       case Operation.ApproveDeadlines approval -> decisions.approveDeadlines(bank, approval);
+      case Operation.ApproveAccountLimit approval -> decisions.approveAccountLimit(bank, approval);
       case Operation.ApproveRetention approval -> decisions.approveRetention(bank, approval, block);
       case Operation.CompleteImport _ -> completeImport(Ids.getGatewayBank(admin.getId()));
       case Operation.ProveAdminKey part -> {
@@ -315,7 +317,10 @@ public final class AdminExecutor {
     if (accounts.getAccount(accountId) != null) {
       return Outcome.REJECTED_ALREADY_EXISTS;
     }
-    return accounts.hasCapacity(accountId) ? Outcome.APPLIED : Outcome.REJECTED_LIMIT_EXCEEDED;
+    int pageLimit = state.getPayments().getPageLimit(Ids.getAccountBank(accountId));
+    return accounts.hasCapacity(accountId, pageLimit)
+        ? Outcome.APPLIED
+        : Outcome.REJECTED_LIMIT_EXCEEDED;
   }
 
   private Outcome admitKey(int gatewayId, PublicKey key, BooleanSupplier isPossessed) {
@@ -344,6 +349,10 @@ public final class AdminExecutor {
 
   public long findCreditLimit(Account account, long height) {
     return decisions.findCreditLimit(account, height);
+  }
+
+  public Retention findRetention(long height) {
+    return decisions.findRetention(height);
   }
 
   public int countSurplusApprovals(ApproveFundingAccount approval) {

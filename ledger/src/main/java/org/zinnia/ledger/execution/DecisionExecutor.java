@@ -16,18 +16,23 @@ import org.zinnia.protocol.entry.Operation;
 import org.zinnia.protocol.entry.Operation.ApproveCreditLimit;
 import org.zinnia.protocol.entry.Operation.ApproveSuspension;
 import org.zinnia.protocol.entry.Outcome;
+import org.zinnia.protocol.entry.Retention;
 import org.zinnia.protocol.receipt.BankControls.Suspension;
 
 /**
- * Counts the banks' approvals of suspensions, credit limits, deadlines and retentions, and applies
- * each at its quorum. The highest version holds in any order of execution. The {@link UndoLog}
- * undoes all of it.
+ * Counts the banks' approvals of suspensions, limits, deadlines and retentions, and applies each at
+ * its quorum. The highest version holds in any order of execution. The {@link UndoLog} undoes all
+ * of it.
  */
 final class DecisionExecutor {
   private record CreditChange(long height, long accountId, long oldLimit) {}
 
+  private record RetentionChange(long height, Retention oldRetention) {}
+
   /** Those that this ledger has executed, oldest first. Each took an admin quorum. */
   private final List<CreditChange> creditChanges = new ArrayList<>();
+
+  private final List<RetentionChange> retentionChanges = new ArrayList<>();
 
   private final LedgerState state;
   private final AccountTable accounts;
@@ -102,7 +107,33 @@ final class DecisionExecutor {
         approver,
         approval,
         payments.getRetentionVersion() < approval.versionMillis(),
-        () -> payments.setRetention(approval.retention(), approval.versionMillis()));
+        () -> {
+          retentionChanges.add(new RetentionChange(block.height(), payments.getRetention()));
+          undoLog.addAction(retentionChanges::removeLast);
+          payments.setRetention(approval.retention(), approval.versionMillis());
+        });
+  }
+
+  /** Returns the retention after the block at {@code height}. */
+  Retention findRetention(long height) {
+    return retentionChanges.stream()
+        .filter(change -> change.height > height)
+        .map(RetentionChange::oldRetention)
+        .findFirst()
+        .orElse(state.getPayments().getRetention());
+  }
+
+  Outcome approveAccountLimit(Bank approver, Operation.ApproveAccountLimit approval) {
+    if (approval.bank() >= state.getBanks().size()
+        || !Operation.ApproveAccountLimit.isValidPageCount(approval.pageCount())) {
+      return Outcome.REJECTED_MALFORMED;
+    }
+    PaymentState payments = state.getPayments();
+    return addApproval(
+        approver,
+        approval,
+        payments.getPageLimit(approval.bank()) < approval.pageCount(),
+        () -> payments.setPageLimit(approval.bank(), approval.pageCount()));
   }
 
   Outcome approveDeadlines(Bank approver, Operation.ApproveDeadlines approval) {

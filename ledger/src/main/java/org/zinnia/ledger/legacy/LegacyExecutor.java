@@ -59,7 +59,10 @@ public final class LegacyExecutor {
       case Operation.Cancel cancel when cancel.keyHash() != null && !isVersion3 ->
           Outcome.REJECTED_MALFORMED;
       case Operation.ProveAdminKey _ when !isVersion3 -> Outcome.REJECTED_MALFORMED;
-      case Operation.Import _, Operation.CompleteImport _, Operation.ApproveRetention _ ->
+      case Operation.Import _,
+          Operation.CompleteImport _,
+          Operation.ApproveRetention _,
+          Operation.ApproveAccountLimit _ ->
           Outcome.REJECTED_MALFORMED;
       default -> executor.applyOperation(gateway, batch, index);
     };

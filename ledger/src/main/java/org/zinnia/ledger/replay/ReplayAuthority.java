@@ -198,7 +198,10 @@ public final class ReplayAuthority {
           Operation.APPROVE_CREDIT_LIMIT,
           Operation.APPROVE_DEADLINES ->
           true;
-      case Operation.APPROVE_RETENTION, Operation.COMPLETE_IMPORT -> !blocks.getRules().isLegacy();
+      case Operation.APPROVE_RETENTION,
+          Operation.APPROVE_ACCOUNT_LIMIT,
+          Operation.COMPLETE_IMPORT ->
+          !blocks.getRules().isLegacy();
       default -> false;
     };
   }

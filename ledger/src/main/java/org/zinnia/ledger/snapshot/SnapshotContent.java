@@ -17,6 +17,7 @@ import org.zinnia.protocol.codec.ByteWriter;
 import org.zinnia.protocol.codec.Encodable;
 import org.zinnia.protocol.codec.InvalidDataException;
 import org.zinnia.protocol.entry.Ids;
+import org.zinnia.protocol.entry.Operation.ApproveAccountLimit;
 import org.zinnia.protocol.hash.Digest;
 import org.zinnia.protocol.receipt.AccountProof;
 import org.zinnia.protocol.receipt.RegistryProof.Fragment;
@@ -56,7 +57,8 @@ public record SnapshotContent(
           reader.readEpoch(),
           reader.readCounter("height"),
           reader.readInt("bankCount", Ids.MAXIMUM_BANK_COUNT),
-          reader.readInt("pageCount", Ids.MAXIMUM_BANK_COUNT * LedgerLimits.MAXIMUM_PAGES_PER_BANK),
+          reader.readInt(
+              "pageCount", Ids.MAXIMUM_BANK_COUNT * ApproveAccountLimit.MAXIMUM_PAGE_COUNT),
           readDeadlineFlag(reader));
     }
 

@@ -5,7 +5,6 @@ import java.util.Arrays;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 import org.zinnia.ledger.api.Account;
-import org.zinnia.ledger.api.LedgerLimits;
 import org.zinnia.protocol.entry.Batch;
 import org.zinnia.protocol.entry.Ids;
 import org.zinnia.protocol.entry.Outcome;
@@ -64,10 +63,9 @@ public final class AccountTable {
     return hasBank(accountId) ? getPages(accountId).get(getPageIndex(accountId)) : null;
   }
 
-  /** Returns whether the account's page exists or its bank may have another one. */
-  public boolean hasCapacity(long accountId) {
-    return findPage(accountId) != null
-        || getPages(accountId).getSize() < LedgerLimits.MAXIMUM_PAGES_PER_BANK;
+  /** Returns whether the account's page exists or its bank has fewer than {@code pageLimit}. */
+  public boolean hasCapacity(long accountId, int pageLimit) {
+    return findPage(accountId) != null || getPages(accountId).getSize() < pageLimit;
   }
 
   void putPage(AccountPage page) {

@@ -7,6 +7,7 @@ import org.zinnia.protocol.committee.Genesis;
 import org.zinnia.protocol.committee.Genesis.AccountRange;
 import org.zinnia.protocol.committee.Member;
 import org.zinnia.protocol.entry.Ids;
+import org.zinnia.protocol.entry.Operation.ApproveAccountLimit;
 
 /** Builds the state at height 0. It checks ids, overlaps and limits, but no key. */
 public final class GenesisLoader {
@@ -66,7 +67,9 @@ public final class GenesisLoader {
       int startSlot = AccountPage.getSlot(accountId);
       int count = (int) Math.min(AccountPage.SIZE - startSlot, endAccountId - accountId);
       requireRange(
-          accounts.hasCapacity(accountId), range, "exceeds its bank's limit of account pages");
+          accounts.hasCapacity(accountId, ApproveAccountLimit.MAXIMUM_PAGE_COUNT),
+          range,
+          "exceeds its bank's limit of account pages");
       AccountPage page = accounts.findPage(accountId);
       requireRange(
           page == null || !page.isAnyOpen(startSlot, startSlot + count),

@@ -1,10 +1,12 @@
 package org.zinnia.ledger.state;
 
+import java.util.List;
 import org.zinnia.protocol.codec.ByteReader;
 import org.zinnia.protocol.codec.ByteWriter;
 import org.zinnia.protocol.codec.Encodable;
 import org.zinnia.protocol.codec.InvalidDataException;
 import org.zinnia.protocol.committee.BankSet;
+import org.zinnia.protocol.entry.Ids;
 import org.zinnia.protocol.entry.Retention;
 
 /**
@@ -13,6 +15,7 @@ import org.zinnia.protocol.entry.Retention;
  * @param upgradeHeight of the first block of version 4, or 0 if there is none yet
  * @param retentionVersion of the decision that set {@code retention}, or 0 for the genesis
  * @param entryCount the number of results from the upgrade block on
+ * @param pageLimits by bank, up to the last bank whose limit a decision has raised; otherwise 0
  */
 public record PaymentRecord(
     long upgradeHeight,
@@ -20,13 +23,14 @@ public record PaymentRecord(
     Retention retention,
     long retentionVersion,
     long entryCount,
-    HorizonState horizon)
+    HorizonState horizon,
+    List<Integer> pageLimits)
     implements Encodable {
   /** A snapshot omits this value, so that the states of versions 1 to 3 keep their roots. */
   public static final PaymentRecord DEFAULT = createInitial(Retention.DEFAULT);
 
   static PaymentRecord createInitial(Retention retention) {
-    return new PaymentRecord(0, BankSet.EMPTY, retention, 0, 0, HorizonState.INITIAL);
+    return new PaymentRecord(0, BankSet.EMPTY, retention, 0, 0, HorizonState.INITIAL, List.of());
   }
 
   public static PaymentRecord read(ByteReader reader) {
@@ -37,9 +41,18 @@ public record PaymentRecord(
             Retention.read(reader),
             reader.readLong(),
             reader.readCounter("entryCount"),
-            HorizonState.read(reader));
+            HorizonState.read(reader),
+            reader.hasRemaining() ? readPageLimits(reader) : List.of());
     InvalidDataException.require(record.retention.isValid(), "invalid %s", record.retention);
     return record;
+  }
+
+  private static List<Integer> readPageLimits(ByteReader reader) {
+    List<Integer> limits =
+        reader.readList("pageLimits", Ids.MAXIMUM_BANK_COUNT, ByteReader::readInt);
+    InvalidDataException.require(
+        !limits.isEmpty() && limits.getLast() != 0, "pageLimits=%s is not canonical", limits);
+    return limits;
   }
 
   @Override
@@ -51,6 +64,9 @@ public record PaymentRecord(
         .writeLong(retentionVersion)
         .writeLong(entryCount)
         .write(horizon);
+    if (!pageLimits.isEmpty()) {
+      writer.writeList(pageLimits, ByteWriter::writeInt);
+    }
   }
 
   /** At height 0 the chain can still start at version 4, which needs no import. */

@@ -1,8 +1,10 @@
 package org.zinnia.ledger.state;
 
+import java.util.List;
 import java.util.stream.IntStream;
 import org.zinnia.protocol.committee.BankSet;
 import org.zinnia.protocol.entry.Horizon;
+import org.zinnia.protocol.entry.Operation.ApproveAccountLimit;
 import org.zinnia.protocol.entry.Retention;
 
 /**
@@ -17,6 +19,7 @@ public final class PaymentState {
   private long retentionVersion;
   private long entryCount;
   private HorizonState horizon;
+  private List<Integer> pageLimits;
 
   PaymentState(PaymentRecord record, UndoLog undoLog) {
     this.undoLog = undoLog;
@@ -26,11 +29,18 @@ public final class PaymentState {
     retentionVersion = record.retentionVersion();
     entryCount = record.entryCount();
     horizon = record.horizon();
+    pageLimits = record.pageLimits();
   }
 
   public PaymentRecord toRecord() {
     return new PaymentRecord(
-        upgradeHeight, importingBanks, retention, retentionVersion, entryCount, horizon);
+        upgradeHeight,
+        importingBanks,
+        retention,
+        retentionVersion,
+        entryCount,
+        horizon,
+        pageLimits);
   }
 
   public long getUpgradeHeight() {
@@ -77,6 +87,24 @@ public final class PaymentState {
         });
     retention = newRetention;
     retentionVersion = version;
+  }
+
+  /** Returns the number of account pages from which the bank can open no further page. */
+  public int getPageLimit(int bank) {
+    return Math.max(ApproveAccountLimit.DEFAULT_PAGE_COUNT, getDecidedPageLimit(bank));
+  }
+
+  public void setPageLimit(int bank, int pageCount) {
+    List<Integer> previous = pageLimits;
+    undoLog.addAction(() -> pageLimits = previous);
+    pageLimits =
+        IntStream.range(0, Math.max(previous.size(), bank + 1))
+            .mapToObj(index -> index == bank ? pageCount : getDecidedPageLimit(index))
+            .toList();
+  }
+
+  private int getDecidedPageLimit(int bank) {
+    return bank < pageLimits.size() ? pageLimits.get(bank) : 0;
   }
 
   /** Returns the number of results from the upgrade block on. */

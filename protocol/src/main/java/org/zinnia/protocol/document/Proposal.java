@@ -182,7 +182,7 @@ public sealed interface Proposal {
     }
   }
 
-  /** A suspension, a resumption, a new credit limit, or the start of deadlines. */
+  /** A suspension, a resumption, a limit, a retention, or the start of deadlines. */
   record Decide(int epoch, Operation approval) implements Proposal, LedgerProposal {
     @Override
     public byte[] createSignedBytes(Digest chainId, int bank) {
@@ -200,6 +200,13 @@ public sealed interface Proposal {
               change.creditLimit() >= 0, "the credit limit %d is negative", change.creditLimit());
         }
         case Operation.ApproveDeadlines unused -> {}
+        case Operation.ApproveAccountLimit(int bank, int pageCount) -> {
+          requireBank(bank, history);
+          InvalidDataException.require(
+              Operation.ApproveAccountLimit.isValidPageCount(pageCount),
+              "page_count=%d is out of range",
+              pageCount);
+        }
         case Operation.ApproveRetention change ->
             InvalidDataException.require(
                 change.retention().isValid(), "%s is out of range", change.retention());

@@ -20,6 +20,8 @@ import org.zinnia.protocol.epoch.SeatChange;
 
 /** Says in plain language what a verified proposal does and whose signatures it lacks. */
 public record ProposalText(ProposalDocument document, EpochHistory history) {
+  private static final long MAXIMUM_PAGE_BYTES = 9 * 1024;
+
   public List<String> listSentences() {
     List<String> lines = new ArrayList<>();
     lines.add(
@@ -138,6 +140,13 @@ public record ProposalText(ProposalDocument document, EpochHistory history) {
         lines.add(describeRetention(retention));
         lines.add(describeVersion(versionMillis));
       }
+      case Operation.ApproveAccountLimit(int bank, int pageCount) ->
+          lines.add(
+              "Allow %s up to %d accounts, for good. They take up to %d MB of memory at every replica."
+                  .formatted(
+                      describeBank(bank),
+                      (long) pageCount * Operation.ApproveAccountLimit.ACCOUNTS_PER_PAGE,
+                      pageCount * MAXIMUM_PAGE_BYTES / 1_000_000));
       default ->
           lines.add(
               "Allow transfers with a deadline, for good. The event feed of a version 0.1.0 gateway fails when its bank receives one.");

@@ -40,6 +40,7 @@ public sealed interface Operation extends Encodable {
   int IMPORT = 16;
   int COMPLETE_IMPORT = 17;
   int APPROVE_RETENTION = 18;
+  int APPROVE_ACCOUNT_LIMIT = 19;
 
   /**
    * Moves {@code amount} minor units. A repayment reuses the {@code reference}.
@@ -234,6 +235,17 @@ public sealed interface Operation extends Encodable {
   /** One bank's approval of a new retention, versioned like a suspension. */
   record ApproveRetention(Retention retention, long versionMillis) implements Operation {}
 
+  /** One bank's approval that {@code bank} may have {@code pageCount} account pages. */
+  record ApproveAccountLimit(int bank, int pageCount) implements Operation {
+    public static final int ACCOUNTS_PER_PAGE = 512;
+    public static final int DEFAULT_PAGE_COUNT = 1 << 15;
+    public static final int MAXIMUM_PAGE_COUNT = 1 << 21;
+
+    public static boolean isValidPageCount(long pageCount) {
+      return pageCount > DEFAULT_PAGE_COUNT && pageCount <= MAXIMUM_PAGE_COUNT;
+    }
+  }
+
   /** Bytes that are no operation. Such an entry is rejected, so it can still have a receipt. */
   record Malformed(String hex) implements Operation {
     /** Returns the operation that these bytes are now, if version 0.1.0 could not decode them. */
@@ -289,6 +301,7 @@ public sealed interface Operation extends Encodable {
           case IMPORT -> new Import(body.readInt(), body.readLong());
           case COMPLETE_IMPORT -> new CompleteImport();
           case APPROVE_RETENTION -> new ApproveRetention(Retention.read(body), body.readLong());
+          case APPROVE_ACCOUNT_LIMIT -> new ApproveAccountLimit(body.readByte(), body.readInt());
           default -> null;
         };
     boolean isCanonical =
@@ -349,6 +362,8 @@ public sealed interface Operation extends Encodable {
       case CompleteImport unused -> writer.writeByte(COMPLETE_IMPORT);
       case ApproveRetention(Retention retention, long versionMillis) ->
           writer.writeByte(APPROVE_RETENTION).write(retention).writeLong(versionMillis);
+      case ApproveAccountLimit(int bank, int pageCount) ->
+          writer.writeByte(APPROVE_ACCOUNT_LIMIT).writeByte(bank).writeInt(pageCount);
       case Malformed(String hex) -> writer.writeBytes(HexFormat.of().parseHex(hex));
     }
     while (writer.getLength() < end) {

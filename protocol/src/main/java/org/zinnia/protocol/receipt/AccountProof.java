@@ -11,6 +11,7 @@ import org.zinnia.protocol.codec.Encodable;
 import org.zinnia.protocol.codec.InvalidDataException;
 import org.zinnia.protocol.entry.Currency;
 import org.zinnia.protocol.entry.Ids;
+import org.zinnia.protocol.entry.Operation;
 import org.zinnia.protocol.hash.Digest;
 import org.zinnia.protocol.hash.Merkle;
 
@@ -47,7 +48,7 @@ public record AccountProof(
    * {@code balances} has one element for each, zero where the account is not open.
    */
   public record Page(long firstAccountId, List<Run> runs, long[] balances) implements Encodable {
-    public static final int SIZE = 512;
+    public static final int SIZE = Operation.ApproveAccountLimit.ACCOUNTS_PER_PAGE;
     public static final int FORMAT_VERSION = 1;
     public static final int CHUNK_TYPE = 0;
 

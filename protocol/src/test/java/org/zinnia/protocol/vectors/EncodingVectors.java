@@ -169,6 +169,7 @@ final class EncodingVectors {
     addHashed("genesis_with_retention", withRetention, withRetention.computeChainId());
     addValue("import", batch.getOperation(2));
     addValue("complete_import", new Operation.CompleteImport());
+    addValue("approve_account_limit", new Operation.ApproveAccountLimit(3, 200_000));
     addValue("approve_retention", new Operation.ApproveRetention(retention, 1_800_000_000_000L));
   }
 

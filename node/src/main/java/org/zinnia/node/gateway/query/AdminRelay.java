@@ -92,6 +92,8 @@ record AdminRelay(ReplicaHost host, ReplicaViews views, ChainAccess chain, Admin
           hasCreditLimit(replica, approval.accountId(), approval.creditLimit());
       case Operation.ApproveFundingAccount approval ->
           hasCreditLimit(replica, approval.accountId(), approval.creditLimit());
+      case Operation.ApproveRetention approval ->
+          replica.getRetention().equals(approval.retention());
       default -> true;
     };
   }
