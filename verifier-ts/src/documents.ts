@@ -22,7 +22,8 @@ export type VerifiedDocument = { readonly newestEpoch: number } & (
   | ({ type: "unused_sequence" } & VerifiedUnusedSequence)
 );
 
-const DOCUMENT_TYPE = defineEnumeration(["receipt", "evidence", "reversal", "unused_sequence"]);
+const DOCUMENT_TYPES = ["receipt", "evidence", "reversal", "unused_sequence"] as const;
+const DOCUMENT_TYPE = defineEnumeration(DOCUMENT_TYPES);
 const UNSUPPORTED_TYPES: unknown[] = ["genesis", "trust_anchor", "member", "seat", "proposal"];
 const ZIP_HEADER = "PK\x03\x04";
 const BUNDLE_HEADER = "zinnia-incident-bundle ";
@@ -122,4 +123,10 @@ export async function verifyDocument(
       };
     }
   }
+}
+
+/** Returns whether the file is one that `verifyDocument` reads, and so no file to trust. */
+export function isCheckableDocument(bytes: Uint8Array): boolean {
+  const { type } = parseObject(parseJson(bytes), "$");
+  return DOCUMENT_TYPES.some((name) => name === type);
 }

@@ -3,7 +3,12 @@
 import { verifyGenesis } from "./anchors.js";
 import type { Chain } from "./chain.js";
 import { ACCOUNT } from "./codec.js";
-import { type Attribution, type VerifiedDocument, verifyDocument } from "./documents.js";
+import {
+  type Attribution,
+  isCheckableDocument,
+  type VerifiedDocument,
+  verifyDocument,
+} from "./documents.js";
 import {
   InvalidDocumentError,
   MissingRecordsError,
@@ -27,6 +32,15 @@ export interface Verdict {
   /** What a valid document proves, in the form of test-vectors/index.json. */
   readonly result?: object;
 }
+
+/** The verifier does not exchange them itself, because only the user knows which file is trusted. */
+const SWAPPED_FILES: Verdict = {
+  verdict: "unsupported",
+  headline: "No verdict: the files seem to be swapped",
+  details: [
+    "The first file is a receipt or a proof. Give the genesis file or a trust anchor first, and the document to check second.",
+  ],
+};
 
 const FINALITY_DESCRIPTIONS = {
   SAVED: "It is saved, not final: a recovery from a fork can displace it, or may have done so.",
@@ -260,6 +274,9 @@ export async function createVerdict(
   recordsFile?: ReadableStream<Uint8Array>,
 ): Promise<Verdict> {
   try {
+    if (await verifyInContext("the genesis file", async () => isCheckableDocument(genesisBytes))) {
+      return SWAPPED_FILES;
+    }
     const chain = await verifyInContext("the genesis file", () => verifyGenesis(genesisBytes));
     const document = await verifyDocument(
       recordsFile === undefined ? chain : await mergeRecordsFile(chain, recordsFile),

@@ -29,6 +29,15 @@ test("gives no verdict on a type that only the Java verifier reads", async () =>
   }
 });
 
+test("names swapped files instead of calling the document invalid", async () => {
+  const { verdict, headline } = await createVerdict(
+    readVector("compact/receipt.json"),
+    readVector("genesis.json"),
+  );
+  assert.equal(verdict, "unsupported");
+  assert.match(headline, /swapped/);
+});
+
 test("a trust anchor that closes a receipt's epoch ends its finality", async () => {
   const { result } = await createVerdict(
     readVector("trust-anchor.json"),

@@ -73,23 +73,26 @@ public record ReportShortage(
           .formatted(freshCount - candidates.length);
     }
     BankSet freshSeats = BankSet.of(Arrays.copyOf(candidates, freshCount));
+    BankSet choices = signedSeats.isEmpty() ? awaited.union(unusableSeats) : freshSeats;
+    boolean hasChoice = freshCount > 0 && choices.size() > freshCount;
     List<String> steps = new ArrayList<>();
     if (freshCount > 0) {
-      steps.add("stop the replicas of banks " + freshSeats + " and propose fresh seats for them");
+      steps.add(
+          "stop the replicas of "
+              + (hasChoice
+                  ? "any %d of banks %s, preferably those that cannot return,"
+                      .formatted(freshCount, choices)
+                  : "banks " + freshSeats)
+              + " and propose fresh seats for them");
     }
     if (needsWaiver) {
+      BankSet seats = hasChoice ? usableSeats : usableSeats.union(freshSeats);
       steps.add(
           "propose a waiver for seats "
-              + usableSeats.union(freshSeats).subtract(rule.provenSeats()));
+              + seats.subtract(rule.provenSeats())
+              + (hasChoice ? " together with the fresh ones" : ""));
     }
-    BankSet alternatives =
-        signedSeats.isEmpty() ? awaited.union(unusableSeats).subtract(freshSeats) : BankSet.EMPTY;
-    String choice =
-        freshCount == 0 || alternatives.isEmpty()
-            ? ""
-            : " Any %d of banks %s suffice for that, so choose those that cannot return."
-                .formatted(freshCount, alternatives.union(freshSeats));
-    return "If that is not possible, " + String.join(", and ", steps) + "." + choice;
+    return "If that is not possible, " + String.join(", and ", steps) + ".";
   }
 
   private BankSet getCountedSeats() {

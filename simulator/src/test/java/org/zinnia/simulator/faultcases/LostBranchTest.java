@@ -21,6 +21,8 @@ import org.zinnia.simulator.world.MemoryDisk;
  * silent.
  */
 class LostBranchTest {
+  private static final String ADVICE_WITH_WAIVER =
+      "any 3 of banks [1, 3, 4, 5, 6], preferably those that cannot return, and propose fresh seats for them, and propose a waiver for seats [0, 2] together with the fresh ones.";
   private static final BankSet MALICIOUS = BankSet.of(1, 3, 5);
   private static final BankSet INTACT = BankSet.of(0, 2);
   private static final BankSet WIPED = BankSet.of(4, 6);
@@ -35,8 +37,7 @@ class LostBranchTest {
     assertThat(script.getStatus(0).state()).isEqualTo(ReplicaState.CONFLICT);
     assertThat(script.getStatus(0).nextAction())
         .startsWith("Keep this node running, and hold funds that are not final.")
-        .contains("Any 1 of banks [4, 6] suffice")
-        .contains("reports of banks [4, 6]", "stop the replicas of banks [4] and")
+        .contains("reports of banks [4, 6]", "stop the replicas of any 1 of banks [4, 6],")
         .doesNotContain("waiver");
     script.getHost(4).crashReplica();
     GovernanceDriver governanceDriver = script.simulation.getGovernanceDriver();
@@ -59,12 +60,9 @@ class LostBranchTest {
 
     assertThat(script.getStatus(0).nextAction())
         .contains(
-            "banks %s and propose fresh seats for them%s."
-                .formatted(
-                    freshSeats,
-                    areWipedReplicasStopped
-                        ? ", and propose a waiver for seats [0, 1, 2, 3, 4]"
-                        : ""));
+            areWipedReplicasStopped
+                ? ADVICE_WITH_WAIVER
+                : "any 2 of banks [1, 3, 5], preferably those that cannot return, and propose fresh seats for them.");
     GovernanceDriver governanceDriver = script.simulation.getGovernanceDriver();
     governanceDriver.submitChange(
         0,
@@ -91,9 +89,7 @@ class LostBranchTest {
 
     script.simulation.runFor(30_000);
 
-    assertThat(script.getStatus(0).nextAction())
-        .contains(
-            "banks [1, 3, 4] and propose fresh seats for them, and propose a waiver for seats [0, 1, 2, 3, 4].");
+    assertThat(script.getStatus(0).nextAction()).contains(ADVICE_WITH_WAIVER);
   }
 
   @Test

@@ -126,6 +126,10 @@ public final class TextReport {
               json.path("kept_count").asLong(),
               json.path("replayed_count").asLong(),
               json.path("reverted_count").asLong()));
+      if (json.path("reverted_count").asLong() > 0) {
+        lines.add(
+            "           saved_transfer_is_never_reverted allows a reversal only with more than f malicious replicas, and never of a final transfer");
+      }
     }
     for (JsonNode pause : json.path("committee_change_pauses_s")) {
       lines.add(

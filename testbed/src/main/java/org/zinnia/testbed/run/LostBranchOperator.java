@@ -8,6 +8,7 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
+import java.util.stream.IntStream;
 import org.zinnia.cli.ZinniaCommand;
 import org.zinnia.cli.base.CommandRunner;
 import org.zinnia.consensus.api.ReplicaState;
@@ -25,8 +26,8 @@ import org.zinnia.testbed.scenario.Event;
 record LostBranchOperator(ClusterDirectory cluster, ReplicaGroup replicas, BankSet wipedBanks) {
   private static final Pattern ADVICE =
       Pattern.compile(
-          "The reports of banks \\[(?<unusable>[0-9, ]+)] cite blocks.*stop the replicas of banks"
-              + " \\[(?<fresh>[0-9, ]+)] and propose fresh seats for them"
+          "The reports of banks \\[(?<unusable>[0-9, ]+)] cite blocks.*stop the replicas of"
+              + "( any (?<count>[0-9]+) of)? banks \\[(?<fresh>[0-9, ]+)][a-z, ]* and propose fresh seats for them"
               + "(, and propose a waiver for seats \\[(?<waiver>[0-9, ]+)])?");
 
   /** Returns the steps that an intact replica's status asks for, which may be none. */
@@ -48,14 +49,22 @@ record LostBranchOperator(ClusterDirectory cluster, ReplicaGroup replicas, BankS
     if (!advice.find() || !wipedBanks.containsAll(parseBanks(advice.group("unusable")))) {
       return List.of();
     }
-    BankSet freshSeats = parseBanks(advice.group("fresh"));
+    BankSet choices = parseBanks(advice.group("fresh"));
+    String count = advice.group("count");
+    BankSet freshSeats =
+        BankSet.of(
+            IntStream.concat(
+                    Arrays.stream(choices.intersect(wipedBanks).toArray()),
+                    Arrays.stream(choices.subtract(wipedBanks).toArray()))
+                .limit(count == null ? choices.size() : Integer.parseInt(count))
+                .toArray());
     String waiver = advice.group("waiver");
     return List.of(
         new Event.ProcessFault(Event.ProcessAction.KILL, freshSeats, false),
         new Event.ChangeSeats(
             Event.SeatAction.REPLACE,
             freshSeats,
-            waiver == null ? BankSet.EMPTY : parseBanks(waiver)));
+            waiver == null ? BankSet.EMPTY : parseBanks(waiver).union(freshSeats)));
   }
 
   private static BankSet parseBanks(String list) {

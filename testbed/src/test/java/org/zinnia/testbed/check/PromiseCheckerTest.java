@@ -120,6 +120,7 @@ class PromiseCheckerTest {
     assertThat(runDirectory.resolve("report.html"))
         .content()
         .containsSubsequence("Writes were down for at most", "Transfers: ", "<h2>Promises", "<svg")
+        .contains("allows a reversal only with more than f malicious replicas")
         .doesNotContain("NaN", "http");
     assertThat(runDirectory.resolve("reversals")).isNotEmptyDirectory();
     assertThat(new OfflineVerification(runDirectory, _ -> {}).verifyFiles()).isTrue();
