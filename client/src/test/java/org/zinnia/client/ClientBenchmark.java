@@ -25,6 +25,7 @@ import org.zinnia.protocol.entry.Ids;
 import org.zinnia.protocol.entry.Operation;
 import org.zinnia.protocol.receipt.Receipt;
 import org.zinnia.protocol.receipt.ReversalProof;
+import org.zinnia.testing.PostgresServer;
 
 /**
  * Times the relays and the feed of one bank against a running test cluster of at least 4 banks with

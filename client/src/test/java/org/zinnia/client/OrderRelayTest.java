@@ -36,6 +36,7 @@ import org.zinnia.protocol.entry.Group;
 import org.zinnia.protocol.entry.Ids;
 import org.zinnia.protocol.entry.Operation;
 import org.zinnia.protocol.hash.Digest;
+import org.zinnia.testing.PostgresServer;
 
 /** Hosts that share only a database. An order's key follows from its amount. */
 class OrderRelayTest {

@@ -28,6 +28,7 @@ import org.postgresql.ds.common.BaseDataSource;
 import org.postgresql.xa.PGXADataSource;
 import org.zinnia.client.relay.Sql;
 import org.zinnia.protocol.hash.Digest;
+import org.zinnia.testing.PostgresServer;
 
 /** The settings and locks of the library's transactions on PostgreSQL. */
 @Timeout(600)

@@ -1,4 +1,4 @@
-/** JUnit extensions for the tests of the other modules. */
+/** JUnit extensions and servers for the tests of the other modules. */
 @NullMarked
 package org.zinnia.testing;
 

@@ -149,6 +149,17 @@ public final class Sql {
     return executeUpdate(connection, sql, parameters);
   }
 
+  /**
+   * On PostgreSQL, waits for the end of every other transaction that has locked {@code name}. That
+   * database keeps a query's table locks until then, so two transactions that each read a table and
+   * then alter it would deadlock.
+   */
+  public static void lockName(Connection connection, String name) throws SQLException {
+    if (isPostgres(connection)) {
+      queryRows(connection, 0, row -> true, "SELECT pg_advisory_xact_lock(?)", name.hashCode());
+    }
+  }
+
   /** Lasts until the end of the transaction; see {@link #updateSharedRow}. */
   static void setIdleTimeout(Connection connection) throws SQLException {
     if (isPostgres(connection)) {

@@ -70,6 +70,7 @@ public final class OldOrderTable {
    * @param createdAt the creation time of the rows, which must not be after their imports
    */
   public static void convertTables(Connection connection, Instant createdAt) throws SQLException {
+    Sql.lockName(connection, ORDERS);
     if (!Sql.listColumns(connection, GATEWAYS).contains("next_sequence")) {
       return;
     }

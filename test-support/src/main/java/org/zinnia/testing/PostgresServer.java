@@ -1,6 +1,7 @@
-package org.zinnia.client;
+package org.zinnia.testing;
 
-import static org.assertj.core.api.Assertions.assertThat;
+import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertTrue;
 import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
 import com.google.common.io.MoreFiles;
@@ -12,7 +13,6 @@ import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
-import java.util.Comparator;
 import java.util.List;
 import javax.sql.ConnectionPoolDataSource;
 import org.postgresql.ds.PGConnectionPoolDataSource;
@@ -21,7 +21,7 @@ import org.postgresql.ds.PGConnectionPoolDataSource;
  * A temporary server from Debian's PostgreSQL package. Without that, the test fails in CI, and is
  * skipped elsewhere.
  */
-final class PostgresServer implements AutoCloseable {
+public final class PostgresServer implements AutoCloseable {
   private static final Path INSTALLATIONS = Path.of("/usr/lib/postgresql");
   private static final boolean IS_ROOT = System.getProperty("user.name").equals("root");
 
@@ -29,16 +29,17 @@ final class PostgresServer implements AutoCloseable {
   private final Path directory;
   private int port;
 
-  PostgresServer() throws IOException {
+  public PostgresServer() throws IOException {
     this(false);
   }
 
-  PostgresServer(boolean syncsDisk) throws IOException {
+  public PostgresServer(boolean syncsDisk) throws IOException {
     requireInstallation(Files.isDirectory(INSTALLATIONS), "PostgreSQL is not installed");
     try (var files = Files.find(INSTALLATIONS, 3, (file, _) -> file.endsWith("bin/pg_ctl"))) {
-      controlProgram = files.max(Comparator.naturalOrder()).orElse(null);
+      List<Path> programs = files.sorted().toList();
+      requireInstallation(!programs.isEmpty(), "PostgreSQL's server is not installed");
+      controlProgram = programs.getLast();
     }
-    requireInstallation(controlProgram != null, "PostgreSQL's server is not installed");
     directory = Files.createTempDirectory(Path.of("/tmp"), "zinnia-postgres-");
     if (IS_ROOT) {
       Files.setOwner(
@@ -48,8 +49,7 @@ final class PostgresServer implements AutoCloseable {
               .getUserPrincipalLookupService()
               .lookupPrincipalByName("postgres"));
     }
-    assertThat(runControlProgram("initdb", "-o", "--no-sync --no-locale -A trust -U bank"))
-        .isEmpty();
+    assertEquals("", runControlProgram("initdb", "-o", "--no-sync --no-locale -A trust -U bank"));
     String failure;
     int attemptCount = 0;
     // Another process can take the port before the server binds it.
@@ -62,10 +62,10 @@ final class PostgresServer implements AutoCloseable {
               .formatted(syncsDisk, port);
       failure = runControlProgram("start", "-t", "300", "-l", "server.log", "-o", options);
     } while (!failure.isEmpty() && ++attemptCount < 5);
-    assertThat(failure).isEmpty();
+    assertEquals("", failure);
   }
 
-  ConnectionPoolDataSource createDataSource(String options) {
+  public ConnectionPoolDataSource createDataSource(String options) {
     var source = new PGConnectionPoolDataSource();
     source.setUrl("jdbc:postgresql://127.0.0.1:" + port + "/postgres?user=bank&sslmode=disable");
     source.setOptions(options);
@@ -74,13 +74,13 @@ final class PostgresServer implements AutoCloseable {
 
   @Override
   public void close() throws IOException {
-    assertThat(runControlProgram("stop", "-m", "immediate")).isEmpty();
+    assertEquals("", runControlProgram("stop", "-m", "immediate"));
     MoreFiles.deleteRecursively(directory, RecursiveDeleteOption.ALLOW_INSECURE);
   }
 
   private static void requireInstallation(boolean isInstalled, String message) {
     assumeTrue(isInstalled || "true".equals(System.getenv("CI")), message);
-    assertThat(isInstalled).as(message).isTrue();
+    assertTrue(isInstalled, message);
   }
 
   /** Returns the output of a failure, or nothing. PostgreSQL refuses to run as root. */
