@@ -45,13 +45,27 @@ class SpreadingTest {
 
   @Test
   void keepsOneStreamAndTheOrderAndDelaysNothingWhileItIsQuiet() {
-    submitTransfers(1, 13, 2_000);
+    submitTransfers(1, 41, 6_000);
     process.awaitSaved(submissions.getLast());
 
     assertThat(cluster.replicas)
         .map(replica -> replica.streamCount.get())
         .containsExactly(1, 0, 0, 0, 0, 0, 0);
     assertThat(cluster.replicas.getFirst().groups).hasSameSizeAs(submissions);
+    assertThat(cluster.chain.listPayments()).map(Operation.Transfer::amount).isSorted();
+  }
+
+  @Test
+  void keepsOneStreamAndTheOrderAndSendsOneRequestInEachBatchInterval() {
+    submitTransfers(1, 13, 2_000);
+    clearCounts();
+    submitTransfers(1, 13, 2_000);
+    process.awaitSaved(submissions.getLast());
+
+    assertThat(cluster.replicas)
+        .map(replica -> replica.streamCount.get())
+        .containsExactly(1, 0, 0, 0, 0, 0, 0);
+    assertThat(cluster.replicas.getFirst().groups).hasSizeBetween(48, 54);
     assertThat(cluster.chain.listPayments()).map(Operation.Transfer::amount).isSorted();
   }
 

@@ -10,11 +10,15 @@ import org.zinnia.protocol.epoch.EpochHistory;
 
 /**
  * Decides when the outbox is signed, and sends each request through the best stream. A client sends
- * 100 requests a second, plus a burst and any full groups. So a quiet one never waits, and the
- * groups of a busy one grow with its rate.
+ * 25 requests a second, or 100 while it is busy or has nothing in flight, plus a burst and any full
+ * groups. So a quiet one never waits, and the groups of a busy one grow with its rate.
  */
 final class RequestScheduler {
   private static final long REQUEST_INTERVAL_MILLIS = 10;
+
+  /** A replica reads its sockets this often, and a message costs more than its entries. */
+  private static final long BATCH_INTERVAL_MILLIS = 40;
+
   private static final int BURST_REQUEST_COUNT = 16;
   private static final long KEY_RETRY_MILLIS = 1_000;
 
@@ -86,6 +90,8 @@ final class RequestScheduler {
     }
     stream.setOrdered(!isBusy);
     int maximumCount = isBusy ? Group.MAXIMUM_ITEM_COUNT : Limits.MAXIMUM_REQUEST_ENTRY_COUNT;
+    long intervalMillis =
+        isBusy || outbox.getInFlightCount() == 0 ? REQUEST_INTERVAL_MILLIS : BATCH_INTERVAL_MILLIS;
     Wire.SubmitRequest request;
     try {
       request = outbox.createRequest(history.get(), stream, maximumCount, nowMillis);
@@ -95,9 +101,9 @@ final class RequestScheduler {
       return;
     }
     if (request != null) {
-      long burstStartMillis = nowMillis - BURST_REQUEST_COUNT * REQUEST_INTERVAL_MILLIS;
+      long burstStartMillis = nowMillis - BURST_REQUEST_COUNT * intervalMillis;
       nextRequestMillis =
-          Math.clamp(nextRequestMillis, burstStartMillis, nowMillis) + REQUEST_INTERVAL_MILLIS;
+          Math.clamp(nextRequestMillis, burstStartMillis, nowMillis) + intervalMillis;
       stream.sendRequest(request, nowMillis);
       flushIfUnsent();
     }
