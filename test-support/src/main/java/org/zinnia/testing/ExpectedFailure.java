@@ -7,7 +7,7 @@ import java.lang.annotation.Target;
 import org.junit.jupiter.api.extension.ExtendWith;
 
 /**
- * Marks a test that asserts the right behavior for one of the README's known issues. The test runs,
+ * Marks a test that asserts the right behavior for a row of docs/known-issues.md. The test runs,
  * and passes only if its body fails for the stated reason.
  */
 @Target(ElementType.METHOD)

@@ -39,6 +39,6 @@ final class ExpectedFailureExtension implements InvocationInterceptor {
           "the test failed without the expected message \"" + expectedMessage + "\"", failure);
     }
     throw new AssertionError(
-        "the test passed; remove @ExpectedFailure and the known issue in README.md");
+        "the test passed; remove @ExpectedFailure and its row in docs/known-issues.md");
   }
 }
