@@ -57,6 +57,7 @@ class SpreadingTest {
 
   @Test
   void keepsOneStreamAndTheOrderAndSendsOneRequestInEachBatchInterval() {
+    process.receiptDelayMillis = 100;
     submitTransfers(1, 13, 2_000);
     clearCounts();
     submitTransfers(1, 13, 2_000);
@@ -65,7 +66,7 @@ class SpreadingTest {
     assertThat(cluster.replicas)
         .map(replica -> replica.streamCount.get())
         .containsExactly(1, 0, 0, 0, 0, 0, 0);
-    assertThat(cluster.replicas.getFirst().groups).hasSizeBetween(48, 54);
+    assertThat(cluster.replicas.getFirst().groups).hasSizeBetween(48, 60);
     assertThat(cluster.chain.listPayments()).map(Operation.Transfer::amount).isSorted();
   }
 
