@@ -210,6 +210,11 @@ public final class Ledger {
     paymentHistory.retainUnindexedKeys();
   }
 
+  /** Prepares the table for the keys of so many entries, which later blocks will search. */
+  public void reserveKeys(long entryCount) {
+    paymentHistory.getRecentKeys().reserveKeys(2 * entryCount);
+  }
+
   /** Returns false while {@link #execute} would throw {@link IndexUnavailableException}. */
   public boolean canDecideIds() {
     return paymentHistory.canDecideIds(getForgottenHeight());
@@ -389,6 +394,7 @@ public final class Ledger {
     requireWinner(plan);
     if (plan.equals(plan.retainSegments(getForgottenHeight()))) {
       beginEpoch(plan, preparation.getIndex());
+      reserveKeys(preparation.getIndex().getBlocks().getResultCount());
     } else {
       beginEpoch(plan, preparation.getSource());
     }
@@ -430,6 +436,14 @@ public final class Ledger {
    */
   public List<Batch> getReplayBatches() {
     return replayQueue.getNextBlock(epoch).getBatches();
+  }
+
+  /**
+   * Returns for each of {@link #getReplayBatches} the lookup that a {@link ReplayPreparation} has
+   * made, or null. The list is mutable.
+   */
+  public List<@Nullable BatchLookup> createReplayLookups() {
+    return replayQueue.getNextBlock(epoch).createLookups();
   }
 
   /** Returns the rules of the next replay block, which are those of its decision. */
@@ -550,6 +564,9 @@ public final class Ledger {
           height + 1);
       executor.beginBlock(replayQueue.createContext(++height));
       outcomes = replayQueue.executeBlock(replayBlock, verdicts);
+      if (!isReplaying()) {
+        paymentHistory.getRecentKeys().endReservation();
+      }
     } else {
       requireVersion(batches, rules);
       executor.beginBlock(new BlockContext(++height, timeMillis, rules, false));

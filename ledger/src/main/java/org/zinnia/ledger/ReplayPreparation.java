@@ -5,9 +5,11 @@ import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 import org.zinnia.ledger.api.BlockSource;
 import org.zinnia.ledger.api.MissingBlockException;
+import org.zinnia.ledger.api.PaymentIndex;
 import org.zinnia.ledger.api.ReplayPlan;
 import org.zinnia.ledger.legacy.LegacyReplayIndex;
 import org.zinnia.ledger.replay.DisplacedBlocks;
+import org.zinnia.ledger.replay.DisplacedLookups;
 import org.zinnia.ledger.replay.ReplayIndex;
 import org.zinnia.ledger.state.LedgerState;
 import org.zinnia.protocol.chain.BlockHeader;
@@ -29,6 +31,17 @@ public final class ReplayPreparation {
       ReplayPlan plan, Function<BlockId, @Nullable BlockHeader> headers, BlockSource source) {
     this.source = source;
     index = createIndex(new DisplacedBlocks(plan, headers, source), null);
+  }
+
+  /**
+   * Makes the steps also look the displaced entries up in {@code paymentIndex}. Call this before
+   * the first step. The ledger can use the answers if its table has the blocks above {@code
+   * coveredHeight}, and it has forgotten at least those up to {@code forgottenHeight}.
+   */
+  public void enableLookups(PaymentIndex paymentIndex, long forgottenHeight, long coveredHeight) {
+    if (coveredHeight > forgottenHeight) {
+      index.setLookups(new DisplacedLookups(paymentIndex, forgottenHeight + 1, coveredHeight));
+    }
   }
 
   public ReplayPlan getPlan() {

@@ -20,6 +20,10 @@ import net.jqwik.api.ForAll;
 import net.jqwik.api.Property;
 import net.jqwik.api.statistics.Statistics;
 import org.zinnia.ledger.api.KeyTableLimits;
+import org.zinnia.ledger.api.LimitFinality;
+import org.zinnia.ledger.api.ReplayPlan;
+import org.zinnia.ledger.signature.GatewayKeys;
+import org.zinnia.ledger.snapshot.LedgerSnapshot;
 import org.zinnia.protocol.block.FullBlock;
 import org.zinnia.protocol.entry.Operation;
 import org.zinnia.protocol.entry.Retention;
@@ -64,6 +68,7 @@ class PaymentPropertyTest {
 
     void runEpoch() {
       Ledger follower = chain.restoreLedger(chain.ledger.takeSnapshot());
+      LedgerSnapshot checkpoint = chain.ledger.takeSnapshot();
       chain.timeMillis = random.nextInt(4) == 0 ? random.nextInt(1_000_000) : chain.timeMillis;
       Map<DisplacedSegment, List<PaymentModel.Result>> branches = new LinkedHashMap<>();
       for (int count = random.nextInt(4); count > 0; count--) {
@@ -88,6 +93,44 @@ class PaymentPropertyTest {
       assertThat(chain.getBalance(PAYER)).isEqualTo(model.computeBalance(PAYER));
       followChain(follower);
       assertThat(follower.takeSnapshot().getStateRoot()).isEqualTo(chain.getStateRoot());
+      assertThat(previewRecovery(checkpoint, plan).getStateRoot()).isEqualTo(chain.getStateRoot());
+    }
+
+    /** Executes the winner and the replay with reserved segments and with lookups made ahead. */
+    LedgerSnapshot previewRecovery(LedgerSnapshot checkpoint, ReplayPlan plan) {
+      Ledger winner =
+          Ledger.fromSnapshot(
+              checkpoint,
+              chain.certificateVerifier,
+              new GatewayKeys(chain.certificateVerifier),
+              new KeyTableLimits(2, 1 + random.nextInt(4), Integer.MAX_VALUE));
+      winner.setPaymentIndex(chain.paymentIndex);
+      winner.setIndexedHeight(checkpoint.getHeight());
+      var index = new ReplayPreparation(plan, chain::getHeader, chain);
+      index.enableLookups(chain.paymentIndex, winner.getForgottenHeight(), checkpoint.getHeight());
+      index.indexBlocks(Long.MAX_VALUE, _ -> true);
+      winner.retainUnindexedKeys();
+      winner.reserveKeys(random.nextInt(60));
+      while (winner.getHeight() < plan.winner().height()) {
+        winner.executeCertified(chain.chain.get((int) winner.getHeight() + 1));
+      }
+      Ledger copy = winner.createCopy(new GatewayKeys(chain.certificateVerifier));
+      copy.retainUnindexedKeys();
+      copy.beginEpoch(index);
+      while (copy.isReplaying()) {
+        assertThat(
+                copy.execute(
+                    copy.getReplayBatches(),
+                    copy.createReplayLookups(),
+                    0,
+                    copy.getReplayRules(),
+                    LimitFinality.ALL_FINAL))
+            .isEqualTo(chain.chain.get((int) copy.getHeight()).getOutcomes());
+        if (random.nextBoolean()) {
+          copy.setIndexedHeight(copy.getHeight());
+        }
+      }
+      return copy.takeSnapshot();
     }
 
     void executeBlocks(int blockCount) {

@@ -13,8 +13,12 @@ import java.util.SplittableRandom;
 import java.util.UUID;
 import java.util.function.Supplier;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.zinnia.ledger.Ledger;
 import org.zinnia.ledger.ReplayPreparation;
+import org.zinnia.ledger.api.BatchLookup;
+import org.zinnia.ledger.api.KeyTableLimits;
+import org.zinnia.ledger.api.LimitFinality;
 import org.zinnia.ledger.api.ReplayPlan;
 import org.zinnia.ledger.api.RuleVersion;
 import org.zinnia.ledger.signature.GatewayKeys;
@@ -36,8 +40,9 @@ import org.zinnia.protocol.crypto.PublicKey;
 import org.zinnia.protocol.crypto.Signature;
 import org.zinnia.protocol.entry.Batch;
 import org.zinnia.protocol.entry.Currency;
-import org.zinnia.protocol.entry.Entry;
-import org.zinnia.protocol.entry.EntryContent;
+import org.zinnia.protocol.entry.EntryId;
+import org.zinnia.protocol.entry.Group;
+import org.zinnia.protocol.entry.Horizon;
 import org.zinnia.protocol.entry.Ids;
 import org.zinnia.protocol.entry.Operation;
 import org.zinnia.protocol.entry.ResultsTree;
@@ -48,7 +53,7 @@ import org.zinnia.protocol.hash.MerkleTree;
 /**
  * Measures the processor time of each step of a recovery, on one thread, for a replica of the
  * losing side of a fork at 60,000 transfers a second. The first round runs cold code. Arguments: an
- * empty directory, the fork's length in seconds, and the number of rounds.
+ * empty directory, the fork's length in seconds, and the {@link Variant} of each round.
  */
 public final class RecoveryBenchmark {
   private static final int BANK_COUNT = 31;
@@ -56,6 +61,9 @@ public final class RecoveryBenchmark {
   private static final int GATEWAYS_PER_BANK = 129;
   private static final int BLOCK_MILLIS = 60;
   private static final int BATCH_SIZE = 116;
+
+  /** The history below the fork. A cell of the payment index ends within a fork of 30 s. */
+  private static final int PREFIX_BLOCK_COUNT = 1_000;
 
   /** The winner has the banks below this one. */
   private static final int WINNER_END_BANK = 22;
@@ -67,23 +75,46 @@ public final class RecoveryBenchmark {
   private static final CertificateVerifier VERIFIER =
       new CertificateVerifier(CHAIN_ID, LibraryVerifier.INSTANCE);
 
+  /** Each adds to the one before it. */
+  private enum Variant {
+    /** The replay finds the winner's keys in ordinary segments, or else in the payment index. */
+    PLAIN,
+    /** No run spans the checkpoint. */
+    UNMERGED,
+    /** The winner and the replay each have one segment. */
+    RESERVED,
+    /** The displaced entries are looked up while they are indexed. */
+    AHEAD
+  }
+
   private final SplittableRandom random = new SplittableRandom(1);
-  private final long[] nextSequences = new long[BANK_COUNT * GATEWAYS_PER_BANK];
-  private final LedgerSnapshot genesis =
-      Ledger.fromGenesis(createGenesis(), VERIFIER).takeSnapshot();
+  private final List<BlockId> prefixIds = new ArrayList<>();
   private final List<BlockId> winnerIds = new ArrayList<>();
   private final List<BlockId> displacedIds = new ArrayList<>();
   private final Map<String, Long> nanosByStep = new LinkedHashMap<>();
   private final FileChainStore holder;
+  private final LedgerSnapshot checkpoint;
 
   private RecoveryBenchmark(FileChainStore holder, int forkSeconds) {
     this.holder = holder;
-    Ledger winner = createLedger();
-    Ledger displaced = createLedger();
+    Ledger prefix = Ledger.fromGenesis(createGenesis(), VERIFIER);
+    BlockHeader winnerTip = FullBlock.createGenesis(CHAIN_ID).getHeader();
+    for (int count = 0; count < PREFIX_BLOCK_COUNT; count++) {
+      winnerTip = appendBlock(prefix, winnerTip, generateBatches(), prefixIds);
+    }
+    checkpoint = prefix.takeSnapshot();
+    BlockHeader displacedTip = winnerTip;
+    Ledger winner = createLedger(KeyTableLimits.DEFAULT);
+    Ledger displaced = createLedger(KeyTableLimits.DEFAULT);
     for (int count = 0; count < forkSeconds * 1000 / BLOCK_MILLIS; count++) {
-      List<Batch> batches = IntStream.range(0, BANK_COUNT).mapToObj(this::generateBatch).toList();
-      appendBlock(winner, batches.subList(0, WINNER_END_BANK), winnerIds);
-      appendBlock(displaced, batches.subList(DISPLACED_START_BANK, BANK_COUNT), displacedIds);
+      List<Batch> batches = generateBatches();
+      winnerTip = appendBlock(winner, winnerTip, batches.subList(0, WINNER_END_BANK), winnerIds);
+      displacedTip =
+          appendBlock(
+              displaced,
+              displacedTip,
+              batches.subList(DISPLACED_START_BANK, BANK_COUNT),
+              displacedIds);
     }
   }
 
@@ -92,23 +123,19 @@ public final class RecoveryBenchmark {
     System.out.println("vectorized: " + MerkleTree.warmUpVectorKernel());
     try (FileChainStore holder = FileChainStore.open(directory.resolve("holder"), CHAIN_ID)) {
       var benchmark = new RecoveryBenchmark(holder, Integer.parseInt(arguments[1]));
-      for (int round = 0; round < Integer.parseInt(arguments[2]); round++) {
+      for (String name : List.of(arguments).subList(2, arguments.length)) {
         Path storeDirectory = Files.createTempDirectory(directory, "round");
         try (FileChainStore store = FileChainStore.open(storeDirectory, CHAIN_ID)) {
-          benchmark.measureRecovery(store);
+          benchmark.measureRecovery(store, Variant.valueOf(name));
         }
+        TestData.deleteDirectory(storeDirectory);
       }
     }
   }
 
-  private void measureRecovery(FileChainStore store) {
-    FullBlock root = FullBlock.createGenesis(CHAIN_ID);
-    store.commitBlock(root.getHeader().computeId(), root);
-    displacedIds.forEach(id -> store.putBlock(id, holder.getBlock(id)));
-    store.sync();
+  private void measureRecovery(FileChainStore store, Variant variant) {
+    commitDisplacedBranch(store, variant);
     nanosByStep.clear();
-    long compilerMillis = ManagementFactory.getCompilationMXBean().getTotalCompilationTime();
-    Ledger ledger = createLedger();
     for (BlockId id : winnerIds) {
       CompactBlock encoded =
           measureStep("serve", () -> CompactBlock.encodeContent(holder.getBlock(id)));
@@ -116,30 +143,74 @@ public final class RecoveryBenchmark {
       measureAction("verify", block::verifyContent);
       measureAction("store", () -> store.putBlock(id, block, encoded));
     }
+    boolean isReserved = variant.compareTo(Variant.RESERVED) >= 0;
+    Ledger ledger =
+        createLedger(
+            new KeyTableLimits(
+                KeyTableLimits.MAXIMUM_SEGMENT_CAPACITY,
+                8,
+                32,
+                isReserved ? KeyTableLimits.MAXIMUM_RESERVABLE_KEY_COUNT : 0));
+    ledger.setPaymentIndex(store.getPaymentIndex());
+    ledger.setIndexedHeight(PREFIX_BLOCK_COUNT);
+    ledger.reserveKeys((long) winnerIds.size() * WINNER_END_BANK * BATCH_SIZE);
     winnerIds.forEach(id -> measureStep("execute", () -> executeBlock(ledger, store.getBlock(id))));
+    ReplayPreparation index = measureStep("index", () -> buildIndex(store, variant));
+    store.rollBack(PREFIX_BLOCK_COUNT);
     winnerIds.forEach(
         id -> measureAction("commit", () -> store.commitBlock(id, store.getBlock(id))));
-    var plan =
-        new ReplayPlan(
-            store.getHeader(winnerIds.getLast()),
-            List.of(new DisplacedSegment(displacedIds.getLast(), 0, 0, true)),
-            0,
-            RuleVersion.CURRENT);
-    measureAction("index", () -> ledger.beginEpoch(buildIndex(plan, store)));
+    store.getPayments().awaitIdle();
+    if (!ledger.canDecideIds()) {
+      ledger.setIndexedHeight(ledger.getHeight());
+    }
+    ledger.retainUnindexedKeys();
+    ledger.beginEpoch(index);
     long replayedCount = 0;
     while (ledger.isReplaying()) {
-      List<Batch> batches = measureStep("collect", ledger::getReplayBatches);
-      byte[] outcomes = measureStep("replay", () -> ledger.execute(batches));
-      measureAction("hash", () -> hashReplayBlock(batches, outcomes));
-      replayedCount += outcomes.length;
+      replayedCount += replayBlock(ledger);
     }
+    System.out.print(variant + ": ");
     nanosByStep.forEach((step, nanos) -> System.out.printf("%s %d, ", step, nanos / 1_000_000));
     System.out.printf(
-        "total %d, compiler %d ms; %d replayed, state %s%n",
+        "total %d ms; %d replayed, state %s%n",
         nanosByStep.values().stream().mapToLong(Long::longValue).sum() / 1_000_000,
-        ManagementFactory.getCompilationMXBean().getTotalCompilationTime() - compilerMillis,
         replayedCount,
         ledger.takeSnapshot().getStateRoot());
+  }
+
+  private void commitDisplacedBranch(FileChainStore store, Variant variant) {
+    FullBlock root = FullBlock.createGenesis(CHAIN_ID);
+    store.commitBlock(root.getHeader().computeId(), root);
+    if (variant != Variant.PLAIN) {
+      store.getPaymentIndex().setCheckpointHeight(PREFIX_BLOCK_COUNT);
+    }
+    Stream.concat(prefixIds.stream(), displacedIds.stream())
+        .forEach(id -> store.commitBlock(id, holder.getBlock(id)));
+    store.getPayments().awaitIdle();
+    store.sync();
+  }
+
+  private int replayBlock(Ledger ledger) {
+    List<Batch> batches = measureStep("collect", ledger::getReplayBatches);
+    List<BatchLookup> lookups = measureStep("lookups", () -> lookUpBatches(ledger, batches));
+    byte[] outcomes =
+        measureStep(
+            "replay",
+            () ->
+                ledger.execute(
+                    batches, lookups, 0, ledger.getReplayRules(), LimitFinality.ALL_FINAL));
+    measureAction("hash", () -> hashReplayBlock(batches, outcomes));
+    return outcomes.length;
+  }
+
+  private static List<BatchLookup> lookUpBatches(Ledger ledger, List<Batch> batches) {
+    List<BatchLookup> lookups = ledger.createReplayLookups();
+    for (int index = 0; index < batches.size(); index++) {
+      if (!ledger.isLookupUsable(lookups.get(index))) {
+        lookups.set(index, ledger.prepareLookup(batches.get(index)).get().getIfPresent());
+      }
+    }
+    return lookups;
   }
 
   private static byte[] executeBlock(Ledger ledger, FullBlock block) {
@@ -150,8 +221,16 @@ public final class RecoveryBenchmark {
     return outcomes;
   }
 
-  private static ReplayPreparation buildIndex(ReplayPlan plan, FileChainStore store) {
+  private ReplayPreparation buildIndex(FileChainStore store, Variant variant) {
+    var segment =
+        new DisplacedSegment(displacedIds.getLast(), PREFIX_BLOCK_COUNT, PREFIX_BLOCK_COUNT, true);
+    var plan =
+        new ReplayPlan(
+            store.getHeader(winnerIds.getLast()), List.of(segment), 0, RuleVersion.CURRENT);
     var index = new ReplayPreparation(plan, store::getHeader, store);
+    if (variant == Variant.AHEAD) {
+      index.enableLookups(store.getPaymentIndex(), 0, PREFIX_BLOCK_COUNT);
+    }
     index.indexBlocks(Long.MAX_VALUE, _ -> true);
     return index;
   }
@@ -179,11 +258,12 @@ public final class RecoveryBenchmark {
         });
   }
 
-  private Ledger createLedger() {
-    return Ledger.fromSnapshot(genesis, VERIFIER, new GatewayKeys(VERIFIER));
+  private Ledger createLedger(KeyTableLimits limits) {
+    return Ledger.fromSnapshot(checkpoint, VERIFIER, new GatewayKeys(VERIFIER), limits);
   }
 
-  private void appendBlock(Ledger ledger, List<Batch> batches, List<BlockId> ids) {
+  private BlockHeader appendBlock(
+      Ledger ledger, BlockHeader parent, List<Batch> batches, List<BlockId> ids) {
     byte[] outcomes =
         ledger.executeCertified(
             batches, new byte[batches.size() * BATCH_SIZE], 0, RuleVersion.CURRENT);
@@ -195,30 +275,34 @@ public final class RecoveryBenchmark {
             0,
             Instance.MAIN,
             1,
-            ids.size() + 1,
-            ids.isEmpty() ? Digest.ZERO : ids.getLast().hash(),
+            parent.height() + 1,
+            parent.computeId().hash(),
             Rank.ZERO,
             Digest.ZERO,
             payload.computeDigest(),
             results.getRoot(),
             results.getLeafCount(),
             Digest.ZERO,
+            parent.entryCount() + results.getLeafCount(),
             0,
+            RuleVersion.CURRENT.getHeaderFlags(),
             0,
-            BlockHeader.CURRENT_RULES,
-            0,
-            null);
+            Horizon.ZERO);
     ids.add(header.computeId());
     holder.putBlock(ids.getLast(), new FullBlock(new Block(header, payload, null), batches));
+    return header;
   }
 
+  private List<Batch> generateBatches() {
+    return IntStream.range(0, BANK_COUNT).mapToObj(this::generateBatch).toList();
+  }
+
+  /** Each transfer has a group of its own. */
   private Batch generateBatch(int bank) {
-    return Batch.ofLegacyEntries(
-        0, bank, IntStream.range(0, BATCH_SIZE).mapToObj(_ -> generateEntry(bank)).toList());
+    return Batch.of(0, bank, Stream.generate(() -> generateGroup(bank)).limit(BATCH_SIZE).toList());
   }
 
-  private Entry generateEntry(int bank) {
-    int gatewayIndex = random.nextInt(GATEWAYS_PER_BANK);
+  private Group generateGroup(int bank) {
     int creditRank = sampleRank(BANK_COUNT * ACCOUNTS_PER_BANK);
     var transfer =
         new Operation.Transfer(
@@ -226,10 +310,12 @@ public final class RecoveryBenchmark {
             Ids.createAccountId(creditRank % BANK_COUNT, creditRank / BANK_COUNT),
             1 + random.nextInt(1000),
             new UUID(random.nextLong(), random.nextLong()));
-    long sequence = nextSequences[bank * GATEWAYS_PER_BANK + gatewayIndex]++;
-    return new Entry(
+    var id = new EntryId(random.nextLong() | Long.MIN_VALUE, random.nextLong());
+    return new Group(
         0,
-        new EntryContent(Ids.createGatewayId(bank, gatewayIndex + 1), sequence, transfer),
+        Ids.createGatewayId(bank, random.nextInt(GATEWAYS_PER_BANK) + 1),
+        Horizon.ZERO,
+        List.of(new Group.Item(id, transfer)),
         Signature.of(new byte[Signature.LENGTH]));
   }
 

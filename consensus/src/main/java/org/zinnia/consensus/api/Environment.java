@@ -91,7 +91,7 @@ public interface Environment {
     return 1;
   }
 
-  /** A test host returns small limits, which a short chain exceeds. */
+  /** A node derives them from its heap. A short chain exceeds those of a test host. */
   default KeyTableLimits getKeyTableLimits() {
     return KeyTableLimits.DEFAULT;
   }

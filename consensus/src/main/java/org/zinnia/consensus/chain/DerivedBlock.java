@@ -1,6 +1,5 @@
 package org.zinnia.consensus.chain;
 
-import java.util.Collections;
 import java.util.List;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
@@ -39,10 +38,9 @@ final class DerivedBlock {
     this.outcomes = outcomes;
   }
 
-  /** Executes the next replay block of {@code ledger}, and reads the index on this thread. */
+  /** Executes the next replay block of {@code ledger}, and can read the index on this thread. */
   static DerivedBlock execute(Ledger ledger) {
-    return execute(
-        ledger, Collections.<@Nullable BatchLookup>nCopies(ledger.getReplayBatches().size(), null));
+    return execute(ledger, ledger.createReplayLookups());
   }
 
   /** The same with a lookup for each of the block's batches. */

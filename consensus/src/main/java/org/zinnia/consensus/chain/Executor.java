@@ -289,9 +289,11 @@ public final class Executor {
     return derivedBlocks.stream().skip(height - getHeadId().height() - 1).findFirst().orElse(null);
   }
 
-  /** Returns the height up to which the ledger has executed. */
+  /** Returns the height up to which the ledger has executed, as far as a leader may propose. */
   long getDerivedHeight() {
-    return getHeadId().height() + derivedBlocks.size();
+    return Math.min(
+        getHeadId().height() + derivedBlocks.size(),
+        committedId.height() + ReplayWait.WINDOW_BLOCK_COUNT);
   }
 
   void hashInBackground(DerivedBlock block) {

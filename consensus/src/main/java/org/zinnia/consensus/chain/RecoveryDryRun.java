@@ -8,7 +8,6 @@ import org.zinnia.consensus.api.ChainHead;
 import org.zinnia.consensus.api.ChainStore;
 import org.zinnia.ledger.Ledger;
 import org.zinnia.ledger.ReplayPreparation;
-import org.zinnia.ledger.api.BlockSource;
 import org.zinnia.ledger.api.ReplayPlan;
 import org.zinnia.ledger.api.RuleVersion;
 import org.zinnia.ledger.signature.GatewayKeys;
@@ -73,7 +72,7 @@ public final class RecoveryDryRun {
     return content;
   }
 
-  private static long replayBranch(Ledger ledger, BlockSource store, BlockId tip, long forkHeight) {
+  private static long replayBranch(Ledger ledger, ChainStore store, BlockId tip, long forkHeight) {
     ReplayPlan plan =
         new ReplayPlan(
             Objects.requireNonNull(store.getHeader(tip)),
@@ -81,6 +80,7 @@ public final class RecoveryDryRun {
             forkHeight,
             RuleVersion.CURRENT);
     ReplayPreparation index = new ReplayPreparation(plan, store::getHeader, store);
+    index.enableLookups(store.getPaymentIndex(), ledger.getForgottenHeight(), forkHeight);
     index.indexBlocks(Long.MAX_VALUE, _ -> true);
     ledger.beginEpoch(index);
     long entryCount = 0;

@@ -39,15 +39,20 @@ final class RecoveryPreview {
 
   private static final int STEP_BLOCK_COUNT = 256;
 
+  /** A displaced block whose keys are in the index costs more than executing this many blocks. */
+  private static final int SHARED_BLOCK_COST = 8;
+
   /** A ledger that can move along any branch above {@code baseId}. */
   private static final class WinnerCopy {
     final BlockId baseId;
+    final long baseForgottenHeight;
     final Ledger ledger;
     BlockId tip;
 
     WinnerCopy(BlockId baseId, Ledger ledger) {
       this.baseId = baseId;
       this.ledger = ledger;
+      baseForgottenHeight = ledger.getForgottenHeight();
       tip = baseId;
     }
   }
@@ -187,23 +192,25 @@ final class RecoveryPreview {
     if (copy == null) {
       return null;
     }
-    // Such an index reads the winner from the lowest fork, and an abandoned block's can be old.
+    // A legacy index reads the winner from the lowest fork, and an abandoned block's can be old.
     long lowestHeight =
         current.displaced().stream()
             .filter(DisplacedSegment::isCommitted)
             .mapToLong(DisplacedSegment::forkHeight)
             .reduce(copy.baseId.height(), Math::min);
-    if (current.displaced().stream().anyMatch(segment -> segment.forkHeight() < lowestHeight)) {
+    if (current.rules().isLegacy()
+        && current.displaced().stream().anyMatch(segment -> segment.forkHeight() < lowestHeight)) {
       return null;
     }
     Branch winner = pollWinner(current);
+    if (winner == null) {
+      return null;
+    }
     try {
-      return winner == null
-          ? null
-          : new IndexBuilder(
-              context.getEnvironment(),
-              store,
-              new ReplayPreparation(current, fetcher::getHeader, createSource(winner)));
+      ReplayPreparation index =
+          new ReplayPreparation(current, fetcher::getHeader, createSource(winner));
+      index.enableLookups(store.getPaymentIndex(), copy.baseForgottenHeight, copy.baseId.height());
+      return new IndexBuilder(context.getEnvironment(), store, index);
     } catch (MissingBlockException _) {
       planMillis = context.getTimeMillis();
       return null;
@@ -227,7 +234,7 @@ final class RecoveryPreview {
   private void advanceWinner(ReplayPlan current, Branch winner) {
     WinnerCopy copy = winnerCopy;
     if (copy == null || !winner.contains(copy.baseId)) {
-      copy = isDecided ? null : createCopy(winner);
+      copy = isDecided ? null : createCopy(current, winner);
       winnerCopy = copy;
     }
     if (copy == null) {
@@ -239,44 +246,69 @@ final class RecoveryPreview {
     } else {
       hasReplayStarted = false;
       replayCopy =
-          new ReplayCopy(current, copy.ledger.createCopy(createKeys()), createSource(winner));
+          new ReplayCopy(
+              current,
+              copy.ledger.createCopy(createKeys()),
+              createSource(winner),
+              context.getEnvironment().getKeyTableLimits());
     }
   }
 
   /** Returns null if no state below the fork is near enough to gain over undoing. */
-  private @Nullable WinnerCopy createCopy(Branch winner) {
+  private @Nullable WinnerCopy createCopy(ReplayPlan current, Branch winner) {
     if (executor.isReplaying() || executor.getDivergence() != null) {
       return null;
-    }
-    if (winner.contains(executor.getCommittedId())) {
-      executor.undoAbove(executor.getCommittedId().height());
-      return new WinnerCopy(
-          executor.getCommittedId(), copyLedger(executor.getLedger().takeSnapshot()));
     }
     CertifiedSnapshot checkpoint = checkpointSource.get();
     LedgerSnapshot snapshot =
         checkpoint == null ? executor.getGenesisSnapshot() : checkpoint.snapshot();
-    if (snapshot.getEpoch() != closingEpoch) {
-      return null;
-    }
     BlockId baseId =
         checkpoint == null
             ? context.getHistory().getStartHeader(0).computeId()
             : checkpoint.checkpoint().getBlockId();
-    BlockHeader base = winner.contains(baseId) ? store.getHeader(baseId) : null;
-    BlockHeader fork = winner.getHeader(winner.forkHeight());
-    boolean isNear =
-        base != null
-            && fork != null
-            && fork.entryCount() - base.entryCount()
-                <= Executor.REWIND_ENTRY_COUNT
-                    + executor.getCommittedHeader().entryCount()
-                    - fork.entryCount();
-    return isNear ? new WinnerCopy(baseId, copyLedger(snapshot)) : null;
+    BlockHeader base =
+        snapshot.getEpoch() == closingEpoch && winner.contains(baseId)
+            ? store.getHeader(baseId)
+            : null;
+    BlockHeader tip = executor.getCommittedHeader();
+    if (!winner.contains(executor.getCommittedId())) {
+      BlockHeader fork = winner.getHeader(winner.forkHeight());
+      return base != null
+              && fork != null
+              && fork.entryCount() - base.entryCount()
+                  <= Executor.REWIND_ENTRY_COUNT + tip.entryCount() - fork.entryCount()
+          ? createCopy(current, base, snapshot)
+          : null;
+    }
+    if (base != null && isWorthExecutingAgain(current, base, tip)) {
+      return createCopy(current, base, snapshot);
+    }
+    executor.undoAbove(tip.height());
+    return createCopy(current, tip, executor.getLedger().takeSnapshot());
   }
 
-  private Ledger copyLedger(LedgerSnapshot snapshot) {
-    return executor.loadLedger(snapshot, createKeys());
+  /**
+   * Returns whether the winner's committed blocks above {@code base} belong in the copy's table.
+   * The replay must otherwise read the index for each entry that both branches have.
+   */
+  private boolean isWorthExecutingAgain(ReplayPlan current, BlockHeader base, BlockHeader tip) {
+    // The displaced headers have not arrived yet, so the number of blocks stands for the entries.
+    long displacedCount =
+        current.displaced().stream()
+            .mapToLong(segment -> segment.tip().height() - segment.parentHeight())
+            .sum();
+    return !current.rules().isLegacy()
+        && base.height() < tip.height()
+        && base.height() >= store.getLowestHeight()
+        && tip.height() - base.height() <= SHARED_BLOCK_COST * displacedCount
+        && 2 * (current.winner().entryCount() - base.entryCount())
+            <= context.getEnvironment().getKeyTableLimits().reservableKeyCount();
+  }
+
+  private WinnerCopy createCopy(ReplayPlan current, BlockHeader base, LedgerSnapshot snapshot) {
+    Ledger ledger = executor.loadLedger(snapshot, createKeys());
+    ledger.reserveKeys(current.winner().entryCount() - base.entryCount());
+    return new WinnerCopy(base.computeId(), ledger);
   }
 
   private GatewayKeys createKeys() {

@@ -8,14 +8,24 @@ import org.zinnia.ledger.Ledger;
 import org.zinnia.ledger.ReplayPreparation;
 import org.zinnia.ledger.api.BlockSource;
 import org.zinnia.ledger.api.IndexUnavailableException;
+import org.zinnia.ledger.api.KeyTableLimits;
+import org.zinnia.ledger.api.LedgerLimits;
 import org.zinnia.ledger.api.MissingBlockException;
 import org.zinnia.ledger.api.ReplayPlan;
+import org.zinnia.ledger.state.UndoLog;
 
 /** A copy of the ledger that runs the first blocks of an expected replay. One thread at a time. */
 final class ReplayCopy {
   private static final int PREPARATION_ENTRY_COUNT = 1 << 20;
   private static final int STEP_BLOCK_COUNT = 4;
 
+  /** Below {@link UndoLog#RETAINED_BLOCK_COUNT}, because a later epoch change undoes them. */
+  private static final int MAXIMUM_BLOCK_COUNT = 256;
+
+  /** A derived block takes as much memory as this many keys, or less. */
+  private static final int BLOCK_KEY_COUNT = 4 * LedgerLimits.MAXIMUM_REPLAY_BLOCK_ENTRIES;
+
+  private final int blockLimit;
   private final ReplayPlan plan;
   private final Ledger ledger;
   private final BlockSource source;
@@ -24,7 +34,12 @@ final class ReplayCopy {
   private int polledCount;
 
   /** {@code ledger} has the state after the winner. Any thread may read {@code source}. */
-  ReplayCopy(ReplayPlan plan, Ledger ledger, BlockSource source) {
+  ReplayCopy(ReplayPlan plan, Ledger ledger, BlockSource source, KeyTableLimits limits) {
+    blockLimit =
+        Math.clamp(
+            limits.reservableKeyCount() / BLOCK_KEY_COUNT,
+            ReplayWait.WINDOW_BLOCK_COUNT,
+            MAXIMUM_BLOCK_COUNT);
     this.plan = plan;
     this.ledger = ledger;
     this.source = source;
@@ -56,11 +71,9 @@ final class ReplayCopy {
   }
 
   boolean hasMoreWork() {
-    // The ids of a long winner do not fit in memory. Its replay waits until they are in the index.
+    // If the winner's ids do not fit in memory, the replay waits until they are in the index.
     return !hasBegun
-        || (ledger.isReplaying()
-            && ledger.canDecideIds()
-            && blocks.size() < ReplayWait.WINDOW_BLOCK_COUNT);
+        || (ledger.isReplaying() && ledger.canDecideIds() && blocks.size() < blockLimit);
   }
 
   /**

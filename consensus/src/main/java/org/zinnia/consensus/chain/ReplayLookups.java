@@ -1,8 +1,6 @@
 package org.zinnia.consensus.chain;
 
-import java.util.ArrayList;
 import java.util.BitSet;
-import java.util.Collections;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 import org.zinnia.consensus.api.Environment;
@@ -15,17 +13,12 @@ import org.zinnia.protocol.entry.Batch;
 final class ReplayLookups {
   private record Request(
       List<Batch> batches, List<@Nullable BatchLookup> lookups, BitSet activeIndexes) {
-    static Request create(List<Batch> batches) {
-      return new Request(
-          batches,
-          new ArrayList<>(Collections.<@Nullable BatchLookup>nCopies(batches.size(), null)),
-          new BitSet());
-    }
+    static final Request NONE = new Request(List.of(), List.of(), new BitSet());
   }
 
   private final Environment environment;
   private final LookupBackoff backoff;
-  private Request request = Request.create(List.of());
+  private Request request = Request.NONE;
 
   ReplayLookups(Environment environment) {
     this.environment = environment;
@@ -39,7 +32,7 @@ final class ReplayLookups {
   @Nullable List<@Nullable BatchLookup> pollLookups(Ledger ledger) {
     List<Batch> batches = ledger.getReplayBatches();
     if (!batches.equals(request.batches)) {
-      request = Request.create(batches);
+      request = new Request(batches, ledger.createReplayLookups(), new BitSet());
     }
     boolean isComplete = true;
     for (int index = 0; index < batches.size(); index++) {
@@ -52,7 +45,7 @@ final class ReplayLookups {
       return null;
     }
     List<@Nullable BatchLookup> lookups = request.lookups;
-    request = Request.create(List.of());
+    request = Request.NONE;
     return lookups;
   }
 

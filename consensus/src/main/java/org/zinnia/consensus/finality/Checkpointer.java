@@ -147,6 +147,9 @@ public final class Checkpointer {
         state == null ? null : context.getStore().getHeader(state.checkpoint().getBlockId());
     // By its block, so that a restart or a catch-up does not make an old checkpoint look new.
     checkpointMillis = header == null ? 0 : header.timestampMillis();
+    if (header != null) {
+      context.getStore().getPaymentIndex().setCheckpointHeight(header.height());
+    }
     context.getStore().getPaymentIndex().forgetPayments(getForgottenHeight());
   }
 

@@ -36,6 +36,12 @@ public interface PaymentIndex {
   Status getStatus();
 
   /**
+   * Takes note of the certified checkpoint, up to which a recovery looks keys up. For the writer's
+   * thread.
+   */
+  default void setCheckpointHeight(long height) {}
+
+  /**
    * Allows the keys up to {@code finalForgottenHeight} to be dropped. For the writer's thread,
    * which calls it after each start too, also with 0.
    */

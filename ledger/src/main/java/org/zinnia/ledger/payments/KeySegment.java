@@ -14,7 +14,7 @@ import org.zinnia.ledger.api.KeyTableLimits;
  */
 final class KeySegment {
   /** The low bits of a bucket are its row plus one. Those of a hash select the bucket. */
-  private static final int ROW_MASK = 2 * KeyTableLimits.MAXIMUM_SEGMENT_CAPACITY - 1;
+  private static final int ROW_MASK = KeyTableLimits.MAXIMUM_RESERVABLE_KEY_COUNT;
 
   private static final int ROW_BITS = Integer.bitCount(ROW_MASK);
   private static final long FILTER_MASK = ~(long) ROW_MASK;
@@ -40,10 +40,10 @@ final class KeySegment {
   /** Whether several tables have this segment, so that none may change it. */
   private boolean isShared;
 
-  /** {@code capacity} is a power of two up to {@link KeyTableLimits#MAXIMUM_SEGMENT_CAPACITY}. */
+  /** {@code capacity} is at most {@link KeyTableLimits#MAXIMUM_RESERVABLE_KEY_COUNT}. */
   KeySegment(int capacity) {
     rows = new long[capacity * ROW_LENGTH];
-    buckets = new long[Math.ceilDiv(capacity, KEYS_PER_BUCKET)];
+    buckets = new long[Integer.highestOneBit(Math.ceilDiv(capacity, KEYS_PER_BUCKET) * 3 / 2)];
   }
 
   private KeySegment(KeySegment original) {
@@ -56,9 +56,9 @@ final class KeySegment {
   static long computeHash(int scope, long high, long low) {
     long product = foldProduct(high ^ HIGH_SEED, low ^ LOW_SEED);
     long hash = foldProduct(product ^ PRODUCT_SEED, scope ^ SCOPE_SEED);
-    return selectFilterBit(hash >>> 24)
-        | selectFilterBit(hash >>> 36)
-        | selectFilterBit(hash >>> 48)
+    return selectFilterBit(hash >>> 28)
+        | selectFilterBit(hash >>> 40)
+        | selectFilterBit(hash >>> 52)
         | (hash & ROW_MASK);
   }
 
@@ -99,7 +99,7 @@ final class KeySegment {
     return getHeight(rowCount - 1);
   }
 
-  /** Returns false for all but about one absent key in 200. */
+  /** Returns false for all but about one absent key in 130. */
   boolean mayHaveKey(long hash) {
     return passesFilter(buckets[getBucketIndex(hash)], hash);
   }

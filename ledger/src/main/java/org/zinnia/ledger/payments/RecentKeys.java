@@ -23,11 +23,14 @@ public final class RecentKeys {
 
   private final KeyTableLimits limits;
 
-  /** Oldest first. All but the last are full, and none is empty. */
+  /** Oldest first. None is empty. */
   private final List<KeySegment> segments = new ArrayList<>();
 
   private @Nullable KeySegment spareSegment;
   private long floorHeight;
+
+  /** If not 0, the next key starts a segment of this capacity. */
+  private int nextCapacity;
 
   /**
    * The batch of the last {@link #prefetchKeys}, and for each entry its id's and reference's hash.
@@ -75,6 +78,22 @@ public final class RecentKeys {
     floorHeight = height;
   }
 
+  /**
+   * Puts the next {@code keyCount} keys into one segment, if the limits allow that. A search reads
+   * every segment, which is too slow for all the keys of a long fork.
+   */
+  public void reserveKeys(long keyCount) {
+    boolean isReserved =
+        keyCount > limits.segmentCapacity() && keyCount <= limits.reservableKeyCount();
+    nextCapacity = isReserved ? (int) keyCount : 0;
+  }
+
+  /** Puts the next keys into ordinary segments, whose buckets stay in the processor's cache. */
+  public void endReservation() {
+    nextCapacity =
+        !segments.isEmpty() && isReserved(segments.getLast()) ? limits.segmentCapacity() : 0;
+  }
+
   /** Returns whether a block above {@code height} has used the entry's payment id. */
   boolean hasIdAbove(Batch batch, int index, long height) {
     return hasKeyAbove(batch, index, ID, height);
@@ -95,7 +114,7 @@ public final class RecentKeys {
     while (!segments.isEmpty() && segments.getLast().getLastHeight() > height) {
       unshareLastSegment().removeLastKey();
       if (segments.getLast().isEmpty()) {
-        spareSegment = segments.removeLast();
+        retireSegment(segments.removeLast());
       }
     }
     floorHeight = Math.min(floorHeight, height);
@@ -113,7 +132,7 @@ public final class RecentKeys {
             || (isBounded && segments.size() > limits.maximumSegmentCount()))) {
       KeySegment evicted = segments.removeFirst();
       floorHeight = evicted.getLastHeight();
-      spareSegment = evicted.isShared() ? spareSegment : evicted;
+      retireSegment(evicted);
     }
   }
 
@@ -169,14 +188,19 @@ public final class RecentKeys {
 
   private KeySegment getWritableSegment() {
     KeySegment last = segments.isEmpty() ? null : segments.getLast();
-    return last == null || last.isFull() || last.isShared() ? createWritableSegment() : last;
+    return last == null || last.isFull() || last.isShared() || nextCapacity > 0
+        ? createWritableSegment()
+        : last;
   }
 
   /** The first segment starts small, so that an idle ledger takes little memory. */
   private KeySegment createWritableSegment() {
-    if (segments.isEmpty()) {
+    if (nextCapacity > 0) {
+      segments.add(new KeySegment(nextCapacity));
+      nextCapacity = 0;
+    } else if (segments.isEmpty()) {
       segments.add(new KeySegment(Math.min(INITIAL_CAPACITY, limits.segmentCapacity())));
-    } else if (segments.getLast().isFull()) {
+    } else if (segments.getLast().isFull() || isReserved(segments.getLast())) {
       segments.add(
           segments.getLast().getCapacity() < limits.segmentCapacity()
               ? segments.removeLast().createLargerCopy()
@@ -190,6 +214,14 @@ public final class RecentKeys {
       segments.add(segments.removeLast().createCopy());
     }
     return segments.getLast();
+  }
+
+  private boolean isReserved(KeySegment segment) {
+    return segment.getCapacity() > limits.segmentCapacity();
+  }
+
+  private void retireSegment(KeySegment segment) {
+    spareSegment = segment.isShared() || isReserved(segment) ? spareSegment : segment;
   }
 
   private KeySegment takeEmptySegment() {

@@ -46,6 +46,7 @@ public final class DisplacedBlocks {
   private final boolean presumesCommits;
   private @Nullable BlockId lastTip;
   private boolean isSingleChain = true;
+  private long resultCount;
 
   /** Only this calls {@code headers}. Throws {@link MissingBlockException} if one is missing. */
   public DisplacedBlocks(
@@ -73,6 +74,10 @@ public final class DisplacedBlocks {
 
   public int getBlockCount() {
     return references.size();
+  }
+
+  public long getResultCount() {
+    return resultCount;
   }
 
   /** Returns whether each segment extends the one before it. */
@@ -195,6 +200,7 @@ public final class DisplacedBlocks {
       // Only a faulty quorum puts results of version 4 before the upgrade block is final.
       if (header.resultCount() > 0 && (header.isLegacy() || !rules.isLegacy())) {
         timesWithResults.put(id, header.timestampMillis());
+        resultCount += header.resultCount();
       }
       id = header.getParentId();
     }

@@ -33,6 +33,7 @@ public abstract class Replay {
 
   private final DisplacedBlocks blocks;
 
+  private final @Nullable DisplacedLookups lookups;
   private final BlockExecutor executor;
 
   /** The initial cursor and the cursor after each executed block. */
@@ -46,6 +47,7 @@ public abstract class Replay {
 
   protected Replay(ReplayIndex index, BlockExecutor executor) {
     blocks = index.getBlocks();
+    lookups = index.getLookups();
     this.executor = executor;
     for (int pass = 0; pass <= LedgerLimits.MAXIMUM_RETRY_PASSES; pass++) {
       deferredByPass.add(new LongArrayList());
@@ -91,6 +93,10 @@ public abstract class Replay {
 
   DisplacedBlocks getBlocks() {
     return blocks;
+  }
+
+  @Nullable DisplacedLookups getLookups() {
+    return lookups;
   }
 
   /** Reads blocks until {@link #isPrepared} or they cost {@code entryCount} entries. */

@@ -5,6 +5,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
+import org.zinnia.ledger.api.BatchLookup;
 import org.zinnia.ledger.api.LedgerLimits;
 import org.zinnia.protocol.block.FullBlock;
 import org.zinnia.protocol.crypto.PublicKey;
@@ -86,6 +87,19 @@ public final class ReplayBlock {
 
   public List<Batch> getBatches() {
     return batches;
+  }
+
+  /** Returns for each batch its {@link DisplacedLookups lookup}, or null. The list is mutable. */
+  public List<@Nullable BatchLookup> createLookups() {
+    DisplacedLookups source = replay.getLookups();
+    List<@Nullable BatchLookup> lookups = new ArrayList<>();
+    int position = 0;
+    for (Batch batch : batches) {
+      lookups.add(
+          source == null ? null : source.createLookup(this, position, batch.getEntryCount()));
+      position += batch.getEntryCount();
+    }
+    return lookups;
   }
 
   long getNextOffset() {

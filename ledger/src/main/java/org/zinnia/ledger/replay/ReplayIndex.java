@@ -33,6 +33,7 @@ public class ReplayIndex {
   private final Int2LongOpenHashMap lowestForkHeights = new Int2LongOpenHashMap();
 
   private int indexedBlockCount;
+  private @Nullable DisplacedLookups lookups;
 
   public ReplayIndex(DisplacedBlocks blocks) {
     this.blocks = blocks;
@@ -41,6 +42,15 @@ public class ReplayIndex {
 
   public final DisplacedBlocks getBlocks() {
     return blocks;
+  }
+
+  /** Call this before the first block is indexed. */
+  public final void setLookups(DisplacedLookups newLookups) {
+    lookups = newLookups;
+  }
+
+  final @Nullable DisplacedLookups getLookups() {
+    return lookups;
   }
 
   public boolean isComplete() {
@@ -74,6 +84,9 @@ public class ReplayIndex {
     byte[] outcomes = block.getOutcomes();
     int position = 0;
     for (Batch batch : block.batches()) {
+      if (lookups != null) {
+        lookups.addBatch(batch, ReplayBlock.createAddress(indexedBlockCount, position));
+      }
       for (int index = 0; index < batch.getEntryCount(); index++, position++) {
         long address = ReplayBlock.createAddress(indexedBlockCount, position);
         indexEntry(batch, index, Outcome.fromCode(outcomes[position]), address);

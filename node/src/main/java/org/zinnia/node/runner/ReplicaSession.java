@@ -21,6 +21,7 @@ import org.zinnia.consensus.message.Message;
 import org.zinnia.consensus.message.Priority;
 import org.zinnia.io.DeadlineTimer;
 import org.zinnia.io.MonotonicClock;
+import org.zinnia.ledger.api.KeyTableLimits;
 import org.zinnia.protocol.crypto.PublicKey;
 import org.zinnia.protocol.entry.Batch;
 import org.zinnia.protocol.epoch.EpochHistory;
@@ -170,6 +171,11 @@ final class ReplicaSession implements Environment {
   @Override
   public <T> void runInBackground(Supplier<T> work, Consumer<T> onResult) {
     runWork(threads.backgroundExecutor(), forbidArchiveWaits(work), onResult);
+  }
+
+  @Override
+  public KeyTableLimits getKeyTableLimits() {
+    return KeyTableLimits.ofHeap(Runtime.getRuntime().maxMemory());
   }
 
   @Override

@@ -80,6 +80,12 @@ record FilePaymentIndex(RunFiles files, IndexState state, Runnable onChange)
   }
 
   @Override
+  public void setCheckpointHeight(long height) {
+    state.setCheckpointHeight(height);
+    onChange.run();
+  }
+
+  @Override
   public void forgetPayments(long finalForgottenHeight) {
     state.forgetPayments(finalForgottenHeight);
     onChange.run();

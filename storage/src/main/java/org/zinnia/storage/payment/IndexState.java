@@ -37,6 +37,8 @@ final class IndexState {
   /** The keys below this height are forgotten. */
   private volatile long firstNeededHeight;
 
+  private volatile long checkpointHeight = Long.MAX_VALUE;
+
   private volatile Phase phase = Phase.OPEN;
 
   IndexState(long tipHeight, List<Run> runs) {
@@ -50,6 +52,15 @@ final class IndexState {
 
   long getFirstNeededHeight() {
     return firstNeededHeight;
+  }
+
+  void setCheckpointHeight(long height) {
+    checkpointHeight = height;
+  }
+
+  /** Returns whether {@code range} has blocks on both sides of the certified checkpoint. */
+  boolean spansCheckpoint(BlockRange range) {
+    return range.firstHeight() <= checkpointHeight && checkpointHeight < range.getLastHeight();
   }
 
   boolean isClosing() {

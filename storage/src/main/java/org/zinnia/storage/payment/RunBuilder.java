@@ -37,6 +37,12 @@ record RunBuilder(RunFiles files, ChainScanner scanner) {
     IndexState.View view = state.getView();
     for (List<Part> parts :
         scanner.layout().planMerges(view.coverage().parts(), state.getFirstNeededHeight())) {
+      BlockRange range = parts.getFirst().range().withEnd(parts.getLast().range());
+      // A recovery looks the keys of a displaced branch up to the checkpoint. Each would pass the
+      // filter of such a run, and cost a page read.
+      if (state.spansCheckpoint(range) && !scanner.layout().isWithinTable(range)) {
+        continue;
+      }
       List<Run> runs = parts.stream().map(part -> (Run) part.source()).toList();
       long byteCount = runs.stream().mapToLong(run -> run.getFooter().getFileLength()).sum();
       // The log must keep at least as much as the merge takes.

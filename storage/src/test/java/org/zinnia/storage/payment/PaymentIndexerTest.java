@@ -271,6 +271,26 @@ class PaymentIndexerTest {
   }
 
   @Test
+  void mergesNoRunsAcrossTheCheckpointUntilItAdvances() throws IOException {
+    indexer.getIndex().setCheckpointHeight(1);
+    commitBlocks(300);
+    indexer.awaitIdle();
+    BlockRange first = listRunRanges().getFirst();
+    assertThat(LAYOUT.isWithinTable(first)).isTrue();
+
+    indexer.getIndex().setCheckpointHeight(chain.getTipHeight());
+    indexer.awaitIdle();
+
+    assertThat(LAYOUT.isWithinTable(listRunRanges().getFirst())).isFalse();
+    assertComplete();
+  }
+
+  private List<BlockRange> listRunRanges() {
+    var index = (FilePaymentIndex) indexer.getIndex();
+    return index.state().getView().coverage().listRuns().stream().map(Run::getRange).toList();
+  }
+
+  @Test
   void deletesOnlyTheRunsUpToTheForgottenHeight() throws IOException {
     commitBlocks(300);
     indexer.awaitIdle();
