@@ -58,10 +58,10 @@ class FullBlockReversalTest {
       FeedReader feed = host.openFeed(new FeedFilter(PAYEE, false), cursor);
       batch = feed.readBatch(host.getReplica().getHead());
       cursor = feed.getCursor();
-      assertThat(batch.reversals().stream().mapToInt(proof -> proof.encode().length).sum())
+      assertThat(batch.createReversals().stream().mapToInt(proof -> proof.encode().length).sum())
           .isLessThan(Limits.MAXIMUM_RESPONSE_BYTES);
       batch
-          .reversals()
+          .createReversals()
           .forEach(proof -> numbers.add(proof.displacedReceipt().content().id().low()));
     } while (batch.state() == FeedBatch.State.REVERSING);
 

@@ -170,6 +170,7 @@ public final class FeedVerifier {
             blockProof.header(),
             mode == FeedMode.WITH_OPENINGS ? blockProof.certificate().getBlockId() : null);
     List<ReversalProof> reversals = new ArrayList<>();
+    int lastLeafIndex = reversedLeafIndexes.getOrDefault(key, -1);
     for (Receipt displaced : verifyReceipts(block.getReceipts(), blockProof)) {
       InvalidDataException.require(
           isTransferOfBank(displaced)
@@ -189,10 +190,13 @@ public final class FeedVerifier {
         reversal.verifyCurrentReceipt(history);
         requireSurvivingReceipt(current, history);
       }
-      if (displaced.leafIndex() > reversedLeafIndexes.getOrDefault(key, -1)) {
-        reversedLeafIndexes.put(key, displaced.leafIndex());
+      if (displaced.leafIndex() > lastLeafIndex) {
+        lastLeafIndex = displaced.leafIndex();
         reversals.add(reversal);
       }
+    }
+    if (!reversals.isEmpty()) {
+      reversedLeafIndexes.put(key, lastLeafIndex);
     }
     return reversals;
   }

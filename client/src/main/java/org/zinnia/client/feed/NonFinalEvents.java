@@ -34,8 +34,14 @@ public final class NonFinalEvents {
 
   public void recordBatch(EventFeed.Batch batch) {
     long finalHeight = batch.cursor().getFinalHeight();
-    if (!batch.reversals().isEmpty()) {
-      removeEvents(batch.reversals().stream().map(ReversalProof::displacedReceipt).toList());
+    // Most reversals of a long fork are of events that have been omitted.
+    List<Receipt> displaced =
+        batch.reversals().stream()
+            .map(ReversalProof::displacedReceipt)
+            .filter(receipt -> getHeight(receipt) > omittedHeight)
+            .toList();
+    if (!displaced.isEmpty()) {
+      removeEvents(displaced);
     }
     for (Receipt receipt : batch.transfers()) {
       if (getHeight(receipt) > finalHeight) {

@@ -224,7 +224,11 @@ public final class WireCodec {
   }
 
   public static Wire.Disposition encodeDisposition(Disposition disposition) {
-    return Wire.Disposition.valueOf("DISPOSITION_" + disposition);
+    return switch (disposition) {
+      case KEPT -> Wire.Disposition.DISPOSITION_KEPT;
+      case REPLAYED -> Wire.Disposition.DISPOSITION_REPLAYED;
+      case REVERTED -> Wire.Disposition.DISPOSITION_REVERTED;
+    };
   }
 
   private static Receipt createReceipt(

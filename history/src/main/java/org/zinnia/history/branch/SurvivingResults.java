@@ -1,5 +1,6 @@
 package org.zinnia.history.branch;
 
+import org.zinnia.ledger.api.LedgerLimits;
 import java.util.ArrayDeque;
 import java.util.Deque;
 import java.util.function.Function;
@@ -17,6 +18,9 @@ import org.zinnia.protocol.entry.EntryKey;
  */
 public final class SurvivingResults {
   private static final int RECENT_BLOCK_COUNT = 8;
+
+  /** Three replay blocks, which take about 20 MB with their trees. */
+  private static final int RECENT_RESULT_COUNT = 3 * LedgerLimits.MAXIMUM_REPLAY_BLOCK_ENTRIES;
 
   private final ResultReader reader;
   private final long forkHeight;
@@ -78,10 +82,15 @@ public final class SurvivingResults {
     // A block with a higher horizon can have the second use of another id.
     if (result != null && result.getHeader().getHorizon().height() <= forkHeight) {
       recentBlocks.addFirst(result.block());
-      if (recentBlocks.size() > RECENT_BLOCK_COUNT) {
+      while (recentBlocks.size() > RECENT_BLOCK_COUNT
+          || (recentBlocks.size() > 1 && countRecentResults() > RECENT_RESULT_COUNT)) {
         recentBlocks.removeLast();
       }
     }
     return result;
+  }
+
+  private int countRecentResults() {
+    return recentBlocks.stream().mapToInt(block -> block.getBlock().getHeader().resultCount()).sum();
   }
 }

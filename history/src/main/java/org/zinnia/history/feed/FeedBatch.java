@@ -1,5 +1,6 @@
 package org.zinnia.history.feed;
 
+import org.jspecify.annotations.Nullable;
 import java.util.List;
 import org.zinnia.protocol.receipt.Receipt;
 import org.zinnia.protocol.receipt.ReversalProof;
@@ -8,11 +9,11 @@ import org.zinnia.protocol.receipt.ReversalProof;
  * One step of a feed. It has transfers or reversals, never both.
  *
  * @param blocks those that have transfers, ascending
- * @param reversals of one displaced block
+ * @param displaced null if the batch has no reversal
  * @param withdrawsEvents whether the feed has delivered the displaced block's events
  */
 public record FeedBatch(
-    List<BlockEvents> blocks, List<ReversalProof> reversals, boolean withdrawsEvents, State state) {
+    List<BlockEvents> blocks, @Nullable BlockReversals displaced, boolean withdrawsEvents, State state) {
 
   /** Where the feed stands after the batch. */
   public enum State {
@@ -33,7 +34,11 @@ public record FeedBatch(
     return blocks.stream().flatMap(block -> block.createReceipts().stream()).toList();
   }
 
+  public List<ReversalProof> createReversals() {
+    return displaced == null ? List.of() : displaced.createProofs();
+  }
+
   static FeedBatch createEmpty(State state) {
-    return new FeedBatch(List.of(), List.of(), false, state);
+    return new FeedBatch(List.of(), null, false, state);
   }
 }

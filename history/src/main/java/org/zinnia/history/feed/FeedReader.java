@@ -265,7 +265,7 @@ public final class FeedReader {
               events.isEmpty() ? next.eventBlock() : id);
     }
     position = next;
-    return new FeedBatch(blocks, List.of(), false, state);
+    return new FeedBatch(blocks, null, false, state);
   }
 
   private List<ResultLeaf> selectEvents(FullBlock block) {

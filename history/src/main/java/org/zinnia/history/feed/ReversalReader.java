@@ -58,6 +58,12 @@ final class ReversalReader {
   /** Null unless a block has been read since the last {@link #clearPassedBlock}. */
   private @Nullable BranchBlock passedBlock;
 
+  /** Keeps the surviving blocks of the last batch, which a shared cache can evict meanwhile. */
+  private @Nullable Search search;
+
+  private record Search(
+      BranchReader view, int epoch, long forgottenHeight, SurvivingResults results) {}
+
   private record BranchBlock(BranchReader view, BlockId id) {}
 
   ReversalReader(
@@ -137,6 +143,7 @@ final class ReversalReader {
       }
       state = FeedBatch.State.UNPROVEN_REVERSALS;
     }
+    search = null;
     finishedListing = state == FeedBatch.State.CURRENT ? listing : null;
     return FeedBatch.createEmpty(state);
   }
@@ -210,19 +217,17 @@ final class ReversalReader {
             branch.getEpoch(),
             id,
             position.height() == id.height() - 1 ? position.leafIndex() : 0,
-            SurvivingResults.createCurrent(
-                chain.getResults(), branch, chain.createReader(head).getForgottenHeight()),
+            getSurvivingResults(head, view),
             isShared ? filter::isOpeningCandidate : filter::isCandidate,
             entry -> {
               if (isShared
                   ? filter.isReportedOpening(entry)
                   : filter.isReported(entry, wasDelivered)) {
-                entries.add(entry);
+                entries.add(restrictEntry(entry));
               }
               return entries.size() < FeedReader.MAXIMUM_BATCH_EVENT_COUNT;
             });
-    List<ReversalProof> reversals =
-        entries.isEmpty() ? List.of() : createProofs(head, view, entries, causes);
+    BlockReversals reversals = entries.isEmpty() ? null : proveEntries(head, view, entries, causes);
     positions.put(
         branch.getTip().hash(),
         nextLeafIndex < 0
@@ -232,46 +237,64 @@ final class ReversalReader {
     return new FeedBatch(List.of(), reversals, wasDelivered, FeedBatch.State.REVERSING);
   }
 
+  private SurvivingResults getSurvivingResults(ChainHead head, BranchReader view) {
+    int epoch = head.history().getEpoch();
+    long forgottenHeight = chain.createReader(head).getForgottenHeight();
+    if (search == null
+        || !search.view.equals(view)
+        || search.epoch != epoch
+        || search.forgottenHeight != forgottenHeight) {
+      search =
+          new Search(
+              view,
+              epoch,
+              forgottenHeight,
+              SurvivingResults.createCurrent(chain.getResults(), view.getBranch(), forgottenHeight));
+    }
+    return search.results;
+  }
+
   private static PassedBlock proveBlock(ChainReader reader, BranchReader view, BlockHeader header) {
     return new PassedBlock(
         view.createBlockProof(header),
         reader.readDisplacement(view.getBranch().getEpoch(), header.height()));
   }
 
-  private List<ReversalProof> createProofs(
+  private DisplacedEntry restrictEntry(DisplacedEntry entry) {
+    ResultReader.Result current = entry.current();
+    return current == null
+            || current.hasSameOperation(entry.previous())
+            || Disclosure.isVisible(
+                entry.previous().getContent(),
+                current.getContent(),
+                current.getOutcome(),
+                bank -> bank == filter.bank())
+        ? entry
+        : new DisplacedEntry(entry.epoch(), entry.previous(), null);
+  }
+
+  private BlockReversals proveEntries(
       ChainHead head, BranchReader view, List<DisplacedEntry> entries, List<Proof> causes) {
     ChainReader reader = chain.createReader(head);
-    BlockHeader header = entries.getFirst().previous().getHeader();
-    PassedBlock block = proveBlock(reader, view, header);
+    PassedBlock block = proveBlock(reader, view, entries.getFirst().previous().getHeader());
     Map<Long, BlockProof> proofsByHeight = new HashMap<>();
     Map<Long, BlockProof> previousProofs =
         currentProofEpoch == head.history().getEpoch() ? currentProofs : Map.of();
-    List<ReversalProof> proofs = new ArrayList<>();
     for (DisplacedEntry entry : entries) {
       ResultReader.Result current = entry.current();
-      Receipt displaced = entry.previous().createReceipt(block.proof());
-      Receipt currentReceipt =
-          current == null
-              ? null
-              : current.createReceipt(
-                  proofsByHeight.computeIfAbsent(
-                      current.getHeader().height(),
-                      height -> {
-                        BlockProof previous = previousProofs.get(height);
-                        return previous != null
-                                && previous.isFinal()
-                                && previous.header().equals(current.getHeader())
-                            ? previous
-                            : reader.readBlockProof(current.getHeader());
-                      }));
-      proofs.add(
-          Disclosure.restrictReversal(
-              new ReversalProof(displaced, block.displacement(), causes, currentReceipt),
-              bank -> bank == filter.bank()));
+      if (current != null && !proofsByHeight.containsKey(current.getHeader().height())) {
+        BlockHeader header = current.getHeader();
+        BlockProof previous = previousProofs.get(header.height());
+        proofsByHeight.put(
+            header.height(),
+            previous != null && previous.isFinal() && previous.header().equals(header)
+                ? previous
+                : reader.readBlockProof(header));
+      }
     }
     currentProofs = proofsByHeight;
     currentProofEpoch = head.history().getEpoch();
-    return proofs;
+    return new BlockReversals(block, causes, entries, proofsByHeight);
   }
 
   private FeedCursor.BranchPosition getPosition(BlockId tip) {

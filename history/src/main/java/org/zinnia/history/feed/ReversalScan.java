@@ -60,6 +60,6 @@ public final class ReversalScan {
   /** Returns the next proofs, which may be none, or null at the end. */
   public @Nullable List<ReversalProof> readProofs() {
     FeedBatch batch = reader.readBatch(head, listing, _ -> false);
-    return batch.state() == FeedBatch.State.REVERSING ? batch.reversals() : null;
+    return batch.state() == FeedBatch.State.REVERSING ? batch.createReversals() : null;
   }
 }

@@ -118,7 +118,7 @@ class FeedRecoveryTest {
     chain.missingBlock = null;
     readUntil(script, host, feed, batch -> batch.state() == FeedBatch.State.CURRENT);
 
-    assertThat(batches).flatMap(FeedBatch::reversals).hasSize(1);
+    assertThat(batches).flatMap(FeedBatch::createReversals).hasSize(1);
   }
 
   @Test
@@ -137,9 +137,9 @@ class FeedRecoveryTest {
     FeedBatch batch;
     do {
       batch = feed.readBatch(Records.replaceComponent(head, "proofs", proofs));
-    } while (batch.reversals().isEmpty() && batch.state() == FeedBatch.State.REVERSING);
+    } while (batch.createReversals().isEmpty() && batch.state() == FeedBatch.State.REVERSING);
 
-    assertThat(batch.reversals().getFirst().proofs()).isEqualTo(head.proofs());
+    assertThat(batch.createReversals().getFirst().proofs()).isEqualTo(head.proofs());
   }
 
   @Test
@@ -203,7 +203,7 @@ class FeedRecoveryTest {
   private List<EntryContent> listWithdrawnContents() {
     return batches.stream()
         .filter(FeedBatch::withdrawsEvents)
-        .flatMap(batch -> batch.reversals().stream())
+        .flatMap(batch -> batch.createReversals().stream())
         .map(reversal -> reversal.displacedReceipt().content())
         .toList();
   }

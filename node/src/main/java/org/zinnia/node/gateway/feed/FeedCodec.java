@@ -1,5 +1,6 @@
 package org.zinnia.node.gateway.feed;
 
+import org.zinnia.history.feed.BlockReversals;
 import com.google.common.collect.Lists;
 import com.google.protobuf.ByteString;
 import java.util.ArrayList;
@@ -57,7 +58,10 @@ record FeedCodec(Digest chainId, int bank, boolean sharesPaths, boolean packsRes
                   case REVERSING, BEHIND -> Wire.EventBatch.Reversals.REVERSALS_REMAINING;
                   case UNPROVEN_REVERSALS -> Wire.EventBatch.Reversals.REVERSALS_UNPROVEN;
                 });
-    return batch.reversals().isEmpty() ? message : message.setDisplaced(encodeReversals(batch));
+    BlockReversals reversals = batch.displaced();
+    return reversals == null
+        ? message
+        : message.setDisplaced(encodeReversals(reversals).setWithdrawsEvents(batch.withdrawsEvents()));
   }
 
   Wire.EventBatch.PassedBlock.Builder encodePassedBlock(PassedBlock block) {
@@ -111,31 +115,15 @@ record FeedCodec(Digest chainId, int bank, boolean sharesPaths, boolean packsRes
     return message;
   }
 
-  private Wire.DisplacedBlock.Builder encodeReversals(FeedBatch batch) {
-    List<ReversalProof> reversals = batch.reversals();
+  private Wire.DisplacedBlock.Builder encodeReversals(BlockReversals reversals) {
     return Wire.DisplacedBlock.newBuilder()
-        .setReceipts(
-            encodeReceipts(Lists.transform(reversals, ReversalProof::displacedReceipt)).getFirst())
+        .setReceipts(encodeEvents(reversals.getDisplacedResults()))
         .addAllDispositions(
             Lists.transform(
-                reversals, reversal -> WireCodec.encodeDisposition(reversal.getDisposition())))
-        .addAllCurrent(
-            encodeReceipts(
-                reversals.stream().map(ReversalProof::current).filter(Objects::nonNull).toList()))
-        .setDisplacement(WireCodec.encodeDisplacement(reversals.getFirst().displacement()))
-        .addAllProofs(WireCodec.encodeValues(reversals.getFirst().proofs()))
-        .setWithdrawsEvents(batch.withdrawsEvents());
-  }
-
-  /** Returns one element for each block, in ascending order. */
-  private List<Wire.BlockReceipts> encodeReceipts(List<Receipt> receipts) {
-    Map<Long, List<Receipt>> blocks = new TreeMap<>();
-    for (Receipt receipt : receipts) {
-      blocks
-          .computeIfAbsent(receipt.blockProof().header().height(), _ -> new ArrayList<>())
-          .add(receipt);
-    }
-    return blocks.values().stream().map(this::encodeBlock).toList();
+                reversals.entries(), entry -> WireCodec.encodeDisposition(entry.getDisposition())))
+        .addAllCurrent(Lists.transform(reversals.listCurrentResults(), this::encodeEvents))
+        .setDisplacement(WireCodec.encodeDisplacement(reversals.block().displacement()))
+        .addAllProofs(WireCodec.encodeValues(reversals.causes()));
   }
 
   private Wire.BlockReceipts encodeEvents(BlockEvents events) {

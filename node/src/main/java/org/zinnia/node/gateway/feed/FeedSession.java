@@ -128,7 +128,7 @@ public final class FeedSession {
     FeedCursor cursor = reader.getCursor();
     boolean isConfirmed = confirmationState == FeedConfirmation.State.CONFIRMED;
     if (!batch.blocks().isEmpty()
-        || !batch.reversals().isEmpty()
+        || batch.displaced() != null
         || batch.state() != sentState
         || isConfirmed != isSentConfirmed
         || nowMillis - lastSendMillis >= HEARTBEAT_MILLIS) {
