@@ -357,6 +357,30 @@ class FailoverTest {
   }
 
   @Test
+  void savesNewTransfersWhileDisplacedOnesWaitForTheirReceipts() {
+    var client = openClient();
+    process.awaitSaved(submitTransfers(client, 2_000).getLast());
+    for (MockReplica replica : cluster.replicas) {
+      replica.isOmitted = entry -> entry.operation().equals(createTransfer(1));
+    }
+    cluster.chain.recoverFromFork(0);
+    process.runUntil(() -> client.getStatus().epoch() == 1);
+    process.runFor(2_000);
+    int bank = client.getStatus().bank();
+
+    for (int count = 0; count < 40; count++) {
+      var submission = client.submit(createTransfer(2));
+      process.runFor(250);
+      assertThat(submission.isSavedResultDone()).isTrue();
+    }
+
+    assertThat(client.getStatus().bank()).isEqualTo(bank);
+    assertThat(process.reversals).isEmpty();
+    cluster.replicas.forEach(replica -> replica.isOmitted = _ -> false);
+    process.runUntil(() -> process.reversals.size() == 2_000);
+  }
+
+  @Test
   void auditsItsReceiptsOnlyAfterItsBacklogHasReceipts() {
     var client = openClient();
     process.awaitSaved(client.submit(createTransfer(1)));

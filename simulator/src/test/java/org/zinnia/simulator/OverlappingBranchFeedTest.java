@@ -121,7 +121,9 @@ class OverlappingBranchFeedTest {
     FeedReader feed = host.openFeed(new FeedFilter(PAYEE, false), cursor);
     FeedBatch batch = feed.readBatch(host.getReplica().getHead());
     cursor = feed.getCursor();
-    batch.createReversals().forEach(proof -> numbers.add(proof.displacedReceipt().content().id().low()));
+    batch
+        .createReversals()
+        .forEach(proof -> numbers.add(proof.displacedReceipt().content().id().low()));
     return batch.state();
   }
 

@@ -31,9 +31,17 @@ import org.zinnia.protocol.receipt.Receipt;
  *
  * <p>A replica refuses the rest of a round after one refusal, to keep the order of submission. So a
  * request has the cancels first, which a suspended bank can send, and the deferred transfers last.
+ * Displaced payments have a window of their own, because a long fork leaves millions, and new
+ * entries must not wait behind them.
  */
 final class Outbox {
   private static final long DEFERRED_RETRY_MILLIS = 1_000;
+
+  /** A replica reads each block once for the lookups that wait, so few large rounds cost least. */
+  private static final int DISPLACED_ROUND_COUNT = 32;
+
+  private static final int MAXIMUM_DISPLACED_WINDOW_FACTOR = 8;
+  private static final int DISPLACED_WAIT_DIVISOR = 16;
 
   /** Each call passes a submission that has left the outbox. */
   interface Handler {
@@ -55,9 +63,11 @@ final class Outbox {
   private final Map<EntryId, TrackedSubmission> byId = new HashMap<>();
   private final SendQueue cancels = new SendQueue(SendQueue.Kind.CANCELS);
   private final SendQueue entries = new SendQueue(SendQueue.Kind.ENTRIES);
+  private final SendQueue displaced = new SendQueue(SendQueue.Kind.DISPLACED);
   private final SendQueue deferred = new SendQueue(SendQueue.Kind.DEFERRED);
-  private final List<SendQueue> queues = List.of(cancels, entries, deferred);
+  private final List<SendQueue> queues = List.of(cancels, entries, displaced, deferred);
   private long nextRetryMillis;
+  private long lastReceiptMillis;
 
   Outbox(RuntimeCore runtime, Credentials credentials, int groupLimit, Handler handler) {
     this.runtime = runtime;
@@ -76,11 +86,18 @@ final class Outbox {
       if (submission.sendCount == 0 && !submission.getId().isSequence()) {
         rate.recordSubmission();
       }
-      (submission.isCancelRequested() ? cancels : entries).addSubmission(submission);
+      selectQueue(submission).addSubmission(submission);
     } else if (submission.isCancelRequested() && submission.queue != cancels) {
       submission.sentMillis = TrackedSubmission.NOT_SENT;
       moveSubmission(submission, cancels);
     }
+  }
+
+  private SendQueue selectQueue(TrackedSubmission submission) {
+    if (submission.getOpenReversal() != null && !submission.getId().isSequence()) {
+      return displaced;
+    }
+    return submission.isCancelRequested() ? cancels : entries;
   }
 
   void removeSubmission(TrackedSubmission submission) {
@@ -104,10 +121,28 @@ final class Outbox {
     for (SendQueue queue : queues) {
       TrackedSubmission first = queue.findFirst();
       if (first != null && stream.hasSendTime(first)) {
-        waitMillis = Math.max(waitMillis, stream.getWaitMillis(first.sentMillis, nowMillis));
+        waitMillis =
+            Math.max(
+                waitMillis,
+                queue == displaced
+                    ? getDisplacedWaitMillis(stream, first.sentMillis, nowMillis)
+                    : stream.getWaitMillis(first.sentMillis, nowMillis));
       }
     }
-    return waitMillis;
+    SentGroup group = stream.groups.findOldestDisplacedGroup();
+    return group == null
+        ? waitMillis
+        : Math.max(waitMillis, getDisplacedWaitMillis(stream, group.sentMillis, nowMillis));
+  }
+
+  /**
+   * Returns how much of a displaced payment's wait counts against the replica, which reads a whole
+   * fork to find such receipts. While other receipts arrive, that is a small part.
+   */
+  private long getDisplacedWaitMillis(SubmitStream stream, long sentMillis, long nowMillis) {
+    long waitMillis = stream.getWaitMillis(sentMillis, nowMillis);
+    return Math.max(
+        waitMillis / DISPLACED_WAIT_DIVISOR, Math.min(waitMillis, nowMillis - lastReceiptMillis));
   }
 
   @Nullable TrackedSubmission findOldestSubmission() {
@@ -126,15 +161,16 @@ final class Outbox {
   }
 
   int getInFlightCount() {
-    return cancels.getInFlightCount() + entries.getInFlightCount() + deferred.getInFlightCount();
+    return queues.stream().mapToInt(SendQueue::getInFlightCount).sum();
   }
 
+  /** Counts the new entries and cancels. */
   int getUnsentCount() {
     return cancels.getUnsentCount() + entries.getUnsentCount();
   }
 
   boolean hasUnsent() {
-    return getUnsentCount() > 0;
+    return getUnsentCount() > 0 || displaced.getUnsentCount() > 0;
   }
 
   /** Returns the most often that one of the next entries to sign has been sent. */
@@ -171,12 +207,30 @@ final class Outbox {
           queue,
           Math.min(stream.getFreeCount(queue.kind, nowMillis), maximumCount - request.entryCount));
     }
+    if (displaced.getUnsentCount() > 0) {
+      request.addGroups(
+          displaced, Math.min(countFreeDisplaced(stream), maximumCount - request.entryCount));
+    }
     if (isRetryDue(nowMillis)) {
       nextRetryMillis = nowMillis + DEFERRED_RETRY_MILLIS;
       request.addGroups(
           deferred, Limits.MAXIMUM_REQUEST_ENTRY_COUNT - stream.groups.getInFlightCount());
     }
     return request.buildRequest();
+  }
+
+  /** Returns 0 until enough of the window is free for a large group. */
+  private int countFreeDisplaced(SubmitStream stream) {
+    int windowSize = stream.window.getSize();
+    int size =
+        Math.min(
+            Limits.MAXIMUM_REQUEST_ENTRY_COUNT,
+            Math.clamp(
+                displaced.getUnsentCount() / DISPLACED_ROUND_COUNT,
+                windowSize,
+                MAXIMUM_DISPLACED_WINDOW_FACTOR * windowSize));
+    int freeCount = size - stream.groups.getInFlightCount(SendQueue.Kind.DISPLACED);
+    return freeCount < Math.min(size / 2, Group.MAXIMUM_ITEM_COUNT) ? 0 : freeCount;
   }
 
   /**
@@ -204,18 +258,19 @@ final class Outbox {
 
   private void recordReceipt(
       TrackedSubmission submission, SubmitStream stream, long height, long nowMillis) {
+    lastReceiptMillis = nowMillis;
     stream.lastReceiptMillis = nowMillis;
     stream.receiptCount++;
     stream.excessRefusalCount = Math.max(0, stream.excessRefusalCount - 1);
     SentGroup group = submission.group;
-    boolean hasSendTime = stream.hasSendTime(submission);
+    boolean isLatencySample = stream.hasSendTime(submission) && submission.queue != displaced;
     removeSubmission(submission);
-    if (group != null && hasSendTime) {
+    if (group != null && isLatencySample) {
       stream.receiptHeight = Math.max(stream.receiptHeight, height);
       if (group.getInFlightCount() == 0 || !stream.latency.hasSample()) {
         stream.latency.recordSample(stream.getWaitMillis(submission.sentMillis, nowMillis));
       }
-      growWindow(stream, hasUnsent());
+      growWindow(stream, getUnsentCount() > 0);
     }
   }
 
@@ -249,6 +304,10 @@ final class Outbox {
             && refusal.getReason() == Wire.Refusal.Reason.REASON_MIXED_GROUP) {
           // Its limit permits it now, and only the others of its group were deferred.
           moveSubmission(submission, entries);
+        } else if (submission.queue == displaced
+            && submission.isCancelRequested()
+            && refusal.getReason() == Wire.Refusal.Reason.REASON_BANK_SUSPENDED) {
+          moveSubmission(submission, cancels);
         }
       }
     }

@@ -1,8 +1,12 @@
 package org.zinnia.client.submit;
 
+import java.util.ArrayDeque;
 import java.util.ArrayList;
+import java.util.Deque;
+import java.util.Iterator;
 import java.util.List;
 import java.util.Objects;
+import java.util.function.Predicate;
 import org.zinnia.client.connection.Caller;
 import org.zinnia.client.connection.RuntimeCore;
 import org.zinnia.client.grpc.GatewayServiceGrpc;
@@ -23,7 +27,10 @@ import org.zinnia.protocol.receipt.ReversalProof;
  * loop.
  */
 final class ReversalResolver {
-  /** The submit stream costs a replica far less than these calls, so it gets this long. */
+  /**
+   * The submit stream costs a replica far less than these calls, so they wait for this long a
+   * pause.
+   */
   private static final long STREAM_TIMEOUT_MILLIS = 60_000;
 
   private static final long CALL_TIMEOUT_MILLIS = 4_000;
@@ -47,6 +54,7 @@ final class ReversalResolver {
     /** The banks whose replicas have no current receipt after their replay. */
     BankSet denyingBanks = BankSet.EMPTY;
 
+    boolean isSent;
     boolean isReported;
 
     Query(TrackedSubmission submission, long startMillis) {
@@ -62,7 +70,17 @@ final class ReversalResolver {
 
   private final Caller caller;
   private final Handler handler;
-  private final List<Query> queries = new ArrayList<>();
+
+  /** Those that only a call can answer. */
+  private final Deque<Query> callQueries = new ArrayDeque<>();
+
+  /** Those that the submit stream will probably answer, oldest first. There can be millions. */
+  private final Deque<Query> streamQueries = new ArrayDeque<>();
+
+  /** When the stream last answered the oldest of those. */
+  private long progressMillis = Long.MIN_VALUE;
+
+  private boolean hasNewFailure;
   private int roundCount;
   private int callCount;
   private boolean isClosed;
@@ -74,27 +92,57 @@ final class ReversalResolver {
 
   /** {@code submission} must have an open reversal. */
   void addSubmission(TrackedSubmission submission) {
-    queries.add(new Query(submission, caller.getLoop().getNowMillis()));
+    (submission.isWatch() ? callQueries : streamQueries)
+        .add(new Query(submission, caller.getLoop().getNowMillis()));
+  }
+
+  /** A submission with an open reversal has failed. */
+  void recordFailure() {
+    hasNewFailure = true;
   }
 
   /** Asks the next replica, at once if {@code isGatewayRefused}. */
   void runTasks(long nowMillis, boolean isGatewayRefused) {
-    queries.removeIf(query -> !query.isOpen());
-    if (queries.isEmpty() || callCount > 0) {
+    if (hasNewFailure) {
+      hasNewFailure = false;
+      streamQueries.removeIf(
+          query -> query.submission.getState() == State.FAILED && callQueries.add(query));
+    }
+    while (!streamQueries.isEmpty() && !streamQueries.getFirst().isOpen()) {
+      progressMillis = streamQueries.removeFirst().isSent ? progressMillis : nowMillis;
+    }
+    if (callCount > 0) {
       return;
     }
-    int[] banks = caller.getRuntime().getHistory().getCommittee().getBanks().toArray();
-    int bank = banks[Math.floorMod(roundCount++, banks.length)];
-    queries.stream()
-        .filter(
-            query ->
-                isGatewayRefused
-                    || query.submission.isWatch()
-                    || query.submission.getState() == State.FAILED
-                    || nowMillis - query.startMillis > STREAM_TIMEOUT_MILLIS)
-        .limit(MAXIMUM_CALL_COUNT)
-        .toList()
-        .forEach(query -> sendQuery(query, bank));
+    List<Query> dueQueries = new ArrayList<>();
+    collectOpenQueries(callQueries, unused -> true, dueQueries);
+    collectOpenQueries(
+        streamQueries,
+        query ->
+            isGatewayRefused
+                || nowMillis - Math.max(query.startMillis, progressMillis) > STREAM_TIMEOUT_MILLIS,
+        dueQueries);
+    if (!dueQueries.isEmpty()) {
+      int[] banks = caller.getRuntime().getHistory().getCommittee().getBanks().toArray();
+      int bank = banks[Math.floorMod(roundCount++, banks.length)];
+      dueQueries.forEach(query -> sendQuery(query, bank));
+    }
+  }
+
+  /** Reads {@code source} up to the first query that is not due, and drops the closed ones. */
+  private static void collectOpenQueries(
+      Deque<Query> source, Predicate<Query> isDue, List<Query> target) {
+    for (Iterator<Query> queries = source.iterator();
+        queries.hasNext() && target.size() < MAXIMUM_CALL_COUNT; ) {
+      Query query = queries.next();
+      if (!query.isOpen()) {
+        queries.remove();
+      } else if (isDue.test(query)) {
+        target.add(query);
+      } else {
+        return;
+      }
+    }
   }
 
   void close() {
@@ -108,6 +156,7 @@ final class ReversalResolver {
             .setReceipt(WireCodec.encodeValue(query.reversal.displacedReceipt()))
             .setAcceptsMissingCulprits(true)
             .build();
+    query.isSent = true;
     callCount++;
     // After a failed call or an invalid answer the query stays open for the next replica.
     // Without the token, a replica omits a current receipt that has another operation.

@@ -16,6 +16,8 @@ final class SendQueue {
   enum Kind {
     CANCELS,
     ENTRIES,
+    /** Payments whose receipts a recovery has displaced. A replica usually only looks them up. */
+    DISPLACED,
     /** Transfers that a replica reports beyond a gateway limit that is not final; unverified. */
     DEFERRED
   }

@@ -56,28 +56,49 @@ final class SentGroups {
   }
 
   private final Deque<SentGroup> groups = new ArrayDeque<>();
+
+  /** Those of the kind DISPLACED, whose waits say little about the replica. */
+  private final Deque<SentGroup> displacedGroups = new ArrayDeque<>();
+
   private final int[] inFlightCounts = new int[SendQueue.Kind.values().length];
   private long nextNumber;
 
   /** The caller must add a submission to the group before any other call. */
   SentGroup startGroup(SendQueue.Kind kind, int round, long nowMillis) {
-    findOldestGroup();
-    groups.add(new SentGroup(kind, round, nowMillis));
-    return groups.getLast();
+    Deque<SentGroup> target = kind == SendQueue.Kind.DISPLACED ? displacedGroups : groups;
+    findOldestGroup(target);
+    target.add(new SentGroup(kind, round, nowMillis));
+    return target.getLast();
   }
 
-  /** Returns the oldest group with a submission in flight, or null. */
+  /** Returns the oldest group in flight that is not of the kind DISPLACED, or null. */
   @Nullable SentGroup findOldestGroup() {
-    while (!groups.isEmpty() && groups.getFirst().inFlightCount == 0) {
-      groups.removeFirst();
+    return findOldestGroup(groups);
+  }
+
+  @Nullable SentGroup findOldestDisplacedGroup() {
+    return findOldestGroup(displacedGroups);
+  }
+
+  /** Returns the next group in flight to send elsewhere, or null. */
+  @Nullable SentGroup findGroupToRequeue() {
+    SentGroup group = findOldestGroup();
+    return group != null ? group : findOldestDisplacedGroup();
+  }
+
+  private static @Nullable SentGroup findOldestGroup(Deque<SentGroup> source) {
+    while (!source.isEmpty() && source.getFirst().inFlightCount == 0) {
+      source.removeFirst();
     }
-    return groups.peekFirst();
+    return source.peekFirst();
   }
 
   /** Marks as unsent what is in flight in the groups after {@code number}. */
   void requeueAfter(long number) {
-    while (!groups.isEmpty() && groups.getLast().number > number) {
-      groups.removeLast().requeueSubmissions();
+    for (Deque<SentGroup> source : List.of(groups, displacedGroups)) {
+      while (!source.isEmpty() && source.getLast().number > number) {
+        source.removeLast().requeueSubmissions();
+      }
     }
   }
 

@@ -111,7 +111,7 @@ final class StreamPool {
         if (isUsable(stream) && stream.getFreeCount(SendQueue.Kind.ENTRIES, nowMillis) > 0) {
           double millis = Math.max(1, stream.estimateLatencyMillis(usualMillis, nowMillis));
           double cost =
-              (stream.groups.getInFlightCount() + COST_ENTRY_COUNT)
+              (stream.groups.getInFlightCount(SendQueue.Kind.ENTRIES) + COST_ENTRY_COUNT)
                   * millis
                   * millis
                   * getCostFactor(stream.view);
@@ -182,9 +182,9 @@ final class StreamPool {
   void requeueAbandonedEntries() {
     int capacity = Math.max(MINIMUM_RESEND_CAPACITY, 2 * outbox.getInFlightCount());
     for (SubmitStream stream : streams) {
-      for (SentGroup group = stream.groups.findOldestGroup();
+      for (SentGroup group = stream.groups.findGroupToRequeue();
           stream.isAbandoned && group != null && resendDebt < capacity;
-          group = stream.groups.findOldestGroup()) {
+          group = stream.groups.findGroupToRequeue()) {
         resendDebt += group.getInFlightCount();
         group.requeueSubmissions();
       }

@@ -366,7 +366,10 @@ public final class SubmissionTracker {
 
   private void failSubmission(TrackedSubmission submission, RuntimeException failure) {
     if (!isClosed) {
-      displacedCount -= submission.getOpenReversal() == null ? 0 : 1;
+      if (submission.getOpenReversal() != null) {
+        displacedCount--;
+        reversals.recordFailure();
+      }
       deadlines.removeSubmission(submission);
       registry.removeSubmission(submission);
       submission.fail(failure);

@@ -1,6 +1,5 @@
 package org.zinnia.history.branch;
 
-import org.zinnia.ledger.api.LedgerLimits;
 import java.util.ArrayDeque;
 import java.util.Deque;
 import java.util.function.Function;
@@ -9,6 +8,7 @@ import org.zinnia.history.receipt.BlockKeyIndex;
 import org.zinnia.history.receipt.BlockResults;
 import org.zinnia.history.receipt.ResultReader;
 import org.zinnia.ledger.api.DataUnavailableException;
+import org.zinnia.ledger.api.LedgerLimits;
 import org.zinnia.protocol.entry.EntryKey;
 
 /**
@@ -91,6 +91,8 @@ public final class SurvivingResults {
   }
 
   private int countRecentResults() {
-    return recentBlocks.stream().mapToInt(block -> block.getBlock().getHeader().resultCount()).sum();
+    return recentBlocks.stream()
+        .mapToInt(block -> block.getBlock().getHeader().resultCount())
+        .sum();
   }
 }

@@ -1,7 +1,7 @@
 package org.zinnia.history.feed;
 
-import org.jspecify.annotations.Nullable;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 import org.zinnia.protocol.receipt.Receipt;
 import org.zinnia.protocol.receipt.ReversalProof;
 
@@ -13,7 +13,10 @@ import org.zinnia.protocol.receipt.ReversalProof;
  * @param withdrawsEvents whether the feed has delivered the displaced block's events
  */
 public record FeedBatch(
-    List<BlockEvents> blocks, @Nullable BlockReversals displaced, boolean withdrawsEvents, State state) {
+    List<BlockEvents> blocks,
+    @Nullable BlockReversals displaced,
+    boolean withdrawsEvents,
+    State state) {
 
   /** Where the feed stands after the batch. */
   public enum State {

@@ -27,8 +27,6 @@ import org.zinnia.protocol.chain.BlockProof;
 import org.zinnia.protocol.chain.Certificate;
 import org.zinnia.protocol.evidence.Proof;
 import org.zinnia.protocol.hash.Digest;
-import org.zinnia.protocol.receipt.Receipt;
-import org.zinnia.protocol.receipt.ReversalProof;
 
 /** Reads one bank's reversals, block by block, from the displaced branches. Not thread-safe. */
 final class ReversalReader {
@@ -249,7 +247,8 @@ final class ReversalReader {
               view,
               epoch,
               forgottenHeight,
-              SurvivingResults.createCurrent(chain.getResults(), view.getBranch(), forgottenHeight));
+              SurvivingResults.createCurrent(
+                  chain.getResults(), view.getBranch(), forgottenHeight));
     }
     return search.results;
   }

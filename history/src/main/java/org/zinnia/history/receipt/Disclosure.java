@@ -1,8 +1,8 @@
 package org.zinnia.history.receipt;
 
-import org.zinnia.protocol.entry.EntryContent;
 import java.util.function.IntPredicate;
 import org.zinnia.protocol.entry.Abort;
+import org.zinnia.protocol.entry.EntryContent;
 import org.zinnia.protocol.entry.Ids;
 import org.zinnia.protocol.entry.Operation;
 import org.zinnia.protocol.entry.Outcome;
@@ -18,7 +18,10 @@ public final class Disclosure {
     Receipt current = proof.current();
     return current == null
             || isVisible(
-                proof.displacedReceipt().content(), current.content(), current.outcome(), isCallerBank)
+                proof.displacedReceipt().content(),
+                current.content(),
+                current.outcome(),
+                isCallerBank)
         ? proof
         : new ReversalProof(proof.displacedReceipt(), proof.displacement(), proof.proofs(), null);
   }

@@ -1,19 +1,16 @@
 package org.zinnia.node.gateway.feed;
 
-import org.zinnia.history.feed.BlockReversals;
 import com.google.common.collect.Lists;
 import com.google.protobuf.ByteString;
-import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Objects;
-import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
 import org.zinnia.client.grpc.PackedResults;
 import org.zinnia.client.grpc.Wire;
 import org.zinnia.client.grpc.WireCodec;
 import org.zinnia.history.feed.BlockEvents;
+import org.zinnia.history.feed.BlockReversals;
 import org.zinnia.history.feed.FeedBatch;
 import org.zinnia.history.feed.FeedCursor;
 import org.zinnia.history.feed.PassedBlock;
@@ -24,7 +21,6 @@ import org.zinnia.protocol.codec.Encodable;
 import org.zinnia.protocol.codec.InvalidDataException;
 import org.zinnia.protocol.hash.Digest;
 import org.zinnia.protocol.receipt.Receipt;
-import org.zinnia.protocol.receipt.ReversalProof;
 
 /** Converts a feed's cursors and batches to and from their messages. */
 record FeedCodec(Digest chainId, int bank, boolean sharesPaths, boolean packsResults) {
@@ -61,7 +57,8 @@ record FeedCodec(Digest chainId, int bank, boolean sharesPaths, boolean packsRes
     BlockReversals reversals = batch.displaced();
     return reversals == null
         ? message
-        : message.setDisplaced(encodeReversals(reversals).setWithdrawsEvents(batch.withdrawsEvents()));
+        : message.setDisplaced(
+            encodeReversals(reversals).setWithdrawsEvents(batch.withdrawsEvents()));
   }
 
   Wire.EventBatch.PassedBlock.Builder encodePassedBlock(PassedBlock block) {
