@@ -18,6 +18,10 @@ function getClassName(status) {
   return status.toLowerCase().replace("_", "-");
 }
 
+function describeReleases({ running_release: running, staged_release: staged }) {
+  return staged ? `${running.name}, ${staged.name} staged` : running.name;
+}
+
 function createMember(member, status) {
   const notes = [STATUSES[member.status].label];
   if (member.bank === status.bank) {
@@ -38,6 +42,8 @@ function createMember(member, status) {
     createElement("bdi", { class: "member-name" }, member.name),
     createSymbol(member.status),
     createElement("span", { class: "member-note" }, notes.join(", ")),
+    member.running_release &&
+      createElement("span", { class: "member-note" }, describeReleases(member)),
   );
 }
 

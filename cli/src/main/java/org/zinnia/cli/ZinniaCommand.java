@@ -21,6 +21,7 @@ import org.zinnia.cli.operations.StatusCommand;
 import org.zinnia.cli.transfer.AccountCommand;
 import org.zinnia.cli.transfer.TransferCommand;
 import org.zinnia.node.LibraryPreloader;
+import org.zinnia.protocol.release.Release;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.IVersionProvider;
 import picocli.CommandLine.Option;
@@ -61,7 +62,7 @@ public final class ZinniaCommand extends BaseCommand {
   static final class Version implements IVersionProvider {
     @Override
     public String[] getVersion() {
-      return new String[] {"zinnia " + ZinniaCommand.class.getPackage().getImplementationVersion()};
+      return new String[] {"zinnia " + Release.CURRENT.name()};
     }
   }
 

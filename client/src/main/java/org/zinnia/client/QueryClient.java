@@ -66,6 +66,7 @@ import org.zinnia.protocol.receipt.AccountProof;
 import org.zinnia.protocol.receipt.Receipt;
 import org.zinnia.protocol.receipt.RegistryProof;
 import org.zinnia.protocol.receipt.ReversalProof;
+import org.zinnia.protocol.release.UpgradeApproval;
 
 /**
  * Blocking reads and submissions of evidence. It asks the caller's own replica first and then all
@@ -701,6 +702,12 @@ public final class QueryClient {
   public int submitWaiver(Waiver waiver) {
     return submitGovernance(
         Wire.SubmitGovernanceRequest.newBuilder().setWaiver(WireCodec.encodeValue(waiver)));
+  }
+
+  /** Sends {@code approval} to every replica and returns how many accepted it. */
+  public int submitUpgrade(UpgradeApproval approval) {
+    return submitGovernance(
+        Wire.SubmitGovernanceRequest.newBuilder().setUpgrade(WireCodec.encodeValue(approval)));
   }
 
   /** Sends {@code proof} to every replica and returns how many accepted it. */

@@ -172,6 +172,7 @@ final class EpochManager {
     conflict = null;
     parts.changes.beginEpoch();
     parts.governance.dropClosedDocuments();
+    parts.upgrades.dropRevokedApproval();
     record.getAllProofs().forEach(parts.proofs::addProof);
     parts.batchPool.clear();
     parts.fetcher.beginEpoch();
@@ -198,6 +199,7 @@ final class EpochManager {
     boolean maySign =
         parts.rejoin.isSynced()
             && !isHalted
+            && !parts.upgrades.isPending()
             && !parts.rejoin.isCloneDetected()
             && parts.executor.getDivergence() == null;
     if (!parts.changes.takeRuleChange() && newConflict == null && maySign == areKeysEnabled) {

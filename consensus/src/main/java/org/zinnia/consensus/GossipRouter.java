@@ -12,6 +12,8 @@ import org.zinnia.protocol.epoch.EpochRecord;
 import org.zinnia.protocol.epoch.Report;
 import org.zinnia.protocol.epoch.Waiver;
 import org.zinnia.protocol.evidence.Proof;
+import org.zinnia.protocol.release.NodeReleases;
+import org.zinnia.protocol.release.UpgradeApproval;
 
 /** Hands statuses, proofs, reports and documents to the parts that keep them. */
 final class GossipRouter {
@@ -71,6 +73,10 @@ final class GossipRouter {
       case GossipMessage.DecisionList decisions -> gossip.compareDecisions(peer, decisions);
       case GossipMessage.CommitteeChangeMessage(CommitteeChange change) ->
           runInEpoch(change.epoch(), () -> parts.governance.addChange(change));
+      case GossipMessage.UpgradeMessage(UpgradeApproval approval) ->
+          parts.upgrades.addApproval(approval);
+      case GossipMessage.ReleasesMessage(NodeReleases releases) ->
+          parts.upgrades.onReleases(peer, releases);
       case GossipMessage.WaiverMessage(Waiver waiver) ->
           runInEpoch(waiver.epoch(), () -> parts.governance.addWaiver(waiver));
     }

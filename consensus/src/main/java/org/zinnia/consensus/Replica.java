@@ -28,6 +28,8 @@ import org.zinnia.protocol.epoch.EpochRecord;
 import org.zinnia.protocol.epoch.Waiver;
 import org.zinnia.protocol.evidence.Proof;
 import org.zinnia.protocol.hash.Digest;
+import org.zinnia.protocol.release.Release;
+import org.zinnia.protocol.release.UpgradeApproval;
 
 /**
  * One replica's deterministic core. The host delivers events and then calls {@link #runTasks}. All
@@ -78,11 +80,13 @@ public final class Replica {
     if (peer != null) {
       heartbeats.onPeerConnected(peer);
       gossip.onPeerConnected(peer);
+      parts.upgrades.onPeerConnected(peer);
     }
   }
 
   public void onPeerDisconnected(PublicKey key) {
     context.getPeers().setConnected(key, false);
+    parts.upgrades.onPeerDisconnected(key);
   }
 
   /** A connection starts without a datagram path, on a fallback that may not carry the peak. */
@@ -272,6 +276,20 @@ public final class Replica {
     epochs.applyPendingChanges();
   }
 
+  /**
+   * Stops signing if {@code approval} is of a higher protocol version. Throws {@link
+   * InvalidDataException} if it is invalid.
+   */
+  public void submitUpgrade(UpgradeApproval approval) {
+    parts.upgrades.addApproval(approval);
+    epochs.applyPendingChanges();
+  }
+
+  /** Tells present and future peers the running release and {@code staged}. */
+  public void announceReleases(@Nullable Release staged) {
+    parts.upgrades.announceReleases(staged);
+  }
+
   public ReplicaStatus getStatus() {
     return statusTracker.refreshStatus();
   }
@@ -364,6 +382,7 @@ public final class Replica {
     } else {
       parts.rejoin.runFrozenTimers(change.getRule());
     }
+    parts.upgrades.runTimers();
     gossip.runTimers();
   }
 

@@ -56,6 +56,7 @@ final class ReplicaParts {
   final Committer committer;
   final SnapshotFetcher snapshotFetcher;
   final Governance governance;
+  final UpgradeTracker upgrades;
   final ProofPool proofs;
   final List<SigningKey> keys;
   final Rejoin rejoin;
@@ -109,6 +110,7 @@ final class ReplicaParts {
             changes::reportHeadChange);
     snapshotFetcher = new SnapshotFetcher(context, fetcher, this::installSnapshot);
     governance = new Governance(context, changes::reportRuleChange);
+    upgrades = new UpgradeTracker(context, setup.release(), signer, changes::reportRuleChange);
     proofs = new ProofPool(context, this::isMemberKey, changes::reportRuleChange);
     detector = new ForkDetector(context, committer, fetcher, proofs, changes::reportConflict);
     finalizer =

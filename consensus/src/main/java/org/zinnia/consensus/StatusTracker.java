@@ -108,6 +108,7 @@ final class StatusTracker {
                 isStale(),
                 epochs.isFrozen() || epochs.isHalted(),
                 unreachable));
+    diagnosis = parts.upgrades.refineDiagnosis(diagnosis);
     EpochChange change = epochs.getChange();
     ConsensusInstance consensus = change == null ? epochs.getMain() : change.getConsensus();
     CertifiedSnapshot checkpoint = parts.checkpointer.getCheckpoint();

@@ -18,6 +18,7 @@ import org.zinnia.protocol.document.Documents;
  */
 public final class LibraryPreloader {
   private static volatile CompletableFuture<?> network = CompletableFuture.completedFuture(true);
+  private static volatile CompletableFuture<?> logging = CompletableFuture.completedFuture(true);
 
   private LibraryPreloader() {}
 
@@ -35,7 +36,7 @@ public final class LibraryPreloader {
 
   public static void startForNode() {
     // Only one task may use the logger: events during its initialization cause a warning.
-    startTask(() -> FixedKeyVerifier.create().warmUp(Duration.ZERO));
+    logging = startTask(() -> FixedKeyVerifier.create().warmUp(Duration.ZERO));
     CompletableFuture<SigningKey> key = startSupplier(LibraryPreloader::createKey);
     network =
         startTask(
@@ -48,6 +49,11 @@ public final class LibraryPreloader {
   /** Call this before any use of Netty: two threads that initialize its classes can deadlock. */
   public static void awaitNetwork() {
     network.exceptionally(_ -> null).join();
+  }
+
+  /** Until this returns, a logger can be a substitute that has no configuration. */
+  public static void awaitLogging() {
+    logging.exceptionally(_ -> null).join();
   }
 
   private static SigningKey createKey() {

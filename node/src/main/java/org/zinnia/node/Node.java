@@ -8,6 +8,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.locks.LockSupport;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 import org.zinnia.consensus.Replica;
@@ -42,6 +43,7 @@ public final class Node implements AutoCloseable {
   private static final long KEY_REGISTRATION_INTERVAL_SECONDS = 5;
 
   private static final long HANDOVER_TIMEOUT_NANOS = 1_000_000_000;
+  private static final long DRAIN_TIMEOUT_NANOS = 3_000_000_000L;
   private static final long HANDOVER_POLL_NANOS = 10_000_000;
   private static final Logger LOG = LoggerFactory.getLogger(Node.class);
 
@@ -49,6 +51,7 @@ public final class Node implements AutoCloseable {
   private final ReplicaRunner runner;
   private final List<AutoCloseable> servers = new ArrayList<>();
   private final AtomicBoolean isClosed = new AtomicBoolean();
+  private volatile @Nullable GatewayServer gatewayServer;
 
   private Node(NodeThreads threads, ReplicaRunner runner) {
     this.threads = threads;
@@ -96,10 +99,22 @@ public final class Node implements AutoCloseable {
   /** Stops every thread and releases the directories and ports. Must not run on an event loop. */
   @Override
   public void close() {
+    if (!isClosed.get()) {
+      GatewayServer gateway = gatewayServer;
+      if (gateway != null) {
+        gateway.dismissGateways();
+        handOverLead();
+        waitForGateways(gateway);
+      }
+    }
+    closeAtOnce();
+  }
+
+  /** Like {@link #close}, for when all nodes stop, so that none could take over the lead. */
+  public synchronized void closeAtOnce() {
     if (isClosed.getAndSet(true)) {
       return;
     }
-    handOverLead();
     for (AutoCloseable server : servers.reversed()) {
       try {
         server.close();
@@ -126,6 +141,16 @@ public final class Node implements AutoCloseable {
             .completeOnTimeout(false, HANDOVER_TIMEOUT_NANOS, TimeUnit.NANOSECONDS)
             .exceptionally(_ -> false)
             .join()) {
+      LockSupport.parkNanos(HANDOVER_POLL_NANOS);
+    }
+  }
+
+  /** Keeps serving until the gateways have moved, so that no transfer waits for a failover. */
+  private void waitForGateways(GatewayServer gateway) {
+    long deadlineNanos = System.nanoTime() + DRAIN_TIMEOUT_NANOS;
+    while (System.nanoTime() < deadlineNanos
+        && runner.getStatus().isWritable()
+        && !gateway.isIdle()) {
       LockSupport.parkNanos(HANDOVER_POLL_NANOS);
     }
   }
@@ -226,6 +251,7 @@ public final class Node implements AutoCloseable {
   private void startGatewayServer(NodeKeys keys, OperatorServer operatorServer) throws IOException {
     GatewayServer gateway = GatewayServer.start(runner);
     servers.add(gateway);
+    gatewayServer = gateway;
     operatorServer.setRoutes(createOperatorRoutes(keys, gateway));
   }
 

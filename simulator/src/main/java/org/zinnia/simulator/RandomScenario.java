@@ -99,11 +99,32 @@ public final class RandomScenario {
     return attack;
   }
 
+  /**
+   * Runs only the scripts that allow a restart of every replica at any time. The others bound a
+   * pause, or depend on the peers' memory.
+   */
+  @Nullable Map<Disposition, Integer> runRestartTolerantScript(Runnable lastStep) {
+    return runScript(
+        () -> {
+          GovernancePlan plan = cluster.getOptions().governance();
+          if (plan != null) {
+            new GovernanceScenario(simulation, this, plan).runScript();
+          } else {
+            runLaterEpoch();
+          }
+          lastStep.run();
+        });
+  }
+
   /** Returns the result of {@link Simulation#finishRun}. */
   @Nullable Map<Disposition, Integer> runScript() {
+    return runScript(this::runRandomScript);
+  }
+
+  private @Nullable Map<Disposition, Integer> runScript(Runnable script) {
     try (ClientScenario clients =
         cluster.getOptions().hasLibraryClients() ? new ClientScenario(simulation) : null) {
-      runFaults();
+      runFaults(script);
       if (clients == null) {
         return simulation.finishRun();
       }
@@ -117,7 +138,7 @@ public final class RandomScenario {
     }
   }
 
-  private void runFaults() {
+  private void runFaults(Runnable script) {
     cluster.setTransferRate(TRANSFER_RATE);
     BackgroundTraffic traffic = new BackgroundTraffic(simulation);
     traffic.startTraffic();
@@ -125,6 +146,11 @@ public final class RandomScenario {
       simulation.getNetwork().addPermanentFilter(new ReportInflater(cluster));
     }
     simulation.runFor(random.nextInt(2_500));
+    script.run();
+    traffic.stopTraffic();
+  }
+
+  private void runRandomScript() {
     GovernancePlan plan = cluster.getOptions().governance();
     if (plan != null) {
       new GovernanceScenario(simulation, this, plan).runScript();
@@ -156,7 +182,6 @@ public final class RandomScenario {
         faults.damageDisplacedBlocks();
       }
     }
-    traffic.stopTraffic();
   }
 
   /** With enough unproven accomplices the next epoch forks too. Otherwise old disks come back. */

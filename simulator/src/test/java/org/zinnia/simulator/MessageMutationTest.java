@@ -29,6 +29,9 @@ import org.zinnia.protocol.codec.ByteWriter;
 import org.zinnia.protocol.codec.InvalidDataException;
 import org.zinnia.protocol.committee.BankSet;
 import org.zinnia.protocol.hash.Digest;
+import org.zinnia.protocol.release.NodeReleases;
+import org.zinnia.protocol.release.Release;
+import org.zinnia.protocol.release.UpgradeApproval;
 import org.zinnia.simulator.adversary.AdversaryCommand;
 import org.zinnia.simulator.adversary.ForkMode;
 import org.zinnia.simulator.world.ClusterOptions;
@@ -127,6 +130,8 @@ class MessageMutationTest {
             new PaymentRunMessage.RunDigestsResponse(Digest.ZERO, List.of(Digest.ZERO)),
             chunkRequest,
             new PaymentRunMessage.RunChunkResponse(chunkRequest, new byte[] {1}),
+            new GossipMessage.UpgradeMessage(new UpgradeApproval(0, 5, BankSet.EMPTY, List.of())),
+            new GossipMessage.ReleasesMessage(new NodeReleases(Release.CURRENT, Release.CURRENT)),
             new GossipMessage.DisplacedConfirmation(confirmed),
             new GossipMessage.CitationNoticeMessage(notice))) {
       simulation

@@ -8,6 +8,7 @@ import org.zinnia.testbed.command.DemoCommand;
 import org.zinnia.testbed.command.LifetimeCommand;
 import org.zinnia.testbed.command.LoadCommand;
 import org.zinnia.testbed.command.LookupCommand;
+import org.zinnia.testbed.command.NextReleaseCommand;
 import org.zinnia.testbed.command.RepeatCommand;
 import org.zinnia.testbed.command.RunCommand;
 import org.zinnia.testbed.command.SimulateCommand;
@@ -28,6 +29,7 @@ import picocli.CommandLine.Command;
       LoadCommand.class,
       LookupCommand.class,
       RepeatCommand.class,
+      NextReleaseCommand.class,
       CheckCommand.class,
       SimulateCommand.class
     })

@@ -12,12 +12,14 @@ import java.util.Objects;
 import java.util.TreeMap;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.TimeUnit;
+import org.jspecify.annotations.Nullable;
 import org.zinnia.io.MonotonicClock;
 import org.zinnia.io.RemoteIdentity;
 import org.zinnia.io.SocketAddresses;
 import org.zinnia.io.ThrottledLog;
 import org.zinnia.protocol.codec.InvalidDataException;
 import org.zinnia.protocol.crypto.PublicKey;
+import org.zinnia.protocol.release.UpgradeApproval;
 import org.zinnia.transport.api.Lane;
 import org.zinnia.transport.api.PeerConnection;
 import org.zinnia.transport.api.PeerDirectory;
@@ -322,6 +324,16 @@ public final class PeerTransport implements TransportStatus {
     public void recordIncompatibleVersion(RemoteIdentity identity, int version) {
       refusalsByBank.put(
           directory.verifyIdentity(identity), new Refusal(version, MonotonicClock.getMillis()));
+    }
+
+    @Override
+    public @Nullable UpgradeApproval getUpgradeApproval() {
+      return listener.getUpgradeApproval();
+    }
+
+    @Override
+    public void onUpgradeApproval(RemoteIdentity identity, UpgradeApproval approval) {
+      runOnCore(() -> listener.onUpgradeApproval(identity.key(), approval));
     }
 
     /** A seat's published port may be forwarded to another one, which its preface names. */

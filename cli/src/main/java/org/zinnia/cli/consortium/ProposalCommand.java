@@ -20,7 +20,8 @@ import picocli.CommandLine.Parameters;
 
 @Command(
     name = "proposal",
-    description = "Decide on seats, banks, waivers and credit with files that banks sign offline.",
+    description =
+        "Decide on seats, banks, waivers, credit and upgrades with files that banks sign offline.",
     subcommands = {
       ProposalCreateCommand.class,
       ProposalCommand.Show.class,

@@ -49,6 +49,7 @@ import picocli.CommandLine.Parameters;
       BankProposals.SetCreditLimit.class,
       BankProposals.RaiseAccountLimit.class,
       ProposalCreateCommand.SetRetention.class,
+      UpgradeProposalCommand.class,
       BankProposals.EnableDeadlines.class
     },
     footer =

@@ -26,6 +26,7 @@ import org.zinnia.protocol.epoch.CommitteeChange;
 import org.zinnia.protocol.epoch.EpochRecord;
 import org.zinnia.protocol.epoch.Waiver;
 import org.zinnia.protocol.hash.Digest;
+import org.zinnia.protocol.release.UpgradeApproval;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
@@ -35,7 +36,7 @@ import picocli.CommandLine.Parameters;
     name = "submit",
     description = {
       "Submit a signed proposal and wait for its result. It needs no key, and is safe to repeat.",
-      "A committee change stops writes, so it is sent only if enough seats can finish it.",
+      "A committee change or an upgrade stops writes, so it is sent only if enough seats can finish it.",
       "Exit code 0: in force. 1: invalid, incomplete or obsolete. 3: not sent, or not finished in time."
     },
     footer = "  zinnia proposal submit signed/*.json --genesis genesis.json")
@@ -81,6 +82,8 @@ final class ProposalSubmitCommand extends BaseCommand {
                 submitChange(runtime, change.toChange(document.listSignatures()));
             case Proposal.WaiveSupermajority waiver ->
                 submitWaiver(runtime, waiver.toWaiver(document.listSignatures()));
+            case Proposal.Upgrade upgrade ->
+                submitUpgrade(runtime, upgrade.toApproval(document.listSignatures()));
             case Proposal.OpenFundingAccount funding -> {
               submitApprovals(runtime, funding, document.listSignatures());
               yield "The funding account %s is open."
@@ -133,6 +136,35 @@ final class ProposalSubmitCommand extends BaseCommand {
     return describeNextEpoch(runtime, waiver.epoch());
   }
 
+  private String submitUpgrade(ClientRuntime runtime, UpgradeApproval approval)
+      throws InterruptedException {
+    int version = approval.protocolVersion();
+    SeatReleases releases = SeatReleases.surveySeats(runtime);
+    if (!releases.isInForce(version)) {
+      approval.verify(runtime.getHistory());
+      reportPrecondition(
+          SeatStatuses.surveySeats(runtime).isFrozen()
+              ? "the epoch is changing"
+              : releases.findUnmetPrecondition(version, approval.omittedSeats()),
+          false);
+      int acceptedCount = new QueryClient(runtime, null).submitUpgrade(approval);
+      printProgress(acceptedCount + " replicas accepted it. Waiting for the new release.");
+    }
+    long deadlineNanos = System.nanoTime() + TimeUnit.SECONDS.toNanos(timeoutSeconds);
+    while (!releases.isInForce(version)) {
+      if (System.nanoTime() - deadlineNanos > 0) {
+        throw new CommandException(
+            ExitCodes.UNAVAILABLE,
+            "it was sent, but no quorum is writable under protocol version %d after %d s; 'zinnia status --all' shows each seat's release"
+                .formatted(version, timeoutSeconds));
+      }
+      Thread.sleep(POLL_MILLIS);
+      releases = SeatReleases.surveySeats(runtime);
+    }
+    return "Protocol version %d is in force. Banks %s run it."
+        .formatted(version, releases.findRunningSeats(version));
+  }
+
   private void submitApprovals(
       ClientRuntime runtime, Proposal.LedgerProposal proposal, List<AdminSignature> signatures)
       throws InterruptedException, ExecutionException {
@@ -160,6 +192,10 @@ final class ProposalSubmitCommand extends BaseCommand {
       statuses.refreshStatuses();
       unmetPrecondition = findUnmetPrecondition.get();
     }
+    reportPrecondition(unmetPrecondition, isHarmless);
+  }
+
+  private void reportPrecondition(@Nullable String unmetPrecondition, boolean isHarmless) {
     if (unmetPrecondition != null && !isForced && !isHarmless) {
       throw new CommandException(
           ExitCodes.UNAVAILABLE,

@@ -9,7 +9,6 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
-import java.util.concurrent.CountDownLatch;
 import org.jspecify.annotations.Nullable;
 import org.zinnia.cli.base.BaseCommand;
 import org.zinnia.cli.base.CommandException;
@@ -17,11 +16,12 @@ import org.zinnia.cli.base.ExitCodes;
 import org.zinnia.cli.consortium.GenesisCommand;
 import org.zinnia.cli.option.ConfigOption;
 import org.zinnia.cli.option.GenesisOption;
-import org.zinnia.node.Node;
 import org.zinnia.node.config.NodeConfig;
-import org.zinnia.node.hook.NodeHooks;
 import org.zinnia.node.runner.NodeKeys;
 import org.zinnia.node.runner.NodeLayout;
+import org.zinnia.node.upgrade.NodeSupervisor;
+import org.zinnia.node.upgrade.ParentConnection;
+import org.zinnia.node.upgrade.ReleaseMismatchException;
 import org.zinnia.protocol.codec.InvalidDataException;
 import org.zinnia.protocol.document.TrustAnchorDocument;
 import org.zinnia.protocol.file.DurableFiles;
@@ -36,6 +36,8 @@ import picocli.CommandLine.Option;
       NodeCommand.Init.class,
       NodeCommand.Start.class,
       NodeCommand.Rejoin.class,
+      NodeStageCommand.class,
+      NodeStageCommand.Unstage.class,
       NodeScrubCommand.class,
       NodeIndexCommand.class,
       NodeCheckUpgradeCommand.class
@@ -193,7 +195,7 @@ public final class NodeCommand extends BaseCommand {
       name = "start",
       description = {
         "Run the node until SIGTERM or Ctrl-C. Never creates state. Logs go to standard error.",
-        "Exit code 2: the configuration, the genesis or a key file is invalid, or the heap is too small, so a restart is useless."
+        "Exit code 2: the configuration, the genesis or a key file is invalid, the heap is too small, or the release is the wrong one, so a restart is useless."
       },
       footer = "  zinnia node start --config bank0/node.toml")
   static final class Start extends BaseCommand {
@@ -205,11 +207,19 @@ public final class NodeCommand extends BaseCommand {
     @Option(names = "--observer", description = "Follow the log without loading any replica key.")
     private boolean isObserver;
 
+    @Option(names = NodeProgram.CHILD_OPTION, hidden = true)
+    private boolean isChild;
+
     @Override
     public Integer call() throws IOException, InterruptedException {
       checkHeapSize();
       NodeConfig config = readValidConfig();
-      startNode(config);
+      if (isChild) {
+        ParentConnection.openConnection().waitForStart(config.workerThreads() > 0);
+      }
+      NodeSupervisor supervisor =
+          new NodeSupervisor(config, new NodeProgram(config, node.file, isObserver));
+      startNode(supervisor);
       printResult(
           createObject()
               .put("peer_address", config.peerListenAddress())
@@ -218,23 +228,25 @@ public final class NodeCommand extends BaseCommand {
           "The node is running. Its status is at http://"
               + config.operatorListenAddress()
               + "/v1/status");
-      new CountDownLatch(1).await();
-      return ExitCodes.SUCCESS;
+      return supervisor.superviseNode();
     }
 
-    private static void startNode(NodeConfig config) throws IOException {
+    private static void startNode(NodeSupervisor supervisor) throws IOException {
       QueuedStandardError log = QueuedStandardError.installStream();
       try {
-        Node running = Node.start(config, NodeHooks.NONE);
+        supervisor.startNode();
         Runnable shutdown =
             () -> {
               try {
-                running.close();
+                supervisor.close();
               } finally {
                 log.uninstallStream();
               }
             };
         Runtime.getRuntime().addShutdownHook(new Thread(shutdown, "zinnia-shutdown"));
+      } catch (ReleaseMismatchException exception) {
+        log.uninstallStream();
+        throw new CommandException(ExitCodes.USAGE, String.valueOf(exception.getMessage()));
       } catch (Throwable failure) {
         log.uninstallStream();
         throw failure;

@@ -17,6 +17,7 @@ import org.zinnia.cli.base.BaseCommand;
 import org.zinnia.cli.base.CommandException;
 import org.zinnia.cli.base.ExitCodes;
 import org.zinnia.cli.base.FieldTable;
+import org.zinnia.cli.consortium.SeatReleases;
 import org.zinnia.cli.option.GenesisOption;
 import org.zinnia.cli.option.OperatorOptions;
 import org.zinnia.client.ClientRuntime;
@@ -25,6 +26,7 @@ import org.zinnia.client.QueryClient;
 import org.zinnia.client.UnavailableException;
 import org.zinnia.client.grpc.Wire;
 import org.zinnia.node.config.NodeConfig;
+import org.zinnia.node.operator.ReleaseReport;
 import org.zinnia.protocol.codec.InvalidDataException;
 import org.zinnia.protocol.committee.ReplicaIdentity;
 import org.zinnia.protocol.document.Documents;
@@ -45,7 +47,8 @@ import tools.jackson.databind.node.ObjectNode;
     })
 public final class StatusCommand extends BaseCommand {
   private static final long WATCH_INTERVAL_MILLIS = 1_000;
-  private static final String ROW_FORMAT = "%-5s %-14s %5s %10s %10s %10s %-8s %-20s %s";
+  private static final String ROW_FORMAT =
+      "%-5s %-14s %5s %10s %10s %10s %-8s %-10s %-10s %-20s %s";
 
   @Mixin private OperatorOptions operator;
 
@@ -139,6 +142,8 @@ public final class StatusCommand extends BaseCommand {
             "FINAL",
             "CHECKPOINT",
             "SIGNING",
+            "RELEASE",
+            "STAGED",
             "NAME",
             "REASON"));
     for (JsonNode member : members) {
@@ -153,9 +158,11 @@ public final class StatusCommand extends BaseCommand {
                           "final_height",
                           "checkpoint_height",
                           "signing",
+                          "running_release/name",
+                          "staged_release/name",
                           "name",
                           "reason")
-                      .map(field -> member.path(field).asString("-"))
+                      .map(field -> member.at("/" + field).asString("-"))
                       .toArray())
               .stripTrailing());
     }
@@ -209,6 +216,7 @@ public final class StatusCommand extends BaseCommand {
     }
     try {
       Wire.GetStatusResponse status = fetchStatus(runtime, bank, replica);
+      ReleaseReport.addReleases(json, SeatReleases.decodeReleases(status));
       return json.put("state", status.getView().getState().name().replace("REPLICA_STATE_", ""))
           .put("since", Instant.ofEpochMilli(status.getSinceMillis()).toString())
           .put("reason", status.getReason())

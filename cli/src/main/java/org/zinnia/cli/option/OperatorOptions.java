@@ -32,6 +32,12 @@ public final class OperatorOptions {
   @Option(names = "--config", paramLabel = "FILE", description = "The node's configuration.")
   private @Nullable Path configFile;
 
+  public static OperatorOptions ofConfig(Path configFile) {
+    OperatorOptions options = new OperatorOptions();
+    options.configFile = configFile;
+    return options;
+  }
+
   public boolean isSpecified() {
     return address != null || configFile != null;
   }

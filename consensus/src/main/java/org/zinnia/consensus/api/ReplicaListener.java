@@ -47,6 +47,9 @@ public interface ReplicaListener {
    */
   default void onStatusChanged(ReplicaStatus status) {}
 
+  /** Reports the releases and the approved upgrade at the start, periodically and on a change. */
+  default void onUpgradeStatus(UpgradeStatus status) {}
+
   /** A recovery has reached a step, for the first time since the start of this process. */
   default void onRecoveryStep(RecoveryStep step) {}
 

@@ -5,6 +5,7 @@ import org.jspecify.annotations.Nullable;
 import org.zinnia.protocol.crypto.PublicKey;
 import org.zinnia.protocol.crypto.SigningKey;
 import org.zinnia.protocol.epoch.TrustState;
+import org.zinnia.protocol.release.Release;
 
 /**
  * Everything from which a replica is constructed.
@@ -25,4 +26,27 @@ public record ReplicaSetup(
     byte @Nullable [] signerState,
     ChainStore store,
     Environment environment,
-    ReplicaListener listener) {}
+    ReplicaListener listener,
+    Release release) {
+  /** Sets up a replica of the current release. */
+  public ReplicaSetup(
+      ReplicaConfig config,
+      TrustState trust,
+      PublicKey transportKey,
+      List<SigningKey> replicaKeys,
+      byte @Nullable [] signerState,
+      ChainStore store,
+      Environment environment,
+      ReplicaListener listener) {
+    this(
+        config,
+        trust,
+        transportKey,
+        replicaKeys,
+        signerState,
+        store,
+        environment,
+        listener,
+        Release.CURRENT);
+  }
+}

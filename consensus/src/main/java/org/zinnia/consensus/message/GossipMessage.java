@@ -15,6 +15,8 @@ import org.zinnia.protocol.epoch.Report;
 import org.zinnia.protocol.epoch.Waiver;
 import org.zinnia.protocol.evidence.Proof;
 import org.zinnia.protocol.hash.Digest;
+import org.zinnia.protocol.release.NodeReleases;
+import org.zinnia.protocol.release.UpgradeApproval;
 
 /** A replica's status, and the proofs and documents that a peer lacks. */
 public sealed interface GossipMessage extends Message {
@@ -33,6 +35,10 @@ public sealed interface GossipMessage extends Message {
             CommitteeChangeMessage.class,
             reader -> new CommitteeChangeMessage(CommitteeChange.read(reader))),
         new MessageType(10, WaiverMessage.class, reader -> new WaiverMessage(Waiver.read(reader))),
+        new MessageType(
+            60, UpgradeMessage.class, reader -> new UpgradeMessage(UpgradeApproval.read(reader))),
+        new MessageType(
+            61, ReleasesMessage.class, reader -> new ReleasesMessage(NodeReleases.read(reader))),
         new MessageType(40, DecisionList.class, DecisionList::read),
         new MessageType(41, RelayRequest.class, RelayRequest::read),
         new MessageType(42, RelayResponse.class, RelayResponse::read),
@@ -292,6 +298,20 @@ public sealed interface GossipMessage extends Message {
     @Override
     public void write(ByteWriter writer) {
       writer.write(change);
+    }
+  }
+
+  record UpgradeMessage(UpgradeApproval approval) implements GossipMessage {
+    @Override
+    public void write(ByteWriter writer) {
+      writer.write(approval);
+    }
+  }
+
+  record ReleasesMessage(NodeReleases releases) implements GossipMessage {
+    @Override
+    public void write(ByteWriter writer) {
+      writer.write(releases);
     }
   }
 

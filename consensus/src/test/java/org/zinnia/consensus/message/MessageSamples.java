@@ -23,6 +23,9 @@ import org.zinnia.protocol.epoch.Decision;
 import org.zinnia.protocol.epoch.EpochRecord;
 import org.zinnia.protocol.hash.Digest;
 import org.zinnia.protocol.hash.MerkleFrontier;
+import org.zinnia.protocol.release.NodeReleases;
+import org.zinnia.protocol.release.Release;
+import org.zinnia.protocol.release.UpgradeApproval;
 
 /** One message of each type in the order of their codes, with values from the test vectors. */
 final class MessageSamples {
@@ -108,7 +111,11 @@ final class MessageSamples {
         new GossipMessage.CitationRequest(2, 1),
         new GossipMessage.CitationResponse(
             2, 3, List.of(certificate), createNotice(certificate, vote)),
-        new GossipMessage.CitationNoticeMessage(createNotice(certificate, vote)));
+        new GossipMessage.CitationNoticeMessage(createNotice(certificate, vote)),
+        new GossipMessage.UpgradeMessage(
+            new UpgradeApproval(2, 5, BankSet.of(1), record.waiver().signatures())),
+        new GossipMessage.ReleasesMessage(
+            new NodeReleases(new Release("0.4.0", 4), new Release("0.5.0", 5))));
   }
 
   private static CitationNotice createNotice(Certificate cited, Vote vote) {

@@ -142,6 +142,16 @@ public final class GatewayServer implements AutoCloseable {
         service.getIntake().getRejectionCounts());
   }
 
+  /** See {@link Intake#dismissGateways}. */
+  public void dismissGateways() {
+    service.getIntake().dismissGateways();
+  }
+
+  /** See {@link Intake#isIdle}. */
+  public boolean isIdle() {
+    return service.getIntake().isIdle();
+  }
+
   /** Must run before the host stops its loops. */
   @Override
   public void close() {

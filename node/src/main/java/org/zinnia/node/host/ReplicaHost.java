@@ -12,6 +12,7 @@ import org.zinnia.consensus.api.ChainHead;
 import org.zinnia.consensus.api.ChainStore;
 import org.zinnia.consensus.api.ReplicaListener;
 import org.zinnia.consensus.api.ReplicaStatus;
+import org.zinnia.consensus.api.UpgradeStatus;
 import org.zinnia.ledger.signature.GatewayKeys;
 import org.zinnia.node.config.NodeConfig;
 import org.zinnia.protocol.crypto.PublicKey;
@@ -70,6 +71,10 @@ public interface ReplicaHost {
   ReplicaStatus getStatus();
 
   ChainHead getHead();
+
+  default UpgradeStatus getUpgradeStatus() {
+    return UpgradeStatus.INITIAL;
+  }
 
   /** Reads can throw {@link java.io.UncheckedIOException} while no replica is loaded. */
   ChainStore getStore();

@@ -10,8 +10,8 @@ import tools.jackson.databind.node.ObjectNode;
 final class NetworkJson {
   private NetworkJson() {}
 
-  /** If peers of another version may be why writes are refused, the reason and action say so. */
-  static void addNetworkStatus(ObjectNode status, TransportStatus transport, boolean isWritable) {
+  /** Unless the state {@code isExplained}, the reason and action name peers of another version. */
+  static void addNetworkStatus(ObjectNode status, TransportStatus transport, boolean isExplained) {
     ObjectNode network =
         status.putObject("network").put("protocol_version", TransportStatus.PROTOCOL_VERSION);
     ArrayNode udpBanks = network.putArray("udp");
@@ -24,7 +24,7 @@ final class NetworkJson {
     versions.forEach(
         (bank, version) ->
             incompatible.addObject().put("bank", bank).put("protocol_version", version));
-    if (!isWritable && !versions.isEmpty()) {
+    if (!isExplained && !versions.isEmpty()) {
       status.put(
           "reason",
           "%s; banks %s are refused because their peer protocol is not version %d"

@@ -61,6 +61,7 @@ public final class NodeMetrics implements ReplicaListener {
     new LinkMetrics(registry, host.getTransport()).registerMetrics();
     addStorageMetrics(storage);
     new PaymentIndexMetrics(registry, host).registerMetrics();
+    new ReleaseReport(host).registerMetrics(registry);
     addGatewayMetrics(gateway);
     addCounter("committed_blocks", "Blocks committed.", committedBlocks::sum);
     addCounter(

@@ -3,9 +3,11 @@ package org.zinnia.node.operator;
 import io.grpc.StatusRuntimeException;
 import java.time.Instant;
 import java.util.Arrays;
+import java.util.Map;
 import org.jspecify.annotations.Nullable;
 import org.zinnia.consensus.api.ChainHead;
 import org.zinnia.consensus.api.ReplicaStatus;
+import org.zinnia.consensus.api.UpgradeStatus;
 import org.zinnia.ledger.api.DataUnavailableException;
 import org.zinnia.node.gateway.common.ReplicaViews;
 import org.zinnia.node.host.ReplicaHost;
@@ -14,6 +16,7 @@ import org.zinnia.protocol.committee.BankSet;
 import org.zinnia.protocol.committee.Member;
 import org.zinnia.protocol.committee.ReplicaIdentity;
 import org.zinnia.protocol.document.RecordMapper;
+import org.zinnia.protocol.release.NodeReleases;
 import tools.jackson.databind.node.ArrayNode;
 import tools.jackson.databind.node.JsonNodeFactory;
 import tools.jackson.databind.node.ObjectNode;
@@ -67,7 +70,10 @@ final class StatusJson {
         status.recovery() == null || !status.isObservingPeers()
             ? NODES.nullNode()
             : describeRecovery(status.recovery()));
-    NetworkJson.addNetworkStatus(json, host.getTransport(), status.isWritable());
+    UpgradeStatus upgrade = host.getUpgradeStatus();
+    ReleaseReport.addReleases(json, upgrade.own());
+    NetworkJson.addNetworkStatus(
+        json, host.getTransport(), status.isWritable() || upgrade.findPendingVersion() != null);
     return json.put("disk_free_bytes", host.getDiskFreeBytes())
         .put("chain_id", host.getHead().history().getChainId().toHex())
         .put("bank", bank)
@@ -81,17 +87,18 @@ final class StatusJson {
     ReplicaStatus status = host.getStatus();
     ObjectNode json = NODES.objectNode().put("epoch", status.epoch());
     ArrayNode members = json.putArray("members");
+    Map<Integer, NodeReleases> releases = new ReleaseReport(host).collectSeatReleases();
     for (Member member : host.getHead().history().getMembers()) {
       int bank = members.size();
       ReplicaIdentity seat = status.committee().getSeats().get(bank);
-      members
-          .addObject()
-          .put("bank", bank)
+      ObjectNode row = members.addObject();
+      row.put("bank", bank)
           .put("name", member.name())
           .put("bic", member.bic())
           .put("status", describeSeat(status, bank))
           .put("admin_key", status.committee().getAdminKeys().get(bank).toHex())
           .set("replica", seat == null ? NODES.nullNode() : RecordMapper.toJson(seat));
+      ReleaseReport.addReleases(row, releases.get(bank));
     }
     return json;
   }

@@ -20,10 +20,12 @@ import org.zinnia.node.hook.NodeHooks;
 import org.zinnia.node.hook.PeerAccess;
 import org.zinnia.node.host.ReplicaHost;
 import org.zinnia.protocol.codec.ByteWriter;
+import org.zinnia.protocol.codec.InvalidDataException;
 import org.zinnia.protocol.crypto.PublicKey;
 import org.zinnia.protocol.entry.Ids;
 import org.zinnia.protocol.epoch.CommitteeChange;
 import org.zinnia.protocol.epoch.EpochHistory;
+import org.zinnia.protocol.release.UpgradeApproval;
 import org.zinnia.transport.PeerTransport;
 import org.zinnia.transport.api.FrameDecoder;
 import org.zinnia.transport.api.Lane;
@@ -37,6 +39,7 @@ public final class PeerLink implements TransportListener<Message>, PeerAccess, R
 
   private static final Logger LOG = LoggerFactory.getLogger(PeerLink.class);
   private static final ThrottledLog SEND_LOG = new ThrottledLog(PeerLink.class);
+  private static final ThrottledLog UPGRADE_LOG = new ThrottledLog(PeerLink.class);
 
   /** Limits the handshakes that a continuing flood causes. */
   private static final long DISCONNECT_INTERVAL_MILLIS = 2_000;
@@ -166,6 +169,27 @@ public final class PeerLink implements TransportListener<Message>, PeerAccess, R
         .log("peer disconnected");
     hooks.interceptor().onPeerDisconnected(peer);
     runner.handleEvent(replica -> replica.onPeerDisconnected(peer));
+  }
+
+  @Override
+  public @Nullable UpgradeApproval getUpgradeApproval() {
+    return runner.getUpgradeStatus().approval();
+  }
+
+  @Override
+  public void onUpgradeApproval(PublicKey peer, UpgradeApproval approval) {
+    runner.handleEvent(
+        replica -> {
+          try {
+            replica.submitUpgrade(approval);
+          } catch (InvalidDataException exception) {
+            UPGRADE_LOG
+                .atWarn()
+                .addKeyValue("peer", peer)
+                .addKeyValue("reason", exception.getMessage())
+                .log("cannot verify an upgrade; set genesis_file to a current trust anchor");
+          }
+        });
   }
 
   @Override

@@ -13,6 +13,7 @@ import org.zinnia.consensus.api.ReplicaListener;
 import org.zinnia.consensus.api.ReplicaState;
 import org.zinnia.consensus.api.ReplicaStatus;
 import org.zinnia.consensus.api.TimeoutReason;
+import org.zinnia.consensus.api.UpgradeStatus;
 import org.zinnia.consensus.api.VoteDelayCause;
 import org.zinnia.io.MonotonicClock;
 import org.zinnia.ledger.signature.GatewayKeys;
@@ -29,6 +30,7 @@ final class ReplicaEvents implements ReplicaListener {
   private final List<ReplicaListener> listeners = new CopyOnWriteArrayList<>();
   private volatile @Nullable ChainHead latestHead;
   private volatile @Nullable ReplicaStatus latestStatus;
+  private volatile UpgradeStatus upgradeStatus = UpgradeStatus.INITIAL;
   private volatile long refreshMillis;
 
   void addListener(ReplicaListener listener) {
@@ -134,6 +136,16 @@ final class ReplicaEvents implements ReplicaListener {
   public void onStatusChanged(ReplicaStatus status) {
     refreshStatus(status);
     notifyListeners(listener -> listener.onStatusChanged(status));
+  }
+
+  UpgradeStatus getUpgradeStatus() {
+    return upgradeStatus;
+  }
+
+  @Override
+  public void onUpgradeStatus(UpgradeStatus status) {
+    upgradeStatus = status;
+    notifyListeners(listener -> listener.onUpgradeStatus(status));
   }
 
   @Override

@@ -18,6 +18,7 @@ import org.zinnia.consensus.Replica;
 import org.zinnia.consensus.api.ChainHead;
 import org.zinnia.consensus.api.ReplicaListener;
 import org.zinnia.consensus.api.ReplicaStatus;
+import org.zinnia.consensus.api.UpgradeStatus;
 import org.zinnia.io.MonotonicClock;
 import org.zinnia.ledger.signature.GatewayKeys;
 import org.zinnia.node.config.NodeConfig;
@@ -146,6 +147,11 @@ public final class ReplicaRunner implements ReplicaHost {
   }
 
   @Override
+  public UpgradeStatus getUpgradeStatus() {
+    return events.getUpgradeStatus();
+  }
+
+  @Override
   public ChainHead getHead() {
     return events.getHead();
   }
@@ -225,6 +231,7 @@ public final class ReplicaRunner implements ReplicaHost {
     SignerOwner.claimDirectory(config.signerDirectory(), storage, anchor, keys);
     Replica replica =
         newSession.loadReplica(config.replica(), anchor, keyMonitor.monitorKeys(keys), events);
+    replica.announceReleases(null);
     loaded =
         new LoadedReplica(
             storage.chainStore(),

@@ -30,7 +30,8 @@ public enum Domain {
   GROUP_BATCH,
   UPGRADE_READINESS,
   EPOCH_RECORDS,
-  EPOCH_SUMMARY;
+  EPOCH_SUMMARY,
+  UPGRADE_APPROVAL;
 
   public static final int FORMAT_VERSION = 1;
 

@@ -8,6 +8,7 @@ import org.zinnia.protocol.codec.OmittedIfNull;
 import org.zinnia.protocol.committee.BankSet;
 import org.zinnia.protocol.committee.Committee;
 import org.zinnia.protocol.committee.Member;
+import org.zinnia.protocol.committee.Thresholds;
 import org.zinnia.protocol.crypto.Signature;
 import org.zinnia.protocol.entry.Currency;
 import org.zinnia.protocol.entry.Entry;
@@ -22,6 +23,8 @@ import org.zinnia.protocol.epoch.SeatChange;
 import org.zinnia.protocol.epoch.Waiver;
 import org.zinnia.protocol.evidence.Proof;
 import org.zinnia.protocol.hash.Digest;
+import org.zinnia.protocol.release.Release;
+import org.zinnia.protocol.release.UpgradeApproval;
 
 /** What the banks' admin keys are asked to sign. It is valid only in {@link #epoch}. */
 public sealed interface Proposal {
@@ -160,6 +163,33 @@ public sealed interface Proposal {
           seats.size(),
           proven.size(),
           committee.getQuorum());
+    }
+  }
+
+  /** An upgrade of the peer protocol. See {@link UpgradeApproval}. */
+  record Upgrade(int epoch, int protocolVersion, BankSet omittedSeats) implements Proposal {
+    public UpgradeApproval toApproval(List<AdminSignature> signatures) {
+      return new UpgradeApproval(epoch, protocolVersion, omittedSeats, signatures);
+    }
+
+    @Override
+    public byte[] createSignedBytes(Digest chainId, int bank) {
+      return toApproval(List.of()).createSignedBytes(chainId);
+    }
+
+    @Override
+    public void verifyContent(EpochHistory history) {
+      Release.requireVersion(protocolVersion);
+      Committee committee = history.getCommittee();
+      InvalidDataException.require(
+          committee.getBanks().containsAll(omittedSeats),
+          "banks %s have no seat",
+          omittedSeats.subtract(committee.getBanks()));
+      InvalidDataException.require(
+          committee.isSufficient(committee.getBanks().subtract(omittedSeats)),
+          "%d seats are left out, but the log stops without more than %d",
+          omittedSeats.size(),
+          Thresholds.getFaultBound(committee.getSize()));
     }
   }
 

@@ -31,6 +31,7 @@ public record ProposalText(ProposalDocument document, EpochHistory history) {
     switch (document.proposal()) {
       case Proposal.ChangeSeats change -> describeChange(change, lines);
       case Proposal.WaiveSupermajority waiver -> describeWaiver(waiver, lines);
+      case Proposal.Upgrade upgrade -> describeUpgrade(upgrade, lines);
       case Proposal.OpenFundingAccount funding -> describeFundingAccount(funding, lines);
       case Proposal.Decide decision -> describeDecision(decision.approval(), lines);
     }
@@ -183,6 +184,25 @@ public record ProposalText(ProposalDocument document, EpochHistory history) {
     lines.add(
         "A waiver cannot be withdrawn. A further one for this epoch must share %d named or proven seats with it."
             .formatted(Thresholds.getMaximumFreshSeats(committee.getSize()) + 1));
+  }
+
+  private void describeUpgrade(Proposal.Upgrade upgrade, List<String> lines) {
+    lines.add(
+        "Upgrade to protocol version %d. Writes pause for a few seconds while every node switches to its staged release. It cannot be undone."
+            .formatted(upgrade.protocolVersion()));
+    BankSet omitted = upgrade.omittedSeats();
+    if (omitted.isEmpty()) {
+      return;
+    }
+    Committee committee = history.getCommittee();
+    lines.add(
+        "Seats %s are left out. Until they have upgraded, they count toward the %d faults that the log tolerates."
+            .formatted(omitted, Thresholds.getFaultBound(committee.getSize())));
+    if (committee.getSize() - omitted.size() < committee.getSupermajority()) {
+      lines.add(
+          "No transfer becomes final meanwhile, because that needs %d seats."
+              .formatted(committee.getSupermajority()));
+    }
   }
 
   private void describeFundingAccount(Proposal.OpenFundingAccount funding, List<String> lines) {

@@ -7,6 +7,7 @@ import org.jspecify.annotations.Nullable;
 import org.zinnia.consensus.Replica;
 import org.zinnia.consensus.api.Environment;
 import org.zinnia.consensus.api.ReplicaConfig;
+import org.zinnia.consensus.api.UpgradeStatus;
 import org.zinnia.history.branch.BranchRegistry;
 import org.zinnia.history.feed.FeedCursor;
 import org.zinnia.history.feed.FeedFilter;
@@ -16,6 +17,7 @@ import org.zinnia.protocol.crypto.PublicKey;
 import org.zinnia.protocol.crypto.SigningKey;
 import org.zinnia.protocol.epoch.EpochHistory;
 import org.zinnia.protocol.epoch.TrustState;
+import org.zinnia.protocol.release.Release;
 import org.zinnia.simulator.adversary.AdversaryCommand;
 
 /** A simulated machine: its keys, its disk, and the replica process that runs on it, if any. */
@@ -32,6 +34,7 @@ public final class Host {
   private @Nullable TrustState savedTrust;
 
   private ReplicaConfig config;
+  private Release release = Release.CURRENT;
   private @Nullable SimulatedReplica process;
   private @Nullable Long wallClockOffsetMillis;
   private long queuedBytes;
@@ -116,6 +119,27 @@ public final class Host {
   /** Takes effect at the next start. */
   public void setConfig(ReplicaConfig otherConfig) {
     config = otherConfig;
+  }
+
+  /** The replica must be stopped. */
+  public void setRelease(Release otherRelease) {
+    release = otherRelease;
+  }
+
+  public Release getRelease() {
+    return release;
+  }
+
+  /** Returns what the running replica has last reported. */
+  public UpgradeStatus getUpgradeStatus() {
+    return getRunningProcess().getUpgradeStatus();
+  }
+
+  /** Honest hosts of different protocol versions refuse each other. A malicious one speaks all. */
+  boolean isCompatibleWith(Host peer) {
+    return release.protocolVersion() == peer.release.protocolVersion()
+        || isMalicious
+        || peer.isMalicious;
   }
 
   ReplicaConfig getConfig() {

@@ -169,7 +169,7 @@ public final class Network {
 
   private boolean isAnyConnected(Host host, List<Host> peers) {
     for (Host peer : peers) {
-      if (peer.isRunning() && !getLink(host, peer).isDisconnected) {
+      if (peer.isRunning() && host.isCompatibleWith(peer) && !getLink(host, peer).isDisconnected) {
         return true;
       }
     }
@@ -189,7 +189,10 @@ public final class Network {
   private void transmitMessage(Host sender, Host receiver, Message message) {
     Link link = getLink(sender, receiver);
     SimulatedReplica process = receiver.getProcess();
-    if (link.isCut || process == null || random.nextDouble() < conditions.lossProbability) {
+    if (link.isCut
+        || process == null
+        || !sender.isCompatibleWith(receiver)
+        || random.nextDouble() < conditions.lossProbability) {
       return;
     }
     long arrivalMillis =

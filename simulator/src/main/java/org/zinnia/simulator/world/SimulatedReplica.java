@@ -17,6 +17,7 @@ import org.zinnia.consensus.api.ReplicaListener;
 import org.zinnia.consensus.api.ReplicaSetup;
 import org.zinnia.consensus.api.ReplicaStatus;
 import org.zinnia.consensus.api.TimeoutReason;
+import org.zinnia.consensus.api.UpgradeStatus;
 import org.zinnia.consensus.message.Message;
 import org.zinnia.consensus.message.Priority;
 import org.zinnia.history.branch.BranchRegistry;
@@ -58,6 +59,7 @@ final class SimulatedReplica implements Environment, ReplicaListener {
   private final LateCertificateRecorder lateCertificates;
   private final @Nullable Adversary adversary;
   private @Nullable TrustState unsavedTrust;
+  private UpgradeStatus upgradeStatus = UpgradeStatus.INITIAL;
   private boolean hasCommand;
   private boolean isTerminated;
   private boolean hasScheduledTasks;
@@ -87,7 +89,8 @@ final class SimulatedReplica implements Environment, ReplicaListener {
                 host.getDisk().getSignerState(),
                 host.getDisk(),
                 this,
-                this));
+                this,
+                host.getRelease()));
     Executor core = event -> scheduleEvent(0, event);
     chain = new ProcessChain(host.getDisk(), replica, core);
     branches = new BranchRegistry(chain);
@@ -303,6 +306,15 @@ final class SimulatedReplica implements Environment, ReplicaListener {
         host.isMalicious() ? Trace.Level.COMMITS : Trace.Level.EVENTS,
         host,
         () -> Trace.formatStatus(status));
+  }
+
+  @Override
+  public void onUpgradeStatus(UpgradeStatus status) {
+    upgradeStatus = status;
+  }
+
+  UpgradeStatus getUpgradeStatus() {
+    return upgradeStatus;
   }
 
   @Override

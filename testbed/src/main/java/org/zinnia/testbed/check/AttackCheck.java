@@ -44,6 +44,15 @@ record AttackCheck(
               fork.mode() == ForkMode.HIDDEN_CERTIFICATE ? findRevealEpoch(epoch, events) : epoch);
           checkMode(fork, epoch, events);
         }
+      } else if (timed.event() instanceof Event.Stage stage
+          && events.stream().anyMatch(other -> other.event() instanceof Event.Upgrade)) {
+        BankSet unchanged =
+            stage
+                .replicas()
+                .intersect(input.getHonestReplicas())
+                .filter(replica -> !hasFlag(BankSet.of(replica), StatusSample.UPGRADE_FLAG));
+        checkAttack(
+            stage, unchanged.isEmpty(), "replicas " + unchanged + " never ran the next release");
       } else if (timed.event() instanceof Event.Misbehave misbehave
           && misbehave.mode() != MisbehaviorMode.NONE) {
         long flag = StatusSample.getModeFlag(misbehave.mode());

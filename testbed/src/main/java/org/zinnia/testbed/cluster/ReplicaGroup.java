@@ -2,6 +2,8 @@ package org.zinnia.testbed.cluster;
 
 import java.io.Closeable;
 import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.Comparator;
@@ -16,6 +18,8 @@ import java.util.concurrent.ConcurrentSkipListMap;
 import java.util.concurrent.locks.LockSupport;
 import org.jspecify.annotations.Nullable;
 import org.zinnia.consensus.api.ReplicaState;
+import org.zinnia.node.config.NodeConfig;
+import org.zinnia.node.upgrade.UpgradeFiles;
 import org.zinnia.protocol.committee.BankSet;
 import org.zinnia.simulator.adversary.AdversaryCommand;
 import org.zinnia.testbed.layout.ClusterSpecification;
@@ -64,6 +68,16 @@ public final class ReplicaGroup implements Closeable {
     machines = machines.applyEvent(event);
     if (event instanceof Event.ProcessFault fault) {
       applyProcessFault(fault);
+      return;
+    }
+    if (event instanceof Event.Stage stage) {
+      stageRelease(findTargets(stage.replicas()));
+      return;
+    }
+    if (event instanceof Event.Upgrade) {
+      if (replicas.contains(0)) {
+        NextRelease.submitApproval(launcher);
+      }
       return;
     }
     if (event instanceof Event.AwaitSigning) {
@@ -152,6 +166,17 @@ public final class ReplicaGroup implements Closeable {
       LockSupport.parkNanos(200_000_000);
     }
     ceremony.submitChange(waiverSeats);
+  }
+
+  private void stageRelease(BankSet targets) throws IOException {
+    Path directory = launcher.cluster().getReplicaRoot().resolve("next-release");
+    for (int replica : targets.toArray()) {
+      new UpgradeFiles(NodeConfig.read(launcher.cluster().getConfigFile(replica)))
+          .writeStaged(
+              Files.exists(directory)
+                  ? NextRelease.describeInstallation(directory)
+                  : NextRelease.createInstallation(directory));
+    }
   }
 
   private void awaitSigning() throws IOException {

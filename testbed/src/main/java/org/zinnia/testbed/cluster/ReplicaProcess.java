@@ -7,6 +7,7 @@ import java.nio.file.Path;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 import org.zinnia.cli.base.FileTrees;
 import org.zinnia.node.config.NodeConfig;
@@ -59,7 +60,9 @@ final class ReplicaProcess {
   @Nullable StatusSample readStatus() throws IOException {
     Process current = process;
     StatusSample sample = launcher.cluster().getRecords().getStatusFile(replica).readLastSample();
-    return current != null && sample != null && sample.processId() == current.pid() ? sample : null;
+    return current != null && sample != null && sample.isOfProcess(current.toHandle())
+        ? sample
+        : null;
   }
 
   /** Does nothing if the replica has a process. */
@@ -107,10 +110,21 @@ final class ReplicaProcess {
     process = null;
     endLimiter();
     CompletableFuture<?> exit =
-        current == null
-            ? CompletableFuture.completedFuture(null)
-            : current.destroyForcibly().onExit();
+        current == null ? CompletableFuture.completedFuture(null) : killWithChildren(current);
     resumeProcess();
+    return exit;
+  }
+
+  /** A child that nobody reaps never counts as ended, so its wait has a timeout. */
+  private static CompletableFuture<?> killWithChildren(Process parent) {
+    List<ProcessHandle> children = parent.children().toList();
+    CompletableFuture<?> exit = parent.destroyForcibly().onExit();
+    for (ProcessHandle child : children) {
+      child.destroyForcibly();
+      exit =
+          CompletableFuture.allOf(
+              exit, child.onExit().completeOnTimeout(child, 2, TimeUnit.SECONDS));
+    }
     return exit;
   }
 
@@ -131,8 +145,10 @@ final class ReplicaProcess {
     Process current = process;
     if (current != null && pauseHolder == null) {
       endLimiter();
+      StatusSample status = readStatus();
+      long nodeProcessId = status == null ? current.pid() : status.processId();
       Process holder =
-          new ProcessBuilder("sh", "-c", PAUSE_SCRIPT, "sh", Long.toString(current.pid())).start();
+          new ProcessBuilder("sh", "-c", PAUSE_SCRIPT, "sh", Long.toString(nodeProcessId)).start();
       pauseHolder = holder;
       if (holder.getInputStream().read() < 0) {
         throw new IOException("cannot pause replica " + replica);

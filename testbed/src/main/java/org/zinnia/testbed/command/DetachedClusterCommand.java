@@ -50,7 +50,7 @@ abstract class DetachedClusterCommand extends BaseCommand {
   final @Nullable StatusSample readStatus(int replica) throws IOException {
     Optional<ProcessHandle> process = getCluster().getProcessFile(replica).findProcess();
     StatusSample sample = getCluster().getRecords().getStatusFile(replica).readLastSample();
-    return process.isPresent() && sample != null && sample.processId() == process.get().pid()
+    return process.isPresent() && sample != null && sample.isOfProcess(process.get())
         ? sample
         : null;
   }

@@ -1,5 +1,6 @@
 package org.zinnia.testbed.record;
 
+import java.util.Optional;
 import org.zinnia.consensus.api.ReplicaState;
 import org.zinnia.consensus.api.ReplicaStatus;
 import org.zinnia.protocol.codec.ByteReader;
@@ -34,6 +35,9 @@ public record StatusSample(
     long attackFlags,
     Usage usage)
     implements Encodable {
+  /** In {@code attackFlags}: the process has taken the node over in an upgrade. */
+  public static final long UPGRADE_FLAG = 1L << 62;
+
   private static final int VERSION = 3;
   static final int LENGTH = 1 + 8 + 8 + 1 + 8 + 3 + 4 + 4 + 3 * 8 + 1 + 2 * 16 + 4 * 8;
 
@@ -61,6 +65,12 @@ public record StatusSample(
         status.fetchedBytes(),
         attackFlags,
         usage);
+  }
+
+  /** Returns whether {@code process} wrote this, or the child that it handed its node to. */
+  public boolean isOfProcess(ProcessHandle process) {
+    return processId == process.pid()
+        || ProcessHandle.of(processId).flatMap(ProcessHandle::parent).equals(Optional.of(process));
   }
 
   /** Returns the flag for a vote sent to side {@code sideIndex} of a fork. */

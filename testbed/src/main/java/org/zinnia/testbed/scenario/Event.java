@@ -85,6 +85,12 @@ public sealed interface Event {
 
   record Reveal() implements Event {}
 
+  /** Stages a build with the next protocol version on {@code replicas}. */
+  record Stage(BankSet replicas) implements Event {}
+
+  /** Approves that protocol version. */
+  record Upgrade() implements Event {}
+
   /** Lasts until the current machine of every bank signs. */
   record AwaitSigning() implements Event {}
 
@@ -138,6 +144,8 @@ public sealed interface Event {
       case Phase phase -> "phase " + phase.name;
       case Fork fork -> formatName(fork.mode) + " fork by " + fork.malicious;
       case ChangeSeats change -> formatName(change.action) + " " + change.replicas;
+      case Stage stage -> "stage " + stage.replicas;
+      case Upgrade _ -> "upgrade";
       case Reveal _ -> "reveal";
       case AwaitSigning _ -> "await-signing";
       case Misbehave misbehave ->

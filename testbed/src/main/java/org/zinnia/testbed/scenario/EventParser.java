@@ -33,6 +33,8 @@ record EventParser(ClusterShape shape, LoadProfile load) {
     BLOCK_UDP,
     FORK,
     REVEAL,
+    STAGE,
+    UPGRADE,
     AWAIT_SIGNING,
     MISBEHAVE,
     READMIT,
@@ -87,6 +89,14 @@ record EventParser(ClusterShape shape, LoadProfile load) {
       case AWAIT_SIGNING -> {
         field.requireKeys("at_s", "action");
         yield new Event.AwaitSigning();
+      }
+      case STAGE -> {
+        field.requireKeys("at_s", "action", "replicas");
+        yield new Event.Stage(readReplicas(field.getField("replicas")));
+      }
+      case UPGRADE -> {
+        field.requireKeys("at_s", "action");
+        yield new Event.Upgrade();
       }
       case HEAL, REVEAL -> {
         field.requireKeys("at_s", "action");

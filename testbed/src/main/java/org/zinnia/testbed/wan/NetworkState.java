@@ -39,6 +39,8 @@ public record NetworkState(
       }
       case Event.ProcessFault _,
           Event.Reveal _,
+          Event.Stage _,
+          Event.Upgrade _,
           Event.AwaitSigning _,
           Event.Misbehave _,
           Event.ChangeSeats _,

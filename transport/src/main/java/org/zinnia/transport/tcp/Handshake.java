@@ -5,6 +5,7 @@ import io.netty.buffer.Unpooled;
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.handler.codec.ByteToMessageDecoder;
 import io.netty.handler.ssl.SslHandler;
+import java.nio.ByteBuffer;
 import java.util.List;
 import java.util.concurrent.ScheduledFuture;
 import java.util.concurrent.TimeUnit;
@@ -15,6 +16,7 @@ import org.zinnia.io.ThrottledLog;
 import org.zinnia.io.TlsIdentity;
 import org.zinnia.protocol.codec.ByteReader;
 import org.zinnia.protocol.codec.InvalidDataException;
+import org.zinnia.protocol.release.UpgradeApproval;
 import org.zinnia.transport.api.TransportSetup;
 import org.zinnia.transport.api.TransportStatus;
 
@@ -26,6 +28,7 @@ import org.zinnia.transport.api.TransportStatus;
 final class Handshake extends ByteToMessageDecoder {
   static final long TIMEOUT_MILLIS = 15_000;
 
+  private static final int REFUSAL_HEADER_LENGTH = 3;
   private static final ThrottledLog LOG = new ThrottledLog(Handshake.class);
 
   private final TransportSetup setup;
@@ -71,11 +74,8 @@ final class Handshake extends ByteToMessageDecoder {
             context.pipeline().get(SslHandler.class).engine().getSession());
     int version = input.getUnsignedByte(input.readerIndex());
     if (version != TransportStatus.PROTOCOL_VERSION) {
-      input.skipBytes(input.readableBytes());
-      listener.recordIncompatibleVersion(identity, version);
-      throw new InvalidDataException(
-          "the peer has protocol version %d and this node has %d; all replicas must run one version"
-              .formatted(version, TransportStatus.PROTOCOL_VERSION));
+      refuseVersion(context, input, identity, version);
+      return;
     }
     if (input.readableBytes() < Preface.LENGTH) {
       return;
@@ -91,6 +91,38 @@ final class Handshake extends ByteToMessageDecoder {
         new HandshakeListener.Result(
             context.channel(), identity, isDialer, localPreface, remotePreface));
     context.pipeline().remove(this);
+  }
+
+  /**
+   * An acceptor answers a lower version with its own version (1 byte), and the length (2 bytes) and
+   * encoding of its {@link UpgradeApproval}. Every version keeps this format.
+   */
+  private void refuseVersion(
+      ChannelHandlerContext context, ByteBuf input, RemoteIdentity identity, int version) {
+    boolean hasApproval = isDialer && version > TransportStatus.PROTOCOL_VERSION;
+    if (hasApproval
+        && (input.readableBytes() < REFUSAL_HEADER_LENGTH
+            || input.readableBytes()
+                < REFUSAL_HEADER_LENGTH + input.getUnsignedShort(input.readerIndex() + 1))) {
+      return;
+    }
+    ByteBuf received = input.readSlice(input.readableBytes());
+    listener.recordIncompatibleVersion(identity, version);
+    UpgradeApproval ownApproval = listener.getUpgradeApproval();
+    if (hasApproval) {
+      ByteBuffer encoded = received.nioBuffer(REFUSAL_HEADER_LENGTH, received.getUnsignedShort(1));
+      listener.onUpgradeApproval(identity, ByteReader.decode(encoded, UpgradeApproval::read));
+    } else if (!isDialer && version < TransportStatus.PROTOCOL_VERSION && ownApproval != null) {
+      byte[] encoded = ownApproval.encode();
+      context.writeAndFlush(
+          Unpooled.buffer()
+              .writeByte(TransportStatus.PROTOCOL_VERSION)
+              .writeShort(encoded.length)
+              .writeBytes(encoded));
+    }
+    throw new InvalidDataException(
+        "the peer has protocol version %d and this node has %d; all replicas must run one version"
+            .formatted(version, TransportStatus.PROTOCOL_VERSION));
   }
 
   @Override

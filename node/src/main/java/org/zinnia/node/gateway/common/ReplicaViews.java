@@ -36,6 +36,7 @@ public final class ReplicaViews {
   private volatile @Nullable EncodedRecords encodedRecords;
 
   private volatile boolean isDegraded;
+  private volatile boolean isStopping;
   private volatile boolean isUplinkBusy;
   private long slowMillis = Long.MIN_VALUE / 2;
   private long holdMillis;
@@ -113,6 +114,15 @@ public final class ReplicaViews {
     return hasChanged;
   }
 
+  /** Marks the views as degraded, so that gateways leave while the replica still serves them. */
+  public void markStopping() {
+    isStopping = true;
+  }
+
+  public boolean isStopping() {
+    return isStopping;
+  }
+
   public boolean isWritable(ReplicaStatus status) {
     return host.isWritable(status);
   }
@@ -164,7 +174,7 @@ public final class ReplicaViews {
         .setHeight(new ChainReader(host.getStore(), head).getReadableHeight())
         .setStale(head.isStale() || isCutOff(state) || isChangingEpoch(state))
         .setFinalityDelayed(status.finality().isDelayed())
-        .setDegraded(isDegraded)
+        .setDegraded(isDegraded || isStopping)
         .setUplinkBusy(isUplinkBusy)
         .setLeading(
             leader != null && leader.transportKey().equals(host.getTransportKey().getPublicKey()))

@@ -31,6 +31,7 @@ import org.zinnia.protocol.epoch.Waiver;
 import org.zinnia.protocol.evidence.Proof;
 import org.zinnia.protocol.receipt.Receipt;
 import org.zinnia.protocol.receipt.ReversalProof;
+import org.zinnia.protocol.release.UpgradeApproval;
 
 /**
  * Says what became of saved blocks, and takes evidence and governance documents. Runs on query
@@ -163,6 +164,12 @@ public final class ReceiptAccounting {
         Waiver waiver = WireCodec.decodeValue(request.getWaiver(), Waiver::read);
         waiver.verify(history);
         chain.runOnCore(replica -> replica.submitWaiver(waiver)).join();
+      }
+      case UPGRADE -> {
+        UpgradeApproval approval =
+            WireCodec.decodeValue(request.getUpgrade(), UpgradeApproval::read);
+        approval.verify(history);
+        chain.runOnCore(replica -> replica.submitUpgrade(approval)).join();
       }
       case PROOF -> {
         Proof proof = WireCodec.decodeValue(request.getProof(), Proof::read);

@@ -50,9 +50,10 @@ public final class StateQueries {
                 head.history(),
                 request.getKnownEpoch()))
         .setChainId(WireCodec.encodeValue(head.history().getChainId()))
-        .setWritable(views.isWritable(status))
+        .setWritable(views.isWritable(status) && !views.isStopping())
         .setSigning(status.isSigning())
         .setCanCloseEpoch(status.canCloseEpoch())
+        .setReleases(WireCodec.encodeValue(host.getUpgradeStatus().own()))
         .setReason(host.describeReason(status))
         .setNextAction(host.describeNextAction(status))
         .setSinceMillis(status.sinceMillis())

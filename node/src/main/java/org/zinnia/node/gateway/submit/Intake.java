@@ -186,6 +186,19 @@ public final class Intake implements ReplicaListener, AutoCloseable {
     return responder.rejections.getCounts();
   }
 
+  /** Asks the gateways to move to other replicas. It still takes their entries. Any thread. */
+  public void dismissGateways() {
+    views.markStopping();
+    executeTask(sessions::beginAllResponses);
+  }
+
+  /**
+   * Returns whether no entry waits for its receipt, and no request has just arrived. Any thread.
+   */
+  public boolean isIdle() {
+    return !isDrainScheduled.get() && !pending.hasEntries();
+  }
+
   void openSession(SubmitSession session) {
     executeTask(() -> sessions.addSession(session));
   }

@@ -1,0 +1,38 @@
+package org.zinnia.cli.operations;
+
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.List;
+import org.zinnia.node.Node;
+import org.zinnia.node.config.NodeConfig;
+import org.zinnia.node.hook.NodeHooks;
+import org.zinnia.node.upgrade.NodeSupervisor;
+
+/** {@code zinnia node start}, in this process and in that of another release. */
+record NodeProgram(NodeConfig config, Path configFile, boolean isObserver)
+    implements NodeSupervisor.Program {
+  /** Makes the command a {@link ChildProcess}. */
+  static final String CHILD_OPTION = "--child";
+
+  static Path getLauncher(Path releaseDirectory) {
+    return releaseDirectory.resolve("bin/zinnia");
+  }
+
+  @Override
+  public Node startNode() throws IOException {
+    return Node.start(config, NodeHooks.NONE);
+  }
+
+  @Override
+  public List<String> createChildCommand(Path directory) {
+    List<String> command = new ArrayList<>();
+    Collections.addAll(command, getLauncher(directory).toString(), "node", "start", CHILD_OPTION);
+    Collections.addAll(command, "--config", configFile.toAbsolutePath().toString());
+    if (isObserver) {
+      command.add("--observer");
+    }
+    return command;
+  }
+}

@@ -1,0 +1,108 @@
+package org.zinnia.node.upgrade;
+
+import java.io.BufferedReader;
+import java.io.IOException;
+import java.io.PrintStream;
+import java.nio.charset.StandardCharsets;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
+import org.zinnia.protocol.codec.InvalidDataException;
+import org.zinnia.protocol.document.Documents;
+import org.zinnia.protocol.document.RecordMapper;
+import org.zinnia.protocol.release.Release;
+
+/**
+ * A node process of another release, which this process controls through its standard input. The
+ * child is a {@link ParentConnection}. Releases of all protocol versions speak this protocol, so it
+ * never changes.
+ */
+public final class ChildProcess implements AutoCloseable {
+  /** Asks the child to check its configuration and to run briefly on temporary state. */
+  static final String CHECK_COMMAND = "check";
+
+  /** The same, for long enough to compile the code of a busy node. */
+  static final String WARM_UP_COMMAND = "warm-up";
+
+  /** Asks the child to lock the node's directories and to run the node. */
+  static final String START_COMMAND = "start";
+
+  /** Begins the line that answers a check or a warm-up. The child's release follows as JSON. */
+  static final String READY_PREFIX = "ready ";
+
+  private static final long EXIT_TIMEOUT_SECONDS = 5;
+
+  private final Process process;
+  private final CompletableFuture<Release> readiness = new CompletableFuture<>();
+
+  private ChildProcess(Process process) {
+    this.process = process;
+  }
+
+  /** The child shares this process's environment, working directory and standard error. */
+  public static ChildProcess launchProcess(List<String> command) throws IOException {
+    ChildProcess child =
+        new ChildProcess(
+            new ProcessBuilder(command).redirectError(ProcessBuilder.Redirect.INHERIT).start());
+    Thread.ofPlatform().name("zinnia-child-output").daemon().start(child::readOutput);
+    return child;
+  }
+
+  /** The result fails if the child ends before it has passed the check. */
+  public CompletableFuture<Release> requestCheck() {
+    sendLine(CHECK_COMMAND);
+    return readiness;
+  }
+
+  CompletableFuture<Release> requestWarmUp() {
+    sendLine(WARM_UP_COMMAND);
+    return readiness;
+  }
+
+  void requestStart() {
+    sendLine(START_COMMAND);
+  }
+
+  /** A child that has ended is noticed by its output and its exit code. */
+  public void sendLine(String line) {
+    new PrintStream(process.getOutputStream(), true, StandardCharsets.UTF_8).println(line);
+  }
+
+  boolean isAlive() {
+    return process.isAlive();
+  }
+
+  int waitForExit() throws InterruptedException {
+    return process.waitFor();
+  }
+
+  /** Sends SIGTERM and waits. The input stays open, because its end would halt the child. */
+  void stopNode() {
+    process.toHandle().destroy();
+    process.onExit().join();
+  }
+
+  /** Ends a child that does not run the node. */
+  @Override
+  public void close() {
+    process.destroy();
+    process.onExit().completeOnTimeout(process, EXIT_TIMEOUT_SECONDS, TimeUnit.SECONDS).join();
+    process.destroyForcibly();
+  }
+
+  private void readOutput() {
+    try (BufferedReader output = process.inputReader(StandardCharsets.UTF_8)) {
+      for (String line = output.readLine(); line != null; line = output.readLine()) {
+        if (line.startsWith(READY_PREFIX)) {
+          byte[] json = line.substring(READY_PREFIX.length()).getBytes(StandardCharsets.UTF_8);
+          readiness.complete(RecordMapper.fromJson(Documents.parseJson(json), Release.class));
+        } else if (!readiness.isDone()) {
+          System.err.println(line);
+        }
+      }
+      throw new IOException("its process exited with code " + process.onExit().join().exitValue());
+    } catch (IOException | InvalidDataException exception) {
+      readiness.completeExceptionally(exception);
+    }
+  }
+}

@@ -1,0 +1,210 @@
+package org.zinnia.node.upgrade;
+
+import com.sun.management.HotSpotDiagnosticMXBean;
+import java.io.IOException;
+import java.lang.management.ManagementFactory;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.Objects;
+import java.util.concurrent.Semaphore;
+import java.util.concurrent.TimeUnit;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+import org.zinnia.consensus.api.ReplicaListener;
+import org.zinnia.consensus.api.UpgradeStatus;
+import org.zinnia.io.ThrottledLog;
+import org.zinnia.node.Node;
+import org.zinnia.node.config.NodeConfig;
+import org.zinnia.protocol.codec.InvalidDataException;
+import org.zinnia.protocol.release.Release;
+
+/**
+ * Runs a node until the consortium approves its staged release, and then hands the node's state to
+ * the process of that release. This process stays as the parent, because systemd and a container
+ * stop a service whose first process has ended.
+ *
+ * <p>The handover is a restart: the directory locks admit one process, and both releases use one
+ * signer state. Writing the active release is its only durable step. After a crash before it, the
+ * old release starts and hands over again. After it, the old release only starts the new one.
+ */
+public final class NodeSupervisor implements AutoCloseable {
+  private static final long POLL_MILLIS = 250;
+
+  /** Lets the approval reach the peers, and its answer the submitter, before the sockets close. */
+  private static final long FLUSH_MILLIS = 50;
+
+  private static final Logger LOG = LoggerFactory.getLogger(NodeSupervisor.class);
+  private static final ThrottledLog FILE_LOG = new ThrottledLog(NodeSupervisor.class);
+
+  /** The program that runs a node, in this process and in those of other releases. */
+  public interface Program {
+    Node startNode() throws IOException;
+
+    /** Returns the command that runs the release in {@code directory} as a {@link ChildProcess}. */
+    List<String> createChildCommand(Path directory);
+
+    /** Called when {@code successor} has been told to run the node. */
+    default void onHandover(ChildProcess successor) {}
+  }
+
+  private final UpgradeFiles files;
+  private final Program program;
+  private final InstalledRelease own;
+  private final Standby standby;
+  private final Semaphore approvalSignal = new Semaphore(0);
+  private @Nullable Node node;
+  private @Nullable ChildProcess successor;
+  private boolean isClosed;
+
+  public NodeSupervisor(NodeConfig config, Program program) {
+    this.program = program;
+    files = new UpgradeFiles(config);
+    own = new InstalledRelease(Release.CURRENT, System.getProperty("zinnia.home", ""));
+    standby = new Standby(program::createChildCommand);
+  }
+
+  /**
+   * Starts the node, or the later release that owns its state.
+   *
+   * @throws ReleaseMismatchException if neither is possible
+   */
+  public synchronized void startNode() throws IOException {
+    InstalledRelease active = files.readActive();
+    if (active != null && isLater(active)) {
+      startSuccessor(active, launchActiveRelease(active));
+      return;
+    }
+    if (active != null && active.release().protocolVersion() < own.release().protocolVersion()) {
+      requireApproval(active);
+      files.writeActive(own);
+    }
+    node = program.startNode();
+    node.getHost()
+        .addListener(
+            new ReplicaListener() {
+              private boolean isSignalled;
+
+              @Override
+              public void onUpgradeStatus(UpgradeStatus status) {
+                if (!isSignalled && status.findPendingVersion() != null) {
+                  isSignalled = true;
+                  approvalSignal.release();
+                }
+              }
+            });
+  }
+
+  /** Returns the exit code of the successor. Without a handover it blocks until the JVM ends. */
+  public int superviseNode() throws InterruptedException {
+    ChildProcess child = pollHandover();
+    for (; child == null; child = pollHandover()) {
+      if (approvalSignal.tryAcquire(POLL_MILLIS, TimeUnit.MILLISECONDS)) {
+        Thread.sleep(FLUSH_MILLIS);
+      }
+    }
+    releaseHeap();
+    return child.waitForExit();
+  }
+
+  /** Stops the node, in whichever process it runs. */
+  @Override
+  public synchronized void close() {
+    isClosed = true;
+    if (node != null) {
+      node.close();
+    }
+    if (successor != null) {
+      successor.stopNode();
+    }
+    standby.close();
+  }
+
+  private synchronized @Nullable ChildProcess pollHandover() {
+    if (node != null && !isClosed) {
+      try {
+        updateStandby(node);
+      } catch (IOException | InvalidDataException exception) {
+        FILE_LOG
+            .atWarn()
+            .addKeyValue("reason", exception.toString())
+            .log("cannot use the upgrade files in the signer directory");
+      }
+    }
+    return successor;
+  }
+
+  private void updateStandby(Node running) throws IOException {
+    UpgradeStatus status = running.getHost().getUpgradeStatus();
+    InstalledRelease staged = files.readStaged();
+    if (staged != null && !isLater(staged)) {
+      files.writeStaged(null);
+      staged = null;
+    }
+    InstalledRelease ready = standby.pollRelease(staged);
+    Release readyRelease = ready == null ? null : ready.release();
+    if (!Objects.equals(readyRelease, status.own().staged())) {
+      var _ = running.getHost().runOnCore(replica -> replica.announceReleases(readyRelease));
+    }
+    Integer pendingVersion = status.findPendingVersion();
+    if (ready != null && Objects.equals(pendingVersion, ready.release().protocolVersion())) {
+      files.writeActive(ready);
+      LOG.atInfo().addKeyValue("release", ready.release()).log("stopping for the approved upgrade");
+      node = null;
+      running.closeAtOnce();
+      startSuccessor(ready, standby.takeProcess());
+      return;
+    }
+    if (!Objects.equals(pendingVersion, files.readApprovedVersion())) {
+      files.writeApprovedVersion(pendingVersion);
+    }
+    // Not at the start, which must succeed on a full disk.
+    InstalledRelease active = files.readActive();
+    if (active == null || (!active.equals(own) && !isLater(active))) {
+      files.writeActive(own);
+    }
+  }
+
+  private boolean isLater(InstalledRelease other) {
+    return other.release().protocolVersion() > own.release().protocolVersion();
+  }
+
+  /** A later release may convert the data, after which the earlier one cannot open it. */
+  private void requireApproval(InstalledRelease active) throws IOException {
+    Integer approvedVersion = files.readApprovedVersion();
+    if (approvedVersion == null || approvedVersion != own.release().protocolVersion()) {
+      throw new ReleaseMismatchException(
+          "this is release %s, which the node has no approval for. Start release %s from %s, and run `zinnia node stage %s`"
+              .formatted(own.release(), active.release(), active.directory(), own.directory()));
+    }
+  }
+
+  private ChildProcess launchActiveRelease(InstalledRelease active) throws IOException {
+    if (!Files.isDirectory(Path.of(active.directory()))) {
+      throw new ReleaseMismatchException(
+          "this is release %s, but the node has switched to release %s, which is no longer in %s. Start a release of that protocol version"
+              .formatted(own.release(), active.release(), active.directory()));
+    }
+    return ChildProcess.launchProcess(program.createChildCommand(Path.of(active.directory())));
+  }
+
+  private void startSuccessor(InstalledRelease release, ChildProcess child) {
+    successor = child;
+    child.requestStart();
+    program.onHandover(child);
+    LOG.atInfo()
+        .addKeyValue("release", release.release())
+        .addKeyValue("directory", release.directory())
+        .log("a child process runs the node");
+  }
+
+  /** The launcher's options would keep the stopped node's heap. */
+  private static void releaseHeap() {
+    HotSpotDiagnosticMXBean options =
+        ManagementFactory.getPlatformMXBean(HotSpotDiagnosticMXBean.class);
+    options.setVMOption("MinHeapFreeRatio", "0");
+    options.setVMOption("MaxHeapFreeRatio", "10");
+    System.gc();
+  }
+}

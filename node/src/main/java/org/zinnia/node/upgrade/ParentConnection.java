@@ -1,0 +1,63 @@
+package org.zinnia.node.upgrade;
+
+import java.io.BufferedReader;
+import java.io.IOException;
+import java.io.InputStreamReader;
+import java.nio.charset.StandardCharsets;
+import java.util.concurrent.BlockingQueue;
+import java.util.concurrent.LinkedBlockingQueue;
+import org.zinnia.protocol.document.RecordMapper;
+import org.zinnia.protocol.release.Release;
+
+/**
+ * The child's side of a {@link ChildProcess}. This process ends with its standard input, so killing
+ * the process that a supervisor has started also kills the node.
+ */
+public final class ParentConnection {
+  private static final int ORPHAN_EXIT_CODE = 3;
+
+  private final BlockingQueue<String> lines = new LinkedBlockingQueue<>();
+  private volatile boolean isStarted;
+
+  private ParentConnection() {}
+
+  public static ParentConnection openConnection() {
+    ParentConnection connection = new ParentConnection();
+    Thread.ofPlatform().name("zinnia-parent-input").daemon().start(connection::readInput);
+    return connection;
+  }
+
+  /**
+   * Answers the parent's checks, and returns when the parent has released the node's state.
+   *
+   * @param hasSpareCores false if a warm-up would slow the running node, so that a check replaces
+   *     it
+   */
+  public void waitForStart(boolean hasSpareCores) throws IOException, InterruptedException {
+    for (String command = takeLine();
+        !command.equals(ChildProcess.START_COMMAND);
+        command = takeLine()) {
+      Rehearsal.runRehearsal(hasSpareCores && command.equals(ChildProcess.WARM_UP_COMMAND));
+      System.out.println(ChildProcess.READY_PREFIX + RecordMapper.toJson(Release.CURRENT));
+    }
+    isStarted = true;
+  }
+
+  public String takeLine() throws InterruptedException {
+    return lines.take();
+  }
+
+  /** A running node halts as in a crash. A rehearsal first deletes its files. */
+  private void readInput() {
+    try {
+      new BufferedReader(new InputStreamReader(System.in, StandardCharsets.UTF_8))
+          .lines()
+          .forEach(lines::add);
+    } finally {
+      if (isStarted) {
+        Runtime.getRuntime().halt(ORPHAN_EXIT_CODE);
+      }
+      System.exit(ORPHAN_EXIT_CODE);
+    }
+  }
+}

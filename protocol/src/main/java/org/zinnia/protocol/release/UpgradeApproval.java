@@ -1,0 +1,84 @@
+package org.zinnia.protocol.release;
+
+import java.util.List;
+import org.zinnia.protocol.codec.ByteReader;
+import org.zinnia.protocol.codec.ByteWriter;
+import org.zinnia.protocol.codec.Domain;
+import org.zinnia.protocol.codec.Encodable;
+import org.zinnia.protocol.codec.InvalidDataException;
+import org.zinnia.protocol.committee.BankSet;
+import org.zinnia.protocol.committee.Thresholds;
+import org.zinnia.protocol.crypto.PublicKey;
+import org.zinnia.protocol.crypto.SignatureVerifier;
+import org.zinnia.protocol.epoch.AdminSignature;
+import org.zinnia.protocol.epoch.EpochHistory;
+import org.zinnia.protocol.hash.Digest;
+
+/**
+ * A governance document that makes every node switch to its staged release of {@code
+ * protocolVersion}. A node receives it from peers of any later version, so its encoding never
+ * changes.
+ *
+ * @param omittedSeats the seats that need not have staged the release when this is submitted
+ */
+public record UpgradeApproval(
+    int epoch, int protocolVersion, BankSet omittedSeats, List<AdminSignature> signatures)
+    implements Encodable {
+  public static UpgradeApproval read(ByteReader reader) {
+    return new UpgradeApproval(
+        reader.readEpoch(),
+        reader.readByte(),
+        BankSet.read(reader),
+        AdminSignature.readList(reader));
+  }
+
+  @Override
+  public void write(ByteWriter writer) {
+    writeTerms(writer).writeList(signatures);
+  }
+
+  public byte[] createSignedBytes(Digest chainId) {
+    return writeTerms(Domain.UPGRADE_APPROVAL.createWriter().write(chainId)).toBytes();
+  }
+
+  /**
+   * Returns whether a committee change has revoked this approval. A recovery does not, because it
+   * can end while some nodes have switched and the others have not received the approval.
+   */
+  public boolean isRevoked(EpochHistory history) {
+    return history.getRecords().stream()
+        .anyMatch(record -> record.getClosedEpoch() >= epoch && record.decision().change() != null);
+  }
+
+  /**
+   * Throws unless a quorum of the newest admin keys in {@code history} has signed. Those need not
+   * be the keys of {@code epoch}, which a late node does not know, so other signatures are ignored.
+   */
+  public void verify(EpochHistory history) {
+    InvalidDataException.require(
+        !isRevoked(history), "a committee change has revoked the approval of epoch %d", epoch);
+    List<PublicKey> adminKeys = history.getCommittee().getAdminKeys();
+    byte[] message = createSignedBytes(history.getChainId());
+    SignatureVerifier verifier = history.getVerifier().signatureVerifier();
+    long signerCount =
+        signatures.stream()
+            .filter(
+                each ->
+                    each.bank() < adminKeys.size()
+                        && verifier.verify(adminKeys.get(each.bank()), message, each.signature()))
+            .map(AdminSignature::bank)
+            .distinct()
+            .count();
+    int quorum = Thresholds.getQuorum(adminKeys.size());
+    InvalidDataException.require(
+        signerCount >= quorum,
+        "%d admin keys of epoch %d have signed the upgrade, %d required",
+        signerCount,
+        history.getEpoch(),
+        quorum);
+  }
+
+  private ByteWriter writeTerms(ByteWriter writer) {
+    return writer.writeInt(epoch).writeByte(protocolVersion).write(omittedSeats);
+  }
+}

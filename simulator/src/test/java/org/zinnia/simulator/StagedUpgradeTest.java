@@ -1,0 +1,167 @@
+package org.zinnia.simulator;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import java.util.ArrayList;
+import java.util.List;
+import java.util.random.RandomGenerator;
+import java.util.stream.LongStream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.MethodSource;
+import org.zinnia.consensus.api.ReplicaStatus;
+import org.zinnia.consensus.message.Message;
+import org.zinnia.consensus.message.OrderingMessage;
+import org.zinnia.protocol.committee.BankSet;
+import org.zinnia.protocol.epoch.AdminSignature;
+import org.zinnia.protocol.release.Release;
+import org.zinnia.protocol.release.UpgradeApproval;
+import org.zinnia.simulator.world.Cluster;
+import org.zinnia.simulator.world.ClusterOptions;
+import org.zinnia.simulator.world.Host;
+import org.zinnia.simulator.world.MessageFilter;
+import org.zinnia.simulator.world.Trace;
+
+class StagedUpgradeTest {
+  /** The system properties {@code seed} and {@code seedCount} select other runs. */
+  private static final long FIRST_SEED = Long.getLong("seed", 1);
+
+  private static final long SEED_COUNT = Long.getLong("seedCount", 16);
+  private static final BankSet ALL_BANKS = BankSet.of(0, 1, 2, 3, 4, 5, 6);
+  private static final long TIMEOUT_MILLIS = 60_000;
+
+  private Simulation simulation;
+  private UpgradeDriver driver;
+
+  static LongStream listSeeds() {
+    return LongStream.range(FIRST_SEED, FIRST_SEED + SEED_COUNT);
+  }
+
+  @ParameterizedTest
+  @MethodSource("listSeeds")
+  void keepsEveryInvariantIfTheUpgradeMeetsRandomFaultsAndForks(long seed) {
+    simulation =
+        new Simulation(
+            RandomScenario.createOptions(seed, null, null),
+            Boolean.getBoolean("trace") ? Trace.Level.EVENTS : Trace.Level.OFF,
+            System.out::println);
+    driver = new UpgradeDriver(simulation);
+    Cluster cluster = simulation.getCluster();
+    RandomGenerator random = cluster.getRandom();
+    long approvalMillis = random.nextInt(500, 12_000);
+    for (Host host : cluster.getHosts()) {
+      driver.setStagingMillis(host, approvalMillis + random.nextInt(-24_000, 6_000));
+    }
+    cluster.getScheduler().scheduleAfter(approvalMillis, driver::approveUpgrade);
+
+    new RandomScenario(simulation)
+        .runRestartTolerantScript(
+            () -> {
+              simulation.healNetwork();
+              simulation.restoreHonestHosts();
+              waitForSwitch(cluster.getHonestHosts());
+            });
+  }
+
+  @Test
+  void commitsWithoutTwoUnstagedSeatsWhichSayWhyAndCatchUpLater() {
+    startCluster();
+    List<Host> lateHosts = simulation.getCluster().getHosts(BankSet.of(5, 6));
+    lateHosts.forEach(host -> driver.setStagingMillis(host, Long.MAX_VALUE));
+    simulation.getHost(6).crashReplica();
+
+    driver.approveUpgrade();
+    waitForSwitch(simulation.getCluster().getHosts(BankSet.of(0, 1, 2, 3, 4)));
+    simulation.getHost(6).startReplica();
+    long height = simulation.getStatus(0).committedTip().height() + 20;
+    simulation.runUntil(
+        () -> simulation.getStatus(0).committedTip().height() > height, TIMEOUT_MILLIS);
+
+    for (Host host : lateHosts) {
+      ReplicaStatus status = host.getReplica().getStatus();
+      assertThat(status.isSigning()).isFalse();
+      assertThat(status.reason()).contains("approved protocol version");
+      assertThat(status.nextAction()).contains("zinnia node stage");
+      driver.setStagingMillis(host, 0);
+    }
+    waitForSwitch(lateHosts);
+    assertThat(simulation.finishRun()).isNotNull();
+    assertThat(simulation.getStatus(6).isSigning()).isTrue();
+  }
+
+  @Test
+  void signsNothingOnceApprovedEvenAfterARestart() {
+    startCluster();
+    List<Host> hosts = simulation.getCluster().getHosts();
+    hosts.forEach(host -> driver.setStagingMillis(host, Long.MAX_VALUE));
+    UpgradeApproval approval = driver.signApproval(ALL_BANKS);
+    simulation.getHost(0).callReplica(replica -> replica.submitUpgrade(approval));
+    simulation.runFor(2_000);
+    List<Message> votes = new ArrayList<>();
+    simulation
+        .getNetwork()
+        .addFilter(
+            (_, _, message) -> {
+              if (message instanceof OrderingMessage.VoteMessage
+                  || message instanceof OrderingMessage.Proposal) {
+                votes.add(message);
+              }
+              return MessageFilter.Verdict.DELIVER;
+            });
+
+    hosts.forEach(Host::crashReplica);
+    hosts.forEach(Host::startReplica);
+    simulation.runFor(15_000);
+
+    assertThat(votes).isEmpty();
+  }
+
+  @Test
+  void refusesAnApprovalBelowTheAdminQuorumAlsoWithRepeatedSignatures() {
+    startCluster();
+    UpgradeApproval partial = driver.signApproval(BankSet.of(0, 1, 2, 3));
+    List<AdminSignature> signatures = new ArrayList<>(partial.signatures());
+    signatures.addAll(partial.signatures());
+    var repeated = new UpgradeApproval(0, partial.protocolVersion(), BankSet.EMPTY, signatures);
+
+    assertThatThrownBy(() -> simulation.getHost(0).getReplica().submitUpgrade(repeated))
+        .hasMessageContaining("4 admin keys of epoch 0 have signed the upgrade, 5 required");
+    assertThat(simulation.getStatus(0).isSigning()).isTrue();
+  }
+
+  @Test
+  void signsAgainIfACommitteeChangeHasRevokedTheApproval() {
+    startCluster();
+    UpgradeApproval approval = driver.signApproval(ALL_BANKS);
+    Host lateHost = simulation.getHost(6);
+    driver.setStagingMillis(lateHost, Long.MAX_VALUE);
+    lateHost.crashReplica();
+    simulation.getGovernanceDriver().submitChange(0, List.of());
+    simulation.runUntil(() -> simulation.getStatus(0).epoch() == 1, TIMEOUT_MILLIS);
+    simulation.runUntilCommitted(3);
+
+    lateHost.startReplica();
+    lateHost.callReplica(replica -> replica.submitUpgrade(approval));
+    assertThat(simulation.getStatus(6).reason()).contains("approved protocol version");
+
+    simulation.runUntilCommitted(10);
+    assertThat(simulation.getCluster().getHosts())
+        .allMatch(host -> host.getRelease().equals(Release.CURRENT))
+        .allMatch(host -> host.getReplica().getStatus().isSigning());
+  }
+
+  private void startCluster() {
+    simulation = Clusters.startCluster(new ClusterOptions(1, 7, BankSet.EMPTY));
+    driver = new UpgradeDriver(simulation);
+    simulation.runUntilCommitted(3);
+  }
+
+  private void waitForSwitch(List<Host> hosts) {
+    simulation.runUntil(
+        () ->
+            hosts.stream()
+                .allMatch(host -> host.isRunning() && host.getRelease().equals(UpgradeDriver.NEXT)),
+        TIMEOUT_MILLIS);
+  }
+}
