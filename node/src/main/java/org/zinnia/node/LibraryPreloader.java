@@ -18,7 +18,7 @@ import org.zinnia.protocol.document.Documents;
  */
 public final class LibraryPreloader {
   private static volatile CompletableFuture<?> network = CompletableFuture.completedFuture(true);
-  private static volatile CompletableFuture<?> logging = CompletableFuture.completedFuture(true);
+  private static volatile CompletableFuture<?> verifier = CompletableFuture.completedFuture(true);
 
   private LibraryPreloader() {}
 
@@ -36,7 +36,7 @@ public final class LibraryPreloader {
 
   public static void startForNode() {
     // Only one task may use the logger: events during its initialization cause a warning.
-    logging = startTask(() -> FixedKeyVerifier.create().warmUp(Duration.ZERO));
+    verifier = startTask(() -> FixedKeyVerifier.create().warmUp(Duration.ZERO));
     CompletableFuture<SigningKey> key = startSupplier(LibraryPreloader::createKey);
     network =
         startTask(
@@ -52,8 +52,9 @@ public final class LibraryPreloader {
   }
 
   /** Until this returns, a logger can be a substitute that has no configuration. */
-  public static void awaitLogging() {
-    logging.exceptionally(_ -> null).join();
+  public static void awaitAll() {
+    awaitNetwork();
+    verifier.exceptionally(_ -> null).join();
   }
 
   private static SigningKey createKey() {

@@ -73,12 +73,11 @@ final class Rehearsal implements AutoCloseable {
 
   /** Pays one round, or enough to compile the hot code if {@code isWarmUp}. */
   static void runRehearsal(boolean isWarmUp) throws IOException, InterruptedException {
-    LibraryPreloader.awaitLogging();
+    LibraryPreloader.awaitAll();
     // The temporary nodes' lines would be mistaken for those of the real node.
     Logger rootLogger = (Logger) LoggerFactory.getLogger(Logger.ROOT_LOGGER_NAME);
     Level level = rootLogger.getLevel();
     rootLogger.setLevel(Level.ERROR);
-    LibraryPreloader.awaitNetwork();
     Rehearsal rehearsal = new Rehearsal();
     Thread cleanup = new Thread(rehearsal::close);
     Runtime.getRuntime().addShutdownHook(cleanup);
