@@ -81,6 +81,7 @@ public final class SurvivingResults {
     ResultReader.Result result = lookup.apply(key);
     // A block with a higher horizon can have the second use of another id.
     if (result != null && result.getHeader().getHorizon().height() <= forkHeight) {
+      reader.prefetchAbove(result.getHeader().height());
       recentBlocks.addFirst(result.block());
       while (recentBlocks.size() > RECENT_BLOCK_COUNT
           || (recentBlocks.size() > 1 && countRecentResults() > RECENT_RESULT_COUNT)) {

@@ -233,6 +233,10 @@ public final class FeedReader {
         && eventCount < MAXIMUM_BATCH_EVENT_COUNT
         && entryCount < MAXIMUM_BATCH_ENTRY_COUNT) {
       long height = next.height() + 1;
+      // Another feed that is behind can be reading the archive, where this would read blocks twice.
+      if (reversals.hasReadBlock()) {
+        results.prefetchAbove(height);
+      }
       BlockResults block = results.scanCommittedBlock(height);
       if (block == null) {
         throw createMissingBlockException(height);

@@ -52,6 +52,7 @@ final class ReversalReader {
   private Map<Long, BlockProof> currentProofs = Map.of();
 
   private int currentProofEpoch;
+  private boolean hasReadBlock;
 
   /** Null unless a block has been read since the last {@link #clearPassedBlock}. */
   private @Nullable BranchBlock passedBlock;
@@ -77,6 +78,10 @@ final class ReversalReader {
 
   Map<Digest, FeedCursor.BranchPosition> getPositions() {
     return Collections.unmodifiableMap(new LinkedHashMap<>(positions));
+  }
+
+  boolean hasReadBlock() {
+    return hasReadBlock;
   }
 
   void clearPassedBlock() {
@@ -209,6 +214,10 @@ final class ReversalReader {
     DisplacedBranch branch = view.getBranch();
     FeedCursor.BranchPosition position = getPosition(branch.getTip());
     boolean isShared = id.height() < branch.listOwnBlocks().getFirst().height();
+    int prefetchIndex = (int) (id.height() - branch.getForkHeight()) - 1 + ResultReader.PREFETCH_DISTANCE;
+    if (prefetchIndex < branch.chain().size()) {
+      chain.getResults().prefetchBlock(branch.chain().get(prefetchIndex));
+    }
     List<DisplacedEntry> entries = new ArrayList<>();
     int nextLeafIndex =
         DisplacedEntry.visitEntries(
@@ -232,6 +241,7 @@ final class ReversalReader {
             ? new FeedCursor.BranchPosition(id.height(), 0)
             : new FeedCursor.BranchPosition(id.height() - 1, nextLeafIndex));
     passedBlock = new BranchBlock(view, id);
+    hasReadBlock = true;
     return new FeedBatch(List.of(), reversals, wasDelivered, FeedBatch.State.REVERSING);
   }
 

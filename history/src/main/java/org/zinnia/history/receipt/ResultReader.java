@@ -22,6 +22,9 @@ import org.zinnia.protocol.receipt.Receipt;
 
 /** Finds results in stored blocks, through a cache of the blocks that it read last. Thread-safe. */
 public final class ResultReader {
+  /** Short, because all scans of a replica share the store's memory for blocks read ahead. */
+  public static final int PREFETCH_DISTANCE = 2;
+
   /** About 55 MB with the results trees. */
   private static final int MAXIMUM_CACHE_WEIGHT = 1 << 18;
 
@@ -121,6 +124,18 @@ public final class ResultReader {
   public @Nullable BlockResults scanCommittedBlock(long height) {
     BlockId id = blocks.getCommittedId(height);
     return id == null ? null : readWithoutCaching(id);
+  }
+
+  /** Starts to read the block in the background, for a scan that will need it soon. */
+  public void prefetchBlock(@Nullable BlockId id) {
+    if (id != null && findCachedBlock(id) == null) {
+      blocks.prefetchBlock(id);
+    }
+  }
+
+  /** The same for the committed block {@link #PREFETCH_DISTANCE} above {@code height}. */
+  public void prefetchAbove(long height) {
+    prefetchBlock(blocks.getCommittedId(height + PREFETCH_DISTANCE));
   }
 
   public @Nullable BlockResults readCommittedBlock(long height) {
@@ -225,10 +240,14 @@ public final class ResultReader {
         "the committed block at height " + height + " is not readable");
   }
 
-  private @Nullable BlockResults readWithoutCaching(BlockId id) {
+  private @Nullable BlockResults findCachedBlock(BlockId id) {
     BlockResults cached = cache.getValue(id);
     WeakReference<BlockResults> reference = cached == null ? references.getValue(id) : null;
-    cached = reference == null ? cached : reference.get();
+    return reference == null ? cached : reference.get();
+  }
+
+  private @Nullable BlockResults readWithoutCaching(BlockId id) {
+    BlockResults cached = findCachedBlock(id);
     FullBlock block = cached == null ? blocks.getBlock(id) : null;
     if (block == null) {
       return cached;
