@@ -214,7 +214,8 @@ final class ReversalReader {
     DisplacedBranch branch = view.getBranch();
     FeedCursor.BranchPosition position = getPosition(branch.getTip());
     boolean isShared = id.height() < branch.listOwnBlocks().getFirst().height();
-    int prefetchIndex = (int) (id.height() - branch.getForkHeight()) - 1 + ResultReader.PREFETCH_DISTANCE;
+    int prefetchIndex =
+        (int) (id.height() - branch.getForkHeight()) - 1 + ResultReader.PREFETCH_DISTANCE;
     if (prefetchIndex < branch.chain().size()) {
       chain.getResults().prefetchBlock(branch.chain().get(prefetchIndex));
     }

@@ -1,6 +1,7 @@
 package org.zinnia.testbed.check;
 
 import java.util.List;
+import java.util.LongSummaryStatistics;
 import java.util.Map;
 import java.util.NavigableMap;
 import java.util.Objects;
@@ -11,6 +12,8 @@ import org.zinnia.testbed.record.TrafficRecord;
 
 /** How long after a block's first receipt the feeds deliver its events. */
 record FeedLag(List<FeedCheck> feeds, FirstReceipts receipts) {
+  static final long CATCH_UP_TIMEOUT_MICROS = 30_000_000;
+
   private static final long NEVER = Long.MAX_VALUE;
 
   /**
@@ -44,6 +47,31 @@ record FeedLag(List<FeedCheck> feeds, FirstReceipts receipts) {
     feeds.forEach(feed -> microsByBank.merge(feed.getBank(), findCurrentMicros(feed), Math::max));
     microsByBank.replaceAll((_, micros) -> Objects.equals(micros, NEVER) ? null : micros);
     return microsByBank;
+  }
+
+  /**
+   * A feed that catches up only because the load has ended was never current. That counts as a
+   * violation if the last epoch saved new transfers for {@code timeoutMicros}.
+   */
+  void checkCatchUp(FeedCheck savedFeed, long timeoutMicros, Verdicts verdicts) {
+    List<TrafficRecord.Saved> newReceipts =
+        receipts.listReceipts().stream().filter(saved -> !saved.block().isReplay()).toList();
+    int epoch = newReceipts.stream().mapToInt(saved -> saved.block().epoch()).max().orElse(0);
+    LongSummaryStatistics times =
+        newReceipts.stream()
+            .filter(saved -> saved.block().epoch() == epoch && !saved.block().isFinal())
+            .mapToLong(TrafficRecord.Saved::timeMicros)
+            .summaryStatistics();
+    if (epoch > 0 && times.getCount() > 0 && times.getMax() - times.getMin() >= timeoutMicros) {
+      verdicts.checkCase(
+          Promise.FEED_MATCHES_HISTORY,
+          savedFeed.getDeliveryMicrosByBlock().entrySet().stream()
+              .anyMatch(delivery -> isPromptNewBlock(delivery.getKey(), delivery.getValue())),
+          () ->
+              "the feed of bank %d was never current, although epoch %d saved transfers for %d s"
+                  .formatted(
+                      savedFeed.getBank(), epoch, (times.getMax() - times.getMin()) / 1_000_000));
+    }
   }
 
   private long findCurrentMicros(FeedCheck feed) {

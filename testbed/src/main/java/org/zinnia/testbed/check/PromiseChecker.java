@@ -171,6 +171,9 @@ public final class PromiseChecker {
     for (int bank : scenario.getSavedFeedBanks().intersect(servedBanks).toArray()) {
       FeedCheck savedFeed = log.getFeed(bank, false);
       savedFeed.checkEvents(feedExpectation, log.getFirstReceipts(), verdicts);
+      new FeedLag(log.listFeeds(), log.getFirstReceipts())
+          .checkCatchUp(
+              savedFeed, scenario.scaleTimeout(FeedLag.CATCH_UP_TIMEOUT_MICROS), verdicts);
       if (scenario.getFinalFeedBanks().contains(bank)) {
         FeedCheck finalFeed = log.getFeed(bank, true);
         finalFeed.checkEvents(feedExpectation, log.getFirstReceipts(), verdicts);

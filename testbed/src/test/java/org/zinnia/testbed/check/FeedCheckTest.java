@@ -70,6 +70,31 @@ class FeedCheckTest {
         .allMatch(violation -> violation.message().contains("is not current"));
   }
 
+  @ParameterizedTest
+  @CsvSource({"30, 32, 0", "30, 33, 1", "29, 33, 0"})
+  void requiresOnePromptBlockAfterARecoveryIfTheLoadLasts(
+      int lastReceiptSeconds, int deliverySeconds, int expectedViolationCount) {
+    var receipts = new FirstReceipts();
+    var feed = new FeedCheck(SAVED_FEED);
+    for (int seconds : List.of(0, lastReceiptSeconds)) {
+      var block =
+          new TrafficRecord.CertifiedBlock(new BlockId(seconds, Digest.ZERO), 1, false, false);
+      receipts.addReceipt(
+          new TrafficRecord.Saved(seconds * 1_000_000L, 4, 0, block, Outcome.APPLIED));
+      feed.addChange(
+          new TrafficRecord.FeedChange(
+              deliverySeconds * 1_000_000L, SAVED_FEED, block, false, 1, 0));
+    }
+    var verdicts = new Verdicts();
+
+    new FeedLag(List.of(feed), receipts)
+        .checkCatchUp(feed, FeedLag.CATCH_UP_TIMEOUT_MICROS, verdicts);
+
+    assertThat(verdicts.getViolations())
+        .hasSize(expectedViolationCount)
+        .allMatch(violation -> violation.message().contains("was never current"));
+  }
+
   private static TrafficRecord.CertifiedBlock createBlock(int epoch) {
     return new TrafficRecord.CertifiedBlock(
         new BlockId(1 + epoch, Digest.ZERO), epoch, false, false);
