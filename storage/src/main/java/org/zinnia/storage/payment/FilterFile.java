@@ -19,7 +19,7 @@ import org.zinnia.storage.disk.Disk;
 
 /** The saved {@link RunSummary} of a large run, which spares a start the read of that run. */
 record FilterFile(Disk disk, Path path, RunFooter footer) {
-  private static final int FORMAT_VERSION = 3;
+  private static final int FORMAT_VERSION = 4;
   private static final int FRAME_BYTES = 128 << 10;
 
   private record Header(
@@ -145,6 +145,6 @@ record FilterFile(Disk disk, Path path, RunFooter footer) {
     return fileOffset
         + footer.pageBytes()
         + footer.range().lastId().hash().word0()
-        + hasher.getChecksumSeed();
+        + hasher.checksumSeed();
   }
 }

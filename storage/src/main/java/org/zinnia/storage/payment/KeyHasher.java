@@ -6,28 +6,15 @@ import org.zinnia.protocol.codec.ByteWriter;
 import org.zinnia.protocol.codec.Encodable;
 
 /**
- * A hash function with a secret of this replica, so that no sender can choose colliding keys. It is
- * the strongly universal multiply-shift scheme on 128 bits, in which any two keys collide with
- * probability 2^-64, followed by a permutation that removes its linear structure.
+ * A hash function with a secret of this replica, so that no sender can choose colliding keys. Its
+ * first step is NH, the almost universal 128-bit product of UMAC. The second mixes that product
+ * with the namespace. A collision costs a page read, and changes no result.
  */
-record KeyHasher(Factor high, Factor low, Factor namespace, Factor constant) implements Encodable {
-  static final int LENGTH = 8 * Long.BYTES;
+record KeyHasher(long highSeed, long lowSeed, long upperSeed, long lowerSeed, long checksumSeed)
+    implements Encodable {
+  static final int LENGTH = 5 * Long.BYTES;
 
-  record Factor(long upper, long lower) implements Encodable {
-    static Factor read(ByteReader reader) {
-      return new Factor(reader.readLong(), reader.readLong());
-    }
-
-    @Override
-    public void write(ByteWriter writer) {
-      writer.writeLong(upper).writeLong(lower);
-    }
-
-    /** Returns the upper word of the product modulo 2^128. */
-    long multiplyUpper(long value) {
-      return upper * value + Math.unsignedMultiplyHigh(lower, value);
-    }
-  }
+  private static final long GOLDEN_RATIO = 0x9e3779b97f4a7c15L;
 
   static KeyHasher createRandom() {
     byte[] secret = new byte[LENGTH];
@@ -37,36 +24,30 @@ record KeyHasher(Factor high, Factor low, Factor namespace, Factor constant) imp
 
   static KeyHasher read(ByteReader reader) {
     return new KeyHasher(
-        Factor.read(reader), Factor.read(reader), Factor.read(reader), Factor.read(reader));
+        reader.readLong(),
+        reader.readLong(),
+        reader.readLong(),
+        reader.readLong(),
+        reader.readLong());
   }
 
   @Override
   public void write(ByteWriter writer) {
-    writer.write(high).write(low).write(namespace).write(constant);
+    writer.writeLong(highSeed).writeLong(lowSeed).writeLong(upperSeed).writeLong(lowerSeed);
+    writer.writeLong(checksumSeed);
   }
 
-  /**
-   * Returns the hashes of the keys from {@code firstIndex}. The carries between the lower words are
-   * left out, which raises the probability of a collision only by a small factor.
-   */
+  /** Returns the hashes of the keys from {@code firstIndex}. */
   long[] hashKeys(KeyList keys, int firstIndex) {
     long[] hashes = new long[keys.getSize() - firstIndex];
     for (int index = 0; index < hashes.length; index++) {
-      long hash =
-          high.multiplyUpper(keys.getHigh(firstIndex + index))
-              + low.multiplyUpper(keys.getLow(firstIndex + index))
-              + namespace.multiplyUpper(keys.getNamespace(firstIndex + index))
-              + constant.upper;
-      hash = (hash ^ hash >>> 30) * 0xbf58476d1ce4e5b9L;
-      hash = (hash ^ hash >>> 27) * 0x94d049bb133111ebL;
-      hashes[index] = hash ^ hash >>> 31;
+      long high = keys.getHigh(firstIndex + index) + highSeed;
+      long low = keys.getLow(firstIndex + index) + lowSeed;
+      long upper = Math.multiplyHigh(high, low) ^ upperSeed;
+      long lower = (high * low ^ lowerSeed) + GOLDEN_RATIO * keys.getNamespace(firstIndex + index);
+      hashes[index] = Math.multiplyHigh(upper, lower) ^ upper * lower;
     }
     return hashes;
-  }
-
-  /** Returns a part of the secret that no hash depends on. */
-  long getChecksumSeed() {
-    return constant.lower;
   }
 
   @Override

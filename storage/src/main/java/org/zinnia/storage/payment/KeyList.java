@@ -1,6 +1,5 @@
 package org.zinnia.storage.payment;
 
-import it.unimi.dsi.fastutil.ints.IntArrays;
 import java.util.Arrays;
 import org.zinnia.ledger.api.PaymentKey;
 import org.zinnia.protocol.block.FullBlock;
@@ -16,12 +15,10 @@ import org.zinnia.protocol.entry.Outcome;
 final class KeyList {
   static final int LEAF_BITS = 16;
   static final int LEAF_MASK = (1 << LEAF_BITS) - 1;
+  static final int NAMESPACE_BITS = 13;
 
-  private static final int NAMESPACE_BITS = 13;
   private static final int POSITION_BITS = Long.SIZE - NAMESPACE_BITS;
   private static final int WORD_COUNT = 3;
-  private static final int KEYS_PER_BUCKET = 6;
-  private static final int BUCKET_BITS = 18;
 
   /** For each key: the namespace and the position, the high word, the low word. */
   private long[] words;
@@ -86,21 +83,30 @@ final class KeyList {
   }
 
   void addKey(int namespace, long high, long low, long position) {
-    int offset = WORD_COUNT * size++;
-    if (offset == words.length) {
-      words = Arrays.copyOf(words, 2 * offset);
+    if (WORD_COUNT * size == words.length) {
+      words = Arrays.copyOf(words, 2 * words.length);
     }
-    words[offset] = (long) namespace << POSITION_BITS | position;
-    words[offset + 1] = high;
-    words[offset + 2] = low;
+    setKey(size++, namespace, high, low, position);
   }
 
   /** The key must fit. */
   void addKey(KeyList source, int index) {
+    long[] sourceWords = source.words;
     int offset = WORD_COUNT * size++;
-    words[offset] = source.words[WORD_COUNT * index];
-    words[offset + 1] = source.words[WORD_COUNT * index + 1];
-    words[offset + 2] = source.words[WORD_COUNT * index + 2];
+    words[offset] = sourceWords[WORD_COUNT * index];
+    words[offset + 1] = sourceWords[WORD_COUNT * index + 1];
+    words[offset + 2] = sourceWords[WORD_COUNT * index + 2];
+  }
+
+  /** {@code newSize} keys must fit. Call {@link #setKey} for each new one. */
+  void setSize(int newSize) {
+    size = newSize;
+  }
+
+  void setKey(int index, int namespace, long high, long low, long position) {
+    words[WORD_COUNT * index] = (long) namespace << POSITION_BITS | position;
+    words[WORD_COUNT * index + 1] = high;
+    words[WORD_COUNT * index + 2] = low;
   }
 
   void addBlock(FullBlock block) {
@@ -169,60 +175,19 @@ final class KeyList {
     size = count;
   }
 
-  /** Returns the indexes in the order of their keys. Chosen keys cost at most a merge sort. */
+  /** Returns the indexes in the order of their keys. */
   int[] sortIndexes() {
-    long indexMask = -1L >>> Long.numberOfLeadingZeros(size | 1);
-    long[] prefixes = sortPrefixes(indexMask);
-    int[] indexes = new int[size];
-    Arrays.setAll(indexes, rank -> (int) (prefixes[rank] & indexMask));
-    for (int start = 0, end = 1; start < size; start = end++) {
-      while (end < size && (prefixes[start] ^ prefixes[end]) <= indexMask) {
-        end++;
-      }
-      if (end - start > 1) {
-        int[] ties = Arrays.copyOfRange(indexes, start, end);
-        IntArrays.mergeSort(ties, (first, second) -> compareKey(first, this, second));
-        System.arraycopy(ties, 0, indexes, start, ties.length);
-      }
-    }
-    return indexes;
+    return KeySorter.sortIndexes(this);
   }
 
-  /**
-   * Returns the sorted prefixes, each with its key's index in {@code indexMask}. A counting sort by
-   * namespace and leading bits leaves only a few random keys in each bucket to compare.
-   */
-  private long[] sortPrefixes(long indexMask) {
-    int[] firstBuckets = new int[(1 << NAMESPACE_BITS) + 1];
-    for (int index = 0; index < size; index++) {
-      firstBuckets[getNamespace(index) + 1]++;
+  /** Removes the keys outside those heights. */
+  void retainHeights(long firstHeight, long lastHeight) {
+    int count = size;
+    size = 0;
+    for (int index = 0; index < count; index++) {
+      if (getHeight(index) >= firstHeight && getHeight(index) <= lastHeight) {
+        addKey(this, index);
+      }
     }
-    for (int next = 1; next < firstBuckets.length; next++) {
-      firstBuckets[next] =
-          firstBuckets[next - 1] + Math.ceilDiv(firstBuckets[next], KEYS_PER_BUCKET);
-    }
-    int[] starts = new int[firstBuckets[firstBuckets.length - 1] + 1];
-    for (int index = 0; index < size; index++) {
-      starts[findBucket(index, firstBuckets)]++;
-    }
-    for (int bucket = 1; bucket < starts.length; bucket++) {
-      starts[bucket] += starts[bucket - 1];
-    }
-    long[] prefixes = new long[size];
-    for (int index = 0; index < size; index++) {
-      prefixes[--starts[findBucket(index, firstBuckets)]] = (getPrefix(index) & ~indexMask) | index;
-    }
-    for (int bucket = 1; bucket < starts.length; bucket++) {
-      Arrays.sort(prefixes, starts[bucket - 1], starts[bucket]);
-    }
-    return prefixes;
-  }
-
-  /** Uses fewer leading bits than a prefix keeps, so that equal prefixes share a bucket. */
-  private int findBucket(int index, int[] firstBuckets) {
-    int namespace = getNamespace(index);
-    long bucketCount = (long) firstBuckets[namespace + 1] - firstBuckets[namespace];
-    return firstBuckets[namespace]
-        + (int) (((getHigh(index) >>> (Long.SIZE - BUCKET_BITS)) * bucketCount) >>> BUCKET_BITS);
   }
 }

@@ -1,6 +1,9 @@
 package org.zinnia.storage.payment;
 
+import java.lang.invoke.MethodHandles;
+import java.lang.invoke.VarHandle;
 import java.nio.ByteBuffer;
+import java.nio.ByteOrder;
 import org.zinnia.storage.disk.Checksums;
 
 /**
@@ -21,6 +24,8 @@ final class Page {
   private static final int POSITION_BYTES_OFFSET = 4;
   private static final int LEAF_BITS_OFFSET = 5;
   private static final int FIRST_HIGH_OFFSET = 6;
+  private static final VarHandle WORDS =
+      MethodHandles.byteArrayViewVarHandle(long[].class, ByteOrder.BIG_ENDIAN);
 
   private final BlockRange range;
   private final ByteBuffer buffer = ByteBuffer.allocate(BUFFER_BYTES);
@@ -62,16 +67,15 @@ final class Page {
         .put(POSITION_BYTES_OFFSET, (byte) positionBytes)
         .put(LEAF_BITS_OFFSET, (byte) leafBits)
         .putLong(FIRST_HIGH_OFFSET, firstHigh);
+    byte[] bytes = getBytes();
     int offset = HEADER_BYTES;
-    for (int index = 0; index < keys.getSize(); index++) {
+    for (int index = 0, count = keys.getSize(); index < count; index++) {
       long position = keys.getPosition(index) - firstPosition;
-      offset = writeField(offset, highBytes, keys.getHigh(index) - firstHigh);
-      offset = writeField(offset, Long.BYTES, keys.getLow(index));
-      offset =
-          writeField(
-              offset,
-              positionBytes,
-              position >>> KeyList.LEAF_BITS << leafBits | (position & KeyList.LEAF_MASK));
+      long packed = position >>> KeyList.LEAF_BITS << leafBits | (position & KeyList.LEAF_MASK);
+      writeField(bytes, offset, highBytes, keys.getHigh(index) - firstHigh);
+      writeField(bytes, offset + highBytes, Long.BYTES, keys.getLow(index));
+      writeField(bytes, offset + highBytes + Long.BYTES, positionBytes, packed);
+      offset += highBytes + Long.BYTES + positionBytes;
     }
     int length = offset + Checksums.LENGTH;
     Checksums.writeTrailer(getChecksumSeed(fileOffset), getBytes(), 0, length);
@@ -115,17 +119,20 @@ final class Page {
     int positionBytes = buffer.get(POSITION_BYTES_OFFSET);
     int leafBits = buffer.get(LEAF_BITS_OFFSET);
     long firstHigh = buffer.getLong(FIRST_HIGH_OFFSET);
-    keys.clear();
     int keyBytes = highBytes + Long.BYTES + positionBytes;
-    for (int index = startIndex; index < endIndex; index++) {
-      int offset = HEADER_BYTES + index * keyBytes;
-      long position = readField(offset + highBytes + Long.BYTES, positionBytes);
-      long height = range.firstHeight() + (position >>> leafBits);
-      keys.addKey(
+    long firstHeight = range.firstHeight();
+    byte[] bytes = getBytes();
+    keys.setSize(endIndex - startIndex);
+    for (int index = 0; index < endIndex - startIndex; index++) {
+      int offset = HEADER_BYTES + (startIndex + index) * keyBytes;
+      long packed = readField(bytes, offset + highBytes + Long.BYTES, positionBytes);
+      long height = firstHeight + (packed >>> leafBits);
+      keys.setKey(
+          index,
           namespace,
-          firstHigh + readField(offset, highBytes),
-          buffer.getLong(offset + highBytes),
-          height << KeyList.LEAF_BITS | (position & ((1L << leafBits) - 1)));
+          firstHigh + readField(bytes, offset, highBytes),
+          readField(bytes, offset + highBytes, Long.BYTES),
+          height << KeyList.LEAF_BITS | (packed & ((1L << leafBits) - 1)));
     }
   }
 
@@ -138,13 +145,12 @@ final class Page {
     return fileOffset + range.firstHeight() + range.lastId().hash().word0();
   }
 
-  private int writeField(int offset, int byteCount, long value) {
-    buffer.putLong(offset, value << (Long.SIZE - Byte.SIZE * byteCount));
-    return offset + byteCount;
+  private static void writeField(byte[] bytes, int offset, int byteCount, long value) {
+    WORDS.set(bytes, offset, value << (Long.SIZE - Byte.SIZE * byteCount));
   }
 
-  private long readField(int offset, int byteCount) {
-    return buffer.getLong(offset) >>> (Long.SIZE - Byte.SIZE * byteCount);
+  private static long readField(byte[] bytes, int offset, int byteCount) {
+    return (long) WORDS.get(bytes, offset) >>> (Long.SIZE - Byte.SIZE * byteCount);
   }
 
   private static int countBits(long value) {

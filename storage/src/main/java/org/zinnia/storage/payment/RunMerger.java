@@ -6,52 +6,48 @@ import java.util.ArrayList;
 import java.util.List;
 
 /**
- * Merges the keys of consecutive runs with a tree of losers. A <i>tag</i> is the prefix of a
- * cursor's key, with the cursor's index in its low bits, so most comparisons read nothing else.
+ * Merges the keys of consecutive runs with a tree of losers. Each run's current page has a range of
+ * <i>slots</i>. A <i>tag</i> is the prefix of a key, with its slot in the low bits, so most
+ * comparisons read nothing else, and the next tag of a run is one load away.
  */
 final class RunMerger implements Closeable {
+  /** No key has this prefix, because no bank has the highest namespace. */
   private static final long END_PREFIX = Long.MAX_VALUE;
 
+  /** Follows the last tag of a page. */
+  private static final long END_OF_PAGE = -1;
+
+  private static final int SLOT_BITS = Integer.numberOfTrailingZeros(Page.MAXIMUM_KEY_COUNT) + 1;
+  private static final int INDEX_MASK = (1 << SLOT_BITS) - 1;
+
   /** Reads the keys of one run from {@code firstHeight} to {@code lastHeight}. */
-  private static final class Cursor {
-    final RunReader reader;
-    final KeyList keys;
-    final long firstHeight;
-    final long lastHeight;
-    int index = -1;
-
-    Cursor(RunReader reader, long firstHeight, long lastHeight) {
-      this.reader = reader;
-      this.firstHeight = firstHeight;
-      this.lastHeight = lastHeight;
-      keys = reader.getKeys();
-    }
-
-    /** Returns the next key's prefix, or {@link #END_PREFIX}. */
-    long advanceKey() throws IOException {
-      while (true) {
-        if (++index == keys.getSize()) {
-          if (!reader.readPage()) {
-            return END_PREFIX;
-          }
-          index = 0;
+  private record Cursor(RunReader reader, BlockRange range, long firstHeight, long lastHeight) {
+    /** Returns false after the last page that has such a key. */
+    boolean readPage() throws IOException {
+      while (reader.readPage()) {
+        if (range.firstHeight() < firstHeight || range.getLastHeight() > lastHeight) {
+          reader.getKeys().retainHeights(firstHeight, lastHeight);
         }
-        long height = keys.getHeight(index);
-        if (height >= firstHeight && height <= lastHeight) {
-          return keys.getPrefix(index);
+        if (reader.getKeys().getSize() > 0) {
+          return true;
         }
       }
+      return false;
     }
   }
 
   private final List<Cursor> cursors = new ArrayList<>();
-  private final long indexMask;
+  private final KeyList[] pages;
+  private final long[] tags;
+  private final long slotMask;
 
   /** The tag that lost at each interior node. Cursor {@code i} is node {@code size + i}. */
   private final long[] losers;
 
   private RunMerger(int size) {
-    indexMask = -1L >>> Long.numberOfLeadingZeros(size);
+    pages = new KeyList[size];
+    tags = new long[size << SLOT_BITS];
+    slotMask = -1L >>> Long.numberOfLeadingZeros(tags.length - 1);
     losers = new long[size];
   }
 
@@ -60,11 +56,16 @@ final class RunMerger implements Closeable {
     try (RunMerger merger = new RunMerger(parts.size())) {
       long firstHeight = 0;
       for (Part part : parts) {
+        Run run = (Run) part.source();
         long lastHeight = part.range().getLastHeight();
-        merger.cursors.add(new Cursor(((Run) part.source()).openReader(), firstHeight, lastHeight));
+        RunReader reader = run.openReader();
+        merger.pages[merger.cursors.size()] = reader.getKeys();
+        merger.cursors.add(new Cursor(reader, run.getRange(), firstHeight, lastHeight));
         firstHeight = lastHeight + 1;
       }
-      merger.writeKeys(writer);
+      for (long winner = merger.findWinner(1); !merger.isEnd(winner); ) {
+        winner = merger.writeKeys(winner, writer);
+      }
     }
   }
 
@@ -75,48 +76,69 @@ final class RunMerger implements Closeable {
     }
   }
 
-  private void writeKeys(RunWriter writer) throws IOException {
-    for (long winner = findWinner(1); !isEnd(winner); ) {
-      int index = (int) (winner & indexMask);
-      Cursor cursor = cursors.get(index);
-      writer.appendKey(cursor.keys, cursor.index);
-      winner = advanceCursor(index);
-      for (int node = (losers.length + index) / 2; node > 0; node /= 2) {
-        winner = compareTags(node, winner, losers[node]);
+  /** Writes keys up to the end of an input page, and returns the next winner. */
+  private long writeKeys(long firstWinner, RunWriter writer) throws IOException {
+    for (long winner = firstWinner; ; ) {
+      int slot = (int) (winner & slotMask);
+      int cursorIndex = slot >>> SLOT_BITS;
+      writer.appendKey(pages[cursorIndex], slot & INDEX_MASK);
+      long tag = tags[slot + 1];
+      if (tag == END_OF_PAGE) {
+        return insertTag(cursorIndex, readPage(cursorIndex));
       }
+      winner = insertTag(cursorIndex, tag);
     }
   }
 
-  /** Reads the first key of each cursor below {@code node}. */
+  /** Returns the winner after the next tag of a cursor has replaced the last winner. */
+  private long insertTag(int cursorIndex, long tag) {
+    long winner = tag;
+    for (int node = (losers.length + cursorIndex) >>> 1; node > 0; node >>>= 1) {
+      winner = compareTags(node, winner, losers[node]);
+    }
+    return winner;
+  }
+
+  /** Reads the first page of each cursor below {@code node}. */
   private long findWinner(int node) throws IOException {
     return node >= losers.length
-        ? advanceCursor(node - losers.length)
+        ? readPage(node - losers.length)
         : compareTags(node, findWinner(2 * node), findWinner(2 * node + 1));
   }
 
-  private long advanceCursor(int index) throws IOException {
-    return (cursors.get(index).advanceKey() & ~indexMask) | index;
+  /** Returns the first tag of the cursor's next page, or one with {@link #END_PREFIX}. */
+  private long readPage(int cursorIndex) throws IOException {
+    int firstSlot = cursorIndex << SLOT_BITS;
+    if (!cursors.get(cursorIndex).readPage()) {
+      return (END_PREFIX & ~slotMask) | firstSlot;
+    }
+    KeyList keys = pages[cursorIndex];
+    for (int index = 0; index < keys.getSize(); index++) {
+      tags[firstSlot + index] = (keys.getPrefix(index) & ~slotMask) | (firstSlot + index);
+    }
+    tags[firstSlot + keys.getSize()] = END_OF_PAGE;
+    return tags[firstSlot];
   }
 
   /** Stores the loser at {@code node}, and returns the winner. A branch would be mispredicted. */
   private long compareTags(int node, long first, long second) {
-    long difference = second - first;
-    if ((first ^ second) <= indexMask && !isEnd(first)) {
-      difference = -(long) compareKeys(first, second);
-    }
+    long difference = (first ^ second) > slotMask ? second - first : -compareKeys(first, second);
     long exchange = (first ^ second) & (difference >> (Long.SIZE - 1));
     losers[node] = second ^ exchange;
     return first ^ exchange;
   }
 
+  /** The tags have equal prefixes. */
   private int compareKeys(long firstTag, long secondTag) {
-    Cursor cursor = cursors.get((int) (firstTag & indexMask));
-    Cursor other = cursors.get((int) (secondTag & indexMask));
-    return cursor.keys.compareKey(cursor.index, other.keys, other.index);
+    int slot = (int) (firstTag & slotMask);
+    int otherSlot = (int) (secondTag & slotMask);
+    return isEnd(firstTag)
+        ? 0
+        : pages[slot >>> SLOT_BITS].compareKey(
+            slot & INDEX_MASK, pages[otherSlot >>> SLOT_BITS], otherSlot & INDEX_MASK);
   }
 
-  /** No key has this prefix, because no bank has the highest namespace. */
   private boolean isEnd(long tag) {
-    return (tag | indexMask) == END_PREFIX;
+    return (tag | slotMask) == END_PREFIX;
   }
 }
