@@ -41,6 +41,7 @@ import org.zinnia.protocol.epoch.EpochHistory;
 public final class Node implements AutoCloseable {
   private static final long DISK_CHECK_INTERVAL_SECONDS = 1;
   private static final long KEY_REGISTRATION_INTERVAL_SECONDS = 5;
+  private static final long TABLE_ENLARGEMENT_DELAY_MILLIS = 200;
 
   private static final long HANDOVER_TIMEOUT_NANOS = 1_000_000_000;
   private static final long DRAIN_TIMEOUT_NANOS = 3_000_000_000L;
@@ -214,8 +215,12 @@ public final class Node implements AutoCloseable {
             KEY_REGISTRATION_INTERVAL_SECONDS,
             KEY_REGISTRATION_INTERVAL_SECONDS,
             TimeUnit.SECONDS);
-    // Without worker threads, the node has no core to spare for it.
+    // Without worker threads, the node has no core to spare for these.
     if (runner.getConfig().workerThreads() > 0) {
+      threads
+          .maintenanceExecutor()
+          .scheduleWithFixedDelay(
+              tables::enlargeTables, 0, TABLE_ENLARGEMENT_DELAY_MILLIS, TimeUnit.MILLISECONDS);
       threads
           .maintenanceExecutor()
           .scheduleWithFixedDelay(

@@ -12,12 +12,18 @@ public final class VerifierTables {
   /** The large tables of 4,000 gateways take 194 MiB. */
   private static final long LARGE_TABLE_HEAP_BYTES = 640 << 20;
 
-  /** Large tables of 48 KiB may take an eighth of the heap. */
-  private static final long HEAP_BYTES_PER_KEY = 8 * (48 << 10);
+  /** The tables may take an eighth of the heap. */
+  private static final int HEAP_DIVISOR = 8;
+
+  private static final long HEAP_BYTES_PER_KEY = HEAP_DIVISOR * (48 << 10);
+
+  /** About 0.3 s, for which a shutdown waits. */
+  private static final int ENLARGED_KEYS_PER_CALL = 128;
 
   private static final Logger LOG = LoggerFactory.getLogger(VerifierTables.class);
 
   private final FixedKeyVerifier verifier = createVerifier(Runtime.getRuntime().maxMemory());
+  private int unreportedKeyCount;
 
   public VerifierTables() {
     verifier.warmUp(Duration.ZERO);
@@ -46,6 +52,18 @@ public final class VerifierTables {
         .addKeyValue("key_count", verifier.getRegisteredKeyCount())
         .addKeyValue("vectorized", isVectorized)
         .log("signature verifier ready");
+  }
+
+  /** Makes verification faster if the heap has room. Call it repeatedly, without concurrency. */
+  public void enlargeTables() {
+    int count =
+        verifier.enlargeTables(
+            ENLARGED_KEYS_PER_CALL, Runtime.getRuntime().maxMemory() / HEAP_DIVISOR);
+    unreportedKeyCount += count;
+    if (count == 0 && unreportedKeyCount > 0) {
+      LOG.atInfo().addKeyValue("key_count", unreportedKeyCount).log("signature tables enlarged");
+      unreportedKeyCount = 0;
+    }
   }
 
   /** Returns whether this JVM has compiled vector code. */

@@ -1,6 +1,7 @@
 package org.zinnia.protocol.crypto;
 
 import java.time.Duration;
+import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ConcurrentMap;
 import java.util.concurrent.atomic.AtomicInteger;
@@ -40,17 +41,29 @@ public final class FixedKeyVerifier implements SignatureVerifier {
     }
   }
 
-  private static final AtomicInteger INSTANCE_COUNT = new AtomicInteger();
+  /** 240 KiB and 40 point additions for each signature. */
+  private static final Comb ENLARGED_COMB = new Comb(11, 11, 10);
 
-  private final int instanceId = INSTANCE_COUNT.incrementAndGet();
+  /** Added to an address in {@link #enlargedTables}. Addresses are even. */
+  private static final int ENLARGED_FLAG = 1;
+
+  private static final AtomicInteger CACHE_ID_COUNT = new AtomicInteger();
+
   private final TableStore tables;
+  private final TableStore enlargedTables =
+      new TableStore(ENLARGED_COMB, TableStore.getMaxCapacity(ENLARGED_COMB));
   private final Supplier<SignatureBatch> batchSource;
   private final ConcurrentMap<PublicKey, Integer> tableAddresses = new ConcurrentHashMap<>();
+  private final int tableBytes;
+
+  /** Marks the addresses that keys have cached. A new one makes them read the map again. */
+  private volatile int cacheId = CACHE_ID_COUNT.incrementAndGet();
 
   /** {@code batchSource} must return a batch that no other thread is using. */
   FixedKeyVerifier(TableSize tableSize, int keyCapacity, Supplier<SignatureBatch> batchSource) {
     this.tables = new TableStore(tableSize.createComb(), keyCapacity);
     this.batchSource = batchSource;
+    tableBytes = tableSize.createComb().getTableBytes();
   }
 
   public static FixedKeyVerifier create() {
@@ -112,6 +125,34 @@ public final class FixedKeyVerifier implements SignatureVerifier {
         });
   }
 
+  /**
+   * Gives up to {@code maximumCount} more keys a second table of 240 KiB, which takes 2 ms to build
+   * and saves an eighth of a verification. It does nothing unless both tables of all registered
+   * keys fit in {@code maximumBytes}.
+   *
+   * @return the number of new tables
+   */
+  public synchronized int enlargeTables(int maximumCount, long maximumBytes) {
+    long maximumKeyCount =
+        Math.min(
+            maximumBytes / (tableBytes + ENLARGED_COMB.getTableBytes()),
+            enlargedTables.getKeyCapacity());
+    int count = 0;
+    for (Map.Entry<PublicKey, Integer> entry : tableAddresses.entrySet()) {
+      if (count == maximumCount || tableAddresses.size() > maximumKeyCount) {
+        break;
+      }
+      if ((entry.getValue() & ENLARGED_FLAG) == 0) {
+        entry.setValue(enlargedTables.addKey(entry.getKey().bytes) | ENLARGED_FLAG);
+        count++;
+      }
+    }
+    if (count > 0) {
+      cacheId = CACHE_ID_COUNT.incrementAndGet();
+    }
+    return count;
+  }
+
   @Override
   public boolean isValidKey(PublicKey key) {
     return tableAddresses.containsKey(key) || LibraryVerifier.INSTANCE.isValidKey(key);
@@ -134,33 +175,34 @@ public final class FixedKeyVerifier implements SignatureVerifier {
       boolean[] results) {
     BatchArguments.checkLengths(count, keys, messages, messageLength, signatures, results);
     SignatureBatch batch = batchSource.get();
-    int slotCount = 0;
-    for (int i = 0; i < count; i++) {
-      int tableAddress = findTableAddress(keys[i]);
-      if (tableAddress == TableStore.NO_TABLE || messageLength > MAX_MESSAGE_LENGTH) {
-        results[i] =
-            BatchArguments.verifyElement(
-                LibraryVerifier.INSTANCE, i, keys, messages, messageLength, signatures);
-      } else {
-        batch.setSlot(slotCount++, i, keys[i].bytes, tableAddress);
+    for (int start = 0; start < count; start += SignatureBatch.CAPACITY) {
+      batch.clear();
+      for (int i = start; i < Math.min(count, start + SignatureBatch.CAPACITY); i++) {
+        int address = findTableAddress(keys[i]);
+        if (address == TableStore.NO_TABLE || messageLength > MAX_MESSAGE_LENGTH) {
+          results[i] =
+              BatchArguments.verifyElement(
+                  LibraryVerifier.INSTANCE, i, keys, messages, messageLength, signatures);
+        } else {
+          TableStore store = (address & ENLARGED_FLAG) == 0 ? tables : enlargedTables;
+          batch.addSignature(i, keys[i].bytes, store, address & ~ENLARGED_FLAG);
+        }
       }
-      if (slotCount == SignatureBatch.CAPACITY || (i == count - 1 && slotCount > 0)) {
-        batch.verify(tables, slotCount, messages, messageLength, signatures, results);
-        slotCount = 0;
-      }
+      batch.verifySignatures(messages, messageLength, signatures, results);
     }
   }
 
   private int findTableAddress(PublicKey key) {
+    int id = cacheId;
     long cachedTable = key.cachedTable;
-    if ((int) (cachedTable >>> Integer.SIZE) == instanceId) {
+    if ((int) (cachedTable >>> Integer.SIZE) == id) {
       return (int) cachedTable;
     }
     Integer address = tableAddresses.get(key);
     if (address == null) {
       return TableStore.NO_TABLE;
     }
-    key.cachedTable = ((long) instanceId << Integer.SIZE) | address;
+    key.cachedTable = ((long) id << Integer.SIZE) | address;
     return address;
   }
 }

@@ -8,8 +8,8 @@ public final class PublicKey extends FixedLengthBytes implements Comparable<Publ
   public static final int LENGTH = 32;
 
   /**
-   * A {@link FixedKeyVerifier}'s id and the address of its table for this key, or 0. It saves a map
-   * lookup.
+   * A {@link FixedKeyVerifier}'s cache id and the address of its table for this key, or 0. It saves
+   * a map lookup.
    */
   volatile long cachedTable;
 

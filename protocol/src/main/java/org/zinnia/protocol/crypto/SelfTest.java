@@ -7,7 +7,7 @@ import org.zinnia.protocol.crypto.fixedkey.SignatureBatch;
 
 /** Compares one kernel with the library on valid and corrupted signatures. Not thread-safe. */
 final class SelfTest {
-  /** Includes full lane groups and a group that divides its signatures between lanes. */
+  /** Includes several lane groups, and a group that divides its signatures between lanes. */
   private static final int SIGNATURE_COUNT = 11;
 
   private static final int MESSAGE_LENGTH = 95;

@@ -35,8 +35,11 @@ public final class DifferentialFuzzer {
     var random = new Random(seed);
     List<SigningKey> keys = SignedBatch.createKeys(KEY_COUNT, random);
     for (var verifier : verifiers) {
-      // The first five keys stay unregistered, so that batches mix both paths.
-      keys.stream().skip(5).forEach(key -> verifier.registerKey(key.getPublicKey()));
+      // The first five keys stay unregistered, so that batches mix all paths.
+      // Of the others, more than one slab's get enlarged tables.
+      keys.subList(5, 45).forEach(key -> verifier.registerKey(key.getPublicKey()));
+      assertThat(verifier.enlargeTables(KEY_COUNT, Long.MAX_VALUE)).isEqualTo(40);
+      keys.stream().skip(45).forEach(key -> verifier.registerKey(key.getPublicKey()));
       assertThat(verifier.getRegisteredKeyCount()).isGreaterThanOrEqualTo(KEY_COUNT - 5);
     }
     int totalCount = 0;

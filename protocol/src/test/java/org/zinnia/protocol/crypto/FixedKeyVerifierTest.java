@@ -19,11 +19,11 @@ import java.util.concurrent.Executors;
 import org.junit.jupiter.api.Test;
 import org.zinnia.protocol.crypto.FixedKeyVerifier.TableSize;
 import org.zinnia.protocol.crypto.curve.Field;
-import org.zinnia.protocol.crypto.curve.Point;
 import org.zinnia.protocol.crypto.curve.ReferenceCurve.AffinePoint;
 import org.zinnia.protocol.crypto.curve.Scalars;
 import org.zinnia.protocol.crypto.fixedkey.Kernel;
 import org.zinnia.protocol.crypto.fixedkey.SignatureBatch;
+import org.zinnia.protocol.crypto.fixedkey.SignatureGroup;
 import org.zinnia.protocol.crypto.fixedkey.TableStore;
 
 class FixedKeyVerifierTest {
@@ -100,6 +100,24 @@ class FixedKeyVerifierTest {
   }
 
   @Test
+  void enlargesTablesOnlyIfAllFitAndKeepsTheResults() {
+    var verifier = FixedKeyVerifier.create();
+    var keys = SignedBatch.createKeys(3, random);
+    keys.forEach(key -> verifier.registerKey(key.getPublicKey()));
+    var batch = SignedBatch.sign(keys, 600, 95, random);
+    Corruptions.corruptBatch(batch, random);
+    boolean[] expected = batch.verifyWith(LibraryVerifier.INSTANCE);
+    long requiredBytes = 3 * (48 + 240) * 1024;
+
+    assertThat(verifier.enlargeTables(2, requiredBytes - 1)).isZero();
+    assertThat(batch.verifyWith(verifier)).isEqualTo(expected);
+    assertThat(verifier.enlargeTables(2, requiredBytes)).isEqualTo(2);
+    assertThat(batch.verifyWith(verifier)).isEqualTo(expected);
+    assertThat(verifier.enlargeTables(2, requiredBytes)).isOne();
+    assertThat(batch.verifyWith(verifier)).isEqualTo(expected);
+  }
+
+  @Test
   void verifiesKeysBeyondTheCapacity() {
     var verifier = FixedKeyVerifier.create(TableSize.SMALL, 3);
     var keys = SignedBatch.createKeys(6, random);
@@ -173,11 +191,12 @@ class FixedKeyVerifierTest {
           }
 
           @Override
-          public void hashInputs(byte[] inputs, int inputLength, int count, long[] digests) {}
+          public void computePoints(TableStore tables, SignatureGroup group) {}
 
           @Override
-          public void sumEntries(
-              TableStore tables, int[] references, int count, Point[] sums, int firstSum) {}
+          public boolean encodePoints(int count, long[] encodings) {
+            return true;
+          }
         };
     var selfTest = new SelfTest(TableSize.LARGE, () -> new SignatureBatch(faultyKernel));
 

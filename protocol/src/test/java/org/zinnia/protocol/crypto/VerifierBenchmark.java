@@ -10,7 +10,8 @@ import org.zinnia.protocol.crypto.FixedKeyVerifier.TableSize;
 
 /**
  * Measures start-up cost, and thread CPU time and allocation for each signature. Arguments: the
- * table size, the number of keys, and one or more call sizes, as in {@code LARGE 4000 20 64}.
+ * table size, the number of keys, and one or more call sizes, as in {@code LARGE 4000 20 64}. Each
+ * call size is measured again with enlarged tables.
  */
 public final class VerifierBenchmark {
   /** Enough distinct signatures that their table entries exceed the processor caches. */
@@ -33,13 +34,21 @@ public final class VerifierBenchmark {
     startNanos = printElapsedTime("register", startNanos);
     printElapsedTime("warm-up (vector=" + verifier.warmUp() + ")", startNanos);
 
+    var workloads = new ArrayList<List<SignedBatch>>();
     for (int i = 2; i < arguments.length; i++) {
       int callSize = Integer.parseInt(arguments[i]);
       var batches = new ArrayList<SignedBatch>();
       while (batches.size() * callSize < SIGNATURE_COUNT) {
         batches.add(SignedBatch.sign(keys, callSize, MESSAGE_LENGTH, random));
       }
+      workloads.add(batches);
       measureCalls(verifier, batches, callSize);
+    }
+    startNanos = System.nanoTime();
+    verifier.enlargeTables(keys.size(), Long.MAX_VALUE);
+    printElapsedTime("enlarge", startNanos);
+    for (int i = 2; i < arguments.length; i++) {
+      measureCalls(verifier, workloads.get(i - 2), Integer.parseInt(arguments[i]));
     }
   }
 

@@ -108,6 +108,14 @@ public final class Point {
     Field.pack(words, offset + 2 * Field.WORD_COUNT, s.c);
   }
 
+  /** Writes the encoding of RFC 8032 as little-endian words. It takes x and y as if Z were 1. */
+  public void encodeAffine(long[] words, int offset) {
+    Field.pack(words, offset, x);
+    long signBit = words[offset] << (Long.SIZE - 1);
+    Field.pack(words, offset, y);
+    words[offset + Field.WORD_COUNT - 1] |= signBit;
+  }
+
   /** Expects Y - X, Y + X and 2dT of the second operand in a, b and c. */
   private void completeAddition(Point p, long[] zProduct, Scratch s) {
     Field.subtract(s.e, p.y, p.x);

@@ -14,9 +14,9 @@ public final class Scalars {
   public static final int SCRATCH_LENGTH = 19;
 
   // Nine limbs of 28 bits end exactly at 2^252, and c has five limbs.
-  private static final int LIMB_BITS = 28;
-  private static final long LIMB_MASK = (1L << LIMB_BITS) - 1;
-  private static final int LOW_LIMB_COUNT = 9;
+  public static final int LIMB_BITS = 28;
+  public static final long LIMB_MASK = (1L << LIMB_BITS) - 1;
+  public static final int LOW_LIMB_COUNT = 9;
   private static final long C0 = getOrderLimb(0);
   private static final long C1 = getOrderLimb(1);
   private static final long C2 = getOrderLimb(2);
@@ -30,7 +30,7 @@ public final class Scalars {
 
   private Scalars() {}
 
-  private static long getOrderLimb(int index) {
+  public static long getOrderLimb(int index) {
     return ORDER.shiftRight(LIMB_BITS * index).longValue() & LIMB_MASK;
   }
 

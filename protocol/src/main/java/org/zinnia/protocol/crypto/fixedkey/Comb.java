@@ -42,6 +42,10 @@ public final class Comb {
     return rowCounts[block];
   }
 
+  public int getTableBytes() {
+    return entryCount * Point.ENTRY_WORD_COUNT * Long.BYTES;
+  }
+
   int getEntryCount() {
     return entryCount;
   }

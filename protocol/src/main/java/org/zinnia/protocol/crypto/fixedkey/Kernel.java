@@ -1,22 +1,16 @@
 package org.zinnia.protocol.crypto.fixedkey;
 
-import org.zinnia.protocol.crypto.curve.Point;
-
-/** The two expensive steps of verification, for one group of signatures. Not thread-safe. */
+/** Computes the points [S]B - [k]A of one batch, a group at a time. Not thread-safe. */
 public interface Kernel {
   /** Returns the largest number of signatures in a group. */
   int getGroupSize();
 
-  /**
-   * Computes SHA-512 of {@code count} concatenated inputs. Each digest is written as eight
-   * little-endian words.
-   */
-  void hashInputs(byte[] inputs, int inputLength, int count, long[] digests);
+  /** Computes and retains the points of a group. Only a batch's last group may be partial. */
+  void computePoints(TableStore tables, SignatureGroup group);
 
   /**
-   * Evaluates the combs of {@code count} signatures into {@code sums}, from {@code firstSum}.
-   *
-   * @param references for each signature, block and column, in that order, as {@link Comb} defines
+   * Writes the encodings of the first {@code count} points, as four little-endian words each.
+   * Returns false if one has Z = 0.
    */
-  void sumEntries(TableStore tables, int[] references, int count, Point[] sums, int firstSum);
+  boolean encodePoints(int count, long[] encodings);
 }

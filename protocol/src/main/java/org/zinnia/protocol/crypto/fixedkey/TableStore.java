@@ -18,7 +18,6 @@ public final class TableStore {
   /** The result of {@link #addKey} if no table was built. */
   public static final int NO_TABLE = -1;
 
-  /** Keeps every address within a positive int. */
   public static final int MAX_KEY_CAPACITY = 1 << 17;
 
   static final Comb BASE_COMB = new Comb(16, 16);
@@ -51,9 +50,9 @@ public final class TableStore {
   private int keyCount;
 
   public TableStore(Comb keyComb, int keyCapacity) {
-    if (keyCapacity < 0 || keyCapacity > MAX_KEY_CAPACITY) {
+    if (keyCapacity < 0 || keyCapacity > getMaxCapacity(keyComb)) {
       throw new IllegalArgumentException(
-          "keyCapacity=%d is outside [0, %d]".formatted(keyCapacity, MAX_KEY_CAPACITY));
+          "keyCapacity=%d is outside [0, %d]".formatted(keyCapacity, getMaxCapacity(keyComb)));
     }
     if (keyComb.getBlockCount() + BASE_COMB.getBlockCount() > MAX_BLOCK_COUNT) {
       throw new IllegalArgumentException("keyComb has too many blocks: " + keyComb.getBlockCount());
@@ -63,6 +62,12 @@ public final class TableStore {
     this.keysPerSlab = MAX_SLAB_ENTRY_COUNT / keyComb.getEntryCount();
     this.slabs = new long[1 + Math.ceilDiv(keyCapacity, keysPerSlab)][];
     slabs[0] = BASE_SLAB;
+  }
+
+  /** Returns the largest capacity that keeps every address within a positive int. */
+  public static int getMaxCapacity(Comb keyComb) {
+    int slabCount = Integer.MAX_VALUE >> OFFSET_BITS;
+    return Math.min(MAX_KEY_CAPACITY, slabCount * (MAX_SLAB_ENTRY_COUNT / keyComb.getEntryCount()));
   }
 
   private static long[] createBaseSlab() {
@@ -132,6 +137,17 @@ public final class TableStore {
 
   long[] getSlab(int address) {
     return slabs[address >>> OFFSET_BITS];
+  }
+
+  /**
+   * Reads the cache lines of an entry, and returns a sum that the caller must keep. In a short
+   * loop, the cache misses overlap. An entry has three lines unless the collector aligns its slab.
+   */
+  static long preloadEntry(long[] slab, int reference) {
+    int offset = getWordOffset(reference);
+    return slab[offset]
+        + slab[offset + Point.ENTRY_WORD_COUNT / 2]
+        + slab[offset + Point.ENTRY_WORD_COUNT - 1];
   }
 
   /** Also accepts a {@link Comb} reference, whose sign bit it drops. */

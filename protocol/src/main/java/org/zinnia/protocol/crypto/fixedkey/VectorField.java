@@ -306,6 +306,13 @@ final class VectorField {
     w3.lanewise(LSHR, 12).intoArray(r, out + 4 * LANES);
   }
 
+  /** Sets the lane at {@code offset} to a reduced element. */
+  static void insertLane(long[] r, int offset, long[] element) {
+    for (int limb = 0; limb < LIMB_COUNT; limb++) {
+      r[offset + limb * LANES] = element[limb];
+    }
+  }
+
   /** Copies the element in the lane at {@code offset}. */
   static void extractLane(long[] out, long[] r, int offset) {
     for (int limb = 0; limb < LIMB_COUNT; limb++) {

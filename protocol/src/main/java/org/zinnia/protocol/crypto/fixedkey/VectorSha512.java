@@ -1,6 +1,7 @@
 package org.zinnia.protocol.crypto.fixedkey;
 
 import static jdk.incubator.vector.VectorOperators.LSHR;
+import static jdk.incubator.vector.VectorOperators.REVERSE_BYTES;
 import static jdk.incubator.vector.VectorOperators.ROR;
 import static jdk.incubator.vector.VectorOperators.XOR;
 import static org.zinnia.protocol.crypto.fixedkey.VectorField.LANES;
@@ -40,7 +41,10 @@ final class VectorSha512 {
     return fractions;
   }
 
-  /** Implements {@link Kernel#hashInputs} for inputs of at least 8 bytes. */
+  /**
+   * Hashes {@code count} concatenated inputs of at least 8 bytes. {@code digests} gets one vector
+   * for each little-endian word.
+   */
   void hashInputs(byte[] inputs, int inputLength, int count, long[] digests) {
     for (int word = 0; word < STATE_WORDS; word++) {
       Arrays.fill(state, word * LANES, (word + 1) * LANES, INITIAL_STATE[word]);
@@ -56,10 +60,10 @@ final class VectorSha512 {
       expandSchedule(schedule);
       compressBlock(state, schedule);
     }
-    for (int lane = 0; lane < count; lane++) {
-      for (int word = 0; word < STATE_WORDS; word++) {
-        digests[lane * STATE_WORDS + word] = Long.reverseBytes(state[word * LANES + lane]);
-      }
+    for (int offset = 0; offset < state.length; offset += LANES) {
+      LongVector.fromArray(SPECIES, state, offset)
+          .lanewise(REVERSE_BYTES)
+          .intoArray(digests, offset);
     }
   }
 
