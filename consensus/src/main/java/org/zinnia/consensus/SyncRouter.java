@@ -1,6 +1,5 @@
 package org.zinnia.consensus;
 
-import org.zinnia.consensus.api.Environment;
 import org.zinnia.consensus.context.Peer;
 import org.zinnia.consensus.context.ReplicaContext;
 import org.zinnia.consensus.context.Timeouts;
@@ -10,7 +9,6 @@ import org.zinnia.consensus.recovery.EpochChange;
 import org.zinnia.consensus.sync.PaymentRunServer;
 import org.zinnia.protocol.chain.Instance;
 import org.zinnia.protocol.codec.InvalidDataException;
-import org.zinnia.protocol.committee.Thresholds;
 
 /** Hands requests for stored data to the server, and responses to the fetchers. */
 final class SyncRouter {
@@ -78,8 +76,8 @@ final class SyncRouter {
   }
 
   /**
-   * Returns whether this replica leads, is slow, has a full uplink, or sees commits lag. Once they
-   * have stopped, they may be waiting for the peer that catches up.
+   * Returns whether this replica leads, is slow, or sees commits lag. Once they have stopped, they
+   * may be waiting for the peer that catches up.
    */
   private boolean isBusyWithVotes() {
     ReplicaContext context = parts.context;
@@ -88,13 +86,6 @@ final class SyncRouter {
         && context.getTimeMillis() - parts.lastCommitMillis < timeouts.getDeadlineMillis(0)
         && (epochs.getMain().getLeader() == context.getPeers().getOwnBank()
             || context.getSlowness().isSlow()
-            || isUplinkCongested()
             || parts.executor.getUncommittedMillis() > timeouts.getDeadlineMillis(0) / 2);
-  }
-
-  private boolean isUplinkCongested() {
-    Environment.LinkCounts links = parts.context.getEnvironment().countCongestedLinks();
-    return links.queuedCount() + links.backloggedCount()
-        > Thresholds.getFaultBound(parts.context.getCommittee().getSize());
   }
 }

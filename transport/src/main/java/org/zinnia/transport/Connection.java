@@ -23,6 +23,7 @@ import org.zinnia.transport.api.Lane;
 import org.zinnia.transport.api.LinkLoad;
 import org.zinnia.transport.api.LinkStatistics;
 import org.zinnia.transport.api.TransportSetup;
+import org.zinnia.transport.datagram.DataRates;
 import org.zinnia.transport.datagram.LinkOutput;
 import org.zinnia.transport.datagram.LinkProtocol;
 import org.zinnia.transport.datagram.TrialScheduler;
@@ -59,7 +60,8 @@ final class Connection extends SimpleChannelInboundHandler<ByteBuf>
   private volatile LinkStatistics statistics = LinkStatistics.INITIAL;
   private volatile LinkLoad load = LinkLoad.NORMAL;
   private volatile long bufferedBytes;
-  private volatile double requestedDataRate = Double.POSITIVE_INFINITY;
+  private volatile boolean hasQueueLoss;
+  private volatile DataRates dataRates = DataRates.UNLIMITED;
 
   /** Null until the core thread has admitted the peer. */
   private @Nullable ScheduledFuture<?> ticker;
@@ -127,8 +129,18 @@ final class Connection extends SimpleChannelInboundHandler<ByteBuf>
   }
 
   /** Any thread. */
-  void setRequestedDataRate(double bytesPerSecond) {
-    requestedDataRate = bytesPerSecond;
+  boolean hasQueueLoss() {
+    return hasQueueLoss;
+  }
+
+  /** Any thread. */
+  DataRates getDataRates() {
+    return dataRates;
+  }
+
+  /** Any thread. */
+  void setDataRates(DataRates rates) {
+    dataRates = rates;
   }
 
   void addMessage(Lane lane, byte[] message) {
@@ -159,13 +171,16 @@ final class Connection extends SimpleChannelInboundHandler<ByteBuf>
       return;
     }
     long nowMicros = MonotonicClock.getMicros();
-    link.setRequestedDataRate(requestedDataRate);
+    link.setDataRates(dataRates);
     long deadlineMicros = link.sendPackets(nowMicros);
     bufferedBytes = link.computeBufferedBytes();
     backlog.publishProgress(link);
     LinkLoad newLoad = link.getLoad(nowMicros);
     if (newLoad != load) {
       load = newLoad;
+    }
+    if (link.hasQueueLoss(nowMicros) != hasQueueLoss) {
+      hasQueueLoss = link.hasQueueLoss(nowMicros);
     }
     if (datagramSocket.flushDatagrams()) {
       setup.counters().socketWrites.increment();

@@ -27,6 +27,7 @@ import org.zinnia.transport.api.TransportCounters;
 import org.zinnia.transport.api.TransportListener;
 import org.zinnia.transport.api.TransportSetup;
 import org.zinnia.transport.api.TransportStatus;
+import org.zinnia.transport.datagram.DataRates;
 import org.zinnia.transport.datagram.TrialScheduler;
 import org.zinnia.transport.datagram.UplinkLimit;
 import org.zinnia.transport.datagram.UplinkPacer;
@@ -150,6 +151,13 @@ public final class PeerTransport implements TransportStatus {
   public long getQueuedBytes(PublicKey key, Lane lane) {
     Connection connection = connections.get(key);
     return connection == null ? 0 : connection.backlog.getQueuedBytes(lane);
+  }
+
+  /** Returns the rate to which the uplink limits bulk data for {@code key}, or infinity. */
+  public double getBulkBytesPerSecond(PublicKey key) {
+    Connection connection = connections.get(key);
+    DataRates rates = connection == null ? DataRates.UNLIMITED : connection.getDataRates();
+    return Math.min(rates.requestedBytesPerSecond(), rates.bulkBytesPerSecond());
   }
 
   public void flushFrames() {

@@ -11,6 +11,9 @@ final class SendBacklog {
   /** Core thread only. */
   private final long[] stagedBytes = new long[LANES.length];
 
+  /** Core thread only. */
+  private final long[] polledBytes = new long[LANES.length];
+
   /** The connection's loop only. */
   private final long[] addedBytes = new long[LANES.length];
 
@@ -23,6 +26,13 @@ final class SendBacklog {
 
   long getQueuedBytes(Lane lane) {
     return stagedBytes[lane.ordinal()] - finishedBytes.get(lane.ordinal());
+  }
+
+  /** Returns the bytes that were sent or dropped since the last call. */
+  long pollFinishedBytes(Lane lane) {
+    long previousBytes = polledBytes[lane.ordinal()];
+    polledBytes[lane.ordinal()] = finishedBytes.get(lane.ordinal());
+    return polledBytes[lane.ordinal()] - previousBytes;
   }
 
   void recordAddedBytes(Lane lane, int byteCount) {

@@ -3,8 +3,8 @@ package org.zinnia.transport;
 import static org.awaitility.Awaitility.await;
 
 import io.netty.channel.Channel;
+import io.netty.channel.ChannelDuplexHandler;
 import io.netty.channel.ChannelHandlerContext;
-import io.netty.channel.ChannelOutboundHandlerAdapter;
 import io.netty.channel.ChannelPromise;
 import io.netty.channel.EventLoopGroup;
 import io.netty.channel.socket.DatagramChannel;
@@ -18,6 +18,7 @@ import java.util.Set;
 import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.LinkedBlockingQueue;
+import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.BooleanSupplier;
@@ -59,6 +60,9 @@ final class TestEndpoint implements TransportListener<ByteBuffer>, SocketHook, A
   volatile boolean opensUdpSockets = true;
   volatile boolean recordsMessages = true;
 
+  /** The probability that a received datagram is dropped. */
+  volatile double lossRate;
+
   /** The most recently authenticated TLS channel. */
   volatile Channel streamChannel;
 
@@ -67,9 +71,19 @@ final class TestEndpoint implements TransportListener<ByteBuffer>, SocketHook, A
 
   TestEndpoint(Genesis genesis, TestIdentity bank, MemberDocument statement, int workerCount)
       throws IOException {
+    this(
+        genesis,
+        bank,
+        statement,
+        workerCount == 0 ? null : NettyTransport.createEventLoops("test-worker", workerCount));
+  }
+
+  /** If {@code socketLoops} is null, the core thread runs the sockets. */
+  TestEndpoint(
+      Genesis genesis, TestIdentity bank, MemberDocument statement, EventLoopGroup socketLoops)
+      throws IOException {
     key = bank.transportKey().getPublicKey();
-    ioGroup =
-        workerCount == 0 ? coreGroup : NettyTransport.createEventLoops("test-worker", workerCount);
+    ioGroup = socketLoops == null ? coreGroup : socketLoops;
     var history = new EpochHistory(genesis, LibraryVerifier.INSTANCE);
     transport =
         new PeerTransport(
@@ -109,10 +123,14 @@ final class TestEndpoint implements TransportListener<ByteBuffer>, SocketHook, A
   }
 
   void broadcastPeriodically(Lane lane, int length, long periodMillis) {
+    sendPeriodically(connectedPeers, lane, length, periodMillis);
+  }
+
+  void sendPeriodically(Set<PublicKey> peers, Lane lane, int length, long periodMillis) {
     byte[] message = new byte[length];
     Runnable broadcast =
         () -> {
-          connectedPeers.forEach(peer -> transport.sendFrame(peer, lane, message));
+          peers.forEach(peer -> transport.sendFrame(peer, lane, message));
           transport.flushFrames();
         };
     coreGroup.scheduleAtFixedRate(
@@ -196,7 +214,16 @@ final class TestEndpoint implements TransportListener<ByteBuffer>, SocketHook, A
     channel
         .pipeline()
         .addLast(
-            new ChannelOutboundHandlerAdapter() {
+            new ChannelDuplexHandler() {
+              @Override
+              public void channelRead(ChannelHandlerContext context, Object data) {
+                if (isDatagram && ThreadLocalRandom.current().nextDouble() < lossRate) {
+                  ReferenceCountUtil.release(data);
+                } else {
+                  context.fireChannelRead(data);
+                }
+              }
+
               @Override
               public void write(
                   ChannelHandlerContext context, Object data, ChannelPromise promise) {

@@ -37,6 +37,11 @@ public interface Environment {
     return 0;
   }
 
+  /** Returns the rate to which a full uplink limits {@link Priority#BULK} data for {@code peer}. */
+  default double getBulkBytesPerSecond(PublicKey peer) {
+    return Double.POSITIVE_INFINITY;
+  }
+
   /**
    * The banks whose links are congested.
    *

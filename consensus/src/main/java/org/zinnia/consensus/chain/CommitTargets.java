@@ -51,6 +51,7 @@ final class CommitTargets {
       skippedTargets.add(highestTarget.certificate());
     }
     highestTarget = committed;
+    fetcher.recordCommit(committed.getBlockId());
   }
 
   boolean hasTarget() {
@@ -94,7 +95,7 @@ final class CommitTargets {
   /** The target is fixed, so the links would otherwise be idle while its last blocks execute. */
   void prefetchHighestTarget() {
     if (highestTarget != null && getRemainingCount() <= LOOKAHEAD_BLOCK_COUNT) {
-      fetcher.getDownload(highestTarget.certificate()).pollBlocks();
+      fetcher.getDownload(highestTarget.certificate()).requestNextBlocks();
     }
   }
 

@@ -329,7 +329,7 @@ public final class Committer {
   }
 
   private boolean commitBranch(BranchDownload download, Branch branch) {
-    download.pollBlocks();
+    download.requestNextBlocks();
     while (executor.getCommittedId().height() < branch.getHeight()) {
       BlockId id = Objects.requireNonNull(branch.getId(executor.getCommittedId().height() + 1));
       if (remainingWork <= 0 || !epochStarter.beginEpochs()) {

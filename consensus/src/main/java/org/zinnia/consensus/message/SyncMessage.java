@@ -150,9 +150,10 @@ public sealed interface SyncMessage extends Message {
       writer.write(firstId).writeList(blocks);
     }
 
+    /** A refusal must not wait behind the answers that have caused it. */
     @Override
     public boolean isBulk() {
-      return true;
+      return !blocks.isEmpty();
     }
   }
 

@@ -36,6 +36,9 @@ public final class BlockFetcher implements BlockSource {
   private static final int MAXIMUM_HEADER_REQUESTS = 8;
   private static final int MAXIMUM_OVERTAKING_COUNT = 64;
 
+  /** Fetching a block again with this many of its entries costs more than a wait. */
+  private static final int MINIMUM_AWAITED_ENTRY_COUNT = 4_096;
+
   /** About 400 MB. Only an epoch change needs more than one catch-up window of them. */
   static final int MAXIMUM_HEADER_COUNT = 1 << 20;
 
@@ -62,6 +65,8 @@ public final class BlockFetcher implements BlockSource {
   private Predicate<BlockId> deriver = _ -> false;
   private long fetchedBytes;
   private long changeCount;
+  private long lastCommitMillis = Long.MIN_VALUE;
+  private long commitTimestampMillis;
   private boolean isFrozen;
   private boolean isRecovering;
 
@@ -150,7 +155,7 @@ public final class BlockFetcher implements BlockSource {
    * not be requested if {@code batches} has all its batches then.
    */
   public void addProposal(BlockId id, Block block, Function<Digest, @Nullable Batch> batches) {
-    proposals.addProposal(id, block, batches);
+    proposals.addProposal(id, block, batches, context.getTimeMillis());
   }
 
   /**
@@ -173,6 +178,12 @@ public final class BlockFetcher implements BlockSource {
         onStored.accept(block);
       }
     }
+  }
+
+  /** Call this for each new commit certificate. */
+  public void recordCommit(BlockId id) {
+    lastCommitMillis = context.getTimeMillis();
+    recordTimestamp(proposals.findHeader(id));
   }
 
   /** {@code newDeriver} returns whether it stores a certified block, so that none is requested. */
@@ -216,6 +227,7 @@ public final class BlockFetcher implements BlockSource {
 
     proposals.clearProposals();
     lateBudget.renewBudget();
+    commitTimestampMillis = 0;
   }
 
   /** Forgets all branches, after the committed chain was cut or replaced. */
@@ -322,6 +334,7 @@ public final class BlockFetcher implements BlockSource {
           lateBudget.chargeHeader(response.tip(), id);
         }
         headers.put(id, header);
+        recordTimestamp(header);
       }
       id = header.getParentId();
     }
@@ -383,6 +396,11 @@ public final class BlockFetcher implements BlockSource {
   /** Returns whether the block is on its way to the store. */
   boolean isRequested(BlockId id) {
     return transfers.isRequested(id);
+  }
+
+  /** Returns the latest known time of a certified block of this epoch. */
+  long getCommitTimestampMillis() {
+    return commitTimestampMillis;
   }
 
   boolean isFrozen() {
@@ -486,8 +504,26 @@ public final class BlockFetcher implements BlockSource {
     return header != null;
   }
 
+  /**
+   * Returns whether much of a recent block is held, so that the rest is probably on its way. Once
+   * commits stop, the quorum may need this replica, which then waits no longer.
+   */
+  boolean isAwaitingBatches(BlockId id) {
+    long nowMillis = context.getTimeMillis();
+    long sinceMillis = nowMillis - context.getTimeouts().getDeadlineMillis(0);
+    return !isRecovering()
+        && lastCommitMillis > nowMillis - context.getConfig().gossipIntervalMillis()
+        && proposals.countHeldEntries(id, sinceMillis) >= MINIMUM_AWAITED_ENTRY_COUNT;
+  }
+
   boolean hasProposal(BlockId id) {
     return proposals.findHeader(id) != null;
+  }
+
+  private void recordTimestamp(@Nullable BlockHeader certified) {
+    if (certified != null && certified.epoch() == context.getEpoch()) {
+      commitTimestampMillis = Math.max(commitTimestampMillis, certified.timestampMillis());
+    }
   }
 
   private void storeAssembledBlock(BlockId id, FullBlock block) {

@@ -32,6 +32,9 @@ final class BlockTransfers {
   /** About 2 MB of whole blocks, or 0.5 MB of content. Half as much during a backfill. */
   private static final int ENTRIES_PER_REQUEST = 16_384;
 
+  /** A holder whose uplink is full still sends this many, with a margin for its queue. */
+  private static final int SLOWEST_ENTRIES_PER_MILLISECOND = 3;
+
   /** More than a correct answer has. It bounds the memory of decoded content. */
   private static final int MAXIMUM_RESPONSE_ENTRY_COUNT = 196_608;
 
@@ -51,7 +54,7 @@ final class BlockTransfers {
       Block block, Supplier<FullBlock> decoder, @Nullable CompactBlock encoded) {}
 
   /** The blocks of one request, which end before {@code endIndex} of the caller's list. */
-  private record Group(List<BlockId> ids, int endIndex, int weight) {}
+  private record Group(List<BlockId> ids, int endIndex, RequestTable.Size size) {}
 
   private record Verdict(List<FullBlock> blocks, @Nullable InvalidDataException defect) {}
 
@@ -116,25 +119,44 @@ final class BlockTransfers {
     List<BlockId> group = new ArrayList<>();
     int index = startIndex;
     int entryCount = 0;
+    long newestMillis = 0;
     for (;
         index < ids.size() && entryCount < entryLimit && group.size() < Message.MAXIMUM_BLOCK_COUNT;
         index++) {
       BlockId id = ids.get(index);
       if (!isRequested(id)
           && !(form == Form.WHOLE ? store.hasWholeBlock(id) : store.hasBlock(id))
-          && !fetcher.tryStoreProposal(id)) {
+          && !fetcher.tryStoreProposal(id)
+          && !(form == Form.ANY && fetcher.isAwaitingBatches(id))) {
         BlockHeader header = fetcher.getHeader(id);
-        entryCount += header == null ? 0 : header.resultCount();
+        int resultCount = header == null ? 0 : header.resultCount();
+        if (form != Form.CONTENT && entryCount > 0 && entryCount + resultCount > entryLimit) {
+          break;
+        }
+        entryCount += resultCount;
+        newestMillis = Math.max(newestMillis, header == null ? 0 : header.timestampMillis());
         group.add(id);
       }
     }
     int weight = Math.max(1, (entryCount + ENTRIES_PER_REQUEST / 2) / ENTRIES_PER_REQUEST);
-    return new Group(group, index, weight);
+    long allowedMillis = form == Form.CONTENT ? 0 : computeAllowedMillis(entryCount, newestMillis);
+    return new Group(group, index, new RequestTable.Size(weight, allowedMillis));
+  }
+
+  /**
+   * A holder with a full uplink answers slowly, and a second request would only load another one.
+   * At most half of the blocks' age is allowed, so a faulty holder cannot keep this replica behind.
+   */
+  private long computeAllowedMillis(int entryCount, long blockTimeMillis) {
+    long ageMillis = fetcher.getCommitTimestampMillis() - blockTimeMillis;
+    return fetcher.isRecovering()
+        ? 0
+        : Math.clamp(ageMillis / 2, 0, entryCount / SLOWEST_ENTRIES_PER_MILLISECOND);
   }
 
   private boolean requestWholeGroup(Group group, BankSet holders) {
     Message request = new SyncMessage.BlockRequest(Instance.MAIN, group.ids);
-    boolean isSent = requests.send(group.ids.getFirst(), group.ids, group.weight, holders, request);
+    boolean isSent = requests.send(group.ids.getFirst(), group.ids, group.size, holders, request);
     return recordRequest(isSent, group);
   }
 
@@ -152,7 +174,7 @@ final class BlockTransfers {
     boolean isSent =
         !group.ids.isEmpty()
             && requests.send(
-                group.ids.getFirst(), group.ids, group.weight, holders, assignment.peer(), request);
+                group.ids.getFirst(), group.ids, group.size, holders, assignment.peer(), request);
     return recordRequest(isSent, group);
   }
 
@@ -196,7 +218,10 @@ final class BlockTransfers {
             && !(fetcher.isRecovering() && isArriving(firstId));
     List<BlockId> askedIds =
         Objects.requireNonNullElse(
-            requests.acceptAnswer(firstId, peer, hasMissingBlock), List.of());
+            deliveries.isEmpty()
+                ? requests.acceptRefusal(firstId, peer)
+                : requests.acceptAnswer(firstId, peer, hasMissingBlock),
+            List.of());
     Map<BlockId, Delivery> accepted = new LinkedHashMap<>();
 
     int entryCount = 0;
@@ -209,7 +234,8 @@ final class BlockTransfers {
         accepted.put(id, delivery);
       }
     }
-    if (isOutstanding) {
+    // The first holder can still answer a repeated request that the second one has refused.
+    if (isOutstanding && (!deliveries.isEmpty() || requests.findPeer(firstId) == null)) {
       askedIds.forEach(requestedIds::remove);
     }
     askedIds.stream()

@@ -18,6 +18,9 @@ public final class BranchDownload {
   /** How far beyond the first missing block requests are made. */
   private static final int WINDOW_BLOCK_COUNT = 4_096;
 
+  /** 32 full blocks. With those in flight, they fit the store's cache of uncommitted blocks. */
+  private static final int EXECUTION_BUFFER_ENTRY_COUNT = 1 << 19;
+
   private static final int MINIMUM_HEADER_COUNT = 32;
   private static final int WALK_STEP_BLOCK_COUNT = 64;
 
@@ -99,6 +102,18 @@ public final class BranchDownload {
 
   /** Returns the branch once all its blocks are stored, and requests them until then. */
   public @Nullable Branch pollBlocks() {
+    return pollBlocks(Long.MAX_VALUE);
+  }
+
+  /**
+   * Requests the blocks only a little ahead of their execution, except in a recovery. So a replica
+   * that executes more slowly than the chain grows also takes less bandwidth than the chain.
+   */
+  public void requestNextBlocks() {
+    pollBlocks(fetcher.isRecovering() ? Long.MAX_VALUE : EXECUTION_BUFFER_ENTRY_COUNT);
+  }
+
+  private @Nullable Branch pollBlocks(long bufferEntryCount) {
     Branch linked = pollHeaders();
     if (linked == null) {
       return null;
@@ -114,7 +129,9 @@ public final class BranchDownload {
       return linked;
     }
     // The blocks would repeat the batches that are waiting on the links.
-    if (!context.isBacklogged() && isRequestDue()) {
+    if (!context.isBacklogged()
+        && isRequestDue()
+        && countBufferedEntries(suffix) < bufferEntryCount) {
       // Every correct peer holds a long extension of this chain, and the signers may be distant.
       boolean isCatchUp =
           suffix.size() - storedCount > MINIMUM_HEADER_COUNT
@@ -186,6 +203,14 @@ public final class BranchDownload {
         && other.branch.suffix().get(count - 1).equals(suffix.get(count - 1))) {
       storedCount = count;
     }
+  }
+
+  /** Returns the entries between the committed tip and the first block that is not stored. */
+  private long countBufferedEntries(List<BlockId> suffix) {
+    BlockHeader tip =
+        fetcher.getHeader(Objects.requireNonNull(context.getStore().getCommittedTip()));
+    BlockHeader last = storedCount == 0 ? null : fetcher.getHeader(suffix.get(storedCount - 1));
+    return tip == null || last == null ? 0 : last.entryCount() - tip.entryCount();
   }
 
   /** A held proposal with its batches needs no request, and so does not wait until one is due. */

@@ -4,6 +4,7 @@ import java.util.ArrayList;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Set;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
@@ -23,15 +24,17 @@ final class HeldProposals {
   /** About as long as batches are held. */
   private static final int MAXIMUM_COUNT = 512;
 
-  private record Proposal(Block block, Function<Digest, @Nullable Batch> batches) {}
+  private record Proposal(
+      Block block, Function<Digest, @Nullable Batch> batches, long arrivalMillis) {}
 
   private final Map<BlockId, Proposal> proposals = new BoundedMap<>(MAXIMUM_COUNT);
 
   /** The held proposals that a commit certificate covers. */
   private final Set<BlockId> committedIds = new LinkedHashSet<>();
 
-  void addProposal(BlockId id, Block block, Function<Digest, @Nullable Batch> batches) {
-    proposals.put(id, new Proposal(block, batches));
+  void addProposal(
+      BlockId id, Block block, Function<Digest, @Nullable Batch> batches, long nowMillis) {
+    proposals.putIfAbsent(id, new Proposal(block, batches, nowMillis));
   }
 
   void clearProposals() {
@@ -42,6 +45,18 @@ final class HeldProposals {
   @Nullable BlockHeader findHeader(BlockId id) {
     Proposal proposal = proposals.get(id);
     return proposal == null ? null : proposal.block.header();
+  }
+
+  /** Returns the held entries of a proposal that arrived after {@code sinceMillis}, or 0. */
+  int countHeldEntries(BlockId id, long sinceMillis) {
+    Proposal proposal = proposals.get(id);
+    return proposal == null || proposal.arrivalMillis <= sinceMillis
+        ? 0
+        : proposal.block.getEntryPayload().batchDigests().stream()
+            .map(proposal.batches)
+            .filter(Objects::nonNull)
+            .mapToInt(Batch::getEntryCount)
+            .sum();
   }
 
   /**

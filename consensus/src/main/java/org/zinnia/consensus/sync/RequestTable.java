@@ -38,11 +38,21 @@ final class RequestTable<K, V> {
    */
   record Assignment(Peer peer, int skipCount) {}
 
+  /**
+   * The expected size of an answer.
+   *
+   * @param weight the answer is as large as this many ordinary ones
+   * @param allowedMillis the request neither expires nor is repeated before this time
+   */
+  record Size(int weight, long allowedMillis) {
+    static final Size ORDINARY = new Size(1, 0);
+  }
+
   private record Request<V>(
       Peer peer,
       int connectionCount,
       long sentMillis,
-      int weight,
+      Size size,
       V value,
       BankSet holders,
       Message message) {}
@@ -121,23 +131,17 @@ final class RequestTable<K, V> {
 
   /** Sends {@code message} unless a request for {@code key} is outstanding or no peer is free. */
   boolean send(K key, V value, BankSet holders, Message message) {
-    return send(key, value, 1, holders, message);
+    return send(key, value, Size.ORDINARY, holders, message);
   }
 
-  /** The same for a request whose answer is as large as {@code weight} ordinary ones. */
-  boolean send(K key, V value, int weight, BankSet holders, Message message) {
-    return sendToPeer(
-        key,
-        value,
-        weight,
-        holders,
-        () -> selector.selectPeer(holders, this::hasCapacity, listAskedPeers(key)),
-        message);
+  /** The same for a request with a larger answer. */
+  boolean send(K key, V value, Size size, BankSet holders, Message message) {
+    return sendToPeer(key, value, size, holders, () -> selectPeer(key, size, holders), message);
   }
 
   /** The same for the peer of an {@link #assignPeer assignment}. */
-  boolean send(K key, V value, int weight, BankSet holders, Peer peer, Message message) {
-    return sendToPeer(key, value, weight, holders, () -> peer, message);
+  boolean send(K key, V value, Size size, BankSet holders, Peer peer, Message message) {
+    return sendToPeer(key, value, size, holders, () -> peer, message);
   }
 
   /**
@@ -180,7 +184,7 @@ final class RequestTable<K, V> {
     Predicate<Peer> isFast =
         peer -> hasCapacity(peer) && estimateLatencyMillis(peer) <= limitMillis;
     return sendToPeer(
-        key, value, 1, seats, () -> findFastestPeer(seats, isNew.and(isFast)), message);
+        key, value, Size.ORDINARY, seats, () -> findFastestPeer(seats, isNew.and(isFast)), message);
   }
 
   /** Notes that {@code peer} was asked for {@code key}, so that another peer is asked next. */
@@ -195,7 +199,7 @@ final class RequestTable<K, V> {
     return sendToPeer(
         key,
         value,
-        1,
+        Size.ORDINARY,
         seats,
         () ->
             selector.selectPeer(
@@ -205,10 +209,24 @@ final class RequestTable<K, V> {
         message);
   }
 
+  /**
+   * A request that may take long goes to an idle holder first, also to a distant one. So a long
+   * catch-up takes a little of every uplink, and not much of the nearest few.
+   */
+  private @Nullable Peer selectPeer(K key, Size size, BankSet holders) {
+    Peer idlePeer =
+        size.allowedMillis >= selector.getRequestTimeoutMillis()
+            ? selector.selectPeer(holders, peer -> countWeight(peer) == 0, listAskedPeers(key))
+            : null;
+    return idlePeer != null
+        ? idlePeer
+        : selector.selectPeer(holders, this::hasCapacity, listAskedPeers(key));
+  }
+
   private boolean sendToPeer(
       K key,
       V value,
-      int weight,
+      Size size,
       BankSet holders,
       Supplier<@Nullable Peer> selectPeer,
       Message message) {
@@ -222,7 +240,7 @@ final class RequestTable<K, V> {
             peer,
             peer.getConnectionCount(),
             context.getTimeMillis(),
-            weight,
+            size,
             value,
             holders,
             message));
@@ -248,7 +266,7 @@ final class RequestTable<K, V> {
                   3 * getUsualLatencyMillis(slow.peer) / 2,
                   context.getTimeouts().getRequestMillis());
           Peer peer =
-              ageMillis > Math.max(unitMillis, slowMillis)
+              ageMillis > Math.max(unitMillis, Math.max(slowMillis, slow.size.allowedMillis))
                       && !repeats.containsKey(key)
                       && isNeeded.test(slow.value)
                   ? findFastestPeer(
@@ -261,7 +279,7 @@ final class RequestTable<K, V> {
                     peer,
                     peer.getConnectionCount(),
                     nowMillis,
-                    slow.weight,
+                    slow.size,
                     slow.value,
                     slow.holders,
                     slow.message));
@@ -290,6 +308,13 @@ final class RequestTable<K, V> {
     return isOutstanding(key, peer) ? acceptAnswer(key, peer, false) : null;
   }
 
+  /** Like {@link #completeRequest}, for an empty answer, which shows nothing of the peer's rate. */
+  @Nullable V acceptRefusal(K key, Peer peer) {
+    return isOutstanding(key, peer)
+        ? removeRequest(key, peer).value
+        : acceptLateAnswer(key, peer, false);
+  }
+
   /**
    * Like {@link #completeRequest}, but also for an expired request: on a slow link every answer may
    * be late.
@@ -300,19 +325,22 @@ final class RequestTable<K, V> {
     if (!isOutstanding(key, peer)) {
       return acceptLateAnswer(key, peer, isUseful);
     }
-    Request<V> request =
-        Objects.requireNonNull((peer.equals(findPeer(key)) ? requests : repeats).remove(key));
+    Request<V> request = removeRequest(key, peer);
     long latencyMillis = Math.max(1, context.getTimeMillis() - request.sentMillis);
     selector.recordLatency(latencyMillis);
     if (isUseful) {
       timeout.recordUsefulAnswer(latencyMillis, false);
-      totalWindow.recordRequest(
-          latencyMillis > selector.getRequestTimeoutMillis() / QUEUEING_DIVISOR);
+      long limitMillis = Math.max(selector.getRequestTimeoutMillis(), request.size.allowedMillis);
+      totalWindow.recordRequest(latencyMillis > limitMillis / QUEUEING_DIVISOR);
     }
     int divisor =
         context.getStore().getLowestHeight() > 0 ? BACKFILL_QUEUEING_DIVISOR : QUEUEING_DIVISOR;
     getWindow(peer).recordLatency(latencyMillis, selector.getRequestTimeoutMillis() / divisor);
     return request.value;
+  }
+
+  private Request<V> removeRequest(K key, Peer peer) {
+    return Objects.requireNonNull((peer.equals(findPeer(key)) ? requests : repeats).remove(key));
   }
 
   private @Nullable V acceptLateAnswer(K key, Peer peer, boolean isUseful) {
@@ -346,7 +374,7 @@ final class RequestTable<K, V> {
         iterator.hasNext(); ) {
       Map.Entry<K, Request<V>> entry = iterator.next();
       Request<V> request = entry.getValue();
-      if (nowMillis - request.sentMillis >= timeoutMillis) {
+      if (nowMillis - request.sentMillis >= Math.max(timeoutMillis, request.size.allowedMillis)) {
         overdueRequests.add(Map.Entry.copyOf(entry));
         iterator.remove();
         timeout.recordExpiry(request.peer);
@@ -406,13 +434,18 @@ final class RequestTable<K, V> {
   }
 
   private boolean hasCapacity(Peer peer) {
-    int freeCount = getWindow(peer).getSize() - countQueuedAnswers(peer);
+    return countWeight(peer) < getWindow(peer).getSize();
+  }
+
+  /** Returns the weight of the answers that are expected from {@code peer}. */
+  private int countWeight(Peer peer) {
+    int weight = countQueuedAnswers(peer);
     for (Map<K, Request<V>> table : List.of(requests, repeats)) {
       for (Request<V> request : table.values()) {
-        freeCount -= request.peer.equals(peer) ? request.weight : 0;
+        weight += request.peer.equals(peer) ? request.size.weight : 0;
       }
     }
-    return freeCount > 0;
+    return weight;
   }
 
   /**
@@ -430,7 +463,7 @@ final class RequestTable<K, V> {
         .filter(
             request ->
                 request.peer.equals(peer) && (isAnswering || request.sentMillis > sinceMillis))
-        .mapToInt(Request::weight)
+        .mapToInt(request -> request.size.weight)
         .sum();
   }
 

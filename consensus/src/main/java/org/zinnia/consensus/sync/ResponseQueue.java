@@ -74,6 +74,12 @@ final class ResponseQueue {
     }
   }
 
+  /** Returns how many answers to {@code peer} are still to be created. */
+  int countJobs(Peer peer) {
+    Jobs jobs = jobsByPeer.get(peer);
+    return jobs == null ? 0 : jobs.waiting.size() + jobs.runningCount;
+  }
+
   /** Call this periodically. */
   void runTimers() {
     startJobs();

@@ -8,10 +8,12 @@ import org.jspecify.annotations.Nullable;
 import org.zinnia.consensus.api.Branch;
 import org.zinnia.consensus.api.CertifiedSnapshot;
 import org.zinnia.consensus.api.ChainStore;
+import org.zinnia.consensus.api.Environment;
 import org.zinnia.consensus.context.IntervalTimer;
 import org.zinnia.consensus.context.Peer;
 import org.zinnia.consensus.context.ReplicaContext;
 import org.zinnia.consensus.message.Message;
+import org.zinnia.consensus.message.Priority;
 import org.zinnia.consensus.message.SyncMessage;
 import org.zinnia.ledger.snapshot.LedgerSnapshot;
 import org.zinnia.protocol.block.CompactBlock;
@@ -75,13 +77,11 @@ public final class SyncServer {
    */
   public void onBlockRequest(Peer peer, List<BlockId> ids, boolean isBusy) {
     Message refusal = new SyncMessage.BlockResponse(ids.getFirst(), List.of());
-    boolean isRefused =
-        isBusy
-            && !busyTimers
-                .computeIfAbsent(peer, _ -> new IntervalTimer(BUSY_INTERVAL_MILLIS))
-                .tryRestart(context.getTimeMillis());
-    responses.addJob(
-        peer, () -> isRefused ? ResponseQueue.Response.of(refusal) : readBlocks(ids), refusal);
+    if (hasBacklog(peer) || (isBusy && !tryRestartBusyTimer(peer))) {
+      context.getPeers().send(peer, refusal);
+    } else {
+      responses.addJob(peer, () -> readBlocks(ids), refusal);
+    }
   }
 
   /** A frozen replica orders nothing, so it reads twice as much for each peer. */
@@ -122,6 +122,22 @@ public final class SyncServer {
       Peer peer, SyncMessage.ChunkRequest request, @Nullable CertifiedSnapshot checkpoint) {
     LedgerSnapshot snapshot = snapshots.findState(peer, request.stateRoot(), checkpoint);
     responses.addJob(peer, () -> encodeChunks(request, snapshot), null);
+  }
+
+  /** Returns whether a further answer would wait long for the bulk rate of a full uplink. */
+  private boolean hasBacklog(Peer peer) {
+    Environment environment = context.getEnvironment();
+    long backlogBytes =
+        environment.getQueuedBytes(peer.getKey(), Priority.BULK)
+            + (long) responses.countJobs(peer) * RESPONSE_BYTES / 2;
+    return 1_000.0 * backlogBytes / environment.getBulkBytesPerSecond(peer.getKey())
+        > context.getTimeouts().unitMillis();
+  }
+
+  private boolean tryRestartBusyTimer(Peer peer) {
+    return busyTimers
+        .computeIfAbsent(peer, _ -> new IntervalTimer(BUSY_INTERVAL_MILLIS))
+        .tryRestart(context.getTimeMillis());
   }
 
   private ResponseQueue.Response readHeaders(SyncMessage.HeaderRequest request) {

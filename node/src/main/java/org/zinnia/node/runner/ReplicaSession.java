@@ -130,6 +130,11 @@ final class ReplicaSession implements Environment {
   }
 
   @Override
+  public double getBulkBytesPerSecond(PublicKey peer) {
+    return link.transport.getBulkBytesPerSecond(peer);
+  }
+
+  @Override
   public LinkCounts countCongestedLinks() {
     Map<Integer, LinkLoad> loadsByBank = new HashMap<>();
     link.transport

@@ -38,6 +38,7 @@ public final class Host {
   private @Nullable SimulatedReplica process;
   private @Nullable Long wallClockOffsetMillis;
   private long queuedBytes;
+  private double bulkBytesPerSecond = Double.POSITIVE_INFINITY;
   private Environment.LinkCounts linkCounts = new Environment.LinkCounts(0, 0);
   private int signaturesPerSecond = Integer.MAX_VALUE;
   private long signatureCheckCount;
@@ -265,6 +266,15 @@ public final class Host {
   /** Makes every lane of this host's links report a backlog, without delaying any message. */
   public void setQueuedBytes(long byteCount) {
     queuedBytes = byteCount;
+  }
+
+  /** Makes this host report a limit for bulk data, without delaying any message. */
+  public void setBulkBytesPerSecond(double bytesPerSecond) {
+    bulkBytesPerSecond = bytesPerSecond;
+  }
+
+  double getBulkBytesPerSecond() {
+    return bulkBytesPerSecond;
   }
 
   /** Makes this host report congested links, without delaying any message. */

@@ -181,6 +181,11 @@ final class SimulatedReplica implements Environment, ReplicaListener {
   }
 
   @Override
+  public double getBulkBytesPerSecond(PublicKey peer) {
+    return host.getBulkBytesPerSecond();
+  }
+
+  @Override
   public LinkCounts countCongestedLinks() {
     return host.getLinkCounts();
   }

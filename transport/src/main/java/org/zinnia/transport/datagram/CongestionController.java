@@ -46,6 +46,12 @@ final class CongestionController {
   /** Beside this much data in flight, repeats are cheap, and the data may overflow a queue. */
   private static final int LONG_TRANSFER_BYTES = 1 << 20;
 
+  /** Random loss seldom takes this many packets of one acknowledgement beyond thrice its mean. */
+  private static final int QUEUE_LOSS_COUNT = 2;
+
+  /** A full queue drops the packets of a few links at a time, and those of most within this. */
+  private static final long QUEUE_LOSS_MICROS = 600_000;
+
   private static final long REDUNDANCY_PAUSE_MICROS = 5_000_000;
   private static final double INITIAL_LOSS_RATE = 0.01;
   private static final double MAXIMUM_LOSS_RATE = 0.08;
@@ -83,6 +89,7 @@ final class CongestionController {
   private int slowRoundCount;
   private int slowBulkRoundCount;
   private long redundancyResumeMicros = Long.MIN_VALUE;
+  private long queueLossEndMicros = Long.MIN_VALUE;
 
   CongestionController(RoundTripEstimator roundTrip, long nowMicros) {
     this.roundTrip = roundTrip;
@@ -141,6 +148,11 @@ final class CongestionController {
     return slowRoundCount > 0 || window.isLimiting();
   }
 
+  /** Returns whether more packets than usual were lost lately, beside a delayed one. */
+  boolean hasQueueLoss(long nowMicros) {
+    return nowMicros < queueLossEndMicros;
+  }
+
   double getRandomLossRate() {
     return Math.max(0, randomLossRate);
   }
@@ -163,6 +175,10 @@ final class CongestionController {
   boolean recordProgress(Progress progress, long nowMicros) {
     window.removeBytes(progress.bytes);
     bulkWindow.removeBytes(progress.bulkBytes);
+    if (progress.lostCount > QUEUE_LOSS_COUNT + 3 * getRandomLossRate() * progress.packetCount
+        && roundTrip.isLastSampleDelayed()) {
+      queueLossEndMicros = nowMicros + QUEUE_LOSS_MICROS;
+    }
     boolean hasBurstLoss =
         progress.lostCount
             > Math.max(TOLERATED_BURST_LENGTH, HEAVY_LOSS_RATE * progress.packetCount);
@@ -246,7 +262,7 @@ final class CongestionController {
     // An outage hits one round, but a policer hits them all.
     boolean isReduced = isOverloaded || (isLossy && wasLossy);
     wasLossy = isLossy;
-    if (!hasQueue && !isLossy) {
+    if (!hasQueue && !isLossy && !hasQueueLoss(nowMicros)) {
       // Redundancy cannot hide a long burst, and would only fill that socket sooner.
       updateRandomLossRate(scatteredLossRate, isLimited);
     }

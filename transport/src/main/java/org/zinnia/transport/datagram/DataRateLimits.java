@@ -7,18 +7,18 @@ import org.zinnia.transport.stream.SendStream;
 
 /**
  * The limits that a node, and not the path, sets for the data lanes of one link: its turn at the
- * {@link UplinkPacer}, and the rate of requested data.
+ * {@link UplinkPacer}, and the rates of requested data and of bulk data.
  */
 final class DataRateLimits {
-  /** A burst of requested data covers the granularity of timers. */
-  private static final long REQUESTED_BURST_MICROS = 4_000;
+  /** A voter that lacks one full block gets it at once. */
+  private static final int EXEMPT_BULK_BYTES = 2 << 20;
 
   private static final int MINIMUM_RESERVED_FRAME_COUNT = 3;
 
   private final UplinkPacer pacer;
   private final List<SendStream> dataStreams;
-  private double microsPerRequestedFrame;
-  private double requestedReleaseMicros = Double.NEGATIVE_INFINITY;
+  private final FrameRateLimit requestedLimit = new FrameRateLimit(0);
+  private final FrameRateLimit bulkLimit = new FrameRateLimit(EXEMPT_BULK_BYTES);
   private long reservedFrameCount;
   private long reservationMicros = Long.MIN_VALUE;
 
@@ -27,18 +27,19 @@ final class DataRateLimits {
     this.dataStreams = dataStreams;
   }
 
-  void setRequestedDataRate(double bytesPerSecond) {
-    microsPerRequestedFrame = 1e6 * Frames.MAXIMUM_PACKET_LENGTH / bytesPerSecond;
+  void setRates(DataRates rates) {
+    requestedLimit.setRate(rates.requestedBytesPerSecond());
+    bulkLimit.setRate(rates.bulkBytesPerSecond());
   }
 
   /** Returns the time before which {@code lane} must not send. */
   long getReleaseMicros(Lane lane) {
-    if (lane == Lane.CONTROL) {
-      return Long.MIN_VALUE;
-    }
-    return lane.isRequested()
-        ? Math.max(reservationMicros, (long) Math.ceil(requestedReleaseMicros))
-        : reservationMicros;
+    return switch (lane) {
+      case CONTROL -> Long.MIN_VALUE;
+      case BATCH -> reservationMicros;
+      case REQUIRED -> Math.max(reservationMicros, requestedLimit.getReleaseMicros());
+      case BULK -> Math.max(getReleaseMicros(Lane.REQUIRED), bulkLimit.getReleaseMicros());
+    };
   }
 
   /** Returns whether {@code lane} may send a frame now, and if so charges it. */
@@ -54,9 +55,10 @@ final class DataRateLimits {
     }
     reservedFrameCount--;
     if (lane.isRequested()) {
-      requestedReleaseMicros =
-          Math.max(requestedReleaseMicros, (double) (nowMicros - REQUESTED_BURST_MICROS))
-              + microsPerRequestedFrame;
+      requestedLimit.chargeFrame(nowMicros);
+    }
+    if (lane == Lane.BULK) {
+      bulkLimit.chargeFrame(nowMicros);
     }
     return true;
   }

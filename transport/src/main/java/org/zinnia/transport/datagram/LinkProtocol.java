@@ -100,9 +100,8 @@ public final class LinkProtocol {
     return byteCount;
   }
 
-  /** Limits the lanes that the peer can fill by its requests, whatever it acknowledges. */
-  public void setRequestedDataRate(double bytesPerSecond) {
-    rateLimits.setRequestedDataRate(bytesPerSecond);
+  public void setDataRates(DataRates rates) {
+    rateLimits.setRates(rates);
   }
 
   public boolean hasMessage(Lane lane) {
@@ -192,6 +191,11 @@ public final class LinkProtocol {
     return path.isUsable() && path.roundTrip.getExcessDelayMicros() > 0
         ? LinkLoad.QUEUED
         : LinkLoad.NORMAL;
+  }
+
+  /** Returns whether a queue on the path has just overflowed. It may have drained since. */
+  public boolean hasQueueLoss(long nowMicros) {
+    return path.isUsable() && path.getController().hasQueueLoss(nowMicros);
   }
 
   public LinkStatistics createStatistics() {

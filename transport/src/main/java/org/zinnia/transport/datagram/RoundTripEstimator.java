@@ -59,15 +59,21 @@ final class RoundTripEstimator {
     return Math.min(periodMinimumMicros, previousMinimumMicros);
   }
 
+  /** Jitter alone can make this true, so it only supports another sign of a queue. */
+  boolean isLastSampleDelayed() {
+    return recentSamples[recentIndex] - getMinimumMicros() > computeToleranceMicros() / 2;
+  }
+
   /** Returns the queueing delay beyond a tolerance for jitter. It is positive if a queue exists. */
   long getExcessDelayMicros() {
     long recentMicros = Long.MAX_VALUE;
     for (long sample : recentSamples) {
       recentMicros = Math.min(recentMicros, sample);
     }
-    long minimumMicros = getMinimumMicros();
-    return recentMicros
-        - minimumMicros
-        - (TOLERATED_QUEUE_MICROS + minimumMicros / 16 + 2 * jitterMicros);
+    return recentMicros - getMinimumMicros() - computeToleranceMicros() - 2 * jitterMicros;
+  }
+
+  private long computeToleranceMicros() {
+    return TOLERATED_QUEUE_MICROS + getMinimumMicros() / 16;
   }
 }

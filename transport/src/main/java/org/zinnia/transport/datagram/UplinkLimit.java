@@ -9,7 +9,7 @@ public final class UplinkLimit {
   public static final long UPDATE_INTERVAL_MILLIS = 200;
 
   /** Above what a peer may request. The limit takes a second to fall from here to a usual rate. */
-  private static final double MAXIMUM_BYTES_PER_SECOND = 64 << 20;
+  static final double MAXIMUM_BYTES_PER_SECOND = 64 << 20;
 
   /** A catch-up continues beside other traffic that keeps the queue full. */
   private static final double MINIMUM_BYTES_PER_SECOND = 512 << 10;
@@ -22,13 +22,24 @@ public final class UplinkLimit {
   /**
    * Call this every {@link #UPDATE_INTERVAL_MILLIS}. Returns bytes a second, or infinity.
    *
-   * @param queuedLinkCount the links to seats that have a queue. Half of {@code seatCount} is more
-   *     than the faulty seats can claim, and less than the correct ones.
+   * @param queuedLinkCount the links to seats that have a queue
    */
   public double updateRate(long queuedLinkCount, int seatCount) {
-    double factor = 2 * queuedLinkCount >= seatCount ? DECREASE_FACTOR : INCREASE_FACTOR;
-    bytesPerSecond =
-        Math.clamp(factor * bytesPerSecond, MINIMUM_BYTES_PER_SECOND, MAXIMUM_BYTES_PER_SECOND);
+    double factor = isCongested(queuedLinkCount, seatCount) ? DECREASE_FACTOR : INCREASE_FACTOR;
+    bytesPerSecond = clampRate(factor * bytesPerSecond);
+    return convertToLimit(bytesPerSecond);
+  }
+
+  /** Half of {@code seatCount} is more than the faulty seats, and less than the correct ones. */
+  static boolean isCongested(long congestedLinkCount, int seatCount) {
+    return 2 * congestedLinkCount >= seatCount;
+  }
+
+  static double clampRate(double bytesPerSecond) {
+    return Math.clamp(bytesPerSecond, MINIMUM_BYTES_PER_SECOND, MAXIMUM_BYTES_PER_SECOND);
+  }
+
+  static double convertToLimit(double bytesPerSecond) {
     return bytesPerSecond == MAXIMUM_BYTES_PER_SECOND ? Double.POSITIVE_INFINITY : bytesPerSecond;
   }
 }

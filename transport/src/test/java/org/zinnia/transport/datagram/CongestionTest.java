@@ -159,7 +159,8 @@ class CongestionTest {
                   .filter(protocol -> protocol.getLoad(network.nowMicros) != LinkLoad.NORMAL)
                   .count();
           double bytesPerSecond = limit.updateRate(queuedCount, links.size() + 1);
-          protocols.forEach(protocol -> protocol.setRequestedDataRate(bytesPerSecond));
+          var rates = new DataRates(bytesPerSecond, Double.POSITIVE_INFINITY);
+          protocols.forEach(protocol -> protocol.setDataRates(rates));
         });
   }
 
