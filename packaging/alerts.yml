@@ -111,6 +111,12 @@ groups:
         annotations:
           summary: The payment index uses over half of the memory outside the heap.
           runbook: payment-index
+      - alert: ZinniaUpgradePending
+        expr: zinnia_upgrade_pending == 1
+        for: 1m
+        labels: {severity: page}
+        annotations:
+          summary: The node does not sign until it has the approved release; see docs/upgrade.md.
       - alert: ZinniaStorageCorruption
         expr: zinnia_storage_corruptions_total > 0
         labels: {severity: ticket}

@@ -142,6 +142,10 @@ public final class EventFeed implements AutoCloseable {
         failures.clear();
       }
       return batch;
+    } catch (UnknownOperationException exception) {
+      // The entry is proven, so another replica could only omit it.
+      moveStream(stream.getReplicaBank(), RETRY_INTERVAL_MILLIS);
+      throw exception;
     } catch (LostBranchException exception) {
       moveStream(stream.getReplicaBank(), RETRY_INTERVAL_MILLIS);
       startWithdrawal(exception);

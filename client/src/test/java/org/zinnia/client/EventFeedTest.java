@@ -5,8 +5,10 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.assertj.core.api.Assertions.catchThrowableOfType;
 
 import com.google.common.primitives.Ints;
+import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.HexFormat;
 import java.util.List;
 import java.util.Map;
 import java.util.Random;
@@ -496,6 +498,44 @@ class EventFeedTest {
     readUntil(batch -> batch.completeHeight() == 3);
 
     assertThat(listAmounts()).containsExactly(1L, 2L, 3L);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"100, 0, APPLIED", "200, 1, APPLIED", "200, 0, REJECTED_MALFORMED"})
+  void passesOverAnUnknownOperationThatChangesNoBalanceOfItsBank(
+      int code, int bank, Outcome outcome) throws Exception {
+    replicas.addTransfers(1);
+    addUnknownOperation(code, bank, outcome);
+    replicas.addTransfers(1);
+
+    var last = readUntil(batch -> batch.completeHeight() == 3);
+
+    assertThat(listAmounts()).containsExactly(1L, 3L);
+    assertThat(last.failoverReason()).isNull();
+  }
+
+  @Test
+  void stopsBeforeAnUnknownOperationThatChangesABalanceOfItsBank() throws Exception {
+    replicas.addTransfers(1);
+    readUntil(batch -> batch.completeHeight() == 1);
+    addUnknownOperation(Operation.FIRST_BALANCE_CODE, 0, Outcome.APPLIED);
+    replicas.addTransfers(1);
+
+    for (int attempt = 0; attempt < 2; attempt++) {
+      assertThatThrownBy(() -> readUntil(batch -> batch.completeHeight() > 1))
+          .isInstanceOf(UnknownOperationException.class)
+          .hasMessageContaining("operation code 128 at height 2 changes a balance of bank 0");
+    }
+    assertThat(listAmounts()).containsExactly(1L);
+  }
+
+  /** The second account is of {@code bank}. */
+  private void addUnknownOperation(int code, int bank, Outcome outcome) {
+    ByteBuffer bytes = ByteBuffer.allocate(Operation.LENGTH).put((byte) code);
+    bytes.putLong(Ids.createAccountId(3, 1)).putLong(Ids.createAccountId(bank, 1));
+    var operation = new Operation.Malformed(HexFormat.of().formatHex(bytes.array()));
+    replicas.chain.appendBlock(
+        MockChain.createContent(replicas.chain.listExecutions().size(), operation), outcome);
   }
 
   private EventFeed openFeed(Wire.EventCursor cursor) {

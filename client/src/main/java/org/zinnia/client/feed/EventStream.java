@@ -2,6 +2,7 @@ package org.zinnia.client.feed;
 
 import org.jspecify.annotations.Nullable;
 import org.zinnia.client.UnavailableException;
+import org.zinnia.client.UnknownOperationException;
 import org.zinnia.client.grpc.Limits;
 import org.zinnia.client.grpc.Wire;
 import org.zinnia.protocol.chain.BlockHeader;
@@ -138,6 +139,9 @@ public final class EventStream implements AutoCloseable {
         throw new UnavailableException("no batch for " + STALL_TIMEOUT_MILLIS / 1000 + " s");
       }
       return batch == null ? null : verifyBatch(batch);
+    } catch (UnknownOperationException exception) {
+      close();
+      throw exception;
     } catch (UnavailableException | InvalidDataException exception) {
       close();
       throw new UnavailableException("replica " + replicaBank + ": " + exception.getMessage());

@@ -140,6 +140,9 @@ public final class FeedVerifier {
       BlockProof proof = verifyDeliverable(block.getBlockProof(), history);
       long height = proof.header().height();
       for (Receipt receipt : verifyReceipts(block, proof)) {
+        if (UnknownOperations.isSkippable(receipt, position.getBank())) {
+          continue;
+        }
         if (!isEvent(receipt)) {
           throw new InvalidDataException(
               "an event is not an applied transfer of bank " + position.getBank());
@@ -172,20 +175,25 @@ public final class FeedVerifier {
     List<ReversalProof> reversals = new ArrayList<>();
     int lastLeafIndex = reversedLeafIndexes.getOrDefault(key, -1);
     for (Receipt displaced : verifyReceipts(block.getReceipts(), blockProof)) {
+      boolean isOwnEntry =
+          Ids.getGatewayBank(displaced.content().gatewayId()) == position.getBank();
+      Receipt current = currentReceipts.get(displaced.content().getKey());
+      ReversalProof reversal = new ReversalProof(displaced, displacement, proofs, current);
+      // All else that this verifies is the same for the block's receipts.
+      if (verifiedProofs.add(blockProof)) {
+        reversal.verify(history);
+      }
+      if (UnknownOperations.isSkippable(displaced, position.getBank()) && !isOwnEntry) {
+        continue;
+      }
       InvalidDataException.require(
           isTransferOfBank(displaced)
-              || Ids.getGatewayBank(displaced.content().gatewayId()) == position.getBank()
+              || isOwnEntry
               || (mode == FeedMode.WITH_OPENINGS
                   && AccountOpening.isOfBank(
                       displaced.content().operation(), displaced.outcome(), position.getBank())),
           "a reversal is not of an entry of bank %d",
           position.getBank());
-      Receipt current = currentReceipts.get(displaced.content().getKey());
-      ReversalProof reversal = new ReversalProof(displaced, displacement, proofs, current);
-      // All else that these verify is the same for the block's receipts.
-      if (verifiedProofs.add(blockProof)) {
-        reversal.verify(history);
-      }
       if (current != null && verifiedProofs.add(current.blockProof())) {
         reversal.verifyCurrentReceipt(history);
         requireSurvivingReceipt(current, history);

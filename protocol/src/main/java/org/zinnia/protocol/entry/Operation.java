@@ -43,6 +43,12 @@ public sealed interface Operation extends Encodable {
   int APPROVE_ACCOUNT_LIMIT = 19;
 
   /**
+   * The codes from this one on are reserved for later operations that change balances. The body of
+   * each begins with the ids of the two accounts, so that an older client knows whom it concerns.
+   */
+  int FIRST_BALANCE_CODE = 128;
+
+  /**
    * Moves {@code amount} minor units. A repayment reuses the {@code reference}.
    *
    * @param notAfterMillis if not null, no block with a later time executes the transfer
