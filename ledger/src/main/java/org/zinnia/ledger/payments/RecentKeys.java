@@ -153,6 +153,7 @@ public final class RecentKeys {
         break;
       }
       if (segment.mayHaveKey(hash) && findHeight(segment, hash, batch, index, kind) > height) {
+        searchedSegmentCount = Math.max(searchedSegmentCount, count + 1);
         return true;
       }
       count++;
