@@ -84,3 +84,7 @@ Key tables of 240 KiB would save an estimated 15%, for 770 MB of heap and five t
 ## Does a fork at 60,000 and at 300,000 a second recover with signed groups and payment ids?
 
 Each side must fetch the other's branch over its own links, and 31 machines must hold millions of receipts that are not final.
+
+## Do slow hosts still collapse the log, once a catch-up takes only spare uplink?
+
+Only separate machines have separate uplinks. The same machines also run the forks again, 200 million accounts and an upgrade.
