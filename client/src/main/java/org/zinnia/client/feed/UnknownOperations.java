@@ -21,10 +21,11 @@ final class UnknownOperations {
     }
     ByteBuffer bytes = ByteBuffer.wrap(unknown.encode());
     int code = Byte.toUnsignedInt(bytes.get());
+    int firstBank = Ids.getAccountBank(bytes.getLong());
+    int secondBank = Ids.getAccountBank(bytes.getLong());
     if (receipt.outcome() == Outcome.APPLIED
         && code >= Operation.FIRST_BALANCE_CODE
-        && (Ids.getAccountBank(bytes.getLong()) == bank
-            || Ids.getAccountBank(bytes.getLong()) == bank)) {
+        && (firstBank == bank || secondBank == bank)) {
       throw new UnknownOperationException(code, receipt.blockProof().header().height(), bank);
     }
     return true;
