@@ -29,6 +29,9 @@ final class SignatureQueue {
   /** Smaller tasks wait for more, because each task wakes threads and evicts their caches. */
   private static final int MINIMUM_TASK_COST = 512;
 
+  /** While proposed batches wait, overdue ones get this fraction of their checks. */
+  private static final int OVERDUE_DIVISOR = 4;
+
   private static final class Origin {
     /**
      * A correct replica has acknowledged these, so a faulty origin's others must not delay them.
@@ -57,6 +60,7 @@ final class SignatureQueue {
   private final Map<Integer, Origin> origins = new TreeMap<>();
   private long virtualTime;
   private int queuedCost;
+  private int overdueCredit;
   private int taskCount;
   private long deadlineMillis = Long.MAX_VALUE;
 
@@ -144,7 +148,7 @@ final class SignatureQueue {
   private List<PooledBatch> selectBatches() {
     List<PooledBatch> selected = new ArrayList<>();
     for (int cost = 0; cost < TASK_COST && queuedCost > 0; ) {
-      PooledBatch pooled = proposed.isEmpty() ? selectFairBatch() : proposed.getFirst();
+      PooledBatch pooled = proposed.isEmpty() ? selectFairBatch() : selectUrgentBatch();
       if (pooled == null) {
         break;
       }
@@ -189,6 +193,34 @@ final class SignatureQueue {
       pooled.isInCheck = false;
       onChecked.accept(pooled);
     }
+  }
+
+  /**
+   * Returns a proposed batch, or an overdue one of a light origin. A leader takes the latter only
+   * once it is due, so its origin would starve while the proposed batches take all checks.
+   */
+  private PooledBatch selectUrgentBatch() {
+    Origin oldest = null;
+    long oldestMillis = context.getTimeMillis() - context.getTimeouts().getResendMillis();
+    for (Origin origin : origins.values()) {
+      if (overdueCredit > 0
+          && !origin.isEmpty()
+          && origin.getNextBatch().arrivalMillis < oldestMillis
+          && isWithinAllowance(origin)) {
+        oldest = origin;
+        oldestMillis = origin.getNextBatch().arrivalMillis;
+      }
+    }
+    if (oldest == null) {
+      PooledBatch first = proposed.getFirst();
+      overdueCredit =
+          Math.min(TASK_COST, overdueCredit + Math.ceilDiv(first.cost, OVERDUE_DIVISOR));
+      return first;
+    }
+    PooledBatch overdue = oldest.getNextBatch();
+    overdueCredit -= overdue.cost;
+    oldest.virtualTime += overdue.cost;
+    return overdue;
   }
 
   /** Returns null if only heavy origins wait, and the limiter permits none. */

@@ -3,6 +3,7 @@ package org.zinnia.simulator.faultcases;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -86,6 +87,38 @@ class OverloadTest {
     assertThat(script.getHost(LEADERS[1]).getReplica().getSubmissionCapacity())
         .isGreaterThan(4_096);
     assertThat(script.getHost(LEADERS[0]).getSignatureCheckCount()).isGreaterThan(32 * 256);
+  }
+
+  /** The leader takes that batch only once it is due, for which the voters must check it. */
+  @Test
+  void checksAnOverdueBatchWhileProposedBatchesTakeAllChecks() {
+    startCluster();
+    script.getHost(LEADERS[0]).setSignaturesPerSecond(10 * SIGNATURES_PER_SECOND);
+    BankSet voters = script.getBanks().subtract(BankSet.of(LEADERS[0]));
+    int originCount = SIGNATURES_PER_SECOND * INTERVAL_MILLIS / 1_000 / 4;
+    // This puts the origin last in the fair queues, which do not count the proposed batches.
+    runLoad(2_000, SIGNATURES_PER_SECOND / 2, LEADERS[6]);
+
+    for (int step = 0; step < 60; step++) {
+      for (int origin : Arrays.copyOf(LEADERS, 5)) {
+        Batch batch = Forgery.createJunkBatch(0, origin, originCount * (step < 8 ? 2 : 1), nonce++);
+        script.getHost(origin).callReplica(replica -> replica.submitBatch(batch));
+      }
+      if (step == 15) {
+        script.injectMessage(
+            LEADERS[6],
+            voters,
+            new BatchMessage(Forgery.createJunkBatch(0, LEADERS[6], 33, nonce++)));
+      }
+      script.simulation.runFor(INTERVAL_MILLIS);
+    }
+
+    MemoryDisk disk = script.getHost(LEADERS[0]).getDisk();
+    assertThat(
+            LongStream.rangeClosed(1, script.getHeight(LEADERS[0]))
+                .boxed()
+                .flatMap(height -> disk.getCommittedBlock(height).batches().stream()))
+        .anyMatch(batch -> batch.getEntryCount() == 33);
   }
 
   @Test
