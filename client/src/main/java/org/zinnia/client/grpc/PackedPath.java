@@ -1,8 +1,10 @@
 package org.zinnia.client.grpc;
 
 import java.util.AbstractList;
+import java.util.List;
 import java.util.Objects;
 import java.util.RandomAccess;
+import org.zinnia.protocol.codec.ByteWriter;
 import org.zinnia.protocol.codec.InvalidDataException;
 import org.zinnia.protocol.hash.Digest;
 import org.zinnia.protocol.hash.Merkle;
@@ -17,6 +19,14 @@ final class PackedPath extends AbstractList<Digest> implements RandomAccess {
       throw new InvalidDataException("a Merkle path cannot have " + hashes.length + " bytes");
     }
     this.hashes = hashes;
+  }
+
+  static PackedPath copyOf(List<Digest> path) {
+    ByteWriter hashes = new ByteWriter(path.size() * Digest.LENGTH);
+    for (int index = 0, size = path.size(); index < size; index++) {
+      hashes.write(path.get(index));
+    }
+    return new PackedPath(hashes.toBytes());
   }
 
   @Override

@@ -103,8 +103,9 @@ public final class PackedResults {
                 contents[index], outcomes[index], leafIndexes[index], tree.getPath(index), proof));
       }
     }
-    // A replica must not make each receipt retain the nodes of a whole block.
-    if (2 * receipts.size() < count) {
+    // Receipts wait for finality, so few of them must not retain a tree that exceeds their paths.
+    int nodeCount = 2 * (count + block.getMultiproof().size() / Digest.LENGTH);
+    if (receipts.size() * tree.getPath(0).size() < nodeCount) {
       receipts.replaceAll(PackedResults::copyPath);
     }
     return receipts;
@@ -115,7 +116,7 @@ public final class PackedResults {
         receipt.content(),
         receipt.outcome(),
         receipt.leafIndex(),
-        List.copyOf(receipt.resultsPath()),
+        PackedPath.copyOf(receipt.resultsPath()),
         receipt.blockProof());
   }
 }
