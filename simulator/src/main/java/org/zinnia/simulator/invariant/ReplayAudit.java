@@ -192,6 +192,11 @@ final class ReplayAudit implements BlockSource {
               case Operation.RotateAdminKey _ -> true;
               default ->
                   !lacksAuthority(saved, current)
+                      || (current == null
+                          && isMadeReadOnly(
+                              saved.content.gatewayId(),
+                              segment.forkHeight(),
+                              decision.findAttestedHeight()))
                       || hasWithdrawal(
                           saved.content.gatewayId(),
                           current,
@@ -255,6 +260,18 @@ final class ReplayAudit implements BlockSource {
                       && Ids.getGatewayIndex(gatewayId) != 0;
               default -> false;
             });
+  }
+
+  /** A replay skips a gateway's entries if its last limits between the two heights say so. */
+  private boolean isMadeReadOnly(int gatewayId, long forkHeight, long attestedHeight) {
+    return streamApplied(forkHeight, attestedHeight)
+        .map(EntryContent::operation)
+        .filter(Operation.LimitGateway.class::isInstance)
+        .map(Operation.LimitGateway.class::cast)
+        .filter(limit -> limit.gatewayId() == gatewayId)
+        .reduce((_, later) -> later)
+        .filter(limit -> limit.limits().role() == GatewayLimits.Role.READ_ONLY)
+        .isPresent();
   }
 
   private boolean hasApplied(long startHeight, long endHeight, Predicate<EntryContent> condition) {
