@@ -12,6 +12,7 @@ import java.util.Map;
 import java.util.NavigableSet;
 import java.util.Objects;
 import java.util.Set;
+import java.util.function.Consumer;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -43,12 +44,22 @@ public final class Backup {
 
   private Backup() {}
 
-  /** Backs up a running or stopped replica, with everything that it had synced at the call. */
   public static Summary create(
       Path dataDirectory, @Nullable ArchiveLocation archive, Path backupDirectory)
       throws IOException {
+    return create(dataDirectory, archive, backupDirectory, _ -> {});
+  }
+
+  /** Backs up a running or stopped replica, with everything that it had synced at the call. */
+  public static Summary create(
+      Path dataDirectory,
+      @Nullable ArchiveLocation archive,
+      Path backupDirectory,
+      Consumer<Progress> progress)
+      throws IOException {
     DataDirectory backup = new DataDirectory(backupDirectory);
-    for (int segment : copyDirectory(new DataDirectory(dataDirectory), archive, backup, null, 0)) {
+    for (int segment :
+        copyDirectory(new DataDirectory(dataDirectory), archive, backup, null, 0, progress)) {
       // The object store can have failed between the check of the source and the download.
       if (!isSegmentRepaired(backup, createSegmentFiles(backup, null), segment)) {
         throw new IOException(
@@ -64,23 +75,28 @@ public final class Backup {
     return summarizeFiles(backup);
   }
 
-  /** Reads every file. Throws an exception that names the first missing or corrupt one. */
   public static Summary verify(Path backupDirectory) throws IOException {
+    return verify(backupDirectory, _ -> {});
+  }
+
+  /** Reads every file. Throws an exception that names the first missing or corrupt one. */
+  public static Summary verify(Path backupDirectory, Consumer<Progress> progress)
+      throws IOException {
     DataDirectory backup = new DataDirectory(backupDirectory);
     if (!isBackup(backupDirectory)) {
       throw new IOException(backup.root() + " is not a complete backup: it has no MANIFEST file");
     }
     try {
       requireWholeLog(backup);
-      verifyFiles(backup);
+      verifyFiles(backup, progress);
     } catch (InvalidDataException exception) {
       throw new IOException(exception.getMessage(), exception);
     }
     return summarizeFiles(backup);
   }
 
-  private static void verifyFiles(DataDirectory backup) throws IOException {
-
+  private static void verifyFiles(DataDirectory backup, Consumer<Progress> progress)
+      throws IOException {
     SequenceFiles sequences =
         new SequenceFiles(backup.getIndexDirectory(), createSegmentFiles(backup, null));
     for (Path path : listTables(backup)) {
@@ -88,7 +104,8 @@ public final class Backup {
         sequences.verifyPages(table);
       }
     }
-    SegmentVerifier.verifySegments(backup, DISK);
+    SegmentVerifier.verifySegments(backup, DISK, progress);
+    progress.accept(new Progress("Checking the payment index and the snapshots", 0, 0));
     RunFiles.verifyFiles(DISK, backup.getPaymentDirectory());
     for (Path path : SnapshotFiles.listSnapshots(backup.getSnapshotDirectory())) {
       try {
@@ -120,7 +137,16 @@ public final class Backup {
    * {@link FileChainStore#sealSegment} on the source first to share the whole log.
    */
   public static void cloneDirectory(Path source, Path target) throws IOException {
-    copyDirectory(new DataDirectory(source), null, new DataDirectory(target), null, 0);
+    copyDirectory(new DataDirectory(source), null, new DataDirectory(target), null, 0, _ -> {});
+  }
+
+  public static void restore(
+      Path backupDirectory,
+      Path dataDirectory,
+      @Nullable ArchiveLocation archive,
+      int retainedSegmentCount)
+      throws IOException {
+    restore(backupDirectory, dataDirectory, archive, retainedSegmentCount, _ -> {});
   }
 
   /**
@@ -132,7 +158,8 @@ public final class Backup {
       Path backupDirectory,
       Path dataDirectory,
       @Nullable ArchiveLocation archive,
-      int retainedSegmentCount)
+      int retainedSegmentCount,
+      Consumer<Progress> progress)
       throws IOException {
     if (archive instanceof ArchiveLocation.Directory(Path directory)) {
       requireEmptyDirectory(directory);
@@ -142,7 +169,8 @@ public final class Backup {
         null,
         new DataDirectory(dataDirectory),
         archive,
-        retainedSegmentCount);
+        retainedSegmentCount,
+        progress);
   }
 
   /** At most one of the two directories has an archive. Returns the partly copied segments. */
@@ -151,7 +179,8 @@ public final class Backup {
       @Nullable ArchiveLocation sourceArchive,
       DataDirectory target,
       @Nullable ArchiveLocation targetArchive,
-      int retainedSegmentCount)
+      int retainedSegmentCount,
+      Consumer<Progress> progress)
       throws IOException {
     Digest chainId = source.readChainId();
     requireEmptyDirectory(target.root());
@@ -168,6 +197,7 @@ public final class Backup {
     }
     // Snapshots and tables come first: each exists only after the files that it depends on are
     // durable.
+    progress.accept(new Progress("Copying the indexes and the snapshots", 0, 0));
     linkDerivedFiles(source, target);
     SequenceFiles sequences = new SequenceFiles(source.getIndexDirectory(), sourceFiles);
     List<Path> paths = new ArrayList<>(sequences.listFiles());
@@ -197,7 +227,9 @@ public final class Backup {
               (long) retainedSegmentCount * StoreOptions.DEFAULTS.segmentBytes()));
     }
     List<Integer> partialSegments = new ArrayList<>();
-    for (Path path : paths) {
+    for (int index = 0; index < paths.size(); index++) {
+      progress.accept(new Progress("Copying segments", index, paths.size()));
+      Path path = paths.get(index);
       Path targetPath = target.root().resolve(source.root().relativize(path));
       if (archivedPaths.contains(path)) {
         targetFiles.archive().importFile(path, targetPath);

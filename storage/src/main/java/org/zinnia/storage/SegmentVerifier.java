@@ -6,6 +6,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.NavigableSet;
 import java.util.TreeMap;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import org.zinnia.protocol.chain.BlockId;
 import org.zinnia.storage.archive.Archive;
@@ -34,11 +35,13 @@ final class SegmentVerifier {
         : "backup " + backup.root() + " is corrupt in " + scanner.describePosition();
   }
 
-  static void verifySegments(DataDirectory backup, Disk disk) throws IOException {
+  static void verifySegments(DataDirectory backup, Disk disk, Consumer<Progress> progress)
+      throws IOException {
     SegmentFiles files = new SegmentFiles(new Archive(disk, null), backup.getLogDirectory());
     NavigableSet<Integer> segments = files.listSegments();
     Map<Integer, Boolean> hasOnlyDamagedBlocks = new TreeMap<>();
     for (int segment : segments.headSet(segments.last())) {
+      progress.accept(new Progress("Checking segments", segment, segments.last()));
       SegmentScanner scanner = new SegmentScanner(files, segment, true);
       scanner.skipRecords();
       if (!scanner.isAtEndMarker() || scanner.getSkippedBlockCount() > 0) {

@@ -8,6 +8,7 @@ import java.util.Objects;
 import org.zinnia.cli.base.BaseCommand;
 import org.zinnia.cli.base.CommandException;
 import org.zinnia.cli.base.ExitCodes;
+import org.zinnia.cli.base.ProgressDisplay;
 import org.zinnia.cli.base.ThrottledProgress;
 import org.zinnia.cli.option.LogOptions;
 import org.zinnia.cli.option.OperatorOptions;
@@ -155,7 +156,7 @@ public final class IncidentCommand extends BaseCommand {
         throws IOException {
       try {
         return new BundleExporter(chain, id)
-            .writeBundle(output.getOutput(), new ThrottledProgress(this::printProgress));
+            .writeBundle(output.getOutput(), new ProgressDisplay(this::printProgress));
       } catch (InvalidDataException exception) {
         requireFollower(chain, exception);
         throw exception;

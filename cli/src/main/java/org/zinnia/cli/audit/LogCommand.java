@@ -11,7 +11,7 @@ import org.jspecify.annotations.Nullable;
 import org.zinnia.cli.base.BaseCommand;
 import org.zinnia.cli.base.CommandException;
 import org.zinnia.cli.base.ExitCodes;
-import org.zinnia.cli.base.ThrottledProgress;
+import org.zinnia.cli.base.ProgressDisplay;
 import org.zinnia.cli.csv.CsvFile;
 import org.zinnia.cli.option.LogOptions;
 import org.zinnia.history.audit.LogComparison;
@@ -27,6 +27,7 @@ import org.zinnia.protocol.entry.Ids;
 import org.zinnia.protocol.entry.Outcome;
 import org.zinnia.protocol.epoch.BlockVerdict;
 import org.zinnia.storage.FileChainStore;
+import org.zinnia.storage.Progress;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
@@ -89,10 +90,12 @@ public final class LogCommand extends BaseCommand {
             tipHeight);
         requireHistory(chain, firstHeight);
         LogFinality finality = LogFinality.computeFinality(chain);
-        ThrottledProgress progress = new ThrottledProgress(this::printProgress);
+        ProgressDisplay progress = new ProgressDisplay(this::printProgress);
         for (long height = firstHeight; height <= endHeight; height++) {
           writeEntries(chain.readCommittedBlock(height), finality.getVerdict(height), output);
-          progress.accept("Height " + height + " of " + endHeight);
+          progress.accept(
+              new Progress(
+                  "Exporting blocks", height - firstHeight + 1, endHeight - firstHeight + 1));
         }
         output.publishFile();
         printResult(
@@ -147,15 +150,10 @@ public final class LogCommand extends BaseCommand {
 
     @Override
     public Integer call() throws IOException {
-      try (StoredChain chain = log.openVerifiedChain()) {
+      ProgressDisplay progress = new ProgressDisplay(this::printProgress);
+      try (StoredChain chain = log.openVerifiedChain(progress)) {
         requireHistory(chain, 0);
-        ThrottledProgress progress = new ThrottledProgress(this::printProgress);
-        long tipHeight = chain.findCertifiedHeight();
-        LogVerifier.Result result =
-            LogVerifier.verifyLog(
-                chain,
-                scratchRoot,
-                height -> progress.accept("Height " + height + " of " + tipHeight));
+        LogVerifier.Result result = LogVerifier.verifyLog(chain, scratchRoot, progress);
         printResult(
             createObject()
                 .put("valid", true)

@@ -9,6 +9,7 @@ import java.util.Objects;
 import org.zinnia.cli.base.BaseCommand;
 import org.zinnia.cli.base.CommandException;
 import org.zinnia.cli.base.ExitCodes;
+import org.zinnia.cli.base.ProgressDisplay;
 import org.zinnia.cli.option.ConfigOption;
 import org.zinnia.cli.option.LogOptions;
 import org.zinnia.history.audit.StoredChain;
@@ -69,7 +70,7 @@ public final class BackupCommand extends BaseCommand {
 
     final Backup.Summary verifyBackup() throws IOException {
       printProgress("Reading every file of " + directory.toRealPath());
-      return LogOptions.verifyBackup(directory);
+      return LogOptions.verifyBackup(directory, new ProgressDisplay(this::printProgress));
     }
   }
 
@@ -116,7 +117,12 @@ public final class BackupCommand extends BaseCommand {
     boolean runCommand() throws IOException {
       NodeConfig config = node.readConfig();
       printProgress("Copying " + config.dataDirectory());
-      Backup.Summary summary = Backup.create(config.dataDirectory(), config.archive(), directory);
+      Backup.Summary summary =
+          Backup.create(
+              config.dataDirectory(),
+              config.archive(),
+              directory,
+              new ProgressDisplay(this::printProgress));
       if (!skipsVerification) {
         verifyBackup();
       }
@@ -181,7 +187,11 @@ public final class BackupCommand extends BaseCommand {
         chain.loadAuthenticSnapshot();
       }
       Backup.restore(
-          directory, config.dataDirectory(), config.archive(), config.retainedSegmentCount());
+          directory,
+          config.dataDirectory(),
+          config.archive(),
+          config.retainedSegmentCount(),
+          new ProgressDisplay(this::printProgress));
       printSummary(
           "Restored",
           summary,

@@ -8,6 +8,7 @@ import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import org.zinnia.cli.base.CommandException;
 import org.zinnia.cli.base.ExitCodes;
@@ -20,6 +21,7 @@ import org.zinnia.protocol.document.Documents;
 import org.zinnia.protocol.document.KeyFiles;
 import org.zinnia.protocol.epoch.EpochHistory;
 import org.zinnia.storage.Backup;
+import org.zinnia.storage.Progress;
 import picocli.CommandLine.Option;
 
 /** The options that name a stored log: a node's, running or stopped, or a backup. */
@@ -52,9 +54,10 @@ public final class LogOptions {
   }
 
   /** A backup that cannot be read completely is invalid, whatever the cause. */
-  public static Backup.Summary verifyBackup(Path directory) throws IOException {
+  public static Backup.Summary verifyBackup(Path directory, Consumer<Progress> progress)
+      throws IOException {
     try {
-      return Backup.verify(directory);
+      return Backup.verify(directory, progress);
     } catch (AccessDeniedException exception) {
       throw exception;
     } catch (IOException | UncheckedIOException exception) {
@@ -63,9 +66,9 @@ public final class LogOptions {
   }
 
   /** Like {@link #openChain}, but first checks every file of a backup. */
-  public StoredChain openVerifiedChain() throws IOException {
+  public StoredChain openVerifiedChain(Consumer<Progress> progress) throws IOException {
     if (dataDirectory != null && Backup.isBackup(dataDirectory)) {
-      verifyBackup(dataDirectory);
+      verifyBackup(dataDirectory, progress);
     }
     return openChain();
   }

@@ -33,6 +33,7 @@ import org.zinnia.protocol.epoch.DisplacedSegment;
 import org.zinnia.protocol.epoch.EpochHistory;
 import org.zinnia.protocol.hash.Digest;
 import org.zinnia.protocol.hash.MerkleFrontier;
+import org.zinnia.storage.Progress;
 
 /** Writes everything that {@link BundleVerifier} needs to recompute one incident. */
 public final class BundleExporter {
@@ -74,26 +75,28 @@ public final class BundleExporter {
             });
   }
 
-  /** {@code progress} receives a description of the current step. */
-  public Result writeBundle(OutputStream output, Consumer<String> progress) throws IOException {
-    progress.accept("Computing the state of the last checkpoint");
+  public Result writeBundle(OutputStream output, Consumer<Progress> progress) throws IOException {
+    progress.accept(new Progress("Computing the state of the last checkpoint", 0, 0));
     CertifiedSnapshot checkpoint = chain.computeCheckpoint();
     IncidentSummary summary =
         IncidentAnalysis.computeSummary(
             scope,
             store,
             IncidentAnalysis.selectState(checkpoint, history),
-            entryCount -> progress.accept("Examined " + entryCount + " displaced entries"),
+            entryCount ->
+                progress.accept(new Progress("Examining displaced entries", entryCount, 0)),
             _ -> {});
     BundleFile.Writer writer = new BundleFile.Writer(output);
     writer.writeFrame(BundleFile.FrameType.MANIFEST, createManifest(summary, checkpoint).format());
+    long blockCount = scope.end().height() - firstHeight + 1 + displacedIds.size();
+    long writtenCount = 0;
     for (long height = firstHeight; height <= scope.end().height(); height++) {
-      progress.accept("Writing the surviving block at height " + height);
+      progress.accept(new Progress("Writing blocks", writtenCount++, blockCount));
       writer.writeFrame(
           BundleFile.FrameType.SURVIVING_BLOCK, chain.readCommittedBlock(height).encode());
     }
     for (BlockId id : displacedIds) {
-      progress.accept("Writing the displaced block at height " + id.height());
+      progress.accept(new Progress("Writing blocks", writtenCount++, blockCount));
       writer.writeFrame(
           BundleFile.FrameType.DISPLACED_BLOCK,
           requireStored(store.getBlock(id), id.height()).encode());

@@ -89,6 +89,11 @@ public final class ChainChecker {
   /** Returns the id of {@code block}, or throws unless it is valid and extends the previous one. */
   BlockId appendBlock(FullBlock block) {
     verifyBlock(block, history);
+    return appendVerifiedBlock(block);
+  }
+
+  /** The same for a block that has passed {@link #verifyBlock}. */
+  BlockId appendVerifiedBlock(FullBlock block) {
     BlockHeader header = block.getHeader();
     InvalidDataException.require(
         previous == null

@@ -5,7 +5,7 @@ import java.io.UncheckedIOException;
 import java.nio.file.Path;
 import java.util.Arrays;
 import java.util.List;
-import java.util.function.LongConsumer;
+import java.util.function.Consumer;
 import java.util.stream.Stream;
 import org.zinnia.consensus.api.Branch;
 import org.zinnia.consensus.api.CertifiedSnapshot;
@@ -20,6 +20,7 @@ import org.zinnia.protocol.chain.StatementKind;
 import org.zinnia.protocol.codec.InvalidDataException;
 import org.zinnia.protocol.epoch.EpochHistory;
 import org.zinnia.protocol.hash.MerkleFrontier;
+import org.zinnia.storage.Progress;
 
 /**
  * Executes a stored log from the genesis, and checks every signature, outcome and certificate. It
@@ -45,7 +46,7 @@ public final class LogVerifier {
   private LogVerifier() {}
 
   /** Builds its index in the default temporary directory. */
-  public static Result verifyLog(StoredChain chain, LongConsumer progress) {
+  public static Result verifyLog(StoredChain chain, Consumer<Progress> progress) {
     return verifyLog(chain, Path.of(System.getProperty("java.io.tmpdir")), progress);
   }
 
@@ -53,19 +54,24 @@ public final class LogVerifier {
    * Throws {@link InvalidDataException} for the first fault.
    *
    * @param scratchRoot holds the payment index during the call
-   * @param progress receives heights
    */
-  public static Result verifyLog(StoredChain chain, Path scratchRoot, LongConsumer progress) {
+  public static Result verifyLog(StoredChain chain, Path scratchRoot, Consumer<Progress> progress) {
     Ledger ledger = Ledger.fromGenesis(chain.history().getGenesis(), chain.history().getVerifier());
-    try (ScratchPaymentIndex index = new ScratchPaymentIndex(scratchRoot, chain.store(), ledger)) {
-      return verifyBlocks(chain, ledger, index, progress);
+    try (ScratchPaymentIndex index = new ScratchPaymentIndex(scratchRoot, chain.store(), ledger);
+        BlockPipeline blocks =
+            new BlockPipeline(chain, ledger.getGatewayKeys(), chain.findCertifiedHeight())) {
+      return verifyBlocks(chain, blocks, ledger, index, progress);
     } catch (IOException exception) {
       throw new UncheckedIOException(exception);
     }
   }
 
   private static Result verifyBlocks(
-      StoredChain chain, Ledger ledger, ScratchPaymentIndex index, LongConsumer progress) {
+      StoredChain chain,
+      BlockPipeline blocks,
+      Ledger ledger,
+      ScratchPaymentIndex index,
+      Consumer<Progress> progress) {
     EpochHistory history = chain.history();
     Certificate committed = chain.findCommitCertificate();
     if (committed != null) {
@@ -94,9 +100,12 @@ public final class LogVerifier {
     long contentOnlyCount = 0;
     DisplacedBranchVerifier displaced = new DisplacedBranchVerifier(chain);
     displaced.verifyBranches(ledger);
+    BlockId tipId = chain.store().getCommittedId(tipHeight);
+    BlockHeader tip = tipId == null ? null : chain.store().getHeader(tipId);
+    long entryCount = tip == null ? 0 : tip.entryCount();
     for (long height = 1; height <= tipHeight; height++) {
-      block = chain.readCommittedBlock(height);
-      id = checker.appendBlock(block);
+      block = blocks.takeBlock();
+      id = checker.appendVerifiedBlock(block);
       InvalidDataException.require(
           Branch.isCommitted(chain.store(), id),
           "the block at height %d is stored under another hash",
@@ -111,7 +120,8 @@ public final class LogVerifier {
         }
       }
       displaced.verifyBranches(ledger);
-      progress.accept(height);
+      progress.accept(
+          new Progress("Verifying entries", block.getHeader().entryCount(), entryCount));
     }
     chain.beginEpochs(ledger);
     InvalidDataException.require(
