@@ -43,6 +43,9 @@ public record SnapshotContent(
   /** One thread hashes so many pages in a third of a second. */
   static final int MINIMUM_PARALLEL_PAGE_COUNT = 1 << 16;
 
+  /** The same for loading, which a replica waits for while its other cores are idle. */
+  private static final int MINIMUM_PARALLEL_LOAD_COUNT = 1 << 12;
+
   private static final int FORMAT_VERSION = AccountProof.Page.FORMAT_VERSION;
   private static final int HEADER_TYPE = 1;
   private static final int PAYMENTS_TYPE = 6;
@@ -155,7 +158,7 @@ public record SnapshotContent(
   private static List<AccountPage> decodePages(ChunkMerger source, Header header) {
     Stream<AccountProof.Page> chunks = source.streamPages(header.pageCount);
     List<AccountPage> pages =
-        header.pageCount < MINIMUM_PARALLEL_PAGE_COUNT
+        header.pageCount < MINIMUM_PARALLEL_LOAD_COUNT
             ? chunks.map(AccountPage::fromChunk).toList()
             : chunks.parallel().map(SnapshotContent::createHashedPage).toList();
     InvalidDataException.require(pages.size() == header.pageCount, "snapshot lacks a chunk");
