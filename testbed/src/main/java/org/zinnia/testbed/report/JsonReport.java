@@ -71,14 +71,7 @@ public final class JsonReport {
         traffic.getInteractiveLatencies(),
         result.input().shape().getAllBanks());
     json.put("bulk_completion_s", roundFigure(traffic.findBulkCompletionSeconds()));
-    ObjectNode banks = json.putObject("latency_ms_by_bank");
-    for (int bank : result.input().shape().getAllBanks().toArray()) {
-      banks
-          .putObject(Integer.toString(bank))
-          .put("count", saved.getCount(bank))
-          .put("p50", roundFigure(saved.getMillis(bank, 50)))
-          .put("p99", roundFigure(saved.getMillis(bank, 99)));
-    }
+    addBankLatencies(json, result, saved);
     json.put(
         "non_final_count", Math.max(0, saved.getCount() - traffic.getFinalLatencies().getCount()));
     json.put("longest_stall_s", traffic.findLongestStallSeconds(0, Long.MAX_VALUE));
@@ -101,6 +94,17 @@ public final class JsonReport {
     }
   }
 
+  private static void addBankLatencies(ObjectNode json, CheckResult result, BankLatencies saved) {
+    ObjectNode banks = json.putObject("latency_ms_by_bank");
+    for (int bank : result.input().shape().getAllBanks().toArray()) {
+      banks
+          .putObject(Integer.toString(bank))
+          .put("count", saved.getCount(bank))
+          .put("p50", roundFigure(saved.getMillis(bank, 50)))
+          .put("p99", roundFigure(saved.getMillis(bank, 99)));
+    }
+  }
+
   private static void addPhase(ObjectNode json, CheckResult result, RunPhase phase) {
     TrafficFigures traffic = result.traffic();
     json.put("name", phase.name())
@@ -114,6 +118,7 @@ public final class JsonReport {
         .put("replica_cpu_cores", roundFigure(phase.computeReplicaCores(result)))
         .put("max_rss_bytes", phase.findPeakResidentBytes(result));
     addLatencies(json, result.input(), phase.savedLatencies(), phase.finalLatencies());
+    addBankLatencies(json, result, phase.savedLatencies());
     ArrayNode leaders = json.putArray("leaders");
     for (StatusSample sample : phase.listLeaders(result)) {
       leaders
