@@ -24,7 +24,11 @@ import org.zinnia.protocol.entry.Batch;
 import org.zinnia.protocol.entry.Entry;
 import org.zinnia.storage.signer.FileSignerStore;
 
-/** Measures the store with blocks of the peak load. docs/storage.md has the commands. */
+/**
+ * Measures the store with blocks of the peak load. {@code peak DIRECTORY SECONDS} acts as one
+ * replica, {@code fill DIRECTORY BYTES} appends blocks, and {@code read DIRECTORY} times the start
+ * and random lookups.
+ */
 public final class StorageBenchmark {
   private static final int ENTRY_COUNT = 1500;
   private static final int GATEWAY_COUNT = 4000;
