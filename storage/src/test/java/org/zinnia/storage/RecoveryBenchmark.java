@@ -157,8 +157,10 @@ public final class RecoveryBenchmark {
     winnerIds.forEach(id -> measureStep("execute", () -> executeBlock(ledger, store.getBlock(id))));
     ReplayPreparation index = measureStep("index", () -> buildIndex(store, variant));
     store.rollBack(PREFIX_BLOCK_COUNT);
+    long commitStartNanos = System.nanoTime();
     winnerIds.forEach(
         id -> measureAction("commit", () -> store.commitBlock(id, store.getBlock(id))));
+    long commitMillis = (System.nanoTime() - commitStartNanos) / 1_000_000;
     store.getPayments().awaitIdle();
     if (!ledger.canDecideIds()) {
       ledger.setIndexedHeight(ledger.getHeight());
@@ -172,8 +174,9 @@ public final class RecoveryBenchmark {
     System.out.print(variant + ": ");
     nanosByStep.forEach((step, nanos) -> System.out.printf("%s %d, ", step, nanos / 1_000_000));
     System.out.printf(
-        "total %d ms; %d replayed, state %s%n",
+        "total %d ms; elapsed in commit %d ms; %d replayed, state %s%n",
         nanosByStep.values().stream().mapToLong(Long::longValue).sum() / 1_000_000,
+        commitMillis,
         replayedCount,
         ledger.takeSnapshot().getStateRoot());
   }

@@ -15,10 +15,13 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 import org.zinnia.storage.disk.FailureLatch;
 
-/** Saves full tables on one thread and runs the builder on another, which a merge can occupy. */
+/** Saves full tables, and runs the builder on another thread, which a merge can occupy. */
 final class IndexThreads {
   private static final Logger LOGGER = LoggerFactory.getLogger(IndexThreads.class);
   private static final int MAXIMUM_UNSAVED_TABLE_COUNT = 4;
+
+  /** The commit of a fork's winner fills tables three times as fast as one thread saves them. */
+  private static final int TABLE_THREAD_COUNT = 3;
 
   /** How often a gap is tried while it waits for a backfill or a repair. */
   private static final long GAP_RETRY_MILLIS = 200;
@@ -29,8 +32,9 @@ final class IndexThreads {
   private final IndexState state;
   private final FailureLatch failures;
   private final Runnable syncLog;
-  private final ExecutorService tableExecutor = createExecutor("storage-payment-table");
-  private final ExecutorService builderExecutor = createExecutor("storage-payment-merge");
+  private final ExecutorService tableExecutor =
+      createExecutor("storage-payment-table", TABLE_THREAD_COUNT);
+  private final ExecutorService builderExecutor = createExecutor("storage-payment-merge", 1);
   private final Semaphore unsavedTablePermits = new Semaphore(MAXIMUM_UNSAVED_TABLE_COUNT);
   private final AtomicBoolean isRunQueued = new AtomicBoolean();
   private final AtomicBoolean isRetryScheduled = new AtomicBoolean();
@@ -49,8 +53,8 @@ final class IndexThreads {
     tableExecutor.execute(
         () -> {
           failures.runBackgroundTask(() -> saveTable(table));
-          unsavedTablePermits.release();
           scheduleBuilder();
+          unsavedTablePermits.release();
         });
   }
 
@@ -72,7 +76,8 @@ final class IndexThreads {
 
   /** Returns once the work that is possible now is done. */
   void awaitIdle() {
-    CompletableFuture.runAsync(() -> {}, tableExecutor).join();
+    unsavedTablePermits.acquireUninterruptibly(MAXIMUM_UNSAVED_TABLE_COUNT);
+    unsavedTablePermits.release(MAXIMUM_UNSAVED_TABLE_COUNT);
     scheduleBuilder();
     CompletableFuture.runAsync(() -> {}, builderExecutor).join();
   }
@@ -127,8 +132,8 @@ final class IndexThreads {
     }
   }
 
-  private static ExecutorService createExecutor(String threadName) {
-    return Executors.newSingleThreadExecutor(
-        Thread.ofPlatform().name(threadName).daemon().factory());
+  private static ExecutorService createExecutor(String threadName, int threadCount) {
+    return Executors.newFixedThreadPool(
+        threadCount, Thread.ofPlatform().name(threadName).daemon().factory());
   }
 }
