@@ -94,6 +94,7 @@ final class Connection extends SimpleChannelInboundHandler<ByteBuf>
             this,
             trialScheduler,
             pacer,
+            PeerDatagramSocket.selectPacketLength(channel),
             MonotonicClock.getMicros());
     stream = new PacketStream(channel, this::onWritable);
     remoteDatagramAddress = replacePort((InetSocketAddress) channel.remoteAddress(), remotePort);

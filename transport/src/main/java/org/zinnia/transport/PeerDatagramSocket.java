@@ -8,12 +8,13 @@ import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.ChannelInitializer;
 import io.netty.channel.ChannelOption;
 import io.netty.channel.EventLoop;
-import io.netty.channel.FixedRecvByteBufAllocator;
 import io.netty.channel.SimpleChannelInboundHandler;
 import io.netty.channel.WriteBufferWaterMark;
 import io.netty.channel.epoll.Epoll;
 import io.netty.channel.epoll.EpollChannelOption;
 import io.netty.channel.epoll.EpollDatagramChannel;
+import io.netty.channel.epoll.EpollSocketChannel;
+import io.netty.channel.epoll.EpollTcpInfo;
 import io.netty.channel.socket.DatagramPacket;
 import io.netty.channel.socket.SocketProtocolFamily;
 import io.netty.channel.unix.Errors;
@@ -26,6 +27,7 @@ import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import org.zinnia.io.ThrottledLog;
 import org.zinnia.transport.datagram.LinkProtocol;
+import org.zinnia.transport.stream.Frames;
 
 /**
  * The UDP socket to one peer. All of a node's sockets share its peer port, and each is connected,
@@ -37,10 +39,12 @@ final class PeerDatagramSocket {
   private static final int SOCKET_BUFFER_BYTES = 212_992;
 
   /** Longer than any valid datagram, so that a truncated one is never valid. */
-  private static final int SLOT_LENGTH = LinkProtocol.MAXIMUM_DATAGRAM_LENGTH + 36;
+  private static final int BUFFER_LENGTH = LinkProtocol.MAXIMUM_DATAGRAM_LENGTH + 36;
 
-  private static final int SLOT_COUNT = 16;
-  private static final int MAXIMUM_DATAGRAMS_PER_POLL = 192;
+  /** TCPI_OPT_TIMESTAMPS of Linux. */
+  private static final int TCP_TIMESTAMPS_FLAG = 1;
+
+  private static final int TCP_TIMESTAMPS_LENGTH = 12;
   private static final WriteBufferWaterMark WATER_MARK =
       new WriteBufferWaterMark(64 << 10, 192 << 10);
 
@@ -62,7 +66,7 @@ final class PeerDatagramSocket {
   private final InetSocketAddress remoteAddress;
   private final Listener listener;
   private final Bootstrap bootstrap;
-  private final byte[] receivedDatagram = new byte[SLOT_LENGTH];
+  private final byte[] receivedDatagram = new byte[BUFFER_LENGTH];
   private @Nullable Channel channel;
   private @Nullable DatagramWriter writer;
 
@@ -88,11 +92,9 @@ final class PeerDatagramSocket {
             .option(ChannelOption.SO_SNDBUF, SOCKET_BUFFER_BYTES)
             .option(ChannelOption.WRITE_BUFFER_WATER_MARK, WATER_MARK)
             // A receive buffer of several slots makes Netty call recvmmsg.
-            .option(EpollChannelOption.MAX_DATAGRAM_PAYLOAD_SIZE, SLOT_LENGTH)
-            .option(
-                ChannelOption.RECVBUF_ALLOCATOR,
-                new FixedRecvByteBufAllocator(SLOT_COUNT * SLOT_LENGTH)
-                    .maxMessagesPerRead(MAXIMUM_DATAGRAMS_PER_POLL))
+            .option(EpollChannelOption.MAX_DATAGRAM_PAYLOAD_SIZE, DatagramSlots.SLOT_LENGTH)
+            .option(ChannelOption.RECVBUF_ALLOCATOR, new DatagramSlots())
+            .option(EpollChannelOption.UDP_GRO, true)
             .handler(
                 new ChannelInitializer<>() {
                   @Override
@@ -101,6 +103,22 @@ final class PeerDatagramSocket {
                     newChannel.pipeline().addLast(new Handler());
                   }
                 });
+  }
+
+  /**
+   * Returns the longest packet that fits the path of the peer's TCP connection. Tunnels lower TCP's
+   * segment size, and a datagram has as many bytes of headers as a segment with timestamps.
+   */
+  static int selectPacketLength(Channel streamChannel) {
+    if (!(streamChannel instanceof EpollSocketChannel epollChannel)) {
+      return Frames.BASE_PACKET_LENGTH;
+    }
+    EpollTcpInfo info = epollChannel.tcpInfo();
+    boolean hasTimestamps = (info.options() & TCP_TIMESTAMPS_FLAG) != 0;
+    return Math.clamp(
+        info.sndMss() - (hasTimestamps ? 0 : TCP_TIMESTAMPS_LENGTH),
+        Frames.BASE_PACKET_LENGTH,
+        Frames.MAXIMUM_PACKET_LENGTH);
   }
 
   /** Opens the socket unless it is open. Does nothing on a system other than Linux. */
@@ -157,7 +175,7 @@ final class PeerDatagramSocket {
     @Override
     protected void channelRead0(ChannelHandlerContext context, DatagramPacket packet) {
       ByteBuf content = packet.content();
-      int length = Math.min(content.readableBytes(), SLOT_LENGTH);
+      int length = Math.min(content.readableBytes(), BUFFER_LENGTH);
       content.readBytes(receivedDatagram, 0, length);
       listener.onDatagram(receivedDatagram, length);
     }

@@ -20,7 +20,7 @@ import org.zinnia.transport.api.LinkStatistics;
  * The argument is the transfers a second of the whole committee. The links to 18 peers lose 0.2%.
  */
 final class GrowthBenchmark {
-  private static final int NODE_COUNT = 31;
+  private static final int SEAT_COUNT = 31;
   private static final int LOSSY_PEER_COUNT = 18;
   private static final double LOSS_RATE = 0.002;
   private static final int ENTRY_LENGTH = 106;
@@ -32,13 +32,13 @@ final class GrowthBenchmark {
 
   public static void main(String[] arguments) throws IOException, InterruptedException {
     int transferRate = Integer.parseInt(arguments[0]);
-    var banks = Stream.generate(TestIdentity::generate).limit(NODE_COUNT).toList();
+    var banks = Stream.generate(TestIdentity::generate).limit(SEAT_COUNT).toList();
     var genesis = TestIdentity.createGenesis("benchmark", banks);
     var loops = NettyTransport.createPollingLoops(THREAD_NAME, 2, Duration.ofMillis(2));
     var node = new TestEndpoint(genesis, banks.getFirst(), null, loops);
     node.lossRate = LOSS_RATE;
     List<TestEndpoint> peers = new ArrayList<>();
-    for (TestIdentity bank : banks.subList(1, NODE_COUNT)) {
+    for (TestIdentity bank : banks.subList(1, SEAT_COUNT)) {
       peers.add(new TestEndpoint(genesis, bank, null, 0));
       peers.getLast().lossRate = peers.size() <= LOSSY_PEER_COUNT ? LOSS_RATE : 0;
     }
@@ -56,7 +56,7 @@ final class GrowthBenchmark {
   private static void startLoad(TestEndpoint sender, Set<PublicKey> receivers, int transferRate) {
     sender.recordsMessages = false;
     sender.sendPeriodically(
-        receivers, Lane.BATCH, transferRate * ENTRY_LENGTH / NODE_COUNT / 25, 40);
+        receivers, Lane.BATCH, transferRate * ENTRY_LENGTH / SEAT_COUNT / 25, 40);
     sender.sendPeriodically(receivers, Lane.CONTROL, 1_040, 25);
     sender.sendPeriodically(receivers, Lane.CONTROL, 5_200, 250);
   }

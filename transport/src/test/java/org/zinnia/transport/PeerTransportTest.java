@@ -69,7 +69,7 @@ class PeerTransportTest {
 
     for (Lane lane : Lane.values()) {
       var messages =
-          Stream.of(1, 1_332, 1_333, 300_000, lane.limitBytes)
+          Stream.of(1, 1_432, 1_433, 300_000, lane.limitBytes)
               .map(PeerTransportTest::createRandomMessage)
               .toList();
       third.sendMessages(first, lane, messages);
@@ -286,7 +286,7 @@ class PeerTransportTest {
     assertThat(second.counters.malformedFrames.sum()).isOne();
     assertThat(second.counters.disconnections.sum()).isZero();
 
-    first.streamChannel.writeAndFlush(Unpooled.buffer().writeShort(1_349));
+    first.streamChannel.writeAndFlush(Unpooled.buffer().writeShort(1_449));
     waitUntil("disconnection", () -> second.counters.disconnections.sum() > 0);
     assertThat(second.counters.malformedFrames.sum()).isEqualTo(2);
   }

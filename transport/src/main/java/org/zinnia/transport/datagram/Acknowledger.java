@@ -25,7 +25,7 @@ final class Acknowledger {
 
   final ReplayWindow replayWindow = new ReplayWindow();
   private final List<ReceiveStream> streams;
-  private final ByteBuffer frame = ByteBuffer.allocate(Frames.MAXIMUM_PACKET_LENGTH - 1);
+  private final ByteBuffer frame = ByteBuffer.allocate(Frames.BASE_PACKET_LENGTH - 1);
   private long receivedCount;
   private long largestReceivedMicros;
   private int unacknowledgedCount;

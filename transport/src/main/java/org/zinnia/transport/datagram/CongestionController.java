@@ -25,7 +25,7 @@ final class CongestionController {
   private static final int BULK_BURST_PACKET_COUNT = 6;
 
   /** The control lane may exceed the window and the pacing by this much. */
-  private static final int CONTROL_ALLOWANCE_BYTES = 6 * Frames.MAXIMUM_PACKET_LENGTH;
+  private static final int CONTROL_ALLOWANCE_BYTES = 6 * Frames.BASE_PACKET_LENGTH;
 
   private static final double REDUCTION_FACTOR = 0.7;
   private static final int MINIMUM_ROUND_PACKET_COUNT = 64;
@@ -197,7 +197,7 @@ final class CongestionController {
     long excessMicros = roundTrip.getExcessDelayMicros();
     if (excessMicros > 0) {
       roundQueuedCount += progress.packetCount;
-      window.growSize(1.5 * Frames.MAXIMUM_PACKET_LENGTH * progress.bytes / window.getSize());
+      window.growSize(1.5 * Frames.BASE_PACKET_LENGTH * progress.bytes / window.getSize());
     } else {
       window.growSize(progress.bytes * getGrowthRate(slowRoundCount));
     }

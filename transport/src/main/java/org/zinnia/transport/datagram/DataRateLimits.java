@@ -2,7 +2,6 @@ package org.zinnia.transport.datagram;
 
 import java.util.List;
 import org.zinnia.transport.api.Lane;
-import org.zinnia.transport.stream.Frames;
 import org.zinnia.transport.stream.SendStream;
 
 /**
@@ -15,14 +14,18 @@ final class DataRateLimits {
 
   private static final int MINIMUM_RESERVED_FRAME_COUNT = 3;
 
+  private final int packetLength;
   private final UplinkPacer pacer;
   private final List<SendStream> dataStreams;
-  private final FrameRateLimit requestedLimit = new FrameRateLimit(0);
-  private final FrameRateLimit bulkLimit = new FrameRateLimit(EXEMPT_BULK_BYTES);
+  private final FrameRateLimit requestedLimit;
+  private final FrameRateLimit bulkLimit;
   private long reservedFrameCount;
   private long reservationMicros = Long.MIN_VALUE;
 
-  DataRateLimits(UplinkPacer pacer, List<SendStream> dataStreams) {
+  DataRateLimits(UplinkPacer pacer, List<SendStream> dataStreams, int packetLength) {
+    this.packetLength = packetLength;
+    requestedLimit = new FrameRateLimit(packetLength, 0);
+    bulkLimit = new FrameRateLimit(packetLength, EXEMPT_BULK_BYTES);
     this.pacer = pacer;
     this.dataStreams = dataStreams;
   }
@@ -82,8 +85,7 @@ final class DataRateLimits {
     reservedFrameCount =
         Math.min(
             frameCount + frameCount / 8 + MINIMUM_RESERVED_FRAME_COUNT,
-            UplinkPacer.MAXIMUM_RESERVATION_BYTES / Frames.MAXIMUM_PACKET_LENGTH);
-    reservationMicros =
-        pacer.reserveBytes(reservedFrameCount * Frames.MAXIMUM_PACKET_LENGTH, nowMicros);
+            UplinkPacer.MAXIMUM_RESERVATION_BYTES / packetLength);
+    reservationMicros = pacer.reserveBytes(reservedFrameCount * packetLength, nowMicros);
   }
 }

@@ -1,7 +1,5 @@
 package org.zinnia.transport.datagram;
 
-import org.zinnia.transport.stream.Frames;
-
 /** A token bucket that counts each frame as a full packet. It starts without a limit. */
 final class FrameRateLimit {
   /** A burst covers the granularity of timers. */
@@ -9,6 +7,7 @@ final class FrameRateLimit {
 
   private static final long IDLE_MICROS = 4_000_000;
 
+  private final int packetLength;
   private final int exemptBytes;
   private int remainingExemptBytes;
   private long frameMicros = Long.MIN_VALUE / 2;
@@ -16,12 +15,13 @@ final class FrameRateLimit {
   private double releaseMicros = Double.NEGATIVE_INFINITY;
 
   /** The limit does not apply to the first {@code exemptBytes} after 4 s without a frame. */
-  FrameRateLimit(int exemptBytes) {
+  FrameRateLimit(int packetLength, int exemptBytes) {
+    this.packetLength = packetLength;
     this.exemptBytes = exemptBytes;
   }
 
   void setRate(double bytesPerSecond) {
-    microsPerFrame = 1e6 * Frames.MAXIMUM_PACKET_LENGTH / bytesPerSecond;
+    microsPerFrame = 1e6 * packetLength / bytesPerSecond;
   }
 
   /** Returns the time before which no frame may be sent. */
@@ -35,7 +35,7 @@ final class FrameRateLimit {
     }
     frameMicros = nowMicros;
     if (remainingExemptBytes > 0) {
-      remainingExemptBytes -= Frames.MAXIMUM_PACKET_LENGTH;
+      remainingExemptBytes -= packetLength;
     } else {
       releaseMicros = Math.max(releaseMicros, (double) (nowMicros - BURST_MICROS)) + microsPerFrame;
     }

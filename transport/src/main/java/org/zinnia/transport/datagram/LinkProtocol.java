@@ -36,11 +36,11 @@ public final class LinkProtocol {
   /** Over TCP, bulk data has the first claim to one frame in this many. */
   private static final int STREAM_BULK_PERIOD = 10;
 
-  private final List<SendStream> sendStreams = LANES.stream().map(SendStream::new).toList();
+  private final List<SendStream> sendStreams;
   private final List<ReceiveStream> receiveStreams =
       LANES.stream().map(ReceiveStream::new).toList();
   private final Acknowledger acknowledger = new Acknowledger(receiveStreams);
-  private final ThroughputMonitor throughput = new ThroughputMonitor(sendStreams);
+  private final ThroughputMonitor throughput;
   private final byte[] receivedPacket = new byte[Frames.MAXIMUM_PACKET_LENGTH];
   private final PacketCipher receiveCipher;
   private final DatagramPath path;
@@ -52,15 +52,21 @@ public final class LinkProtocol {
   private long replayedCount;
   private long fallbackCount;
 
-  /** Each secret must be random, and used for one direction of one connection only. */
+  /**
+   * Each secret must be random, and used for one direction of one connection only.
+   *
+   * @param packetLength of the sent packets, from {@link Frames#BASE_PACKET_LENGTH} to {@link
+   *     Frames#MAXIMUM_PACKET_LENGTH}
+   */
   public LinkProtocol(
       byte[] sendSecret,
       byte[] receiveSecret,
       LinkOutput output,
       TrialScheduler trialScheduler,
       UplinkPacer pacer,
+      int packetLength,
       long nowMicros) {
-    this(sendSecret, receiveSecret, output, trialScheduler, pacer, 0, nowMicros);
+    this(sendSecret, receiveSecret, output, trialScheduler, pacer, packetLength, 0, nowMicros);
   }
 
   LinkProtocol(
@@ -69,16 +75,20 @@ public final class LinkProtocol {
       LinkOutput output,
       TrialScheduler trialScheduler,
       UplinkPacer pacer,
+      int packetLength,
       long skippedPacketCount,
       long nowMicros) {
     this.output = output;
-    rateLimits = new DataRateLimits(pacer, sendStreams.subList(1, LANES.size()));
+    sendStreams = LANES.stream().map(lane -> new SendStream(lane, packetLength)).toList();
+    throughput = new ThroughputMonitor(sendStreams);
+    rateLimits =
+        new DataRateLimits(pacer, List.copyOf(sendStreams.subList(1, LANES.size())), packetLength);
     receiveCipher = new PacketCipher(receiveSecret);
     PacketCipher sendCipher = new PacketCipher(sendSecret);
     path =
         new DatagramPath(
             trialScheduler, sendCipher.getFirstPacketNumber() + skippedPacketCount, nowMicros);
-    writer = new PacketWriter(path, sendCipher, output);
+    writer = new PacketWriter(path, sendCipher, output, packetLength);
   }
 
   /** Returns false if the message is too long or the lane is full. The array must not change. */

@@ -4,12 +4,12 @@ import org.zinnia.transport.stream.Frames;
 
 /** A limit on the bytes in flight, with a token bucket that spreads them over the round trip. */
 final class PacedWindow {
-  static final int MINIMUM_BYTES = 8 * Frames.MAXIMUM_PACKET_LENGTH;
+  static final int MINIMUM_BYTES = 8 * Frames.BASE_PACKET_LENGTH;
 
   private static final int MAXIMUM_BYTES = 64 << 20;
 
   /** A socket with the stock buffer limit holds 185 packets. */
-  private static final int MAXIMUM_BURST_BYTES = 96 * Frames.MAXIMUM_PACKET_LENGTH;
+  private static final int MAXIMUM_BURST_BYTES = 96 * Frames.BASE_PACKET_LENGTH;
 
   /** At this rate that socket overflows if its reader does not run for 6 ms. */
   private static final double MAXIMUM_BYTES_PER_MICRO = 40;
@@ -27,7 +27,7 @@ final class PacedWindow {
   private long refillMicros;
 
   PacedWindow(int sizeBytes, int burstPacketCount, long nowMicros) {
-    minimumBurstBytes = burstPacketCount * Frames.MAXIMUM_PACKET_LENGTH;
+    minimumBurstBytes = burstPacketCount * Frames.BASE_PACKET_LENGTH;
     tokenBytes = minimumBurstBytes;
     this.sizeBytes = sizeBytes;
     refillMicros = nowMicros;

@@ -12,7 +12,7 @@ final class PacketWriter implements FrameSink {
   private final DatagramPath path;
   private final PacketCipher cipher;
   private final LinkOutput output;
-  private final ByteBuffer packet = ByteBuffer.allocate(Frames.MAXIMUM_PACKET_LENGTH);
+  private final ByteBuffer packet;
   private final byte[] datagram = new byte[LinkProtocol.MAXIMUM_DATAGRAM_LENGTH];
   private long nowMicros;
   private Lane lane = Lane.CONTROL;
@@ -24,7 +24,8 @@ final class PacketWriter implements FrameSink {
   private long sentCount;
   private long sentByteCount;
 
-  PacketWriter(DatagramPath path, PacketCipher cipher, LinkOutput output) {
+  PacketWriter(DatagramPath path, PacketCipher cipher, LinkOutput output, int packetLength) {
+    packet = ByteBuffer.allocate(packetLength);
     this.path = path;
     this.cipher = cipher;
     this.output = output;

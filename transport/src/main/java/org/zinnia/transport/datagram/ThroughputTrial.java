@@ -43,7 +43,7 @@ final class ThroughputTrial {
     if (!isStartReserved && nowMicros >= startMicros) {
       isStartReserved = true;
       startMicros =
-          scheduler.reserveStart(previousSentCount * Frames.MAXIMUM_PACKET_LENGTH, nowMicros);
+          scheduler.reserveStart(previousSentCount * Frames.BASE_PACKET_LENGTH, nowMicros);
     }
     // Time is measured in probes, so a pause of this process does not count.
     long measuredMicros = sentCount * PROBE_INTERVAL_MICROS - roundTripMicros - TOLERANCE_MICROS;
@@ -67,6 +67,6 @@ final class ThroughputTrial {
     return ThroughputMonitor.MINIMUM_BYTES_PER_SECOND
         * durationMicros
         / 1_000_000
-        / Frames.MAXIMUM_PACKET_LENGTH;
+        / Frames.BASE_PACKET_LENGTH;
   }
 }

@@ -3,7 +3,10 @@ package org.zinnia.transport.stream;
 /** The type codes of the frames in a packet. docs/network.md has their formats. */
 public final class Frames {
   /** With the packet number, the tag and IPv6, a datagram of this size fits an MTU of 1,420. */
-  public static final int MAXIMUM_PACKET_LENGTH = 1348;
+  public static final int BASE_PACKET_LENGTH = 1348;
+
+  /** With IPv4, a datagram of this size fills an MTU of 1,500. */
+  public static final int MAXIMUM_PACKET_LENGTH = 1448;
 
   public static final byte PADDING = 0;
   public static final byte PING = 1;

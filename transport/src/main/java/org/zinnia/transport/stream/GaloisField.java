@@ -1,18 +1,10 @@
 package org.zinnia.transport.stream;
 
-import java.lang.invoke.MethodHandles;
-import java.lang.invoke.VarHandle;
-import java.nio.ByteOrder;
-
 /** Arithmetic in GF(256) modulo the polynomial 0x11d, and the coefficients of the parity code. */
 final class GaloisField {
   /** Segments whose sequence numbers differ by less than this have different coefficients. */
   static final int COLUMN_COUNT = 128;
 
-  private static final long LOW_BITS = 0x0101010101010101L;
-  private static final VarHandle WORDS =
-      MethodHandles.byteArrayViewVarHandle(long[].class, ByteOrder.nativeOrder());
-  private static final byte[][] PRODUCTS = new byte[256][256];
   private static final int[] INVERSES = new int[256];
 
   static {
@@ -22,7 +14,6 @@ final class GaloisField {
         for (int bit = 7; bit >= 0; bit--) {
           product = (product << 1) ^ ((product >> 7) * 0x11d) ^ (((right >> bit) & 1) * left);
         }
-        PRODUCTS[left][right] = (byte) product;
         if (product == 1) {
           INVERSES[left] = right;
         }
@@ -47,31 +38,36 @@ final class GaloisField {
 
   /** Adds {@code factor} times {@code source} to the start of {@code target}. */
   static void addProduct(byte[] target, byte[] source, int factor) {
-    byte[] products = PRODUCTS[factor];
-    int wordLimit = source.length & -Long.BYTES;
-    for (int bit = 0; bit < Byte.SIZE; bit += 2) {
-      addBitPlanes(
-          target,
-          source,
-          wordLimit,
-          bit,
-          LOW_BITS * (products[1 << bit] & 0xff),
-          LOW_BITS * (products[2 << bit] & 0xff));
-    }
-    for (int offset = wordLimit; offset < source.length; offset++) {
-      target[offset] ^= products[source[offset] & 0xff];
+    byte[] product = new byte[source.length];
+    sumProducts(product, new byte[][] {source}, new int[] {factor});
+    addElements(target, product);
+  }
+
+  /**
+   * Sets {@code sum}, which must be zero, to the sum of each source times its factor. By Horner's
+   * rule over the bits of the factors, a source costs four additions on average and no product.
+   */
+  static void sumProducts(byte[] sum, byte[][] sources, int[] factors) {
+    for (int bit = Byte.SIZE - 1; bit >= 0; bit--) {
+      doubleElements(sum);
+      for (int index = 0; index < sources.length; index++) {
+        if ((factors[index] >> bit & 1) != 0) {
+          addElements(sum, sources[index]);
+        }
+      }
     }
   }
 
-  /** Adds the products of two bits of each byte. The loop is short enough for C2 to vectorize. */
-  private static void addBitPlanes(
-      byte[] target, byte[] source, int limit, int bit, long lowProduct, long highProduct) {
-    for (int offset = 0; offset < limit; offset += Long.BYTES) {
-      long word = (long) WORDS.get(source, offset) >>> bit;
-      long low = word & LOW_BITS;
-      long high = (word >>> 1) & LOW_BITS;
-      long product = (((low << 8) - low) & lowProduct) ^ (((high << 8) - high) & highProduct);
-      WORDS.set(target, offset, (long) WORDS.get(target, offset) ^ product);
+  private static void addElements(byte[] target, byte[] source) {
+    for (int offset = 0; offset < source.length; offset++) {
+      target[offset] ^= source[offset];
+    }
+  }
+
+  private static void doubleElements(byte[] elements) {
+    for (int offset = 0; offset < elements.length; offset++) {
+      byte element = elements[offset];
+      elements[offset] = (byte) ((element + element) ^ ((element >> 7) & 0x1d));
     }
   }
 }

@@ -7,10 +7,17 @@ import java.util.ArrayDeque;
 final class MessageQueue {
   private final ArrayDeque<byte[]> messages = new ArrayDeque<>();
 
+  /** The most bytes of data in one symbol. */
+  private final int dataLimit;
+
   /** The bytes of the first message that are in earlier symbols. */
   private int takenLength;
 
   private long queuedBytes;
+
+  MessageQueue(int packetLength) {
+    dataLimit = packetLength - Frames.PARITY_HEADER_LENGTH - Symbols.HEADER_LENGTH;
+  }
 
   void addMessage(byte[] message) {
     messages.add(message);
@@ -21,13 +28,18 @@ final class MessageQueue {
     return queuedBytes;
   }
 
+  /** Returns about how many symbols the messages fill. */
+  long countSymbols() {
+    return Math.ceilDiv(queuedBytes, dataLimit);
+  }
+
   boolean isEmpty() {
     return messages.isEmpty();
   }
 
   /** Returns a record of all the short messages that fit, or the next part of a long message. */
   byte[] takeSymbol() {
-    boolean isLong = Integer.BYTES + messages.element().length > Symbols.MAXIMUM_DATA_LENGTH;
+    boolean isLong = Integer.BYTES + messages.element().length > dataLimit;
     byte[] symbol = isLong ? takeMessagePart() : takeWholeMessages();
     queuedBytes -= symbol.length - Symbols.HEADER_LENGTH;
     return symbol;
@@ -36,7 +48,7 @@ final class MessageQueue {
   private byte[] takeWholeMessages() {
     int length = 0;
     for (byte[] message : messages) {
-      if (length + Integer.BYTES + message.length > Symbols.MAXIMUM_DATA_LENGTH) {
+      if (length + Integer.BYTES + message.length > dataLimit) {
         break;
       }
       length += Integer.BYTES + message.length;
@@ -53,11 +65,11 @@ final class MessageQueue {
     byte[] message = messages.element();
     boolean isStart = takenLength == 0;
     int remainingLength = (isStart ? Integer.BYTES : 0) + message.length - takenLength;
-    boolean isEnd = remainingLength <= Symbols.MAXIMUM_DATA_LENGTH;
+    boolean isEnd = remainingLength <= dataLimit;
     ByteBuffer symbol =
         createSymbol(
             (isStart ? Symbols.START : 0) | (isEnd ? Symbols.END : 0),
-            Math.min(remainingLength, Symbols.MAXIMUM_DATA_LENGTH));
+            Math.min(remainingLength, dataLimit));
     if (isStart) {
       symbol.putInt(message.length);
     }

@@ -60,16 +60,20 @@ final class ParityDecoder {
       equations.removeFirst();
     }
     Equation equation = new Equation();
-    System.arraycopy(parity, 0, equation.value, 0, parity.length);
-    for (long sequence = first; sequence < first + count; sequence++) {
-      int coefficient = GaloisField.getCoefficient(parityIndex, sequence);
-      byte[] symbol = symbols.apply(sequence);
+    byte[][] terms = new byte[count + 1][];
+    int[] factors = new int[count + 1];
+    terms[count] = parity;
+    factors[count] = 1;
+    for (int index = 0; index < count; index++) {
+      int coefficient = GaloisField.getCoefficient(parityIndex, first + index);
+      byte[] symbol = symbols.apply(first + index);
       if (symbol == null) {
-        equation.coefficients[GaloisField.getColumn(sequence)] = (byte) coefficient;
-      } else {
-        GaloisField.addProduct(equation.value, symbol, coefficient);
+        equation.coefficients[GaloisField.getColumn(first + index)] = (byte) coefficient;
       }
+      terms[index] = symbol == null ? new byte[0] : symbol;
+      factors[index] = coefficient;
     }
+    GaloisField.sumProducts(equation.value, terms, factors);
     return addEquation(equation);
   }
 

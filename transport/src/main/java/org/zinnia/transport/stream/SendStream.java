@@ -65,7 +65,7 @@ public final class SendStream {
   private record Repeat(Segment segment, long firstSentMicros, long deadlineMicros) {}
 
   private final Lane lane;
-  private final MessageQueue queue = new MessageQueue();
+  private final MessageQueue queue;
   private final @Nullable Segment[] segments;
   private final ArrayDeque<Segment> retransmissions = new ArrayDeque<>();
   private final ArrayDeque<Repeat> firstRepeats = new ArrayDeque<>();
@@ -94,7 +94,8 @@ public final class SendStream {
   private long redundantFrameCount;
   private long retransmissionCount;
 
-  public SendStream(Lane lane) {
+  public SendStream(Lane lane, int packetLength) {
+    queue = new MessageQueue(packetLength);
     this.lane = lane;
     segments = new Segment[Symbols.getRingCapacity(lane)];
     limitSequence = Symbols.getWindowLength(lane);
@@ -119,8 +120,7 @@ public final class SendStream {
 
   /** Returns about how many frames are ready, without the parity of new segments. */
   public long countPendingFrames() {
-    long newCount =
-        hasNewSegment() ? Math.ceilDiv(queue.getQueuedBytes(), Symbols.MAXIMUM_DATA_LENGTH) : 0;
+    long newCount = hasNewSegment() ? queue.countSymbols() : 0;
     return pendingParityCount + retransmissions.size() + newCount;
   }
 
@@ -360,19 +360,20 @@ public final class SendStream {
     if (isLast) {
       groupStart = nextSequence;
     }
-    int length = 0;
-    for (long sequence = first; sequence < nextSequence; sequence++) {
-      length = Math.max(length, getSegment(sequence).symbol.length);
-    }
-    if (length == 0) {
+    if (first == nextSequence) {
       return;
     }
-    byte[] parity = new byte[length];
     parityIndex++;
-    for (long sequence = first; sequence < nextSequence; sequence++) {
-      GaloisField.addProduct(
-          parity, getSegment(sequence).symbol, GaloisField.getCoefficient(parityIndex, sequence));
+    byte[][] symbols = new byte[(int) (nextSequence - first)][];
+    int[] factors = new int[symbols.length];
+    int length = 0;
+    for (int index = 0; index < symbols.length; index++) {
+      symbols[index] = getSegment(first + index).symbol;
+      factors[index] = GaloisField.getCoefficient(parityIndex, first + index);
+      length = Math.max(length, symbols[index].length);
     }
+    byte[] parity = new byte[length];
+    GaloisField.sumProducts(parity, symbols, factors);
     redundantFrameCount++;
     sink.finishPacket();
     sink.reserveFrame(Frames.PARITY_HEADER_LENGTH + length)

@@ -8,13 +8,15 @@ import org.zinnia.transport.api.Lane;
  * {@link #END} flag. It holds whole messages, each after its four-byte length.
  */
 public final class Symbols {
-  public static final int MAXIMUM_LENGTH = 1338;
+  public static final int MAXIMUM_LENGTH =
+      Frames.MAXIMUM_PACKET_LENGTH - Frames.PARITY_HEADER_LENGTH;
 
   /** The most segments that one parity symbol covers. */
   public static final int MAXIMUM_COVERED_COUNT = 64;
 
   static final int HEADER_LENGTH = Short.BYTES;
   static final int MAXIMUM_DATA_LENGTH = MAXIMUM_LENGTH - HEADER_LENGTH;
+  private static final int BASE_LENGTH = Frames.BASE_PACKET_LENGTH - Frames.PARITY_HEADER_LENGTH;
   static final int START = 0x8000;
   static final int END = 0x4000;
 
@@ -31,8 +33,8 @@ public final class Symbols {
 
   /** Only the last symbol of a record may be short, so that a record's cost follows its bytes. */
   static boolean hasValidLength(byte[] symbol) {
-    return symbol.length == MAXIMUM_LENGTH
-        || (symbol.length < MAXIMUM_LENGTH && hasFlag(symbol, END));
+    return symbol.length <= MAXIMUM_LENGTH
+        && (symbol.length >= BASE_LENGTH || hasFlag(symbol, END));
   }
 
   /** Returns the slot count of a ring of segments: a power of two that fits the longest message. */

@@ -18,7 +18,13 @@ class FaultyPeerTest implements LinkOutput {
   private final PacketCipher cipher = new PacketCipher(PEER_SECRET);
   private final LinkProtocol protocol =
       new LinkProtocol(
-          createSecret(), PEER_SECRET, this, new TrialScheduler(), new UplinkPacer(), 0);
+          createSecret(),
+          PEER_SECRET,
+          this,
+          new TrialScheduler(),
+          new UplinkPacer(),
+          Frames.BASE_PACKET_LENGTH,
+          0);
   private long nextNumber = cipher.getFirstPacketNumber();
   private long nowMicros;
   private long lastSentNumber;

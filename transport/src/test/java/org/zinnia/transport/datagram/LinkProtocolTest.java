@@ -25,6 +25,7 @@ class LinkProtocolTest {
   @MethodSource("generateSeeds")
   void deliversEveryMessageOnceUnderChangingFaults(int seed) {
     var seededNetwork = new SimulatedNetwork(seed);
+    seededNetwork.packetLength += 50 * (seed % 3);
     Random random = seededNetwork.random;
     var link = new SimulatedLink(seededNetwork, 1 + random.nextInt(400));
     for (var end : List.of(link.first, link.second)) {
@@ -52,6 +53,23 @@ class LinkProtocolTest {
       assertThat(end.getStatistics().invalidPackets()).isZero();
       assertThat(end.getStatistics().queuedBytes()).isZero();
     }
+  }
+
+  @ParameterizedTest
+  @CsvSource({"1348,1372", "1400,1424", "1448,1472"})
+  void fillsDatagramsUpToItsPacketLength(int packetLength, int datagramLength) {
+    network.packetLength = packetLength;
+    var link = new SimulatedLink(network, 80);
+    link.configurePaths(path -> path.lossRate = 0.01);
+    link.configurePaths(path -> path.maximumDatagramLength = datagramLength);
+    runPeakLoad(link, 1_000);
+    int[] longestLength = {0};
+    link.first.path.observer = each -> longestLength[0] = Math.max(longestLength[0], each.length);
+
+    runPeakLoad(link, 1_000);
+
+    assertThat(longestLength[0]).isEqualTo(datagramLength);
+    assertThat(link.first.getStatistics().fallbacks()).isZero();
   }
 
   @ParameterizedTest

@@ -10,6 +10,7 @@ import java.util.stream.IntStream;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
 import org.zinnia.transport.api.Lane;
+import org.zinnia.transport.stream.Frames;
 
 /**
  * A faulty peer holds the keys, so it can authenticate any packet. Two protocols exchange real
@@ -62,6 +63,7 @@ class PacketFuzzTest {
               this,
               new TrialScheduler(),
               new UplinkPacer(),
+              Frames.MAXIMUM_PACKET_LENGTH,
               0);
       decryptor = new PacketCipher(createSecret(sendSecretByte));
       encryptor = new PacketCipher(createSecret(sendSecretByte));

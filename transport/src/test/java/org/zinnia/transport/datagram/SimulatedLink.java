@@ -119,6 +119,7 @@ final class SimulatedLink {
               this,
               scheduler,
               pacer,
+              network.packetLength,
               skippedPacketCount,
               network.nowMicros);
       Arrays.stream(Lane.values()).forEach(lane -> deliveries.put(lane, new ArrayList<>()));

@@ -3,6 +3,7 @@ package org.zinnia.transport.datagram;
 import java.util.Comparator;
 import java.util.PriorityQueue;
 import java.util.Random;
+import org.zinnia.transport.stream.Frames;
 
 /** A seeded event queue in virtual time. */
 final class SimulatedNetwork {
@@ -36,6 +37,9 @@ final class SimulatedNetwork {
 
   final Random random;
   long nowMicros;
+
+  /** That of the links which are created next. */
+  int packetLength = Frames.BASE_PACKET_LENGTH;
 
   private final PriorityQueue<Event> events =
       new PriorityQueue<>(

@@ -13,13 +13,13 @@ import org.zinnia.transport.api.Lane;
 class ParityTest implements FrameSink {
   private final Random random = new Random(1);
   private final List<ByteBuffer> frames = new ArrayList<>();
-  private SendStream sender = new SendStream(Lane.BATCH);
+  private SendStream sender = new SendStream(Lane.BATCH, Frames.BASE_PACKET_LENGTH);
   private ReceiveStream receiver = new ReceiveStream(Lane.BATCH);
 
   @Test
   void decodesAMessageFromAnyOfItsFramesThatEqualItsSegmentsInNumber() {
     for (int trial = 0; trial < 500; trial++) {
-      sender = new SendStream(Lane.BATCH);
+      sender = new SendStream(Lane.BATCH, Frames.BASE_PACKET_LENGTH + 50 * (trial % 3));
       receiver = new ReceiveStream(Lane.BATCH);
       ByteBuffer message = writeMessage(1 + random.nextInt(40_000), 0.08);
       int segmentCount = (int) frames.stream().filter(this::isSegment).count();
