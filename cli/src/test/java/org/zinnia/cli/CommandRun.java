@@ -1,5 +1,6 @@
 package org.zinnia.cli;
 
+import com.google.common.collect.Streams;
 import java.io.IOException;
 import java.io.PrintWriter;
 import java.io.StringWriter;
@@ -34,15 +35,8 @@ record CommandRun(int exitCode, String output, String errorOutput) {
       throws IOException, InterruptedException {
     Path output = directory.resolve("process.out");
     Path errorOutput = directory.resolve("process.err");
-    Stream<String> launcher =
-        Stream.of(
-            Path.of(System.getProperty("java.home"), "bin", "java").toString(),
-            "-Xmx" + heapMebibytes + "m",
-            "-cp",
-            System.getProperty("java.class.path"),
-            ZinniaCommand.class.getName());
     Process process =
-        new ProcessBuilder(Stream.concat(launcher, splitArguments(directory, arguments)).toList())
+        createProcessBuilder(directory, heapMebibytes, arguments)
             .redirectOutput(output.toFile())
             .redirectError(errorOutput.toFile())
             .start();
@@ -52,6 +46,20 @@ record CommandRun(int exitCode, String output, String errorOutput) {
     } finally {
       process.destroyForcibly();
     }
+  }
+
+  static ProcessBuilder createProcessBuilder(
+      Path directory, int heapMebibytes, String arguments, String... javaOptions) {
+    return new ProcessBuilder(
+        Streams.concat(
+                Stream.of(
+                    Path.of(System.getProperty("java.home"), "bin", "java").toString(),
+                    "-Xmx" + heapMebibytes + "m"),
+                Stream.of(javaOptions),
+                Stream.of(
+                    "-cp", System.getProperty("java.class.path"), ZinniaCommand.class.getName()),
+                splitArguments(directory, arguments))
+            .toList());
   }
 
   private static Stream<String> splitArguments(Path directory, String arguments) {

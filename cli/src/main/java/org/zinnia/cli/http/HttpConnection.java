@@ -5,6 +5,7 @@ import io.netty.buffer.Unpooled;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.ChannelInboundHandlerAdapter;
+import io.netty.channel.socket.DuplexChannel;
 import io.netty.handler.codec.http.DefaultFullHttpResponse;
 import io.netty.handler.codec.http.FullHttpResponse;
 import io.netty.handler.codec.http.HttpContent;
@@ -225,8 +226,10 @@ final class HttpConnection extends ChannelInboundHandlerAdapter {
     body = new ByteArrayOutputStream(0);
     memory.setBytes(0);
     enterState(State.DISCARDING);
-    channel.writeAndFlush(
-        encodeResponse(ProblemException.classifyFailure(failure).createResponse(), false));
+    channel
+        .writeAndFlush(
+            encodeResponse(ProblemException.classifyFailure(failure).createResponse(), false))
+        .addListener(_ -> ((DuplexChannel) channel).shutdownOutput());
   }
 
   private FullHttpResponse encodeResponse(Response response, boolean staysOpen) {

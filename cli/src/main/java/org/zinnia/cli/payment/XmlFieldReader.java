@@ -1,5 +1,8 @@
 package org.zinnia.cli.payment;
 
+import com.google.common.cache.CacheBuilder;
+import com.google.common.cache.CacheLoader;
+import com.google.common.cache.LoadingCache;
 import jakarta.xml.bind.JAXBContext;
 import jakarta.xml.bind.JAXBException;
 import jakarta.xml.bind.Unmarshaller;
@@ -13,6 +16,17 @@ import javax.xml.stream.util.StreamReaderDelegate;
 final class XmlFieldReader extends StreamReaderDelegate {
   private record OpenElement(String path, StringBuilder text) {}
 
+  /** Creating a context takes far longer than reading a small message. */
+  private static final LoadingCache<Class<?>, JAXBContext> CONTEXTS =
+      CacheBuilder.newBuilder()
+          .build(
+              new CacheLoader<>() {
+                @Override
+                public JAXBContext load(Class<?> messageType) throws JAXBException {
+                  return JAXBContext.newInstance(messageType);
+                }
+              });
+
   private final String namespace;
   private final Unmarshaller unmarshaller;
   private final Deque<OpenElement> openElements = new ArrayDeque<>();
@@ -22,7 +36,7 @@ final class XmlFieldReader extends StreamReaderDelegate {
       throws JAXBException {
     super(reader);
     this.namespace = namespace;
-    unmarshaller = JAXBContext.newInstance(messageType).createUnmarshaller();
+    unmarshaller = CONTEXTS.getUnchecked(messageType).createUnmarshaller();
     // By default an unknown element is skipped, and a misspelled account would select the default.
     unmarshaller.setEventHandler(_ -> false);
   }

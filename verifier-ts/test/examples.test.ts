@@ -6,13 +6,12 @@ import { once } from "node:events";
 import { mkdtempSync, readFileSync, rmSync, writeFileSync } from "node:fs";
 import { tmpdir } from "node:os";
 import { join } from "node:path";
+import { createInterface } from "node:readline";
 import { after, before, test } from "node:test";
 import { setImmediate } from "node:timers/promises";
 import { fileURLToPath } from "node:url";
-import { verifyGenesis } from "zinnia-verifier";
-import { connectToReplica } from "../src/connection.js";
 
-const REPOSITORY = fileURLToPath(new URL("../../../../", import.meta.url));
+const REPOSITORY = fileURLToPath(new URL("../../../", import.meta.url));
 const ZINNIA = `${REPOSITORY}bin/zinnia`;
 const OPENING_BALANCE = 1_000_000;
 const directory = mkdtempSync(join(tmpdir(), "zinnia-examples-"));
@@ -68,30 +67,41 @@ test("the Java examples pay once in two runs, and read that payment", () => {
   assert.match(runJavaExample("ReadFeed"), /^1250 from 1:0 to 2:4, event /);
 });
 
-test("the TypeScript example pays once if it runs twice, and Java accepts its receipt", () => {
-  const script = `${REPOSITORY}examples/typescript/build/src/submit-transfer.js`;
-  for (let run = 0; run < 2; run++) {
-    assert.match(runProgram(process.execPath, script), /^APPLIED (SAVED|FINAL)$/);
+test("the curl command of the docs and the Python example each pay once in two runs", async (context) => {
+  writeFileSync(join(directory, "token"), "secret");
+  const options = ["--listen=127.0.0.1:0", "--token-file=token", ...listCallerOptions(0)];
+  const gateway = spawn(ZINNIA, ["gateway", "serve", ...options], {
+    cwd: directory,
+    stdio: ["ignore", "pipe", "inherit"],
+  });
+  context.after(() => gateway.kill("SIGKILL"));
+  let url: string | undefined;
+  for await (const line of createInterface(gateway.stdout)) {
+    url ??= /"url": "(.*)"/.exec(line)?.[1];
+    if (line === "}") {
+      break;
+    }
   }
-  assert.equal(getDebitedAmount(2, 0), 1250);
-  assert.equal(
-    runAsGateway(2, "transfer", "get", "--idempotency-key=invoice-17").outcome,
-    "APPLIED",
-  );
-  assert.match(runProgram(ZINNIA, "verify", "receipt.json", "--genesis=genesis.json"), /^VALID/);
-});
+  const page = readFileSync(`${REPOSITORY}docs/http-gateway.md`, "utf8");
+  const curl = /^curl [^`]*/m.exec(page)?.[0];
+  assert(url && curl);
+  const command = curl.replace("http://127.0.0.1:8080", url).replace("/tmp/cluster/", "");
+  const script = `${REPOSITORY}examples/python/pay_and_book.py`;
 
-test("the TypeScript example refuses a server with another replica's key", async () => {
-  const chain = await verifyGenesis(readFileSync(join(directory, "genesis.json")));
-  const [first, second] = chain.genesis.members.map((member) => member.replica);
-  assert(first && second);
-  await assert.rejects(
-    connectToReplica(chain, { ...first, gateway_address: second.gateway_address }),
-    /not signed by transport key/,
-  );
+  for (let run = 0; run < 2; run++) {
+    assert.match(runProgram("bash", "-c", command), /"outcome":"(APPLIED|UNKNOWN)"/);
+    const output = runProgram("env", `ZINNIA_URL=${url}`, "ZINNIA_TOKEN=secret", "python3", script);
+    assert.match(output, /^APPLIED FINAL\n/);
+    assert.equal(output.split("('0:1', '1:0', '125')").length, 2);
+  }
+  assert.equal(getDebitedAmount(0, 0), 1250);
+  assert.equal(getDebitedAmount(0, 1), 125);
+  gateway.kill("SIGTERM");
+  assert.deepEqual(await once(gateway, "exit"), [143, null]);
 });
 
 test("the example payment files settle", () => {
+  const earlierAmounts = [getDebitedAmount(0, 0), getDebitedAmount(0, 1)] as const;
   const files = `${REPOSITORY}examples/payment-files/`;
   const messageOptions = [
     `--settlement-accounts=${files}settlement-accounts.csv`,
@@ -111,8 +121,8 @@ test("the example payment files settle", () => {
       ...options,
     );
   }
-  assert.equal(getDebitedAmount(0, 0), 125050 + 7 + 125050 + 1999 + 7525);
-  assert.equal(getDebitedAmount(0, 1), 300000 + 50000);
+  assert.equal(getDebitedAmount(0, 0) - earlierAmounts[0], 125050 + 7 + 125050 + 1999 + 7525);
+  assert.equal(getDebitedAmount(0, 1) - earlierAmounts[1], 300000 + 50000);
 });
 
 test("a payment file pays once if its first submission is killed half way", async () => {

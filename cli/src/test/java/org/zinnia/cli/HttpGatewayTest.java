@@ -1,0 +1,418 @@
+package org.zinnia.cli;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.junit.jupiter.params.provider.Arguments.arguments;
+import static org.zinnia.cli.HttpCaller.JSON;
+import static org.zinnia.cli.HttpCaller.TOKEN;
+import static org.zinnia.cli.HttpCaller.formatOrder;
+import static org.zinnia.cli.TestConsortium.GENESIS;
+
+import io.netty.handler.ssl.JdkSslContext;
+import io.netty.handler.ssl.SslContextBuilder;
+import io.netty.handler.ssl.SslProvider;
+import io.netty.handler.ssl.util.SelfSignedCertificate;
+import java.io.IOException;
+import java.net.http.HttpClient;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.security.cert.CertificateException;
+import java.time.Instant;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.UUID;
+import java.util.concurrent.CompletableFuture;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.AfterAll;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.MethodOrderer;
+import org.junit.jupiter.api.Order;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.TestInstance;
+import org.junit.jupiter.api.TestMethodOrder;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.Arguments;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.MethodSource;
+import org.zinnia.cli.HttpCaller.Reply;
+import tools.jackson.databind.JsonNode;
+
+/**
+ * One gateway process with TLS on one chain. {@link HttpCaller} validates each response's schema.
+ */
+@Timeout(300)
+@TestInstance(TestInstance.Lifecycle.PER_CLASS)
+@TestMethodOrder(MethodOrderer.OrderAnnotation.class)
+class HttpGatewayTest {
+  private static final String WAIT = "?timeout=120";
+  private static final String BEARER = "Bearer " + TOKEN;
+  private static final String CSV_HEADER =
+      "id,debit_index,credit_bic,credit_index,amount,currency\n";
+  private static final int AFTER_OTHERS = Order.DEFAULT + 1;
+
+  private Path directory;
+  private TestConsortium banks;
+  private GatewayInstance gateway;
+  private HttpCaller caller;
+
+  @BeforeAll
+  @SuppressWarnings("deprecation") // SelfSignedCertificate
+  void startGateway(@TempDir Path temporaryDirectory) throws IOException, CertificateException {
+    directory = temporaryDirectory;
+    banks = new TestConsortium(directory);
+    banks.startChain();
+    Files.writeString(
+        directory.resolve("settlement.csv"),
+        "bic,currency,index\nBANKDEF0,EUR,0\nBANKDEF1,EUR,0\n");
+    SelfSignedCertificate certificate = new SelfSignedCertificate("localhost", "EC", 256);
+    gateway =
+        new GatewayInstance(
+            directory,
+            " --settlement-accounts @settlement.csv --tls-certificate %s --tls-key %s"
+                .formatted(certificate.certificate(), certificate.privateKey()));
+    JdkSslContext tls =
+        (JdkSslContext)
+            SslContextBuilder.forClient()
+                .sslProvider(SslProvider.JDK)
+                .trustManager(certificate.cert())
+                .build();
+    caller =
+        new HttpCaller(
+            gateway.awaitUrl().replace("https://127.0.0.1", "https://localhost"),
+            HttpClient.newBuilder().sslContext(tls.context()).build());
+  }
+
+  @AfterAll
+  void stopGateway() throws IOException {
+    gateway.close();
+    banks.close();
+  }
+
+  @Test
+  void paysAKeyOnceAndRefusesOtherValues() throws IOException {
+    long balance = readBalance();
+    String path = "/v1/payments/a%2Fb+%C3%A9";
+    String order = formatOrder(7, ",\"created_at\":\"" + Instant.now() + "\",\"reference\":null");
+
+    Reply first = caller.call("PUT", path + WAIT, order);
+
+    assertResult(first, 200, "APPLIED");
+    assertThat(first.getField("finality")).isEqualTo("FINAL");
+    assertThat(first.getField("key")).isEqualTo("a/b+\u00e9");
+    assertThat(caller.call("PUT", path + WAIT, order)).isEqualTo(first);
+    assertThat(caller.call("POST", path + "/cancel" + WAIT, "")).isEqualTo(first);
+    Reply conflict = caller.call("PUT", path + WAIT, formatOrder(8, ""));
+    assertThat(conflict.statusCode()).isEqualTo(409);
+    assertThat(conflict.parseBody().at("/existing/amount").asString()).isEqualTo("7");
+    assertThat(readBalance()).isEqualTo(balance - 7);
+    Files.writeString(
+        directory.resolve("receipt.json"),
+        caller.call("GET", path + WAIT, "").parseBody().get("receipt").toString());
+    banks.runJson(0, "verify @receipt.json" + GENESIS);
+  }
+
+  @Test
+  void reportsARejectionOnlyOnceItIsFinal() {
+    Reply reply =
+        caller.call("PUT", "/v1/payments/large" + WAIT + "&wait=saved", formatOrder(5_000, ""));
+
+    assertResult(reply, 200, "REJECTED");
+    assertThat(reply.getField("reason")).isEqualTo("INSUFFICIENT_FUNDS");
+    assertThat(reply.getField("finality")).isEqualTo("FINAL");
+  }
+
+  @Test
+  void cancelsAnUnusedKeyAndALateOrder() {
+    assertUnused("cancelled");
+
+    assertResult(caller.call("POST", "/v1/payments/cancelled/cancel" + WAIT, ""), 200, "CANCELLED");
+
+    assertResult(
+        caller.call("PUT", "/v1/payments/cancelled" + WAIT, formatOrder(1, "")), 200, "CANCELLED");
+    String lateOrder = formatOrder(1, ",\"not_after\":\"2020-01-01T00:00Z\"");
+    assertResult(caller.call("PUT", "/v1/payments/late" + WAIT, lateOrder), 200, "CANCELLED");
+  }
+
+  @Test
+  void paysAReferenceOnce() {
+    String field = ",\"reference\":\"" + UUID.randomUUID() + "\"";
+    Reply first = caller.call("PUT", "/v1/payments/first" + WAIT, formatOrder(2, field));
+
+    Reply duplicate = caller.call("PUT", "/v1/payments/second" + WAIT, formatOrder(2, field));
+
+    assertThat(duplicate.getField("reason")).isEqualTo("DUPLICATE_REPAYMENT");
+    assertThat(duplicate.parseBody().at("/paid_by/payment_id").asString())
+        .isEqualTo(first.getField("payment_id"));
+    assertThat(caller.call("PUT", "/v1/payments/third" + WAIT, formatOrder(3, field)).statusCode())
+        .isEqualTo(409);
+  }
+
+  @Test
+  void findsACreditByItsReferenceAndInTheFeed() {
+    UUID reference = UUID.randomUUID();
+    String search = "/v1/payments" + WAIT + "&reference=" + reference;
+    assertResult(caller.call("GET", search, ""), 202, "UNKNOWN");
+    long height =
+        banks
+            .runJson(
+                0,
+                "transfer submit --from 1:1 --to 0:1 --amount 9 --timeout 120 --gateway 1:1 --key @bank1/gateway.key --reference "
+                    + reference
+                    + GENESIS)
+            .get("height")
+            .asLong();
+
+    assertThat(caller.call("GET", search, "").getField("debit_account")).isEqualTo("1:1");
+
+    Reply batch = caller.call("GET", "/v1/events" + WAIT + "&start_height=" + (height - 1), "");
+    assertThat(batch.parseBody().get("events").findValuesAsString("reference"))
+        .containsExactly(reference.toString());
+    String next = "/v1/events?timeout=0&cursor=" + batch.getField("cursor");
+    assertThat(caller.call("GET", next, "").parseBody().get("events")).isEmpty();
+    assertProblem(caller.call("GET", next + "&wait=saved", ""), 400, "keep the parameter wait");
+    assertProblem(caller.call("GET", next.substring(0, next.length() - 4), ""), 400, "truncated");
+  }
+
+  @Test
+  void paysAJsonArrayOnceAndNothingOfAChangedOne() {
+    long balance = readBalance();
+    String body = formatArray(1, "bulk-1", "bulk-2");
+
+    Reply first = caller.call("POST", "/v1/payments" + WAIT, body);
+
+    assertThat(first.statusCode()).isEqualTo(200);
+    assertThat(first.parseBody().findValuesAsString("key")).containsExactly("bulk-1", "bulk-2");
+    assertThat(caller.call("POST", "/v1/payments" + WAIT, body)).isEqualTo(first);
+    assertProblem(
+        caller.call("POST", "/v1/payments" + WAIT, formatArray(2, "bulk-3", "bulk-2")),
+        409,
+        "bulk-2");
+    assertUnused("bulk-3");
+    assertThat(readBalance()).isEqualTo(balance - 2);
+  }
+
+  @Test
+  void answersAFileInItsOwnFormat() {
+    String message =
+        """
+        <Document xmlns="urn:iso:std:iso:20022:tech:xsd:pacs.009.001.08"><FICdtTrf>
+        <GrpHdr><MsgId>M</MsgId><CreDtTm>%s</CreDtTm><NbOfTxs>1</NbOfTxs>
+        <SttlmInf><SttlmMtd>CLRG</SttlmMtd></SttlmInf></GrpHdr>
+        <CdtTrfTxInf><PmtId><EndToEndId>E</EndToEndId></PmtId>
+        <IntrBkSttlmAmt Ccy="EUR">0.03</IntrBkSttlmAmt>
+        <Dbtr><FinInstnId><BICFI>BANKDEF0</BICFI></FinInstnId></Dbtr>
+        <Cdtr><FinInstnId><BICFI>BANKDEF1</BICFI></FinInstnId></Cdtr>
+        </CdtTrfTxInf></FICdtTrf></Document>
+        """
+            .formatted(Instant.now());
+    long balance = readBalance();
+
+    for (int attempt = 0; attempt < 2; attempt++) {
+      String rows = CSV_HEADER + "row-1,0,BANKDEF1,0,0.05,EUR\nrow-2,0,BANKDEF1,0,99.00,EUR\n";
+      assertThat(
+              caller
+                  .call("POST", "/v1/payments" + WAIT, rows, "text/csv; charset=UTF-8", BEARER)
+                  .body())
+          .contains("row-1,ACSC,", "row-2,RJCT,");
+      assertThat(
+              caller.call("POST", "/v1/payments" + WAIT, message, "application/xml", BEARER).body())
+          .contains("pacs.002.001.10", "<TxSts>ACSC</TxSts>");
+    }
+
+    assertThat(readBalance()).isEqualTo(balance - 8);
+  }
+
+  static Stream<Arguments> listInvalidOrders() {
+    String order = formatOrder(1, "");
+    return Stream.of(
+        arguments("", 400, "expected a JSON object"),
+        arguments(order.substring(0, 30), 400, "invalid JSON"),
+        arguments(order + order, 400, "a second value"),
+        arguments(formatOrder(1, ",\"refrence\":\"x\""), 400, "unknown field \"refrence\""),
+        arguments(formatOrder(1, ",\"amount\":\"2\""), 400, "amount appears twice"),
+        arguments(formatOrder(1, ",\"key\":\"other\""), 400, "differs from the path"),
+        arguments(formatOrder(1, ",\"created_at\":\"2999-01-01T00:00Z\""), 400, "over a minute"),
+        arguments(
+            formatOrder(1, ",\"not_after\":\"2027-01-07\""), 400, "not a time with an offset"),
+        arguments(order.replace("\"1\"", "\"12.50\""), 400, "whole number of minor units"),
+        arguments(order.replace("\"1\"", "\"9223372036854775808\""), 400, "whole number"),
+        arguments(order.replace("\"1\"", "\"-1\""), 400, "whole number"),
+        arguments(order.replace("\"1\"", "1"), 400, "amount must be a JSON string"),
+        arguments(order.replace("EUR", "JPY"), 400, "in JPY, but the account is in EUR"),
+        arguments(order.replace("EUR", "EURO"), 400, "not an ISO 4217 code"),
+        arguments(order.replace(",\"currency\":\"EUR\"", ""), 400, "currency is missing"),
+        arguments(order.replace("0:0", "1:1"), 400, "belongs to bank 0"),
+        arguments(order.replace("0:0", "0:77"), 400, "account 0:77"),
+        arguments(order + " ".repeat(1 << 20), 413, "exceeds the limit of 8192 bytes"));
+  }
+
+  @ParameterizedTest(name = "{2}")
+  @MethodSource("listInvalidOrders")
+  void refusesAnInvalidOrder(String body, int expectedStatusCode, String expectedDetail) {
+    assertProblem(
+        caller.call("PUT", "/v1/payments/invalid", body), expectedStatusCode, expectedDetail);
+  }
+
+  static Stream<Arguments> listInvalidFiles() {
+    String valid = formatOrder(1, ",\"key\":\"invalid\"");
+    return Stream.of(
+        arguments(JSON, "[]", 400, "no payments"),
+        arguments(JSON, "[" + valid, 400, "invalid JSON"),
+        arguments(JSON, "[" + valid + "," + valid + "]", 400, "index 1: an earlier transfer"),
+        arguments(JSON, "[" + valid + "," + formatOrder(1, "") + "]", 400, "key is missing"),
+        arguments(
+            "text/csv",
+            CSV_HEADER + "invalid,0,BANKDEF1,0,1,EUR\nb,0,BANKDEF1,0,1.001,EUR",
+            400,
+            "row 3"),
+        arguments(
+            "text/csv",
+            CSV_HEADER + "invalid,0,BANKDEF1,0,1,EUR\nb,0,BANKDEF1,0,1,USD",
+            400,
+            "is in EUR"),
+        arguments("text/xml", "<Document>", 400, "namespace"),
+        arguments("text/plain", valid, 415, "text/csv"),
+        arguments(JSON, "[" + valid + "]" + " ".repeat(20 << 20), 413, "split it"));
+  }
+
+  @ParameterizedTest(name = "{3}")
+  @MethodSource("listInvalidFiles")
+  void refusesAnInvalidFile(
+      String contentType, String body, int expectedStatusCode, String expectedDetail) {
+    assertProblem(
+        caller.call("POST", "/v1/payments", body, contentType, BEARER),
+        expectedStatusCode,
+        expectedDetail);
+  }
+
+  @ParameterizedTest
+  @CsvSource({
+    "PUT, /v1/payments/invalid, '', 401, is missing",
+    "PUT, /v1/payments/invalid, Bearer test-toke, 401, not in the gateway's --token-file",
+    "GET, /v1/events, Basic test-token, 401, is missing",
+    "PUT, /v1/payments/invalid?wiat=saved, Bearer test-token, 400, unknown parameter",
+    "PUT, /v1/payments/invalid?wait=never, Bearer test-token, 400, expected one of",
+    "PUT, /v1/payments/invalid?timeout=-1, Bearer test-token, 400, from 0 to 300",
+    "PUT, /v1/payments/, Bearer test-token, 400, the key has 0 bytes",
+    "PUT, /v1/payments/%E9, Bearer test-token, 400, not valid UTF-8",
+    "PUT, /v1/payments/a/b, Bearer test-token, 404, %2F",
+    "DELETE, /v1/payments/invalid, Bearer test-token, 405, PUT",
+    "GET, /v1/payments, Bearer test-token, 400, reference is missing",
+    "GET, /v1/accounts/1:0, Bearer test-token, 400, not of the gateway's bank",
+    "GET, /v1/accounts/0:77, bearer old-token, 404, does not exist"
+  })
+  void refusesAnInvalidRequest(
+      String method,
+      String path,
+      String authorization,
+      int expectedStatusCode,
+      String expectedDetail) {
+    assertProblem(
+        caller.call(method, path, formatOrder(1, ""), JSON, authorization),
+        expectedStatusCode,
+        expectedDetail);
+  }
+
+  @ParameterizedTest
+  @CsvSource({
+    "--listen 0.0.0.0:0 --token-file @short-token --gateway 0:1, 2, needs TLS",
+    "--listen 0.0.0.0:0 --token-file @short-token --gateway 0:1 --tls-certificate @a --tls-key @b, 2, at least 16",
+    "--listen 127.0.0.1:0 --token-file @empty-token --gateway 0:1, 2, one token on each line",
+    "--listen 127.0.0.1:0 --token-file @short-token --gateway 0:0, 2, admin identity",
+    "--listen 127.0.0.1:0 --token-file @short-token --gateway 1:1, 1, token"
+  })
+  void refusesToStart(String options, int expectedExitCode, String expectedMessage)
+      throws IOException {
+    Files.writeString(directory.resolve("short-token"), "short\n");
+    Files.writeString(directory.resolve("empty-token"), "\n");
+
+    banks.assertError(
+        expectedExitCode,
+        "gateway serve --key @bank0/gateway.key " + options + GENESIS,
+        expectedMessage);
+  }
+
+  @Test
+  @Order(AFTER_OTHERS)
+  void hasSentNoInvalidRequestAndServesEveryDocumentedOperation() {
+    assertResult(caller.call("POST", "/v1/payments/invalid/cancel" + WAIT, ""), 200, "CANCELLED");
+    assertThat(caller.call("GET", "/v1/status", "").getField("gateway")).isEqualTo("0:1");
+    List<String> bodies = new ArrayList<>();
+    for (String path : List.of("/openapi.json", "/livez", "/readyz", "/metrics")) {
+      bodies.add(caller.call("GET", path, "", JSON, "").body());
+    }
+
+    assertThat(bodies.getLast()).contains("route=\"/v1/payments/{key}/cancel\",status=\"200\"");
+    assertThat(caller.successfulOperations)
+        .containsExactlyInAnyOrderElementsOf(HttpCaller.API.findValuesAsString("operationId"));
+  }
+
+  /** Three of four replicas save payments and make none final. Then the gateway stops. */
+  @Test
+  @Order(AFTER_OTHERS + 1)
+  void reportsNoOutcomeThatARecoveryCouldChange() throws InterruptedException {
+    banks.stopNode("bank3");
+    String saved = WAIT + "&wait=saved";
+    caller.call("PUT", "/v1/payments/rejected?timeout=0", formatOrder(5_000, ""));
+
+    Reply applied = caller.call("PUT", "/v1/payments/saved" + saved, formatOrder(1, ""));
+
+    assertResult(applied, 200, "APPLIED");
+    assertThat(applied.getField("finality")).isEqualTo("SAVED");
+    assertResult(
+        caller.call("PUT", "/v1/payments/saved?timeout=0", formatOrder(1, "")), 202, "UNKNOWN");
+    assertResult(
+        caller.call("PUT", "/v1/payments/saved?timeout=0", formatOrder(2, "")), 202, "UNKNOWN");
+    TestConsortium.waitUntil(
+        () -> {
+          Reply reply = caller.call("GET", "/v1/payments/rejected?wait=saved&timeout=1", "");
+          assertResult(reply, 202, "UNKNOWN");
+          return reply.getField("reason").equals("NOT_FINAL");
+        });
+    Reply bulk =
+        caller.call("POST", "/v1/payments?wait=saved&timeout=0", formatArray(5_000, "rejected"));
+    assertThat(bulk.statusCode()).isEqualTo(202);
+    assertThat(bulk.parseBody().findValuesAsString("outcome")).containsExactly("UNKNOWN");
+
+    CompletableFuture<Reply> open =
+        CompletableFuture.supplyAsync(
+            () -> caller.call("PUT", "/v1/payments/open?timeout=300", formatOrder(1, "")));
+    TestConsortium.waitUntil(
+        () -> caller.call("GET", "/v1/payments/open" + saved, "").statusCode() == 200);
+    gateway.process.destroy();
+    assertResult(open.join(), 202, "UNKNOWN");
+    assertThat(gateway.process.waitFor()).isEqualTo(143);
+  }
+
+  private static String formatArray(int amount, String... keys) {
+    return Stream.of(keys)
+        .map(key -> formatOrder(amount, ",\"key\":\"" + key + "\""))
+        .toList()
+        .toString();
+  }
+
+  private long readBalance() {
+    List<JsonNode> accounts = new ArrayList<>();
+    TestConsortium.waitUntil(
+        () -> {
+          accounts.add(caller.call("GET", "/v1/accounts/0:0", "").parseBody());
+          return !accounts.getLast().path("stale").asBoolean(true);
+        });
+    return Long.parseLong(accounts.getLast().get("balance").asString());
+  }
+
+  private void assertUnused(String key) {
+    assertResult(caller.call("GET", "/v1/payments/" + key, ""), 202, "UNKNOWN");
+  }
+
+  private static void assertResult(Reply reply, int expectedStatusCode, String expectedOutcome) {
+    assertThat(reply.statusCode()).as(reply.body()).isEqualTo(expectedStatusCode);
+    assertThat(reply.getField("outcome")).isEqualTo(expectedOutcome);
+  }
+
+  private static void assertProblem(Reply reply, int expectedStatusCode, String expectedDetail) {
+    assertThat(reply.statusCode()).as(reply.body()).isEqualTo(expectedStatusCode);
+    assertThat(reply.getField("detail")).contains(expectedDetail);
+  }
+}
