@@ -4,7 +4,7 @@ import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.util.regex.Matcher;
+import java.util.Optional;
 import java.util.regex.Pattern;
 
 /** A process of 'zinnia gateway serve' for bank 0 of a {@link TestConsortium}. */
@@ -37,14 +37,17 @@ final class GatewayInstance implements AutoCloseable {
     }
   }
 
-  /** Waits until the process listens. */
+  /** Returns nothing unless the process listens. */
+  Optional<String> findUrl() {
+    return process.isAlive()
+        ? URL.matcher(readOutput()).results().map(match -> match.group(1)).findFirst()
+        : Optional.empty();
+  }
+
   String awaitUrl() {
-    TestConsortium.waitUntil(() -> URL.matcher(readOutput()).find() || !process.isAlive());
-    Matcher matcher = URL.matcher(readOutput());
-    if (!matcher.find()) {
-      throw new UncheckedIOException(new IOException("the gateway has ended: " + readOutput()));
-    }
-    return matcher.group(1);
+    TestConsortium.waitUntil(() -> findUrl().isPresent() || !process.isAlive());
+    return findUrl()
+        .orElseThrow(() -> new AssertionError("the gateway has ended: " + readOutput()));
   }
 
   /** Sends SIGKILL. */

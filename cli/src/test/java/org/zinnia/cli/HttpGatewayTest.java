@@ -146,6 +146,12 @@ class HttpGatewayTest {
         .isEqualTo(first.getField("payment_id"));
     assertThat(caller.call("PUT", "/v1/payments/third" + WAIT, formatOrder(3, field)).statusCode())
         .isEqualTo(409);
+    String array = List.of(formatOrder(3, field + ",\"key\":\"fourth\"")).toString();
+    for (int attempt = 0; attempt < 2; attempt++) {
+      JsonNode row = caller.call("POST", "/v1/payments" + WAIT, array).parseBody().get(0);
+      assertThat(row.get("outcome").asString()).isEqualTo("CONFLICT");
+      assertThat(row.at("/existing/amount").asString()).isEqualTo("2");
+    }
   }
 
   @Test

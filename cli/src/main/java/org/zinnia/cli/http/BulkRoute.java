@@ -30,6 +30,7 @@ import org.zinnia.cli.payment.ReturnCheck;
 import org.zinnia.cli.payment.StatusReport;
 import org.zinnia.client.UnavailableException;
 import org.zinnia.protocol.codec.InvalidDataException;
+import org.zinnia.protocol.receipt.Receipt;
 import tools.jackson.core.JsonGenerator;
 
 /**
@@ -84,6 +85,7 @@ record BulkRoute(LogAccess log, @Nullable Path settlementAccountsFile) {
       return reportResults(
           content,
           content.payments.stream().map(PaymentResult::createUnknown).toList(),
+          Map.of(),
           wait,
           exception);
     }
@@ -101,7 +103,9 @@ record BulkRoute(LogAccess log, @Nullable Path settlementAccountsFile) {
     } catch (RejectedExecutionException exception) {
       failure = exception;
     }
-    return reportResults(content, run.listResults(), wait, failure);
+    // Conflicts are read last, so that they cover each result that has one.
+    List<PaymentResult> results = run.listResults();
+    return reportResults(content, results, run.findConflicts(), wait, failure);
   }
 
   private Content readContent(Request request) throws IOException {
@@ -160,26 +164,31 @@ record BulkRoute(LogAccess log, @Nullable Path settlementAccountsFile) {
     } catch (InvalidDataException refusal) {
       throw LogAccess.convertRefusal(refusal);
     }
+    run.reopenDuplicates();
     run.checkReturns(new ReturnCheck(lookups, log.accounts()));
     return run;
   }
 
   /** {@code failure} is why some payments were not sent. */
   private Response reportResults(
-      Content content, List<PaymentResult> results, WaitOptions wait, @Nullable Throwable failure)
+      Content content,
+      List<PaymentResult> results,
+      Map<String, Receipt> conflicts,
+      WaitOptions wait,
+      @Nullable Throwable failure)
       throws IOException {
-    int statusCode = results.stream().allMatch(row -> isDecided(row, wait)) ? 200 : 202;
+    int statusCode =
+        results.stream().allMatch(row -> row.isFinal() || wait.isSettled(row.result())) ? 200 : 202;
     if (content.mediaType.equals(Response.JSON_TYPE)) {
-      String cause =
-          failure == null
-              ? UnknownReason.describeDelay(log.client().getStatus())
-              : String.valueOf(failure.getMessage());
       return Response.ofJson(
           statusCode,
           Response.JSON_TYPE,
           json -> {
             json.writeStartArray();
-            results.forEach(row -> writeRow(json, row, wait, failure, cause));
+            results.forEach(
+                row ->
+                    writeRow(
+                        json, row, conflicts.get(row.payment().idempotencyKey()), wait, failure));
             json.writeEndArray();
           });
     }
@@ -195,32 +204,25 @@ record BulkRoute(LogAccess log, @Nullable Path settlementAccountsFile) {
     return new Response(statusCode, content.mediaType + "; charset=utf-8", output.toByteArray());
   }
 
-  private static boolean isDecided(PaymentResult row, WaitOptions wait) {
-    return row.isFinal() || wait.isSettled(row.result());
-  }
-
-  private static void writeRow(
+  /** {@code conflict} is the operation that has the row's key or reference with other values. */
+  private void writeRow(
       JsonGenerator json,
       PaymentResult row,
+      @Nullable Receipt conflict,
       WaitOptions wait,
-      @Nullable Throwable failure,
-      String cause) {
+      @Nullable Throwable failure) {
     json.writeStartObject().writeStringProperty("key", row.payment().idempotencyKey());
-    switch (row.failure()) {
-      // REJECTED would invite another payment, although the key can be paid with other values.
-      case KEY_CONFLICT ->
-          json.writeStringProperty("outcome", "CONFLICT").writeStringProperty("finality", "FINAL");
-      case TOO_OLD -> ResultJson.writeUnknownFields(json, UnknownReason.TOO_OLD, "");
-      case AMBIGUOUS_RETURN ->
-          throw new IllegalStateException("a JSON payment is no return: " + row);
-      case null -> {
-        if (isDecided(row, wait)) {
-          ResultJson.writeDecidedFields(json, row.result());
-        } else {
-          ResultJson.writeUnknownFields(
-              json, UnknownReason.classifyResult(row.result(), failure), cause);
-        }
-      }
+    if (conflict != null) {
+      // REJECTED would invite another payment, although the order can be paid with other values.
+      json.writeStringProperty("outcome", "CONFLICT").writeStringProperty("finality", "FINAL");
+      ResultJson.writeEntry(json.writeName("existing"), conflict);
+    } else if (wait.isSettled(row.result())) {
+      ResultJson.writeDecidedFields(json, row.result());
+    } else if (row.failure() == PaymentResult.Failure.TOO_OLD) {
+      ResultJson.writeUnknownFields(json, UnknownReason.TOO_OLD, "");
+    } else {
+      ResultJson.writeUnknownFields(
+          json, UnknownReason.classifyResult(row.result(), failure), log.describeCause(failure));
     }
     json.writeEndObject();
   }

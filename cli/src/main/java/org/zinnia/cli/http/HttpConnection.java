@@ -25,6 +25,7 @@ import java.util.Locale;
 import java.util.Objects;
 import java.util.Queue;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executor;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -198,10 +199,19 @@ final class HttpConnection extends ChannelInboundHandlerAdapter {
     } catch (RuntimeException failure) {
       result = CompletableFuture.failedFuture(failure);
     }
-    // Always a new task, so that pipelined requests cause no recursion.
+    // A result that is complete gets a new task, so that pipelined requests cause no recursion.
+    Executor executor = result.isDone() ? channel.eventLoop() : this::runOnLoop;
     result
         .exceptionally(failure -> ProblemException.classifyFailure(failure).createResponse())
-        .thenAcceptAsync(this::finishRequest, channel.eventLoop());
+        .thenAcceptAsync(this::finishRequest, executor);
+  }
+
+  private void runOnLoop(Runnable task) {
+    if (channel.eventLoop().inEventLoop()) {
+      task.run();
+    } else {
+      channel.eventLoop().execute(task);
+    }
   }
 
   private void finishRequest(Response response) {

@@ -29,12 +29,13 @@ final class HttpServer implements AutoCloseable {
   /** An upper bound for the header, the small body and the TLS buffers of one connection. */
   static final int CONNECTION_BYTES = 128 << 10;
 
-  private static final int MAXIMUM_THREAD_COUNT = 8;
+  /** One block answers many requests at once, so even a low load gains from a loop on each core. */
+  private static final int MAXIMUM_THREAD_COUNT = 16;
 
   private final EventLoopGroup loops =
       NettyTransport.createEventLoops(
           "zinnia-http",
-          Math.clamp(Runtime.getRuntime().availableProcessors() / 2, 1, MAXIMUM_THREAD_COUNT));
+          Math.min(Runtime.getRuntime().availableProcessors(), MAXIMUM_THREAD_COUNT));
 
   /** The oldest first. Guarded by itself. */
   private final Set<HttpConnection> connections = new LinkedHashSet<>();
@@ -86,7 +87,7 @@ final class HttpServer implements AutoCloseable {
 
   /** Stops listening, and waits until the requests in progress have their responses. */
   void drainConnections(Duration timeout) {
-    if (listener != null) {
+    if (listener != null && listener.isOpen()) {
       listener.close().awaitUninterruptibly();
     }
     long deadlineNanos = System.nanoTime() + timeout.toNanos();
@@ -98,6 +99,7 @@ final class HttpServer implements AutoCloseable {
 
   @Override
   public void close() {
+    drainConnections(Duration.ZERO);
     loops.shutdownGracefully(0, 1, TimeUnit.SECONDS).awaitUninterruptibly();
   }
 

@@ -1,6 +1,7 @@
 package org.zinnia.cli.http;
 
 import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
 import org.zinnia.cli.payment.AccountCheck;
 import org.zinnia.client.ClientRuntime;
 import org.zinnia.client.ClientStatus;
@@ -38,6 +39,17 @@ record LogAccess(
           "%d payments of this gateway are not final, and its limit is %d"
               .formatted(openCount, maximumOpenCount));
     }
+  }
+
+  /** Returns why a result is unknown, such as a conflict in the log, or an empty string. */
+  String describeCause(@Nullable Throwable failure) {
+    if (failure != null) {
+      return String.valueOf(failure.getMessage());
+    }
+    ClientStatus status = client.getStatus();
+    return status.lastError().isEmpty() && status.isFinalityDelayed()
+        ? "saved blocks do not become final"
+        : status.lastError();
   }
 
   /** Keeps a refusal of the gateway's own key from looking like an error in the request. */

@@ -202,11 +202,7 @@ record PaymentRoutes(LogAccess log, Executor readExecutor) {
       return reportDecided(reply, result, _ -> {});
     }
     return reportUnknown(
-        reply,
-        UnknownReason.classifyResult(result, failure),
-        failure == null
-            ? UnknownReason.describeDelay(log.client().getStatus())
-            : String.valueOf(failure.getMessage()));
+        reply, UnknownReason.classifyResult(result, failure), log.describeCause(failure));
   }
 
   private Response reportDecided(

@@ -1,7 +1,6 @@
 package org.zinnia.cli.http;
 
 import org.jspecify.annotations.Nullable;
-import org.zinnia.client.ClientStatus;
 import org.zinnia.client.OrderTooOldException;
 import org.zinnia.client.SubmissionRefusedException;
 import org.zinnia.client.SubmissionResult;
@@ -32,12 +31,5 @@ enum UnknownReason {
       case SubmissionRefusedException _ -> REFUSED;
       default -> UNAVAILABLE;
     };
-  }
-
-  /** Returns what delays the client, such as a conflict in the log, or an empty string. */
-  static String describeDelay(ClientStatus status) {
-    return status.lastError().isEmpty() && status.isFinalityDelayed()
-        ? "saved blocks do not become final"
-        : status.lastError();
   }
 }

@@ -5,6 +5,7 @@ import com.google.common.collect.Iterators;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.Iterator;
 import java.util.List;
 import java.util.Map;
@@ -49,13 +50,17 @@ public final class PaymentRun {
     /** Whether {@link #earlierReceipt} is final and applied, but may belong to another message. */
     final boolean isAmbiguous;
 
-    /** Null until the row is sent, which one with a final {@link #earlierReceipt} never is. */
+    /** Whether {@link #earlierReceipt} is the result, so that the row is not sent. */
+    boolean isClosed;
+
+    /** Null until the row is sent. */
     @Nullable Submission submission;
 
     Row(Payment payment, @Nullable Receipt earlierReceipt, boolean isAmbiguous) {
       this.payment = payment;
       this.earlierReceipt = earlierReceipt;
       this.isAmbiguous = isAmbiguous;
+      isClosed = earlierReceipt != null && earlierReceipt.blockProof().isFinal();
     }
   }
 
@@ -202,10 +207,7 @@ public final class PaymentRun {
   public List<Submission> settlePayments(
       Function<Payment, Submission> sender, WaitOptions wait, Consumer<String> progress)
       throws InterruptedException {
-    List<Row> openRows =
-        rows.stream()
-            .filter(row -> row.earlierReceipt == null || !row.earlierReceipt.blockProof().isFinal())
-            .toList();
+    List<Row> openRows = rows.stream().filter(row -> !row.isClosed).toList();
     Iterator<Submission> source =
         Iterators.transform(
             openRows.iterator(),
@@ -221,6 +223,34 @@ public final class PaymentRun {
   /** Returns the outcomes as of now. One that a recovery has put in doubt is unknown. */
   public List<PaymentResult> listResults() {
     return rows.stream().map(PaymentRun::createResult).toList();
+  }
+
+  /**
+   * Repeats each key that was rejected as a duplicate, because only a submission compares the order
+   * with the payment of its reference. A return's receipt can be of another key, so it is left.
+   */
+  public void reopenDuplicates() {
+    for (Row row : rows) {
+      if (row.earlierReceipt != null
+          && row.earlierReceipt.outcome() == Outcome.REJECTED_DUPLICATE_REPAYMENT
+          && row.payment.returnDetails() == null) {
+        row.isClosed = false;
+      }
+    }
+  }
+
+  /**
+   * Returns, by idempotency key, the operations that have a key or a reference with other values.
+   */
+  public Map<String, Receipt> findConflicts() {
+    Map<String, Receipt> conflicts = new HashMap<>();
+    for (Row row : rows) {
+      if (row.submission != null
+          && findFailure(row.submission) instanceof PaymentConflictException conflict) {
+        conflicts.put(row.payment.idempotencyKey(), conflict.getReceipt());
+      }
+    }
+    return conflicts;
   }
 
   /** Returns null unless {@code submission} has ended without a result. */
