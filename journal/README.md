@@ -98,6 +98,7 @@ Start with [the recovery's design](recovery-design.md), [the leader rules](leade
 | [Gateway shares](gateway-shares.md) | A full pool evicts from its largest party. | Holds |
 | [Event feed](event-feed.md) | The cursor holds its block's proof, and a keyed sum detects omissions. | Holds |
 | [Feeds at 300,000 a second](feed-throughput.md) | Serve the executed block under a multiproof, and move only to a replica that is ahead. | Holds |
+| [HTTP gateway](http-gateway.md) | Only a settled result is 200. One Netty server bounds memory by connections and a budget. | Holds |
 | [Files and relays at high rates](client-throughput.md) | Concurrent lookups, and one batch of statements for each transaction. | Holds |
 | [Back office](back-office.md) | Changed payments come from reversal proofs, and statements are computed back from a checkpoint. | Holds |
 | [Incident bundle](audit-bundle.md) | A bundle has both branches as whole blocks, and the verifier repeats the analysis. | Holds |

@@ -199,19 +199,10 @@ final class HttpConnection extends ChannelInboundHandlerAdapter {
     } catch (RuntimeException failure) {
       result = CompletableFuture.failedFuture(failure);
     }
-    // A result that is complete gets a new task, so that pipelined requests cause no recursion.
-    Executor executor = result.isDone() ? channel.eventLoop() : this::runOnLoop;
+    // Always a new task, so that pipelined requests cause no recursion.
     result
         .exceptionally(failure -> ProblemException.classifyFailure(failure).createResponse())
-        .thenAcceptAsync(this::finishRequest, executor);
-  }
-
-  private void runOnLoop(Runnable task) {
-    if (channel.eventLoop().inEventLoop()) {
-      task.run();
-    } else {
-      channel.eventLoop().execute(task);
-    }
+        .thenAcceptAsync(this::finishRequest, channel.eventLoop());
   }
 
   private void finishRequest(Response response) {

@@ -29,13 +29,12 @@ final class HttpServer implements AutoCloseable {
   /** An upper bound for the header, the small body and the TLS buffers of one connection. */
   static final int CONNECTION_BYTES = 128 << 10;
 
-  /** One block answers many requests at once, so even a low load gains from a loop on each core. */
-  private static final int MAXIMUM_THREAD_COUNT = 16;
+  private static final int MAXIMUM_THREAD_COUNT = 8;
 
   private final EventLoopGroup loops =
       NettyTransport.createEventLoops(
           "zinnia-http",
-          Math.min(Runtime.getRuntime().availableProcessors(), MAXIMUM_THREAD_COUNT));
+          Math.clamp(Runtime.getRuntime().availableProcessors() / 2, 1, MAXIMUM_THREAD_COUNT));
 
   /** The oldest first. Guarded by itself. */
   private final Set<HttpConnection> connections = new LinkedHashSet<>();
