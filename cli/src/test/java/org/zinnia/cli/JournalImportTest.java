@@ -27,7 +27,9 @@ import org.zinnia.node.hook.NodeHooks;
 import org.zinnia.protocol.entry.Ids;
 import tools.jackson.databind.JsonNode;
 
-/** Follows docs/upgrade-to-0.4.md with the stopped replicas and the journals of each old release. */
+/**
+ * Follows docs/upgrade-to-0.4.md with the stopped replicas and the journals of each old release.
+ */
 @Timeout(300)
 class JournalImportTest {
   private static final String GENESIS = TestConsortium.GENESIS;
