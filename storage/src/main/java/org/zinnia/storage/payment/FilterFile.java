@@ -25,13 +25,18 @@ record FilterFile(Disk disk, Path path, RunFooter footer) {
   private record Header(
       KeyHasher hasher, long filterBytes, long fenceBytes, List<Digest> digests) {}
 
+  @FunctionalInterface
+  private interface ByteSource {
+    void copyBytes(long offset, byte[] target, int length);
+  }
+
   void saveSummary(RunSummary summary) throws IOException {
     ByteWriter writer =
         new ByteWriter()
             .writeByte(FORMAT_VERSION)
             .writeBytes(footer.encode())
             .write(summary.hasher())
-            .writeLong(summary.filter().getBlocks().byteSize())
+            .writeLong(summary.filter().getByteCount())
             .writeLong(summary.fences().byteSize());
     summary.chunkDigests().forEach(writer::write);
     byte[] header = writer.writeInt(0).toBytes();
@@ -40,9 +45,22 @@ record FilterFile(Disk disk, Path path, RunFooter footer) {
         path,
         output -> {
           output.write(header);
+          KeyFilter filter = summary.filter();
+          MemorySegment fences = summary.fences();
           long offset =
-              writeFrames(output, summary.hasher(), header.length, summary.filter().getBlocks());
-          writeFrames(output, summary.hasher(), offset, summary.fences());
+              writeFrames(
+                  output,
+                  summary.hasher(),
+                  header.length,
+                  filter.getByteCount(),
+                  filter::copyBytes);
+          writeFrames(
+              output,
+              summary.hasher(),
+              offset,
+              fences.byteSize(),
+              (start, frame, length) ->
+                  MemorySegment.copy(fences, ValueLayout.JAVA_BYTE, start, frame, 0, length));
         });
   }
 
@@ -56,11 +74,13 @@ record FilterFile(Disk disk, Path path, RunFooter footer) {
   RunSummary loadSummary(Arena arena) throws IOException {
     try (FileInput input = FileInput.open(disk, path)) {
       Header header = readHeader(input);
-      MemorySegment blocks = NativeMemory.allocateBytes(arena, header.filterBytes);
+      KeyFilter filter = new KeyFilter(arena, header.filterBytes);
       MemorySegment fences = NativeMemory.allocateBytes(arena, header.fenceBytes);
-      long offset = readFrames(input, header.hasher, getHeaderLength(), header.filterBytes, blocks);
+      long offset =
+          readFrames(
+              input, header.hasher, getHeaderLength(), header.filterBytes, filter.getBlocks());
       readFrames(input, header.hasher, offset, header.fenceBytes, fences);
-      return new RunSummary(arena, header.hasher, new KeyFilter(blocks), fences, header.digests);
+      return new RunSummary(arena, header.hasher, filter, fences, header.digests);
     }
   }
 
@@ -102,12 +122,12 @@ record FilterFile(Disk disk, Path path, RunFooter footer) {
 
   /** Returns the file offset after the frames. */
   private long writeFrames(
-      OutputStream output, KeyHasher hasher, long fileOffset, MemorySegment source)
+      OutputStream output, KeyHasher hasher, long fileOffset, long byteCount, ByteSource source)
       throws IOException {
     byte[] frame = new byte[FRAME_BYTES + Checksums.LENGTH];
-    for (long start = 0; start < source.byteSize(); start += FRAME_BYTES) {
-      int length = (int) Math.min(FRAME_BYTES, source.byteSize() - start);
-      MemorySegment.copy(source, ValueLayout.JAVA_BYTE, start, frame, 0, length);
+    for (long start = 0; start < byteCount; start += FRAME_BYTES) {
+      int length = (int) Math.min(FRAME_BYTES, byteCount - start);
+      source.copyBytes(start, frame, length);
       Checksums.writeTrailer(
           getChecksumSeed(hasher, fileOffset), frame, 0, length + Checksums.LENGTH);
       output.write(frame, 0, length + Checksums.LENGTH);

@@ -1,40 +1,92 @@
 package org.zinnia.storage.payment;
 
+import java.io.IOException;
+import java.lang.foreign.Arena;
 import java.lang.foreign.MemorySegment;
+import java.nio.ByteBuffer;
 import java.nio.LongBuffer;
+import java.util.Arrays;
 
 /**
- * A Bloom filter in which a key sets five bits in each of two words of one cache line. One absent
- * key in 80 passes the first word, and one in 3,500 passes both.
+ * A Bloom filter in which a key sets five bits in each of two words of one block. One absent key in
+ * 80 passes the first word, and one in 3,500 passes both.
  *
  * <p>Each method first loads the first word of every key. No branch or address in that loop depends
  * on a loaded word, so the cache misses of consecutive keys overlap.
+ *
+ * <p>One thread fills the filter. Afterwards {@link FilterInterleaver} can move its shards.
  */
 final class KeyFilter {
   static final int BLOCK_BYTES = 64;
 
   private static final int BITS_PER_KEY = 22;
+  private static final int SIZE_PRECISION_BITS = 5;
   private static final long FIRST_FACTOR = 0x9e3779b97f4a7c15L;
   private static final long SECOND_FACTOR = 0xd6e8feb86659fd93L;
 
   private final MemorySegment blocks;
   private final LongBuffer words;
 
+  /** Replaced as a whole. */
+  private volatile FilterShard[] shards;
+
   /** Written so that the compiler keeps the loads of {@link #addHashes}. */
   @SuppressWarnings("UnusedVariable")
   private long prefetchSum;
 
-  KeyFilter(MemorySegment blocks) {
-    this.blocks = blocks;
+  /** Allocates an empty filter. Closing {@code arena} frees it. */
+  @SuppressWarnings("restricted") // The launcher enables native access.
+  KeyFilter(Arena arena, long byteCount) throws IOException {
+    int wordCount = Math.toIntExact(byteCount / Long.BYTES);
+    FilterShard[] initial = new FilterShard[Math.ceilDiv(wordCount, FilterShard.WORD_COUNT)];
+    FilterShard.Memory memory = FilterShard.Memory.allocateWords(wordCount, initial.length);
+    blocks = memory.bytes();
     words = NativeMemory.viewWords(blocks);
+    Arrays.setAll(
+        initial, index -> new FilterShard(memory, words, index * FilterShard.WORD_COUNT, 1));
+    shards = initial;
+    MemorySegment _ = MemorySegment.NULL.reinterpret(arena, _ -> releaseShards());
   }
 
+  /** Only for filling the filter. */
   MemorySegment getBlocks() {
     return blocks;
   }
 
+  int getWordCount() {
+    return words.capacity();
+  }
+
+  long getByteCount() {
+    return blocks.byteSize();
+  }
+
+  /** Rounds {@code keyCount} by up to 3%, so that runs of similar size can be interleaved. */
   static long computeByteCount(long keyCount) {
-    return (keyCount * BITS_PER_KEY / (Byte.SIZE * BLOCK_BYTES) + 1) * BLOCK_BYTES;
+    long step = Math.max(1, Long.highestOneBit(keyCount) >> (SIZE_PRECISION_BITS - 1));
+    long roundedCount = (keyCount + step / 2) / step * step;
+    return (roundedCount * BITS_PER_KEY / (Byte.SIZE * BLOCK_BYTES) + 1) * BLOCK_BYTES;
+  }
+
+  FilterShard getShard(int wordIndex) {
+    return shards[wordIndex >>> FilterShard.INDEX_BITS];
+  }
+
+  /** {@code shard} has the same words as the one with {@code wordIndex}. */
+  synchronized void replaceShard(int wordIndex, FilterShard shard) {
+    FilterShard previous = getShard(wordIndex);
+    FilterShard[] next = shards.clone();
+    next[wordIndex >>> FilterShard.INDEX_BITS] = shard;
+    shards = next;
+    previous.releaseMemory();
+  }
+
+  /** Copies whole words, in the order of {@link #getBlocks}. */
+  synchronized void copyBytes(long offset, byte[] target, int length) {
+    ByteBuffer buffer = ByteBuffer.wrap(target, 0, length).order(NativeMemory.WORD.order());
+    for (int index = (int) (offset / Long.BYTES); buffer.hasRemaining(); index++) {
+      buffer.putLong(getShard(index).getWord(index));
+    }
   }
 
   static long computeFirstMask(long hash) {
@@ -60,28 +112,50 @@ final class KeyFilter {
    * Fills {@link KeyQuery#candidates} with the selected keys that pass, and returns their number.
    */
   int selectCandidates(KeyQuery query) {
+    while (true) {
+      FilterShard[] current = shards;
+      try {
+        return selectCandidates(current, query);
+      } catch (IllegalStateException exception) {
+        // A moved shard is freed without waiting for its readers, who start again.
+        if (current == shards) {
+          throw exception;
+        }
+      }
+    }
+  }
+
+  private int selectCandidates(FilterShard[] current, KeyQuery query) {
     long[] hashes = query.selectedHashes;
     long[] masks = query.selectedMasks;
     long[] firstWords = query.loadedWords;
-    loadFirstWords(words, hashes, query.selectedCount, firstWords);
+    loadFirstWords(current, hashes, query.selectedCount, firstWords);
     int count = 0;
     for (int index = 0, end = query.selectedCount; index < end; index++) {
-      if ((masks[index] & ~firstWords[index]) == 0 && passesSecondWord(hashes[index])) {
+      if ((masks[index] & ~firstWords[index]) == 0 && passesSecondWord(current, hashes[index])) {
         query.candidates[count++] = query.selectedIndexes[index];
       }
     }
     return count;
   }
 
-  private boolean passesSecondWord(long hash) {
-    int index = findSecondWord(hash, findFirstWord(hash, words.capacity()));
-    return (computeMask(hash * SECOND_FACTOR) & ~words.get(index)) == 0;
+  private boolean passesSecondWord(FilterShard[] current, long hash) {
+    int index = findSecondWord(hash, findFirstWord(hash, getWordCount()));
+    long word = current[index >>> FilterShard.INDEX_BITS].getWord(index);
+    return (computeMask(hash * SECOND_FACTOR) & ~word) == 0;
   }
 
-  private static void loadFirstWords(LongBuffer words, long[] hashes, int count, long[] target) {
-    int wordCount = words.capacity();
+  private void loadFirstWords(FilterShard[] current, long[] hashes, int count, long[] target) {
+    int wordCount = getWordCount();
     for (int index = 0; index < count; index++) {
-      target[index] = words.get(findFirstWord(hashes[index], wordCount));
+      int wordIndex = findFirstWord(hashes[index], wordCount);
+      target[index] = current[wordIndex >>> FilterShard.INDEX_BITS].getWord(wordIndex);
+    }
+  }
+
+  private synchronized void releaseShards() {
+    for (FilterShard shard : shards) {
+      shard.releaseMemory();
     }
   }
 
@@ -89,7 +163,7 @@ final class KeyFilter {
     return (int) (((hash >>> Integer.SIZE) * wordCount) >>> Integer.SIZE);
   }
 
-  /** Returns a word in the other half of the first one's cache line. */
+  /** Returns a word in the other half of the first one's block. */
   private static int findSecondWord(long hash, int firstWord) {
     return firstWord ^ (4 | ((int) hash >>> 30));
   }

@@ -4,7 +4,9 @@ import java.io.IOException;
 import java.util.List;
 import org.zinnia.consensus.index.PaymentRunStore.Gap;
 
-/** Brings the runs toward the layout: it fills gaps from blocks, merges and deletes. */
+/**
+ * Brings the runs toward the layout: it fills gaps from blocks, merges, interleaves and deletes.
+ */
 record RunBuilder(RunFiles files, ChainScanner scanner) {
   /** With fewer parts, gaps come before merges, because a vote waits only for the gaps. */
   private static final int MAXIMUM_UNMERGED_PART_COUNT = 64;
@@ -16,7 +18,17 @@ record RunBuilder(RunFiles files, ChainScanner scanner) {
     state.takeRetiredRuns().forEach(files::deleteRun);
     boolean hasMerged =
         state.getView().coverage().parts().size() >= MAXIMUM_UNMERGED_PART_COUNT && mergeRuns();
-    return hasMerged || fillGap() || mergeRuns();
+    return hasMerged || fillGap() || mergeRuns() || interleaveFilters();
+  }
+
+  /** Only this thread closes a run that has been in use. */
+  private boolean interleaveFilters() throws IOException {
+    return FilterInterleaver.runStep(
+        scanner.state().getView().coverage().listRuns().stream()
+            .filter(run -> scanner.layout().isOfHighestLevel(run.getRange()))
+            .map(run -> run.getSummary().filter())
+            .toList(),
+        scanner.state()::isClosing);
   }
 
   private boolean fillGap() throws IOException {

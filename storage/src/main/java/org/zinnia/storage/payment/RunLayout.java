@@ -21,6 +21,11 @@ record RunLayout(List<Integer> levelBits) {
     return isSameCell(0, range.firstOffset(), range.lastOffset());
   }
 
+  /** Returns whether {@code range} exceeds a cell of the second highest level. */
+  boolean isOfHighestLevel(BlockRange range) {
+    return !isSameCell(Math.max(0, levelBits.size() - 2), range.firstOffset(), range.lastOffset());
+  }
+
   /** Returns whether the block after {@code range} is outside its first block's cell of level 0. */
   boolean isTableFull(BlockRange range) {
     return !isSameCell(0, range.firstOffset(), range.endOffset());

@@ -28,7 +28,7 @@ record RunSummary(
   private static final int OFFSET_BITS = 48;
 
   long getByteCount() {
-    return filter.getBlocks().byteSize() + fences.byteSize();
+    return filter.getByteCount() + fences.byteSize();
   }
 
   int getPageCount() {
@@ -78,9 +78,7 @@ record RunSummary(
       this.sharedFilter = sharedFilter;
       this.arena = arena;
       this.hasher = hasher;
-      filter =
-          new KeyFilter(
-              NativeMemory.allocateBytes(arena, KeyFilter.computeByteCount(maximumKeyCount)));
+      filter = new KeyFilter(arena, KeyFilter.computeByteCount(maximumKeyCount));
     }
 
     long getByteCount() {
