@@ -19,6 +19,7 @@ import java.nio.file.StandardOpenOption;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Objects;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.stream.Stream;
 import org.zinnia.storage.disk.FaultInjector.FileOperation;
 
@@ -27,11 +28,9 @@ public final class Disk {
   /** The alignment of direct writes. */
   public static final int PAGE_BYTES = 4096;
 
-  private static final String TEMPORARY_SUFFIX = ".tmp";
-  private static final int STREAM_BUFFER_BYTES = 256 << 10;
+  static final int STREAM_BUFFER_BYTES = 256 << 10;
 
-  /** Bounds the dirty pages of a large file, whose writeback delays the syncs of the log. */
-  private static final int STREAM_SYNC_BYTES = 4 << 20;
+  private static final String TEMPORARY_SUFFIX = ".tmp";
 
   @FunctionalInterface
   public interface ContentWriter {
@@ -53,6 +52,7 @@ public final class Disk {
 
   private final FaultInjector faultInjector;
   private final StorageMetrics metrics = new StorageMetrics();
+  private final AtomicLong logActivity = new AtomicLong();
 
   public Disk(FaultInjector faultInjector) {
     this.faultInjector = faultInjector;
@@ -64,6 +64,11 @@ public final class Disk {
 
   public long getFreeBytes(Path directory) throws IOException {
     return faultInjector.limitFreeBytes(Files.getFileStore(directory).getUsableSpace());
+  }
+
+  /** Call it before and after each sync of the log. Large files then leave it time on the disk. */
+  public void recordLogActivity() {
+    logActivity.incrementAndGet();
   }
 
   public static int alignLength(int length) {
@@ -145,7 +150,9 @@ public final class Disk {
               StandardOpenOption.TRUNCATE_EXISTING,
               StandardOpenOption.WRITE);
       try (OpenFile file = new OpenFile(temporaryPath, channel)) {
-        OutputStream output = new BufferedOutputStream(new FileStream(file), STREAM_BUFFER_BYTES);
+        OutputStream output =
+            new BufferedOutputStream(
+                new PacedFileStream(file, logActivity::get), STREAM_BUFFER_BYTES);
         content.writeContent(output);
         output.flush();
         file.syncData();
@@ -335,33 +342,6 @@ public final class Disk {
     @Override
     public void close() throws IOException {
       channel.close();
-    }
-  }
-
-  private static final class FileStream extends OutputStream {
-    private final OpenFile file;
-    private long fileLength;
-
-    FileStream(OpenFile file) {
-      this.file = file;
-    }
-
-    @Override
-    public void write(int value) throws IOException {
-      write(new byte[] {(byte) value}, 0, 1);
-    }
-
-    @Override
-    public void write(byte[] bytes, int offset, int length) throws IOException {
-      // The channel copies each write to a cached native buffer of the same length.
-      for (int copiedBytes = 0; copiedBytes < length; copiedBytes += STREAM_BUFFER_BYTES) {
-        int byteCount = Math.min(STREAM_BUFFER_BYTES, length - copiedBytes);
-        file.writeBytes(ByteBuffer.wrap(bytes, offset + copiedBytes, byteCount), fileLength);
-        fileLength += byteCount;
-        if (fileLength % STREAM_SYNC_BYTES < byteCount) {
-          file.syncData();
-        }
-      }
     }
   }
 }

@@ -63,7 +63,9 @@ final class SegmentAppender implements Closeable {
   }
 
   void syncData() throws IOException {
+    disk.recordLogActivity();
     file.syncData();
+    disk.recordLogActivity();
   }
 
   @Override
