@@ -17,7 +17,7 @@ import org.zinnia.protocol.epoch.EpochRecord;
  * ones. It works in passes, so a block that no peer holds whole delays no other.
  */
 final class SignatureBackfill {
-  /** About 16 MB in flight, which leaves the links and the disk to new writes. */
+  /** Each takes at least a second, so about 150 Mbit/s. New writes and feeds need the links. */
   private static final int WINDOW_ENTRY_COUNT = 131_072;
 
   private static final int STEP_BLOCK_COUNT = 256;
@@ -47,6 +47,7 @@ final class SignatureBackfill {
   private long previousMissingCount = Long.MAX_VALUE;
   private int failedPassCount;
   private long nextPassMillis = Long.MIN_VALUE;
+  private long nextWindowMillis = Long.MIN_VALUE;
 
   SignatureBackfill(ReplicaContext context, BlockFetcher fetcher) {
     this.context = context;
@@ -58,6 +59,9 @@ final class SignatureBackfill {
   /** Call this only outside a recovery, once the history is backfilled. */
   void requestBlocks() {
     if (!gap.isOpen() || context.getTimeMillis() < nextPassMillis || !pollWindow()) {
+      return;
+    }
+    if (context.getTimeMillis() < nextWindowMillis) {
       return;
     }
     if (walks.isEmpty()) {
@@ -129,6 +133,7 @@ final class SignatureBackfill {
         window.add(id);
         missingCount++;
         entryCount += header.resultCount();
+        nextWindowMillis = context.getTimeMillis() + 1_000L * entryCount / WINDOW_ENTRY_COUNT;
       }
       id = header.getParentId();
     }
