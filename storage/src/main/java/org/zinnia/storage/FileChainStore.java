@@ -332,7 +332,14 @@ public final class FileChainStore implements ChainStore, Closeable {
   @Override
   public void prefetchBlock(@Nullable BlockId id) {
     if (id != null) {
-      blocks.prefetchBlock(id);
+      blocks.prefetchBlock(id, /* needsDigests= */ true);
+    }
+  }
+
+  @Override
+  public void prefetchResults(@Nullable BlockId id) {
+    if (id != null) {
+      blocks.prefetchBlock(id, /* needsDigests= */ false);
     }
   }
 

@@ -27,6 +27,9 @@ import org.zinnia.protocol.hash.MerkleFrontier;
  * ever deleted.
  */
 public interface ChainStore extends BlockSource {
+  /** Like {@link #prefetchBlock}, for a reader that needs no batch's digest. */
+  default void prefetchResults(@Nullable BlockId id) {}
+
   /**
    * Stores a block of any branch. Does nothing if it is already stored and intact, unless a whole
    * block replaces a content-only one.

@@ -44,6 +44,6 @@ record ReplaySource(ChainStore store, LongFunction<@Nullable BlockId> committedI
 
   @Override
   public void prefetchBlock(@Nullable BlockId id) {
-    store.prefetchBlock(id);
+    store.prefetchResults(id);
   }
 }

@@ -1,5 +1,8 @@
 package org.zinnia.history.receipt;
 
+import org.zinnia.protocol.epoch.DisplacedSegment;
+import org.zinnia.protocol.chain.Certificate;
+import org.zinnia.consensus.api.ChainHead;
 import java.lang.ref.WeakReference;
 import java.util.Arrays;
 import java.util.UUID;
@@ -37,6 +40,20 @@ public final class ResultReader {
   private static final int MAXIMUM_REFERENCE_COUNT = 16_384;
 
   private static final int MAXIMUM_REPLAY_INDEX_COUNT = 4;
+
+  /** An eighth of the heap, at about 200 bytes for each result with its share of the tree. */
+  private static final long MAXIMUM_FORK_WEIGHT = Runtime.getRuntime().maxMemory() / 8 / 200;
+
+  /** So many blocks after a winner, about seven minutes at the peak, its fork stays cached. */
+  private static final int FORK_CACHE_BLOCK_COUNT = 8_192;
+
+  /** The displaced, winning and replay blocks of the recovery that began {@code epoch}. */
+  private record ForkCache(int epoch, long forkHeight, BoundedCache<BlockId, BlockResults> blocks) {
+    boolean includesBlock(BlockHeader header) {
+      return header.height() > forkHeight
+          && (header.epoch() < epoch || header.hasFlag(BlockHeader.REPLAY));
+    }
+  }
 
   private record Fork(int epoch, long height) {}
 
@@ -87,6 +104,8 @@ public final class ResultReader {
   private final BoundedCache<Fork, BlockKeyIndex> replayIndexes =
       new BoundedCache<>(MAXIMUM_REPLAY_INDEX_COUNT, _ -> 1);
 
+  private volatile @Nullable ForkCache forkCache;
+
   public ResultReader(ChainStore store) {
     blocks = store;
     locator = new EntryLocator(store);
@@ -106,6 +125,33 @@ public final class ResultReader {
     BlockResults results = new BlockResults(block, tree);
     tipBlocks.putValue(id, results);
     putReference(id, results);
+  }
+
+  /**
+   * Caches the blocks of a recent fork, all of which every feed and the lookups of the displaced
+   * receipts will read. Call it on one thread, for each new head.
+   */
+  public void followHead(ChainHead head) {
+    int epoch = head.history().getEpoch();
+    Certificate committed = head.commitCertificate();
+    ForkCache current = forkCache;
+    if (epoch == 0 || committed == null) {
+      return;
+    }
+    if (committed.getRank().height()
+        > head.history().getStartHeader(epoch).height() + FORK_CACHE_BLOCK_COUNT) {
+      forkCache = null;
+    } else if (current == null || current.epoch != epoch) {
+      long forkHeight =
+          head.history().getRecords().getLast().decision().displaced().stream()
+              .filter(DisplacedSegment::isCommitted)
+              .mapToLong(DisplacedSegment::forkHeight)
+              .min()
+              .orElse(Long.MAX_VALUE);
+      forkCache =
+          new ForkCache(
+              epoch, forkHeight, new BoundedCache<>(MAXIMUM_FORK_WEIGHT, ResultReader::computeWeight));
+    }
   }
 
   /** Returns null if the block is not stored. */
@@ -129,7 +175,7 @@ public final class ResultReader {
   /** Starts to read the block in the background, for a scan that will need it soon. */
   public void prefetchBlock(@Nullable BlockId id) {
     if (id != null && findCachedBlock(id) == null) {
-      blocks.prefetchBlock(id);
+      blocks.prefetchResults(id);
     }
   }
 
@@ -241,7 +287,9 @@ public final class ResultReader {
   }
 
   private @Nullable BlockResults findCachedBlock(BlockId id) {
-    BlockResults cached = cache.getValue(id);
+    ForkCache fork = forkCache;
+    BlockResults cached = fork == null ? null : fork.blocks.getValue(id);
+    cached = cached == null ? cache.getValue(id) : cached;
     WeakReference<BlockResults> reference = cached == null ? references.getValue(id) : null;
     return reference == null ? cached : reference.get();
   }
@@ -252,8 +300,20 @@ public final class ResultReader {
     if (block == null) {
       return cached;
     }
-    BlockResults results = new BlockResults(block);
-    putReference(id, results);
+    return addReadBlock(id, block);
+  }
+
+  /** Readers that have reached a block together share the first one's tree. */
+  private synchronized BlockResults addReadBlock(BlockId id, FullBlock block) {
+    BlockResults results = findCachedBlock(id);
+    if (results == null) {
+      results = new BlockResults(block);
+      putReference(id, results);
+      ForkCache fork = forkCache;
+      if (fork != null && fork.includesBlock(block.getHeader())) {
+        fork.blocks.putValue(id, results);
+      }
+    }
     return results;
   }
 

@@ -268,14 +268,17 @@ public final class BlockIndex implements Closeable {
     damagedBlocks.renewArchiveRepairBudget();
   }
 
-  public void prefetchBlock(BlockId id) {
+  public void prefetchBlock(BlockId id, boolean needsDigests) {
     Location location =
         findWrittenBlock(id) == null && readBlocks.getValue(id) == null ? findLocation(id) : null;
     if (location != null) {
       prefetcher.startRead(
           id,
           Math.max(location.length(), location.header().resultCount() * Entry.LENGTH),
-          () -> hashBatches(readBlock(id, location, OutagePolicy.FETCH_AGAIN)));
+          () -> {
+            FullBlock block = readBlock(id, location, OutagePolicy.FETCH_AGAIN);
+            return needsDigests ? hashBatches(block) : block;
+          });
     }
   }
 

@@ -1,5 +1,6 @@
 package org.zinnia.node.gateway.feed;
 
+import org.zinnia.consensus.api.ChainHead;
 import com.google.common.util.concurrent.AtomicLongMap;
 import io.grpc.Status;
 import io.grpc.StatusRuntimeException;
@@ -101,6 +102,11 @@ public final class EventStreams implements ReplicaListener, AutoCloseable {
     if (streamCount.get() > 0) {
       source.chain().getResults().addExecutedBlock(block, results);
     }
+  }
+
+  @Override
+  public void onHeadChanged(ChainHead head) {
+    source.chain().getResults().followHead(head);
   }
 
   @Override
