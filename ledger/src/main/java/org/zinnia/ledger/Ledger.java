@@ -21,8 +21,10 @@ import org.zinnia.ledger.execution.BlockExecutor;
 import org.zinnia.ledger.execution.BlockVerdicts;
 import org.zinnia.ledger.execution.PaymentExecutor;
 import org.zinnia.ledger.legacy.LegacyExecutor;
+import org.zinnia.ledger.payments.KeyReservation;
 import org.zinnia.ledger.payments.PaymentHistory;
 import org.zinnia.ledger.payments.PaymentVerdicts;
+import org.zinnia.ledger.payments.RecentKeys;
 import org.zinnia.ledger.replay.DisplacedBlocks;
 import org.zinnia.ledger.replay.ReplayBlock;
 import org.zinnia.ledger.replay.ReplayIndex;
@@ -212,7 +214,8 @@ public final class Ledger {
 
   /** Prepares the table for the keys of so many entries, which later blocks will search. */
   public void reserveKeys(long entryCount) {
-    paymentHistory.getRecentKeys().reserveKeys(2 * entryCount);
+    RecentKeys table = paymentHistory.getRecentKeys();
+    table.setReservation(KeyReservation.forEntries(entryCount, table.getLimits()));
   }
 
   /** Returns false while {@link #execute} would throw {@link IndexUnavailableException}. */
@@ -394,7 +397,7 @@ public final class Ledger {
     requireWinner(plan);
     if (plan.equals(plan.retainSegments(getForgottenHeight()))) {
       beginEpoch(plan, preparation.getIndex());
-      reserveKeys(preparation.getIndex().getBlocks().getResultCount());
+      paymentHistory.getRecentKeys().setReservation(preparation.takeReservation());
     } else {
       beginEpoch(plan, preparation.getSource());
     }

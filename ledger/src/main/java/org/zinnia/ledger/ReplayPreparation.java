@@ -4,10 +4,12 @@ import java.util.function.Function;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 import org.zinnia.ledger.api.BlockSource;
+import org.zinnia.ledger.api.KeyTableLimits;
 import org.zinnia.ledger.api.MissingBlockException;
 import org.zinnia.ledger.api.PaymentIndex;
 import org.zinnia.ledger.api.ReplayPlan;
 import org.zinnia.ledger.legacy.LegacyReplayIndex;
+import org.zinnia.ledger.payments.KeyReservation;
 import org.zinnia.ledger.replay.DisplacedBlocks;
 import org.zinnia.ledger.replay.DisplacedLookups;
 import org.zinnia.ledger.replay.ReplayIndex;
@@ -22,6 +24,7 @@ import org.zinnia.protocol.chain.BlockId;
 public final class ReplayPreparation {
   private final ReplayIndex index;
   private final BlockSource source;
+  private @Nullable KeyReservation reservation;
 
   /**
    * Takes the displaced headers from {@code headers}, and throws {@link MissingBlockException} if
@@ -44,6 +47,11 @@ public final class ReplayPreparation {
     }
   }
 
+  /** Makes the first step allocate one segment for the replay's keys, if the limits allow that. */
+  public void reserveKeys(KeyTableLimits limits) {
+    reservation = KeyReservation.forEntries(index.getBlocks().getResultCount(), limits);
+  }
+
   public ReplayPlan getPlan() {
     return index.getBlocks().getPlan();
   }
@@ -59,7 +67,16 @@ public final class ReplayPreparation {
 
   /** Does that work for about {@code entryCount} entries. */
   public void indexBlocks(long entryCount, Predicate<BlockId> isStored) {
+    if (reservation != null) {
+      reservation.allocateMemory();
+    }
     index.indexBlocks(entryCount, isStored);
+  }
+
+  @Nullable KeyReservation takeReservation() {
+    KeyReservation taken = reservation;
+    reservation = null;
+    return taken;
   }
 
   ReplayIndex getIndex() {

@@ -108,6 +108,7 @@ class PaymentPropertyTest {
       winner.setIndexedHeight(checkpoint.getHeight());
       var index = new ReplayPreparation(plan, chain::getHeader, chain);
       index.enableLookups(chain.paymentIndex, winner.getForgottenHeight(), checkpoint.getHeight());
+      index.reserveKeys(new KeyTableLimits(2, 1, Integer.MAX_VALUE));
       index.indexBlocks(Long.MAX_VALUE, _ -> true);
       winner.retainUnindexedKeys();
       winner.reserveKeys(random.nextInt(60));

@@ -231,6 +231,9 @@ public final class RecoveryBenchmark {
         new ReplayPlan(
             store.getHeader(winnerIds.getLast()), List.of(segment), 0, RuleVersion.CURRENT);
     var index = new ReplayPreparation(plan, store::getHeader, store);
+    if (variant.compareTo(Variant.RESERVED) >= 0) {
+      index.reserveKeys(KeyTableLimits.ofHeap(Runtime.getRuntime().maxMemory()));
+    }
     if (variant == Variant.AHEAD) {
       index.enableLookups(store.getPaymentIndex(), 0, PREFIX_BLOCK_COUNT);
     }

@@ -8,6 +8,7 @@ import org.zinnia.consensus.api.ChainHead;
 import org.zinnia.consensus.api.ChainStore;
 import org.zinnia.ledger.Ledger;
 import org.zinnia.ledger.ReplayPreparation;
+import org.zinnia.ledger.api.KeyTableLimits;
 import org.zinnia.ledger.api.ReplayPlan;
 import org.zinnia.ledger.api.RuleVersion;
 import org.zinnia.ledger.signature.GatewayKeys;
@@ -81,6 +82,7 @@ public final class RecoveryDryRun {
             RuleVersion.CURRENT);
     ReplayPreparation index = new ReplayPreparation(plan, store::getHeader, store);
     index.enableLookups(store.getPaymentIndex(), ledger.getForgottenHeight(), forkHeight);
+    index.reserveKeys(KeyTableLimits.DEFAULT);
     index.indexBlocks(Long.MAX_VALUE, _ -> true);
     ledger.beginEpoch(index);
     long entryCount = 0;

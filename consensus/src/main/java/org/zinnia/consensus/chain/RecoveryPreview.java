@@ -210,6 +210,7 @@ final class RecoveryPreview {
       ReplayPreparation index =
           new ReplayPreparation(current, fetcher::getHeader, createSource(winner));
       index.enableLookups(store.getPaymentIndex(), copy.baseForgottenHeight, copy.baseId.height());
+      index.reserveKeys(context.getEnvironment().getKeyTableLimits());
       return new IndexBuilder(context.getEnvironment(), store, index);
     } catch (MissingBlockException _) {
       planMillis = context.getTimeMillis();
@@ -361,10 +362,10 @@ final class RecoveryPreview {
   }
 
   private boolean tryExecuteBlocks(Ledger ledger, List<BlockId> ids, long forkHeight) {
-    ids.stream().limit(BlockSource.PREFETCH_DISTANCE).skip(1).forEach(store::prefetchBlock);
+    ids.stream().limit(BlockSource.PREFETCH_DISTANCE).skip(1).forEach(store::prefetchResults);
     for (int index = 0; index < ids.size(); index++) {
       if (index + BlockSource.PREFETCH_DISTANCE < ids.size()) {
-        store.prefetchBlock(ids.get(index + BlockSource.PREFETCH_DISTANCE));
+        store.prefetchResults(ids.get(index + BlockSource.PREFETCH_DISTANCE));
       }
       FullBlock block = store.getBlock(ids.get(index));
       if (block == null

@@ -1,12 +1,10 @@
 package org.zinnia.history.receipt;
 
-import org.zinnia.protocol.epoch.DisplacedSegment;
-import org.zinnia.protocol.chain.Certificate;
-import org.zinnia.consensus.api.ChainHead;
 import java.lang.ref.WeakReference;
 import java.util.Arrays;
 import java.util.UUID;
 import org.jspecify.annotations.Nullable;
+import org.zinnia.consensus.api.ChainHead;
 import org.zinnia.consensus.api.ChainStore;
 import org.zinnia.ledger.api.DataUnavailableException;
 import org.zinnia.ledger.api.LogPosition;
@@ -15,11 +13,13 @@ import org.zinnia.protocol.cache.BoundedCache;
 import org.zinnia.protocol.chain.BlockHeader;
 import org.zinnia.protocol.chain.BlockId;
 import org.zinnia.protocol.chain.BlockProof;
+import org.zinnia.protocol.chain.Certificate;
 import org.zinnia.protocol.entry.EntryContent;
 import org.zinnia.protocol.entry.EntryKey;
 import org.zinnia.protocol.entry.Ids;
 import org.zinnia.protocol.entry.Operation;
 import org.zinnia.protocol.entry.Outcome;
+import org.zinnia.protocol.epoch.DisplacedSegment;
 import org.zinnia.protocol.hash.MerkleTree;
 import org.zinnia.protocol.receipt.Receipt;
 
@@ -150,7 +150,9 @@ public final class ResultReader {
               .orElse(Long.MAX_VALUE);
       forkCache =
           new ForkCache(
-              epoch, forkHeight, new BoundedCache<>(MAXIMUM_FORK_WEIGHT, ResultReader::computeWeight));
+              epoch,
+              forkHeight,
+              new BoundedCache<>(MAXIMUM_FORK_WEIGHT, ResultReader::computeWeight));
     }
   }
 

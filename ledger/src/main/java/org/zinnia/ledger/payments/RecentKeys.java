@@ -29,8 +29,7 @@ public final class RecentKeys {
   private @Nullable KeySegment spareSegment;
   private long floorHeight;
 
-  /** If not 0, the next key starts a segment of this capacity. */
-  private int nextCapacity;
+  private @Nullable KeyReservation reservation;
 
   /**
    * The batch of the last {@link #prefetchKeys}, and for each entry its id's and reference's hash.
@@ -78,20 +77,21 @@ public final class RecentKeys {
     floorHeight = height;
   }
 
-  /**
-   * Puts the next {@code keyCount} keys into one segment, if the limits allow that. A search reads
-   * every segment, which is too slow for all the keys of a long fork.
-   */
-  public void reserveKeys(long keyCount) {
-    boolean isReserved =
-        keyCount > limits.segmentCapacity() && keyCount <= limits.reservableKeyCount();
-    nextCapacity = isReserved ? (int) keyCount : 0;
+  public KeyTableLimits getLimits() {
+    return limits;
+  }
+
+  /** Makes the next key start that segment. */
+  public void setReservation(@Nullable KeyReservation next) {
+    reservation = next;
   }
 
   /** Puts the next keys into ordinary segments, whose buckets stay in the processor's cache. */
   public void endReservation() {
-    nextCapacity =
-        !segments.isEmpty() && isReserved(segments.getLast()) ? limits.segmentCapacity() : 0;
+    reservation =
+        !segments.isEmpty() && isReserved(segments.getLast())
+            ? KeyReservation.forOrdinarySegment(limits)
+            : null;
   }
 
   /** Returns whether a block above {@code height} has used the entry's payment id. */
@@ -189,16 +189,16 @@ public final class RecentKeys {
 
   private KeySegment getWritableSegment() {
     KeySegment last = segments.isEmpty() ? null : segments.getLast();
-    return last == null || last.isFull() || last.isShared() || nextCapacity > 0
+    return last == null || last.isFull() || last.isShared() || reservation != null
         ? createWritableSegment()
         : last;
   }
 
   /** The first segment starts small, so that an idle ledger takes little memory. */
   private KeySegment createWritableSegment() {
-    if (nextCapacity > 0) {
-      segments.add(new KeySegment(nextCapacity));
-      nextCapacity = 0;
+    if (reservation != null) {
+      segments.add(reservation.getSegment());
+      reservation = null;
     } else if (segments.isEmpty()) {
       segments.add(new KeySegment(Math.min(INITIAL_CAPACITY, limits.segmentCapacity())));
     } else if (segments.getLast().isFull() || isReserved(segments.getLast())) {

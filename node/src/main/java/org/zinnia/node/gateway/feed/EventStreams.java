@@ -1,6 +1,5 @@
 package org.zinnia.node.gateway.feed;
 
-import org.zinnia.consensus.api.ChainHead;
 import com.google.common.util.concurrent.AtomicLongMap;
 import io.grpc.Status;
 import io.grpc.StatusRuntimeException;
@@ -12,6 +11,7 @@ import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicInteger;
 import org.jspecify.annotations.Nullable;
 import org.zinnia.client.grpc.Wire;
+import org.zinnia.consensus.api.ChainHead;
 import org.zinnia.consensus.api.ReplicaListener;
 import org.zinnia.history.branch.BranchRegistry;
 import org.zinnia.node.gateway.common.BacklogPhase;
