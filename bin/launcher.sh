@@ -156,7 +156,7 @@ add_node_options() {
   # A recovery allocates several gigabytes at once, and the first use of a page is slow on a virtual
   # machine. So the heap starts large, never shrinks, and grows only if it is short of space.
   # journal/recovery-cpu.md has the gain.
-  java_options+=(-XX:InitialRAMPercentage=12.5 -XX:MaxHeapFreeRatio=100 -XX:MinHeapFreeRatio=10
+  java_options+=(-XX:InitialRAMPercentage=17 -XX:MaxHeapFreeRatio=100 -XX:MinHeapFreeRatio=10
     -XX:GCTimeRatio=3)
   # Account pages outlive several collections, each of which would copy them again.
   # journal/growth-runs.md has the gain.

@@ -14,7 +14,7 @@ import org.zinnia.protocol.crypto.fixedkey.VectorFieldTest;
  */
 public final class DifferentialFuzzer {
   /** More keys than one slab of large tables holds. */
-  static final int KEY_COUNT = 140;
+  static final int KEY_COUNT = 180;
 
   private DifferentialFuzzer() {}
 

@@ -9,7 +9,7 @@ import org.zinnia.protocol.crypto.curve.PointDecoder;
  * The tables of the base point and of a bounded number of keys. The <i>address</i> of an entry
  * combines the index of its slab with its word offset in that slab.
  *
- * <p>Tables are packed into slabs of 6 MiB, which are allocated on demand. A garbage collector does
+ * <p>Tables are packed into slabs of 8 MiB, which are allocated on demand. A garbage collector does
  * not scan primitive arrays, and G1 and ZGC do not copy arrays of this size.
  *
  * <p>Thread-safe, provided that the result of {@link #addKey} is published safely to readers.
@@ -27,8 +27,8 @@ public final class TableStore {
 
   private static final int OFFSET_BITS = 20;
 
-  /** Slightly less than 6 MiB, so that the array header needs no extra heap region. */
-  private static final int MAX_SLAB_ENTRY_COUNT = (1 << 16) - 1;
+  /** Slightly less than 8 MiB, so that a slab with its header fills whole regions of G1. */
+  private static final int MAX_SLAB_ENTRY_COUNT = ((1 << OFFSET_BITS) - 8) / Point.ENTRY_WORD_COUNT;
 
   /**
    * With the 16-byte array header, this aligns a slab that starts a heap region to 64 bytes. An
