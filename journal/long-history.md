@@ -15,6 +15,49 @@ Start-up, memory, lookups and recovery must not grow with the log. The figures a
 - **The snapshot lies 500 MB below the tip.** With the snapshot at the tip, a restart executes nothing and looks faster than it can be.
 - **Balances.** A second generator drew Zipf transfers and gave the checker a file of balances. Transfers that cancel in pairs need no such file, so it was dropped.
 
+### With a payment index
+
+A generated history had no payment index, so each of 31 replicas would have read 200 GB from the store before its first vote.
+
+| Option | Verdict |
+|---|---|
+| Build the runs on the store's machines, and download them | 17 GB to each of 31 machines is 7.5 minutes at 300 Mbit/s. |
+| **Compute them on each replica's machine** | Chosen. Ids and positions follow from the height, and the headers from the block index. A run of 133 million keys took 26 s on one core, in a heap of 1 GB, and the six large ones are written in parallel. |
+
+`GeneratedRuns` uses the node's writer, and a test compares its digests with those of an index that was built from blocks. The generator takes each header's horizon from the ledger, so a history can be longer than its retention.
+
+**Wrong figure.** `history_bytes` counted 146 bytes a transfer, but a batch stores 110. So 200 GB would have been 151.
+
+Rehearsals with 4 replicas and the real store, one run each. All checks passed, and a repeat of the oldest retained key got its old receipt.
+
+| History | Shows |
+|---|---|
+| 3.4 GB in the store, 61 million keys, 60,000 a second on 16 cores | A lookup by id took 22 ms (p99 62 ms). One replica voted 5.7 s after its start. After all were killed, writes resumed in 5.5 s. |
+| 507,000 blocks and 3,369 segments, as in 200 GB, but with four transfers in each block | The block index has 241 MB in 9 tables, and a node listened after 3.0 s. No step of its start grows with the blocks. |
+
+**An empty replica** read each fetched run, to build its filter, before it requested the next, and each download began with two requests. Now up to two runs are read while the next arrives, and the window carries over.
+Behind a limit of 300 Mbit/s, beside 20,000 transfers a second, 1.04 GB came at 84% of the link's rate, and runs of 150 MB at 90%. The earlier version was not timed.
+At 60,000 a second the live batches need about a sixth of such a link. The effect on the other banks' p99 was not isolated: the phase before the fetch was disturbed.
+
+### The tools
+
+On 8 cores, from the store on the same machine:
+
+| Command | Before | After |
+|---|---|---|
+| `log verify`, entries a second in its first 20 s, alternating | 12,500 and 13,300 | 114,000 and 109,000 |
+| `backup create` | | 2.6 segments, or 155 MB, a second |
+
+`verify` checked one block at a time, in parallel only over its batches, and a generated block has one. So a real log gains less. It keeps the library's verifier, at ten times the node's cost, because an audit should not share that code's faults.
+
+**Open: a statement still reads from its start to the last checkpoint,** because no replica keeps an older balance.
+
+| Option | Why not yet |
+|---|---|
+| Compute forward from the genesis when that is shorter | It only halves the worst case, and loses the comparison with a proven balance. |
+| Filter by account on the replica | `f + 1` replicas would still read every later block. |
+| Keep a snapshot for each 64 times its length of log, and end the scan at the next one | The right design: 1.6% of the log, and a scan of at most 5 GB beyond the period. But these files need the archive and the backup, and a rejoined replica has none. Retired keys can certify any old state, so `f + 1` replicas must keep the same heights and confirm the root. |
+
 ## Comparing sizes on a noisy machine
 
 Consecutive runs gave `recovery_s` 3.8 at 0.5 GB and 15.8 at 5 GB, which looked like growth. The replica had used about 1 s of CPU in those 10 s, so it was waiting, not working.

@@ -54,5 +54,19 @@ Alternating runs at a load average of 35 to 50 on 32 cores, so only the ratios c
 | `node start` until it listens, three runs | 10.8 | 10.1 | 9.0 | 8.3 |
 | One payment to `FINAL`, six runs | 3.7 | 3.1 | 2.7 | 2.3 |
 
-**Open.** Execution above the snapshot is the largest item. Half the snapshot interval would halve it for 1.2 MB/s more writes; its effect on p99 was not measured.
 The cache is better, but creating it at a service's start would delay that start by a minute, so it stays a step of the installation and of the container image.
+
+## A restart with a long history
+
+A node with 10 million accounts, 4,000 gateways and 3.9 million entries above its snapshot listened after 5.1 s on 8 cores: 1.5 s for the libraries and the genesis, 0.4 s for the store, 0.4 s for the snapshot, 2.2 s for the execution, and 0.7 s for the key tables and the gateway API.
+
+| Change | Gain |
+|---|---|
+| **A defect.** Until the ledger was loaded, the forgotten heights looked like a gap of the payment index, and each start read their blocks from the object store. The builder now waits for the forgotten height. In the same step, key tables are built during the execution. | CPU from 23.2, 22.6 and 21.9 s to 18.4, 18.4 and 18.8 s. Wall time from 5.16, 5.06 and 4.73 s to 4.88, 4.94 and 4.89 s, which is within the noise. Alternating. |
+| Every state above 1 MB saves its changes after 125 MB of log. They come from the undo logs, and had 7 to 9 MB. | The execution's bound falls from about 4.5 to 1.2 million entries. One restart executed for 1.2 s. Not alternated. |
+| A snapshot of a million accounts or more is decoded and hashed on all cores | That step took 0.6 s of the core thread. Not timed afterwards. |
+
+**Wrong guess.** Building the key tables earlier should have saved 0.6 s. They compete with the compiler, which the execution waits for.
+
+Not built: loading the index's filters beside the execution. They have 2.3 GB for 765 million keys, so a start with a cold page cache waits for that much disk.
+Peers still connect after the gateway API has started, because its listeners must see every event.
