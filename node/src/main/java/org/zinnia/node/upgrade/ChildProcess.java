@@ -24,6 +24,9 @@ public final class ChildProcess implements AutoCloseable {
   /** The same, for long enough to compile the code of a busy node. */
   static final String WARM_UP_COMMAND = "warm-up";
 
+  /** Ends a warm-up early, if one is running. It has no answer of its own. */
+  static final String END_WARM_UP_COMMAND = "end-warm-up";
+
   /** Asks the child to lock the node's directories and to run the node. */
   static final String START_COMMAND = "start";
 
@@ -57,6 +60,10 @@ public final class ChildProcess implements AutoCloseable {
   CompletableFuture<Release> requestWarmUp() {
     sendLine(WARM_UP_COMMAND);
     return readiness;
+  }
+
+  void endWarmUp() {
+    sendLine(END_WARM_UP_COMMAND);
   }
 
   void requestStart() {

@@ -156,6 +156,9 @@ public final class NodeSupervisor implements AutoCloseable {
       startSuccessor(ready, standby.takeProcess());
       return;
     }
+    if (pendingVersion != null) {
+      standby.endWarmUp();
+    }
     if (!Objects.equals(pendingVersion, files.readApprovedVersion())) {
       files.writeApprovedVersion(pendingVersion);
     }

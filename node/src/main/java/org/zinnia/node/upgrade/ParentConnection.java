@@ -34,11 +34,16 @@ public final class ParentConnection {
    *     it
    */
   public void waitForStart(boolean hasSpareCores) throws IOException, InterruptedException {
-    for (String command = takeLine();
-        !command.equals(ChildProcess.START_COMMAND);
-        command = takeLine()) {
-      Rehearsal.runRehearsal(hasSpareCores && command.equals(ChildProcess.WARM_UP_COMMAND));
-      System.out.println(ChildProcess.READY_PREFIX + RecordMapper.toJson(Release.CURRENT));
+    try (var _ = RehearsalLogFilter.installFilter()) {
+      for (String command = takeLine();
+          !command.equals(ChildProcess.START_COMMAND);
+          command = takeLine()) {
+        if (!command.equals(ChildProcess.END_WARM_UP_COMMAND)) {
+          boolean isWarmUp = hasSpareCores && command.equals(ChildProcess.WARM_UP_COMMAND);
+          Rehearsal.runRehearsal(() -> isWarmUp && lines.isEmpty());
+          System.out.println(ChildProcess.READY_PREFIX + RecordMapper.toJson(Release.CURRENT));
+        }
+      }
     }
     isStarted = true;
   }

@@ -1,7 +1,5 @@
 package org.zinnia.node.upgrade;
 
-import ch.qos.logback.classic.Level;
-import ch.qos.logback.classic.Logger;
 import com.google.common.io.MoreFiles;
 import com.google.common.io.RecursiveDeleteOption;
 import java.io.IOException;
@@ -17,13 +15,12 @@ import java.util.concurrent.ExecutionException;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.TimeoutException;
+import java.util.function.BooleanSupplier;
 import java.util.stream.Stream;
-import org.slf4j.LoggerFactory;
 import org.zinnia.client.ClientRuntime;
 import org.zinnia.client.Credentials;
 import org.zinnia.client.GatewayClient;
 import org.zinnia.io.PortRanges;
-import org.zinnia.node.LibraryPreloader;
 import org.zinnia.node.Node;
 import org.zinnia.node.config.NodeConfig;
 import org.zinnia.node.hook.NodeHooks;
@@ -71,27 +68,20 @@ final class Rehearsal implements AutoCloseable {
 
   private Rehearsal() throws IOException {}
 
-  /** Pays one round, or enough to compile the hot code if {@code isWarmUp}. */
-  static void runRehearsal(boolean isWarmUp) throws IOException, InterruptedException {
-    LibraryPreloader.awaitAll();
-    // The temporary nodes' lines would be mistaken for those of the real node.
-    Logger rootLogger = (Logger) LoggerFactory.getLogger(Logger.ROOT_LOGGER_NAME);
-    Level level = rootLogger.getLevel();
-    rootLogger.setLevel(Level.ERROR);
+  /** Pays one round, and enough to compile the hot code as long as {@code isWarmUp} holds. */
+  static void runRehearsal(BooleanSupplier isWarmUp) throws IOException, InterruptedException {
     Rehearsal rehearsal = new Rehearsal();
     Thread cleanup = new Thread(rehearsal::close);
     Runtime.getRuntime().addShutdownHook(cleanup);
     try (rehearsal) {
       List<NodeConfig> configs = rehearsal.initializeNodes();
       rehearsal.startNodes(configs);
-      rehearsal.payRounds(isWarmUp ? WARM_UP_ROUND_COUNT : 1);
-      if (isWarmUp) {
+      rehearsal.payRounds(isWarmUp);
+      if (isWarmUp.getAsBoolean()) {
         rehearsal.stopNodes();
         rehearsal.startNodes(configs);
-        rehearsal.payRounds(1);
+        rehearsal.payRounds(() -> false);
       }
-    } finally {
-      rootLogger.setLevel(level);
     }
     Runtime.getRuntime().removeShutdownHook(cleanup);
   }
@@ -175,7 +165,7 @@ final class Rehearsal implements AutoCloseable {
     nodes.clear();
   }
 
-  private void payRounds(int roundCount) throws IOException, InterruptedException {
+  private void payRounds(BooleanSupplier isWarmUp) throws IOException, InterruptedException {
     List<GatewayClient> clients = new ArrayList<>();
     try (ClientRuntime runtime = new ClientRuntime(genesis)) {
       for (Bank bank : banks) {
@@ -184,9 +174,12 @@ final class Rehearsal implements AutoCloseable {
         clients.add(GatewayClient.builder(runtime, credentials).open());
       }
       long deadlineNanos = System.nanoTime() + TimeUnit.SECONDS.toNanos(MAXIMUM_WARM_UP_SECONDS);
-      for (int round = 0; round < roundCount && System.nanoTime() - deadlineNanos < 0; round++) {
+      int roundCount = 0;
+      do {
         payRound(clients);
-      }
+      } while (++roundCount < WARM_UP_ROUND_COUNT
+          && System.nanoTime() - deadlineNanos < 0
+          && isWarmUp.getAsBoolean());
       clients.forEach(GatewayClient::close);
     }
   }

@@ -54,6 +54,13 @@ final class Standby implements AutoCloseable {
     }
   }
 
+  /** Makes the process ready as soon as it has passed its check. */
+  void endWarmUp() {
+    if (process != null && !readiness.isDone()) {
+      process.endWarmUp();
+    }
+  }
+
   /** Passes the ready process to the caller. */
   ChildProcess takeProcess() {
     ChildProcess taken = Objects.requireNonNull(process);
