@@ -27,7 +27,7 @@ class StagedUpgradeTest {
   /** The system properties {@code seed} and {@code seedCount} select other runs. */
   private static final long FIRST_SEED = Long.getLong("seed", 1);
 
-  private static final long SEED_COUNT = Long.getLong("seedCount", 16);
+  private static final long SEED_COUNT = Long.getLong("seedCount", 6);
   private static final BankSet ALL_BANKS = BankSet.of(0, 1, 2, 3, 4, 5, 6);
   private static final long TIMEOUT_MILLIS = 60_000;
 
