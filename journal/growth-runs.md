@@ -88,3 +88,7 @@ Each side must fetch the other's branch over its own links, and 31 machines must
 ## Do slow hosts still collapse the log, once a catch-up takes only spare uplink?
 
 Only separate machines have separate uplinks. The same machines also run the forks again, 200 million accounts and an upgrade.
+
+## Do the peak, a fork and restarts change with 200 GB of history?
+
+No single test machine holds the history, and each replica's index takes 17 GB of disk.
