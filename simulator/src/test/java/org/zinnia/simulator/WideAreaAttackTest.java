@@ -58,7 +58,7 @@ class WideAreaAttackTest {
   @ParameterizedTest
   @ValueSource(longs = {2, 3, 4, 5, 6, 7, 8, 9, 10})
   void keepsAnHonestLeaderThatGetsTwoLargeWithheldBatchesWithOtherSeeds(long seed) {
-    var simulation = startSimulation(seed, BEST_CONNECTED);
+    var simulation = startSimulation(seed, 31, BEST_CONNECTED);
     var attacker = new SelectiveAttacker(simulation);
     attacker.sendBurst(2, 8000, 0);
     assertLeaderIsKept(simulation, attacker, 2_500);
@@ -113,6 +113,29 @@ class WideAreaAttackTest {
     assertThat(bandwidth.getCopiedEntryCount()).isGreaterThan(10 * 8_160);
   }
 
+  /** Thirteen replicas check 20,000 entries a second, which is below the heavy origins' rate. */
+  @Test
+  void carriesTheHonestLoadOfSlowReplicasUnderWithheldJunk() {
+    var simulation = startSimulation(1, 13, "2,5,7,10");
+    var cluster = simulation.getCluster();
+    cluster.getHosts().forEach(host -> host.setSignaturesPerSecond(20_000));
+    new BatchBandwidthModel(simulation, 100_000);
+    List<OriginLoad> loads =
+        cluster.getHonestHosts().stream()
+            .map(host -> new OriginLoad(simulation, host.getBank(), 1_100, 1))
+            .toList();
+    BankSet faulty = cluster.getOptions().malicious();
+    simulation.setMisbehavior(
+        faulty,
+        new AdversaryCommand.Misbehave(MisbehaviorMode.WITHHELD_JUNK).withAccomplices(faulty));
+
+    simulation.runFor(10_000);
+
+    assertThat(loads.stream().mapToLong(OriginLoad::getCommittedCount).sum())
+        .as("committed entries of 99,000")
+        .isGreaterThan(88_000);
+  }
+
   @Test
   void carriesALargeBank() {
     assertThat(submitFromLargeBank(MisbehaviorMode.NONE)).isGreaterThan(27_000);
@@ -163,14 +186,14 @@ class WideAreaAttackTest {
   }
 
   private static Simulation startSimulation(String faultyBanks) {
-    return startSimulation(1, faultyBanks);
+    return startSimulation(1, 31, faultyBanks);
   }
 
-  static Simulation startSimulation(long seed, String faultyBanks) {
+  private static Simulation startSimulation(long seed, int seatCount, String faultyBanks) {
     BankSet faulty =
         BankSet.of(Arrays.stream(faultyBanks.split(",")).mapToInt(Integer::parseInt).toArray());
     var simulation =
-        new Simulation(new ClusterOptions(seed, 31, faulty, ReplicaConfig.DEFAULT, 150, false));
+        new Simulation(new ClusterOptions(seed, seatCount, faulty, ReplicaConfig.DEFAULT, 150, false));
     for (Host sender : simulation.getCluster().getHosts()) {
       for (Host receiver : simulation.getCluster().getHosts()) {
         int[] roundTrips = ROUND_TRIPS_MILLIS[sender.getBank() % REGION_COUNT];

@@ -54,9 +54,9 @@ public final class BatchPool {
     acknowledgements = new Acknowledgements(context, this::onHoldersChanged);
     quotas = new BatchQuotas(context.getConfig().maximumPoolBytes());
     throughput = new OriginThroughput(context);
-    limiter = new HeavyOriginLimiter(context, throughput);
-    signatureQueue = new SignatureQueue(context, limiter, this::finishCheck);
     window = new SubmissionWindow(context);
+    limiter = new HeavyOriginLimiter(context, throughput, window);
+    signatureQueue = new SignatureQueue(context, limiter, this::finishCheck);
   }
 
   public @Nullable Batch getBatch(Digest digest) {

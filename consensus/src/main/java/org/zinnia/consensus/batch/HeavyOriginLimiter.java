@@ -16,8 +16,12 @@ final class HeavyOriginLimiter {
   /** An origin is heavy above this cost, twice the median and its throughput of one deadline. */
   private static final int BASE_COST = BatchWeight.ORIGIN_SHARE / 8;
 
+  /** The full rate can exceed the capacity of slow machines. */
+  private static final int OVERLOAD_DIVISOR = 8;
+
   private final ReplicaContext context;
   private final OriginThroughput throughput;
+  private final SubmissionWindow window;
   private final long[] costsByOrigin = new long[Ids.MAXIMUM_BANK_COUNT];
   private double nextPermitMillis = Double.NEGATIVE_INFINITY;
   private long timeoutMillis = Long.MIN_VALUE;
@@ -25,7 +29,8 @@ final class HeavyOriginLimiter {
   /** Negative once a cost has changed. */
   private long medianCost = -1;
 
-  HeavyOriginLimiter(ReplicaContext context, OriginThroughput throughput) {
+  HeavyOriginLimiter(ReplicaContext context, OriginThroughput throughput, SubmissionWindow window) {
+    this.window = window;
     this.context = context;
     this.throughput = throughput;
   }
@@ -70,7 +75,7 @@ final class HeavyOriginLimiter {
     timeoutMillis = context.getTimeMillis() + context.getTimeouts().getHeavyOriginWaitMillis();
   }
 
-  /** Charges a check or a copy. The rate is one full block in each unit. */
+  /** Charges a check or a copy. The rate is one full block in each unit, and less in an overload. */
   void chargeBatch(PooledBatch pooled) {
     chargeCost(pooled.batch.getOrigin(), pooled.cost);
   }
@@ -80,7 +85,8 @@ final class HeavyOriginLimiter {
       long nowMillis = context.getTimeMillis();
       Timeouts timeouts = context.getTimeouts();
       long unitMillis = timeouts.minimumUnitMillis();
-      double costMillis = (double) cost * unitMillis / BatchWeight.BLOCK_LIMIT;
+      int rate = BatchWeight.BLOCK_LIMIT / (window.hasRecentOverload() ? OVERLOAD_DIVISOR : 1);
+      double costMillis = (double) cost * unitMillis / rate;
       double startMillis = Math.max(nextPermitMillis, nowMillis - unitMillis / 2.0);
       nextPermitMillis =
           Math.min(

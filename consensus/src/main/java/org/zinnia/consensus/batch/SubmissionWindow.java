@@ -17,6 +17,9 @@ final class SubmissionWindow {
   /** Added in each round trip. It is the least window, and evens out the origins' shares. */
   private static final int INCREMENT_ENTRY_COUNT = 32;
 
+  /** For this many deadlines, a late acknowledgement counts as an overload. */
+  private static final int OVERLOAD_DEADLINE_COUNT = 3;
+
   /** {@code totalEntryCount} were in flight once this batch was. */
   private record Flight(long startMillis, int entryCount, int totalEntryCount) {}
 
@@ -27,6 +30,7 @@ final class SubmissionWindow {
   private int inFlightCount;
   private long delayMillis;
   private long finishMillis;
+  private long overloadEndMillis = Long.MIN_VALUE;
   private long nextBatchMillis = Long.MIN_VALUE;
   private volatile int capacity = limit;
 
@@ -58,6 +62,11 @@ final class SubmissionWindow {
             delayMillis - timeouts.getTargetQueueMillis(), 0, timeouts.getMaximumPacingMillis());
   }
 
+  /** Returns whether {@link #getPacingMillis} has recently been positive. */
+  boolean hasRecentOverload() {
+    return context.getTimeMillis() < overloadEndMillis;
+  }
+
   boolean isUplinkSaturated() {
     return rateLimit.isSaturated();
   }
@@ -86,6 +95,10 @@ final class SubmissionWindow {
     if (flight != null) {
       finishMillis = context.getTimeMillis();
       delayMillis = finishMillis - flight.startMillis;
+      if (getPacingMillis() > 0) {
+        overloadEndMillis =
+            finishMillis + OVERLOAD_DEADLINE_COUNT * context.getTimeouts().getDeadlineMillis(0);
+      }
       updateLimit(flight.totalEntryCount);
       inFlightCount -= flight.entryCount;
       rateLimit.recordDelivery(flight.entryCount);
@@ -105,6 +118,7 @@ final class SubmissionWindow {
     flights.clear();
     inFlightCount = 0;
     delayMillis = 0;
+    overloadEndMillis = Long.MIN_VALUE;
   }
 
   /**
