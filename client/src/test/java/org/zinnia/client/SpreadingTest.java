@@ -191,6 +191,20 @@ class SpreadingTest {
         .isLessThanOrEqualTo(64 + 256);
   }
 
+  @Test
+  void repeatsEntriesBeyondTheBudgetOnceALaterOneHasItsReceipt() {
+    cluster.setBehavior(MockReplica.Behavior.SILENT, IntStream.range(0, REPLICA_COUNT).toArray());
+    submitTransfers(1, 10, 640);
+    process.runFor(7_000);
+    assertThat(submissions).noneMatch(Submission::isSavedResultDone);
+
+    cluster.setBehavior(MockReplica.Behavior.HONEST, IntStream.range(0, REPLICA_COUNT).toArray());
+    submitTransfers(1, 10, 10);
+    process.runFor(1_000);
+
+    assertThat(submissions).allMatch(Submission::isSavedResultDone);
+  }
+
   private void submitTransfers(int count, int intervalMillis, int durationMillis) {
     long startMillis = process.getNowMillis();
     for (int offsetMillis = 0; offsetMillis < durationMillis; offsetMillis += intervalMillis) {

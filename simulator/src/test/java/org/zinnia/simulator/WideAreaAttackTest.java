@@ -193,7 +193,8 @@ class WideAreaAttackTest {
     BankSet faulty =
         BankSet.of(Arrays.stream(faultyBanks.split(",")).mapToInt(Integer::parseInt).toArray());
     var simulation =
-        new Simulation(new ClusterOptions(seed, seatCount, faulty, ReplicaConfig.DEFAULT, 150, false));
+        new Simulation(
+            new ClusterOptions(seed, seatCount, faulty, ReplicaConfig.DEFAULT, 150, false));
     for (Host sender : simulation.getCluster().getHosts()) {
       for (Host receiver : simulation.getCluster().getHosts()) {
         int[] roundTrips = ROUND_TRIPS_MILLIS[sender.getBank() % REGION_COUNT];

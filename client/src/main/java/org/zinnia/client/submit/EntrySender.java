@@ -207,7 +207,7 @@ final class EntrySender implements ReplicaSelector.Handler, RequestScheduler.Han
         leaveReplica(stream, cause, /* keepsStream= */ true);
       }
     }
-    pool.requeueAbandonedEntries();
+    pool.requeueAbandonedEntries(nowMillis);
     SubmitStream primary = pool.findPrimary();
     if (primary != null && primary.isWritable) {
       selector.searchFaster(

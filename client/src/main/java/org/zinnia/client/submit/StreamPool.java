@@ -86,7 +86,7 @@ final class StreamPool {
     stream.abandonedWaitMillis = stream.getWaitMillis(nowMillis);
     stream.isAbandoned = true;
     stream.lastUseMillis = nowMillis;
-    requeueAbandonedEntries();
+    requeueAbandonedEntries(nowMillis);
     primary = primary == stream ? null : primary;
   }
 
@@ -178,12 +178,17 @@ final class StreamPool {
     resendDebt = Math.max(0, resendDebt - RESENDS_PER_RECEIPT * receiptCount);
   }
 
-  /** Requeues the entries of abandoned streams, as far as the budget permits. */
-  void requeueAbandonedEntries() {
+  /**
+   * Requeues the entries of abandoned streams, as far as the budget permits. A group that has
+   * waited twice the other streams' latency is not delayed by an overload, and needs no budget.
+   */
+  void requeueAbandonedEntries(long nowMillis) {
     int capacity = Math.max(MINIMUM_RESEND_CAPACITY, 2 * outbox.getInFlightCount());
     for (SubmitStream stream : streams) {
       for (SentGroup group = stream.groups.findGroupToRequeue();
-          stream.isAbandoned && group != null && resendDebt < capacity;
+          stream.isAbandoned
+              && group != null
+              && (resendDebt < capacity || isOvertaken(group, nowMillis));
           group = stream.groups.findGroupToRequeue()) {
         resendDebt += group.getInFlightCount();
         group.requeueSubmissions();
@@ -199,6 +204,11 @@ final class StreamPool {
   /** A claim can only make its own replica less attractive. */
   private static int getCostFactor(Wire.ReplicaView view) {
     return view.getDegraded() ? DEGRADED_COST_FACTOR : view.getLeading() ? LEADER_COST_FACTOR : 1;
+  }
+
+  private boolean isOvertaken(SentGroup group, long nowMillis) {
+    long latencyMillis = getMedianLatencyMillis(nowMillis);
+    return latencyMillis > 0 && nowMillis - group.sentMillis > 2 * latencyMillis;
   }
 
   private boolean isUsable(SubmitStream stream) {

@@ -75,7 +75,9 @@ final class HeavyOriginLimiter {
     timeoutMillis = context.getTimeMillis() + context.getTimeouts().getHeavyOriginWaitMillis();
   }
 
-  /** Charges a check or a copy. The rate is one full block in each unit, and less in an overload. */
+  /**
+   * Charges a check or a copy. The rate is one full block in each unit, and less in an overload.
+   */
   void chargeBatch(PooledBatch pooled) {
     chargeCost(pooled.batch.getOrigin(), pooled.cost);
   }
