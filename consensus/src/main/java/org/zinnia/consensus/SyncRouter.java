@@ -33,6 +33,10 @@ final class SyncRouter {
           parts.fetcher.onBlockResponse(peer, response);
         }
       }
+      case SyncMessage.PartialBlockRequest request ->
+          parts.syncServer.onPartialBlockRequest(peer, request);
+      case SyncMessage.PartialBlockResponse response ->
+          parts.fetcher.onPartialBlockResponse(peer, response);
       case SyncMessage.ContentRequest request ->
           parts.syncServer.onContentRequest(peer, request, epochs.isFrozen());
       case SyncMessage.ContentResponse response -> parts.fetcher.onContentResponse(peer, response);

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.BitSet;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
@@ -19,6 +20,7 @@ import org.zinnia.consensus.message.Message;
 import org.zinnia.consensus.message.MessageCodec;
 import org.zinnia.consensus.message.OrderingMessage;
 import org.zinnia.consensus.message.PaymentRunMessage;
+import org.zinnia.consensus.message.SyncMessage;
 import org.zinnia.protocol.chain.BlockId;
 import org.zinnia.protocol.chain.Certificate;
 import org.zinnia.protocol.chain.Rank;
@@ -33,6 +35,7 @@ import org.zinnia.protocol.release.NodeReleases;
 import org.zinnia.protocol.release.Release;
 import org.zinnia.protocol.release.UpgradeApproval;
 import org.zinnia.simulator.adversary.AdversaryCommand;
+import org.zinnia.simulator.adversary.Forgery;
 import org.zinnia.simulator.adversary.ForkMode;
 import org.zinnia.simulator.world.ClusterOptions;
 import org.zinnia.simulator.world.Host;
@@ -111,7 +114,8 @@ class MessageMutationTest {
   }
 
   /**
-   * These need an abandoned block, a displaced final receipt or a lost run, which few runs have.
+   * These need an abandoned block, a displaced final receipt, a lost run or a large block, which
+   * few runs have.
    */
   private static void sendRareGossip(Simulation simulation) {
     var id = new BlockId(1, Digest.ZERO);
@@ -129,6 +133,9 @@ class MessageMutationTest {
             new PaymentRunMessage.RunDigestsRequest(Digest.ZERO),
             new PaymentRunMessage.RunDigestsResponse(Digest.ZERO, List.of(Digest.ZERO)),
             chunkRequest,
+            new SyncMessage.PartialBlockRequest(
+                simulation.getStatus(1).committedTip(), BitSet.valueOf(new long[] {0x401})),
+            new SyncMessage.PartialBlockResponse(id, List.of(Forgery.createJunkBatch(0, 0, 1, 1))),
             new PaymentRunMessage.RunChunkResponse(chunkRequest, new byte[] {1}),
             new GossipMessage.UpgradeMessage(new UpgradeApproval(0, 5, BankSet.EMPTY, List.of())),
             new GossipMessage.ReleasesMessage(new NodeReleases(Release.CURRENT, Release.CURRENT)),

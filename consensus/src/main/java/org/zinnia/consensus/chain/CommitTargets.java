@@ -94,6 +94,7 @@ final class CommitTargets {
 
   /** The target is fixed, so the links would otherwise be idle while its last blocks execute. */
   void prefetchHighestTarget() {
+    fetcher.setUnpushedHeight(executor.getCommittedId().height() + getRemainingCount());
     if (highestTarget != null && getRemainingCount() <= LOOKAHEAD_BLOCK_COUNT) {
       fetcher.getDownload(highestTarget.certificate()).requestNextBlocks();
     }

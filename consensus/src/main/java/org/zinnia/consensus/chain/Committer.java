@@ -339,7 +339,7 @@ public final class Committer {
       boolean needsSnapshot =
           branch.getHeight() - id.height() < SNAPSHOT_DISTANCE || listener.isHighestCheckpoint(id);
       if (!executor.isExecuted(id) && !executor.executeStoredBlock(id, needsSnapshot)) {
-        if (!context.isBacklogged() && !download.isAwaitingBatches(id)) {
+        if (!fetcher.isBehindBacklog(id) && !download.isAwaitingBatches(id)) {
           fetcher.requestContent(List.of(id), BankSet.EMPTY);
         }
         return false;

@@ -1,5 +1,6 @@
 package org.zinnia.consensus.message;
 
+import java.util.BitSet;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 import org.zinnia.protocol.block.CompactBlock;
@@ -11,6 +12,7 @@ import org.zinnia.protocol.chain.Instance;
 import org.zinnia.protocol.codec.ByteReader;
 import org.zinnia.protocol.codec.ByteWriter;
 import org.zinnia.protocol.codec.InvalidDataException;
+import org.zinnia.protocol.entry.Batch;
 import org.zinnia.protocol.hash.Digest;
 import org.zinnia.protocol.hash.Merkle;
 import org.zinnia.protocol.hash.MerkleFrontier;
@@ -37,7 +39,9 @@ public sealed interface SyncMessage extends Message {
         new MessageType(80, ContentRequest.class, ContentRequest::read),
         new MessageType(81, ContentResponse.class, ContentResponse::read),
         new MessageType(82, RangeRequest.class, RangeRequest::read),
-        new MessageType(83, RangeResponse.class, RangeResponse::read));
+        new MessageType(83, RangeResponse.class, RangeResponse::read),
+        new MessageType(84, PartialBlockRequest.class, PartialBlockRequest::read),
+        new MessageType(85, PartialBlockResponse.class, PartialBlockResponse::read));
   }
 
   /** Asks for the header of {@code tip} and those of its ancestors, {@code count} in all. */
@@ -154,6 +158,45 @@ public sealed interface SyncMessage extends Message {
     @Override
     public boolean isBulk() {
       return !blocks.isEmpty();
+    }
+  }
+
+  /** Asks for those batches of a main-chain block whose indexes are set. */
+  record PartialBlockRequest(BlockId id, BitSet batchIndexes) implements SyncMessage {
+    static PartialBlockRequest read(ByteReader reader) {
+      BlockId id = BlockId.read(reader);
+      byte[] bits = reader.readSizedBytes("batchIndexes", MAXIMUM_DIGEST_COUNT / Byte.SIZE);
+      InvalidDataException.require(
+          bits.length > 0 && bits[bits.length - 1] != 0, "batchIndexes does not end with an index");
+      return new PartialBlockRequest(id, BitSet.valueOf(bits));
+    }
+
+    @Override
+    public void write(ByteWriter writer) {
+      writer.write(id).writeSizedBytes(batchIndexes.toByteArray());
+    }
+  }
+
+  /** Those requested batches that the sender holds. */
+  record PartialBlockResponse(BlockId id, List<Batch> batches) implements SyncMessage {
+    static PartialBlockResponse read(ByteReader reader) {
+      return new PartialBlockResponse(
+          BlockId.read(reader), reader.readList("batches", MAXIMUM_DIGEST_COUNT, Batch::read));
+    }
+
+    @Override
+    public void write(ByteWriter writer) {
+      writer.write(id).writeList(batches);
+    }
+
+    @Override
+    public boolean isBulk() {
+      return true;
+    }
+
+    @Override
+    public Priority getPriority() {
+      return Priority.REQUIRED;
     }
   }
 

@@ -51,6 +51,7 @@ public final class BlockFetcher implements BlockSource {
 
   private final RequestTable<BlockId, BlockId> headerRequests;
   private final BlockTransfers transfers;
+  private final PartialBlockTransfers partialTransfers;
   private final SignatureGap signatureGap;
   private final Map<BlockId, BlockHeader> headers = new BoundedMap<>(MAXIMUM_HEADER_COUNT);
 
@@ -67,6 +68,7 @@ public final class BlockFetcher implements BlockSource {
   private long changeCount;
   private long lastCommitMillis = Long.MIN_VALUE;
   private long commitTimestampMillis;
+  private long unpushedHeight = -1;
   private boolean isFrozen;
   private boolean isRecovering;
 
@@ -80,6 +82,7 @@ public final class BlockFetcher implements BlockSource {
         new RequestTable<>(
             context, selector, MAXIMUM_HEADER_REQUESTS, RequestTimeout.createAdaptive(context));
     transfers = new BlockTransfers(context, this, selector);
+    partialTransfers = new PartialBlockTransfers(context, this, proposals, selector);
     signatureGap = new SignatureGap(store);
   }
 
@@ -186,6 +189,16 @@ public final class BlockFetcher implements BlockSource {
     recordTimestamp(proposals.findHeader(id));
   }
 
+  /** Call this while the origins send this replica no batches. */
+  public void setUnpushedHeight(long height) {
+    unpushedHeight = height;
+  }
+
+  /** Returns whether fetching the block would repeat batches that are waiting on the links. */
+  public boolean isBehindBacklog(BlockId id) {
+    return context.isBacklogged() && id.height() > unpushedHeight;
+  }
+
   /** {@code newDeriver} returns whether it stores a certified block, so that none is requested. */
   public void setDeriver(Predicate<BlockId> newDeriver) {
     deriver = newDeriver;
@@ -228,6 +241,7 @@ public final class BlockFetcher implements BlockSource {
     proposals.clearProposals();
     lateBudget.renewBudget();
     commitTimestampMillis = 0;
+    unpushedHeight = -1;
   }
 
   /** Forgets all branches, after the committed chain was cut or replaced. */
@@ -249,6 +263,7 @@ public final class BlockFetcher implements BlockSource {
       headerRequests.repeatSlowRequests(id -> getHeader(id) == null);
     }
     transfers.runTimers();
+    partialTransfers.runTimers();
     if (ranges != null) {
       ranges.sendRequests();
     }
@@ -369,6 +384,11 @@ public final class BlockFetcher implements BlockSource {
   public void onBlockResponse(Peer peer, SyncMessage.BlockResponse response) {
     changeCount++;
     transfers.onBlockResponse(peer, response);
+  }
+
+  public void onPartialBlockResponse(Peer peer, SyncMessage.PartialBlockResponse response) {
+    changeCount++;
+    partialTransfers.onResponse(peer, response);
   }
 
   public void onContentResponse(Peer peer, SyncMessage.ContentResponse response) {
@@ -504,15 +524,20 @@ public final class BlockFetcher implements BlockSource {
     return header != null;
   }
 
+  /** Returns whether the rest of a block is requested or awaited, and not the whole of it. */
+  boolean tryCompleteProposal(BlockId id, BankSet holders) {
+    return !isRecovering()
+        && (partialTransfers.tryRequestBlock(id, holders) || isAwaitingBatches(id));
+  }
+
   /**
    * Returns whether much of a recent block is held, so that the rest is probably on its way. Once
    * commits stop, the quorum may need this replica, which then waits no longer.
    */
-  boolean isAwaitingBatches(BlockId id) {
+  private boolean isAwaitingBatches(BlockId id) {
     long nowMillis = context.getTimeMillis();
     long sinceMillis = nowMillis - context.getTimeouts().getDeadlineMillis(0);
-    return !isRecovering()
-        && lastCommitMillis > nowMillis - context.getConfig().gossipIntervalMillis()
+    return lastCommitMillis > nowMillis - context.getConfig().gossipIntervalMillis()
         && proposals.countHeldEntries(id, sinceMillis) >= MINIMUM_AWAITED_ENTRY_COUNT;
   }
 
@@ -526,7 +551,7 @@ public final class BlockFetcher implements BlockSource {
     }
   }
 
-  private void storeAssembledBlock(BlockId id, FullBlock block) {
+  void storeAssembledBlock(BlockId id, FullBlock block) {
     store.putBlock(id, block);
     headers.remove(id);
     changeCount++;

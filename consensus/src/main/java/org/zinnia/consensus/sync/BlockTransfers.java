@@ -99,7 +99,7 @@ final class BlockTransfers {
             || fetcher.isRecovering()
             || requests.getSize() < requests.getTotalWindowSize())
         && requests.hasAvailablePeer(holders)) {
-      Group group = collectGroup(ids, index, form);
+      Group group = collectGroup(ids, index, holders, form);
       if (group.ids.isEmpty()) {
         index = group.endIndex;
       } else if (!(form == Form.CONTENT
@@ -114,7 +114,7 @@ final class BlockTransfers {
   }
 
   /** Collects the next request's blocks among those from {@code startIndex} that need one. */
-  private Group collectGroup(List<BlockId> ids, int startIndex, Form form) {
+  private Group collectGroup(List<BlockId> ids, int startIndex, BankSet holders, Form form) {
     int entryLimit = store.getLowestHeight() > 0 ? ENTRIES_PER_REQUEST / 2 : ENTRIES_PER_REQUEST;
     List<BlockId> group = new ArrayList<>();
     int index = startIndex;
@@ -127,7 +127,7 @@ final class BlockTransfers {
       if (!isRequested(id)
           && !(form == Form.WHOLE ? store.hasWholeBlock(id) : store.hasBlock(id))
           && !fetcher.tryStoreProposal(id)
-          && !(form == Form.ANY && fetcher.isAwaitingBatches(id))) {
+          && !(form == Form.ANY && fetcher.tryCompleteProposal(id, holders))) {
         BlockHeader header = fetcher.getHeader(id);
         int resultCount = header == null ? 0 : header.resultCount();
         if (form != Form.CONTENT && entryCount > 0 && entryCount + resultCount > entryLimit) {
@@ -168,7 +168,7 @@ final class BlockTransfers {
     }
     Group group = first;
     for (int count = 0; count < assignment.skipCount() && !group.ids.isEmpty(); count++) {
-      group = collectGroup(ids, group.endIndex, Form.CONTENT);
+      group = collectGroup(ids, group.endIndex, holders, Form.CONTENT);
     }
     Message request = new SyncMessage.ContentRequest(group.ids, fetcher.getWholeEpoch());
     boolean isSent =

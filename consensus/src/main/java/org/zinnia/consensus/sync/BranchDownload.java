@@ -128,8 +128,7 @@ public final class BranchDownload {
     if (storedCount == suffix.size()) {
       return linked;
     }
-    // The blocks would repeat the batches that are waiting on the links.
-    if (!context.isBacklogged()
+    if (!fetcher.isBehindBacklog(suffix.get(storedCount))
         && isRequestDue()
         && countBufferedEntries(suffix) < bufferEntryCount) {
       // Every correct peer holds a long extension of this chain, and the signers may be distant.
@@ -138,6 +137,9 @@ public final class BranchDownload {
               && linked.contains(Objects.requireNonNull(context.getStore().getCommittedTip()));
       List<BlockId> window =
           suffix.subList(storedCount, Math.min(suffix.size(), storedCount + WINDOW_BLOCK_COUNT));
+      if (context.isBacklogged()) {
+        window = window.stream().takeWhile(id -> !fetcher.isBehindBacklog(id)).toList();
+      }
       BankSet sources =
           isCatchUp ? context.getPeers().findSeats(BranchDownload::hasSpareCapacity) : holders;
       if (isLate()) {

@@ -1,6 +1,7 @@
 package org.zinnia.consensus.sync;
 
 import java.util.ArrayList;
+import java.util.BitSet;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
@@ -59,6 +60,23 @@ final class HeldProposals {
             .sum();
   }
 
+  /** Returns the indexes of the batches that a held proposal lacks. */
+  BitSet findMissingBatches(BlockId id) {
+    Proposal proposal = Objects.requireNonNull(proposals.get(id));
+    List<Digest> digests = proposal.block.getEntryPayload().batchDigests();
+    BitSet indexes = new BitSet();
+    for (int index = 0; index < digests.size(); index++) {
+      indexes.set(index, proposal.batches.apply(digests.get(index)) == null);
+    }
+    return indexes;
+  }
+
+  /** Returns the entries of a held proposal, or 0. */
+  int countEntries(BlockId id) {
+    Proposal proposal = proposals.get(id);
+    return proposal == null ? 0 : proposal.block.getEntryPayload().outcomes().length;
+  }
+
   /**
    * Removes and returns the blocks that can be assembled among the ancestors of {@code
    * committedId}, which has a commit certificate. One that lacks a batch is left for a later call.
@@ -83,6 +101,11 @@ final class HeldProposals {
 
   /** Returns null unless the proposal and all its batches are held, and they fit together. */
   @Nullable FullBlock assembleBlock(BlockId id) {
+    return assembleBlock(id, Map.of());
+  }
+
+  /** The same with further batches, by their digests. */
+  @Nullable FullBlock assembleBlock(BlockId id, Map<Digest, Batch> fetchedBatches) {
     Proposal proposal = proposals.get(id);
     if (proposal == null) {
       return null;
@@ -91,6 +114,7 @@ final class HeldProposals {
     int entryCount = 0;
     for (Digest digest : proposal.block.getEntryPayload().batchDigests()) {
       Batch batch = proposal.batches.apply(digest);
+      batch = batch == null ? fetchedBatches.get(digest) : batch;
       if (batch == null) {
         return null;
       }

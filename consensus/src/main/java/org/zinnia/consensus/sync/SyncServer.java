@@ -1,8 +1,10 @@
 package org.zinnia.consensus.sync;
 
 import java.util.ArrayList;
+import java.util.BitSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.WeakHashMap;
 import org.jspecify.annotations.Nullable;
 import org.zinnia.consensus.api.Branch;
@@ -21,6 +23,7 @@ import org.zinnia.protocol.block.FullBlock;
 import org.zinnia.protocol.chain.BlockHeader;
 import org.zinnia.protocol.chain.BlockId;
 import org.zinnia.protocol.codec.InvalidDataException;
+import org.zinnia.protocol.entry.Batch;
 import org.zinnia.protocol.hash.Digest;
 import org.zinnia.protocol.hash.Merkle;
 import org.zinnia.protocol.hash.MerkleFrontier;
@@ -82,6 +85,13 @@ public final class SyncServer {
     } else {
       responses.addJob(peer, () -> readBlocks(ids), refusal);
     }
+  }
+
+  public void onPartialBlockRequest(Peer peer, SyncMessage.PartialBlockRequest request) {
+    responses.addJob(
+        peer,
+        () -> readBatches(request),
+        new SyncMessage.PartialBlockResponse(request.id(), List.of()));
   }
 
   /** A frozen replica orders nothing, so it reads twice as much for each peer. */
@@ -195,6 +205,25 @@ public final class SyncServer {
     }
     return new ResponseQueue.Response(
         new SyncMessage.BlockResponse(ids.getFirst(), blocks), costBytes);
+  }
+
+  /** The store locates the single batches of recent blocks only. */
+  private ResponseQueue.Response readBatches(SyncMessage.PartialBlockRequest request) {
+    BitSet indexes = request.batchIndexes();
+    List<Batch> batches =
+        indexes.stream()
+            .mapToObj(index -> store.findUncheckedBatch(request.id(), index))
+            .takeWhile(Objects::nonNull)
+            .toList();
+    long costBytes = batches.stream().mapToLong(Batch::getEncodedLength).sum();
+    if (batches.size() < indexes.cardinality()) {
+      FullBlock block = store.getBlock(request.id());
+      List<Batch> stored = block == null || block.isContentOnly() ? List.of() : block.batches();
+      batches = indexes.get(0, stored.size()).stream().mapToObj(stored::get).toList();
+      costBytes += block == null ? ResponseQueue.MISS_COST_BYTES : block.getEncodedLength();
+    }
+    return new ResponseQueue.Response(
+        new SyncMessage.PartialBlockResponse(request.id(), batches), costBytes);
   }
 
   /** The budget is charged the bytes that are sent, and at least a fraction of those read. */

@@ -44,8 +44,8 @@ class MessageCodecTest {
     assertThat(messages.stream().map(message -> (int) encodeMessage(message)[1]))
         .containsExactly(
             0, 1, 2, 3, 4, 5, 6, 7, 8, 9, 10, 30, 12, 31, 32, 33, 14, 15, 16, 17, 18, 19, 20, 21,
-            82, 83, 22, 23, 86, 87, 88, 89, 90, 91, 24, 80, 81, 25, 40, 43, 44, 41, 42, 47, 49, 45,
-            46, 48, 60, 61);
+            82, 83, 22, 23, 86, 87, 88, 89, 90, 91, 24, 84, 85, 80, 81, 25, 40, 43, 44, 41, 42, 47,
+            49, 45, 46, 48, 60, 61);
   }
 
   @ParameterizedTest(name = "message {index}")

@@ -2,6 +2,7 @@ package org.zinnia.consensus.message;
 
 import java.io.IOException;
 import java.nio.file.Path;
+import java.util.BitSet;
 import java.util.List;
 import org.zinnia.consensus.index.PaymentRunStore;
 import org.zinnia.consensus.message.DisseminationMessage.Heartbeat;
@@ -94,6 +95,8 @@ final class MessageSamples {
         new PaymentRunMessage.RunChunkResponse(
             new PaymentRunMessage.RunChunkRequest(id.hash(), 3), new byte[] {1, 2}),
         new OrderingMessage.Ping(7),
+        new SyncMessage.PartialBlockRequest(id, BitSet.valueOf(new long[] {0x401})),
+        new SyncMessage.PartialBlockResponse(id, block.batches()),
         new SyncMessage.ContentRequest(List.of(id), 2),
         new SyncMessage.ContentResponse(id, List.of(CompactBlock.encodeContent(block))),
         new OrderingMessage.Pong(7),

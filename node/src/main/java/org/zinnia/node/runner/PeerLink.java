@@ -14,6 +14,7 @@ import org.zinnia.consensus.message.DisseminationMessage;
 import org.zinnia.consensus.message.Message;
 import org.zinnia.consensus.message.MessageCodec;
 import org.zinnia.consensus.message.Priority;
+import org.zinnia.consensus.message.SyncMessage;
 import org.zinnia.io.ThrottledLog;
 import org.zinnia.node.config.NodeConfig;
 import org.zinnia.node.hook.NodeHooks;
@@ -22,6 +23,7 @@ import org.zinnia.node.host.ReplicaHost;
 import org.zinnia.protocol.codec.ByteWriter;
 import org.zinnia.protocol.codec.InvalidDataException;
 import org.zinnia.protocol.crypto.PublicKey;
+import org.zinnia.protocol.entry.Batch;
 import org.zinnia.protocol.entry.Ids;
 import org.zinnia.protocol.epoch.CommitteeChange;
 import org.zinnia.protocol.epoch.EpochHistory;
@@ -132,6 +134,8 @@ public final class PeerLink implements TransportListener<Message>, PeerAccess, R
       if (message instanceof DisseminationMessage.BatchMessage batchMessage) {
         // The batch keeps its digest, so the core thread does not hash it.
         batchMessage.batch().getDigest();
+      } else if (message instanceof SyncMessage.PartialBlockResponse response) {
+        response.batches().forEach(Batch::getDigest);
       }
       return message;
     };

@@ -263,6 +263,7 @@ final class ForkAttack {
         || message instanceof SyncMessage.HeaderRequest
         || message instanceof SyncMessage.RangeRequest
         || message instanceof SyncMessage.BlockRequest
+        || message instanceof SyncMessage.PartialBlockRequest
         || message instanceof SyncMessage.ContentRequest
         || message instanceof SyncMessage.AncestorRequest
         || message instanceof SyncMessage.ChunkRequest;

@@ -94,6 +94,7 @@ public final class Trace {
               SyncMessage.HeaderRequest _,
               SyncMessage.BlockRequest _,
               SyncMessage.ContentRequest _,
+              SyncMessage.PartialBlockRequest _,
               DisseminationMessage.BatchRequest _,
               DisseminationMessage.Heartbeat _,
               OrderingMessage.ProposalRequest _,

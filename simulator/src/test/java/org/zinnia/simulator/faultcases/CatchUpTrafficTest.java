@@ -12,7 +12,9 @@ import org.zinnia.consensus.message.DisseminationMessage.BatchMessage;
 import org.zinnia.consensus.message.SyncMessage;
 import org.zinnia.protocol.chain.Instance;
 import org.zinnia.protocol.committee.BankSet;
+import org.zinnia.protocol.entry.Batch;
 import org.zinnia.simulator.OriginLoad;
+import org.zinnia.simulator.adversary.Forgery;
 
 /** What a replica that is behind receives, if blocks are large. */
 class CatchUpTrafficTest {
@@ -49,28 +51,42 @@ class CatchUpTrafficTest {
   }
 
   @Test
-  void fetchesFewBlocksWhileTheBatchesOfOneOriginAreLate() {
-    script.delayMessages(
-        1_000,
-        (_, receiver, message) ->
-            receiver.getBank() == LATE_BANK
-                && message instanceof BatchMessage late
-                && late.batch().getOrigin() == LEADERS[1]);
-    script.delayMessages(
-        150,
+  void fetchesOnlyTheBatchesOfALateOrigin() {
+    dropBatchesOfLateOrigin();
+    script.dropMessages(
         (_, _, message) -> {
           if (message instanceof SyncMessage.BlockResponse response) {
             fetchedEntryCount += countEntries(response);
-            return true;
+          } else if (message instanceof SyncMessage.PartialBlockResponse response) {
+            fetchedEntryCount += response.batches().stream().mapToInt(Batch::getEntryCount).sum();
           }
           return false;
         });
 
     long entryCount = runLoad(2_000, 120_000, 10_000);
-    long height = script.getHeight(LEADERS[0]);
-    script.runUntil(() -> script.getHeight(LATE_BANK) >= height);
+    waitForLateBank();
 
-    assertThat(fetchedEntryCount).isLessThan(entryCount / 3);
+    // The late origin has a thirteenth of the entries.
+    assertThat(fetchedEntryCount).isBetween(entryCount / 14, entryCount / 8);
+  }
+
+  @Test
+  void fetchesWholeBlocksIfHoldersAnswerWithOtherBatches() {
+    dropBatchesOfLateOrigin();
+    script.rewriteMessages(
+        script.getBanks(),
+        message ->
+            message instanceof SyncMessage.PartialBlockResponse response
+                ? new SyncMessage.PartialBlockResponse(
+                    response.id(), List.of(Forgery.createJunkBatch(0, LEADERS[1], GROUP_SIZE, 1)))
+                : message);
+
+    long entryCount = runLoad(500, 120_000, 10_000);
+    long height = waitForLateBank();
+
+    assertThat(script.getHost(LATE_BANK).getDisk().getCommittedBlock(height))
+        .extracting(block -> block.getHeader().entryCount())
+        .isEqualTo(entryCount);
   }
 
   @Test
@@ -93,6 +109,21 @@ class CatchUpTrafficTest {
     }
 
     assertThat(blockCounts).containsExactly(1, 0, 1);
+  }
+
+  private void dropBatchesOfLateOrigin() {
+    script.dropMessages(
+        (_, receiver, message) ->
+            receiver.getBank() == LATE_BANK
+                && message instanceof BatchMessage late
+                && late.batch().getOrigin() == LEADERS[1]);
+  }
+
+  /** Returns the height that it has reached. */
+  private long waitForLateBank() {
+    long height = script.getHeight(LEADERS[0]);
+    script.runUntil(() -> script.getHeight(LATE_BANK) >= height);
+    return height;
   }
 
   /** The first leaders offer the given rates. Returns the number of committed entries. */
