@@ -79,7 +79,7 @@ Start with [the recovery's design](recovery-design.md), [the leader rules](leade
 | [Packet loss](packet-loss.md) | A voter asks its three nearest peers for a missing batch. | Holds; it now asks the nearest holders |
 | [Threading](threading.md) | One core loop, one flush for each iteration, and any failure is a crash. | Holds |
 | [The core thread](core-thread.md) | Helpers share the results tree, and the log's writer encodes blocks. | Holds |
-| [Catching up](catching-up.md) | A certified block needs no checks, a replica that is far behind gets no new batches, and busy voters refuse to serve. | Holds |
+| [Catching up](catching-up.md) | A certified block needs no checks, a replica that is far behind gets no new batches, and holders serve with their spare uplink. | Holds |
 | [Signature verifier](signature-verifier.md) | Tables for each gateway key, and vector instructions. | Holds |
 | [JVM options](jvm-options.md) | Less inlining, and the Parallel collector, for replicas that share a machine. | Holds |
 | [Start-up](start-up.md) | An ahead-of-time cache, and only the first compiler for short commands. | Holds |

@@ -89,3 +89,40 @@ On one machine, two of seven replicas restarted after 20 s under 120,000 a secon
 
 `LeaderChangeTest.votesForProposalsThatTheLeaderSendsOnlyToOthers` required prepare votes for blocks that had already committed. It now runs that phase, then stops two other seats, and requires the same number of votes,
 which the quorum now needs, no timeout, and no fetched block in either phase. `CatchUpReadTest` has ten seeds instead of three: a replica that had been cut off took an old certificate as its target, and called itself active too early.
+
+## A catch-up that takes only spare bandwidth
+
+In [three runs on slow hosts](growth-runs.md#what-are-this-versions-figures), seven replicas fell behind and pulled 220 to 430 Mbit/s each, while the other uplinks dropped packets. Four causes were found:
+
+1. **A busy holder was hardly limited.** One request a second from each of 24 holders, of two blocks each, is more than the chain.
+2. **No signal saw a short queue.** A link counts as queued if six round trips in a row are long. In virtual time, a device with a queue of 20 ms dropped a tenth of its packets while 0 to 2 of 30 links said so. That loss then counted as random, and raised the parity.
+3. **Slow answers came twice.** A block at the least rate takes 3.2 s, and its request expired after 2.1 s. A refusal waited behind those answers, and counted as a fast answer.
+4. **One late link made every block incomplete,** because each has a batch of nearly every origin. The replica then fetched whole blocks, of which it held 97%.
+
+| Change | Case, in virtual time | Before | After |
+|---|---|---|---|
+| A bulk rate that follows loss beside delay | 23 links with batches and 7 with blocks share 450 Mbit/s and a queue of 20 ms. Added p99 of batches, three seeds | 3,441, 5,475, 2,858 ms | 31, 30, 147 ms |
+| | The same with a queue of 50 ms | 251, 254, 269 ms | 54, 53, 51 ms |
+| | Blocks served in these six runs | 169 to 185 Mbit/s | 131 to 149 Mbit/s |
+| A request may take half of its blocks' age | Three holders that send 5,000 to 20,000 entries a second. Fetched for each needed entry | 1.17 | 1.00 |
+| Waiting for a block that is partly held | One origin's batches are 1 s late. Fetched for each committed entry | 0.99 | 0.16 |
+| Fetching only the missing batches | That origin's batches, a thirteenth of all, never arrive | Every block whole, by its rule | Under 0.13 |
+
+Three more changes were not measured alone. Old blocks go to idle holders first, so that the nearest four do not serve a region. Requests stay 32 full blocks ahead of execution.
+A backlog on the links no longer holds back the blocks from the time without new batches.
+
+One run of `growth.json` on 31 machines, at `44c1f9f8`, had all but the last row and the last of these. It saved the whole load with 0.8 cores withheld on average, which is less than in the failed runs.
+Three replicas with 1.9 to 4.4 cores withheld fell 290 to 710 blocks behind, received 1.02, 1.13 and 1.22 times the bytes of another replica, and were current 10 s after the load at most. The p99 was 1.2 s, and one transfer took 9.8 s.
+
+**Why a replica without signature checks falls behind.** With 5 of 8 cores withheld, one executed about half of the load while 2.5 cores were idle, and 1.15 million entries a second with 2 withheld after the load had ended.
+So the limit is probably its core thread, which runs only while its own virtual processor does. Another stalled with 0.5 cores withheld, between 60 and 200 blocks behind, while it received twice the chain's rate. That led to cause 4, whose fix no run on machines has confirmed.
+
+| Option | Verdict |
+|---|---|
+| Keep pushing batches, with the log as the buffer | Rejected by reasoning. It takes the chain's full rate at the priority of batches, which 24 origins could not spare. |
+| Content without signatures | Rejected by reasoning. The backfill then fetches each block a second time. |
+| Raise the rate by 6% in 200 ms, and by 20% after 3 s | It overflowed the queue every 4.5 s. The rate now rises by 1.5% up to that of the last congestion. |
+| A token bucket of 2 MiB, so that a voter gets one block at once | Seven links then sent bursts beyond each new limit. That was not measured alone. Only the first 2 MiB after a pause are exempt. |
+| Take the blocks' age from the replica's clock | The simulator's clocks differ by up to an hour, and the age was negative. The newest certified block gives it. |
+
+The least rate is 512 KiB a second for each holder and bank, so full uplinks still give a replica about 0.4 of the chain. Beside less than 4 MiB a second of own batches, only the older limit applies.

@@ -47,3 +47,27 @@ Later acknowledgements raised the drops at an overloaded bottleneck above the li
 and a window grows by 1.5 packets in a round trip with a queue instead of 2.
 
 A peer that is paused for 75 ms at a time still receives only about 3 MB/s on each link.
+
+## A second attempt at the cost
+
+`GrowthBenchmark` gives one node the traffic of 30 peers on loopback, without decoding. It took 1,000 to 1,100 ns a transfer: 27% in the kernel, 18% in AES-GCM and 11% in parity. No other item reached a tenth.
+The machine was shared and busy. The first five rows ran one after another, and the range is that of four samples of 4 s.
+
+| Change, each on top of the last | ns a transfer | Kept |
+|---|---|---|
+| None | 1,089 to 1,126 | |
+| Parity by Horner's rule, which C2 vectorizes | 1,077 to 1,085 | Yes. Its share of the profile halved. |
+| AES-GCM from Corretto's provider | 1,094 to 1,130 | No. It took 35% less in a loop of its own, and as much as the JDK's here. |
+| One receive buffer for each thread, and no call for an empty socket | 1,082 to 1,128 | Yes, because the next row needs slots of 64 KiB. |
+| Receive offload (`UDP_GRO`) | 923 to 944 | Yes. It gains nothing on a device that joins no packets, such as the test machines' tunnel. |
+| Packets of 1,500 bytes, and Horner's rule in the decoder; run beside the first row, which took 976 to 1,084 | 766 to 872 | Yes. Datagrams carry 1,422 bytes on average instead of 1,342. |
+
+That is a fifth less, not the half that was the goal. The packet length follows TCP's segment size, which tunnels already lower, so it needs no search for the MTU and no second state of the path.
+
+| Not built | Calculated gain at 300,000 a second |
+|---|---|
+| Less parity | At 0.2% of loss, parity is 3% to 6% of the bytes. The rest of the 12% are repeats of the control lane. |
+| Certificates of finality in every fourth status only | 1.3% of the bytes |
+| Shorter digests in acknowledgements | 1.6% of the bytes, and a faulty origin could make two batches collide |
+| A shorter entry | None. 96 of its 106 bytes are the signature, the id and the reference. |
+| One set of symbols for all links of a broadcast; no copy of a received record | 2.5% of the time each |
