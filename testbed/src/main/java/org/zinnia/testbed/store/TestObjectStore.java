@@ -108,27 +108,24 @@ public final class TestObjectStore implements Closeable {
     Path directory = directories.getFirst();
     writeCredentials(getBucket().credentialsFile());
     Files.writeString(directory.resolve("identities.json"), IDENTITIES);
-    List<String> volumeOptions =
-        List.of(
-            "-dir=" + String.join(",", directories.stream().map(Path::toString).toList()),
-            "-dataCenter=" + host,
-            "-ip=" + host);
+    // A server with volumes would send each call for their port to itself, whatever the host.
     if (host.equals(firstHost)) {
       startProcess(
           "server",
-          volumeOptions,
+          List.of("-dir=" + directory, "-ip=" + host, "-volume=false"),
           createPortOptions("master.", Service.MASTER),
-          createPortOptions("volume.", Service.VOLUME),
           createPortOptions("filer.", Service.FILER),
-          List.of("-master.volumeSizeLimitMB=256", "-master.telemetry=false", "-volume.max=0"),
+          List.of("-master.volumeSizeLimitMB=256", "-master.telemetry=false"),
           List.of("-master.peers=none", "-filer", "-filer.localSocket=filer.socket"));
-    } else {
-      startProcess(
-          "volume",
-          volumeOptions,
-          createPortOptions("", Service.VOLUME),
-          List.of("-max=0", "-master=" + formatAddress(Service.MASTER)));
     }
+    startProcess(
+        "volume",
+        List.of(
+            "-dir=" + String.join(",", directories.stream().map(Path::toString).toList()),
+            "-dataCenter=" + host,
+            "-ip=" + host),
+        createPortOptions("", Service.VOLUME),
+        List.of("-max=0", "-master=" + formatAddress(Service.MASTER)));
     startProcess(
         "s3",
         createPortOptions("", Service.GATEWAY),
