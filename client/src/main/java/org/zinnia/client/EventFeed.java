@@ -345,7 +345,9 @@ public final class EventFeed implements AutoCloseable {
     if (probe == null || batch == null) {
       return;
     }
-    if (batch.isStale() || !FailoverProbes.isCurrent(probe, tracker.getDeliveredPosition())) {
+    if (batch.isStale()
+        || probe.isDegraded()
+        || !FailoverProbes.isCurrent(probe, tracker.getDeliveredPosition())) {
       closeSecondStream(RETRY_INTERVAL_MILLIS);
     } else {
       moveStream(ownBank, 0);

@@ -77,6 +77,25 @@ class FeedFailoverTest {
   }
 
   @Test
+  void leavesADegradedReplicaBeforeItLagsAndReturnsWithoutTheMark() throws Exception {
+    for (int bank : List.of(0, 1)) {
+      replicas.edits.put(
+          bank, batch -> batch.setView(batch.getView().toBuilder().setDegraded(true)));
+    }
+    replicas.addTransfers(39);
+
+    pollFor(2_000);
+    assertThat(batches.getLast().replicaBank()).isEqualTo(2);
+    pollFor(12_000);
+    assertThat(batches.getLast().replicaBank()).isEqualTo(2);
+
+    replicas.edits.clear();
+    pollFor(8_000);
+    assertThat(batches.getLast().replicaBank()).isZero();
+    assertEachEventOnce(40);
+  }
+
+  @Test
   void staysIfOnlyItsClockIsAhead() throws Exception {
     replicas.wallTimeMillis = Long.MAX_VALUE;
     List.of(0, 1, 2, 3).forEach(bank -> setHeight(bank, 20 + bank));

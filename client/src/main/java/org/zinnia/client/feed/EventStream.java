@@ -53,6 +53,7 @@ public final class EventStream implements AutoCloseable {
   private long silenceMillis;
 
   private boolean isLagging;
+  private boolean isDegraded;
 
   /** The start of the first poll since the last batch. Only a poll requests the next batch. */
   private @Nullable Long requestMillis;
@@ -109,6 +110,11 @@ public final class EventStream implements AutoCloseable {
   /** A wrong clock can cause this, so it only justifies a comparison with other replicas. */
   boolean isLagging() {
     return isLagging;
+  }
+
+  /** Returns whether the replica has claimed last that its machine is slower than most. */
+  public boolean isDegraded() {
+    return isDegraded;
   }
 
   public boolean isSilent() {
@@ -169,6 +175,7 @@ public final class EventStream implements AutoCloseable {
     FeedVerifier.VerifiedBatch verified = verifier.verifyBatch(batch, history);
     isBehind = verified.isBehind();
     replicaHeight = batch.getView().getHeight();
+    isDegraded = batch.getView().getDegraded();
     silenceMillis = verified.isSettled() ? SILENCE_MILLIS : Long.MAX_VALUE;
     Wire.EventCursor position = verified.position();
     isLagging =

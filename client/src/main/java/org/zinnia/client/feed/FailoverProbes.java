@@ -8,8 +8,8 @@ import org.zinnia.client.UnavailableException;
 import org.zinnia.client.grpc.Wire;
 
 /**
- * Looks for a replica that is ahead of a feed's silent or lagging one. The feed stays until one is
- * found, so a delay of the whole chain does not move it. Not thread-safe.
+ * Looks for a replica that is ahead of a feed's silent, lagging or degraded one. The feed stays
+ * until one is found, so a delay of the whole chain does not move it. Not thread-safe.
  */
 public final class FailoverProbes implements AutoCloseable {
   private static final long PROBE_INTERVAL_MILLIS = 250;
@@ -49,7 +49,7 @@ public final class FailoverProbes implements AutoCloseable {
   /** Does not wait. The caller closes the result's stream. */
   public @Nullable Result pollProbes(EventStream current, Wire.EventCursor position)
       throws InterruptedException {
-    if (!current.isSilent() && !current.isLagging()) {
+    if (!current.isSilent() && !current.isLagging() && !current.isDegraded()) {
       close();
       return null;
     }
@@ -92,8 +92,8 @@ public final class FailoverProbes implements AutoCloseable {
   }
 
   private static boolean isAhead(EventStream probe, EventStream current) {
-    return current.isSilent()
-        || probe.getReplicaHeight() >= current.getReplicaHeight() + MINIMUM_LEAD_BLOCK_COUNT;
+    int leadCount = current.isDegraded() && !probe.isDegraded() ? 0 : MINIMUM_LEAD_BLOCK_COUNT;
+    return current.isSilent() || probe.getReplicaHeight() >= current.getReplicaHeight() + leadCount;
   }
 
   private void startProbe(int currentBank, Wire.EventCursor position) {
