@@ -43,17 +43,18 @@ record ForkChecks(RecordIndex index, Findings findings) {
   private void checkProof(Event.Reversal reversal) {
     Event.Fork fork = index.findFork(reversal.displaced().epoch());
     Execution current = reversal.current();
+    List<Integer> culprits = reversal.culprits();
     findings.checkCase(
         Promise.REVERSAL_HAS_PROOF,
         fork != null
-            && reversal.culprits().size() > (fork.seatCount() - 1) / 3
+            && (culprits == null || culprits.size() > (fork.seatCount() - 1) / 3)
             && !index.isInHistory(reversal.displaced())
             && (current == null || index.isInHistory(current)),
         "a proof has too few culprits, or contradicts the history",
         reversal);
     findings.checkCase(
         Promise.NO_FALSE_BLAME,
-        index.setup.culprits().containsAll(reversal.culprits()),
+        culprits == null || index.setup.culprits().containsAll(culprits),
         "a proof names an honest replica",
         reversal);
   }

@@ -95,7 +95,7 @@ final class RecordIndex {
 
   Event.@Nullable Fork findFork(int epoch) {
     return forkLines.keySet().stream()
-        .filter(fork -> fork.epoch() == epoch)
+        .filter(fork -> fork.epoch() == epoch || epoch == Execution.UNKNOWN_EPOCH)
         .findFirst()
         .orElse(null);
   }

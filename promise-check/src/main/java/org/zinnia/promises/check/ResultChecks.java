@@ -63,7 +63,7 @@ final class ResultChecks {
           exchange,
           execution,
           expected);
-    } else if (index.findFork(execution.epoch()) == null
+    } else if (!index.mayBeOnOtherBranch(execution.epoch(), exchange.responseLine())
         && (expected != null || execution.transfer() != null)) {
       findings.checkCase(
           Promise.SAVED_IS_NOT_REVERTED,

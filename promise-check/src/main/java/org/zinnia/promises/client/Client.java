@@ -3,11 +3,13 @@ package org.zinnia.promises.client;
 import java.io.IOException;
 import org.zinnia.promises.record.Event;
 
-/** One host of every bank. It reports the responses to the consumer that it was created with. */
+/**
+ * A host of the paying banks. It reports the responses to the consumer that it was created with.
+ */
 public interface Client {
   String getName();
 
-  boolean supportsAction(Event.Action action);
+  boolean supportsAction(Event.Action action, int bank);
 
   /** Returns at once. */
   void sendRequest(Event.Request request);

@@ -35,11 +35,12 @@ public final class CommandClient implements Client {
   private final Identities identities;
   private final Consumer<Event> recorder;
   private final Set<Process> processes = ConcurrentHashMap.newKeySet();
-  private final Set<Thread> threads = ConcurrentHashMap.newKeySet();
+  private final RequestThreads threads;
 
   public CommandClient(Identities identities, Consumer<Event> recorder) {
     this.identities = identities;
     this.recorder = recorder;
+    threads = new RequestThreads(recorder);
   }
 
   @Override
@@ -48,15 +49,13 @@ public final class CommandClient implements Client {
   }
 
   @Override
-  public boolean supportsAction(Action action) {
+  public boolean supportsAction(Action action, int bank) {
     return ACTIONS.contains(action);
   }
 
   @Override
   public void sendRequest(Event.Request request) {
-    Thread thread = Thread.ofPlatform().daemon().unstarted(() -> executeRequest(request));
-    threads.add(thread);
-    thread.start();
+    threads.startCall(request, () -> executeRequest(request));
   }
 
   @Override
@@ -64,29 +63,20 @@ public final class CommandClient implements Client {
 
   @Override
   public void killProcess() throws InterruptedException {
-    while (!threads.isEmpty()) {
-      processes.forEach(process -> process.toHandle().destroyForcibly());
-      Thread.sleep(10);
-    }
+    threads.endCalls(() -> processes.forEach(process -> process.toHandle().destroyForcibly()));
   }
 
-  private void executeRequest(Event.Request request) {
-    try {
-      List<String> arguments = createArguments(request);
-      arguments.addAll(identities.createCallerOptions(request.bank()));
-      arguments.add("--json");
-      Process process = JavaProcesses.startProcess(identities, ZinniaCommand.class, arguments);
-      processes.add(process);
-      byte[] output = process.getInputStream().readAllBytes();
-      int exitCode = process.waitFor();
-      processes.remove(process);
-      if (exitCode != KILLED_EXIT_CODE) {
-        recorder.accept(parseOutput(request, exitCode, Documents.parseJson(output)));
-      }
-    } catch (IOException | InterruptedException | RuntimeException exception) {
-      recorder.accept(new Event.Failure(request + " failed with " + exception));
-    } finally {
-      threads.remove(Thread.currentThread());
+  private void executeRequest(Event.Request request) throws IOException, InterruptedException {
+    List<String> arguments = createArguments(request);
+    arguments.addAll(identities.createCallerOptions(request.bank()));
+    arguments.add("--json");
+    Process process = JavaProcesses.startProcess(identities, ZinniaCommand.class, arguments);
+    processes.add(process);
+    byte[] output = process.getInputStream().readAllBytes();
+    int exitCode = process.waitFor();
+    processes.remove(process);
+    if (exitCode != KILLED_EXIT_CODE) {
+      recorder.accept(parseOutput(request, exitCode, Documents.parseJson(output)));
     }
   }
 

@@ -57,7 +57,7 @@ public final class Conversions {
         header.epoch(),
         header.height(),
         new Execution.Block(
-            header.computeId().hash().toHex().substring(0, 12),
+            header.computeId().hash().toHex().substring(0, Execution.Block.HASH_LENGTH),
             header.timestampMillis(),
             header.hasFlag(BlockHeader.REPLAY),
             receipt.leafIndex()),

@@ -30,7 +30,7 @@ public final class LibraryClient implements Client {
   }
 
   @Override
-  public boolean supportsAction(Event.Action action) {
+  public boolean supportsAction(Event.Action action, int bank) {
     return true;
   }
 

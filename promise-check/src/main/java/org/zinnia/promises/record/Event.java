@@ -123,8 +123,9 @@ public sealed interface Event {
   record Status(long requestId, String state, int epoch, boolean isWritable, List<Integer> proven)
       implements Response {}
 
-  /** A reversal proof. {@code culprits} are the seats that it proves faulty. */
-  record Reversal(Execution displaced, @Nullable Execution current, List<Integer> culprits)
+  /** A reversal proof. {@code culprits} are the seats that it proves faulty; HTTP omits them. */
+  record Reversal(
+      Execution displaced, @Nullable Execution current, @Nullable List<Integer> culprits)
       implements Event {}
 
   record Refusal(int replica, String reason, boolean isRetryable) implements Event {}

@@ -19,21 +19,26 @@ public record Execution(
     long height,
     @Nullable Block block,
     boolean isFinal) {
-  /** The block of a receipt, and the entry's index in it. */
-  public record Block(String hash, long timeMillis, boolean isReplay, int entryIndex) {}
+  /** HTTP responses name no epoch. */
+  public static final int UNKNOWN_EPOCH = -1;
+
+  /** The block, and the entry's index in it. HTTP events state only the hash and the time. */
+  public record Block(String hash, long timeMillis, boolean isReplay, int entryIndex) {
+    public static final int HASH_LENGTH = 12;
+  }
 
   public boolean isApplied() {
     return outcome.equals("APPLIED");
   }
 
-  /** Compares all fields except the finality, and the blocks only if both are known. */
+  /** Ignores the finality, and compares the epochs and blocks only if both are known. */
   public boolean isSameAs(@Nullable Execution other) {
     return other != null
         && id.equals(other.id)
         && Objects.equals(transfer, other.transfer)
         && outcome.equals(other.outcome)
-        && epoch == other.epoch
+        && (epoch == other.epoch || Math.min(epoch, other.epoch) == UNKNOWN_EPOCH)
         && height == other.height
-        && (block == null || other.block == null || block.equals(other.block));
+        && (block == null || other.block == null || block.hash.equals(other.block.hash));
   }
 }

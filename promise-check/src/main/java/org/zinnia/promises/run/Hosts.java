@@ -11,6 +11,7 @@ import java.util.stream.Collectors;
 import org.zinnia.promises.client.Client;
 import org.zinnia.promises.client.CommandClient;
 import org.zinnia.promises.client.Conversions;
+import org.zinnia.promises.client.HttpGatewayClient;
 import org.zinnia.promises.client.Identities;
 import org.zinnia.promises.client.LibraryClient;
 import org.zinnia.promises.record.Event;
@@ -19,7 +20,7 @@ import org.zinnia.promises.record.Order;
 import org.zinnia.protocol.committee.BankSet;
 import org.zinnia.testbed.layout.ClusterDirectory;
 
-/** The clients of the paying banks, and their faults. Each client is a host of all those banks. */
+/** The clients of the paying banks, and their faults. */
 final class Hosts {
   static final int GATEWAYS_PER_BANK = 4;
 
@@ -27,6 +28,7 @@ final class Hosts {
   final List<Integer> honestReplicas;
   final List<LibraryClient> libraries;
   final CommandClient commands;
+  final HttpGatewayClient httpGateway;
 
   /** Whether only the library hosts run, each of which reaches one side of a fork. */
   volatile boolean isForkIsolated;
@@ -47,21 +49,25 @@ final class Hosts {
             new LibraryClient(new Identities(cluster, 1), recorder::recordEvent),
             new LibraryClient(new Identities(cluster, 2), recorder::recordEvent));
     commands = new CommandClient(new Identities(cluster, 3), recorder::recordEvent);
+    httpGateway =
+        new HttpGatewayClient(new Identities(cluster, 4), banks.getFirst(), recorder::recordEvent);
   }
 
   List<Client> listClients() {
     List<Client> clients = new ArrayList<>(libraries);
     if (!isForkIsolated) {
-      clients.add(commands);
+      clients.addAll(List.of(commands, httpGateway));
     }
     return clients;
   }
 
   List<Recorder.Feed> listFeeds(Client client) {
     return List.of(Action.FOLLOW_SAVED, Action.FOLLOW_FINAL).stream()
-        .filter(client::supportsAction)
         .flatMap(
-            action -> banks.stream().map(bank -> new Recorder.Feed(client.getName(), action, bank)))
+            action ->
+                banks.stream()
+                    .filter(bank -> client.supportsAction(action, bank))
+                    .map(bank -> new Recorder.Feed(client.getName(), action, bank)))
         .toList();
   }
 
@@ -69,7 +75,9 @@ final class Hosts {
   synchronized void startClient(Client client) throws IOException {
     // No request may precede the cut.
     synchronized (recorder) {
-      recorder.startClient(client);
+      if (!listClients().contains(client) || !recorder.startClient(client)) {
+        return;
+      }
       sendCut(client);
     }
     for (Recorder.Feed feed : listFeeds(client)) {
@@ -81,10 +89,14 @@ final class Hosts {
 
   /** Library host {@code i} does not reach the replicas in {@code cuts[i]}. */
   synchronized void setForkCuts(List<BankSet> cuts, boolean isIsolated)
-      throws InterruptedException {
+      throws IOException, InterruptedException {
     isForkIsolated = isIsolated;
-    if (isIsolated) {
-      commands.killProcess();
+    for (Client client : List.of(commands, httpGateway)) {
+      if (isIsolated) {
+        killClient(client);
+      } else {
+        startClient(client);
+      }
     }
     for (int index = 0; index < libraries.size(); index++) {
       forkCuts.put(libraries.get(index), cuts.get(index));
@@ -115,7 +127,7 @@ final class Hosts {
       setFaultCut(client, BankSet.EMPTY);
     } else {
       recorder.recordEvent(new Event.Fault("kill " + client.getName()));
-      List<Event.Request> abandoned = recorder.killClient(client);
+      List<Event.Request> abandoned = killClient(client);
       Thread.sleep(durationMillis / 2);
       startClient(client);
       for (Event.Request request : abandoned) {
@@ -137,6 +149,10 @@ final class Hosts {
         "");
   }
 
+  private synchronized List<Event.Request> killClient(Client client) throws InterruptedException {
+    return recorder.killClient(client);
+  }
+
   private synchronized void setFaultCut(Client client, BankSet cut) {
     faultCuts.put(client, cut);
     sendCut(client);
@@ -147,7 +163,7 @@ final class Hosts {
         forkCuts
             .getOrDefault(client, BankSet.EMPTY)
             .union(faultCuts.getOrDefault(client, BankSet.EMPTY));
-    if (client.supportsAction(Action.CUT_LINKS)) {
+    if (client.supportsAction(Action.CUT_LINKS, 0)) {
       String replicas =
           Conversions.toList(cut).stream().map(String::valueOf).collect(Collectors.joining(","));
       recorder.sendRequest(client, Action.CUT_LINKS, 0, null, null, replicas);

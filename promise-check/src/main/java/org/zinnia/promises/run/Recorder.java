@@ -27,7 +27,7 @@ final class Recorder implements AutoCloseable {
 
   private final Writer output;
   private final Map<Long, Event.Request> openRequests = new LinkedHashMap<>();
-  private final Set<String> stoppedClients = new HashSet<>();
+  private final Set<String> runningClients = new HashSet<>();
   private final Map<String, Order> undecidedOrders = new LinkedHashMap<>();
   private final List<Order> failedOrders = new ArrayList<>();
   private final List<StoredReceipt> storedReceipts = new ArrayList<>();
@@ -53,7 +53,7 @@ final class Recorder implements AutoCloseable {
       @Nullable Order order,
       @Nullable Integer replica,
       String argument) {
-    if (stoppedClients.contains(client.getName())) {
+    if (!runningClients.contains(client.getName())) {
       return;
     }
     Event.Request request =
@@ -85,7 +85,7 @@ final class Recorder implements AutoCloseable {
   /** Kills {@code client}, and returns the requests that it leaves open. */
   List<Event.Request> killClient(Client client) throws InterruptedException {
     synchronized (this) {
-      stoppedClients.add(client.getName());
+      runningClients.remove(client.getName());
     }
     client.killProcess();
     synchronized (this) {
@@ -96,9 +96,13 @@ final class Recorder implements AutoCloseable {
     }
   }
 
-  synchronized void startClient(Client client) throws IOException {
-    client.startProcess();
-    stoppedClients.remove(client.getName());
+  /** Returns false if {@code client} is already running. */
+  synchronized boolean startClient(Client client) throws IOException {
+    boolean isNew = runningClients.add(client.getName());
+    if (isNew) {
+      client.startProcess();
+    }
+    return isNew;
   }
 
   synchronized List<Event.Request> listOpenRequests(Client client) {

@@ -1,7 +1,6 @@
 package org.zinnia.promises.run;
 
 import java.io.IOException;
-import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
@@ -34,8 +33,6 @@ final class ReplicaFaults {
           MisbehaviorMode.WITHHOLD_BATCHES,
           MisbehaviorMode.NO_VOTES);
 
-  private static final Duration FORK_TIMEOUT = Duration.ofSeconds(15);
-
   private final ReplicaGroup replicas;
   private final Recorder recorder;
   private final Hosts hosts;
@@ -47,6 +44,7 @@ final class ReplicaFaults {
   private BankSet seats;
   private Machines machines;
   private boolean hasLostSignerState;
+  private boolean isUpgraded;
 
   ReplicaFaults(
       ReplicaGroup replicas,
@@ -107,6 +105,7 @@ final class ReplicaFaults {
       case MISBEHAVE -> misbehave();
       case REPLACE -> changeSeats();
       case FORK -> forkLog();
+      case UPGRADE -> upgradeRelease();
     }
     Thread.sleep(random.nextInt(4000));
   }
@@ -144,6 +143,10 @@ final class ReplicaFaults {
       hasLostSignerState |= !keepsSignerState;
       applyEvent(new Event.ProcessFault(ProcessAction.WIPE, bank, keepsSignerState));
     }
+    if (isUpgraded) {
+      // The testbed starts the old release, and the lost disk had the path of the new one.
+      applyEvent(new Event.Stage(bank));
+    }
     applyEvent(new Event.ProcessFault(ProcessAction.START, bank, false));
   }
 
@@ -173,6 +176,25 @@ final class ReplicaFaults {
     seats = allBanks;
   }
 
+  /** Does not wait until the staged release is warm. */
+  private void upgradeRelease() throws IOException, InterruptedException, TimeoutException {
+    applyEvent(new Event.Stage(seats));
+    Thread.sleep(random.nextInt(40_000));
+    List<Long> oldProcessIds =
+        waitForSeats(seats, "every seat signs", StatusSample::isHealthy).stream()
+            .map(StatusSample::processId)
+            .toList();
+    applyEvent(new Event.Upgrade());
+    isUpgraded = true;
+    Thread.sleep(random.nextInt(2000));
+    interruptProcesses(
+        ProcessAction.KILL, selectBanks(random, seats, random.nextInt(seats.size())));
+    waitForSeats(
+        seats,
+        "every seat signs in a new process",
+        status -> status.isHealthy() && !oldProcessIds.contains(status.processId()));
+  }
+
   /** Does nothing once the culprits are excluded. */
   private void forkLog() throws IOException, InterruptedException, TimeoutException {
     if (culprits.isEmpty()) {
@@ -185,7 +207,13 @@ final class ReplicaFaults {
     hosts.setForkCuts(List.of(second, allBanks.subtract(second)), random.nextInt(4) > 0);
     ForkMode mode = random.nextBoolean() ? ForkMode.SAME_VIEW : ForkMode.CROSS_VIEW;
     applyEvent(new Event.Fork(mode, culprits, List.of(first, second), BankSet.EMPTY, false));
-    Waits.pollUntil(FORK_TIMEOUT, recorder::hasConflictingReceipts);
+    Waits.waitUntil(
+        "clients hold conflicting receipts, or a replica has seen the fork",
+        () ->
+            recorder.hasConflictingReceipts()
+                || replicas.readStatuses(machines.getCurrent(honest)).stream()
+                    .anyMatch(status -> status.isFrozen() || status.epoch() > epoch));
+    sleepDuringFault();
     sleepDuringFault();
     applyEvent(new Event.Heal());
     hosts.setForkCuts(List.of(BankSet.EMPTY, BankSet.EMPTY), false);
@@ -195,12 +223,12 @@ final class ReplicaFaults {
           random.nextBoolean() ? ProcessAction.KILL : ProcessAction.PAUSE,
           selectBanks(random, honest, 1 + random.nextInt(honest.size())));
     }
-    // On a slow machine the culprits may have signed nothing contradictory before the heal.
-    if (recorder.hasConflictingReceipts()) {
-      waitForSeats(honest, "the recovery has ended", status -> status.epoch() > epoch);
-    }
+
     seats =
-        waitForSeats(honest, "the honest replicas sign", StatusSample::isHealthy)
+        waitForSeats(
+                honest,
+                "the recovery has ended",
+                status -> status.epoch() > epoch && status.isHealthy())
             .getFirst()
             .members();
     culprits = BankSet.EMPTY;

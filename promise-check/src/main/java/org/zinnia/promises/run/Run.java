@@ -95,7 +95,7 @@ public final class Run {
       } finally {
         run.hosts.isForkIsolated = false;
         for (Client client : run.hosts.listClients()) {
-          client.killProcess();
+          run.recorder.killClient(client);
         }
       }
       run.replicas

@@ -18,6 +18,7 @@ final class Workload {
 
   private static final int TICK_MILLIS = 20;
   private static final int MAXIMUM_OPEN_ORDER_COUNT = 20_000;
+  private static final int MAXIMUM_OPEN_HTTP_COUNT = 200;
   private static final int MAXIMUM_OPEN_READ_COUNT = 40;
   private static final int MAXIMUM_COMMAND_COUNT = 2;
   private static final List<Action> READS =
@@ -79,7 +80,9 @@ final class Workload {
       return;
     }
     for (int index = random.nextInt(3); index > 0; index--) {
-      sendNewOrder(select(orderClients), select(hosts.banks));
+      Client client = select(orderClients);
+      sendNewOrder(
+          client, client == hosts.httpGateway ? hosts.banks.getFirst() : select(hosts.banks));
     }
     if (busyHost >= 0 && orderClients.contains(hosts.libraries.get(busyHost))) {
       for (int index = 0; index < options.busyRate() * TICK_MILLIS / 1000; index++) {
@@ -117,7 +120,8 @@ final class Workload {
       }
       long orderCount =
           open.stream().filter(request -> request.action().isFollowedUntilFinal()).count();
-      if (orderCount < MAXIMUM_OPEN_ORDER_COUNT) {
+      if (orderCount
+          < (client == hosts.httpGateway ? MAXIMUM_OPEN_HTTP_COUNT : MAXIMUM_OPEN_ORDER_COUNT)) {
         orderClients.add(client);
       }
       if (open.size() - orderCount < MAXIMUM_OPEN_READ_COUNT) {
@@ -194,7 +198,7 @@ final class Workload {
       @Nullable Order order,
       @Nullable Integer replica,
       String argument) {
-    if (client.supportsAction(action)) {
+    if (client.supportsAction(action, bank)) {
       recorder.sendRequest(client, action, bank, order, replica, argument);
     }
   }
