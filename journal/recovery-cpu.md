@@ -29,7 +29,7 @@ A frozen replica also checked and fetched the other side's uncommitted batches, 
 ## Memory
 
 Collections during the fetch took 150 to 250 ms, nearly all of it kernel time for the first touch of the regions that they copied to. The larger initial heap had not helped, because normal traffic never uses its middle.
-A busy node now has the kernel populate the heap in the background, and pauses fell to 20 to 50 ms. `AlwaysPreTouch` would do the same before each start.
+A busy node now has the kernel populate the heap in the background, and pauses fell to 20 to 50 ms. `AlwaysPreTouch` would do the same before each start. It pauses after each step: at 300,000 a second, leaders timed out while 4.2 GB were populated without pauses.
 
 In run A, G1 then doubled some heaps after a few long pauses. One replica spent 3.6 cores in the kernel and paused for 307 ms. With `GCTimeRatio=3` no heap grew, and the highest resident size fell from 6.8 to 3.6 GB.
 

@@ -1,5 +1,6 @@
 package org.zinnia.node.runner;
 
+import java.util.concurrent.locks.LockSupport;
 import static java.lang.foreign.ValueLayout.JAVA_INT;
 import static java.lang.foreign.ValueLayout.JAVA_LONG;
 
@@ -24,6 +25,12 @@ final class HeapPages {
   /** The kernel holds a lock of the address space during each call. */
   private static final long STEP_BYTES = 2 << 20;
 
+  /**
+   * The pause after a step, as a multiple of its duration. Without it, the page faults of other
+   * threads wait behind the steps, and a leader times out.
+   */
+  private static final int PAUSE_FACTOR = 3;
+
   /** Since Linux 5.14. It changes no content. */
   private static final int MADV_POPULATE_WRITE = 23;
 
@@ -42,10 +49,14 @@ final class HeapPages {
           linker.downcallHandle(
               linker.defaultLookup().findOrThrow("madvise"),
               FunctionDescriptor.of(JAVA_INT, JAVA_LONG, JAVA_LONG, JAVA_INT));
-      while (populatedBytes + STEP_BYTES <= Math.min(heap.length, MAXIMUM_BYTES)
-          && (int) madvise.invokeExact(heap.start + populatedBytes, STEP_BYTES, MADV_POPULATE_WRITE)
-              == 0) {
+      while (populatedBytes + STEP_BYTES <= Math.min(heap.length, MAXIMUM_BYTES)) {
+        long startNanos = System.nanoTime();
+        if ((int) madvise.invokeExact(heap.start + populatedBytes, STEP_BYTES, MADV_POPULATE_WRITE)
+            != 0) {
+          break;
+        }
         populatedBytes += STEP_BYTES;
+        LockSupport.parkNanos(PAUSE_FACTOR * (System.nanoTime() - startNanos));
       }
     } catch (Error error) {
       throw error;

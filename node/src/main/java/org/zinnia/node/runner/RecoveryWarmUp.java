@@ -1,5 +1,6 @@
 package org.zinnia.node.runner;
 
+import org.jspecify.annotations.Nullable;
 import java.time.Duration;
 import java.util.function.BooleanSupplier;
 import org.slf4j.Logger;
@@ -34,6 +35,7 @@ public final class RecoveryWarmUp implements Runnable {
   private long dryRunEntryCount;
   private long nextMillis = Long.MIN_VALUE;
   private long populatedHeapBytes;
+  private @Nullable Thread heapThread;
 
   public RecoveryWarmUp(ReplicaHost host, BooleanSupplier hasVectorSupport) {
     this.host = host;
@@ -53,11 +55,16 @@ public final class RecoveryWarmUp implements Runnable {
     lastEntryCount = host.getStatus().entryCount();
   }
 
+  /** Uses a thread of its own, because the pauses would delay the other maintenance tasks. */
   private void populateHeap() {
     long heapBytes = Runtime.getRuntime().totalMemory();
-    if (heapBytes > populatedHeapBytes) {
+    if (heapBytes > populatedHeapBytes && (heapThread == null || !heapThread.isAlive())) {
       populatedHeapBytes = heapBytes;
-      LOG.atInfo().addKeyValue("bytes", HeapPages.populateHeap()).log("heap populated");
+      heapThread =
+          Thread.ofPlatform()
+              .name("heap-pages")
+              .daemon()
+              .start(() -> LOG.atInfo().addKeyValue("bytes", HeapPages.populateHeap()).log("heap populated"));
     }
   }
 
