@@ -83,9 +83,12 @@ public final class BlockExecutor {
       int entryCount = batch.getEntryCount();
       for (int start = 0; start < entryCount; start += PREFETCH_ENTRY_COUNT) {
         int end = Math.min(entryCount, start + PREFETCH_ENTRY_COUNT);
-        accounts.prefetchAccounts(batch, start, end);
-        recentKeys.prefetchKeys(batch, start, end);
-        state.prefetchSenders(batch, start, end);
+        int firstNewIndex = recentKeys.skipRepeatedIds(batch, start, end);
+        if (firstNewIndex < end) {
+          accounts.prefetchAccounts(batch, firstNewIndex, end);
+          recentKeys.prefetchKeys(batch, firstNewIndex, end);
+          state.prefetchSenders(batch, firstNewIndex, end);
+        }
         for (int index = start; index < end; index++, position++) {
           undoLog.selectEntry(resultCount);
           Outcome outcome = rule.executeEntry(batch, index, position);

@@ -104,14 +104,24 @@ final class KeySegment {
     return passesFilter(buckets[getBucketIndex(hash)], hash);
   }
 
-  /** Returns the highest height of the key, or -1. */
-  long findHeight(long hash, int scope, long high, long low) {
+  /** Returns the newest row of the key, or -1. */
+  int findRow(long hash, int scope, long high, long low) {
     for (long bucket = buckets[getBucketIndex(hash)]; passesFilter(bucket, hash); ) {
       int row = ((int) bucket & ROW_MASK) - 1;
-      if (getLow(row) == low && getHigh(row) == high && getScope(row) == scope) {
-        return getHeight(row);
+      if (hasKey(row, scope, high, low)) {
+        return row;
       }
       bucket = getEarlierBucket(row);
+    }
+    return -1;
+  }
+
+  /** Returns which of the two rows after {@code row} has the key, or -1. */
+  int findNextRow(int row, int scope, long high, long low) {
+    for (int next = row + 1; next <= row + 2 && next < rowCount; next++) {
+      if (hasKey(next, scope, high, low)) {
+        return next;
+      }
     }
     return -1;
   }
@@ -150,6 +160,10 @@ final class KeySegment {
     return (int) hash & (buckets.length - 1);
   }
 
+  private boolean hasKey(int row, int scope, long high, long low) {
+    return getLow(row) == low && getHigh(row) == high && getScope(row) == scope;
+  }
+
   private long hashRow(int row) {
     return computeHash(getScope(row), getHigh(row), getLow(row));
   }
@@ -166,7 +180,7 @@ final class KeySegment {
     return (int) rows[row * ROW_LENGTH + 2] & SCOPE_MASK;
   }
 
-  private long getHeight(int row) {
+  long getHeight(int row) {
     return rows[row * ROW_LENGTH + 2] >>> SCOPE_BITS;
   }
 

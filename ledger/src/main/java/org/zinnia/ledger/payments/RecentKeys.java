@@ -41,6 +41,14 @@ public final class RecentKeys {
   /** How many segments the last search has read. The next ones will probably read as many. */
   private int searchedSegmentCount;
 
+  /**
+   * Where the last search has found an id. Repeated entries usually keep their order, so the next
+   * id follows in the next row, or after a reference. Null after any removal.
+   */
+  private @Nullable KeySegment matchSegment;
+
+  private int matchRow;
+
   /** Written so that the compiler keeps the loads of {@link #prefetchKeys}. */
   @SuppressWarnings("UnusedVariable")
   private long prefetchSum;
@@ -58,6 +66,18 @@ public final class RecentKeys {
     if (outcome == Outcome.APPLIED && batch.hasReference(index)) {
       addKey(batch, index, REFERENCE, height);
     }
+  }
+
+  /** Returns the end of the entries from {@code startIndex} whose ids follow the last match. */
+  public int skipRepeatedIds(Batch batch, int startIndex, int endIndex) {
+    int index = startIndex;
+    for (int row = matchRow; matchSegment != null && index < endIndex; index++) {
+      row = findNextRow(matchSegment, row, batch, index);
+      if (row < 0) {
+        break;
+      }
+    }
+    return index;
   }
 
   /** Loads the entries' buckets, in loops short enough to overlap the cache misses. */
@@ -96,6 +116,14 @@ public final class RecentKeys {
 
   /** Returns whether a block above {@code height} has used the entry's payment id. */
   boolean hasIdAbove(Batch batch, int index, long height) {
+    if (matchSegment != null) {
+      int row = findNextRow(matchSegment, matchRow, batch, index);
+      if (row >= 0 && matchSegment.getHeight(row) > height) {
+        matchRow = row;
+        return true;
+      }
+      matchSegment = null;
+    }
     return hasKeyAbove(batch, index, ID, height);
   }
 
@@ -111,6 +139,7 @@ public final class RecentKeys {
 
   /** Removes the keys of the blocks above {@code height}, which have been undone. */
   void removeKeysAbove(long height) {
+    matchSegment = null;
     while (!segments.isEmpty() && segments.getLast().getLastHeight() > height) {
       unshareLastSegment().removeLastKey();
       if (segments.getLast().isEmpty()) {
@@ -131,6 +160,7 @@ public final class RecentKeys {
         && (segments.getFirst().getLastHeight() <= dispensableHeight
             || (isBounded && segments.size() > limits.maximumSegmentCount()))) {
       KeySegment evicted = segments.removeFirst();
+      matchSegment = null;
       floorHeight = evicted.getLastHeight();
       retireSegment(evicted);
     }
@@ -152,7 +182,12 @@ public final class RecentKeys {
       if (segment.getLastHeight() <= height) {
         break;
       }
-      if (segment.mayHaveKey(hash) && findHeight(segment, hash, batch, index, kind) > height) {
+      int row = segment.mayHaveKey(hash) ? findRow(segment, hash, batch, index, kind) : -1;
+      if (row >= 0 && segment.getHeight(row) > height) {
+        if (kind == ID) {
+          matchSegment = segment;
+          matchRow = row;
+        }
         searchedSegmentCount = Math.max(searchedSegmentCount, count + 1);
         return true;
       }
@@ -235,8 +270,13 @@ public final class RecentKeys {
     return segment;
   }
 
-  private static long findHeight(KeySegment segment, long hash, Batch batch, int index, int kind) {
-    return segment.findHeight(
+  private static int findNextRow(KeySegment segment, int row, Batch batch, int index) {
+    return segment.findNextRow(
+        row, getScope(batch, index, ID), getHigh(batch, index, ID), getLow(batch, index, ID));
+  }
+
+  private static int findRow(KeySegment segment, long hash, Batch batch, int index, int kind) {
+    return segment.findRow(
         hash,
         getScope(batch, index, kind),
         getHigh(batch, index, kind),

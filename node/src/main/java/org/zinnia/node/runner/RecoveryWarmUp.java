@@ -1,8 +1,8 @@
 package org.zinnia.node.runner;
 
-import org.jspecify.annotations.Nullable;
 import java.time.Duration;
 import java.util.function.BooleanSupplier;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 import org.zinnia.consensus.chain.RecoveryDryRun;
@@ -64,7 +64,11 @@ public final class RecoveryWarmUp implements Runnable {
           Thread.ofPlatform()
               .name("heap-pages")
               .daemon()
-              .start(() -> LOG.atInfo().addKeyValue("bytes", HeapPages.populateHeap()).log("heap populated"));
+              .start(
+                  () ->
+                      LOG.atInfo()
+                          .addKeyValue("bytes", HeapPages.populateHeap())
+                          .log("heap populated"));
     }
   }
 
