@@ -36,6 +36,7 @@ Start with [the recovery's design](recovery-design.md), [the leader rules](leade
 | [Replay of honest transfers](replay-of-honest-transfers.md) | With more than `f` proven seats, every branch counts as commit-certified. With fewer, no fix is possible. | Holds |
 | [Culprit under a new key](culprit-under-a-new-key.md) | A late proof against a retired key unseats nobody. | Holds |
 | [Governance](governance.md) | The running node signs its readiness, and replicas relay offline admin signatures. | Holds |
+| [Staged upgrades](staged-upgrades.md) | An admin quorum's document makes every node restart into a warm process of the next release. | Holds |
 
 ### Paying once
 
