@@ -381,6 +381,29 @@ class FailoverTest {
   }
 
   @Test
+  void keepsItsRateWhileReplicasRefuseItsDisplacedTransfers() {
+    var client = openClient();
+    process.awaitSaved(submitTransfers(client, 2_000).getLast());
+    for (MockReplica replica : cluster.replicas) {
+      replica.isCensored = entry -> entry.operation().equals(createTransfer(1));
+      replica.censorReason = Wire.Refusal.Reason.REASON_EXPIRED;
+    }
+    cluster.chain.recoverFromFork(0);
+
+    for (int round = 0; round < 32; round++) {
+      for (int count = 0; count < 500; count++) {
+        client.submit(createTransfer(2));
+      }
+      process.runFor(250);
+      assertThat(client.getStatus().pendingCount()).isZero();
+    }
+
+    assertThat(process.reversals).isEmpty();
+    cluster.replicas.forEach(replica -> replica.isCensored = _ -> false);
+    process.runUntil(() -> process.reversals.size() == 2_000);
+  }
+
+  @Test
   void auditsItsReceiptsOnlyAfterItsBacklogHasReceipts() {
     var client = openClient();
     process.awaitSaved(client.submit(createTransfer(1)));

@@ -376,7 +376,7 @@ final class EntrySender implements ReplicaSelector.Handler, RequestScheduler.Han
       askAnotherReplica(stream, outbox.acceptPermanentRefusal(reason, ids, stream.bank), cause);
     } else if (!refusal.getRetryable() || ids.isEmpty() || lacksIndex(refusal)) {
       leaveReplica(stream, cause, /* keepsStream= */ false);
-    } else if (outbox.acceptRefusal(refusal, ids, stream)
+    } else if (outbox.acceptRefusal(refusal, ids, stream, nowMillis)
         // The other entries of a mixed group get receipts, so that refusal is no reason to pause.
         && reason != Wire.Refusal.Reason.REASON_MIXED_GROUP) {
       recordError(stream.bank, cause);

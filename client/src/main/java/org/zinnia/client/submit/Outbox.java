@@ -41,7 +41,11 @@ final class Outbox {
   private static final int DISPLACED_ROUND_COUNT = 32;
 
   private static final int MAXIMUM_DISPLACED_WINDOW_FACTOR = 8;
+  private static final int LARGE_DISPLACED_WINDOW_SIZE = 2_048;
   private static final int DISPLACED_WAIT_DIVISOR = 16;
+
+  /** After a refusal of displaced payments, and between their requests during a backlog. */
+  private static final long DISPLACED_PAUSE_MILLIS = 1_000;
 
   /** Each call passes a submission that has left the outbox. */
   interface Handler {
@@ -68,6 +72,7 @@ final class Outbox {
   private final List<SendQueue> queues = List.of(cancels, entries, displaced, deferred);
   private long nextRetryMillis;
   private long lastReceiptMillis;
+  private long displacedResumeMillis;
 
   Outbox(RuntimeCore runtime, Credentials credentials, int groupLimit, Handler handler) {
     this.runtime = runtime;
@@ -207,9 +212,12 @@ final class Outbox {
           queue,
           Math.min(stream.getFreeCount(queue.kind, nowMillis), maximumCount - request.entryCount));
     }
-    if (displaced.getUnsentCount() > 0) {
-      request.addGroups(
-          displaced, Math.min(countFreeDisplaced(stream), maximumCount - request.entryCount));
+    if (displaced.getUnsentCount() > 0 && nowMillis >= displacedResumeMillis) {
+      int count = Math.min(countFreeDisplaced(stream), maximumCount - request.entryCount);
+      request.addGroups(displaced, count);
+      if (count > 0 && getUnsentCount() > Group.MAXIMUM_ITEM_COUNT) {
+        displacedResumeMillis = nowMillis + DISPLACED_PAUSE_MILLIS;
+      }
     }
     if (isRetryDue(nowMillis)) {
       nextRetryMillis = nowMillis + DEFERRED_RETRY_MILLIS;
@@ -228,7 +236,10 @@ final class Outbox {
             Math.clamp(
                 displaced.getUnsentCount() / DISPLACED_ROUND_COUNT,
                 windowSize,
-                MAXIMUM_DISPLACED_WINDOW_FACTOR * windowSize));
+                Math.clamp(
+                    LARGE_DISPLACED_WINDOW_SIZE,
+                    windowSize,
+                    MAXIMUM_DISPLACED_WINDOW_FACTOR * windowSize)));
     int freeCount = size - stream.groups.getInFlightCount(SendQueue.Kind.DISPLACED);
     return freeCount < Math.min(size / 2, Group.MAXIMUM_ITEM_COUNT) ? 0 : freeCount;
   }
@@ -283,9 +294,11 @@ final class Outbox {
 
   /**
    * Requeues the refused entries. Returns true if the refusal is of the current round. On an
-   * ordered stream that ends the round, whose later groups the replica refuses too.
+   * ordered stream that ends the round, whose later groups the replica refuses too. On another, a
+   * refusal of displaced payments pauses only those, and returns false.
    */
-  boolean acceptRefusal(Wire.Refusal refusal, List<EntryId> ids, SubmitStream stream) {
+  boolean acceptRefusal(
+      Wire.Refusal refusal, List<EntryId> ids, SubmitStream stream, long nowMillis) {
     int round = refusal.getRound() == 0 ? stream.round : refusal.getRound();
     long firstGroupNumber = Long.MAX_VALUE;
     for (EntryId id : ids) {
@@ -296,9 +309,13 @@ final class Outbox {
           && group != null
           && group.isPartOf(stream.groups)
           && group.round <= round) {
-        firstGroupNumber = Math.min(firstGroupNumber, group.number);
-        stream.excessRefusalCount +=
-            refusal.getReason() == Wire.Refusal.Reason.REASON_OVERLOADED ? 0 : 1;
+        if (submission.queue != displaced || stream.isOrdered()) {
+          firstGroupNumber = Math.min(firstGroupNumber, group.number);
+          stream.excessRefusalCount +=
+              refusal.getReason() == Wire.Refusal.Reason.REASON_OVERLOADED ? 0 : 1;
+        } else if (refusal.getReason() != Wire.Refusal.Reason.REASON_MIXED_GROUP) {
+          displacedResumeMillis = nowMillis + DISPLACED_PAUSE_MILLIS;
+        }
         Objects.requireNonNull(submission.queue).markUnsent(submission);
         if (submission.queue == deferred
             && refusal.getReason() == Wire.Refusal.Reason.REASON_MIXED_GROUP) {
