@@ -156,6 +156,7 @@ Each file starts with the cause and what prevents it. Its sections are the singl
 | [Wide-area bottlenecks](wide-area-bottlenecks.md) | The first runs on a real network |
 | [Ten liars](ten-liars.md), [leader measurements](leader-measurements.md) | Stalls and latency under each attack |
 | [Recovery speed](recovery-speed.md), [recovery CPU](recovery-cpu.md) | Where a recovery's time went |
+| [Long forks](long-forks.md) | The roofline and the faults of forks of millions of payments |
 | [Long history](long-history.md) | Start-up, lookups and forks on a large log |
 | [Cost of the fixes](cost-of-correctness-fixes.md) | 0.3.0 against 0.2.0 |
 

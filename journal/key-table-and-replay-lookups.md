@@ -1,5 +1,7 @@
 # The ledger's table of keys, and the lookups of a replay
 
+A replay now [reserves segments and looks its entries up earlier](long-forks.md#the-replay).
+
 ## The table's cap could stop the log
 
 The table evicted its oldest segment beyond 32, even if the index lacked those keys, and the ledger then decided no id until they were committed.
