@@ -267,7 +267,8 @@ public final class Executor {
         && ledger.isReplaying()
         && ledger.isReplayPrepared()
         && hasCompleteIndex()
-        && speculativeBlocks.size() + derivedBlocks.size() < ReplayWait.WINDOW_BLOCK_COUNT
+        && speculativeBlocks.size() + derivedBlocks.size()
+            < ReplayCopy.getBlockLimit(context.getEnvironment().getKeyTableLimits())
         && replayGuard.tryRunStep(ledger::getReplayBatches)
         && tryAddDerivedBlock();
   }

@@ -35,15 +35,19 @@ final class ReplayCopy {
 
   /** {@code ledger} has the state after the winner. Any thread may read {@code source}. */
   ReplayCopy(ReplayPlan plan, Ledger ledger, BlockSource source, KeyTableLimits limits) {
-    blockLimit =
-        Math.clamp(
-            limits.reservableKeyCount() / BLOCK_KEY_COUNT,
-            ReplayWait.WINDOW_BLOCK_COUNT,
-            MAXIMUM_BLOCK_COUNT);
+    blockLimit = getBlockLimit(limits);
     this.plan = plan;
     this.ledger = ledger;
     this.source = source;
     ledger.retainUnindexedKeys();
+  }
+
+  /** Returns how many uncommitted replay blocks a ledger may derive. */
+  static int getBlockLimit(KeyTableLimits limits) {
+    return Math.clamp(
+        limits.reservableKeyCount() / BLOCK_KEY_COUNT,
+        ReplayWait.WINDOW_BLOCK_COUNT,
+        MAXIMUM_BLOCK_COUNT);
   }
 
   /** Any thread. */
