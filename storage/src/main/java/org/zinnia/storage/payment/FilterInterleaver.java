@@ -13,7 +13,10 @@ import java.util.function.BooleanSupplier;
  * probes of a group cost one cache miss. The words move a shard at a time, while lookups continue.
  */
 final class FilterInterleaver {
-  private static final int MAXIMUM_GROUP_SIZE = 4;
+  private static final int MAXIMUM_GROUP_SIZE = 8;
+
+  /** They fit the first-level cache. */
+  private static final int COPIED_ROW_COUNT = 256;
 
   private FilterInterleaver() {}
 
@@ -71,17 +74,23 @@ final class FilterInterleaver {
     int stride = group.size();
     FilterShard.Memory memory = FilterShard.Memory.allocateWords((long) wordCount * stride, stride);
     LongBuffer words = NativeMemory.viewWords(memory.bytes());
-    FilterShard[] sources = new FilterShard[stride];
-    for (int member = 0; member < stride; member++) {
-      sources[member] = group.get(member).getShard(start);
-    }
-    for (int index = 0; index < wordCount; index++) {
+    long[] rows = new long[COPIED_ROW_COUNT * stride];
+    for (int first = 0; first < wordCount; first += COPIED_ROW_COUNT) {
+      int rowCount = Math.min(COPIED_ROW_COUNT, wordCount - first);
       for (int member = 0; member < stride; member++) {
-        words.put(index * stride + member, sources[member].getWord(index));
+        copyWords(group.get(member).getShard(start), first, rowCount, rows, member, stride);
       }
+      words.put(first * stride, rows, 0, rowCount * stride);
     }
     for (int member = 0; member < stride; member++) {
       group.get(member).replaceShard(start, new FilterShard(memory, words, member, stride));
+    }
+  }
+
+  private static void copyWords(
+      FilterShard source, int first, int count, long[] rows, int offset, int stride) {
+    for (int index = 0; index < count; index++) {
+      rows[index * stride + offset] = source.getWord(first + index);
     }
   }
 }

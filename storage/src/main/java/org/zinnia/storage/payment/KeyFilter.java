@@ -126,23 +126,44 @@ final class KeyFilter {
   }
 
   private int selectCandidates(FilterShard[] current, KeyQuery query) {
-    long[] hashes = query.selectedHashes;
-    long[] masks = query.selectedMasks;
-    long[] firstWords = query.loadedWords;
-    loadFirstWords(current, hashes, query.selectedCount, firstWords);
+    int passedCount = testFirstWords(current, query);
+    int[] candidates = query.candidates;
+    long[] secondWords = query.loadedWords;
+    for (int rank = 0; rank < passedCount; rank++) {
+      long hash = query.selectedHashes[candidates[rank]];
+      int index = findSecondWord(hash, findFirstWord(hash, getWordCount()));
+      secondWords[rank] = current[index >>> FilterShard.INDEX_BITS].getWord(index);
+    }
     int count = 0;
-    for (int index = 0, end = query.selectedCount; index < end; index++) {
-      if ((masks[index] & ~firstWords[index]) == 0 && passesSecondWord(current, hashes[index])) {
-        query.candidates[count++] = query.selectedIndexes[index];
-      }
+    for (int rank = 0; rank < passedCount; rank++) {
+      int index = candidates[rank];
+      candidates[count] = query.selectedIndexes[index];
+      count +=
+          testWord(secondWords[rank], computeMask(query.selectedHashes[index] * SECOND_FACTOR));
     }
     return count;
   }
 
-  private boolean passesSecondWord(FilterShard[] current, long hash) {
-    int index = findSecondWord(hash, findFirstWord(hash, getWordCount()));
-    long word = current[index >>> FilterShard.INDEX_BITS].getWord(index);
-    return (computeMask(hash * SECOND_FACTOR) & ~word) == 0;
+  /** Writes the indexes within the selection of the keys that pass, and returns their number. */
+  private int testFirstWords(FilterShard[] current, KeyQuery query) {
+    if (query.selectedCount == query.hashes.length && RowProbe.isInterleaved(current)) {
+      if (query.rowProbe == null || !query.rowProbe.hasRowsOf(current)) {
+        query.rowProbe = new RowProbe(current, getWordCount(), query);
+      }
+      return query.rowProbe.selectKeys(current[0].offset(), query.candidates);
+    }
+    loadFirstWords(current, query.selectedHashes, query.selectedCount, query.loadedWords);
+    int count = 0;
+    for (int index = 0, end = query.selectedCount; index < end; index++) {
+      query.candidates[count] = index;
+      count += testWord(query.loadedWords[index], query.selectedMasks[index]);
+    }
+    return count;
+  }
+
+  /** Returns 1 if {@code word} has all bits of {@code mask}, and otherwise 0, without a branch. */
+  static int testWord(long word, long mask) {
+    return (Long.bitCount(mask & ~word) - 1) >>> (Integer.SIZE - 1);
   }
 
   private void loadFirstWords(FilterShard[] current, long[] hashes, int count, long[] target) {
@@ -159,7 +180,7 @@ final class KeyFilter {
     }
   }
 
-  private static int findFirstWord(long hash, int wordCount) {
+  static int findFirstWord(long hash, int wordCount) {
     return (int) (((hash >>> Integer.SIZE) * wordCount) >>> Integer.SIZE);
   }
 

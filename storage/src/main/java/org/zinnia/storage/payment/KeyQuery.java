@@ -27,6 +27,9 @@ final class KeyQuery {
 
   int selectedCount = -1;
 
+  /** Of the last group of interleaved filters. */
+  @Nullable RowProbe rowProbe;
+
   private @Nullable SharedFilter selectingFilter;
 
   KeyQuery(KeyList keys, KeyHasher hasher) {

@@ -48,9 +48,24 @@ class FilterInterleaverTest {
       reader.join();
     }
 
-    assertThat(listStrides()).containsExactly(4, 4, 4, 4, 1);
+    assertThat(listStrides()).containsExactly(5, 5, 5, 5, 5);
     assertOwnKeysPass();
-    assertThat(countCandidates(members.get(1).filter, members.get(2).keys)).isZero();
+  }
+
+  @Test
+  void givesEachFilterOfEachGroupItsOwnCandidatesInOneQuery() throws IOException {
+    addFilters(10, 1 << 20);
+    interleaveFilters();
+    var keys = new KeyList(members.size());
+    members.forEach(member -> keys.addKey(member.keys, 0));
+    var query = new KeyQuery(keys, hasher);
+    query.selectKeys(null);
+
+    assertThat(listStrides()).containsExactly(8, 8, 8, 8, 8, 8, 8, 8, 2, 2);
+    for (int index = 0; index < members.size(); index++) {
+      assertThat(members.get(index).filter.selectCandidates(query)).isOne();
+      assertThat(query.candidates[0]).isEqualTo(index);
+    }
   }
 
   @Test
