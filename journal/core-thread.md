@@ -42,6 +42,16 @@ On machines whose hosts withhold processor time, the same pauses take 100 to 300
 
 Background files were already synced every 4 MiB, and the log bypasses the page cache. On 31 machines a sync of the log took 1.1 ms on average, so nothing was changed but a warning for a sync of 200 ms.
 Eight runs on 31 machines logged it 19 times, some for the signer's single page, and often on several machines at once, which points to the hosts' shared disks.
-**One sync took 3.6 s,** at 600,000 a second, while that replica wrote a snapshot and merged runs. Whether those writes caused it is not known. The next step is to pause a background writer for as long as each of its syncs took.
+**One sync took 3.6 s,** at 600,000 a second, while that replica wrote a snapshot and merged runs. Whether those writes caused it is not known.
+
+While the log is in use, the writer of a large file now pauses for as long as each of its syncs took, up to 1 s. So it takes at most half of a slow disk's time.
+`MergeLatencyBenchmark` at 600,000 a second for 14 s, alternating on a quiet machine, shows no difference: a sync's p99 was 6.1, 6.4 and 6.1 ms without the pause, and 5.3, 6.8 and 6.2 ms with it.
+That disk is fast, and the runs include one merge of 160 MB at most. **A slow disk was not measured,** so the gain is unproven.
+
+## What is left on 31 machines
+
+In two profiles of `growth.json`, where the core took 1.4 µs, execution was 46% of its samples: 16% loading accounts, 13% the recent keys, and the rest the rules.
+Acknowledgements of batches were 7%, the table of the payment index 7%, and the leader's results tree 7%. No single item is worth more than 0.2 µs, and none was changed.
+Adding blocks to the index on another thread, and a table of account arrays that bypasses the pages, would each save an estimated 0.1 µs.
 
 Not tried: storing a proposal before its execution, so that the write overlaps it; and checking the signatures of votes on another thread, which is 6% of the core at 31 seats.

@@ -86,8 +86,36 @@ arithmetic 10%, scalar reduction and recoding 9%, copying entries 8%, scalar mul
 inversion, encoding) 6%, SHA-512 5%, key lookup 4%, inversion 4%.
 
 A C loop that only reads the same entries took 0.45 to 0.67 µs for each signature. Java has no
-prefetch instruction, so that time cannot overlap the arithmetic. The next candidate is reduction and
-recoding in vector lanes. It would duplicate that logic for at most 9%, and was not built.
+prefetch instruction, so that time cannot overlap the arithmetic.
+
+## All steps in vector lanes, and larger tables
+
+At 300,000 transfers a second, the workers took 3.7 of a replica's 8.4 µs. A third of that was neither point arithmetic nor a wait for memory.
+
+**Roofline.** On Zen 5, a multiplication's 135 vector operations need 34 cycles, so 330 of them in eight lanes take 0.4 µs. Loading 40 entries takes 0.6 µs, and SHA-512 0.15. That is 1.15 µs by calculation.
+
+| Change, with 4,000 keys and calls of 512 | Shared Xeon with AVX-512: ratio within one JVM | Quiet EPYC with AVX2: µs in three alternating runs |
+|---|---|---|
+| Before | 1 (5.9 to 6.7 µs) | 6.85, 6.84, 6.35 |
+| Reduction, recoding and the batch inversion in lanes; entries copied one step ahead; the first addition replaced by a copy | 0.867, 0.864 | 6.41, 6.43, 6.67 |
+| Also a second table of 240 KiB, with 40 additions instead of 48 | 0.749 | 5.50, 5.58, 5.77 |
+
+The parts of the first change were not measured apart. On AVX2 its gain is within the noise. It makes a call with one signature 6% slower.
+**Zen 5 was not compared side by side.** In one run of `growth.json` on 31 machines with both changes, the workers took 4.0 µs, on hosts where the core thread, whose code was nearly unchanged, took 1.4 instead of 1.2.
+There a quarter of the workers' time still waited for entries, a third multiplied and a tenth copied entries.
+
+- **Why a second table.** It takes five times as long to build, and a start waits for the first ones. A maintenance thread builds 128 at a time, and had finished 18 to 20 s after the start on those machines.
+- **Why all keys or none.** A table repays its construction after about 4,800 signatures, which is a minute for one of 4,000 equally busy gateways. Counting each key's use would build them under load instead of before it.
+  So 16,000 gateways keep their 750 MiB of first tables, and get only the first change.
+- **A cost that was missed.** Slabs of 6 MiB each took a region of 8 MiB, so the tables filled 1.5 GB of an initial heap of 4.3 GB. In that run a replica's pauses summed to 0.9 s in a minute, against 0.17 s in 34 s before.
+  The cause is unproven. Slabs now have 8 MiB, and the heap starts a third larger.
+
+| Not kept | Result |
+|---|---|
+| No preload, now that the copy runs a step ahead | 1.24 times the time. A load that misses stops retirement, so one step's eight loads do not overlap its arithmetic. |
+| Sorting by key | Not built. A batch has about three signatures of a key, which share a tenth of their entries. |
+| A random linear combination | Not built. Decoding R costs about 260 multiplications, and the result differs for an R outside the subgroup. |
+| Affine additions with a shared inversion | Not built. They save an estimated 15% of the arithmetic, but a key holder can force the exceptional cases. |
 
 ## Failures and wrong guesses
 
