@@ -26,6 +26,9 @@ A generated history had no payment index, so each of 31 replicas would have read
 
 `GeneratedRuns` uses the node's writer, and a test compares its digests with those of an index that was built from blocks. The generator takes each header's horizon from the ledger, so a history can be longer than its retention.
 
+**A store of several machines must be rehearsed on several addresses.** The rehearsals had one. In three network namespaces, all 661 MB that one gateway wrote went to another machine, because SeaweedFS prefers only volumes that exist.
+Each machine now creates its volumes at the start, and all 661 MB stayed local.
+
 **Wrong figure.** `history_bytes` counted 146 bytes a transfer, but a batch stores 110. So 200 GB would have been 151.
 
 Rehearsals with 4 replicas and the real store, one run each. All checks passed, and a repeat of the oldest retained key got its old receipt.

@@ -2,6 +2,7 @@ package org.zinnia.testbed.store;
 
 import java.io.Closeable;
 import java.io.IOException;
+import java.net.URI;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -47,6 +48,8 @@ public final class TestObjectStore implements Closeable {
 
   private static final String LOOPBACK = "127.0.0.1";
   private static final String BUCKET_NAME = "zinnia";
+  private static final int VOLUME_MEBIBYTES = 256;
+  private static final int MAXIMUM_VOLUME_COUNT = 1000;
   private static final Duration START_TIMEOUT = Duration.ofMinutes(3);
   private static final String IDENTITIES =
       """
@@ -106,6 +109,7 @@ public final class TestObjectStore implements Closeable {
       Files.createDirectories(directory);
     }
     Path directory = directories.getFirst();
+    boolean isFirstStart = Files.notExists(getBucket().credentialsFile());
     writeCredentials(getBucket().credentialsFile());
     Files.writeString(directory.resolve("identities.json"), IDENTITIES);
     // A server with volumes would send each call for their port to itself, whatever the host.
@@ -115,7 +119,7 @@ public final class TestObjectStore implements Closeable {
           List.of("-dir=" + directory, "-ip=" + host, "-volume=false"),
           createPortOptions("master.", Service.MASTER),
           createPortOptions("filer.", Service.FILER),
-          List.of("-master.volumeSizeLimitMB=256", "-master.telemetry=false"),
+          List.of("-master.volumeSizeLimitMB=" + VOLUME_MEBIBYTES, "-master.telemetry=false"),
           List.of("-master.peers=none", "-filer", "-filer.localSocket=filer.socket"));
     }
     startProcess(
@@ -132,6 +136,9 @@ public final class TestObjectStore implements Closeable {
         List.of("-filer=" + formatAddress(Service.FILER), "-dataCenter=" + host),
         List.of("-config=identities.json", "-localSocket=s3.socket", "-port.iceberg=0"));
     waitUntilWritable();
+    if (isFirstStart && !bindAddress.equals(LOOPBACK)) {
+      createVolumes();
+    }
   }
 
   /** Returns when a process has ended. */
@@ -189,6 +196,21 @@ public final class TestObjectStore implements Closeable {
         }
       }
     }
+  }
+
+  /** A gateway prefers only existing volumes. Without them, one machine would get all writes. */
+  private void createVolumes() throws IOException {
+    long freeBytes = 0;
+    for (Path directory : directories) {
+      freeBytes += Files.getFileStore(directory).getUsableSpace();
+    }
+    long count = Math.clamp(freeBytes * 3 / 4 / (VOLUME_MEBIBYTES << 20), 1, MAXIMUM_VOLUME_COUNT);
+    URI.create(
+            "http://%s:%d/vol/grow?collection=%s&dataCenter=%s&count=%d"
+                .formatted(firstHost, getPort(Service.MASTER), BUCKET_NAME, host, count))
+        .toURL()
+        .openStream()
+        .close();
   }
 
   private static void createBucket(S3Client client) {
