@@ -2,8 +2,8 @@
 
 An independent check listed what the requirements and the documents promise, compared that
 with what `zinnia-testbed check` tested, closed the gaps, and ran the fault scenarios on real
-processes. [Guarantees](../docs/guarantees.md) is the resulting list. Three more checks
-repeated this on later code, and [the fourth](#the-fourth-check) has the current results.
+processes. [Guarantees](../docs/guarantees.md) is the resulting list. Four more checks
+repeated this on later code, and [the fifth](#the-fifth-check) has the current results.
 
 ## What the checker missed
 
@@ -353,3 +353,26 @@ With one of four replicas paused, `transfer submit` waits out its timeout, becau
 
 Reading the operator listener found that a caller which left a large response unread could keep pipelining requests into the HTTP codec. A connection now stops reading after its request.
 A caller that stops reading a download still holds the only download permit for up to 11 minutes.
+
+## The fifth check
+
+The earlier recorders were scripts outside the project, and each change of the client's interface broke them. This one is the module `promise-check`, which the build compiles and CI runs.
+[Its page](../docs/promise-check.md) has the promises. Two choices differ from the testbed's checker:
+
+- **The history is what clients can read:** each seated replica's `watchAttempts` feed. Exported logs would also list cancels, but they come from the testbed's own reader.
+  An omission in that feed still shows, as a final result or a balance that the history lacks.
+- **One process writes the record,** before it sends a request and after a response arrives. So "saved before the call" is a comparison of line numbers, and needs no clock.
+
+Three faults were planted in a copy of the product:
+
+| Fault | Result |
+|---|---|
+| A replica answers reads without asking a quorum. | Found in the first run, of four partitions: 43 balances and 7 lookups. |
+| The client sends orders that the ledger has forgotten. | Found in the first run: 221 keys or references executed twice, and five other checks failed. |
+| A replay executes a transfer again that had lacked funds. | **Found in one of five runs**, 10 times. Two of the others displaced at most one receipt. The other two displaced 106 and 2,617, and no recorded outcome changed. |
+
+A fourth fault, which left an unconfirmed read unmarked, was not found in its one run. The likely cause is that the replica's own `NO_QUORUM` had marked the read during the 3 s of waiting.
+So one seed is a weak test of a fork. In a quarter of them, the commands and the HTTP gateway reach both sides, and reveal it before much is displaced.
+
+The runs on the real product found one inconsistency. In a JSON bulk request, a reference that was paid with another amount gave `DUPLICATE_REPAYMENT`, which says that the order is paid.
+It now gives `CONFLICT`, as a single request does. One run timed out through the recorder's own mistake: it wiped a replica after an upgrade and did not stage the release again, which the replica's status said.

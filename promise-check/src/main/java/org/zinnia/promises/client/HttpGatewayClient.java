@@ -149,7 +149,7 @@ public final class HttpGatewayClient implements Client {
         threads.startCall(request, () -> executeRequest(request));
       } else {
         JsonNode result = reply.body.isArray() ? reply.body.required(index) : reply.body;
-        recorder.accept(HttpResults.parseBulkResult(request, reply.status, result));
+        recorder.accept(HttpResults.parseResult(request, reply.status, result, false));
       }
     }
   }

@@ -1,7 +1,5 @@
 package org.zinnia.promises.client;
 
-import static java.util.Objects.requireNonNull;
-
 import java.time.OffsetDateTime;
 import java.util.ArrayList;
 import java.util.List;
@@ -40,18 +38,6 @@ final class HttpResults {
       }
     }
     return new Event.Failure(request + " has the status " + status + " and the body " + body);
-  }
-
-  /**
-   * As in a payment file, only {@code paid_by} shows that a reference is paid with other values.
-   */
-  static Event parseBulkResult(Event.Request request, int status, JsonNode body) {
-    Event event = parseResult(request, status, body, false);
-    return event instanceof Event.Result result
-            && result.payment() != null
-            && !requireNonNull(request.order()).transfer().equals(result.payment().transfer())
-        ? new Event.Result(request.id(), Verdict.CONFLICT, result.execution(), result.payment(), "")
-        : event;
   }
 
   static Event.Batch parseBatch(long requestId, JsonNode body) {
