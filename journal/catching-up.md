@@ -114,6 +114,18 @@ A backlog on the links no longer holds back the blocks from the time without new
 One run of `growth.json` on 31 machines, at `44c1f9f8`, had all but the last row and the last of these. It saved the whole load with 0.8 cores withheld on average, which is less than in the failed runs.
 Three replicas with 1.9 to 4.4 cores withheld fell 290 to 710 blocks behind, received 1.02, 1.13 and 1.22 times the bytes of another replica, and were current 10 s after the load at most. The p99 was 1.2 s, and one transfer took 9.8 s.
 
+On one idle machine with 32 cores, 10 replicas carried 130,000 a second in groups, on `reference` with uplinks of 110 Mbit/s. Three were killed for 7 s. The commits ran alternately, and differ in other changes too.
+
+| Three runs each | `3d06195e` | `1b138cd2` |
+|---|---|---|
+| p50 in the 21 s after the restart, ms | 705, 672, 733 | 586, 713, 545 |
+| p99 in that time, ms | 1,647, 1,663, 1,876 | 1,376, **2,277**, 1,303 |
+| p99 while they were down, ms | 700, 623, 664 | 815, **2,245**, 741 |
+| Until all three voted, s | 19.4, 18.3, 17.0 | **26.2**, 17.5, 18.1 |
+| Cores of a replica's peer thread | 0.154, 0.159, 0.161 | 0.145, 0.141, 0.139 |
+
+So the gain in latency is not established there. The leader changed during the outage in the last two runs of the new commit, and in none of the old one; the cause was not examined. This emulated uplink queues 100 ms, which the older signal already sees.
+
 **Why a replica without signature checks falls behind.** With 5 of 8 cores withheld, one executed about half of the load while 2.5 cores were idle, and 1.15 million entries a second with 2 withheld after the load had ended.
 So the limit is probably its core thread, which runs only while its own virtual processor does. Another stalled with 0.5 cores withheld, between 60 and 200 blocks behind, while it received twice the chain's rate. That led to cause 4, whose fix no run on machines has confirmed.
 

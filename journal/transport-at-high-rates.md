@@ -62,7 +62,7 @@ The machine was shared and busy. The first five rows ran one after another, and 
 | Receive offload (`UDP_GRO`) | 923 to 944 | Yes. It gains nothing on a device that joins no packets, such as the test machines' tunnel. |
 | Packets of 1,500 bytes, and Horner's rule in the decoder; run beside the first row, which took 976 to 1,084 | 766 to 872 | Yes. Datagrams carry 1,422 bytes on average instead of 1,342. |
 
-That is a fifth less, not the half that was the goal. The packet length follows TCP's segment size, which tunnels already lower, so it needs no search for the MTU and no second state of the path.
+That is a fifth less, not the half that was the goal. In [whole runs](catching-up.md#a-catch-up-that-takes-only-spare-bandwidth) it was a tenth. `peak.json` on one machine was not run again. The packet length follows TCP's segment size, which tunnels already lower, so it needs no search for the MTU and no second state of the path.
 
 | Not built | Calculated gain at 300,000 a second |
 |---|---|
