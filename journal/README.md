@@ -95,6 +95,7 @@ Start with [the recovery's design](recovery-design.md), [the leader rules](leade
 | [Packed receipts](packed-receipts.md) | A stream's receipts share a multiproof, and a repeat reads one batch. | Holds |
 | [Gateway placement](gateway-placement.md) | A replica with too many gateways redirects other banks' streams. | Holds |
 | [Gateway spreading](gateway-spreading.md) | A busy client signs a group each 10 ms, and spreads the groups over replicas by their latency. | Holds |
+| [The cost of a gateway](cost-of-a-gateway.md) | A busy uplink lowers a replica's capacity for gateways, and a client sends one request in each batch interval. | Holds |
 | [Slow replicas and gateways](slow-replicas-and-gateways.md) | A gateway leaves a slow replica early, keeps its stream open, and resends within a budget. | Holds |
 | [Gateway shares](gateway-shares.md) | A full pool evicts from its largest party. | Holds |
 | [Event feed](event-feed.md) | The cursor holds its block's proof, and a keyed sum detects omissions. | Holds |

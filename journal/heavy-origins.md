@@ -66,6 +66,18 @@ the test still failed, `OverloadTest` saw 116,600 entries where it allows 100,00
 
 Faulty origins can send valid entries and obey their window, and then look like correct large banks. So no rule guarantees one of eleven such origins more than an eleventh of the capacity that the others leave.
 
+## Slow machines
+
+The shared rate can exceed the whole capacity of a slow committee. In the simulator, 13 replicas checked 20,000 entries a second, honest origins offered 10,000, and four seats sent `withheld-junk`. One run each:
+
+| While a replica's own batches are acknowledged late | Honest entries a second, in the periods from 3 to 18 s of the attack |
+|---|---|
+| The full rate | 7,500 to 8,300, so the gateways' queues grow without a bound |
+| **An eighth, for three deadlines** | 9,300 to 13,500 |
+| A sixteenth, and a timeout of 20Δ | 8,400 to 15,800 |
+
+With 12,000 checks a second, an eighth without the three deadlines gave 3,000 to 5,200 of 6,000. A junk batch then takes 680 ms, which no rate can hide.
+
 ## What remains
 
 [Limits that follow an origin's throughput](origin-throughput.md) later removed the last two points.

@@ -35,8 +35,21 @@ In the simulator with 31 seats and twice the links' capacity, the first step alo
 ## Overloaded processors
 
 In the simulator, 31 seats were offered twice the signatures that they could check. At 30,000 a second for 30 s, and at 120,000 for 12 s, they committed 97% of the capacity or more after the first 3 s, and the leader stayed.
-But the origins' shares were uneven: in 3 s one committed 2,033 entries and another 23,430, and the p99 reached 2.6 s, or 7.3 s at the lower rate. We did not find the cause.
-Charging the checks of proposed batches to their origin's share lowered the p99 to 1.3 s, but left one origin with nothing for 3 s, and was not kept. A smaller credit for an idle origin changed little.
+But the origins' shares were uneven: in 3 s one committed 2,033 entries and another 23,430, and the p99 reached 2.6 s, or 7.3 s at the lower rate.
+
+The cause was at the voters. A leader takes a batch that has waited 2Δ only once it is due, and voters checked proposed batches first, which took all of their time. Such an origin stayed in that state, because its next batches were late too.
+Overdue batches of light origins now get a fifth of the checks. The table has 31 seats at 30,000 checks a second, from the fourth to the twelfth second of one run each, without the leader's own share.
+
+| Option | An origin's entries in 3 s | Worst p99 of a period, ms |
+|---|---|---|
+| Before | 965 to 4,800 | 3,250 |
+| **Overdue batches get a fifth** | 2,208 to 3,800 | 1,390 |
+| Also a window of at least the median origin's throughput | 2,602 to 3,200 | 1,160 |
+
+- **Wrong guess:** the window's halving. That floor alone made it worse: 579 entries, and 3,560 ms. With both, ten seats and a fast leader had 938 to 3,170 after a change of view, so the floor was not kept.
+- Without the bound of a fifth, overdue batches starved the proposals in one of four runs, and nothing committed.
+- Charging the checks of proposed batches to their origin left one origin with nothing for 3 s. A smaller credit for an idle origin changed little.
+- The leader's own origin still gets twice a share, because it need not wait for an acknowledgement.
 
 ## Acknowledgements
 

@@ -58,7 +58,19 @@ Other work took a varying part of the machine, as the p99 before the attack show
 | The same without comparisons, the mark and the short timeouts | 2.4 | 44 | 5,271 | 2,935 |
 
 In the third run 73% of the timeouts came after 3 to 4 s, and in the fourth 26%. The last run saved more (4,317 a second against 3,969) on a less busy machine, so the moves may cost a saturated cluster some capacity.
-The next attempt is to repeat these three kinds on 31 machines, and to limit the moves of a gateway by its resend budget.
+
+The moves were not the cause: the last row waited as long without them. Junk had [a constant rate](heavy-origins.md#slow-machines), which on half a core leaves less than the honest load.
+13 replicas on seven cores, at 4,000 a second, had the same three kinds from four seats. The old version is `353aee8f`, and the new one has all changes up to `29d0a6b2`. They alternated, and the 31 replicas were not run again.
+
+| | Old | New |
+|---|---|---|
+| Longest wait of an honest bank's gateway, s | 12.1, 17.0, 31.2 | 9.4, 9.6, 6.9 |
+| Longest wait of a faulty bank's gateway, s | 12.3, 14.7, 32.3 | 9.7, **10.6**, **11.2** |
+| Runs that passed | 2 | 3 |
+
+So the target of 10 s is still missed. The next attempt is to check a large batch in parts: on a slow machine, one junk batch delays everything else by over half a second.
+
+On six cores the testbed uses only the C1 compiler, and that cluster fell behind before the attack.
 
 ## Wrong guesses
 

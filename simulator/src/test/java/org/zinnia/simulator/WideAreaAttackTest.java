@@ -16,6 +16,7 @@ import org.zinnia.simulator.adversary.Forgery;
 import org.zinnia.simulator.adversary.MisbehaviorMode;
 import org.zinnia.simulator.world.ClusterOptions;
 import org.zinnia.simulator.world.Host;
+import org.zinnia.testing.ExpectedFailure;
 
 /** Ten faulty replicas of 31 on the round trips of the reference network, whose margin is thin. */
 class WideAreaAttackTest {
@@ -116,13 +117,29 @@ class WideAreaAttackTest {
   /** Thirteen replicas check 20,000 entries a second, which is below the heavy origins' rate. */
   @Test
   void carriesTheHonestLoadOfSlowReplicasUnderWithheldJunk() {
+    assertThat(commitUnderWithheldJunk(20_000, 1_100))
+        .as("committed entries of 99,000")
+        .isGreaterThan(88_000);
+  }
+
+  /** The check of one junk batch takes 820 ms. */
+  @Test
+  @ExpectedFailure("committed entries of 49,500")
+  void carriesTheHonestLoadOfVerySlowReplicasUnderWithheldJunk() {
+    assertThat(commitUnderWithheldJunk(10_000, 550))
+        .as("committed entries of 49,500")
+        .isGreaterThan(44_000);
+  }
+
+  /** Returns how many entries of the nine honest origins commit in 10 s. */
+  private static long commitUnderWithheldJunk(int signaturesPerSecond, int originRate) {
     var simulation = startSimulation(1, 13, "2,5,7,10");
     var cluster = simulation.getCluster();
-    cluster.getHosts().forEach(host -> host.setSignaturesPerSecond(20_000));
+    cluster.getHosts().forEach(host -> host.setSignaturesPerSecond(signaturesPerSecond));
     new BatchBandwidthModel(simulation, 100_000);
     List<OriginLoad> loads =
         cluster.getHonestHosts().stream()
-            .map(host -> new OriginLoad(simulation, host.getBank(), 1_100, 1))
+            .map(host -> new OriginLoad(simulation, host.getBank(), originRate, 1))
             .toList();
     BankSet faulty = cluster.getOptions().malicious();
     simulation.setMisbehavior(
@@ -130,10 +147,7 @@ class WideAreaAttackTest {
         new AdversaryCommand.Misbehave(MisbehaviorMode.WITHHELD_JUNK).withAccomplices(faulty));
 
     simulation.runFor(10_000);
-
-    assertThat(loads.stream().mapToLong(OriginLoad::getCommittedCount).sum())
-        .as("committed entries of 99,000")
-        .isGreaterThan(88_000);
+    return loads.stream().mapToLong(OriginLoad::getCommittedCount).sum();
   }
 
   @Test
