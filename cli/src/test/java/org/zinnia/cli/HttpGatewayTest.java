@@ -339,6 +339,33 @@ class HttpGatewayTest {
         expectedMessage);
   }
 
+  @ParameterizedTest
+  @CsvSource({"EC, 256", "RSA, 2048"})
+  @SuppressWarnings("deprecation") // SelfSignedCertificate
+  void refusesTheTlsKeyOfAnotherCertificate(String algorithm, int bitCount)
+      throws IOException, CertificateException {
+    Files.writeString(directory.resolve("short-token"), "short\n");
+    String options =
+        "--listen 127.0.0.1:0 --token-file @short-token --tls-certificate %s --tls-key %s"
+            .formatted(
+                new SelfSignedCertificate("localhost", "EC", 256).certificate(),
+                new SelfSignedCertificate("localhost", algorithm, bitCount).privateKey());
+
+    // The admin identity is refused after the TLS files, so the command ends in either case.
+    banks.assertError(
+        2,
+        "gateway serve --gateway 0:0 --key @bank0/gateway.key " + options + GENESIS,
+        "expected the key of the first certificate");
+  }
+
+  @ParameterizedTest
+  @CsvSource({"+", "%2B"})
+  void acceptsAPositiveOffsetInTheQuery(String plusSign) {
+    String path = "/v1/payments/unsent?created_at=2020-01-07T18:00" + plusSign + "01:00";
+
+    assertResult(caller.call("GET", path, ""), 202, "UNKNOWN");
+  }
+
   @Test
   @Order(AFTER_OTHERS)
   void hasSentNoInvalidRequestAndServesEveryDocumentedOperation() {

@@ -54,8 +54,12 @@ final class Router {
     InvalidDataException.require(
         URI_CHARACTERS.matchesAllOf(request.uri()),
         "the URI has a character that must be percent-encoded");
+    // A plus sign is literal, as in the offset of created_at. No parameter has a space.
     QueryStringDecoder uri =
-        QueryStringDecoder.builder().semicolonIsNormalChar(true).build(request.uri());
+        QueryStringDecoder.builder()
+            .semicolonIsNormalChar(true)
+            .htmlQueryDecoding(false)
+            .build(request.uri());
     List<String> segments = PATH_SPLITTER.splitToList(uri.rawPath());
     List<String> allowedMethods = new ArrayList<>();
     for (Entry entry : entries) {

@@ -1,7 +1,6 @@
 package org.zinnia.cli.http;
 
 import io.netty.handler.ssl.SslContext;
-import io.netty.handler.ssl.SslContextBuilder;
 import io.netty.util.NetUtil;
 import java.io.IOException;
 import java.net.InetSocketAddress;
@@ -78,7 +77,7 @@ public final class ServeCommand extends BaseCommand {
     private Path keyFile;
 
     SslContext createContext() throws IOException {
-      return SslContextBuilder.forServer(certificateFile.toFile(), keyFile.toFile()).build();
+      return ServerTls.createContext(certificateFile, keyFile);
     }
   }
 
