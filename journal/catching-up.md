@@ -106,6 +106,7 @@ In [three runs on slow hosts](growth-runs.md#what-are-this-versions-figures), se
 | | Blocks served in these six runs | 169 to 185 Mbit/s | 131 to 149 Mbit/s |
 | A request may take half of its blocks' age | Three holders that send 5,000 to 20,000 entries a second. Fetched for each needed entry | 1.17 | 1.00 |
 | Waiting for a block that is partly held | One origin's batches are 1 s late. Fetched for each committed entry | 0.99 | 0.16 |
+| | The same with 58% of the entries 0.8 s late, where the next row does not apply | 0.84 | 0.40 |
 | Fetching only the missing batches | That origin's batches, a thirteenth of all, never arrive | Every block whole, by its rule | Under 0.13 |
 
 Three more changes were not measured alone. Old blocks go to idle holders first, so that the nearest four do not serve a region. Requests stay 32 full blocks ahead of execution.

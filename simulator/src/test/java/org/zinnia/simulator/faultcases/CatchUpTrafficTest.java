@@ -53,21 +53,29 @@ class CatchUpTrafficTest {
   @Test
   void fetchesOnlyTheBatchesOfALateOrigin() {
     dropBatchesOfLateOrigin();
-    script.dropMessages(
-        (_, _, message) -> {
-          if (message instanceof SyncMessage.BlockResponse response) {
-            fetchedEntryCount += countEntries(response);
-          } else if (message instanceof SyncMessage.PartialBlockResponse response) {
-            fetchedEntryCount += response.batches().stream().mapToInt(Batch::getEntryCount).sum();
-          }
-          return false;
-        });
+    countFetchedEntries();
 
     long entryCount = runLoad(2_000, 120_000, 10_000);
     waitForLateBank();
 
     // The late origin has a thirteenth of the entries.
     assertThat(fetchedEntryCount).isBetween(entryCount / 14, entryCount / 8);
+  }
+
+  @Test
+  void waitsForTheLargerPartOfEachBlockWhileThatIsLate() {
+    script.delayMessages(
+        800,
+        (_, receiver, message) ->
+            receiver.getBank() == LATE_BANK
+                && message instanceof BatchMessage late
+                && late.batch().getOrigin() == LEADERS[1]);
+    countFetchedEntries();
+
+    long entryCount = runLoad(2_000, 110_000, 150_000);
+    waitForLateBank();
+
+    assertThat(fetchedEntryCount).isLessThan(3 * entryCount / 5);
   }
 
   @Test
@@ -109,6 +117,18 @@ class CatchUpTrafficTest {
     }
 
     assertThat(blockCounts).containsExactly(1, 0, 1);
+  }
+
+  private void countFetchedEntries() {
+    script.dropMessages(
+        (_, _, message) -> {
+          if (message instanceof SyncMessage.BlockResponse response) {
+            fetchedEntryCount += countEntries(response);
+          } else if (message instanceof SyncMessage.PartialBlockResponse response) {
+            fetchedEntryCount += response.batches().stream().mapToInt(Batch::getEntryCount).sum();
+          }
+          return false;
+        });
   }
 
   private void dropBatchesOfLateOrigin() {
