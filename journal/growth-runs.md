@@ -92,3 +92,7 @@ Only separate machines have separate uplinks. The same machines also run the for
 ## Do the peak, a fork and restarts change with 200 GB of history?
 
 No single test machine holds the history, and each replica's index takes 17 GB of disk.
+
+## What are the figures after this work?
+
+The throughput rows, the forks and the upgrade each need 31 uplinks and about 150 cores.
