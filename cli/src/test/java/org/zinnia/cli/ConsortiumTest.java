@@ -104,10 +104,9 @@ class ConsortiumTest {
               + formatEach("--admin-key @bank%d/admin.key --output @copy%d.json", bank)
               + GENESIS);
     }
-    banks.assertError(
-        1,
-        "proposal submit @copy0.json @copy1.json @copy1.json" + GENESIS,
-        "2 banks have signed and 3 must");
+    String incompleteSubmit = "proposal submit @copy0.json @copy1.json @copy1.json" + GENESIS;
+    assertThat(banks.runJson(1, incompleteSubmit).get("error").asString())
+        .endsWith("2 banks have signed and 3 must");
 
     // The approvals of banks 2 and 3 are now under replaced keys, and bank 2 signs again.
     for (int bank : new int[] {2, 3}) {

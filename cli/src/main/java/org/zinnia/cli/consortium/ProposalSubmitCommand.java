@@ -67,12 +67,15 @@ final class ProposalSubmitCommand extends BaseCommand {
   public Integer call() throws IOException, InterruptedException, ExecutionException {
     VerifiedProposal verified = VerifiedProposal.readCopies(files, genesis.readHistoryOnline());
     ProposalDocument document = verified.document();
+    var missingSigners = document.proposal().getRequiredSigners().subtract(document.getSigners());
     InvalidDataException.require(
         document.isComplete(verified.history()),
-        "%d banks have signed and %d must; of the banks whose seats change, %s have not signed",
+        "%d banks have signed and %d must%s",
         document.getSigners().size(),
         ProposalDocument.getRequiredCount(verified.history()),
-        document.proposal().getRequiredSigners().subtract(document.getSigners()));
+        missingSigners.isEmpty()
+            ? ""
+            : "; of the banks whose seats change, " + missingSigners + " have not signed");
     try (ClientRuntime runtime = genesis.connectRuntime()) {
       // Throws if the proposal is for another successor of an epoch than the replicas'.
       document.mergeEpochs(runtime.getHistory());
