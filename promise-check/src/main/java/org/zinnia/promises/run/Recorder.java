@@ -37,7 +37,7 @@ final class Recorder implements AutoCloseable {
   private long highestHeight;
   private boolean hasConflictingReceipts;
 
-  record StoredReceipt(Order order, String encoded, long height) {}
+  record StoredReceipt(Order order, String encoded) {}
 
   record Feed(String client, Action action, int bank) {}
 
@@ -180,7 +180,7 @@ final class Recorder implements AutoCloseable {
           !Objects.requireNonNullElse(previous, block.hash()).equals(block.hash());
     }
     if (!result.detail().isEmpty() && storedReceipts.size() < MAXIMUM_STORED_RECEIPT_COUNT) {
-      storedReceipts.add(new StoredReceipt(order, result.detail(), execution.height()));
+      storedReceipts.add(new StoredReceipt(order, result.detail()));
     }
   }
 }

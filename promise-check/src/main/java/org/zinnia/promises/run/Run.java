@@ -31,7 +31,7 @@ import org.zinnia.testbed.scenario.WanProfile;
 public final class Run {
   public static final String RECORD_FILE_NAME = "record.jsonl";
 
-  private static final int FINAL_WATCH_COUNT = 200;
+  private static final int FINAL_WATCH_COUNT = 2000;
   private static final long SMALL_RETENTION_ENTRY_COUNT = 1000;
 
   private final RunOptions options;

@@ -1,6 +1,7 @@
 package org.zinnia.promises.run;
 
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
 import java.util.Random;
 import java.util.UUID;
@@ -65,11 +66,11 @@ final class Workload {
     }
   }
 
-  /** Presents {@code count} stored receipts, which may be old or displaced. */
+  /** Presents up to {@code count} random stored receipts, which may be old or displaced. */
   void watchStoredReceipts(int count) {
-    List<Recorder.StoredReceipt> receipts = recorder.listStoredReceipts();
-    for (int index = 0; index < count && !receipts.isEmpty(); index++) {
-      Recorder.StoredReceipt receipt = selectRecent(receipts);
+    List<Recorder.StoredReceipt> receipts = new ArrayList<>(recorder.listStoredReceipts());
+    Collections.shuffle(receipts, random);
+    for (Recorder.StoredReceipt receipt : receipts.subList(0, Math.min(count, receipts.size()))) {
       sendOrder(select(hosts.libraries), Action.WATCH_RECEIPT, receipt.order(), receipt.encoded());
     }
   }
