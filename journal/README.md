@@ -45,7 +45,7 @@ Start with [the recovery's design](recovery-design.md), [the leader rules](leade
 | [Paying once in the client](paying-once-in-the-client.md) | Journals, claims, aborts and reservations tied orders to sequence numbers. | Failed; replaced in 0.4.0 by payment ids |
 | [Importing old keys](journal-import.md) | The import sends nothing until the given journals explain every order in the log. | Holds |
 | [Payment id rules](payment-id-rules.md) | The ledger executes each id, and pays each reference, once within a retention. | Holds |
-| [Payment index](payment-index.md) | Each replica derives the index: three levels of runs, with Bloom filters and a shared one for the small runs. | Holds |
+| [Payment index](payment-index.md) | Each replica derives the index: three levels of runs, with Bloom filters: a shared one for the small runs, interleaved ones for the large. | Holds |
 | [Latency after payment ids](payment-id-latency.md) | The index reuses the arrays of its saved tables, which had caused full collections. | Holds |
 | [Run digests](run-digest-needs-a-quorum.md) | A replica takes a run of the index only if a quorum of other seats name it. | Holds |
 | [Key table and replay lookups](key-table-and-replay-lookups.md) | A replica keeps the keys of all uncommitted blocks, and workers look replay blocks up. | Holds |

@@ -4,8 +4,8 @@
 
 The ledger must know whether a bank has used an id or paid a reference. The default retention has 2^31 such keys, which fit neither the heap nor a snapshot.
 The answer must be exact, survive a rollback of any depth, and need no block, because old blocks may be archived or not yet fetched.
-The targets were 1.5 µs of processor time for a transfer with both keys, and 3 bytes of memory for a key, at a billion keys. **The memory target is met. The time target is not shown at that size:** the last tenth of the fill took 1.95 µs on an overloaded machine, and the whole fill 1.4 µs.
-Up to 60 million keys it is 0.8 µs. [The second version](#fewer-probes) has those figures; the sections before it describe the first.
+The targets were 1.5 µs of processor time for a transfer with both keys, and 3 bytes of memory for a key, at a billion keys. **One run on a quiet machine met both:** 1.12 µs on average, 1.26 µs in the last tenth, and 2.95 bytes.
+[The third version](#interleaved-filters) has those figures; the sections before it describe the first two.
 
 ## Options
 
@@ -109,11 +109,40 @@ Wrong guesses:
 - That merges need pacing. `MergeLatencyBenchmark` at 600,000 transfers a second for 180 s, at load averages up to 110, had a sync p99 of 11 to 29 ms in each 20 s, and 23 ms during the merge of 2.5 GB.
   That merge took about 37 s, the runs peaked at 78, and the builder caught up. The longest sync took 404 ms, outside that merge and while other tests used the disk. The existing sync after each 4 MiB was kept. A disk with a bandwidth cap was not measured.
 
-Not built, in the order of their promise:
+## Interleaved filters
+
+Each large run added 0.07 µs to a lookup, so the second version took 1.86 µs in the last tenth on an idle machine.
+
+**Roofline.** If the words that a key selects in eight filters are adjacent, they cost one cache miss instead of eight. Seven large runs then need about 0.05 µs for two keys, beside 0.2 µs for the newer ones.
+
+One run of each version on a quiet EPYC with AVX2, in µs for each transfer. The first two ran at the same time on one machine, and reached the timeout of that run. Each of the others had a machine of its own.
+
+| Million keys | 100 | 200 | 300 | 400 | 500 | 600 | 700 | 800 | 900 | 1,000 |
+|---|---|---|---|---|---|---|---|---|---|---|
+| Before, `353aee8f` | 1.02 | 1.20 | 1.20 | 0.92 | 1.31 | 1.61 | 1.64 | 1.25 | | |
+| A hash with four multiplications, a sort by namespace first, and a merge over precomputed tags, `3d06195e` | 0.95 | 1.13 | 1.12 | 0.84 | 1.18 | 1.48 | 1.52 | 1.17 | 1.55 | |
+| Four filters interleaved, each probed by itself, `8e618e7b` | 0.90 | 1.07 | 1.23 | 0.81 | 1.33 | 1.31 | 1.29 | 0.98 | 1.46 | 1.64 |
+| Of that, lookup | 0.21 | 0.23 | 0.35 | 0.37 | 0.45 | 0.44 | 0.47 | 0.56 | 0.60 | 0.74 |
+| **Eight filters, whose words are read in one pass,** `0bf6e427` | 0.94 | 1.12 | 1.13 | 0.86 | 1.26 | 1.22 | 1.22 | 0.96 | 1.29 | **1.26** |
+| Of that, lookup | 0.23 | 0.23 | 0.27 | 0.35 | 0.33 | 0.34 | 0.34 | 0.44 | 0.38 | 0.37 |
+
+A key took 2.95 bytes at the end, and 2.98 to 4.2 in the earlier tenths. The default retention has twice the keys, and was not run.
+On a saturated Xeon, the probes of seven large filters alone took 0.49 to 0.63 µs a transfer, 0.30 with groups of four, and 0.15 to 0.25 in one pass.
+
+- **Copy, instead of allocating eight filters at once.** That would take 3 GB for the first large run. Each new run joins a group by a copy of the whole group, at an estimated 0.02 µs a transfer, which the totals include.
+- **Shards of 16 MiB for each filter,** so a copy needs at most 0.5 GB more. Each has its own arena, so a reader of a moved shard gets an exception and starts again. Returning pages with `madvise` would give it zeros, and so a false "absent".
+- **Sizes are rounded by up to 3%,** because only equal filters can be interleaved. Runs whose share of references differs more form separate groups.
+- The files are not interleaved, so a start repeats the copies in the background: 6 s for seven runs on that Xeon.
+
+Wrong guesses:
+
+- That adjacent words suffice, because the later probes hit the cache. They still took about half as long as a miss. Probably a batch's 1,000 pages do not stay in the TLB; no counter was available.
+- That tighter loops would save a fifth of the writes. They saved a tenth. Filter insertions, SHA-256 and the page cache are 45% of the background threads' time.
+
+## Not built
 
 | Option | Estimate | Cost |
 |---|---|---|
-| Interleave the blocks of eight large runs' filters | A bare load took 6.7 instead of 13.5 ns, measured. So 0.2 µs at a billion keys, and twice that at the default retention. | Equal filter sizes, and 3 GB allocated at once. |
 | Two levels, of 2^19 and 2^26 offsets | 0.15 µs net, and a third fewer bytes written | 128 small runs to download, and a start must rebuild the shared filters. |
 | One region of each filter for each namespace | 0.1 µs, because a run is written one namespace at a time | The key counts must be known before the write. |
 | Digests of small runs only when a peer asks | 0.07 µs | Listing the runs would read files. |
