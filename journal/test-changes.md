@@ -400,3 +400,27 @@ The reviewer also broke four new safety rules on purpose, and existing tests cau
 | A new key keeps the version of the key set | `PaymentIdTest`, `StaleSignatureTest` |
 | A merge omits keys from the shared filter | `PaymentIndexerTest` |
 | The ledger ignores the signed expiry time | The ledger's `HorizonTest` |
+
+## Independent check of the work on growth and upgrades
+
+A reviewer who wrote none of it read every change to a checker, a scenario or an existing test from `353aee8f` to `2e3f56bb`, and `be185524`.
+
+| Change | Verdict |
+|---|---|
+| `81243526`: `ConflictCheck` | The cause is real: it compared a receipt through one origin with the freeze of another. As strict: a block's first receipt is never later than that of its transfer, and displaced blocks are checked too. |
+| `1a421feb`: `ReplayAudit` | The cause is real: rule 2 of [the replay](../docs/ledger.md#replay) skips a read-only gateway's entries. **The exemption was wider than the rule,** since it also covered older replays, which reject those entries. The review limited it to version 4. |
+| `be185524`: `PromiseCheckerTest` | As strict. It plants the state that the unchanged assertion assumes. |
+| `AttackCheck`, `FeedLag`, the cut links of feeds | Stricter. |
+| `CatchUpFigures` | The same maximum, and now also one for each start event. |
+| The three `history-200` scenarios | **A smaller payment index:** they retain 375 million entries, and the default is 2^30. Their figures hold for that retention. Two also run longer, and one restarts all replicas. |
+| `SpreadingTest` | **Weaker,** for a documented change: requests are undelayed up to 25 a second, not 100. The former workload has a new test, whose limit rose from 54 to 60 requests in `6f00be12`. |
+| `LostBranchTest` | The same counts in new wording. The advice now allows any of several banks, and the test follows one choice. |
+| `CatchUpTrafficTest` | The wait for a late block lost its test in `601748a8`, and has one again since `0a44ed89`. |
+| `ArchivedHistoryTest`, `HistoryGeneratorTest` | Fewer bytes, because a transfer now counts as 110. Both have more assertions. |
+| `examples.test.ts` | The tests of the deleted example are replaced. The payment files must debit the same amounts. |
+| `DifferentialFuzzer`, `FixedKeyVerifierTest`, `BatchTest`, `VectorSha512Test` | Stricter: enlarged tables, the vector kernel, and the JDK as the reference. |
+| `PeerTransportTest`, `ParityTest`, `SessionTableTest`, and the tests of messages and of the ledger | The same assertions at the new packet length or through another API, and more cases. |
+
+The reviewer also read the staged upgrade, the vector recoder, the interleaved filters, the reserved key segment, the partial fetch and the account limit, and found no wrong answer.
+With two new seeds, the vector kernel agreed with the library on 156,075 signatures, about half of them corrupted. No fault was planted.
+A node that has missed a committee change still accepts the approval that it revokes, and switches if it has staged the release. The manual now says to unstage first.

@@ -193,6 +193,7 @@ final class ReplayAudit implements BlockSource {
               default ->
                   !lacksAuthority(saved, current)
                       || (current == null
+                          && !saved.header.isLegacy()
                           && isMadeReadOnly(
                               saved.content.gatewayId(),
                               segment.forkHeight(),
@@ -262,7 +263,9 @@ final class ReplayAudit implements BlockSource {
             });
   }
 
-  /** A replay skips a gateway's entries if its last limits between the two heights say so. */
+  /**
+   * A replay of version 4 skips a gateway's entries if this is true. An older replay rejects them.
+   */
   private boolean isMadeReadOnly(int gatewayId, long forkHeight, long attestedHeight) {
     return streamApplied(forkHeight, attestedHeight)
         .map(EntryContent::operation)
