@@ -81,7 +81,7 @@ build_libraries() {
   mkdir -p "$staging_directory" "$lib_directory"
   # Created first, so that a source file edited during the build triggers another build.
   touch "$staging_directory/.timestamp"
-  MAVEN_OPTS="-XX:TieredStopAtLevel=1 -XX:+UseParallelGC ${MAVEN_OPTS:-}" \
+  MAVEN_OPTS=${MAVEN_OPTS:--XX:TieredStopAtLevel=1 -XX:+UseParallelGC} \
     run_maven --quiet --threads 2 -Dquick -Dlib.directory="$staging_directory" -pl testbed -am \
     package </dev/null >&2 || exit_unavailable "the build failed; see the Maven output above"
   cp "$ZINNIA_HOME"/testbed/target/zinnia-testbed-"$(read_project_version)".jar "$staging_directory"

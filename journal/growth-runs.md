@@ -72,7 +72,7 @@ The cause of the worst run of `growth-concentrated.json` was not examined.
 | An origin's uplink, with 31 origins; with 24 | About 300 and 450 Mbit/s | 246 and 318, at 106 bytes |
 
 In a profile of the workers, 30% of a signature's time waits for table entries, and 36% is point arithmetic.
-Key tables of 240 KiB would save an estimated 15%, for 770 MB of heap and five times the work at each start. They were not built.
+Key tables of 240 KiB would save an estimated 15%, for 770 MB of heap and five times the work at each start. They were built later; no run on 31 machines has isolated their gain.
 
 ### Attempts that are left
 
@@ -85,13 +85,34 @@ Key tables of 240 KiB would save an estimated 15%, for 770 MB of heap and five t
 
 Each side must fetch the other's branch over its own links, and 31 machines must hold millions of receipts that are not final.
 
+`353aee8f`. At 60,000, writes resumed after 3.4 s, the backlog cleared after 16.7 s and the feeds after 32 s. At 300,000 the backlog never cleared.
+**Both runs were too easy:** the test's feeds ignored the cut links, so the fork was found after about 8 s, and the branches had only 91 and 180 MB. [Long forks](long-forks.md) has the faults that followed.
+
 ## Do slow hosts still collapse the log, once a catch-up takes only spare uplink?
 
 Only separate machines have separate uplinks. The same machines also run the forks again, 200 million accounts and an upgrade.
 
+`44c1f9f8`, with 0.6 to 0.8 cores withheld on average and 4.1 at most. The upgrade was not run.
+
+| Scenario | Result |
+|---|---|
+| `growth` | Passed: 300,234 a second, 699 / 1,195 / 1,717, at most 9.8 s, 10.0 µs. Lagging replicas received 1.0 to 1.2 times the chain, and no uplink exceeded 487 Mbit/s. |
+| A fork of 60 s at 60,000 | Passed: writes after 6.4 s, the backlog after 20.8 s, the feeds after 29.3 s. |
+| `growth-fork` | Failed: writes after 28.9 s, and 6 million transfers were pending at the end. |
+| `growth-wide` for 60 s | Failed: 294,010 a second, 3,533 / 11,125 / 13,115, and one replica ended 600 blocks behind. 8.5 GB. Pauses reached 420 ms, and leaders timed out while replicas first touched 4 GB of heap at once. |
+
+**Wrong guess:** the p50 of 699 ms, after 456, is a regression. At 60,000 it was 369 ms against 379 before. Most slow hosts were in the three regions near the leader, so quorums needed the farthest region, and a commit took 460 ms instead of 295.
+
 ## Do the peak, a fork and restarts change with 200 GB of history?
 
 No single test machine holds the history, and each replica's index takes 17 GB of disk.
+
+`77150dd0`. [Performance](../docs/performance.md#a-history-of-200-gb) has the figures. Fourteen machines of 6 cores generated the history in about 6 minutes, and each replica was ready 51 to 83 s later.
+
+- The first attempt wrote everything to one machine of the store. SeaweedFS's combined server sends each call for a volume server's port to its own, whatever the host.
+- In one run the replicas lacked the store's credentials by mistake. Payments and restarts worked, with a p99 of 532 ms, and lookups got a clear error.
+- After the fork, three replicas had the branches in 2.3 to 3.1 s, as with an empty log. The winner's commit then took up to 3.6 s and the replay up to 5.3 s, against 1.0 and 1.4 s. That difference has no profile yet.
+- A lookup reads a whole block of 400 KB through two machines' tunnels. On one machine it took 22 ms, and here 161.
 
 ## What are the figures after this work?
 
