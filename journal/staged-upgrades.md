@@ -63,7 +63,9 @@ That gain is within the noise. Four replicas at 60,000 a second on 8 cores had a
 ## Faults
 
 - With real processes, seven replicas kept every promise through kills during the switch, two unstaged seats, a seat that was down, a later kill of five, and a fork by three that healed during the switch.
-- `StagedUpgradeTest` of the simulator adds an upgrade to the random scenarios, with a power loss at every switch. Of seeds 1 to 300, only 58 fails. Its script presents two certificates once, and a receiver loses power 341 ms later, before it has stored them. It passes if they are presented again, as a gateway does.
+- `StagedUpgradeTest` of the simulator adds an upgrade to the random scenarios, with a power loss at every switch. Of seeds 1 to 300, only 58 failed. Its script presents two certificates once, and a receiver loses power 341 ms later, before it has stored them.
+  The first guess blamed the script, because a gateway presents a receipt every 5 s. But an operator submits once, and was told `accepted` before any write. That answer now waits for a sync, and the script repeats only an unanswered submission.
+  The seed still failed, for a second bug: a replica that restarted in a frozen epoch never gave its stored certificates to the detector. `NodeTest` and `FrozenDetectorTest` have a test for each.
 - The first two runs stopped the log for good: three of four staged processes had died at their start, and the testbed approves without a check. They had configured the logger while another thread initialized it. `node stage` and `proposal submit` would both have refused.
 
 ## Clients

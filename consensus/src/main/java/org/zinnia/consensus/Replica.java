@@ -264,6 +264,12 @@ public final class Replica {
     epochs.applyPendingChanges();
   }
 
+  /** Runs {@code onDurable} once the submitted certificates and proofs survive a power loss. */
+  public void syncEvidence(Runnable onDurable) {
+    parts.unreachedCertificates.saveCertificates(/* minimumAgeMillis= */ 0);
+    parts.signer.runAfterSync(onDurable);
+  }
+
   /** Freezes the epoch. Throws {@link InvalidDataException} if the change is invalid. */
   public void submitCommitteeChange(CommitteeChange change) {
     parts.governance.submitChange(change);
@@ -380,6 +386,8 @@ public final class Replica {
       boolean isCaughtUp = !parts.snapshotFetcher.isActive() && epochs.getMain().isChainReady();
       parts.rejoin.runTimers(epochs.getMain(), isCaughtUp);
     } else {
+      // A frozen chain never reaches them, and the detector forgets its checks at a restart.
+      parts.unreachedCertificates.listCommits().forEach(parts.detector::examineCertificate);
       parts.rejoin.runFrozenTimers(change.getRule());
     }
     parts.upgrades.runTimers();

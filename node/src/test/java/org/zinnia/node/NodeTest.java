@@ -16,6 +16,9 @@ import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.concurrent.Semaphore;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.TimeoutException;
 import java.util.regex.Pattern;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterEach;
@@ -286,6 +289,37 @@ class NodeTest {
     assertThat(cluster.getJson(3, "/v1/status").get("recovery").isNull()).isTrue();
     assertThat(cluster.sendRequest(3, "/metrics", null).body())
         .contains("zinnia_unreachable_replicas 0.0");
+  }
+
+  @Test
+  void acceptsEvidenceOnlyAfterASync() throws IOException {
+    Semaphore syncPermit = new Semaphore(1);
+    Runnable beforeSync =
+        () -> {
+          syncPermit.acquireUninterruptibly();
+          syncPermit.release();
+        };
+    cluster.startNode(
+        0, Map.of(), new NodeHooks(SocketHook.NONE, MessageInterceptor.NONE, false, beforeSync));
+    var history = cluster.getHost(0).getHead().history();
+    Proof proof = createProof(history, 3, cluster.network.banks().get(3).replicaKey());
+    byte[] evidence = Documents.format(EvidenceDocument.of(List.of(proof), history));
+
+    CompletableFuture<Integer> statusCode;
+    syncPermit.acquireUninterruptibly();
+    try {
+      statusCode =
+          CompletableFuture.supplyAsync(
+              () -> cluster.sendRequest(0, "/v1/evidence", evidence).statusCode(),
+              Thread::startVirtualThread);
+      waitUntil("the proof", () -> !cluster.getHost(0).getHead().proofs().isEmpty());
+      assertThatThrownBy(() -> statusCode.get(500, TimeUnit.MILLISECONDS))
+          .isInstanceOf(TimeoutException.class);
+    } finally {
+      syncPermit.release();
+    }
+
+    assertThat(statusCode.join()).isEqualTo(200);
   }
 
   @Test

@@ -1,6 +1,7 @@
 package org.zinnia.simulator;
 
 import java.util.List;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.random.RandomGenerator;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -34,6 +35,7 @@ import org.zinnia.simulator.world.Network;
 final class TwinAttacks {
   private static final long STEP_TIMEOUT_MILLIS = 20_000;
   private static final long PROOF_TIMEOUT_MILLIS = 60_000;
+  private static final long SUBMISSION_TIMEOUT_MILLIS = 5_000;
 
   private enum Damage {
     NONE,
@@ -189,8 +191,7 @@ final class TwinAttacks {
     simulation.runFor(1_000);
     simulation.healNetwork();
     for (Certificate committed : List.of(firstCommit, secondCommit)) {
-      RandomChoices.selectElement(random, cluster.getHonestHosts())
-          .callReplica(replica -> replica.submitCertificate(committed));
+      submitEvidence(RandomChoices.selectElement(random, cluster.getHonestHosts()), committed);
     }
     if (!simulation.tryRunUntil(
         () -> simulation.getMonitor().getProvenBanks().size() > Thresholds.getFaultBound(size),
@@ -201,6 +202,27 @@ final class TwinAttacks {
               + simulation.getMonitor().getProvenBanks(),
           null);
     }
+  }
+
+  /** Acts as an operator, who repeats {@code evidence submit} only if the node has not answered. */
+  private void submitEvidence(Host host, Certificate committed) {
+    AtomicBoolean isAccepted = new AtomicBoolean();
+    if (host.isRunning()) {
+      host.callReplica(
+          replica -> {
+            replica.submitCertificate(committed);
+            replica.syncEvidence(() -> isAccepted.set(true));
+          });
+    }
+    cluster
+        .getScheduler()
+        .scheduleAfter(
+            SUBMISSION_TIMEOUT_MILLIS,
+            () -> {
+              if (!isAccepted.get()) {
+                submitEvidence(host, committed);
+              }
+            });
   }
 
   /**

@@ -10,6 +10,7 @@ import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
+import org.junit.jupiter.params.provider.ValueSource;
 import org.zinnia.consensus.api.ReplicaStatus;
 import org.zinnia.consensus.message.Message;
 import org.zinnia.consensus.message.OrderingMessage;
@@ -40,6 +41,7 @@ class StagedUpgradeTest {
 
   @ParameterizedTest
   @MethodSource("listSeeds")
+  @ValueSource(longs = 58) // A replica loses power 341 ms after it has accepted evidence.
   void keepsEveryInvariantIfTheUpgradeMeetsRandomFaultsAndForks(long seed) {
     simulation =
         new Simulation(

@@ -82,11 +82,15 @@ public final class UnreachedCertificates {
     if (committer.isReconciled()) {
       presentations.removeIf(held -> tryResolve(held.certificate));
     }
-    List<Certificate> overdue =
-        listCertificates(storedCertificates.isEmpty() ? context.getTimeouts().unitMillis() : 0);
-    if (!overdue.equals(storedCertificates)) {
-      storedCertificates = overdue;
-      DOCUMENT.saveValue(context.getStore(), overdue);
+    saveCertificates(storedCertificates.isEmpty() ? context.getTimeouts().unitMillis() : 0);
+  }
+
+  /** Writes those that were presented at least {@code minimumAgeMillis} ago, without a sync. */
+  public void saveCertificates(long minimumAgeMillis) {
+    List<Certificate> certificates = listCertificates(minimumAgeMillis);
+    if (!certificates.equals(storedCertificates)) {
+      storedCertificates = certificates;
+      DOCUMENT.saveValue(context.getStore(), certificates);
     }
   }
 

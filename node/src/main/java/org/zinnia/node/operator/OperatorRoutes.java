@@ -3,6 +3,7 @@ package org.zinnia.node.operator;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 import org.zinnia.consensus.Replica;
@@ -70,7 +71,7 @@ public final class OperatorRoutes {
         200, Documents.toJson(EvidenceDocument.of(head.proofs(), head.history())));
   }
 
-  /** Takes evidence, a receipt or a reversal proof. */
+  /** Takes evidence, a receipt or a reversal proof. An operator sends it once, so it is synced. */
   private static Response submitEvidence(ReplicaHost host, byte[] body) throws Exception {
     Document document = Documents.parse(body, Document.class);
     // The whole file is checked on this thread, so an invalid one changes nothing.
@@ -87,6 +88,9 @@ public final class OperatorRoutes {
               host.getHead(), receipt.blockProof().certificate(), LateCertificates.OPERATOR)
           .get(CALL_TIMEOUT_SECONDS, TimeUnit.SECONDS);
     }
+    CompletableFuture<Boolean> sync = new CompletableFuture<>();
+    callReplica(host, replica -> replica.syncEvidence(() -> sync.complete(true)));
+    sync.get(CALL_TIMEOUT_SECONDS, TimeUnit.SECONDS);
     return Response.ofJson(200, JsonNodeFactory.instance.objectNode().put("accepted", true));
   }
 
