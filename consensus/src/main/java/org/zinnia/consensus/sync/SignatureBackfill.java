@@ -61,6 +61,12 @@ final class SignatureBackfill {
     if (!gap.isOpen() || context.getTimeMillis() < nextPassMillis || !pollWindow()) {
       return;
     }
+    if (!window.stream().allMatch(store::hasWholeBlock)) {
+      // Otherwise a lost block would take a busy holder's only answer in every pass.
+      nextWindowMillis = context.getTimeMillis() + SyncServer.BUSY_INTERVAL_MILLIS;
+    }
+    window.clear();
+    requestedCount = 0;
     if (context.getTimeMillis() < nextWindowMillis) {
       return;
     }
@@ -112,8 +118,6 @@ final class SignatureBackfill {
   }
 
   private void fillWindow() {
-    window.clear();
-    requestedCount = 0;
     Walk walk = walks.removeFirst();
     windowHolders = walk.holders;
     BlockId id = walk.id;

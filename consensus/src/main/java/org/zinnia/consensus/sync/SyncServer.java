@@ -36,7 +36,7 @@ public final class SyncServer {
   private static final int MAXIMUM_UNCOMMITTED_COUNT = 64;
 
   /** How often a replica that is busy with its votes serves one peer's request for whole blocks. */
-  private static final long BUSY_INTERVAL_MILLIS = 1_000;
+  static final long BUSY_INTERVAL_MILLIS = 1_000;
 
   private final ReplicaContext context;
   private final ChainStore store;
