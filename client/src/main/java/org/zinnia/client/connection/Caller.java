@@ -148,8 +148,18 @@ public final class Caller {
                 result.completeExceptionally(status.asRuntimeException());
               }
             });
-    call.start(sendsToken ? createHeaders(replica) : new Metadata());
-    call.sendLast(request);
+    Metadata headers = sendsToken ? createHeaders(replica) : new Metadata();
+    Runnable start =
+        () -> {
+          call.start(headers);
+          call.sendLast(request);
+        };
+    // The loop cancels a refused call, after which a message from another thread would throw.
+    if (loop.isCurrentThread()) {
+      start.run();
+    } else {
+      loop.execute(start);
+    }
     return result;
   }
 
