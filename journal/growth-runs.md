@@ -117,3 +117,9 @@ No single test machine holds the history, and each replica's index takes 17 GB o
 ## What are the figures after this work?
 
 The throughput rows, the forks and the upgrade each need 31 uplinks and about 150 cores.
+
+`a50392c6`. [Performance](../docs/performance.md) has the figures. The three runs of `growth.json` came in order on the same machines, while the withheld cores fell from 0.9 to 0.4, and the p99 fell with them.
+**No run had the 1.5 withheld cores of the collapse above, so its end is not shown.** A transfer still costs 8.3 to 8.9 µs: workers 3.2 to 3.4, the peer thread 1.4 to 1.5, and the core 1.2 to 1.4.
+At `15645419`, the worst bank of `growth-concentrated.json` had 852, 1,859 and 3,539 ms in three runs. At `1197c3ec`, five slow replicas took 25 s to catch up, and a feed was 18 s behind.
+
+Attempts that are left: the core thread, which limits a catch-up; the peer thread; certificates in gossip; sending the entries that both branches of a fork share as numbers; and the pauses with 200 million accounts.

@@ -424,3 +424,7 @@ A reviewer who wrote none of it read every change to a checker, a scenario or an
 The reviewer also read the staged upgrade, the vector recoder, the interleaved filters, the reserved key segment, the partial fetch and the account limit, and found no wrong answer.
 With two new seeds, the vector kernel agreed with the library on 156,075 signatures, about half of them corrupted. No fault was planted.
 A node that has missed a committee change still accepts the approval that it revokes, and switches if it has staged the release. The manual now says to unstage first.
+
+## The simulator's operator repeats evidence that got no answer (`1414da63`)
+
+A reader who did not write it found it as strict as before. The repeat follows only a missing answer, as `evidence submit` requires, and the invariant and its timeout are unchanged.
