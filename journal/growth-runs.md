@@ -123,3 +123,13 @@ The throughput rows, the forks and the upgrade each need 31 uplinks and about 15
 At `15645419`, the worst bank of `growth-concentrated.json` had 852, 1,859 and 3,539 ms in three runs. At `1197c3ec`, five slow replicas took 25 s to catch up, and a feed was 18 s behind.
 
 Attempts that are left: the core thread, which limits a catch-up; the peer thread; certificates in gossip; sending the entries that both branches of a fork share as numbers; and the pauses with 200 million accounts.
+
+### The fork of ten minutes
+
+`a50e8878`, on machines of 6 cores. The branches were stored after 25 to 27 s, and the winner was committed after 30 to 37 s. **The replay then took about 50 s,** so writes resumed after 86 s.
+In one replica's profile, 29% of the recovery threads' samples tested the index's filters, and the core thread's top frames were in the block index.
+
+Two findings have no confirmed cause:
+
+- Bank 0's feed lacked the blocks from height 3,741, although its cursor was higher. Its lag suggests that it began the winner's events about 10 s before the end. The recorder stores the height that the bank's own replica has confirmed, which may still be on the old branch. If so, this is lag and no omission, and the recorder should store `completeHeight`.
+- Two transfers of one gateway executed at height 14,490, and had no receipt about 30 s later. Their shard's last refusal was `EXPIRED`.
