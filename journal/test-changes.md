@@ -428,3 +428,8 @@ A node that has missed a committee change still accepts the approval that it rev
 ## The simulator's operator repeats evidence that got no answer (`1414da63`)
 
 A reader who did not write it found it as strict as before. The repeat follows only a missing answer, as `evidence submit` requires, and the invariant and its timeout are unchanged.
+
+## `PaymentRunTransferTest` waited for an impossible balance
+
+Its loop numbered bank 1's transfers from bank 0's count, and the expected balance follows from that number. The loop ran only if no checkpoint had passed the last batch yet, so the test failed only now and then.
+The numbers now start at 0, and the loop always runs. No assertion or timeout changed. Nobody else has reviewed this change.

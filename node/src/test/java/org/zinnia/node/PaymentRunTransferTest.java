@@ -54,11 +54,10 @@ class PaymentRunTransferTest {
         FileChainStore store = getStore(cluster, index);
         waitUntil("a run", () -> !store.getPaymentRuns().listRuns().isEmpty());
       }
-      for (long number = TRANSFER_COUNT;
-          cluster.getHost(0).getStatus().checkpointHeight() <= tipHeight;
-          number++) {
-        cluster.commitTransfer(1, number);
-      }
+      long paymentCount = 0;
+      do {
+        cluster.commitTransfer(1, paymentCount++);
+      } while (cluster.getHost(0).getStatus().checkpointHeight() <= tipHeight);
       PaymentRunStore.Descriptor run = getStore(cluster, 0).getPaymentRuns().listRuns().getLast();
       cluster.startNode(LATE_NODE, OPTIONS, dropBlocks(run.lastId().height()));
 

@@ -11,6 +11,7 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.zinnia.protocol.committee.Thresholds;
 import org.zinnia.simulator.world.Trace;
+import org.zinnia.testing.ExpectedFailure;
 
 class SeededRunTest {
   @ParameterizedTest(name = "{0} replicas, {1} malicious")
@@ -93,6 +94,12 @@ class SeededRunTest {
   void keepsEveryPromiseInARunThatOnceFailed(
       long seed, Integer replicaCount, Integer maliciousCount) {
     executePassingRun(seed, replicaCount, maliciousCount);
+  }
+
+  @Test
+  @ExpectedFailure("the books of bank 1 lack")
+  void completesAFeedWhoseOwnReplicaKeepsLosingItsQuorum() {
+    executePassingRun(407_784, 4, 2);
   }
 
   @Test
