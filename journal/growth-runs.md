@@ -133,3 +133,7 @@ Two findings have no confirmed cause:
 
 - Bank 0's feed lacked the blocks from height 3,741, although its cursor was higher. Its lag suggests that it began the winner's events about 10 s before the end. The recorder stores the height that the bank's own replica has confirmed, which may still be on the old branch. If so, this is lag and no omission, and the recorder should store `completeHeight`.
 - Two transfers of one gateway executed at height 14,490, and had no receipt about 30 s later. Their shard's last refusal was `EXPIRED`.
+
+## Where does the time go, and do the proofs of a large fork arrive?
+
+The profiles of a recovery and of 200 million accounts differ from those of four replicas, and no run has outlasted the replacement of 4.6 million receipts.
