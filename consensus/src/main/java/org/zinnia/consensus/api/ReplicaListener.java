@@ -5,6 +5,7 @@ import org.zinnia.ledger.signature.GatewayKeys;
 import org.zinnia.protocol.block.FullBlock;
 import org.zinnia.protocol.chain.Certificate;
 import org.zinnia.protocol.crypto.PublicKey;
+import org.zinnia.protocol.hash.Digest;
 import org.zinnia.protocol.hash.MerkleTree;
 
 /** Notifications from the core, on its thread. They must be quick and must not call the core. */
@@ -55,6 +56,12 @@ public interface ReplicaListener {
 
   /** Proposals have waited for {@code millis} more, summed over all of them. */
   default void onVotesDelayed(VoteDelayCause cause, long millis) {}
+
+  /** A block of the main chain reached {@code step} at {@code timeMillis} of the environment. */
+  default void onBlockStep(BlockStep step, long height, long timeMillis) {}
+
+  /** The host has submitted a batch, whose first group it admitted at {@code admissionMillis}. */
+  default void onBatchSent(Digest digest, long admissionMillis) {}
 
   /** This replica has begun to time out {@code view}. */
   default void onViewTimedOut(long view, int leader, TimeoutReason reason) {}

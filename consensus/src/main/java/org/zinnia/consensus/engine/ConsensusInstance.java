@@ -3,6 +3,7 @@ package org.zinnia.consensus.engine;
 import java.util.Map;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
+import org.zinnia.consensus.api.BlockStep;
 import org.zinnia.consensus.api.TimeoutReason;
 import org.zinnia.consensus.context.BoundedMap;
 import org.zinnia.consensus.context.Budget;
@@ -42,6 +43,7 @@ public final class ConsensusInstance {
   private final VotePool votes;
   private final Pacemaker pacemaker;
   private final LocalDelay localDelay;
+  private final StepReporter steps;
   private final Voter voter;
   private final Map<Statement, VerifiedCertificate> certificates =
       new BoundedMap<>(CERTIFICATE_CACHE_SIZE);
@@ -69,6 +71,7 @@ public final class ConsensusInstance {
     epoch = context.getEpoch();
     votes = new VotePool(context.getVerifier());
     localDelay = new LocalDelay(context, signer);
+    steps = new StepReporter(context, instance);
     pacemaker =
         new Pacemaker(
             context, chain, rules, new Candidacy(context, instance, chain, signer), localDelay);
@@ -79,6 +82,7 @@ public final class ConsensusInstance {
             signer,
             pacemaker,
             localDelay,
+            steps,
             votes,
             vote -> publishVote(vote, new OrderingMessage.VoteMessage(vote)));
     proposer = new Proposer(context, chain, pacemaker);
@@ -313,6 +317,7 @@ public final class ConsensusInstance {
     if (highestPrepare == null || highestPrepare.getRank().isBelow(prepared.getRank())) {
       highestPrepare = prepared.certificate();
     }
+    steps.reportStep(BlockStep.PREPARED, prepared.getRank().height());
     voter.addPrepareCertificate(prepared);
     if (prepared.statement().isLastInView()) {
       // The commit vote must be signed before the next view is entered.
@@ -356,6 +361,8 @@ public final class ConsensusInstance {
     if (block == null) {
       return false;
     }
+    steps.reportStep(BlockStep.SELECTED, block.header().height(), startMillis);
+    steps.reportExecution(block.header().height(), startMillis);
     localDelay.recordExecution(block, startMillis);
     if (signer
         .signPrepare(
@@ -375,6 +382,14 @@ public final class ConsensusInstance {
   private void publishVote(Vote vote, Message message) {
     if (!isStopped) {
       context.getPeers().broadcast(message);
+      Statement statement = vote.statement();
+      if (statement.kind().isBlockVote()) {
+        steps.reportStep(
+            statement.kind() == StatementKind.PREPARE
+                ? BlockStep.PREPARE_SENT
+                : BlockStep.COMMIT_SENT,
+            statement.getHeight());
+      }
       onVote(vote);
     }
   }

@@ -4,6 +4,7 @@ import java.util.NavigableMap;
 import java.util.TreeMap;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
+import org.zinnia.consensus.api.BlockStep;
 import org.zinnia.consensus.api.TimeoutReason;
 import org.zinnia.consensus.api.VoteDelayCause;
 import org.zinnia.consensus.context.CommitteeClock;
@@ -35,6 +36,7 @@ final class Voter {
   private final Signer signer;
   private final Pacemaker pacemaker;
   private final LocalDelay localDelay;
+  private final StepReporter steps;
   private final ProposalFetcher fetcher;
   private final Consumer<Vote> publishVote;
   private final ProposalQueue proposals = new ProposalQueue();
@@ -55,9 +57,11 @@ final class Voter {
       Signer signer,
       Pacemaker pacemaker,
       LocalDelay localDelay,
+      StepReporter steps,
       VotePool votes,
       Consumer<Vote> publishVote) {
     this.localDelay = localDelay;
+    this.steps = steps;
     fetcher = new ProposalFetcher(context, votes, this::isMissing);
     this.context = context;
     this.chain = chain;
@@ -86,6 +90,7 @@ final class Voter {
   }
 
   void addProposal(BlockId id, Block block, Peer sender) {
+    steps.reportStep(BlockStep.RECEIVED, id.height());
     reportDelay(delayCause);
     if (proposals.add(new QueuedProposal(id, block, sender))
         && block.header().view() <= pacemaker.getView()) {
@@ -159,7 +164,8 @@ final class Voter {
   private boolean tryVote(BlockId id, Block block) {
     BlockHeader header = block.header();
 
-    long startMillis = id.equals(verifyingId) ? verifyingSinceMillis : context.getTimeMillis();
+    long attemptMillis = context.getTimeMillis();
+    long startMillis = id.equals(verifyingId) ? verifyingSinceMillis : attemptMillis;
     reportDelay(delayCause);
     InstanceChain.Validity validity = chain.acceptProposal(id, block);
     reportDelay(VoteDelayCause.EXECUTION);
@@ -170,16 +176,19 @@ final class Voter {
           default -> null;
         };
     if (validity == InstanceChain.Validity.VERIFYING) {
+      steps.reportStep(BlockStep.AWAITING_CHECKS, id.height());
       verifyingId = id;
       verifyingSinceMillis = startMillis;
       return false;
     }
     if (validity == InstanceChain.Validity.PENDING) {
+      steps.reportStep(BlockStep.AWAITING_DATA, id.height());
       // The fetch may have run out of holders, or a batch may have expired since.
       prefetchProposal(block);
       return false;
     }
     if (validity != InstanceChain.Validity.OBSOLETE) {
+      steps.reportExecution(id.height(), attemptMillis);
       localDelay.recordExecution(block, startMillis);
       // No descendant can be earlier, so only a valid block ends a lag.
       if (header.view() == pacemaker.getView()

@@ -17,6 +17,7 @@ import org.zinnia.ledger.signature.GatewayKeys;
 import org.zinnia.node.config.NodeConfig;
 import org.zinnia.protocol.crypto.PublicKey;
 import org.zinnia.protocol.crypto.SigningKey;
+import org.zinnia.protocol.hash.Digest;
 import org.zinnia.transport.api.TransportStatus;
 
 /**
@@ -66,6 +67,9 @@ public interface ReplicaHost {
    * replica can be at a lower height than the discarded one.
    */
   void addListener(ReplicaListener listener);
+
+  /** Calls {@link ReplicaListener#onBatchSent} of the listeners. Core thread only. */
+  default void reportSentBatch(Digest digest, long admissionMillis) {}
 
   /** Returns the status as of the last change of state, or of at most 100 ms ago. */
   ReplicaStatus getStatus();

@@ -7,6 +7,7 @@ import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
+import org.zinnia.consensus.api.BlockStep;
 import org.zinnia.consensus.api.ChainHead;
 import org.zinnia.consensus.api.RecoveryStep;
 import org.zinnia.consensus.api.ReplicaListener;
@@ -20,6 +21,7 @@ import org.zinnia.ledger.signature.GatewayKeys;
 import org.zinnia.protocol.block.FullBlock;
 import org.zinnia.protocol.chain.Certificate;
 import org.zinnia.protocol.crypto.PublicKey;
+import org.zinnia.protocol.hash.Digest;
 import org.zinnia.protocol.hash.MerkleTree;
 
 /** Keeps the latest head and status for other threads, and passes each event to every listener. */
@@ -156,6 +158,16 @@ final class ReplicaEvents implements ReplicaListener {
   @Override
   public void onVotesDelayed(VoteDelayCause cause, long millis) {
     notifyListeners(listener -> listener.onVotesDelayed(cause, millis));
+  }
+
+  @Override
+  public void onBlockStep(BlockStep step, long height, long timeMillis) {
+    notifyListeners(listener -> listener.onBlockStep(step, height, timeMillis));
+  }
+
+  @Override
+  public void onBatchSent(Digest digest, long admissionMillis) {
+    notifyListeners(listener -> listener.onBatchSent(digest, admissionMillis));
   }
 
   @Override

@@ -30,6 +30,7 @@ import org.zinnia.protocol.crypto.KeyUnavailableException;
 import org.zinnia.protocol.crypto.PublicKey;
 import org.zinnia.protocol.crypto.SigningKey;
 import org.zinnia.protocol.epoch.EpochHistory;
+import org.zinnia.protocol.hash.Digest;
 import org.zinnia.storage.FileChainStore;
 import org.zinnia.storage.archive.ArchiveWaits;
 import org.zinnia.transport.api.TransportStatus;
@@ -139,6 +140,11 @@ public final class ReplicaRunner implements ReplicaHost {
   @Override
   public void addListener(ReplicaListener listener) {
     events.addListener(listener);
+  }
+
+  @Override
+  public void reportSentBatch(Digest digest, long admissionMillis) {
+    events.onBatchSent(digest, admissionMillis);
   }
 
   @Override

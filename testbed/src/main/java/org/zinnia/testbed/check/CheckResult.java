@@ -28,6 +28,7 @@ public record CheckResult(
     CatchUpFigures catchUp,
     List<Double> changePauseSeconds,
     Cost cost,
+    PhaseFigures phases,
     Reconciliation reconciliation,
     BankSet excludedReplicas,
     BankSet stoppedReplicas,

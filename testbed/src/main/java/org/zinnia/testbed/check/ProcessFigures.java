@@ -6,6 +6,7 @@ import java.util.List;
 import java.util.Set;
 import java.util.function.ToLongFunction;
 import java.util.stream.Collectors;
+import org.zinnia.testbed.record.JsonLines;
 import org.zinnia.testbed.record.UsageSample;
 import org.zinnia.testbed.record.UsageSample.ThreadGroupCpu;
 
@@ -14,7 +15,7 @@ public record ProcessFigures(int index, List<UsageSample> samples) {
   static ProcessFigures readFile(int index, Path file, RunWindow window) throws IOException {
     return new ProcessFigures(
         index,
-        UsageSample.readFile(file).stream()
+        JsonLines.readValues(file, UsageSample.class).stream()
             .filter(sample -> window.isMeasured(sample.timeMicros() - sample.durationMicros() / 2))
             .toList());
   }

@@ -130,6 +130,7 @@ public final class PromiseChecker {
         CatchUpFigures.computeFigures(input, window, timelines, divergence),
         seatChanges.listPauseSeconds(log.getResumeMicrosByEpoch()),
         cost.computeCost(log, honestTimelines),
+        PhaseFigures.computeFigures(input, window, log.getTransfers()),
         new CheckResult.Reconciliation(
             !receipts.listForkedEpochs().isEmpty(), receipts.getCount(Disposition.KEPT),
             receipts.getCount(Disposition.REPLAYED), receipts.getCount(Disposition.REVERTED)),

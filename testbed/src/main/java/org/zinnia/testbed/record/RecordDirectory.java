@@ -26,6 +26,10 @@ public record RecordDirectory(Path directory) {
     return directory.resolve("replica-" + replica + ".usage");
   }
 
+  public Path getTraceFile(int replica) {
+    return directory.resolve("replica-" + replica + ".trace");
+  }
+
   public StatusFile getStatusFile(int replica) {
     return new StatusFile(directory.resolve("replica-" + replica + ".status"));
   }

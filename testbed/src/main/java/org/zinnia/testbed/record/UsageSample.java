@@ -1,12 +1,6 @@
 package org.zinnia.testbed.record;
 
-import java.io.IOException;
-import java.nio.file.Files;
-import java.nio.file.Path;
-import java.nio.file.StandardOpenOption;
-import java.util.List;
 import java.util.Map;
-import tools.jackson.databind.json.JsonMapper;
 
 /**
  * What one process and its machine used in the {@code durationMicros} before {@code timeMicros}. A
@@ -31,23 +25,5 @@ public record UsageSample(
 
   public record ThreadGroupCpu(long totalMicros, long busiestThreadMicros) {
     public static final ThreadGroupCpu IDLE = new ThreadGroupCpu(0, 0);
-  }
-
-  /** Ignores a line that a killed process left incomplete. */
-  public static List<UsageSample> readFile(Path file) throws IOException {
-    return (Files.exists(file) ? Files.readAllLines(file) : List.<String>of())
-        .stream()
-            .filter(line -> line.endsWith(";"))
-            .map(line -> line.substring(0, line.length() - 1))
-            .map(json -> JsonMapper.shared().readValue(json, UsageSample.class))
-            .toList();
-  }
-
-  void appendTo(Path file) throws IOException {
-    Files.writeString(
-        file,
-        "\n" + JsonMapper.shared().writeValueAsString(this) + ";",
-        StandardOpenOption.CREATE,
-        StandardOpenOption.APPEND);
   }
 }

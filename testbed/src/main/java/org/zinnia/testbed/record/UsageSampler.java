@@ -8,6 +8,7 @@ import java.lang.management.ManagementFactory;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.Arrays;
+import java.util.List;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.LongSupplier;
 import javax.management.Notification;
@@ -54,7 +55,8 @@ public final class UsageSampler {
     for (Totals previous = readTotals(); ; ) {
       Thread.sleep(INTERVAL_MILLIS);
       Totals totals = readTotals();
-      new UsageSample(
+      UsageSample sample =
+          new UsageSample(
               totals.timeMicros,
               totals.timeMicros - previous.timeMicros,
               threads.measureGroups(),
@@ -63,8 +65,8 @@ public final class UsageSampler {
               totals.machineCpuMicros - previous.machineCpuMicros,
               totals.stealMicros - previous.stealMicros,
               totals.peerBytes - previous.peerBytes,
-              totals.uplinkBytes - previous.uplinkBytes)
-          .appendTo(file);
+              totals.uplinkBytes - previous.uplinkBytes);
+      JsonLines.appendValues(file, List.of(sample));
       previous = totals;
     }
   }

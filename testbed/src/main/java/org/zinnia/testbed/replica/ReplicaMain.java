@@ -122,6 +122,11 @@ public final class ReplicaMain implements NodeSupervisor.Program {
             () -> upgradeFlag | (adversary == null ? 0 : adversary.getAttackFlags()),
             cluster.getRecords().getStatusFile(replica));
     samplers.add(startThread("status-sampler", sampler::runForever));
+    BlockTracer tracer = new BlockTracer(cluster.readSpecification().shape());
+    node.getHost().addListener(tracer);
+    samplers.add(
+        startThread(
+            "block-tracer", () -> tracer.writeTraces(cluster.getRecords().getTraceFile(replica))));
     samplers.add(startThread("usage-sampler", () -> sampleUsage(network)));
     messageHandler =
         message -> {

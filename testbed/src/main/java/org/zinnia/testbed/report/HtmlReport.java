@@ -58,6 +58,7 @@ final class HtmlReport {
     List<String> lines = new ArrayList<>();
     TextReport.addFigures(lines, figures);
     UsageReport.addLines(lines, figures);
+    TimeReport.addLines(lines, figures);
     return escapeText(String.join("\n", lines));
   }
 

@@ -164,6 +164,7 @@ public final class JsonReport {
         .put("mean_group_size", roundFigure(cost.meanGroupSize()))
         .put("entries_per_transfer", roundFigure(cost.entriesPerTransfer()));
     UsageReport.addFigures(json, cost);
+    TimeReport.addFigures(json, result.phases());
   }
 
   private static void addRecovery(ObjectNode json, CheckResult result) {

@@ -32,6 +32,7 @@ public final class TextReport {
     JsonNode json = JsonReport.createJson(result);
     addFigures(lines, json);
     UsageReport.addLines(lines, json);
+    TimeReport.addLines(lines, json);
     if (json.path("phases").size() > 1) {
       json.path("phases").forEach(phase -> lines.add(formatPhase(phase)));
     }

@@ -5,14 +5,17 @@ import static org.assertj.core.api.Assertions.assertThat;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.EnumSet;
 import java.util.List;
 import java.util.stream.Stream;
+import org.assertj.core.data.Percentage;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.zinnia.consensus.api.BlockStep;
 import org.zinnia.consensus.api.ReplicaState;
 import org.zinnia.protocol.chain.BlockHeader;
 import org.zinnia.protocol.chain.BlockId;
@@ -82,6 +85,31 @@ class PromiseCheckerTest {
 
     assertThat(result.verdicts().getViolations())
         .anyMatch(violation -> violation.message().contains("the history lacks the block"));
+  }
+
+  @Test
+  void reportsThePhasesOfSampledTransfers() throws IOException {
+    var times =
+        Documents.parseJson(Files.readAllBytes(runDirectory.resolve("report.json")))
+            .path("time_ms");
+    double phaseSumMillis =
+        PhaseFigures.TRANSFER_PHASES.stream()
+            .mapToDouble(phase -> times.path("transfer").path(phase).path("mean").asDouble())
+            .sum();
+
+    assertThat(phaseSumMillis)
+        .isPositive()
+        .isCloseTo(times.at("/transfer/total/mean").asDouble(), Percentage.withPercentage(1));
+    assertThat(times.path("replicas").propertyNames()).containsExactlyInAnyOrder("0", "2");
+    assertThat(run.phases().blocks())
+        .isNotEmpty()
+        .flatMap(block -> block.tracesByReplica().values())
+        .anyMatch(
+            trace ->
+                trace
+                    .stepMicros()
+                    .keySet()
+                    .containsAll(EnumSet.range(BlockStep.EXECUTING, BlockStep.COMMITTED)));
   }
 
   @Test

@@ -1,0 +1,29 @@
+package org.zinnia.testbed.record;
+
+import java.util.List;
+import java.util.Map;
+import org.zinnia.consensus.api.BlockStep;
+
+/**
+ * When one replica first reached each step of a block that it committed.
+ *
+ * @param samples one random transfer of each of the replica's own batches in the block
+ */
+public record BlockTrace(long height, Map<BlockStep, Long> stepMicros, List<Sample> samples) {
+  /** {@code entryCount} is that of the transfer's batch, and so the sample's weight. */
+  public record Sample(
+      int gateway, long orderNumber, int entryCount, long admissionMicros, long batchMicros) {}
+
+  /** Returns the time of {@code step}, or of the earliest later step if that came first. */
+  public long getMicros(BlockStep step) {
+    return stepMicros.entrySet().stream()
+        .filter(reached -> reached.getKey().compareTo(step) >= 0)
+        .mapToLong(Map.Entry::getValue)
+        .min()
+        .orElseThrow();
+  }
+
+  public boolean hasStep(BlockStep step) {
+    return stepMicros.containsKey(step);
+  }
+}
