@@ -25,3 +25,13 @@ Those blocks date no entry, so they are no longer judged.
 ## What remains
 
 If a quorum dates a block in the future, time stands still until the clocks reach it or [the epoch ends](consensus-review.md). A block of version 0.1.0 sets no such bound.
+
+## The rules at an epoch's start
+
+The manual summarizes these rules of 0.4.0.
+
+An epoch's first block is earlier than its parent only if the parent is 20 s ahead of the clocks. The leader then takes the `f + 1`-th latest clock, and a voter waits unless the parent is 20 s after
+the `f + 1`-th earliest and the block at most 20 s before it. Once `f + 1` leaders have failed there, a voter also accepts any later time up to the parent's, so that clocks that disagree stop no commit.
+
+After a fall, the log passes some times twice. A search for such a time, as for a statement, takes the block that is nearest in time to its parent, and `f + 1` replicas must name it.
+So blocks that were dated in the future belong to the time at which that began.

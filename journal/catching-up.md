@@ -139,3 +139,19 @@ So the limit is probably its core thread, which runs only while its own virtual 
 | Take the blocks' age from the replica's clock | The simulator's clocks differ by up to an hour, and the age was negative. The newest certified block gives it. |
 
 The least rate is 512 KiB a second for each holder and bank, so full uplinks still give a replica about 0.4 of the chain. Beside less than 4 MiB a second of own batches, only the older limit applies.
+
+## The rules with their constants
+
+The manual summarizes these rules of 0.4.0.
+
+A replica that is slower than a quorum skips the signature checks and lookups of a block that a prepare or commit certificate covers. It assembles the block from the proposal and its batches, executes it by the
+recorded outcomes, and may sign `COMMIT`, but never `PREPARE`. If it holds half of a block, and at least 1,024 entries, it fetches only the missing batches. It fetches any other block whole, but waits until 5Δ after the proposal if it holds 4,096 entries and commits continue.
+
+| Committed blocks left to execute | What the replica does |
+|---|---|
+| Up to 64 | Votes, and fetches single batches. Over 8, it checks no batch. |
+| Over 64 | Casts no vote. It moves each new committed block from its pool to its log. |
+| Over 128, until 64 | Its heartbeats say that it is **far behind**. Origins send it no batches, so that its links carry only the blocks that it needs next. It fetches those from all seats that are neither far behind nor slow, about 32 full blocks ahead of their execution, and ignores acknowledgements. Afterwards its peers repeat their uncommitted batches and acknowledgements. |
+| Over `snapshot_sync_distance` | Takes a checkpoint's state. |
+
+A replica that leads, is slow, or has 2.5Δ of uncommitted blocks answers one request for whole blocks a second from each peer, and refuses the others. That ends after 5Δ without a commit, because the quorum may need that peer. A replica also refuses while its earlier answers need over Δ at the rate that its uplink leaves.

@@ -61,3 +61,19 @@ About one run in 14 of the default mix has 7 replicas and 4 malicious ones.
 
 A snapshot without a checkpoint certificate would bound a restart while finality is stalled. But finality stalls in every fork, and a rollback
 below the loaded snapshot starts again from the genesis. The limit is documented instead.
+
+## The rules in detail
+
+The manual summarizes these rules of 0.4.0.
+
+| What a past committee or one peer supplies | What a replica does with it |
+|---|---|
+| A prepare or commit certificate | Extracts proofs, and records its blocks as displaced. It fetches no block of a later epoch for it, and only within a budget, of which each bank that presents a receipt has its own part. |
+| A `CONFIRM` certificate of a displaced block | Marks that epoch's lists of changed payments as incomplete until a commit certificate covers the block. It sends one such certificate a second to all peers, outside its status, so that it vouches for no state root. |
+| A block | Stores it. Before a vote it validates every ancestor that no certificate of the current epoch covers. |
+| A checkpoint certificate or a manifest | Counts it only if it has computed that state root itself, or if `q` current seats gossip that checkpoint. It refuses stale reads for a higher one, unless its own block or state refutes it. If that has not happened within 2Δ, it computes that state again from its last checkpoint. |
+| A vote under this replica's retired key | Ignores it. Only a key that has a seat can reveal a clone. |
+| A proof | Keeps it. It removes only a seat that still has that key. |
+| A second decision for an epoch | Stops signing and writing, across restarts, and passes it on. If its trust anchor closes that epoch, it raises an alarm and continues. |
+
+So until an epoch has its own checkpoint, a replica with an empty disk that only `q - 1` other seats reach executes the whole log.

@@ -83,3 +83,29 @@ The standard network test on `heavy-loss` at 60,000 a second, one run unless sta
 
 The last row ran beside three other test clusters, so its rise is not isolated. We measured one machine only at the end, and found that its overload collapsed. [The causes](overload.md) were others. The suspects were the
 cost of emulating each packet, and timeouts that remove every leader once all processors are busy. Neither was tested.
+
+## The rules with their constants
+
+The manual summarizes these rules of 0.4.0.
+
+| Lane | Carries | Against loss |
+|---|---|---|
+| 0 control | Votes, proposals, heartbeats, requests and gossip. Only this lane is ordered. | A repeat in the next packet. From 0.7% of loss two, within 14 ms and after 30 to 47 ms. |
+| 1 required | Batches that a peer requested, and the content of a fork's branches | Parity |
+| 2 batch | New batches. Each names its predecessor, so that the leader restores their order. | Parity |
+| 3 bulk | Headers, blocks and state | Parity |
+
+- **Priority.** A lower lane is sent first, but bulk data keeps a tenth of the window. Queues are in the process, on TCP too. Limits has their sizes.
+- **Reliability.** Each lane is a sequence of numbered segments, which are retransmitted until they are acknowledged. Redundancy follows the measured loss.
+  It stops below 0.05% of loss, on an overloaded path, and in a lane with a backlog.
+- **Flow control.** A peer that is proven faulty, or above its message rate, is offered no window. On UDP it then sends no new segment.
+- **Congestion.** The window starts at 4 MB/s. It shrinks by 30% when a queue coincides with additional loss, when heavy loss lasts two round trips, or when pauses of the peer overflow its socket twice in 400 ms.
+  A single burst of loss changes neither the window nor the redundancy. A queue alone slows bulk data.
+  A faulty peer can hide congestion, so a queue on the links to half of the seats also limits each bank's rate in lanes 1 and 3.
+- **Pacing.** A link sends at most 40 MB/s. The data lanes of all links take turns at 1.5 times their recent mean rate, or at least 64 MB/s, so that votes do not wait behind the copies of a batch.
+  A peer's socket holds about 185 packets, so a peer that is paused for 75 ms at a time receives about 3 MB/s on each link.
+- **Path.** A connection starts on TCP, and moves to UDP when a full-size probe is acknowledged. It moves back after 1 s and a round trip without an acknowledgement,
+  when one segment is lost ten times, when retransmissions exceed three times the new segments, or when data waits for 1.5 s and three round trips while the link carries under 64 kB/s.
+  In the last three cases, it moves to UDP again only after the path has delivered 64 kB/s of probes for 1.5 s. That trial is due after 5 s, and 3 s after each failure. It ends early once it falls behind that rate.
+  A node starts at most two trials a second, and spaces failing ones so that they offer about 48 kB/s over all links. After a long limit, 30 links return within about a minute.
+  The first wait doubles, up to 160 s, each time that a path fails within a minute of passing. Segments keep their numbers, so no message is lost or duplicated.

@@ -81,3 +81,57 @@ bandwidth limit, had kept the leader. The status samples of the second run sugge
   anyway, and after a clean handover it adds the time of an acknowledgement for 1.5 s.
 
 Both causes were read from the trace, and the two changes were measured only together. The honest banks' p99 over all seven modes fell from 4,297 to 2,365 ms, in one run each, with other changes in between.
+
+## The rules with their constants
+
+The manual summarizes these rules of 0.4.0.
+
+### The unit
+
+One unit sets every timeout: **Δ** is the round trip to the nearest quorum, the least of three pings, but at least 300 ms. It doubles after `f + 1` leaders
+have failed or `n` have declined, up to 16 times its value. It halves after 10Δ under one leader with every wait below 2Δ. The `Timeouts` record lists each timeout with its reason.
+
+### Batches
+
+1. Every replica acknowledges each batch that came from its origin or has `f + 1` acknowledgements once it has checked the signatures, in a heartbeat to all within 40 ms, and holds it until
+   it commits or for 100Δ. With `q` acknowledgements a batch is **due**, and it is **owed** once `q` say that it came from its origin, or 5Δ after it became due.
+   If its origin's quota is full, a batch with `f + 1` is acknowledged
+   without being held, and fetched again once it is due. A batch of the latest 256 blocks is not acknowledged.
+2. A replica fetches a missing batch that is proposed or has `f + 1` acknowledgements, and a missing proposal of this or the previous view that has `f + 1` votes. It waits 20 ms, or twice as long as
+   the batches of most origins have recently been late. It then asks one near holder that has answered before, and otherwise three every 40 ms. Those answer after a random delay that grows with
+   the batch's size, so that the first copy can cancel the others. Under a backlog it always asks one.
+3. A batch *weighs* its entries plus 32. It *costs* 0.4 for each entry, 0.6 for each signature, and 32. An origin's *throughput* is the cost of its entries that committed in the last 5Δ and were not skipped, divided by that time.
+   The leader includes batches on receipt, by fair queueing of the origins' weight, while an origin's proposed but unprepared cost is below 8,192 or 1.5Δ of its throughput. It proposes every 50 ms, and at once after a full block or in a replay.
+4. Every voter may have to fetch a batch that is not due. So the `f` origins with the most such cost in uncommitted blocks have together at most what the
+   leader can serve to all in 2Δ, which is 4,000 at 31 seats. Δ of each origin's throughput is exempt, up to 16,000 in all. The leader takes only due batches of an origin for 5Δ after taking over, for 10 s after `f + 1` voters fetched one,
+   and while one is still not due after 2Δ. A relayed batch must be due too.
+   Each batch names its origin's previous one, which the leader takes first. It waits for that for at most Δ.
+5. Outside a replay, a block is invalid if it weighs more than 16,384 or repeats a batch of its 256 nearest ancestors in the epoch. After a restart from a snapshot,
+   a replica checks only the ancestors that it has executed, and proposes only due batches until it has executed 256.
+6. An origin is **heavy** while its uncommitted cost exceeds 1,024, plus twice the median origin's, plus 5Δ of its throughput. So only junk, a sudden rise or a long queue makes it heavy. All heavy origins share a cost of 16,384 in each `timeout_unit_ms`, which pays for checks and copies. A replica whose own batches are acknowledged late allows an eighth of that.
+   A check does not wait for that rate if the batch is proposed, has `f + 1` acknowledgements, or keeps the origin's checked cost below the level. One other batch is checked at least every 1.5 s.
+7. A hit in the payment index reads the disk, so each receiver adds 8 to the batch's cost in its own queues and in rule 6. Hits never make a block invalid.
+
+### Timeouts
+
+An origin's **wait** starts when its oldest uncommitted batch became owed, or when the leader took over. Other batches do not count, because a faulty origin can delay their spread.
+The wait never exceeds the time in which the origin's
+latest 8,192 of weight committed, so neither junk nor overload counts against the leader. In a replay the only wait is that of the oldest block that `q`
+seats have derived. When a replica reaches a quorum again, it waits for any commit under the present leader, because the broken connections have lost proposals and votes.
+A replica that is catching up has no waits, and none expires while it still has committed blocks to execute. A replica times out when:
+
+- a wait exceeds both 5Δ, and 3Δ plus the replica's own time: its last ten syncs, and executing up to `n` × 8,192 of weight;
+- the leader is silent for 1.5Δ, disconnected, ignored for invalid messages, proven faulty or declining, or proposed an invalid block;
+- the view is 10Δ past its 10 s, or the leader's block times have lagged for 10 s;
+- the leader's blocks have had no checkpoint for 5Δ plus 10 s, or plus twice `checkpoint_interval_ms` if that is longer, outside a replay;
+- the backoff has stayed raised for 50Δ under this leader, which could otherwise keep it so;
+- `f + 1` seats have timed out since this leader took over, in any of its views. The replica then votes for no last block.
+
+A replica that has timed out in view `v` does not vote for the last block of view `v + n` either, so a leader that was timed out cannot take the lead back.
+
+A replica declines to lead while it is stopping, catching up, without its payment index, unable to sign or in a disk sync that has taken Δ longer than its mean (at most 2Δ), and while it lacks UDP to a quorum although `q` seats have it.
+It declines while most seats are not slow, if it has been slow for 0.9 s: paused for over 60 ms at a time, or checking the batches of most origins later than a quorum.
+It also declines a view in which it proposed before a restart, and at the end of its view if most seats have measured a round trip to a quorum that is 20 ms shorter.
+
+In an epoch change no seat follows the timeouts of others, since any number of them may be faulty. There the wait starts when a seat holds sufficient reports and their branches.
+A timeout never unlocks a replica and is never evidence, so delay cannot look like guilt.

@@ -62,3 +62,26 @@ A recovery that needs an archived sequence file still waits while the store is u
 Queries and feeds still share their threads with reads of the store, and a peer can use up the 256 MiB that are fetched again while it is unavailable.
 
 The cluster test takes about 60 s on a loaded machine. SeaweedFS waits 15 s before it creates a volume, and signing and verifying 64 segments, the least that has a sequence file, take about 20 s. Its processes connect only to loopback addresses.
+
+## The rules with their constants
+
+The manual summarizes these rules of 0.4.0.
+
+- An object is a plain copy of a file. Its name is the file's name and a digest of its content, so replicas can share a prefix, and no object is
+  replaced, deleted or listed. The node needs only `PutObject`, `GetObject` and, with versions, `GetObjectVersion`.
+- A file is deleted after the whole object has been read back and its reference is durable. The reference has a digest of each 64 KiB, and every read is checked against it.
+- S3 gives the same refusal for a missing object and for a missing permission. So that answer, or a missing bucket, means a lost object only if the store supplies the node's `FORMAT` object.
+- The reference also names the version that was read back. If the newest version is a deletion or has other content, the node reads that one.
+- The segments from just before the older snapshot, and those without a table, stay local, so a start needs no object. While checkpoints are stalled, nothing new moves.
+- A recovery reads objects only if a report cites a branch that is as old as they are. Without the store, the node fetches those blocks from its peers, and asks them for what it needs of an archived sequence file.
+- Nothing moves to a store that supplies neither the oldest nor the newest non-empty segment that has moved. So copy the objects before you change the bucket or the prefix.
+  If a bucket has lost both, run `zinnia node scrub`. Moves continue once it has repaired one of the two, provided that `BUCKET` names that bucket. Otherwise the node logs the line to write there.
+  Repeat the scrub until it exits with 0. Each run fetches up to 256 MiB, and up to 256 MiB more after each move.
+- Headers, commits and the history tree stay in the tables. An old block costs one range read, and an old receipt a second if its sequence file has moved too.
+- No thread that a vote needs waits for the store: the block is unavailable to it until a background read has cached it. Six of the eight threads that read for peers may wait.
+  A query or feed waits on an extra thread, and four of one bank delay only that bank.
+- A call ends after 2 s plus 1 s for each MB, including two retries. After a call without an answer, reads fail at once for 1 s.
+  Backups and audits make up to six attempts for each call.
+
+Rebuilding a table reads its segments, so a start with a damaged table needs the store. A scrub rebuilds a sequence file whose object is lost or damaged.
+Its table stays until that rebuild is complete. If the rebuild fails or the node stops, the next scrub starts it again.

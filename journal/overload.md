@@ -70,3 +70,16 @@ So the figure that looked like a collapse is the capacity: at 300 ms and 3% loss
 | Each connection could hold 150 MB. | A shared pool would let faulty peers starve the others. **The bank that holds most is disconnected** above a total. | A correct bank is safe below an eleventh of the total. |
 
 The share of a real CUBIC flow was not measured again. A simulated Reno flow keeps over 92 of 100 Mbit/s beside a catch-up.
+
+## The rules with their constants
+
+The manual summarizes these rules of 0.4.0.
+
+- **Batches wait in the pool.** A replica reads every message at once, and checks signatures afterwards: those of a proposed block first, then equal shares for the origins. Batches that have waited 2Δ get a fifth.
+  It never checks a copy, or a batch that has committed meanwhile.
+- **Origins slow down.** A replica acknowledges a batch after its check. An origin limits its entries without a quorum's acknowledgement, so that this takes at most
+  the quorum's round trip, Δ and 80 ms. Further entries wait for up to 2 s, and are then refused with `OVERLOADED`.
+- **Uplinks keep some slack.** If most links have had a queue for 2Δ and one has a backlog, the origin lowers its rate to 90% of what it has delivered, and then raises it slowly. Meanwhile it waits Δ before it fetches a batch.
+- **A catch-up gets what batches leave.** When most links have a queue or overflow one, a replica halves the rate of the blocks that it serves.
+- **Gateways move.** A busy one spreads its entries over many replicas, and any gateway leaves a replica that is much slower than the others.
+- **Blocks and batches grow.** While acknowledgements take longer than Δ and 80 ms, blocks are that much further apart, up to 200 ms, and batches half as much.

@@ -67,3 +67,17 @@ The [protocol page](../docs/protocol.md#the-limit-on-abandoned-blocks) has the r
 The first 60 s fork at peak took 21.7 s to recover, 12 of them in a replay of 33 blocks that needs under 3 s of CPU. Replicas on the
 losing side were still rolling back when the proposals arrived. They then validated the whole queue in one step, and their votes left only at
 its end, after the 2 s timeout. Two views failed, and each undid and repeated the work. A voter now validates 16,384 entries for each step. The next run recovered in 18.5 s.
+
+## How abandoned blocks are kept
+
+The manual summarizes these rules of 0.4.0.
+
+A report cites the lock and at most 63 abandoned blocks.
+Each seat gossips their certificates, and every replica stores them and the blocks. After connecting, a replica asks each seat what it has stored for all seats, so a new disk gets the blocks of a seat that is down.
+A seat also signs the list of these blocks, so a faulty relay cannot crowd them out with others.
+A seat that stops right after a commit vote has not cited that block yet. So each seat also names the abandoned blocks that it has validated, and those that `f + 1` seats name, up to the highest 256. Every replica stores those too.
+Above 31 a replica also drops each block whose entries all have an id that the log has used, or are on the lock's branch with the same outcome.
+
+The list stays full only if its blocks have entries that never execute, such as late transfers. Faulty replicas can bring that about if they also control the delays for 64 views.
+A replica with 63 commit-votes a block only once a block of that view is prepared whose justify rank has reached it. By rule 3, `q` seats are then bound to it,
+so it is not abandoned while at most `f` are faulty. A commit that needs this vote takes one more block and one more round.

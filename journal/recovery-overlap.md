@@ -67,3 +67,19 @@ The target was missed; [the next round](recovery-cpu.md) starts here. In the las
 The signatures were whole on one replica after 55 s, and not yet on another. A ten-minute fork was not run: its replay has about 350 blocks, of which only 48 are derived before the decision.
 
 A run also showed an old fault: a replica that caught up through the replay answered reads at its old certificate's height without the stale mark. Reads now stay stale until a certificate covers the replay.
+
+## The rules with their constants
+
+The manual summarizes these rules of 0.4.0.
+
+From a freeze until the replay is committed, a replica fetches the blocks of the closing epoch *content-only*: the header, the justify certificate, and the content and outcome
+of each entry that was not skipped. That omits the signatures. The header's results root authenticates it, and it gives the same state, receipts, proofs and replay.
+The fetch starts with the certificate that caused the freeze, and uses the nearest holders at once. Its headers come in parallel ranges, each with a path to that block's history root. A slow or distant holder gets later blocks than a fast one, so that they arrive in order. A request that is Δ old and late by half of its holder's usual latency goes to a second holder too.
+
+Whole blocks replace these afterwards, at 131,072 entries a second, starting after twice the outage and at most 30 s, or at once for less than 1 MiB of content.
+
+While the reports and branches arrive, a replica predicts the decision. On a copy of the ledger, it executes that winner from the last checkpoint, looks the displaced entries up in the payment index below it, and derives the first
+replay blocks. It adopts the copy only if the epoch record has the same winner, displaced segments and attested height. The copy writes nothing, and nothing is signed for it.
+If the winner's ids do not fit in memory, the replay starts once the winner is committed.
+
+A node that commits over 15,000 entries a second rehearses these steps on its latest blocks, once an hour, so that they are compiled. It also makes the kernel back up to 8 GiB of its heap with memory.

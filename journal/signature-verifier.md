@@ -142,3 +142,20 @@ There a quarter of the workers' time still waited for entries, a third multiplie
   measured times, with results checked on every run, so it holds for any compilation delay.
 - Besides the tests, one fuzzer run compared 315,695 signatures with ACCP, about half of them
   corrupted, and found no difference.
+
+## Running the fuzzer and the benchmark
+
+The tests exercise the limb bounds, compare both kernels with ACCP, and include the vectors of [Project Wycheproof](https://github.com/C2SP/wycheproof) and [ed25519-speccheck](https://github.com/novifinancial/ed25519-speccheck).
+
+The benchmark must report 0.0 allocated bytes. The fuzzer takes a seed and a number of batches.
+
+```sh
+mvn -q -pl protocol test-compile dependency:build-classpath -Dmdep.outputFile=target/classpath
+run() {
+  "$JAVA_HOME/bin/java" --add-modules=jdk.incubator.vector --enable-native-access=ALL-UNNAMED \
+    -XX:+UseTransparentHugePages \
+    -cp "protocol/target/classes:protocol/target/test-classes:$(cat protocol/target/classpath)" "$@"
+}
+run org.zinnia.protocol.crypto.VerifierBenchmark LARGE 4000 20
+run org.zinnia.protocol.crypto.DifferentialFuzzer 1 1000
+```

@@ -145,3 +145,46 @@ The limit on fresh seats remains the rarest, so search for it with `--replicas 4
 
 At commit `dd1e3a89`, 53,000 seeds ran, of which 16,252 forked and 2,662 had 31 replicas. One failed. In seed 1040974 a hidden block held a transfer whose deadline was 5 ms after the block's time.
 No report had that block's commit certificate, so the replay skipped the transfer, as the ledger's rule says, and its receipt got a reversal proof. `SAVED_TRANSFER_IS_FOUND` and the guarantees lacked that case, and now have it.
+
+## The random faults in detail
+
+These are the faults and their frequencies in 0.4.0.
+
+| Part | Faults |
+|---|---|
+| Machine | Crash of one, some or all replicas, also during a sync; pause; clock skew. |
+| Disk | A crash keeps a random prefix of the unsynced writes. An empty or old disk, with or without the signer state. A committed or displaced block with a wrong checksum, a failing read or no index entry. A stalled sync. A payment index that is lost for up to 15 s, at any number of replicas. |
+| Network | Delay, jitter up to 1.5 s, loss up to 20%, reordering; partitions that are two-way, one-way or silent; votes and certificates of one kind held back from some replicas. |
+| Governance | Committee changes that re-key and readmit seats. In a quarter of the runs: up to five changes and two waivers in one epoch, during a fork or a partition, with fresh and continued seats of honest and malicious banks, and too many fresh seats. Replaced machines keep running. |
+| Admin entries | In half of the runs, one bank registers, limits, uses and revokes gateways and rotates its admin key, the others suspend it and change its credit limit, and an attacker copies entries to other replicas. Each committee change of such a run adds a bank or resets that key, after an attempt without the seat's consent. Some transfers have deadlines. |
+| Payments | In most runs, the gateways of one bank send groups of 1 to 256 transfers and cancels whose ids and references collide, some with a wrong horizon. An attacker copies sent and withheld groups to any replica at any time. |
+| Retention | In a third of the runs it is one hour and 2 to 256 entries, and all clocks skip ahead by up to an hour every few seconds. Any number of clocks can be up to 12 hours ahead, and up to a third of the honest count behind. |
+| Table of ids | If the seed is a multiple of 3, a ledger keeps only about 4 committed keys, so almost every batch needs the index. |
+| Reports | In half of the runs, malicious reports also cite the oldest abandoned blocks. |
+| Malicious replicas | The fork and misbehavior modes below; twins; an attacker that agrees with both sides of a partition in both consensus instances; an attacker that reads all honest state, completes chosen certificates at chosen replicas and proposes on old blocks; an attacker that chooses who gets each of its batches and acknowledgements. |
+
+Two more attackers choose what the honest replicas lose or believe. One holds every key of a closed epoch, and forges checkpoints, commits, votes, a second
+successor and a stored block with an unsigned transfer. The other forks with twins and then withholds every commit certificate, or shows them only to clients, or stops one side and
+moves a replica from it to the other, with or without its data.
+
+Some faults wait for the next phase of a recovery. A third of the recoveries are followed by more
+faults in the new epoch: a second fork if enough accomplices are left, and otherwise disks restored
+from the time of the fork.
+
+Otherwise disk loss is limited to the fault bound minus the malicious seats, because a replica without its
+data is faulty until it has caught up. An old signer state is restored only in runs without other
+faults, because it is safe only if an answering peer has seen a later vote.
+
+In half of the runs, programs use the real client library against the node's own query and feed code, and follow gateway.md.
+
+| Party | Does, at random |
+|---|---|
+| Payer, with three hosts and two gateways | Any host submits, repeats, changes or cancels any order, pays again under a new key, or repeats a reference. Hosts restart without state, and follow stored receipts. The admin revokes one gateway or makes it read-only. |
+| Feed consumer, one for each honest trading bank | Books the saved or the final feed. Crashes, and resumes from its cursor. |
+| Network | Breaks connections before a response, and moves a program to the other side of a fork. |
+| Malicious replicas | Stay silent, hide epochs, refuse falsely, withhold groups and receipts, send displaced receipts, forge receipts and horizons of a closed epoch, and misstate the fate of blocks. In a feed they stall, omit events and reversals, and overstate the final height. |
+
+In a fork the wrapped replica is an ordinary member of the first side. On the second side the
+adversary repeats the honest replicas' votes and gossip under its own key. Each view belongs to its
+leader's side and is timed out on the other. A fork starts with a stall of at least one second, in
+which the malicious replicas stop voting.

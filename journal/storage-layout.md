@@ -82,3 +82,63 @@ add a disk round trip to each vote. A checksum and write number in every sector 
 A rebuild skips a corrupt block in a sealed segment. If other damage makes that segment the open one, the next
 start takes the same block for the torn tail and drops everything written since. Review found this. Such a segment is now
 sealed at once; `keepsLaterWritesAfterRepairOfSegmentWithCorruptBlock` covers it.
+
+## Files and faults in detail
+
+The manual summarizes these rules of 0.4.0.
+
+| Path | Content | If it is lost |
+|---|---|---|
+| `FORMAT` | One line: `zinnia-data`, the format version, the chain id in hexadecimal. A start raises versions 1 to 3 to 4, and converts no other file. | The directory is refused. |
+| `log/NNNNNNNNNN.log` | Segments, sealed at 48 to 80 MiB (random at each start, so that replicas do not index at the same moment) or 2^20 committed entries. Only the highest is open. | Its blocks are unavailable until they are fetched again. A start logs missing ones, and refuses a missing oldest or unindexed segment. |
+| `log/FIRST-LAST.index` | A summary: the table of a damaged segment without kinds 5 and 8, saved by a scrub. A rebuild uses it in place of that segment's lost commits and documents. | Saved again by the next scrub. |
+| `index/FIRST-LAST.index` | An immutable table for a range of sealed segments. About 0.15% of the log. | Rebuilt from the log. |
+| `index/FIRST-LAST-PART.sequences` | Which height used each sequence number of an admin, or of a gateway before format version 4. Moved out of a table once it spans 64 segments. About 2.7% of such a log. | Its table is rebuilt from the log. |
+| `payments/FIRST-LAST-RANDOM.run` | The payment index of those heights. About 19 bytes for each key. | Fetched from peers, or rebuilt from the log. |
+| `payments/FIRST-LAST-RANDOM.filter` | What the node keeps in memory for a run of 65,536 keys or more. | Rebuilt from the run, at the start or by a scrub. |
+| `log/archived/`, `index/archived/` | A reference for each file in the object store. 0.025% of that file. | The same as a loss of that file. |
+| `snapshots/POSITION.snapshot` | The ledger at a certified checkpoint. The newest two are kept. | The replica starts from an older state. |
+| `snapshots/POSITION.changes` | How a later certified state differs from the previous saved one, for a state above 1 MB. Not in backups. | The start executes more blocks. |
+| `snapshots/restart.snapshot` | While no checkpoint is certified: the ledger at a committed block, for this replica's next start only. Saved at the same interval, and not in backups. | The start executes more blocks. |
+| `reserve` | Optional space to release when the disk is full. | Created at the next start. |
+| `reference-reserve` | 256 KiB, so that a start on a full disk can move a segment to the object store. | Created at the next start. |
+| `ARCHIVE` | One line: `zinnia-archive 1` and the archive directory in which a start has created the empty file `MOUNTED`. | Both are created at the next start. |
+| `BUCKET` | One line: `zinnia-archive 1` and the address of the object store that last supplied the log. UTF-8; a byte order mark and surrounding whitespace are ignored. | Written again at the next start or move, if the store supplies the log. |
+| `rebuild/` | Intermediate tables while one table is rebuilt. | Deleted at each start. |
+| `log/*.discarded-TIME` | Segments that a repair replaced. Never read; delete them after the investigation. | |
+
+Tables and snapshots are written after the log that they depend on is durable, through a temporary
+file, a rename and a directory sync. An offered snapshot is saved after about 500 MB of log, 4 million entries or 10
+minutes (each store picks a factor from 0.75 to 1.25), and always if there is none since the last reset.
+
+A state above 1 MB is saved four times as often, as its changes, so a start executes at most about 1.2 million entries. Its whole snapshot waits for 500 MB of log and four times its own length,
+or for 64 files of changes. Its restart snapshot waits for twice its length.
+
+| Fault | Result |
+|---|---|
+| Torn tail | Dropped at the next start. |
+| Corrupt block in a sealed segment | Unavailable from its first read, and fetched again. Its committed neighbors are checked too. |
+| Other corruption in the part of the log that has no table | The prefix before it is kept, later snapshots are deleted, and the location is logged and reported. Damage within the last sync cannot be told from a torn tail. |
+| Corrupt index page | Reads of that page fail while the table is rebuilt in the background. If consensus itself needs the page, or a segment of that table is damaged too and has no summary, the replica reloads and rebuilds that table and the later ones. |
+| Corrupt run of the payment index | Dropped at its first failed read. The index is incomplete until that range is replaced. |
+| Corrupt snapshot or file of changes | Deleted; the state before it is used. |
+| Unreadable sector (`EIO`), or a segment that is truncated, deleted or fails to open | The same as a wrong checksum. |
+| Unmounted archive | Its blocks are unavailable, and no segment moves there. At most 256 MiB of the blocks that are read meanwhile are fetched again. A start is refused once a segment has moved. |
+| Object store down, slow, refusing the credentials, or answering wrongly | Its blocks and sequence numbers are unavailable, and files stay local. Blocks are fetched again as above, and that limit renews whenever a file moves. The node starts and votes. |
+| No space for an index merge | The merge waits for the next sealed segment, and `storage_postponed_merges_total` rises. |
+| Full disk, failed write or failed sync | Every later write and sync fails until the store is reopened. Reads continue. No manual repair is needed. |
+
+A start rewrites the open segment, so it needs up to one segment of free space. With less than four
+segments free it moves the oldest to the archive, if there is one, and with less than two it releases
+the reserve. Nothing scans old segments in the background. `zinnia node scrub` reads every file and block: it has tables rebuilt, and snapshots and `FORMAT` replaced,
+seals a damaged or deleted open segment, and saves summaries. A lost segment becomes an empty file once its blocks are fetched again.
+A scrub fetches nothing for an archive that is only unavailable. Of a damaged object, only the blocks in wrong or missing chunks are fetched again, and a backup copies the intact chunks.
+
+The store lists every block whose read has failed, committed or displaced, and the replica fetches those
+again, whoever the reader was. A sequence number is absent only if the index covers every committed block.
+A peer's request is read in the background, and a failed read gives that peer an empty answer.
+
+A read of a content-only block returns its results with zero signatures. The document `signature-gap` has the lowest height that may have one.
+
+A snapshot resets the committed chain, but deletes nothing. When the backfill reaches a block of the
+replaced chain, one record joins that chain again, so only the missing blocks are fetched and indexed.

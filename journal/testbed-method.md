@@ -51,3 +51,42 @@ of which about 2 min 20 s went to starting 31 JVMs and their connections. The hi
 For 11 million synthetic transfers and 10 million accounts, the gateway records took 268 MiB and the
 exported entries 167 MiB. `check` took 33 s at a load average of 115, and has not been timed on an idle
 machine. It reads the records three times, and most samples were in those passes and their table lookups.
+
+## The emulation and the checks in detail
+
+The manual summarizes these rules of 0.4.0.
+
+- At a `fork` the malicious replicas stop voting, agree on the first view of the fork over their own links, and only then
+  separate the sides. That takes a few round trips, so a slow machine delays the fork but does not prevent it.
+- A packet between replicas takes half the profile's round trip, plus or minus the jitter, or is lost. Up to 12 datagrams that are sent together arrive with the last of them. A limited uplink queues 100 ms.
+  On TCP, a lost packet arrives one round trip later and halves the window. A partition drops packets, so messages arrive late if it ends before the connection times out.
+  A one-way partition discards messages instead. TLS handshakes are not delayed.
+- Gateway links have the profile's delays, and a loss adds one round trip. They have no window or bandwidth limit. A feed has only the cuts.
+
+| Check | Fails if |
+|---|---|
+| `saved_transfer_is_never_reverted` | A receipt's block holds another outcome, or is not in the history although it was final or at most `f` replicas were malicious; or, with at most 14 of 31 seats malicious, fresh or without their signer state, neither the winner nor a replay block has a displaced transfer. |
+| `reversal_has_proof` | A saved outcome changed, and its gateway verified no proof against more than `f` seats of the displaced block's epoch, all of them malicious; a gateway ends with only a displaced receipt; or, although checkpoints have resumed, a receipt of a closed epoch is neither final nor proven displaced. |
+| `exclusion_has_proof` | An honest replica's status, evidence or epoch records name an honest replica, or one without a valid proof. |
+| `conflict_refuses_writes` | No honest replica reported a fork; or one is writable in an epoch after a conflict in it or with proof against more than `f` members, or batched a transfer that was sent while it was frozen. |
+| `conflict_reads_are_stale` | A read during a conflict is not marked stale or not from the replica's certified checkpoint, is older than the checkpoint that all other replicas have, or differs from the replayed account at a checkpoint; or a read during a replay is not stale. |
+| `history_is_identical` | A running honest replica has a gap, another block id or epoch record, or lacks the last transfer. |
+| `ledger_is_correct` | An executed transfer was never sent, executed twice, or has another outcome than the replay; or a read has another balance. |
+| `order_has_one_result` | The final result of a repeat or a cancel differs from the history, or never comes; a submission fails with a conflict; or an honest replica's lookup misses an executed order. |
+| `feed_matches_history` | A bank's feed of saved or of final events, less its reversals, differs from the bank's applied transfers, by a count and a digest for each block; a feed ends without a block whose first receipt is over 2 s old; no block after an epoch change reached it within 2 s, although the load lasted 30 s more; or the final feed lacks a reversal. |
+| `refusals_are_retryable` | An honest replica's refusal is not retryable. |
+| `stall_is_visible` | An honest replica is `ACTIVE` after 15 s without a commit. |
+| `every_transfer_is_saved` | A transfer is pending after the drain. |
+| `honest_replicas_recover` | A running honest replica does not sign, accept writes and hold the whole history; one crashed; or a fork's culprits keep their seats. |
+| `audit_passes` | A running honest replica still lacks signatures; or, on one replica's data, `log verify` fails or skips a signature, or an incident's bundle cannot be exported or verified. |
+| `attacks_happened` | A fork gave the gateways no conflicting receipts or was of another mode, a hidden certificate was proven before `reveal`, or a misbehavior touched no message. |
+| `records_are_complete` | A shard of a load has no record file, or a replica has no status sample. |
+
+Replicas are compared by block id, and one replica's entries are replayed. Reads are sampled, 40 a
+second. The first gateway of each bank reads its feed of saved events. With events, one honest bank, and one on each side of a fork, also reads its final feed.
+The feeds of a malicious replica that keeps its seat, and of a stopped one, are not checked. Checks of a conflict allow 100 ms of clock error.
+
+The bounds apply to each epoch, with the machines that have its seats and the disks lost while it is open. Only where a recovery may miss a branch, a gateway may cancel a displaced rejection.
+If a whole side of a fork loses its data, `run` gives the banks that the status names fresh seats after the last event, as the runbook says. That side's feed of saved events must withdraw the lost branch and continue. Its final feed must have the reversals of every block that a replica has listed. The balances that this side served from the lost branch are not checked.
+Beyond the bound for finality, a final receipt is checked like a saved one. If that epoch has two successors, every honest replica must have stopped, and only the checks that need no common history remain:
+exclusions, culprits, refusals, the `stale` mark, gaps, and the outcomes of one replica's chain.

@@ -55,3 +55,31 @@ Without workers, the loop now defers its signature checks and its polls; [the ro
 ## Not tried
 
 - BBR on a real lossy link. Its periodic minimum-RTT probe shrinks the window to four packets, which may delay votes on a long path.
+
+## All threads of a node
+
+As of 0.4.0.
+
+| Thread | Count | Work |
+|---|---|---|
+| `zinnia-core` | 1 | `Replica`: messages, timers and execution. |
+| `zinnia-worker` | `worker_threads` | The signature checks and index lookups of batches, which wait in the core's `SignatureQueue`. With 0, the core does this. |
+| `zinnia-hash` | 2, or as many as workers | Share the results tree of a block with the core. A voter's tree is hashed from the proposed outcomes while the core executes. |
+| `zinnia-peer` | A quarter as many | Peer sockets, encryption and decoding. With 0, the core does this. |
+| `zinnia-sync` | 1 | Encodes the queued blocks and syncs the log, then the signer state, and then signs the waiting votes. One sync is outstanding, and the next covers all writes since. |
+| `zinnia-background` | 2 or more | State hashing, and the checks of fetched blocks. |
+| `zinnia-recovery` | 2 | Executes and indexes the branches of a fork while they arrive. |
+| `zinnia-gateway` | 1 | The client library's submit connections, batching, pending entries and receipts. |
+| `zinnia-gateway-admission` | Half as many as workers | Check the signatures of submitted groups, and look their ids up in the index. |
+| `zinnia-gateway-io` | 1 | Accepts gateway connections, and runs the gRPC server for all other calls. |
+| `zinnia-gateway-lookup`, `-archive`, `-query`, `-events` | 1, 1, 4, 2 to 8 | Receipts from disk and from the archive, reads, and event feeds. |
+| `storage-log`, `-table`, `-merge`, `-snapshot` | 1 each | Log writes, index tables, their merges, and snapshots. |
+| `storage-payment-table`, `-merge` | 3, 1 | Save the newest keys of the payment index; merge its runs, and fill its gaps from blocks. |
+| `storage-prefetch` | 2 | Reads blocks ahead of a rollback, a catch-up or a replay. |
+| `zinnia-maintenance` | 3 | Verifier tables, the warm-up for a recovery, free disk space and the console's samples. |
+| `zinnia-peer-read` | 8 | Reads of the disk and the archive for peers. |
+| `zinnia-archive` | 0 or 1 | Moves old files to the archive. |
+| `storage-archive-read` | Virtual | Reads from an object store for a thread that must not wait. |
+| `zinnia-operator-io`, `-operator` | 1, and 1 for each request | The operator API. |
+| `zinnia-log` | 1 | Writes the queued lines to standard error. |
+| `zinnia-timeline`, `-incident`, `-dial`, `-preload` | A few | Incident records, name resolution, and loading libraries at the start. |
