@@ -2,23 +2,56 @@ package org.zinnia.promises.check;
 
 import java.util.Locale;
 
-/** The checks. docs/promise-check.md names the promise behind each. */
+/** The checks, each with the promise that it tests. */
 public enum Promise {
+  /** Without a fork, a saved transfer keeps its block and outcome. */
   SAVED_IS_NOT_REVERTED,
+  /** A displaced receipt gets a proof against more than {@code f} seats. */
   REVERSAL_HAS_PROOF,
+  /** A recovery keeps, replays or reverts every saved transfer, and a failure stays one. */
   RECOVERY_FINDS_SAVED_TRANSFERS,
+  /** No honest replica is named or excluded. */
   NO_FALSE_BLAME,
+  /** In a conflict, a replica is not writable, and its reads are stale. */
   CONFLICT_IS_VISIBLE,
+  /** All honest replicas list the same transfers from the first block on. */
   HISTORY_IS_IDENTICAL,
+  /**
+   * A final result never changes, and every host gets the same one. A finally cancelled key is
+   * never paid.
+   */
   FINAL_IS_IN_HISTORY,
+  /** A key executes once, a reference is paid once, and nothing executes that was not submitted. */
   ORDER_IS_PAID_ONCE,
+  /** A result belongs to its request, other values give a conflict, and a cancel has a cause. */
   RESULT_MATCHES_REQUEST,
+  /**
+   * Outcomes follow the balances and paid references, and no transfer executes after its deadline.
+   */
   OUTCOME_FOLLOWS_RULES,
+  /** Only an order beyond the retention is too old. */
   TOO_OLD_ONLY_BEYOND_RETENTION,
+  /**
+   * A lookup finds what was saved before the call. {@code watchReceipt} never reports a paid key as
+   * dropped.
+   */
   LOOKUP_IS_CURRENT,
+  /**
+   * A balance is that of the history at its height, and includes every saved transfer unless it is
+   * stale or from a checkpoint.
+   */
   BALANCE_IS_CORRECT,
+  /**
+   * A feed, less its reversals, is exactly the bank's applied transfers, across restarts and
+   * failovers.
+   */
   FEED_EQUALS_HISTORY,
+  /** Refusals are retryable. */
   REFUSAL_IS_RETRYABLE,
+  /**
+   * Every order is decided, every replica recovers, and every feed catches up, each within three
+   * minutes. Nothing crashes, and errors and exit codes are the documented ones.
+   */
   RUN_COMPLETES;
 
   public String getName() {

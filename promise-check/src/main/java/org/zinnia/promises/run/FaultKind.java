@@ -4,19 +4,37 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Random;
 
-/** A fault of the replicas. docs/promise-check.md describes each. */
+/** A fault of the replicas. The option {@code --faults} takes the names in lowercase. */
 public enum FaultKind {
+  /** SIGKILL for some replicas. */
   KILL,
+  /** SIGKILL for all replicas. */
   KILL_ALL,
+  /** SIGTERM and a start. */
   RESTART,
+  /** SIGSTOP for up to 8 s. */
   PAUSE,
+  /** A partition in one or both directions. */
   PARTITION,
+  /** Slow disks and blocked UDP. */
   SLOW_DOWN,
+  /** An empty disk, with or without the signer state. */
   WIPE,
+  /** An old copy of the data. */
   RESTORE,
+  /**
+   * f replicas are silent, accuse others, withhold data or serve wrong data, while an honest one
+   * restarts.
+   */
   MISBEHAVE,
+  /** A bank gets a new machine and new keys, or the excluded banks are readmitted. */
   REPLACE,
+  /**
+   * More than f replicas sign two branches, with one library host on each. Honest replicas can
+   * crash during the recovery.
+   */
   FORK,
+  /** A staged upgrade, with crashes during the switch. */
   UPGRADE;
 
   /**

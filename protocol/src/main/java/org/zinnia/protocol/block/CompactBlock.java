@@ -15,6 +15,12 @@ import org.zinnia.protocol.entry.Group;
 /**
  * A block in the form in which a recovery transfers and stores it: as {@link ContentRows}, or with
  * its batches if the signatures are needed.
+ *
+ * <p>The encoding is a {@code Block}, a form byte, and a body as {@code bytes}. In form 0 the body
+ * is the list of batches. In form 1 it has one row for each outcome of the payload. Rows decode to
+ * batches of 8,192 entries with the header's epoch and zero signatures. That restores a replay
+ * block whole. A <i>content-only</i> block has no batch digests in its payload, and only the
+ * outcomes that are not skipped; its receiver checks {@code results_root}.
  */
 public final class CompactBlock implements Encodable {
   private static final int MAXIMUM_BODY_LENGTH =

@@ -13,7 +13,15 @@ import org.zinnia.protocol.entry.UnsignedBatchBuilder;
 
 /**
  * The content of entries, without epochs and signatures, in about 42 bytes for a transfer instead
- * of up to 146. docs/formats.md has the encoding. An instance is the position in one array of rows.
+ * of up to 146. An instance is the position in one array of rows.
+ *
+ * <p>A varint has 7 bits in each byte, lowest first. A transfer's row has these varints, and then
+ * the 16 bytes of the reference: 2 plus the zigzag difference of its gateway id from the previous
+ * row's (or 0), the 16 bytes of the id (without flag 32, the sequence number as a varint), the high
+ * and low 32 bits of the debit and of the credit account, and the amount. A deadline precedes them
+ * as two varints: 1, and its zigzag difference from the previous deadline (or 0). Any other row is
+ * a zero byte, the {@code gateway} and the {@code Item}; without flag 32, a zero byte and the 53
+ * bytes of its content.
  */
 final class ContentRows {
   /** A deadline with its tag, five varints of 32 bits, one of 64 bits, the id and the reference. */

@@ -15,7 +15,79 @@ import tools.jackson.databind.node.ArrayNode;
 import tools.jackson.databind.node.JsonNodeFactory;
 import tools.jackson.databind.node.ObjectNode;
 
-/** Builds report.json. */
+/**
+ * Builds report.json.
+ *
+ * <p>The keys are:
+ *
+ * <ul>
+ *   <li>{@code submitted_count}, {@code saved_count}, {@code pending_count}: Over the whole run. A
+ *       transfer that was rejected for lack of funds has a receipt, so it is saved.
+ *   <li>{@code saved_per_s}: First receipts between the end of the warm-up and the end of the load.
+ *   <li>{@code latency_ms}: {@code p50}, {@code p99}, {@code p999}, {@code max}, {@code worst_bank}
+ *       and {@code worst_bank_p99} of the saved transfers that were sent in that time. {@code
+ *       latency_ms_by_bank} has each bank's.
+ *   <li>{@code interactive_latency_ms}, {@code bulk_completion_s}: As {@code latency_ms} without
+ *       bulk files, and the longest time until one was saved.
+ *   <li>{@code feed_lag_ms}, {@code feed_lag_ms_by_bank}: From a block's first receipt at any
+ *       gateway until a feed of saved events delivers it.
+ *   <li>{@code mean_group_size}, {@code entries_per_transfer}: The entries under one signature, and
+ *       the committed entries for each executed one.
+ *   <li>{@code uplink_mbit_s}: The highest mean of an honest replica: what its machine sent if it
+ *       has no other replica, and otherwise what it sent to its peers.
+ *   <li>{@code replica_usage}, {@code load_usage}: The mean, the highest and each process's: cores
+ *       by thread group, with the busiest thread; GC pauses; and the cores that its machine used
+ *       and that the host withheld. {@code records/*.usage} has each second's.
+ *   <li>{@code final_latency_ms}, {@code non_final_count}: As {@code latency_ms}, up to a verified
+ *       final receipt, and how many of those transfers had none when the load ended.
+ *   <li>{@code honest_latency_ms}, {@code faulty_latency_ms}: {@code latency_ms} for the gateways
+ *       of the banks whose replica never misbehaves, and for the others.
+ *   <li>{@code phases}: For each phase: the rate, the longest stall, the cost, its {@code leaders},
+ *       and to 1% the latencies of the transfers that were sent in it.
+ *   <li>{@code longest_stall_s}: The longest time after the warm-up with a pending transfer and no
+ *       receipt for a new highest block.
+ *   <li>{@code end_stall_s}: How long that state had lasted when the load ended, if no later block
+ *       was saved. Otherwise 0.
+ *   <li>{@code cpu_us_per_transfer}, {@code replica_cpu_cores}: The mean process CPU of an honest
+ *       replica. {@code load_cpu_*} is that of all load generators.
+ *   <li>{@code max_rss_bytes}: The highest resident size of an honest replica. 0 except on Linux.
+ *   <li>{@code evidence_bytes_per_hour}: One replica's block headers, certificates and proofs.
+ *   <li>{@code conflicting_receipts_observed}, {@code excluded}: Whether gateways held receipts of
+ *       two branches, and the banks that lost their seat, readmitted or not.
+ *   <li>{@code kept_count}, {@code replayed_count}, {@code reverted_count}: The transfers for which
+ *       a gateway held a receipt of a displaced block.
+ *   <li>{@code detection_s}, {@code recovery_s}, {@code backlog_cleared_s}: From {@code heal}, or
+ *       {@code reveal}, until every running honest replica refuses writes; until a new transfer is
+ *       saved; and until no pending transfer is older than 2 s. Null without a fork.
+ *   <li>{@code receipts_replaced_s}, {@code feeds_current_s}: From the same event until the last
+ *       displaced receipt has its successor; and until every recorded feed has its reversals, and
+ *       those of saved events are at most 2 s behind.
+ *   <li>{@code replica_finality_report_s}, {@code gateway_finality_report_s}: From the first
+ *       receipt of either branch of a fork until every honest replica, and every gateway, has
+ *       reported delayed finality.
+ *   <li>{@code finality_resumed_s}: From the first new receipt after the recovery to the first
+ *       final one.
+ *   <li>{@code feed_current_s_by_bank}: {@code feeds_current_s} for each bank.
+ *   <li>{@code longest_wait_s}: The longest time to a receipt of the transfers sent from that event
+ *       on. Null if one is pending.
+ *   <li>{@code signatures_backfilled_s}: From that event until no running honest replica lacks
+ *       signatures.
+ *   <li>{@code detected_early}: Whether an honest replica froze before that event, which makes
+ *       those times too short.
+ *   <li>{@code committee_change_pauses_s}, {@code committee_size}: For each committee change, from
+ *       the first honest replica's freeze to the first new receipt of the next epoch; and the seats
+ *       at the end.
+ *   <li>{@code resync_bytes}: The most that one honest replica fetched from that event on, or in
+ *       the whole run.
+ *   <li>{@code divergent_bytes}, {@code displaced_block_count}: The size of all branches above the
+ *       fork, with each transfer as if signed alone, and the blocks on the losing ones.
+ *   <li>{@code restart_s}, {@code backfill_s}: The longest time from a {@code start} event until
+ *       the replica votes, and until it also holds the whole history. {@code restart_s_by_event}
+ *       has each event's.
+ *   <li>{@code violations}, {@code checks}: The first ten violations of each check, and how many
+ *       cases each check covered.
+ * </ul>
+ */
 public final class JsonReport {
   private static final int FORMAT_VERSION = 1;
   static final String METHOD =

@@ -1,6 +1,6 @@
 package org.zinnia.transport.stream;
 
-/** The type codes of the frames in a packet. docs/network.md has their formats. */
+/** The type codes of the frames in a packet. The package comment has their formats. */
 public final class Frames {
   /** With the packet number, the tag and IPv6, a datagram of this size fits an MTU of 1,420. */
   public static final int BASE_PACKET_LENGTH = 1348;

@@ -16,7 +16,8 @@ import org.junit.jupiter.api.Test;
 
 class PacketProtectionTest {
   /**
-   * The expected datagram is computed from docs/network.md, with HMAC in place of the JDK's HKDF.
+   * The expected datagram is computed from the package comment, with HMAC in place of the JDK's
+   * HKDF.
    */
   @Test
   void encryptsEachRangeOfPacketNumbersUnderItsOwnKey() throws GeneralSecurityException {
