@@ -44,6 +44,11 @@ import tools.jackson.databind.node.ObjectNode;
  *       of the banks whose replica never misbehaves, and for the others.
  *   <li>{@code phases}: For each phase: the rate, the longest stall, the cost, its {@code leaders},
  *       and to 1% the latencies of the transfers that were sent in it.
+ *   <li>{@code time_ms}: {@code transfer} has the phases of one random transfer of each batch, with
+ *       each phase's mean in the slowest 1% as {@code tail_mean}. {@code voter} has a block's
+ *       waits, execution and syncs at a replica, and {@code replicas} has both for each one. {@code
+ *       block} has when half, 90% ({@code most}) and the last of the replicas reached a step.
+ *       {@code records/*.trace} has each block's times.
  *   <li>{@code longest_stall_s}: The longest time after the warm-up with a pending transfer and no
  *       receipt for a new highest block.
  *   <li>{@code end_stall_s}: How long that state had lasted when the load ended, if no later block
