@@ -26,6 +26,19 @@ The test build differs only in its version number, so no test checks that duty f
 
 An approval outlives a recovery, because a recovery can finish on one side of a partition while the other side has switched. Only a committee change revokes it. It is checked against the receiver's current admin keys, so retired keys cannot stop a node.
 
+## A missed revocation
+
+At first a node switched on the approval alone. One that had been down during the revoking committee change switched when a faulty peer replayed the approval, and no other node then spoke its version.
+Now it stops signing at once, but switches only when a quorum of seats claims to hold the approval, or `f + 1` claim to have switched. The claims are the gossip and the refused dials that existed, so no format changed.
+
+| Option | Why not, or why |
+|---|---|
+| `f + 1` holders | Two late nodes and `f` faulty ones reach that. |
+| A quorum of holders alone | After a fork, a late node's old committee has no quorum left, and the switched nodes cannot send it the epoch record. During a fork the correct seats are no quorum either, so proven culprits count as holders. |
+| No claim while a committee change is pending | It would close the remaining race, between the decision and its adoption. But if half hold the approval and sign nothing, and half withhold their claim, neither finishes. |
+
+A revocation thus holds once a quorum has begun the next epoch. The pause grows by the one-way delay to a quorum; that was not measured. Seeds 1 to 120 of `StagedUpgradeTest` pass.
+
 ## The processes
 
 systemd and a container end a service with its first process. A shell as the supervisor would have changed what a signal to the node's process id does. `exec` would lose the warm JVM.

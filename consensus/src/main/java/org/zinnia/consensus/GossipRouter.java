@@ -74,7 +74,7 @@ final class GossipRouter {
       case GossipMessage.CommitteeChangeMessage(CommitteeChange change) ->
           runInEpoch(change.epoch(), () -> parts.governance.addChange(change));
       case GossipMessage.UpgradeMessage(UpgradeApproval approval) ->
-          parts.upgrades.addApproval(approval);
+          parts.upgrades.onPeerApproval(peer.getKey(), approval, /* hasSwitched= */ false);
       case GossipMessage.ReleasesMessage(NodeReleases releases) ->
           parts.upgrades.onReleases(peer, releases);
       case GossipMessage.WaiverMessage(Waiver waiver) ->

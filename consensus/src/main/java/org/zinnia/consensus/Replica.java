@@ -291,6 +291,12 @@ public final class Replica {
     epochs.applyPendingChanges();
   }
 
+  /** The same for the approval with which a peer of a higher protocol version refused a dial. */
+  public void onPeerUpgraded(PublicKey peer, UpgradeApproval approval) {
+    parts.upgrades.onPeerApproval(peer, approval, /* hasSwitched= */ true);
+    epochs.applyPendingChanges();
+  }
+
   /** Tells present and future peers the running release and {@code staged}. */
   public void announceReleases(@Nullable Release staged) {
     parts.upgrades.announceReleases(staged);

@@ -110,8 +110,9 @@ final class ReplicaParts {
             changes::reportHeadChange);
     snapshotFetcher = new SnapshotFetcher(context, fetcher, this::installSnapshot);
     governance = new Governance(context, changes::reportRuleChange);
-    upgrades = new UpgradeTracker(context, setup.release(), signer, changes::reportRuleChange);
     proofs = new ProofPool(context, this::isMemberKey, changes::reportRuleChange);
+    upgrades =
+        new UpgradeTracker(context, setup.release(), signer, proofs, changes::reportRuleChange);
     detector = new ForkDetector(context, committer, fetcher, proofs, changes::reportConflict);
     finalizer =
         new Finalizer(

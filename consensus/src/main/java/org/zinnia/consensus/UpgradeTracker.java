@@ -2,6 +2,7 @@ package org.zinnia.consensus;
 
 import java.util.HashMap;
 import java.util.Map;
+import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 import org.zinnia.consensus.api.ReplicaState;
 import org.zinnia.consensus.api.StoredDocument;
@@ -9,6 +10,7 @@ import org.zinnia.consensus.api.UpgradeStatus;
 import org.zinnia.consensus.context.IntervalTimer;
 import org.zinnia.consensus.context.Peer;
 import org.zinnia.consensus.context.ReplicaContext;
+import org.zinnia.consensus.evidence.ProofPool;
 import org.zinnia.consensus.message.GossipMessage;
 import org.zinnia.consensus.signer.Signer;
 import org.zinnia.protocol.crypto.PublicKey;
@@ -18,8 +20,9 @@ import org.zinnia.protocol.release.UpgradeApproval;
 
 /**
  * Spreads the approval of an upgrade, and the releases that nodes run and have staged. A replica
- * signs nothing while it holds an approval above its own protocol version. Its host then restarts
- * it with the staged release, on the same signer state.
+ * signs nothing while it holds an approval above its own protocol version. Once the {@link
+ * UpgradeClaims} confirm it, the host restarts it with the staged release, on the same signer
+ * state.
  */
 final class UpgradeTracker {
   private static final StoredDocument<UpgradeApproval> APPROVAL_DOCUMENT =
@@ -27,6 +30,7 @@ final class UpgradeTracker {
 
   private final ReplicaContext context;
   private final Signer signer;
+  private final ProofPool proofs;
   private final Runnable onApprovalChanged;
   private final IntervalTimer repeatTimer;
   private final Map<PublicKey, NodeReleases> peerReleases = new HashMap<>();
@@ -34,9 +38,15 @@ final class UpgradeTracker {
   private boolean isAnnounced;
   private @Nullable UpgradeApproval approval;
   private @Nullable UpgradeApproval durableApproval;
+  private UpgradeClaims claims = UpgradeClaims.NONE;
 
   UpgradeTracker(
-      ReplicaContext context, Release release, Signer signer, Runnable onApprovalChanged) {
+      ReplicaContext context,
+      Release release,
+      Signer signer,
+      ProofPool proofs,
+      Runnable onApprovalChanged) {
+    this.proofs = proofs;
     this.context = context;
     this.signer = signer;
     this.onApprovalChanged = onApprovalChanged;
@@ -71,6 +81,7 @@ final class UpgradeTracker {
     }
     added.verify(context.getHistory());
     approval = added;
+    claims = UpgradeClaims.NONE;
     APPROVAL_DOCUMENT.saveValue(context.getStore(), added);
     context.getPeers().broadcast(new GossipMessage.UpgradeMessage(added));
     onApprovalChanged.run();
@@ -82,6 +93,24 @@ final class UpgradeTracker {
             publishStatus();
           }
         });
+  }
+
+  /**
+   * Adds the approval that a peer holds, and counts its claim.
+   *
+   * @param hasSwitched whether the peer runs a higher protocol version, which no revocation undoes
+   */
+  void onPeerApproval(PublicKey peer, UpgradeApproval claimed, boolean hasSwitched) {
+    addApproval(claimed);
+    if (approval != null
+        && claimed.protocolVersion() == approval.protocolVersion()
+        && (hasSwitched || !claimed.isRevoked(context.getHistory()))) {
+      boolean wasConfirmed = isConfirmed();
+      claims = claims.addClaim(context.getPeers().getBank(peer), hasSwitched);
+      if (isConfirmed() != wasConfirmed) {
+        publishStatus();
+      }
+    }
   }
 
   void announceReleases(@Nullable Release staged) {
@@ -98,6 +127,9 @@ final class UpgradeTracker {
   void onPeerConnected(Peer peer) {
     if (isAnnounced) {
       context.getPeers().send(peer, new GossipMessage.ReleasesMessage(ownReleases));
+    }
+    if (approval != null && isPending()) {
+      context.getPeers().send(peer, new GossipMessage.UpgradeMessage(approval));
     }
   }
 
@@ -123,10 +155,24 @@ final class UpgradeTracker {
         diagnosis.state() == ReplicaState.ACTIVE ? ReplicaState.NO_QUORUM : diagnosis.state(),
         "Not signing: the consortium has approved protocol version %d, and this node runs release %s. Nobody is accused."
             .formatted(version, ownReleases.running()),
-        ownReleases.isReadyFor(version)
-            ? "None. The node is switching to its staged release."
-            : "Install a release of protocol version %d, and run `zinnia node stage DIRECTORY`. The node then switches and catches up."
-                .formatted(version));
+        describeNextAction(version));
+  }
+
+  private String describeNextAction(int version) {
+    if (!ownReleases.isReadyFor(version)) {
+      return "Install a release of protocol version %d, and run `zinnia node stage DIRECTORY`. The node then switches and catches up."
+          .formatted(version);
+    }
+    return isConfirmed()
+        ? "None. The node is switching to its staged release."
+        : "Check the connections to the peers. The node switches once a quorum of seats confirms that the approval is not revoked.";
+  }
+
+  private boolean isConfirmed() {
+    return isPending()
+        && claims
+            .addClaim(context.getPeers().getOwnBank(), /* hasSwitched= */ false)
+            .isSufficient(context.getCommittee(), proofs.getProvenSeats());
   }
 
   private int getRunningVersion() {
@@ -134,8 +180,10 @@ final class UpgradeTracker {
   }
 
   private void publishStatus() {
+    boolean maySwitch = isConfirmed() && Objects.equals(approval, durableApproval);
     context
         .getListener()
-        .onUpgradeStatus(new UpgradeStatus(ownReleases, Map.copyOf(peerReleases), durableApproval));
+        .onUpgradeStatus(
+            new UpgradeStatus(ownReleases, Map.copyOf(peerReleases), durableApproval, maySwitch));
   }
 }

@@ -153,6 +153,34 @@ class StagedUpgradeTest {
         .allMatch(host -> host.getReplica().getStatus().isSigning());
   }
 
+  /** Seats 0 and 1 are faulty. Seat 6 is down during the change, and then cut off. */
+  @Test
+  void keepsItsReleaseIfFaultySeatsReplayAnApprovalWhoseRevocationItHasMissed() {
+    startCluster();
+    Cluster cluster = simulation.getCluster();
+    UpgradeApproval approval = driver.signApproval(ALL_BANKS);
+    Host lateHost = simulation.getHost(6);
+    lateHost.crashReplica();
+    simulation.getGovernanceDriver().submitChange(0, List.of());
+    simulation.runUntil(() -> simulation.getStatus(0).epoch() == 1, TIMEOUT_MILLIS);
+    simulation.runUntilCommitted(3);
+    simulation
+        .getNetwork()
+        .partitionHosts(cluster.getHosts(BankSet.of(0, 1, 2, 3, 4, 5)), List.of(lateHost), false);
+    lateHost.startReplica();
+
+    cluster
+        .getHosts(BankSet.of(0, 1))
+        .forEach(peer -> UpgradeDriver.refuseDial(lateHost, peer, approval));
+    simulation.runFor(10_000);
+
+    assertThat(lateHost.getRelease()).isEqualTo(Release.CURRENT);
+    assertThat(simulation.getStatus(6).reason()).contains("approved protocol version");
+    simulation.healNetwork();
+    simulation.runUntilCommitted(10);
+    assertThat(simulation.getStatus(6).isSigning()).isTrue();
+  }
+
   private void startCluster() {
     simulation = Clusters.startCluster(new ClusterOptions(1, 7, BankSet.EMPTY));
     driver = new UpgradeDriver(simulation);

@@ -28,7 +28,7 @@ final class UpgradeDriver {
   private final Map<Host, Long> stagingMillis = new HashMap<>();
   private UpgradeApproval approval;
 
-  /** A malicious host never stops signing, and speaks both versions. */
+  /** A malicious host never stops signing, speaks both versions, and claims to have switched. */
   UpgradeDriver(Simulation simulation) {
     cluster = simulation.getCluster();
     random = cluster.getRandom();
@@ -76,13 +76,12 @@ final class UpgradeDriver {
   }
 
   private void pollHost(Host host) {
-    if (host.getUpgradeStatus().findPendingVersion() == null) {
+    if (host.getUpgradeStatus().findConfirmedVersion() == null) {
       Host peer = RandomChoices.selectElement(random, cluster.getHosts());
       if (peer.isResponsive()
           && peer.getRelease().equals(NEXT)
-          && !cluster.getNetwork().isCut(peer, host)
-          && peer.getUpgradeStatus().approval() != null) {
-        deliverApproval(host, peer.getUpgradeStatus().approval());
+          && !cluster.getNetwork().isCut(peer, host)) {
+        refuseDial(host, peer, peer.isMalicious() ? approval : peer.getUpgradeStatus().approval());
       }
     } else if (cluster.getScheduler().getTimeMillis() >= stagingMillis.getOrDefault(host, 0L)) {
       // A power loss, which one time in four precedes the record of the active release.
@@ -93,6 +92,13 @@ final class UpgradeDriver {
       }
       host.startReplica();
       host.pauseReplica(random.nextInt(1_500));
+    }
+  }
+
+  /** Answers a dial of {@code host} as {@code peer} does if it runs the next release. */
+  static void refuseDial(Host host, Host peer, UpgradeApproval served) {
+    if (served != null && isValid(served, host.getReplica().getHead().history())) {
+      host.callReplica(replica -> replica.onPeerUpgraded(peer.getTransportKey(), served));
     }
   }
 

@@ -128,7 +128,12 @@ public final class PeerTable {
 
   /** Returns this machine's seat, or -1. */
   public int getOwnBank() {
-    return banksByKey.getOrDefault(ownKey, -1);
+    return getBank(ownKey);
+  }
+
+  /** Returns the seat of the machine with the transport key {@code key}, or -1. */
+  public int getBank(PublicKey key) {
+    return banksByKey.getOrDefault(key, -1);
   }
 
   /**

@@ -185,7 +185,7 @@ public final class PeerLink implements TransportListener<Message>, PeerAccess, R
     runner.handleEvent(
         replica -> {
           try {
-            replica.submitUpgrade(approval);
+            replica.onPeerUpgraded(peer, approval);
           } catch (InvalidDataException exception) {
             UPGRADE_LOG
                 .atWarn()

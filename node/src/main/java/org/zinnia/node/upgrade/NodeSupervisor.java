@@ -88,7 +88,7 @@ public final class NodeSupervisor implements AutoCloseable {
 
               @Override
               public void onUpgradeStatus(UpgradeStatus status) {
-                if (!isSignalled && status.findPendingVersion() != null) {
+                if (!isSignalled && status.findConfirmedVersion() != null) {
                   isSignalled = true;
                   approvalSignal.release();
                 }
@@ -147,8 +147,8 @@ public final class NodeSupervisor implements AutoCloseable {
     if (!Objects.equals(readyRelease, status.own().staged())) {
       var _ = running.getHost().runOnCore(replica -> replica.announceReleases(readyRelease));
     }
-    Integer pendingVersion = status.findPendingVersion();
-    if (ready != null && Objects.equals(pendingVersion, ready.release().protocolVersion())) {
+    Integer confirmedVersion = status.findConfirmedVersion();
+    if (ready != null && Objects.equals(confirmedVersion, ready.release().protocolVersion())) {
       files.writeActive(ready);
       LOG.atInfo().addKeyValue("release", ready.release()).log("stopping for the approved upgrade");
       node = null;
@@ -156,11 +156,11 @@ public final class NodeSupervisor implements AutoCloseable {
       startSuccessor(ready, standby.takeProcess());
       return;
     }
-    if (pendingVersion != null) {
+    if (status.findPendingVersion() != null) {
       standby.endWarmUp();
     }
-    if (!Objects.equals(pendingVersion, files.readApprovedVersion())) {
-      files.writeApprovedVersion(pendingVersion);
+    if (!Objects.equals(confirmedVersion, files.readApprovedVersion())) {
+      files.writeApprovedVersion(confirmedVersion);
     }
     // Not at the start, which must succeed on a full disk.
     InstalledRelease active = files.readActive();
