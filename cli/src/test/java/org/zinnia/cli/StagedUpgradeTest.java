@@ -84,7 +84,10 @@ class StagedUpgradeTest {
     banks.assertError(
         3, "proposal create upgrade --output @up.json" + GENESIS, "no common protocol version");
 
-    writeLauncher("broken", "exit 7");
+    writeLauncher("broken", "printf 'WARNING: Using incubator modules\\nno heap\\n' >&2; exit 7");
+    assertThat(CommandRun.execute(directory, "node stage @broken" + CONFIG).errorOutput())
+        .contains("no heap")
+        .doesNotContain("incubator");
     banks.assertError(
         1, "node stage @broken" + CONFIG, "cannot start: its process exited with code 7");
     assertThat(startNode("next", "seat").waitFor()).isEqualTo(2);

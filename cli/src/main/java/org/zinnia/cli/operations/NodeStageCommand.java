@@ -87,7 +87,7 @@ final class NodeStageCommand extends BaseCommand {
     printProgress("Testing " + realDirectory + " with this configuration and a temporary chain.");
     List<String> command =
         new NodeProgram(config, node.file, false).createChildCommand(realDirectory);
-    try (ChildProcess child = ChildProcess.launchProcess(command)) {
+    try (ChildProcess child = ChildProcess.launchForCheck(command, this::printProgress)) {
       return child.requestCheck().get(timeoutSeconds, TimeUnit.SECONDS);
     } catch (ExecutionException exception) {
       throw createRefusal(Objects.requireNonNull(exception.getCause()).getMessage());

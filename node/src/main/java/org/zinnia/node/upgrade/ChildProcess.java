@@ -7,6 +7,7 @@ import java.nio.charset.StandardCharsets;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
+import java.util.function.Consumer;
 import org.zinnia.protocol.codec.InvalidDataException;
 import org.zinnia.protocol.document.Documents;
 import org.zinnia.protocol.document.RecordMapper;
@@ -35,18 +36,34 @@ public final class ChildProcess implements AutoCloseable {
 
   private static final long EXIT_TIMEOUT_SECONDS = 5;
 
+  /** The JVM of every node prints this, and has no option against it. */
+  private static final String INCUBATOR_WARNING_PREFIX = "WARNING: Using incubator modules";
+
   private final Process process;
+  private final Consumer<String> output;
   private final CompletableFuture<Release> readiness = new CompletableFuture<>();
 
-  private ChildProcess(Process process) {
+  private ChildProcess(Process process, Consumer<String> output) {
     this.process = process;
+    this.output = output;
   }
 
   /** The child shares this process's environment, working directory and standard error. */
-  public static ChildProcess launchProcess(List<String> command) throws IOException {
-    ChildProcess child =
-        new ChildProcess(
-            new ProcessBuilder(command).redirectError(ProcessBuilder.Redirect.INHERIT).start());
+  static ChildProcess launchProcess(List<String> command) throws IOException {
+    return startChild(
+        new ProcessBuilder(command).redirectError(ProcessBuilder.Redirect.INHERIT),
+        System.err::println);
+  }
+
+  /** For a child that is only checked. {@code output} gets what it prints until it is ready. */
+  public static ChildProcess launchForCheck(List<String> command, Consumer<String> output)
+      throws IOException {
+    return startChild(new ProcessBuilder(command).redirectErrorStream(true), output);
+  }
+
+  private static ChildProcess startChild(ProcessBuilder builder, Consumer<String> output)
+      throws IOException {
+    ChildProcess child = new ChildProcess(builder.start(), output);
     Thread.ofPlatform().name("zinnia-child-output").daemon().start(child::readOutput);
     return child;
   }
@@ -98,13 +115,13 @@ public final class ChildProcess implements AutoCloseable {
   }
 
   private void readOutput() {
-    try (BufferedReader output = process.inputReader(StandardCharsets.UTF_8)) {
-      for (String line = output.readLine(); line != null; line = output.readLine()) {
+    try (BufferedReader reader = process.inputReader(StandardCharsets.UTF_8)) {
+      for (String line = reader.readLine(); line != null; line = reader.readLine()) {
         if (line.startsWith(READY_PREFIX)) {
           byte[] json = line.substring(READY_PREFIX.length()).getBytes(StandardCharsets.UTF_8);
           readiness.complete(RecordMapper.fromJson(Documents.parseJson(json), Release.class));
-        } else if (!readiness.isDone()) {
-          System.err.println(line);
+        } else if (!readiness.isDone() && !line.startsWith(INCUBATOR_WARNING_PREFIX)) {
+          output.accept(line);
         }
       }
       throw new IOException("its process exited with code " + process.onExit().join().exitValue());
