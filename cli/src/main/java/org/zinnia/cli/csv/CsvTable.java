@@ -233,9 +233,10 @@ public record CsvTable(
         cells.stream().map(name -> name.toLowerCase(Locale.ROOT).replace(' ', '_')).toList();
     InvalidDataException.require(
         header.containsAll(requiredColumns),
-        "the header is %s; expected the columns %s in the first row, separated by commas, semicolons, tabs or the --delimiter",
+        "the header is %s; expected the columns %s in the first row, separated by %s",
         cells,
-        requiredColumns);
+        requiredColumns,
+        statedDelimiter == null ? "commas, semicolons or tabs" : "\"" + statedDelimiter + "\"");
     for (String name : header) {
       InvalidDataException.require(
           name.isEmpty() || requiredColumns.contains(name) || optionalColumns.contains(name),
