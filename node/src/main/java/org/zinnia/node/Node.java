@@ -44,7 +44,7 @@ public final class Node implements AutoCloseable {
   private static final long TABLE_ENLARGEMENT_DELAY_MILLIS = 200;
 
   private static final long HANDOVER_TIMEOUT_NANOS = 1_000_000_000;
-  private static final long DRAIN_TIMEOUT_NANOS = 3_000_000_000L;
+  private static final int DRAIN_TIMEOUT_UNIT_COUNT = 10;
   private static final long HANDOVER_POLL_NANOS = 10_000_000;
   private static final Logger LOG = LoggerFactory.getLogger(Node.class);
 
@@ -148,7 +148,10 @@ public final class Node implements AutoCloseable {
 
   /** Keeps serving until the gateways have moved, so that no transfer waits for a failover. */
   private void waitForGateways(GatewayServer gateway) {
-    long deadlineNanos = System.nanoTime() + DRAIN_TIMEOUT_NANOS;
+    long deadlineNanos =
+        System.nanoTime()
+            + TimeUnit.MILLISECONDS.toNanos(
+                DRAIN_TIMEOUT_UNIT_COUNT * runner.getConfig().replica().timeoutUnitMillis());
     while (System.nanoTime() < deadlineNanos
         && runner.getStatus().isWritable()
         && !gateway.isIdle()) {
