@@ -55,6 +55,7 @@ public final class FixedKeyVerifier implements SignatureVerifier {
   private final Supplier<SignatureBatch> batchSource;
   private final ConcurrentMap<PublicKey, Integer> tableAddresses = new ConcurrentHashMap<>();
   private final int tableBytes;
+  private boolean isEnlargementTested;
 
   /** Marks the addresses that keys have cached. A new one makes them read the map again. */
   private volatile int cacheId = CACHE_ID_COUNT.incrementAndGet();
@@ -131,8 +132,18 @@ public final class FixedKeyVerifier implements SignatureVerifier {
    * keys fit in {@code maximumBytes}.
    *
    * @return the number of new tables
+   * @throws IllegalStateException if the self-test of such a table disagrees with the library
    */
   public synchronized int enlargeTables(int maximumCount, long maximumBytes) {
+    // Not at the creation, where it would delay the start of every command.
+    if (!isEnlargementTested) {
+      new SelfTest(TableSize.SMALL, batchSource).enlargeTable().run();
+      isEnlargementTested = true;
+    }
+    return enlargeTablesUntested(maximumCount, maximumBytes);
+  }
+
+  synchronized int enlargeTablesUntested(int maximumCount, long maximumBytes) {
     long maximumKeyCount =
         Math.min(
             maximumBytes / (tableBytes + ENLARGED_COMB.getTableBytes()),

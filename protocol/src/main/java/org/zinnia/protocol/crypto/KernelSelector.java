@@ -113,6 +113,7 @@ final class KernelSelector {
       scalarNanos = Math.min(scalarNanos, scalarTest.run());
       winningRounds = measureFastestRun(vectorTest) < scalarNanos ? winningRounds + 1 : 0;
       if (winningRounds == REQUIRED_WINNING_ROUNDS) {
+        vectorTest.enlargeTable().run();
         return true;
       }
       // On a host with few cores, the compiler threads need the processor more than this one.

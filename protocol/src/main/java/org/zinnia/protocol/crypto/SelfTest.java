@@ -40,6 +40,12 @@ final class SelfTest {
         SIGNATURE_COUNT, keys, messages, MESSAGE_LENGTH, signatures, expectedResults);
   }
 
+  /** Makes the following runs use an enlarged table. */
+  SelfTest enlargeTable() {
+    verifier.enlargeTablesUntested(1, Long.MAX_VALUE);
+    return this;
+  }
+
   /** Returns the elapsed nanoseconds, or throws {@link IllegalStateException} on a mismatch. */
   long run() {
     boolean[] results = new boolean[SIGNATURE_COUNT];

@@ -22,6 +22,7 @@ import org.zinnia.protocol.crypto.curve.Field;
 import org.zinnia.protocol.crypto.curve.ReferenceCurve.AffinePoint;
 import org.zinnia.protocol.crypto.curve.Scalars;
 import org.zinnia.protocol.crypto.fixedkey.Kernel;
+import org.zinnia.protocol.crypto.fixedkey.ScalarKernel;
 import org.zinnia.protocol.crypto.fixedkey.SignatureBatch;
 import org.zinnia.protocol.crypto.fixedkey.SignatureGroup;
 import org.zinnia.protocol.crypto.fixedkey.TableStore;
@@ -201,6 +202,36 @@ class FixedKeyVerifierTest {
     var selfTest = new SelfTest(TableSize.LARGE, () -> new SignatureBatch(faultyKernel));
 
     assertThatIllegalStateException().isThrownBy(selfTest::run).withMessageContaining("self-test");
+  }
+
+  @Test
+  void enlargesNoTableIfTheKernelFailsOnlyWithEnlargedOnes() {
+    var kernel = new ScalarKernel();
+    var faultyKernel =
+        new Kernel() {
+          @Override
+          public int getGroupSize() {
+            return kernel.getGroupSize();
+          }
+
+          @Override
+          public void computePoints(TableStore tables, SignatureGroup group) {
+            // The store of the ordinary tables has room for one key.
+            if (tables.getKeyCapacity() == 1) {
+              kernel.computePoints(tables, group);
+            }
+          }
+
+          @Override
+          public boolean encodePoints(int count, long[] encodings) {
+            return kernel.encodePoints(count, encodings);
+          }
+        };
+    var verifier = new FixedKeyVerifier(TableSize.LARGE, 1, () -> new SignatureBatch(faultyKernel));
+
+    assertThatIllegalStateException()
+        .isThrownBy(() -> verifier.enlargeTables(1, Long.MAX_VALUE))
+        .withMessageContaining("self-test");
   }
 
   private static List<SignatureVerifier> createRegisteredVerifiers(PublicKey key) {
