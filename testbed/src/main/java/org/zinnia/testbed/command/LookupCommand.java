@@ -4,6 +4,8 @@ import java.io.IOException;
 import java.util.List;
 import java.util.Locale;
 import java.util.concurrent.ThreadLocalRandom;
+import java.util.concurrent.locks.LockSupport;
+import java.util.function.Supplier;
 import java.util.random.RandomGenerator;
 import java.util.stream.IntStream;
 import org.HdrHistogram.Histogram;
@@ -14,7 +16,9 @@ import org.zinnia.cli.base.ExitCodes;
 import org.zinnia.client.ClientRuntime;
 import org.zinnia.client.Credentials;
 import org.zinnia.client.QueryClient;
+import org.zinnia.client.UnavailableException;
 import org.zinnia.client.grpc.WireCodec;
+import org.zinnia.protocol.entry.EntryId;
 import org.zinnia.protocol.entry.Horizon;
 import org.zinnia.testbed.layout.ClusterDirectory;
 import org.zinnia.testbed.layout.ClusterSpecification;
@@ -38,6 +42,9 @@ public final class LookupCommand extends BaseCommand {
   /** A key above the horizon stays for at least a minute. */
   private static final int LOOKUPS_PER_HORIZON_READ = 100;
 
+  private static final int MAXIMUM_ATTEMPT_COUNT = 10;
+  private static final long RETRY_DELAY_NANOS = 500_000_000;
+
   @Mixin private ClusterOption clusterOption;
 
   @Option(names = "--count", paramLabel = "COUNT", description = "The measured lookups.")
@@ -60,6 +67,8 @@ public final class LookupCommand extends BaseCommand {
       paramLabel = "COUNT",
       description = "Only this many of each gateway's last transfers. Default: all.")
   private @Nullable Long recentCount;
+
+  private int retryCount;
 
   private record Reader(int gateway, QueryClient client) {}
 
@@ -123,16 +132,17 @@ public final class LookupCommand extends BaseCommand {
     for (int index = 0; index < count; index++) {
       Reader reader = readers.get(index % readers.size());
       if (index % LOOKUPS_PER_HORIZON_READ == 0) {
-        long expiredPairCount = shape.countHistoryPairs(readHorizonHeight(reader.client, shape));
+        long expiredPairCount =
+            shape.countHistoryPairs(callWithRetries(() -> readHorizonHeight(reader.client, shape)));
         firstNumber = 2 * Math.ceilDiv(expiredPairCount, shape.gatewayCount());
       }
       long number =
           random.nextLong(
               recentCount == null ? firstNumber : Math.max(firstNumber, orderCount - recentCount),
               orderCount);
+      EntryId id = new Order(reader.gateway, number).computeId();
       long startNanos = System.nanoTime();
-      if (reader.client.findPayment(new Order(reader.gateway, number).computeId()).receipt()
-          == null) {
+      if (callWithRetries(() -> reader.client.findPayment(id)).receipt() == null) {
         throw new CommandException(
             ExitCodes.INVALID,
             "transfer %d of gateway %d has no receipt at its bank's replica"
@@ -143,6 +153,22 @@ public final class LookupCommand extends BaseCommand {
     return latencies;
   }
 
+  /** The latency of a lookup includes its failed attempts. */
+  private <T> T callWithRetries(Supplier<T> request) {
+    for (int attempt = 1; ; attempt++) {
+      try {
+        return request.get();
+      } catch (UnavailableException exception) {
+        if (attempt == MAXIMUM_ATTEMPT_COUNT) {
+          throw exception;
+        }
+        retryCount++;
+        printProgress("Retrying: " + exception.getMessage());
+        LockSupport.parkNanos(RETRY_DELAY_NANOS);
+      }
+    }
+  }
+
   private void printLatencies(Histogram latencies) {
     double p50Millis = (double) latencies.getValueAtPercentile(50) / 1e3;
     double p99Millis = (double) latencies.getValueAtPercentile(99) / 1e3;
@@ -150,6 +176,7 @@ public final class LookupCommand extends BaseCommand {
     printResult(
         createObject()
             .put("lookup_count", lookupCount)
+            .put("retry_count", retryCount)
             .set(
                 "latency_ms",
                 createObject()
@@ -158,10 +185,11 @@ public final class LookupCommand extends BaseCommand {
                     .put("max", maximumMillis)),
         String.format(
             Locale.ROOT,
-            "%,d verified receipts; p50 %.1f ms, p99 %.1f ms, max %.1f ms",
+            "%,d verified receipts; p50 %.1f ms, p99 %.1f ms, max %.1f ms; %,d retries",
             lookupCount,
             p50Millis,
             p99Millis,
-            maximumMillis));
+            maximumMillis,
+            retryCount));
   }
 }
