@@ -43,6 +43,10 @@ record AttackCheck(
           checkResponse(
               fork.mode() == ForkMode.HIDDEN_CERTIFICATE ? findRevealEpoch(epoch, events) : epoch);
           checkMode(fork, epoch, events);
+          checkAttack(
+              fork,
+              !isFrozenWhileSeparated(timed, epoch, events),
+              "an honest replica froze before the sides were joined");
         }
       } else if (timed.event() instanceof Event.Stage stage
           && events.stream().anyMatch(other -> other.event() instanceof Event.Upgrade)) {
@@ -129,6 +133,38 @@ record AttackCheck(
                           !isProvenBefore(window.toMicros(reveal)),
                           "a proof existed before the reveal"));
     }
+  }
+
+  /**
+   * The sides are separated until the next event that can show one of them the other's branch, or
+   * that closes the epoch.
+   */
+  private boolean isFrozenWhileSeparated(
+      Scenario.TimedEvent fork, int epoch, List<Scenario.TimedEvent> events) {
+    long endMicros =
+        events.stream()
+            .filter(
+                timed -> timed.atSeconds() >= fork.atSeconds() && mayEndSeparation(timed.event()))
+            .mapToLong(window::toMicros)
+            .min()
+            .orElse(window.finishMicros());
+    return streamSamples(input.getHonestReplicas())
+        .anyMatch(
+            sample ->
+                sample.epoch() == epoch && sample.isFrozen() && sample.timeMicros() < endMicros);
+  }
+
+  private static boolean mayEndSeparation(Event event) {
+    return switch (event) {
+      case Event.Heal _,
+          Event.Reveal _,
+          Event.Partition _,
+          Event.Misbehave _,
+          Event.ChangeSeats _ ->
+          true;
+      case Event.ProcessFault fault -> fault.action() == Event.ProcessAction.START;
+      default -> false;
+    };
   }
 
   private boolean isProvenBefore(long timeMicros) {

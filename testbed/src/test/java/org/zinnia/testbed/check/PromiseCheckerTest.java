@@ -31,6 +31,7 @@ import org.zinnia.testbed.record.TrafficRecord;
 import org.zinnia.testbed.report.JsonReport;
 import org.zinnia.testbed.run.ProgressPrinter;
 import org.zinnia.testbed.run.ScenarioRunner;
+import org.zinnia.testbed.scenario.Event;
 import org.zinnia.testbed.scenario.Scenario;
 import org.zinnia.testbed.scenario.ScenarioParser;
 
@@ -430,6 +431,23 @@ class PromiseCheckerTest {
         2, sample -> RecordEditor.changeSample(sample, sample.state(), false, sample.members(), 0));
     assertViolation(
         Promise.HONEST_REPLICAS_RECOVER, "replica 2 ends with state=ACTIVE, signing=false");
+  }
+
+  /** The same records, for a scenario that heals later. */
+  @Test
+  void findsAForkThatWasDetectedBeforeItsHeal() throws IOException {
+    Scenario scenario = run.input().scenario();
+    Scenario late =
+        scenario.withEvents(
+            List.of(
+                scenario.events().getFirst(), new Scenario.TimedEvent(1_000, new Event.Heal())));
+
+    var result =
+        PromiseChecker.checkRun(
+            new CheckInput(late.shape(), run.input().genesisHistory(), late, editor.records()));
+
+    assertThat(result.verdicts().getViolations())
+        .anyMatch(violation -> violation.message().contains("froze before the sides were joined"));
   }
 
   @Test
