@@ -17,6 +17,7 @@ class LostBranchRunTest {
     var events =
         """
         {"at_s": 1, "action": "fork", "mode": "same-view", "malicious": [1, 3, 5], "sides": [[0, 2], [4, 6]]},
+        {"at_s": 6.5, "action": "await-fork"},
         {"at_s": 7, "action": "wipe", "replicas": [4, 6], "keep_signer_state": true},
         {"at_s": 7, "action": "kill", "replicas": [1, 3, 5]},
         {"at_s": 7, "action": "heal"},

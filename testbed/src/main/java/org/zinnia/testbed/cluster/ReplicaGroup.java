@@ -16,6 +16,7 @@ import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentSkipListMap;
 import java.util.concurrent.locks.LockSupport;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 import org.zinnia.consensus.api.ReplicaState;
 import org.zinnia.node.config.NodeConfig;
@@ -36,7 +37,8 @@ import org.zinnia.testbed.wan.NetworkState;
  * One thread applies events; any thread may read the status.
  */
 public final class ReplicaGroup implements Closeable {
-  private static final long SIGNING_TIMEOUT_MICROS = 90_000_000;
+  private static final long WAIT_TIMEOUT_MICROS = 90_000_000;
+  private static final int FORK_BLOCK_COUNT = 4;
 
   private final NavigableMap<Integer, ReplicaProcess> processes = new ConcurrentSkipListMap<>();
   private final ReplicaLauncher launcher;
@@ -82,6 +84,10 @@ public final class ReplicaGroup implements Closeable {
     }
     if (event instanceof Event.AwaitSigning) {
       awaitSigning();
+      return;
+    }
+    if (event instanceof Event.AwaitFork) {
+      awaitFork();
       return;
     }
     if (event instanceof Event.ChangeSeats change) {
@@ -181,15 +187,39 @@ public final class ReplicaGroup implements Closeable {
 
   private void awaitSigning() throws IOException {
     BankSet current = findTargets(machines.shape().getAllBanks());
-    long deadlineMicros = WallClock.getMicros() + SIGNING_TIMEOUT_MICROS;
-    while (readStatuses(current).stream()
-            .filter(status -> status.state() == ReplicaState.ACTIVE && status.isSigning())
-            .count()
-        < current.size()) {
+    waitForStatuses(
+        current, status -> status.state() == ReplicaState.ACTIVE && status.isSigning(), "sign");
+  }
+
+  /**
+   * The branches have diverged when the malicious replicas have signed both, except for the blocks
+   * in flight.
+   */
+  private void awaitFork() throws IOException {
+    Event.Fork fork = network.fork();
+    if (fork == null) {
+      throw new IOException("await-fork must lie between a fork and its heal");
+    }
+    long sideFlags = StatusSample.getSideFlag(0) | StatusSample.getSideFlag(1);
+    waitForStatuses(
+        findTargets(fork.malicious().subtract(fork.oneSideOnly())),
+        status -> (status.attackFlags() & sideFlags) == sideFlags,
+        "sign both sides");
+    BankSet honest = getRunningHonestReplicas();
+    long height =
+        readStatuses(honest).stream().mapToLong(StatusSample::height).max().orElse(0)
+            + FORK_BLOCK_COUNT;
+    waitForStatuses(honest, status -> status.height() >= height, "reach height " + height);
+  }
+
+  private void waitForStatuses(
+      BankSet selection, Predicate<StatusSample> condition, String description) throws IOException {
+    long deadlineMicros = WallClock.getMicros() + WAIT_TIMEOUT_MICROS;
+    while (readStatuses(selection).stream().filter(condition).count() < selection.size()) {
       if (WallClock.getMicros() > deadlineMicros || Thread.currentThread().isInterrupted()) {
         throw new IOException(
-            "not all of replicas %s sign after %d s"
-                .formatted(current, SIGNING_TIMEOUT_MICROS / 1_000_000));
+            "not all of replicas %s %s after %d s"
+                .formatted(selection, description, WAIT_TIMEOUT_MICROS / 1_000_000));
       }
       LockSupport.parkNanos(200_000_000);
     }

@@ -86,8 +86,8 @@ final class ClusterPlayCommand extends BaseCommand {
   private void playEvents(Scenario scenario, long startMicros, ReplicaGroup replicas)
       throws Exception {
     InvalidDataException.require(
-        scenario.events().stream().noneMatch(timed -> timed.event() instanceof Event.AwaitSigning),
-        "await-signing needs 'zinnia-testbed run', because machines cannot share its delay");
+        scenario.events().stream().noneMatch(timed -> timed.event() instanceof Event.Wait),
+        "await-signing and await-fork need 'zinnia-testbed run', because machines cannot share their delay");
     replicas.startReplicas();
     try (EventPlayer player =
         new EventPlayer(

@@ -91,8 +91,14 @@ public sealed interface Event {
   /** Approves that protocol version. */
   record Upgrade() implements Event {}
 
+  /** Lasts until a condition holds, and delays the events after it. */
+  sealed interface Wait extends Event {}
+
   /** Lasts until the current machine of every bank signs. */
-  record AwaitSigning() implements Event {}
+  record AwaitSigning() implements Wait {}
+
+  /** Lasts until both sides of the current fork have committed blocks of their own. */
+  record AwaitFork() implements Wait {}
 
   /**
    * {@code leadingCount} limits how many of {@code replicas} misbehave as leaders in a row; 0 sets
@@ -148,6 +154,7 @@ public sealed interface Event {
       case Upgrade _ -> "upgrade";
       case Reveal _ -> "reveal";
       case AwaitSigning _ -> "await-signing";
+      case AwaitFork _ -> "await-fork";
       case Misbehave misbehave ->
           "misbehave (" + formatName(misbehave.mode) + ") " + misbehave.replicas;
     };

@@ -36,6 +36,7 @@ record EventParser(ClusterShape shape, LoadProfile load) {
     STAGE,
     UPGRADE,
     AWAIT_SIGNING,
+    AWAIT_FORK,
     MISBEHAVE,
     READMIT,
     REPLACE
@@ -86,9 +87,9 @@ record EventParser(ClusterShape shape, LoadProfile load) {
         yield new Event.Partition(
             readSides(field), field.readOptional("one_way", false, JsonFields::readBoolean));
       }
-      case AWAIT_SIGNING -> {
+      case AWAIT_SIGNING, AWAIT_FORK -> {
         field.requireKeys("at_s", "action");
-        yield new Event.AwaitSigning();
+        yield action == Action.AWAIT_FORK ? new Event.AwaitFork() : new Event.AwaitSigning();
       }
       case STAGE -> {
         field.requireKeys("at_s", "action", "replicas");

@@ -10,7 +10,7 @@ import org.zinnia.testbed.record.WallClock;
 
 /**
  * Gives a scenario's events to a handler at their times, on its own thread. If an {@link
- * Event.AwaitSigning} ends late, the events up to the next change of seats are as much later.
+ * Event.Wait} ends late, the events up to the next change of seats are as much later.
  */
 public final class EventPlayer implements AutoCloseable {
   /** Each completes when its event begins, with the time that it was due. */
@@ -69,7 +69,7 @@ public final class EventPlayer implements AutoCloseable {
       WallClock.sleepUntil(startMicros + scenario.getOffsetMicros(due));
       starts.get(index).complete(due);
       handler.applyEvent(due.event());
-      if (due.event() instanceof Event.AwaitSigning) {
+      if (due.event() instanceof Event.Wait) {
         delaySeconds =
             (double) (WallClock.getMicros() - startMicros - scenario.getOffsetMicros(planned))
                 / 1e6;

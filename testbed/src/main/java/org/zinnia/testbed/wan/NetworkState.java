@@ -41,7 +41,7 @@ public record NetworkState(
           Event.Reveal _,
           Event.Stage _,
           Event.Upgrade _,
-          Event.AwaitSigning _,
+          Event.Wait _,
           Event.Misbehave _,
           Event.ChangeSeats _,
           Event.DelaySyncs _,
