@@ -43,7 +43,8 @@ An idle machine with 32 AMD EPYC cores, old and new alternately. The old code go
 ## What limits them now
 
 - A file's phases run in sequence, because nothing may be sent before the whole file is valid. Sending starts slowly: the client's windows need about 4 s to reach 100,000 a second.
-- An ISO 20022 message is parsed on one thread, which takes half of its time. Three quarters of that is the XML parser and the schema's classes.
-  Parsing it on several threads needs a replayable event stream, or several passes over a file that can change between them. Not built.
+- The XML parser of an ISO 20022 message is one thread. It was a quarter of the reading; it now records each transaction's events, and other threads check and map them.
+  On 5 cores, alternately, reading 500,000 transfers took 25.2, 25.1 and 25.8 s before, and 12.6, 10.2 and 12.4 s after, for 15% more CPU. Several passes over the file were rejected, because it can change between them.
+  Both versions gave the same payments or errors for 3,914 mutated examples, except that an error now names the line of its tag instead of the next event's.
 - A file is held in memory, and the command asks for 4 KiB of heap for each row.
 - A callback that runs a statement adds a round trip to the database for each order or event.

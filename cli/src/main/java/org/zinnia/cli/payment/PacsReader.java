@@ -4,7 +4,6 @@ import com.google.common.base.Throwables;
 import com.google.common.io.ByteSource;
 import com.google.common.io.MoreFiles;
 import com.prowidesoftware.swift.model.mx.dic.SupplementaryData1;
-import jakarta.xml.bind.JAXBException;
 import java.io.IOException;
 import java.io.InputStream;
 import java.lang.reflect.ParameterizedType;
@@ -12,6 +11,7 @@ import java.lang.reflect.Type;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.function.Supplier;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import javax.xml.stream.XMLInputFactory;
@@ -55,8 +55,11 @@ public record PacsReader(BankDirectory banks) {
       InvalidDataException.require(
           skipToMessage(reader) == null, "a file can have only one Document, with one message");
       return message;
-    } catch (XMLStreamException | JAXBException | InvalidDataException exception) {
-      int line = reader == null ? 1 : reader.getLocation().getLineNumber();
+    } catch (XMLStreamException | ElementException | InvalidDataException exception) {
+      int line =
+          exception instanceof ElementException failure
+              ? failure.getLine()
+              : reader == null ? 1 : reader.getLocation().getLineNumber();
       throw new InvalidDataException(
           name + (line > 0 ? ", line " + line : "") + ": " + describeError(exception));
     }
@@ -102,7 +105,7 @@ public record PacsReader(BankDirectory banks) {
   }
 
   private PacsMessage readTransactions(XMLStreamReader reader, PacsKind kind)
-      throws XMLStreamException, JAXBException {
+      throws XMLStreamException, ElementException {
     reader.nextTag();
     requireElement(reader, "GrpHdr");
     Matcher name = parseNamespace(reader);
@@ -110,35 +113,43 @@ public record PacsReader(BankDirectory banks) {
         kind.name().equals(name.group(2)), "the message element is not that of %s", name.group(1));
     MessageTypes types =
         MessageTypes.findTypes(name.group(1), kind, Integer.parseInt(name.group(3)));
-    XmlFieldReader fieldReader = new XmlFieldReader(reader, name.group(), types.message);
-    XmlFields header = fieldReader.readElement(types.findChildType("GrpHdr"));
+    String namespace = name.group();
+    Supplier<XmlFieldReader> fieldReaders = () -> new XmlFieldReader(namespace, types.message);
+    XmlFieldReader fieldReader = fieldReaders.get();
+    XmlFields header =
+        fieldReader.readElement(new RecordedElement(reader), types.findChildType("GrpHdr"));
     PacsMapping mapping = new PacsMapping(banks, kind, header);
-    Class<?> transactionType = types.findChildType(kind.transactionElement());
+    TransactionPipeline pipeline =
+        new TransactionPipeline(
+            fieldReaders, types.findChildType(kind.transactionElement()), mapping);
     XmlFields originalGroup = new XmlFields();
-    PaymentList payments = new PaymentList();
-    while (skipToTag(reader) == XMLStreamConstants.START_ELEMENT) {
-      String element = reader.getLocalName();
-      if (element.equals("SplmtryData") || (kind.isReturn() && element.equals("OrgnlGrpInf"))) {
-        XmlFields fields = fieldReader.readElement(types.findChildType(element));
-        originalGroup = element.equals("OrgnlGrpInf") ? fields : originalGroup;
-        continue;
+    try {
+      while (skipToNextTag(reader) == XMLStreamConstants.START_ELEMENT) {
+        String element = reader.getLocalName();
+        if (element.equals("SplmtryData") || (kind.isReturn() && element.equals("OrgnlGrpInf"))) {
+          pipeline.awaitTransactions();
+          XmlFields fields =
+              fieldReader.readElement(new RecordedElement(reader), types.findChildType(element));
+          originalGroup = element.equals("OrgnlGrpInf") ? fields : originalGroup;
+        } else {
+          requireElement(reader, kind.transactionElement());
+          pipeline.addTransaction(new RecordedElement(reader), originalGroup);
+        }
       }
-      requireElement(reader, kind.transactionElement());
-      try {
-        payments.addPayment(
-            mapping.createPayment(fieldReader.readElement(transactionType), originalGroup));
-      } catch (InvalidDataException exception) {
-        throw new InvalidDataException(
-            "transaction " + (payments.getCount() + 1) + ": " + exception.getMessage());
-      }
+    } catch (XMLStreamException | InvalidDataException exception) {
+      // The first error of the file can be in a transaction that is still pending.
+      pipeline.awaitTransactions();
+      throw exception;
     }
-    List<Payment> paymentList = payments.listPayments();
+    pipeline.awaitTransactions();
+    List<Payment> paymentList = pipeline.listPayments();
     mapping.checkControlTotals(paymentList);
     return new PacsMessage(
         name.group(1), header.getIdentifier("MsgId"), mapping.parseCreationTime(), paymentList);
   }
 
-  private static int skipToTag(XMLStreamReader reader) throws XMLStreamException {
+  private static int skipToNextTag(XMLStreamReader reader) throws XMLStreamException {
+    reader.next();
     InvalidDataException.require(
         !reader.isCharacters() || reader.isWhiteSpace(), "unexpected text between elements");
     return reader.isStartElement() || reader.isEndElement()
@@ -158,7 +169,7 @@ public record PacsReader(BankDirectory banks) {
     if (Throwables.getRootCause(error) instanceof NumberFormatException) {
       return "expected a decimal number such as 1234.50";
     }
-    if (error instanceof JAXBException && error.getMessage() == null && error.getCause() != null) {
+    if (error.getMessage() == null && error.getCause() != null) {
       return describeError(error.getCause());
     }
     // The parser prefixes the location, and JAXB prints each name with its empty namespace.

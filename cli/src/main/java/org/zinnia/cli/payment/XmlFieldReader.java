@@ -9,7 +9,6 @@ import jakarta.xml.bind.Unmarshaller;
 import java.util.ArrayDeque;
 import java.util.Deque;
 import javax.xml.stream.XMLStreamException;
-import javax.xml.stream.XMLStreamReader;
 import javax.xml.stream.util.StreamReaderDelegate;
 
 /** Checks one element at a time against its Prowide class, and collects its {@link XmlFields}. */
@@ -32,20 +31,27 @@ final class XmlFieldReader extends StreamReaderDelegate {
   private final Deque<OpenElement> openElements = new ArrayDeque<>();
   private XmlFields fields = new XmlFields();
 
-  XmlFieldReader(XMLStreamReader reader, String namespace, Class<?> messageType)
-      throws JAXBException {
-    super(reader);
+  XmlFieldReader(String namespace, Class<?> messageType) {
     this.namespace = namespace;
-    unmarshaller = CONTEXTS.getUnchecked(messageType).createUnmarshaller();
-    // By default an unknown element is skipped, and a misspelled account would select the default.
-    unmarshaller.setEventHandler(_ -> false);
+    try {
+      unmarshaller = CONTEXTS.getUnchecked(messageType).createUnmarshaller();
+      // By default an unknown element is skipped, and a misspelled account would select the
+      // default.
+      unmarshaller.setEventHandler(_ -> false);
+    } catch (JAXBException exception) {
+      throw new IllegalStateException("cannot create a reader for " + messageType, exception);
+    }
   }
 
-  /** Reads from a start tag to the event after its end tag. */
-  XmlFields readElement(Class<?> type) throws JAXBException {
+  XmlFields readElement(RecordedElement element, Class<?> type) throws ElementException {
+    setParent(element);
     fields = new XmlFields();
     openElements.push(new OpenElement("", new StringBuilder()));
-    unmarshaller.unmarshal(this, type);
+    try {
+      unmarshaller.unmarshal(this, type);
+    } catch (JAXBException exception) {
+      throw new ElementException(element, exception);
+    }
     return fields;
   }
 

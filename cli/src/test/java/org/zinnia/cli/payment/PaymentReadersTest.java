@@ -13,6 +13,8 @@ import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.UUID;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.BeforeEach;
@@ -165,6 +167,36 @@ class PaymentReadersTest {
         .isEqualTo(readMessage(original));
     assertThatThrownBy(() -> readMessage("<Envelope>" + document + document + "</Envelope>"))
         .hasMessageContaining("only one Document");
+  }
+
+  @Test
+  void keepsTheOrderOfPaymentsAndErrorsInALongMessage() throws IOException {
+    List<String> ids = IntStream.rangeClosed(1, 3_000).mapToObj(number -> "ID" + number).toList();
+    String transaction =
+        """
+        <CdtTrfTxInf><PmtId><EndToEndId>%s</EndToEndId></PmtId>\
+        <IntrBkSttlmAmt Ccy="USD">1</IntrBkSttlmAmt>\
+        <DbtrAgt><FinInstnId><BICFI>TESTZZZ0000</BICFI></FinInstnId></DbtrAgt>\
+        <CdtrAgt><FinInstnId><BICFI>TESTZZZ0002</BICFI></FinInstnId></CdtrAgt></CdtTrfTxInf>
+        """;
+    String message =
+        """
+        <FIToFICstmrCdtTrf xmlns="urn:iso:std:iso:20022:tech:xsd:pacs.008.001.08"><GrpHdr>\
+        <MsgId>1</MsgId><CreDtTm>2025-01-01T00:00:00Z</CreDtTm><NbOfTxs>3000</NbOfTxs>\
+        <SttlmInf><SttlmMtd>CLRG</SttlmMtd></SttlmInf></GrpHdr>
+        %s</FIToFICstmrCdtTrf>
+        """
+            .formatted(ids.stream().map(transaction::formatted).collect(Collectors.joining()));
+    String malformed = message.replace(">ID2900<", "><<");
+
+    assertThat(readMessage(message)).map(Payment::id).isEqualTo(ids);
+    assertThatThrownBy(() -> readMessage(malformed)).hasMessageContaining("line 2901: invalid XML");
+    assertThatThrownBy(() -> readMessage(malformed.replace(">ID2899<", ">ID7<")))
+        .hasMessageContaining("line 2900: transaction 2899: an earlier transfer");
+    assertThatThrownBy(() -> readMessage(malformed.replaceAll(">ID(5|2[0-9])00<", "><")))
+        .hasMessageContaining("line 501: transaction 500: PmtId/EndToEndId is missing");
+    assertThatThrownBy(() -> readMessage(message.replace("ID9<", "<A/>".repeat(50_000) + "<")))
+        .hasMessageContaining("line 10: CdtTrfTxInf has more than 100000 tags");
   }
 
   @Test
