@@ -83,3 +83,21 @@ A consumer restarted with a cursor of epoch 1 and without stored epoch records, 
 **Fix.** A history that ends before that epoch has no such recovery. That has no cost.
 
 **Test.** `EventFeedTest.reportsAnOutageAfterARestartWithACursorOfAnUnknownEpoch`; `SeededRunTest` has the seed.
+
+## A feed stayed at a faulty replica, and called its heights complete
+
+**Found by** the simulator, with seed 407784: 2 faulty seats of 4. The bank's own replica committed blocks but kept reporting `NO_QUORUM`. Its feed lacked 14 events, with a current `completeHeight` and no stale mark.
+
+**Cause.** Two decisions were one. The feed chose a replica for its latency, and only a return to the own replica started an audit. So a replica that stayed stale, degraded or lagging never confirmed anything. And the batch repeated the claims of whichever replica supplied it.
+**Fix.** `completeHeight` and `isStale` now follow the confirmed mark, and `deliveredHeight` has the old meaning. An audit needs a replica that holds the feed's block, not one that is current.
+After 30 s without a confirmation, the feed is pinned to its own replica until the audit and any second pass have ended. Only a refusal, silence or 15 s without progress ends a pin earlier.
+
+**Rejected.** A confirmation by `f + 1` other replicas: the books are promised with up to 18 faulty seats of 31. An audit beside a stream that stays at the other replica: after a difference the feed must return anyway, so that its own replica withdraws a foreign branch.
+
+**Cost.** While a bank's replica is down, its feed delivers events but is stale, and `reconcileBooks` waits. A slow replica delays its feed for one audit every 30 s.
+**Tests.** `FeedFailoverTest.getsOmittedEventsFromAnOwnReplicaThatNeverRecovers` and the seed. The simulator now also fails a run in which an event first arrives below an earlier `completeHeight`.
+
+## The testbed took the cursor's height for delivered events
+
+After the fork of ten minutes, the checker reported that a feed lacked blocks below its cursor. While another replica supplies the winner, the cursor's height is still that of the confirmed, displaced block:
+`EventFeedTest.keepsTheCursorOnADisplacedBranchWhileAnotherReplicaSuppliesTheWinner` reproduces that. The recorder now stores `completeHeight`, so such a feed fails as not current.

@@ -5,6 +5,7 @@ import java.util.List;
 import java.util.Objects;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
+import org.zinnia.client.feed.ConfirmationSchedule;
 import org.zinnia.client.feed.EventStream;
 import org.zinnia.client.feed.EventWithdrawal;
 import org.zinnia.client.feed.FailoverProbes;
@@ -23,8 +24,9 @@ import org.zinnia.protocol.receipt.ReversalProof;
  * One bank's debits, credits and reversals, each once, through failovers, recoveries and restarts.
  *
  * <p>Every event is verified, but nothing proves that a replica omits none. So the feed prefers the
- * bank's own replica, and has it confirm in the background what others have supplied. Events repeat
- * only in a batch with {@link Batch#mayRepeat}. Not thread-safe.
+ * bank's own replica, and has it confirm in the background what others have supplied. Until then
+ * the feed is stale, and its complete height does not advance. Events repeat only in a batch with
+ * {@link Batch#mayRepeat}. Not thread-safe.
  */
 public final class EventFeed implements AutoCloseable {
   private static final long RETRY_INTERVAL_MILLIS = 5_000;
@@ -38,10 +40,15 @@ public final class EventFeed implements AutoCloseable {
    * @param reversals what a recovery did with such transfers, and with the bank's other entries.
    *     Each undoes one event. Its order can still be paid, or be paid already, so a reversal is no
    *     reason to refund it or to pay it again.
-   * @param cursor its height is that up to which a trusted replica has confirmed the feed
-   * @param isStale whether newer events may exist that the replica cannot supply now
+   * @param cursor its height is that of the last block that a trusted replica has confirmed, which
+   *     a recovery can have displaced
+   * @param isStale whether events may exist that the feed cannot supply now: newer ones, or ones
+   *     that an untrusted replica has omitted
    * @param replicaBank the bank whose replica supplied the batch
-   * @param completeHeight the height up to which, by that replica, every event is delivered
+   * @param completeHeight the height up to which every event is delivered, as a trusted replica has
+   *     confirmed
+   * @param deliveredHeight the height that the feed has reached. Events above {@code
+   *     completeHeight} can be missing.
    * @param hasMoreReversals whether that replica has reversals that it has not delivered
    * @param mayRepeat whether the feed went back for omitted events, or below a final height after a
    *     recovery, and so may repeat events, or the reversals can be of a lost branch that the
@@ -59,6 +66,7 @@ public final class EventFeed implements AutoCloseable {
       boolean isStale,
       int replicaBank,
       long completeHeight,
+      long deliveredHeight,
       boolean hasMoreReversals,
       boolean mayRepeat,
       @Nullable String failoverReason,
@@ -71,6 +79,7 @@ public final class EventFeed implements AutoCloseable {
   private final int ownBank;
   private final NonFinalEvents nonFinalEvents;
   private final FailoverProbes probes;
+  private final ConfirmationSchedule confirmations = new ConfirmationSchedule();
 
   /** While it is set, the streams are not read. */
   private @Nullable EventWithdrawal withdrawal;
@@ -206,6 +215,7 @@ public final class EventFeed implements AutoCloseable {
             /* isStale= */ true,
             current.getReplicaBank(),
             cursor.getHeight(),
+            cursor.getHeight(),
             /* hasMoreReversals= */ true,
             /* mayRepeat= */ false,
             null,
@@ -222,7 +232,8 @@ public final class EventFeed implements AutoCloseable {
     boolean isAuditing = isTrusted() && secondStream != null && pollAudit();
     FeedVerifier.VerifiedBatch batch = pollStream(stream, isAuditing ? 0 : POLL_MILLIS);
     // A lagging replica can send batches without a pause. One that is dropped here comes again.
-    FailoverProbes.Result probe = probes.pollProbes(stream, tracker.getDeliveredPosition());
+    FailoverProbes.Result probe =
+        probes.pollProbes(stream, tracker.getDeliveredPosition(), confirmations.isPinned());
     if (probe != null) {
       return moveToProbe(probe);
     }
@@ -231,6 +242,7 @@ public final class EventFeed implements AutoCloseable {
 
   /** Returns the probe's batch, unless the feed has advanced since the probe began. */
   private @Nullable Batch moveToProbe(FailoverProbes.Result probe) {
+    confirmations.cancelPin();
     if (stream.getReplicaBank() == banks.getFirst()) {
       failoverReason =
           "replica %d: %s"
@@ -267,27 +279,29 @@ public final class EventFeed implements AutoCloseable {
     boolean mayRepeat =
         tracker.isRepeating(verified)
             || tracker.overlapsOtherBranch(verified, transport.getHistory());
-    boolean isStalled = stream.isStalled();
+    boolean isStalled = confirmations.isPinned() ? stream.hasTimedOut() : stream.isStalled();
     hasStalled = isStalled || (hasStalled && !verified.isProgress());
     reversedBlockCount += verified.reversedBlockCount();
     tracker.recordBatch(verified, replicaBank, isTrusted());
+    confirmations.recordDelivery(tracker, transport.getTimeMillis());
     if (isTrusted()
         && tracker.hasUnconfirmedEvents()
-        && verified.isSettled()
+        && verified.isOnHistory()
         && isSecondStreamDue()) {
       secondStream = openStream(replicaBank, tracker.startAudit());
     }
     Wire.EventCursor position = verified.position();
+    long deliveredHeight =
+        verified.isOnHistory() ? position.getHeight() : position.getFinalHeight();
     Batch batch =
         new Batch(
             verified.transfers(),
             verified.reversals(),
             tracker.createCursor(),
-            verified.isStale() || hasStalled,
+            verified.isStale() || hasStalled || tracker.hasUnconfirmedEvents(),
             replicaBank,
-            verified.reversalState() == Wire.EventBatch.Reversals.REVERSALS_REMAINING
-                ? position.getFinalHeight()
-                : position.getHeight(),
+            tracker.computeCompleteHeight(deliveredHeight),
+            deliveredHeight,
             verified.reversalState() != Wire.EventBatch.Reversals.REVERSALS_DELIVERED,
             mayRepeat,
             replicaBank == banks.getFirst() ? null : failoverReason,
@@ -311,6 +325,7 @@ public final class EventFeed implements AutoCloseable {
       epoch = history.getEpoch();
       banks = listBanks.get();
       tracker.distrustProvenReplicas(history);
+      confirmations.cancelPin();
       moveStream(banks.getFirst(), 0);
     }
   }
@@ -325,6 +340,7 @@ public final class EventFeed implements AutoCloseable {
   }
 
   private void failOver(String reason, long probeDelayMillis) {
+    confirmations.cancelPin();
     if (stream.getReplicaBank() == ownBank && transport.getHistory().getEpoch() == epoch) {
       // The distances were not known when the feed was opened.
       banks = listBanks.get();
@@ -345,12 +361,17 @@ public final class EventFeed implements AutoCloseable {
     if (probe == null || batch == null) {
       return;
     }
-    if (batch.isStale()
-        || probe.isDegraded()
-        || !FailoverProbes.isCurrent(probe, tracker.getDeliveredPosition())) {
-      closeSecondStream(RETRY_INTERVAL_MILLIS);
-    } else {
+    Wire.EventCursor position = tracker.getDeliveredPosition();
+    boolean isOverdue = confirmations.isOverdue(transport.getTimeMillis());
+    if (isOverdue && (batch.isOnHistory() || batch.isProgress())) {
+      confirmations.pinFeed(position.getHeight());
       moveStream(ownBank, 0);
+    } else if (!batch.isStale()
+        && !probe.isDegraded()
+        && FailoverProbes.isCurrent(probe, position)) {
+      moveStream(ownBank, 0);
+    } else if (!isOverdue || probe.hasTimedOut()) {
+      closeSecondStream(RETRY_INTERVAL_MILLIS);
     }
   }
 

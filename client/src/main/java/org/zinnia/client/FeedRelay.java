@@ -162,7 +162,10 @@ public final class FeedRelay implements AutoCloseable {
     EventFeed.Batch batch = feed.pollBatch();
     // A relay that is cut off from the log must let another one take over.
     if (batch == null
-        || (batch.isStale() && batch.transfers().isEmpty() && batch.reversals().isEmpty())) {
+        || (batch.isStale()
+            && batch.transfers().isEmpty()
+            && batch.reversals().isEmpty()
+            && batch.cursor().equals(expected.cursor()))) {
       return 0;
     }
     EventTable.Position next =

@@ -43,12 +43,12 @@ class EventFeedTest {
   @Test
   void deliversEachEventOnceThroughFailoversAndRestarts() throws Exception {
     replicas.addTransfers(2);
-    readUntil(batch -> batch.completeHeight() == 2);
+    readUntil(batch -> batch.deliveredHeight() == 2);
     for (int bank = 0; bank < 3; bank++) {
       replicas.stoppedBanks.add(bank);
       replicas.addTransfers(2);
       long height = replicas.chain.listExecutions().size();
-      var last = readUntil(batch -> batch.completeHeight() == height);
+      var last = readUntil(batch -> batch.deliveredHeight() == height);
       assertThat(last.replicaBank()).isEqualTo(bank + 1);
       assertThat(last.failoverReason()).isEqualTo("replica 0: connection refused");
       assertThat(last.cursor().getHeight()).isEqualTo(2);
@@ -68,7 +68,7 @@ class EventFeedTest {
     replicas.stoppedBanks.add(0);
     replicas.edits.put(1, omitHeight(2));
     replicas.addTransfers(3);
-    readUntil(batch -> batch.completeHeight() == 3);
+    readUntil(batch -> batch.deliveredHeight() == 3);
     assertThat(listAmounts()).containsExactly(1L, 3L);
     batches.clear();
 
@@ -87,7 +87,7 @@ class EventFeedTest {
     replicas.stoppedBanks.add(0);
     replicas.edits.put(1, omitHeight(2));
     replicas.addTransfers(3);
-    readUntil(batch -> batch.completeHeight() == 3);
+    readUntil(batch -> batch.deliveredHeight() == 3);
     assertThat(listAmounts()).containsExactly(1L, 3L);
     replicas.stoppedBanks.clear();
     replicas.silentCallIndexes.add(replicas.callCount + callOffset);
@@ -125,7 +125,7 @@ class EventFeedTest {
     replicas.stoppedBanks.addAll(List.of(0, 1));
     replicas.addTransfers(3);
     var cursor =
-        readUntil(batch -> batch.completeHeight() == 3)
+        readUntil(batch -> batch.deliveredHeight() == 3)
             .cursor()
             .getFeedState()
             .getDelivered()
@@ -136,10 +136,28 @@ class EventFeedTest {
     replicas.forkHeight = 1;
     feed = openFeed(cursor);
 
-    readUntil(batch -> batch.completeHeight() == 4);
+    readUntil(batch -> batch.deliveredHeight() == 4);
 
     assertThat(listAmounts()).containsExactly(2L, 3L, 4L);
     assertThat(batches.getFirst().mayRepeat()).isTrue();
+  }
+
+  @Test
+  void keepsTheCursorOnADisplacedBranchWhileAnotherReplicaSuppliesTheWinner() throws Exception {
+    feed = openFeedOfBankTwo(Wire.EventCursor.getDefaultInstance());
+    replicas.edits.put(2, batch -> batch.setCursor(batch.getCursorBuilder().clearFinalHeight()));
+    List.of(7L, 8L, 9L).forEach(this::creditBankTwo);
+    readUntil(batch -> batch.completeHeight() == 3);
+    replicas.stoppedBanks.add(2);
+    replicas.chain.recoverFromFork(0);
+    List.of(10L, 11L).forEach(this::creditBankTwo);
+    replicas.forkHeight = 0;
+
+    var first = readUntil(batch -> !batch.transfers().isEmpty());
+
+    assertThat(first.cursor().getHeight()).isEqualTo(3);
+    assertThat(first.deliveredHeight()).isEqualTo(1);
+    assertThat(first.completeHeight()).isZero();
   }
 
   @Test
@@ -147,7 +165,7 @@ class EventFeedTest {
     replicas.stoppedBanks.addAll(List.of(0, 1));
     replicas.edits.put(2, batch -> batch.setCursor(batch.getCursorBuilder().clearFinalHeight()));
     replicas.addTransfers(2);
-    var cursor = readUntil(batch -> batch.completeHeight() == 2).cursor();
+    var cursor = readUntil(batch -> batch.deliveredHeight() == 2).cursor();
     batches.clear();
     replicas.addTransfers(1);
     replicas.chain.recoverFromFork(3);
@@ -155,7 +173,7 @@ class EventFeedTest {
     replicas.forkHeight = 0;
     feed = openFeed(cursor);
 
-    readUntil(batch -> batch.completeHeight() == 2 && !batch.transfers().isEmpty());
+    readUntil(batch -> batch.deliveredHeight() == 2 && !batch.transfers().isEmpty());
 
     assertThat(listAmounts()).contains(1L, 2L);
     assertThat(batches).allMatch(EventFeed.Batch::mayRepeat);
@@ -165,14 +183,14 @@ class EventFeedTest {
   void continuesAfterAReplicaHasFilledTheCursorWithInventedSegments() throws Exception {
     replicas.edits.put(0, batch -> addSegments(batch, 2048));
     replicas.addTransfers(1);
-    readUntil(batch -> batch.completeHeight() == 1);
+    readUntil(batch -> batch.deliveredHeight() == 1);
     replicas.stoppedBanks.add(0);
     for (int bank = 1; bank < MockChain.SIZE; bank++) {
       replicas.edits.put(bank, batch -> addSegments(batch, 1));
     }
     replicas.addTransfers(1);
 
-    var last = readUntil(batch -> batch.completeHeight() == 2);
+    var last = readUntil(batch -> batch.deliveredHeight() == 2);
 
     assertThat(listAmounts()).containsExactly(1L, 2L);
     assertThat(last.cursor().getSerializedSize()).isLessThan(65_536);
@@ -183,7 +201,7 @@ class EventFeedTest {
     replicas.stoppedBanks.add(2);
     feed = openFeedOfBankTwo(Wire.EventCursor.getDefaultInstance());
     creditBankTwo(7);
-    Receipt displaced = readUntil(batch -> batch.completeHeight() == 1).transfers().getFirst();
+    Receipt displaced = readUntil(batch -> batch.deliveredHeight() == 1).transfers().getFirst();
     var displacedHash = WireCodec.encodeValue(displaced.blockProof().header().computeId().hash());
     replicas.chain.recoverFromFork(0);
     creditBankTwo(8);
@@ -197,7 +215,7 @@ class EventFeedTest {
             replicas.edits.put(2, batch -> batch.setDisplaced(createWithdrawal(displaced)));
           }
         };
-    var cursor = readUntil(batch -> batch.completeHeight() == 2).cursor();
+    var cursor = readUntil(batch -> batch.deliveredHeight() == 2).cursor();
     assertThat(batches).allMatch(batch -> batch.reversals().isEmpty());
 
     replicas.stoppedBanks.clear();
@@ -232,11 +250,11 @@ class EventFeedTest {
             return batch;
           });
     } else {
-      readUntil(batch -> batch.completeHeight() == 1);
+      readUntil(batch -> batch.deliveredHeight() == 1);
       replicas.branches.put(3, otherBranch);
     }
 
-    assertThatThrownBy(() -> readUntil(batch -> batch.completeHeight() == 2))
+    assertThatThrownBy(() -> readUntil(batch -> batch.deliveredHeight() == 2))
         .isInstanceOf(UnavailableException.class);
 
     assertThat(listAmounts()).isEqualTo(isWithinBatch ? List.of() : List.of(7L));
@@ -268,7 +286,7 @@ class EventFeedTest {
           return batch.clearBlocks().clearCursor();
         });
     replicas.addTransfers(1);
-    assertThat(readUntil(batch -> !batch.isStale()).transfers()).hasSize(1);
+    assertThat(readUntil(batch -> batch.replicaBank() == 1).transfers()).hasSize(1);
     assertThat(replicas.getTimeMillis()).isLessThan(EventStream.STALL_TIMEOUT_MILLIS);
 
     replicas.edits.clear();
@@ -285,7 +303,14 @@ class EventFeedTest {
     assertThat(next.replicaBank()).isNotEqualTo(stalledBank);
     assertThat(next.isStale()).isTrue();
     replicas.addTransfers(1);
-    assertThat(feed.readBatch().isStale()).isFalse();
+    assertThat(feed.readBatch().transfers()).hasSize(1);
+    while (next.isStale()) {
+      assertThat(replicas.getTimeMillis()).isLessThan(6 * EventStream.STALL_TIMEOUT_MILLIS);
+      replicas.addTransfers(batches.size() % 20 == 0 ? 1 : 0);
+      next = feed.readBatch();
+      batches.add(next);
+    }
+    assertThat(next.replicaBank()).isZero();
   }
 
   /** Replica 3 claims that the credit is final, and later that its branch is lost. */
@@ -294,7 +319,7 @@ class EventFeedTest {
     replicas.stoppedBanks.add(2);
     feed = openFeedOfBankTwo(Wire.EventCursor.getDefaultInstance());
     creditBankTwo(7);
-    readUntil(batch -> batch.completeHeight() == 1);
+    readUntil(batch -> batch.deliveredHeight() == 1);
     replicas.stoppedBanks.clear();
     readUntil(batch -> batch.cursor().getHeight() == 1);
     replicas.stoppedBanks.add(2);
@@ -329,7 +354,7 @@ class EventFeedTest {
     replicas.edits.clear();
     batches.clear();
     feed = openFeedOfBankTwo(withdrawal.cursor());
-    readUntil(batch -> batch.completeHeight() == 2);
+    readUntil(batch -> batch.deliveredHeight() == 2);
     assertThat(listAmounts()).containsExactly(7L, 9L);
     assertThat(batches.getFirst().mayRepeat()).isTrue();
   }
@@ -348,7 +373,7 @@ class EventFeedTest {
     }
     replicas.edits.clear();
     feed = openFeedOfBankTwo(cursor);
-    readUntil(batch -> batch.completeHeight() == 2);
+    readUntil(batch -> batch.deliveredHeight() == 2);
     EventFeed.Batch settled = feed.readBatch();
     assertThat(settled.mayRepeat()).isFalse();
 
@@ -439,7 +464,7 @@ class EventFeedTest {
     replicas.chain.recoverFromFork(0);
     feed = openFeedOfBankTwo(Wire.EventCursor.getDefaultInstance());
     creditBankTwo(7);
-    var cursor = readUntil(batch -> batch.completeHeight() == 1).cursor();
+    var cursor = readUntil(batch -> batch.deliveredHeight() == 1).cursor();
     var restarted = new MockFeedTransport();
     restarted.stoppedBanks.addAll(List.of(2, 3));
     var tracker = new FeedTracker(cursor, restarted.getHistory(), 2, new Random(1));
@@ -456,7 +481,7 @@ class EventFeedTest {
     feed = openFeedOfBankTwo(Wire.EventCursor.getDefaultInstance());
     creditBankTwo(7);
     creditBankTwo(8);
-    Receipt displaced = readUntil(batch -> batch.completeHeight() == 2).transfers().getFirst();
+    Receipt displaced = readUntil(batch -> batch.deliveredHeight() == 2).transfers().getFirst();
     replicas.chain.recoverFromFork(1);
     creditBankTwo(9);
     replicas.chain.certifyCheckpoint();
@@ -467,7 +492,7 @@ class EventFeedTest {
   void withdrawsNoEventOfTheCurrentEpochOnAReplicasRequest() throws Exception {
     feed = openFeedOfBankTwo(Wire.EventCursor.getDefaultInstance());
     creditBankTwo(7);
-    readUntil(batch -> batch.completeHeight() == 1);
+    readUntil(batch -> batch.deliveredHeight() == 1);
 
     replicas.edits.put(2, batch -> batch.setWithdrawAboveHeight(0));
 
@@ -480,7 +505,7 @@ class EventFeedTest {
     replicas.addTransfers(1);
     replicas.edits.put(2, batch -> batch.clearView());
 
-    assertThat(readUntil(batch -> !batch.isStale()).replicaBank()).isEqualTo(3);
+    assertThat(readUntil(batch -> !batch.transfers().isEmpty()).replicaBank()).isEqualTo(3);
     assertThat(listAmounts()).containsExactly(1L);
   }
 
@@ -495,7 +520,7 @@ class EventFeedTest {
         });
     replicas.addTransfers(3);
 
-    readUntil(batch -> batch.completeHeight() == 3);
+    readUntil(batch -> batch.deliveredHeight() == 3);
 
     assertThat(listAmounts()).containsExactly(1L, 2L, 3L);
   }
@@ -508,7 +533,7 @@ class EventFeedTest {
     addUnknownOperation(code, bank, outcome);
     replicas.addTransfers(1);
 
-    var last = readUntil(batch -> batch.completeHeight() == 3);
+    var last = readUntil(batch -> batch.deliveredHeight() == 3);
 
     assertThat(listAmounts()).containsExactly(1L, 3L);
     assertThat(last.failoverReason()).isNull();
@@ -517,12 +542,12 @@ class EventFeedTest {
   @Test
   void stopsBeforeAnUnknownOperationThatChangesABalanceOfItsBank() throws Exception {
     replicas.addTransfers(1);
-    readUntil(batch -> batch.completeHeight() == 1);
+    readUntil(batch -> batch.deliveredHeight() == 1);
     addUnknownOperation(Operation.FIRST_BALANCE_CODE, 0, Outcome.APPLIED);
     replicas.addTransfers(1);
 
     for (int attempt = 0; attempt < 2; attempt++) {
-      assertThatThrownBy(() -> readUntil(batch -> batch.completeHeight() > 1))
+      assertThatThrownBy(() -> readUntil(batch -> batch.deliveredHeight() > 1))
           .isInstanceOf(UnknownOperationException.class)
           .hasMessageContaining("operation code 128 at height 2 changes a balance of bank 0");
     }

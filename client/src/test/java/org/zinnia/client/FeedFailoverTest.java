@@ -10,6 +10,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.zinnia.client.feed.ConfirmationSchedule;
 import org.zinnia.client.feed.FeedMode;
 import org.zinnia.client.feed.FeedTracker;
 import org.zinnia.client.grpc.Wire;
@@ -93,6 +94,42 @@ class FeedFailoverTest {
     pollFor(8_000);
     assertThat(batches.getLast().replicaBank()).isZero();
     assertEachEventOnce(40);
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"stale", "degraded", "lagging"})
+  void getsOmittedEventsFromAnOwnReplicaThatNeverRecovers(String defect) throws Exception {
+    replicas.edits.put(
+        1, batch -> batch.getCursor().getHeight() == 3 ? batch.clearBlocks() : batch);
+    replicas.stoppedBanks.add(0);
+    replicas.addTransfers(3);
+    pollFor(1_000);
+    replicas.stoppedBanks.clear();
+    replicas.edits.put(
+        0,
+        batch -> {
+          batch
+              .getViewBuilder()
+              .setStale(defect.equals("stale"))
+              .setDegraded(defect.equals("degraded"));
+          return defect.equals("lagging")
+              ? batch.setView(batch.getView().toBuilder().setHeight(-20))
+              : batch;
+        });
+
+    while (batches.stream()
+        .flatMap(batch -> batch.transfers().stream())
+        .noneMatch(event -> event.blockProof().header().height() == 3)) {
+      assertThat(batches.getLast().completeHeight()).isLessThan(3);
+      assertThat(batches.getLast().isStale() || batches.getLast().mayRepeat()).isTrue();
+      assertThat(replicas.getTimeMillis())
+          .isLessThan(ConfirmationSchedule.INTERVAL_MILLIS + 15_000);
+      replicas.addTransfers(1);
+      pollFor(1_000);
+    }
+    pollFor(5_000);
+
+    assertThat(batches).anyMatch(batch -> batch.completeHeight() > 20);
   }
 
   @Test

@@ -11,7 +11,6 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.zinnia.protocol.committee.Thresholds;
 import org.zinnia.simulator.world.Trace;
-import org.zinnia.testing.ExpectedFailure;
 
 class SeededRunTest {
   @ParameterizedTest(name = "{0} replicas, {1} malicious")
@@ -97,7 +96,6 @@ class SeededRunTest {
   }
 
   @Test
-  @ExpectedFailure("the books of bank 1 lack")
   void completesAFeedWhoseOwnReplicaKeepsLosingItsQuorum() {
     executePassingRun(407_784, 4, 2);
   }

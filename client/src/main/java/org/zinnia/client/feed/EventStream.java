@@ -102,9 +102,12 @@ public final class EventStream implements AutoCloseable {
 
   /** Returns whether the replica keeps sending batches that do not advance the feed. */
   public boolean isStalled() {
-    return idleBatchCount >= STALL_BATCH_COUNT
-        && transport.getTimeMillis() - progressMillis
-            >= (isBehind ? BEHIND_TIMEOUT_MILLIS : STALL_TIMEOUT_MILLIS);
+    return isIdleFor(isBehind ? BEHIND_TIMEOUT_MILLIS : STALL_TIMEOUT_MILLIS);
+  }
+
+  /** Like {@link #isStalled}, but a replica that is behind gets the whole timeout too. */
+  public boolean hasTimedOut() {
+    return isIdleFor(STALL_TIMEOUT_MILLIS);
   }
 
   /** A wrong clock can cause this, so it only justifies a comparison with other replicas. */
@@ -157,6 +160,11 @@ public final class EventStream implements AutoCloseable {
   @Override
   public void close() {
     call.cancel();
+  }
+
+  private boolean isIdleFor(long durationMillis) {
+    return idleBatchCount >= STALL_BATCH_COUNT
+        && transport.getTimeMillis() - progressMillis >= durationMillis;
   }
 
   private FeedVerifier.@Nullable VerifiedBatch verifyBatch(Wire.EventBatch batch) {

@@ -46,10 +46,14 @@ public final class FailoverProbes implements AutoCloseable {
     this.mode = mode;
   }
 
-  /** Does not wait. The caller closes the result's stream. */
-  public @Nullable Result pollProbes(EventStream current, Wire.EventCursor position)
+  /**
+   * Does not wait. The caller closes the result's stream. A pinned feed leaves only a silent
+   * replica.
+   */
+  public @Nullable Result pollProbes(
+      EventStream current, Wire.EventCursor position, boolean isPinned)
       throws InterruptedException {
-    if (!current.isSilent() && !current.isLagging() && !current.isDegraded()) {
+    if (!current.isSilent() && (isPinned || !(current.isLagging() || current.isDegraded()))) {
       close();
       return null;
     }

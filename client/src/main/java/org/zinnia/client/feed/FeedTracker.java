@@ -264,9 +264,20 @@ public final class FeedTracker {
   }
 
   /**
-   * Returns the position from which the audit reads. The last recorded batch must be settled, and
-   * from the trusted replica that supplies every batch until the audit ends. A new epoch needs a
-   * new audit.
+   * Returns the height up to which a trusted replica has supplied or confirmed every event. The
+   * confirmed block itself can be displaced while another replica supplies the feed.
+   */
+  public long computeCompleteHeight(long deliveredHeight) {
+    Wire.EventCursor position = confirmed.getPosition();
+    return hasUnconfirmedEvents()
+        ? Math.min(deliveredHeight, Math.max(position.getStartHeight(), position.getFinalHeight()))
+        : deliveredHeight;
+  }
+
+  /**
+   * Returns the position from which the audit reads. The last recorded batch must be on the
+   * history, and from the trusted replica that supplies every batch until the audit ends. A new
+   * epoch needs a new audit.
    */
   public Wire.EventCursor startAudit() {
     audit = new Audit(getDelivered(), confirmed.getSum());
@@ -285,7 +296,7 @@ public final class FeedTracker {
     Wire.EventCursor target = running.target.getPosition();
     long sum = running.sum + computeSum(batch, target.getHeight());
     audit = new Audit(running.target, sum);
-    if (!batch.isSettled() || batch.position().getHeight() < target.getHeight()) {
+    if (!batch.isOnHistory() || batch.position().getHeight() < target.getHeight()) {
       return AuditResult.CONTINUING;
     }
     Wire.FeedState.Mark delivered = getDelivered();

@@ -56,8 +56,13 @@ public final class FeedVerifier {
       long reversedBlockCount) {
 
     /** Returns whether the position is on the replica's history, after its provable reversals. */
+    public boolean isOnHistory() {
+      return reversalState != Wire.EventBatch.Reversals.REVERSALS_REMAINING;
+    }
+
+    /** Returns whether the replica also claims that its history is current. */
     public boolean isSettled() {
-      return !isStale && reversalState != Wire.EventBatch.Reversals.REVERSALS_REMAINING;
+      return !isStale && isOnHistory();
     }
   }
 

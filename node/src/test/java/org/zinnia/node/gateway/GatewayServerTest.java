@@ -91,7 +91,9 @@ class GatewayServerTest {
       var supplied = readNextTransfer(feed);
       assertThat(Gateways.listAmounts(List.of(supplied))).containsExactly(7L);
       assertThat(supplied.cursor().getHeight()).isLessThan(height);
-      assertThat(supplied.completeHeight()).isGreaterThanOrEqualTo(height);
+      assertThat(supplied.completeHeight()).isLessThan(height);
+      assertThat(supplied.isStale()).isTrue();
+      assertThat(supplied.deliveredHeight()).isGreaterThanOrEqualTo(height);
       assertThat(supplied.failoverReason()).startsWith("replica 1: ");
       cluster.startNode(1, Map.of(), NodeHooks.NONE);
       var later =

@@ -41,6 +41,12 @@ public final class FeedConsumer {
   private final Map<EventId, Long> books = new LinkedHashMap<>();
 
   private final List<EventId> repeatedEvents = new ArrayList<>();
+  private final List<EventId> lateEvents = new ArrayList<>();
+
+  /** That of the last batch, which holds until the next recovery. */
+  private long completeHeight;
+
+  private int completeEpoch;
   private Wire.EventCursor cursor = Wire.EventCursor.getDefaultInstance();
   private int sideIndex;
   private ClientProcess process;
@@ -81,6 +87,11 @@ public final class FeedConsumer {
     return Collections.unmodifiableList(repeatedEvents);
   }
 
+  /** Returns the events that first came after a batch whose completeHeight included them. */
+  public List<EventId> getLateEvents() {
+    return Collections.unmodifiableList(lateEvents);
+  }
+
   /** Describes the last batch or failure. */
   public String getStatus() {
     return status;
@@ -114,12 +125,19 @@ public final class FeedConsumer {
         countIncident(Incident.REVERSAL);
       }
     }
+    int epoch = process.getRuntime().getHistory().getEpoch();
     for (Receipt receipt : batch.transfers()) {
-      if (books.put(EventId.of(receipt), receipt.blockProof().header().height()) != null
-          && !batch.mayRepeat()) {
+      long height = receipt.blockProof().header().height();
+      boolean isNew = books.put(EventId.of(receipt), height) == null;
+      if (!isNew && !batch.mayRepeat()) {
         repeatedEvents.add(EventId.of(receipt));
       }
+      if (isNew && epoch == completeEpoch && height <= completeHeight) {
+        lateEvents.add(EventId.of(receipt));
+      }
     }
+    completeHeight = batch.completeHeight();
+    completeEpoch = epoch;
     if (batch.failoverReason() != null) {
       countIncident(Incident.FAILOVER);
     }
@@ -129,12 +147,12 @@ public final class FeedConsumer {
 
     cursor = batch.cursor();
     status =
-        "bank=%d epoch=%d completeHeight=%d confirmedHeight=%d transfers=%d reversals=%d isStale=%b mayRepeat=%b failoverReason=%s"
+        "bank=%d epoch=%d completeHeight=%d deliveredHeight=%d transfers=%d reversals=%d isStale=%b mayRepeat=%b failoverReason=%s"
             .formatted(
                 batch.replicaBank(),
                 cursor.getEpoch(),
                 batch.completeHeight(),
-                cursor.getHeight(),
+                batch.deliveredHeight(),
                 batch.transfers().size(),
                 batch.reversals().size(),
                 batch.isStale(),
@@ -155,6 +173,7 @@ public final class FeedConsumer {
   private void withdrawEvents(LostBranchException exception) {
     countIncident(Incident.MISSING_BRANCH);
     books.values().removeIf(height -> height > exception.getHeight());
+    completeHeight = Math.min(completeHeight, exception.getHeight());
     cursor = exception.getCursor();
     feed.close();
     feed = openFeed();

@@ -143,6 +143,12 @@ public final class ClientAudit {
         () ->
             "the feed repeated %s without mayRepeat"
                 .formatted(feedConsumer.getRepeatedEvents().getFirst()));
+    Invariant.BOOKS_EQUAL_THE_LEDGER.check(
+        options,
+        feedConsumer.getLateEvents().isEmpty(),
+        () ->
+            "the feed delivered %s after a completeHeight that included it"
+                .formatted(feedConsumer.getLateEvents().getFirst()));
   }
 
   private void checkOrder(int bank, PaymentOrder order) {

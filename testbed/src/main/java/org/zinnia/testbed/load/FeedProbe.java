@@ -39,7 +39,7 @@ final class FeedProbe {
           recordFailure(batch.failoverReason());
           progress.recordBatch(cursor, batch.transfers().size() + batch.reversals().size());
           if (batch.failoverReason() != null && cursor.getEpoch() == 0) {
-            progress.recordUnconfirmedHeight(batch.completeHeight());
+            progress.recordUnconfirmedHeight(batch.deliveredHeight());
           }
         }
       } catch (LostBranchException exception) {

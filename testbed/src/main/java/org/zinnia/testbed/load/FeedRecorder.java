@@ -54,7 +54,7 @@ final class FeedRecorder {
     List<Event> events = batch.transfers().stream().map(this::createEvent).toList();
     recordChanges(events, false);
     recorder.writeRecord(
-        new TrafficRecord.FeedCursor(WallClock.getMicros(), feed, batch.cursor().getHeight()));
+        new TrafficRecord.FeedCursor(WallClock.getMicros(), feed, batch.completeHeight()));
     if (!events.isEmpty()) {
       nonFinalBatches.add(events);
     }
