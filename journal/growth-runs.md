@@ -137,3 +137,7 @@ Two findings have no confirmed cause:
 ## Where does the time go, and do the proofs of a large fork arrive?
 
 The profiles of a recovery and of 200 million accounts differ from those of four replicas, and no run has outlasted the replacement of 4.6 million receipts.
+
+## Do latency, memory and local disk stay flat for 30 minutes?
+
+Four replicas show it, but their archives take over 100 GB, which no single test machine holds.
