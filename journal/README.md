@@ -67,6 +67,7 @@ Start with [the recovery's design](recovery-design.md), [the leader rules](leade
 | [Storage layout](storage-layout.md) | An append-only log with `O_DIRECT`, and indexes on disk. | Holds |
 | [Object store](object-store.md) | Old segments move to a bucket, and local digests verify each range. | Holds |
 | [Unavailable data](unavailable-data.md) | A read distinguishes absent from unavailable data, and the store lists what needs repair. | Holds |
+| [Older ledger rules](older-ledger-rules.md) | Stored blocks of versions 1 to 3 execute under the rules that they were made with. | Holds |
 | [Format versions](format-versions.md) | A format gets a new version only where an old reader would misjudge it. | Describes 0.2.0; see [the formats](../docs/formats.md) |
 
 ### Network and processor
@@ -78,6 +79,7 @@ Start with [the recovery's design](recovery-design.md), [the leader rules](leade
 | [Fixed cost](fixed-cost.md) | Only batches and two votes cause packets. A slow leader declines. | Holds |
 | [Wide-area transport](wide-area-transport.md) | TCP with BBR on lossy paths. | Replaced by datagrams |
 | [Packet loss](packet-loss.md) | A voter asks its three nearest peers for a missing batch. | Holds; it now asks the nearest holders |
+| [Bounds and timeouts](internal-bounds.md) | Every queue has a bound for each sender, and a stated behavior beyond it. | Holds |
 | [Threading](threading.md) | One core loop, one flush for each iteration, and any failure is a crash. | Holds |
 | [The core thread](core-thread.md) | Helpers share the results tree, and the log's writer encodes blocks. | Holds |
 | [Catching up](catching-up.md) | A certified block needs no checks, a replica that is far behind gets no new batches, and holders serve with their spare uplink. | Holds |

@@ -147,7 +147,7 @@ Another attempt after a final failure keeps its reference, because the replay's 
 **Rejected.** Treating the placeholder as absent, or adding the settlement date to the key, changes existing keys, so a resubmitted file would be paid again.
 
 **An empty journal** still took a new id with the same reference, accounts and amount for the repeat of a paid one, because both give the same transfer.
-The commands now send a [reservation](../docs/ledger-legacy.md#reservations) with the key's hash before a transfer with a stated reference or a UETR. A journal imports it, and refuses any other key.
+The commands now send a [reservation](older-ledger-rules.md#reservations) with the key's hash before a transfer with a stated reference or a UETR. A journal imports it, and refuses any other key.
 The ledger accepts one key for each attempt, so two hosts cannot both reserve a reference. The attempt is derived from the aborts, because a cancelled order leaves no transfer in the log.
 
 A transfer without a retained reservation is still matched by its values, so a file that version 0.2.0 has paid is not paid again. Its key is not in the log, and refusing it would stop every standby.

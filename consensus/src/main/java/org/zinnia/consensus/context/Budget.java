@@ -1,8 +1,6 @@
 package org.zinnia.consensus.context;
 
-/**
- * The rates at which one peer may cause work. docs/limits.md compares them with a correct peer's.
- */
+/** The rates at which one peer may cause work. journal/internal-bounds.md has a correct peer's. */
 public enum Budget {
   /** Messages of the consensus lane. */
   MESSAGES(10_000, 100_000),

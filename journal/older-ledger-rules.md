@@ -1,7 +1,7 @@
-# The ledger's older rules
+# The ledger's rules in versions 1 to 3
 
 No replica proposes a block of versions 1 to 3, but stored ones must give the same outcomes and state roots. Each section lists how a version differs from the next,
-starting from [version 4](ledger.md). The code is in the packages `org.zinnia.ledger.legacy` and `org.zinnia.ledger.state.legacy`.
+starting from [version 4](../docs/ledger.md). The code is in the packages `org.zinnia.ledger.legacy` and `org.zinnia.ledger.state.legacy`.
 
 ## The rules of version 3
 
@@ -42,13 +42,13 @@ The ledger keeps each bank's applied reservations in order. When it has 1,049,60
 
 A block leaves out applied entries whose number is already used. Its entries have its own epoch and a zero signature. The first rule that matches decides:
 
-1. The gateway is unknown, the number is used, negative or 2^63 - 1, or the signer lacks [authority](ledger.md#authority): skipped. So is a claim that is not the next one, and an entry whose number has different [owners](#claims) on its branch and in the surviving history.
+1. The gateway is unknown, the number is used, negative or 2^63 - 1, or the signer lacks [authority](../docs/ledger.md#authority): skipped. So is a claim that is not the next one, and an entry whose number has different [owners](#claims) on its branch and in the surviving history.
 2. The entry was rejected or cancelled: it keeps that outcome, because its sender may have paid again. An applied claim executes again, despite a revocation.
-3. In the first pass, a revocation of the gateway [applies](ledger.md#authority): `REJECTED_GATEWAY_REVOKED`.
+3. In the first pass, a revocation of the gateway [applies](../docs/ledger.md#authority): `REJECTED_GATEWAY_REVOKED`.
 4. An earlier displaced entry of this gateway rejected or cancelled a transfer with the same
    reference, and the winner or an earlier displaced branch applied that transfer:
    `REJECTED_DUPLICATE_REPAYMENT`.
-5. In the first pass, a suspension, deadline or gateway limit [applies](ledger.md#authority): its usual outcome.
+5. In the first pass, a suspension, deadline or gateway limit [applies](../docs/ledger.md#authority): its usual outcome.
 6. Otherwise it executes. If it lacks funds, it is `SKIPPED_DEFERRED` and tried again in a retry
    pass. The eighth retry pass, or the one after a pass that applied nothing, is the last and gives
    `REJECTED_INSUFFICIENT_FUNDS`.
