@@ -360,9 +360,7 @@ class FailoverTest {
   void savesNewTransfersWhileDisplacedOnesWaitForTheirReceipts() {
     var client = openClient();
     process.awaitSaved(submitTransfers(client, 2_000).getLast());
-    for (MockReplica replica : cluster.replicas) {
-      replica.isOmitted = entry -> entry.operation().equals(createTransfer(1));
-    }
+    cluster.replicas.forEach(replica -> replica.omitsLookups = true);
     cluster.chain.recoverFromFork(0);
     process.runUntil(() -> client.getStatus().epoch() == 1);
     process.runFor(2_000);
@@ -376,7 +374,7 @@ class FailoverTest {
 
     assertThat(client.getStatus().bank()).isEqualTo(bank);
     assertThat(process.reversals).isEmpty();
-    cluster.replicas.forEach(replica -> replica.isOmitted = _ -> false);
+    cluster.replicas.forEach(replica -> replica.omitsLookups = false);
     process.runUntil(() -> process.reversals.size() == 2_000);
   }
 
@@ -384,10 +382,7 @@ class FailoverTest {
   void keepsItsRateWhileReplicasRefuseItsDisplacedTransfers() {
     var client = openClient();
     process.awaitSaved(submitTransfers(client, 2_000).getLast());
-    for (MockReplica replica : cluster.replicas) {
-      replica.isCensored = entry -> entry.operation().equals(createTransfer(1));
-      replica.censorReason = Wire.Refusal.Reason.REASON_EXPIRED;
-    }
+    cluster.replicas.forEach(replica -> replica.refusesLookups = true);
     cluster.chain.recoverFromFork(0);
 
     for (int round = 0; round < 32; round++) {
@@ -399,7 +394,7 @@ class FailoverTest {
     }
 
     assertThat(process.reversals).isEmpty();
-    cluster.replicas.forEach(replica -> replica.isCensored = _ -> false);
+    cluster.replicas.forEach(replica -> replica.refusesLookups = false);
     process.runUntil(() -> process.reversals.size() == 2_000);
   }
 

@@ -16,6 +16,8 @@ import org.zinnia.protocol.codec.InvalidDataException;
 import org.zinnia.protocol.committee.BankSet;
 import org.zinnia.protocol.crypto.LibraryVerifier;
 import org.zinnia.protocol.entry.EntryContent;
+import org.zinnia.protocol.entry.EntryId;
+import org.zinnia.protocol.entry.EntryKey;
 import org.zinnia.protocol.entry.Group;
 import org.zinnia.protocol.entry.Operation;
 import org.zinnia.protocol.entry.Outcome;
@@ -54,10 +56,31 @@ final class MockSubmitSession {
     for (Group group : groups) {
       answerGroup(group, groups.size() > 1 && group.equals(groups.getLast()), response);
     }
+    WireCodec.decodeIds(request.getLookupIds()).forEach(id -> answerLookup(id, response));
     Optional.ofNullable(replica.forgedHorizonProof)
         .or(() -> Optional.ofNullable(replica.chain.findHorizonProof()))
         .ifPresent(proof -> response.setHorizonProof(WireCodec.encodeValue(proof)));
     return response.setOverCapacity(replica.isOverCapacity).build();
+  }
+
+  private void answerLookup(EntryId id, Wire.SubmitResponse.Builder response) {
+    replica.lookupIdCount.incrementAndGet();
+    Receipt receipt = replica.chain.findReceipt(EntryKey.of(MockChain.GATEWAY_ID, id));
+    Reason refusal = replica.refusesLookups ? Reason.REASON_OVERLOADED : findReplicaRefusal(false);
+    if (refusal != null) {
+      response
+          .addRefusalsBuilder()
+          .setIds(WireCodec.encodeValue(id))
+          .setReason(refusal)
+          .setState(response.getView().getState())
+          .setRetryable(isRetryable(refusal));
+    } else if (replica.behavior == MockReplica.Behavior.SILENT || replica.omitsLookups) {
+      return;
+    } else if (receipt == null || replica.deniesLookups) {
+      response.setMissingIds(response.getMissingIds().concat(WireCodec.encodeValue(id)));
+    } else {
+      response.addBlocks(replica.encodeReceipt(receipt));
+    }
   }
 
   private void answerGroup(

@@ -4,6 +4,7 @@ import com.google.common.collect.MapMaker;
 import com.google.protobuf.ByteString;
 import java.util.concurrent.ConcurrentMap;
 import java.util.function.LongSupplier;
+import org.jspecify.annotations.Nullable;
 import org.zinnia.client.grpc.Wire;
 import org.zinnia.client.grpc.WireCodec;
 import org.zinnia.protocol.chain.BlockHeader;
@@ -62,9 +63,10 @@ public final class BlockCache {
 
   /**
    * Makes a saved block of the newest epoch final. The proof is decoded and verified only if a
-   * receipt still waits for it. Throws {@link InvalidDataException} if it is invalid.
+   * receipt still waits for it. Returns the block, or null if no receipt refers to it. Throws
+   * {@link InvalidDataException} if the proof is invalid.
    */
-  public void acceptFinalProof(ByteString bytes, EpochHistory history) {
+  public @Nullable TrackedBlock acceptFinalProof(ByteString bytes, EpochHistory history) {
     TrackedBlock block = blocks.get(new Key(readHeader(bytes), history.getEpoch(), false, false));
     if (block != null && !block.hasFinalProof()) {
       BlockProof proof = WireCodec.decodeValue(bytes, BlockProof::read);
@@ -74,6 +76,7 @@ public final class BlockCache {
           proof.header().height());
       block.setFinalProof(proof);
     }
+    return block;
   }
 
   public TrackedBlock addVerifiedBlock(BlockProof proof) {

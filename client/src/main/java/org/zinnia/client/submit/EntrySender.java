@@ -11,6 +11,8 @@ import org.zinnia.client.connection.Caller;
 import org.zinnia.client.connection.ReplicaRanking;
 import org.zinnia.client.connection.ReplicaSelector;
 import org.zinnia.client.connection.RuntimeCore;
+import org.zinnia.client.connection.TrackedBlock;
+import org.zinnia.client.grpc.SharedProofs;
 import org.zinnia.client.grpc.Wire;
 import org.zinnia.client.grpc.WireCodec;
 import org.zinnia.protocol.codec.InvalidDataException;
@@ -35,8 +37,7 @@ final class EntrySender implements ReplicaSelector.Handler, RequestScheduler.Han
   private static final long CHECK_INTERVAL_MILLIS = 50;
 
   interface Handler {
-    /** Blocks of saved receipts may have become final. */
-    void onFinalProofs();
+    void onFinalProof(TrackedBlock block);
 
     void onRefusal(int bank, Wire.Refusal refusal);
 
@@ -267,6 +268,7 @@ final class EntrySender implements ReplicaSelector.Handler, RequestScheduler.Han
         handleRefusal(stream, refusal, !deferredIds.isEmpty(), nowMillis);
       }
       outbox.deferSubmissions(deferredIds, stream);
+      outbox.acceptMissingIds(WireCodec.decodeIds(response.getMissingIds()), stream);
     } catch (InvalidDataException exception) {
       leaveReplica(stream, "invalid response: " + exception.getMessage(), /* keepsStream= */ false);
       return;
@@ -284,14 +286,14 @@ final class EntrySender implements ReplicaSelector.Handler, RequestScheduler.Han
     RuntimeCore runtime = caller.getRuntime();
     TrackedSubmission oldest = outbox.findOldestSubmission();
     int startCount = stream.receiptCount;
-    for (Wire.BlockReceipts receipts : response.getBlocksList()) {
+    for (Wire.BlockReceipts receipts : SharedProofs.restoreProofs(response.getBlocksList())) {
       outbox.acceptReceipts(receipts, stream, nowMillis);
     }
-    if (response.getFinalProofsCount() > 0) {
-      for (ByteString proof : response.getFinalProofsList()) {
-        runtime.getBlocks().acceptFinalProof(proof, runtime.getHistory());
+    for (ByteString proof : response.getFinalProofsList()) {
+      TrackedBlock block = runtime.getBlocks().acceptFinalProof(proof, runtime.getHistory());
+      if (block != null) {
+        handler.onFinalProof(block);
       }
-      handler.onFinalProofs();
     }
     if (stream.receiptCount != startCount) {
       pool.recordReceipts(stream.receiptCount - startCount);
@@ -449,6 +451,7 @@ final class EntrySender implements ReplicaSelector.Handler, RequestScheduler.Han
       LOGGER.debug("leaving replica {}: {}", stream.bank, cause);
       recordError(stream.bank, cause);
       ranking.recordFault(stream.bank, nowMillis);
+      outbox.repeatLookups(stream);
     }
     if (keepsStream) {
       pool.abandonStream(stream, nowMillis);

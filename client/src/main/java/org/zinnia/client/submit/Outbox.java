@@ -5,6 +5,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.zinnia.client.Credentials;
 import org.zinnia.client.connection.RuntimeCore;
@@ -12,6 +13,7 @@ import org.zinnia.client.connection.TrackedBlock;
 import org.zinnia.client.grpc.Limits;
 import org.zinnia.client.grpc.PackedResults;
 import org.zinnia.client.grpc.Wire;
+import org.zinnia.client.grpc.WireCodec;
 import org.zinnia.client.submit.SentGroups.SentGroup;
 import org.zinnia.protocol.codec.InvalidDataException;
 import org.zinnia.protocol.committee.BankSet;
@@ -31,21 +33,14 @@ import org.zinnia.protocol.receipt.Receipt;
  *
  * <p>A replica refuses the rest of a round after one refusal, to keep the order of submission. So a
  * request has the cancels first, which a suspended bank can send, and the deferred transfers last.
- * Displaced payments have a window of their own, because a long fork leaves millions, and new
- * entries must not wait behind them.
+ *
+ * <p>A displaced payment has usually executed again, so it is first looked up by its id. Lookups
+ * have no window and no round, because a long fork leaves millions.
  */
 final class Outbox {
   private static final long DEFERRED_RETRY_MILLIS = 1_000;
 
-  /** A replica reads each block once for the lookups that wait, so few large rounds cost least. */
-  private static final int DISPLACED_ROUND_COUNT = 32;
-
-  private static final int MAXIMUM_DISPLACED_WINDOW_FACTOR = 8;
-  private static final int LARGE_DISPLACED_WINDOW_SIZE = 2_048;
-  private static final int DISPLACED_WAIT_DIVISOR = 16;
-
-  /** After a refusal of displaced payments, and between their requests during a backlog. */
-  private static final long DISPLACED_PAUSE_MILLIS = 1_000;
+  private static final long LOOKUP_RETRY_MILLIS = 1_000;
 
   /** Each call passes a submission that has left the outbox. */
   interface Handler {
@@ -69,10 +64,9 @@ final class Outbox {
   private final SendQueue entries = new SendQueue(SendQueue.Kind.ENTRIES);
   private final SendQueue displaced = new SendQueue(SendQueue.Kind.DISPLACED);
   private final SendQueue deferred = new SendQueue(SendQueue.Kind.DEFERRED);
-  private final List<SendQueue> queues = List.of(cancels, entries, displaced, deferred);
+  private final List<SendQueue> signingQueues = List.of(cancels, entries, deferred);
   private long nextRetryMillis;
-  private long lastReceiptMillis;
-  private long displacedResumeMillis;
+  private long nextLookupMillis;
 
   Outbox(RuntimeCore runtime, Credentials credentials, int groupLimit, Handler handler) {
     this.runtime = runtime;
@@ -92,17 +86,24 @@ final class Outbox {
         rate.recordSubmission();
       }
       selectQueue(submission).addSubmission(submission);
-    } else if (submission.isCancelRequested() && submission.queue != cancels) {
+    } else if (submission.isCancelRequested()
+        && submission.queue != cancels
+        && submission.queue != displaced) {
       submission.sentMillis = TrackedSubmission.NOT_SENT;
       moveSubmission(submission, cancels);
     }
   }
 
   private SendQueue selectQueue(TrackedSubmission submission) {
-    if (submission.getOpenReversal() != null && !submission.getId().isSequence()) {
-      return displaced;
-    }
+    return isDisplacedPayment(submission) ? displaced : selectSigningQueue(submission);
+  }
+
+  private SendQueue selectSigningQueue(TrackedSubmission submission) {
     return submission.isCancelRequested() ? cancels : entries;
+  }
+
+  private static boolean isDisplacedPayment(TrackedSubmission submission) {
+    return submission.getOpenReversal() != null && !submission.getId().isSequence();
   }
 
   void removeSubmission(TrackedSubmission submission) {
@@ -116,43 +117,41 @@ final class Outbox {
 
   /** {@code stream} has ended, or its replica has dropped what was in flight. */
   void requeueStream(SubmitStream stream) {
-    stream.groups.requeueAfter(-1);
+    stream.groups.requeueAll();
     nextRetryMillis = 0;
   }
 
   /** Returns the longest wait on {@code stream}. It includes the attempts that were refused. */
   long getWaitMillis(SubmitStream stream, long nowMillis) {
     long waitMillis = stream.getWaitMillis(nowMillis);
-    for (SendQueue queue : queues) {
-      TrackedSubmission first = queue.findFirst();
-      if (first != null && stream.hasSendTime(first)) {
-        waitMillis =
-            Math.max(
-                waitMillis,
-                queue == displaced
-                    ? getDisplacedWaitMillis(stream, first.sentMillis, nowMillis)
-                    : stream.getWaitMillis(first.sentMillis, nowMillis));
-      }
+    for (SendQueue queue : signingQueues) {
+      waitMillis = Math.max(waitMillis, getFirstWaitMillis(queue, stream, nowMillis));
     }
-    SentGroup group = stream.groups.findOldestDisplacedGroup();
-    return group == null
-        ? waitMillis
-        : Math.max(waitMillis, getDisplacedWaitMillis(stream, group.sentMillis, nowMillis));
+    return waitMillis;
   }
 
-  /**
-   * Returns how much of a displaced payment's wait counts against the replica, which reads a whole
-   * fork to find such receipts. While other receipts arrive, that is a small part.
-   */
-  private long getDisplacedWaitMillis(SubmitStream stream, long sentMillis, long nowMillis) {
-    long waitMillis = stream.getWaitMillis(sentMillis, nowMillis);
+  /** The same for the lookups, which {@link #getWaitMillis} omits. */
+  long getLookupWaitMillis(SubmitStream stream, long nowMillis) {
+    SentGroup group = stream.groups.findOldestDisplacedGroup();
     return Math.max(
-        waitMillis / DISPLACED_WAIT_DIVISOR, Math.min(waitMillis, nowMillis - lastReceiptMillis));
+        getFirstWaitMillis(displaced, stream, nowMillis),
+        group == null ? 0 : stream.getWaitMillis(group.sentMillis, nowMillis));
+  }
+
+  private static long getFirstWaitMillis(SendQueue queue, SubmitStream stream, long nowMillis) {
+    TrackedSubmission first = queue.findFirst();
+    return first != null && stream.hasSendTime(first)
+        ? stream.getWaitMillis(first.sentMillis, nowMillis)
+        : 0;
+  }
+
+  boolean hasLookups() {
+    return displaced.findFirst() != null;
   }
 
   @Nullable TrackedSubmission findOldestSubmission() {
-    TrackedSubmission oldest = null;
-    for (SendQueue queue : queues) {
+    TrackedSubmission oldest = displaced.findFirst();
+    for (SendQueue queue : signingQueues) {
       TrackedSubmission first = queue.findFirst();
       oldest = oldest == null || (first != null && first.number < oldest.number) ? first : oldest;
     }
@@ -165,8 +164,9 @@ final class Outbox {
     return oldest != null && oldest.hasMoved;
   }
 
+  /** Ignores the lookups. */
   int getInFlightCount() {
-    return queues.stream().mapToInt(SendQueue::getInFlightCount).sum();
+    return signingQueues.stream().mapToInt(SendQueue::getInFlightCount).sum();
   }
 
   /** Counts the new entries and cancels. */
@@ -212,36 +212,15 @@ final class Outbox {
           queue,
           Math.min(stream.getFreeCount(queue.kind, nowMillis), maximumCount - request.entryCount));
     }
-    if (displaced.getUnsentCount() > 0 && nowMillis >= displacedResumeMillis) {
-      int count = Math.min(countFreeDisplaced(stream), maximumCount - request.entryCount);
-      request.addGroups(displaced, count);
-      if (count > 0 && getUnsentCount() > Group.MAXIMUM_ITEM_COUNT) {
-        displacedResumeMillis = nowMillis + DISPLACED_PAUSE_MILLIS;
-      }
+    if (stream.isWritable && nowMillis >= nextLookupMillis) {
+      request.addLookups();
     }
     if (isRetryDue(nowMillis)) {
       nextRetryMillis = nowMillis + DEFERRED_RETRY_MILLIS;
       request.addGroups(
-          deferred, Limits.MAXIMUM_REQUEST_ENTRY_COUNT - stream.groups.getInFlightCount());
+          deferred, Limits.MAXIMUM_REQUEST_ENTRY_COUNT - stream.groups.getSignedInFlightCount());
     }
     return request.buildRequest();
-  }
-
-  /** Returns 0 until enough of the window is free for a large group. */
-  private int countFreeDisplaced(SubmitStream stream) {
-    int windowSize = stream.window.getSize();
-    int size =
-        Math.min(
-            Limits.MAXIMUM_REQUEST_ENTRY_COUNT,
-            Math.clamp(
-                displaced.getUnsentCount() / DISPLACED_ROUND_COUNT,
-                windowSize,
-                Math.clamp(
-                    LARGE_DISPLACED_WINDOW_SIZE,
-                    windowSize,
-                    MAXIMUM_DISPLACED_WINDOW_FACTOR * windowSize)));
-    int freeCount = size - stream.groups.getInFlightCount(SendQueue.Kind.DISPLACED);
-    return freeCount < Math.min(size / 2, Group.MAXIMUM_ITEM_COUNT) ? 0 : freeCount;
   }
 
   /**
@@ -269,7 +248,6 @@ final class Outbox {
 
   private void recordReceipt(
       TrackedSubmission submission, SubmitStream stream, long height, long nowMillis) {
-    lastReceiptMillis = nowMillis;
     stream.lastReceiptMillis = nowMillis;
     stream.receiptCount++;
     stream.excessRefusalCount = Math.max(0, stream.excessRefusalCount - 1);
@@ -294,8 +272,8 @@ final class Outbox {
 
   /**
    * Requeues the refused entries. Returns true if the refusal is of the current round. On an
-   * ordered stream that ends the round, whose later groups the replica refuses too. On another, a
-   * refusal of displaced payments pauses only those, and returns false.
+   * ordered stream that ends the round, whose later groups the replica refuses too. A refusal of
+   * lookups pauses only those.
    */
   boolean acceptRefusal(
       Wire.Refusal refusal, List<EntryId> ids, SubmitStream stream, long nowMillis) {
@@ -309,22 +287,18 @@ final class Outbox {
           && group != null
           && group.isPartOf(stream.groups)
           && group.round <= round) {
-        if (submission.queue != displaced || stream.isOrdered()) {
+        if (submission.queue == displaced) {
+          nextLookupMillis = nowMillis + LOOKUP_RETRY_MILLIS;
+        } else {
           firstGroupNumber = Math.min(firstGroupNumber, group.number);
           stream.excessRefusalCount +=
               refusal.getReason() == Wire.Refusal.Reason.REASON_OVERLOADED ? 0 : 1;
-        } else if (refusal.getReason() != Wire.Refusal.Reason.REASON_MIXED_GROUP) {
-          displacedResumeMillis = nowMillis + DISPLACED_PAUSE_MILLIS;
         }
         Objects.requireNonNull(submission.queue).markUnsent(submission);
         if (submission.queue == deferred
             && refusal.getReason() == Wire.Refusal.Reason.REASON_MIXED_GROUP) {
           // Its limit permits it now, and only the others of its group were deferred.
           moveSubmission(submission, entries);
-        } else if (submission.queue == displaced
-            && submission.isCancelRequested()
-            && refusal.getReason() == Wire.Refusal.Reason.REASON_BANK_SUSPENDED) {
-          moveSubmission(submission, cancels);
         }
       }
     }
@@ -344,13 +318,17 @@ final class Outbox {
    */
   BankSet acceptPermanentRefusal(Wire.Refusal.Reason reason, List<EntryId> ids, int bank) {
     TrackedSubmission refused =
-        ids.stream().map(byId::get).filter(Objects::nonNull).findFirst().orElse(null);
+        ids.stream()
+            .map(byId::get)
+            .filter(found -> found != null && found.queue != displaced)
+            .findFirst()
+            .orElse(null);
     if (refused == null) {
       return BankSet.EMPTY;
     }
     Committee committee = runtime.getHistory().getCommittee();
     for (TrackedSubmission submission :
-        queues.stream()
+        signingQueues.stream()
             .flatMap(SendQueue::streamSubmissions)
             .filter(other -> PermanentRefusals.appliesToBoth(reason, refused, other))
             .toList()) {
@@ -367,10 +345,41 @@ final class Outbox {
   void deferSubmissions(List<EntryId> ids, SubmitStream stream) {
     for (EntryId id : ids) {
       TrackedSubmission submission = byId.get(id);
-      if (submission != null && submission.queue != cancels && stream.hasSendTime(submission)) {
+      if (submission != null
+          && submission.queue != cancels
+          && submission.queue != displaced
+          && stream.hasSendTime(submission)) {
         growWindow(stream, submission.queue == entries && entries.getUnsentCount() > 0);
         moveSubmission(submission, deferred);
       }
+    }
+  }
+
+  /** The replica has found no receipts for these lookups, so their entries are sent. */
+  void acceptMissingIds(List<EntryId> ids, SubmitStream stream) {
+    for (EntryId id : ids) {
+      TrackedSubmission submission = byId.get(id);
+      if (submission != null && submission.queue == displaced && stream.hasSendTime(submission)) {
+        submission.sentMillis = TrackedSubmission.NOT_SENT;
+        moveSubmission(submission, selectSigningQueue(submission));
+        // The ids of a lookup say nothing about which of them may share a group.
+        submission.group = null;
+        stream.hasMissingIds = true;
+      }
+    }
+  }
+
+  /**
+   * The replica of {@code stream} is faulty. If it has denied receipts, the next one would have to
+   * read a block for each entry, ahead of the new ones.
+   */
+  void repeatLookups(SubmitStream stream) {
+    if (stream.hasMissingIds) {
+      stream.hasMissingIds = false;
+      Stream.concat(cancels.streamSubmissions(), entries.streamSubmissions())
+          .filter(Outbox::isDisplacedPayment)
+          .toList()
+          .forEach(submission -> moveSubmission(submission, displaced));
     }
   }
 
@@ -404,6 +413,7 @@ final class Outbox {
     private final SubmitStream stream;
     private final long nowMillis;
     private final List<List<Group.Item>> groups = new ArrayList<>();
+    private final List<EntryId> lookupIds = new ArrayList<>();
     private int entryCount;
 
     RequestBuilder(EpochHistory history, Horizon signed, SubmitStream stream, long nowMillis) {
@@ -440,24 +450,43 @@ final class Outbox {
         hasRepeats = next.sendCount > 0;
         previousGroup = next.group;
         groups.getLast().add(new Group.Item(next.getId(), next.getOutgoingOperation()));
-        if (!stream.hasSendTime(next)) {
-          next.hasMoved = next.group != null;
-          next.sentMillis = nowMillis;
-        }
         next.sendCount++;
-        queue.markInFlight(next, group);
+        markInFlight(next, queue, group);
         entryCount++;
       }
     }
 
+    void addLookups() {
+      SentGroup group = null;
+      for (TrackedSubmission next = displaced.findUnsent();
+          next != null && lookupIds.size() < Limits.MAXIMUM_REQUEST_ENTRY_COUNT;
+          next = displaced.findUnsent()) {
+        group =
+            group != null
+                ? group
+                : stream.groups.startGroup(displaced.kind, stream.round, nowMillis);
+        lookupIds.add(next.getId());
+        markInFlight(next, displaced, group);
+      }
+    }
+
+    private void markInFlight(TrackedSubmission submission, SendQueue queue, SentGroup group) {
+      if (!stream.hasSendTime(submission)) {
+        submission.hasMoved = submission.group != null;
+        submission.sentMillis = nowMillis;
+      }
+      queue.markInFlight(submission, group);
+    }
+
     Wire.@Nullable SubmitRequest buildRequest() {
-      if (groups.isEmpty()) {
+      if (groups.isEmpty() && lookupIds.isEmpty()) {
         return null;
       }
       return Wire.SubmitRequest.newBuilder()
           .setKnownEpoch(history.getEpoch())
           .setRound(stream.isOrdered() ? stream.round : 0)
           .setGroups(signer.signGroups(history, signed, groups))
+          .setLookupIds(WireCodec.encodeIds(lookupIds))
           .build();
     }
   }

@@ -1,6 +1,7 @@
 package org.zinnia.client.submit;
 
 import java.util.ArrayList;
+import java.util.Collection;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.NavigableMap;
@@ -125,7 +126,7 @@ final class ReceiptAuditor {
       return;
     }
     nextRoundMillis = nowMillis + TrackedBlock.QUERY_ROUND_MILLIS;
-    applyResolutions();
+    applyResolutions(blocks.keySet());
     if (!blocks.isEmpty() && !isQueryOutstanding) {
       int bank = selectBank(submitBank, nowMillis);
       if (nowMillis >= nextPresentationMillis
@@ -137,10 +138,17 @@ final class ReceiptAuditor {
     }
   }
 
-  /** Reports the receipts whose blocks have become final or displaced. */
-  void applyResolutions() {
+  /** Reports the receipts of {@code block} if it has become final or displaced. */
+  void applyResolution(TrackedBlock block) {
+    if (isTracking(block)) {
+      applyResolutions(List.of(block));
+    }
+  }
+
+  /** A fork leaves thousands of blocks, so all are checked only for a round of questions. */
+  private void applyResolutions(Collection<TrackedBlock> candidates) {
     List<TrackedBlock> resolved =
-        blocks.keySet().stream().filter(block -> block.isResolved(caller.getRuntime())).toList();
+        candidates.stream().filter(block -> block.isResolved(caller.getRuntime())).toList();
     Question highestDisplaced = null;
     for (TrackedBlock block : resolved) {
       TrackedBlock.Displacement displacement = block.getDisplacement();
@@ -315,7 +323,7 @@ final class ReceiptAuditor {
     if (failure != null || isOverdue) {
       nextRotationMillis = 0;
     }
-    applyResolutions();
+    applyResolutions(blocks.keySet());
   }
 
   /** Presents {@code receipt} to the replica that is asked about the blocks. */

@@ -16,7 +16,7 @@ final class SendQueue {
   enum Kind {
     CANCELS,
     ENTRIES,
-    /** Payments whose receipts a recovery has displaced. A replica usually only looks them up. */
+    /** Payments whose receipts a recovery has displaced. Only their ids are sent. */
     DISPLACED,
     /** Transfers that a replica reports beyond a gateway limit that is not final; unverified. */
     DEFERRED

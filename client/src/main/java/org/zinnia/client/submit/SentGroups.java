@@ -8,7 +8,10 @@ import org.jspecify.annotations.Nullable;
 
 /** The signed groups that one stream has carried and its replica has not answered, oldest first. */
 final class SentGroups {
-  /** One signed group. A submission names its last one, also after a refusal. */
+  /**
+   * One signed group, or the lookups of one request. A submission names its last one, also after a
+   * refusal.
+   */
   final class SentGroup {
     final long number = nextNumber++;
     final int round;
@@ -25,6 +28,10 @@ final class SentGroups {
 
     boolean isPartOf(SentGroups groups) {
       return groups == SentGroups.this;
+    }
+
+    boolean isLookup() {
+      return kind == SendQueue.Kind.DISPLACED;
     }
 
     int getInFlightCount() {
@@ -93,17 +100,25 @@ final class SentGroups {
     return source.peekFirst();
   }
 
-  /** Marks as unsent what is in flight in the groups after {@code number}. */
+  /** Marks as unsent what is in flight in the groups after {@code number}, except lookups. */
   void requeueAfter(long number) {
-    for (Deque<SentGroup> source : List.of(groups, displacedGroups)) {
-      while (!source.isEmpty() && source.getLast().number > number) {
-        source.removeLast().requeueSubmissions();
-      }
+    while (!groups.isEmpty() && groups.getLast().number > number) {
+      groups.removeLast().requeueSubmissions();
     }
+  }
+
+  void requeueAll() {
+    requeueAfter(-1);
+    displacedGroups.forEach(SentGroup::requeueSubmissions);
+    displacedGroups.clear();
   }
 
   int getInFlightCount(SendQueue.Kind kind) {
     return inFlightCounts[kind.ordinal()];
+  }
+
+  int getSignedInFlightCount() {
+    return getInFlightCount() - getInFlightCount(SendQueue.Kind.DISPLACED);
   }
 
   int getInFlightCount() {

@@ -190,7 +190,7 @@ final class StreamPool {
               && group != null
               && (resendDebt < capacity || isOvertaken(group, nowMillis));
           group = stream.groups.findGroupToRequeue()) {
-        resendDebt += group.getInFlightCount();
+        resendDebt += group.isLookup() ? 0 : group.getInFlightCount();
         group.requeueSubmissions();
       }
     }

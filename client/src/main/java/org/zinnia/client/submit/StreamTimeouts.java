@@ -14,11 +14,20 @@ final class StreamTimeouts {
   /** Otherwise each consecutive timeout is longer, up to this many times {@link #baseMillis}. */
   private static final int MAXIMUM_FACTOR = 3;
 
+  /**
+   * A replica reads a whole fork for the lookups. While receipts arrive, it gets this much longer.
+   */
+  private static final int LOOKUP_FACTOR = 16;
+
+  /** A failover loses the position in the replica's sweep, so each doubles the next timeout. */
+  private static final int MAXIMUM_LOOKUP_DOUBLING_COUNT = 4;
+
   final long baseMillis;
   private final Outbox outbox;
   private final ReplicaSelector selector;
   private final OutageBacklog backlog;
   private int consecutiveTimeoutCount;
+  private int lookupTimeoutCount;
 
   /** How long the slow ones among the recent receipts took, on any stream. */
   private long receiptMillis;
@@ -63,6 +72,11 @@ final class StreamTimeouts {
       consecutiveTimeoutCount += isPrimary ? 1 : 0;
       return "no receipt within the timeout";
     }
+    lookupTimeoutCount = outbox.hasLookups() ? lookupTimeoutCount : 0;
+    if (areLookupsLate(stream, nowMillis)) {
+      lookupTimeoutCount = Math.min(lookupTimeoutCount + 1, MAXIMUM_LOOKUP_DOUBLING_COUNT);
+      return "no receipt for a displaced payment within the timeout";
+    }
     if (outbox.hasUnsent() && stream.window.getThrottledMillis(nowMillis) > getLongestMillis()) {
       return "it keeps refusing entries while others wait";
     }
@@ -79,6 +93,12 @@ final class StreamTimeouts {
             && groupMillis > Limits.SLOW_WAIT_MILLIS
             && groupMillis > medianMillis + medianMillis / 2;
     return wasLate && stream.wasLate ? "other replicas deliver receipts much sooner" : null;
+  }
+
+  private boolean areLookupsLate(SubmitStream stream, long nowMillis) {
+    long waitMillis = outbox.getLookupWaitMillis(stream, nowMillis);
+    long silentMillis = Math.min(waitMillis, nowMillis - stream.lastReceiptMillis);
+    return Math.max(waitMillis / LOOKUP_FACTOR, silentMillis) > baseMillis << lookupTimeoutCount;
   }
 
   /**

@@ -8,6 +8,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.RejectedExecutionException;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import org.zinnia.client.UnavailableException;
 import org.zinnia.protocol.entry.EntryId;
@@ -143,14 +144,20 @@ final class SubmissionRegistry {
 
   /** Returns the open submissions in the order of submission. */
   synchronized List<TrackedSubmission> listSubmissions() {
-    List<TrackedSubmission> open = new ArrayList<>(unindexed);
-    for (TrackedSubmission first : firstById.values()) {
-      for (TrackedSubmission next = first; next != null; next = next.nextWithId) {
-        open.add(next);
-      }
-    }
+    List<TrackedSubmission> open = new ArrayList<>(submissionCount);
+    visitSubmissions(open::add);
     open.sort(Comparator.comparingLong(submission -> submission.number));
     return open;
+  }
+
+  /** Runs {@code visitor} under the lock for each open submission, in no order. */
+  synchronized void visitSubmissions(Consumer<TrackedSubmission> visitor) {
+    unindexed.forEach(visitor);
+    for (TrackedSubmission first : firstById.values()) {
+      for (TrackedSubmission next = first; next != null; next = next.nextWithId) {
+        visitor.accept(next);
+      }
+    }
   }
 
   /** Refuses further submissions and returns the open ones. */

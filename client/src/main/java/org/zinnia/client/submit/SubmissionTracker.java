@@ -447,8 +447,8 @@ public final class SubmissionTracker {
     }
 
     @Override
-    public void onFinalProofs() {
-      auditor.applyResolutions();
+    public void onFinalProof(TrackedBlock block) {
+      auditor.applyResolution(block);
     }
 
     @Override
@@ -502,7 +502,7 @@ public final class SubmissionTracker {
         return;
       }
       // The auditor no longer has those in the state LINKING, whose saved result is not final yet.
-      registry.listSubmissions().forEach(TrackedSubmission::withdrawSavedResult);
+      registry.visitSubmissions(TrackedSubmission::withdrawSavedResult);
       finalAuditor.auditClosedEpoch();
       List<TrackedSubmission> watches = List.copyOf(earlyWatches);
       earlyWatches.clear();

@@ -61,6 +61,9 @@ final class SubmitStream {
   /** Since when the client has needed the first response. */
   private long demandMillis = Long.MAX_VALUE;
 
+  /** Whether its replica has claimed to lack the receipt of a displaced payment. */
+  boolean hasMissingIds;
+
   boolean hasResponded;
   boolean isSelected;
   boolean wasLate;

@@ -3,6 +3,8 @@ package org.zinnia.node.gateway;
 import com.google.protobuf.ByteString;
 import java.util.List;
 import org.zinnia.client.grpc.Limits;
+import org.zinnia.client.grpc.PackedResults;
+import org.zinnia.client.grpc.SharedProofs;
 import org.zinnia.client.grpc.Wire;
 import org.zinnia.client.grpc.WireCodec;
 import org.zinnia.protocol.chain.BlockProof;
@@ -38,6 +40,19 @@ public final class SubmitMessages {
 
   public static List<Receipt> listReceipts(Wire.SubmitResponse response) {
     return listReceipts(response.getBlocksList());
+  }
+
+  /** Verifies that each result is in its block. */
+  public static List<Receipt> listPackedReceipts(Wire.SubmitResponse response) {
+    return SharedProofs.restoreProofs(response.getBlocksList()).stream()
+        .flatMap(
+            block ->
+                PackedResults.verifyReceipts(
+                    block,
+                    WireCodec.decodeValue(block.getBlockProof(), BlockProof::read),
+                    _ -> true)
+                    .stream())
+        .toList();
   }
 
   public static List<Receipt> listReceipts(List<Wire.BlockReceipts> blocks) {

@@ -324,6 +324,38 @@ class SubmitStreamTest {
   }
 
   @Test
+  void answersLookupIdsOnlyWithTheReceiptsOfTheCallersBank() throws Exception {
+    stream.submitGroup(gateways.signGroup(payer, 0, TRANSFER));
+    var request =
+        SubmitMessages.createRequest(List.of())
+            .setLookupIds(WireCodec.encodeValue(createPaymentId(0)))
+            .build();
+
+    stream.call.write(request);
+    var response = stream.call.read();
+    while (response.getBlocksCount() == 0) {
+      response = stream.call.read();
+    }
+    assertThat(SubmitMessages.listPackedReceipts(response))
+        .map(receipt -> receipt.content().operation())
+        .containsExactly(TRANSFER);
+
+    try (var other = new RawStream(cluster.network, 0, gateways.getGateway(1))) {
+      other.call.write(request);
+      do {
+        response = other.call.read();
+        assertThat(response.getBlocksList()).isEmpty();
+      } while (response.getMissingIds().isEmpty());
+      assertThat(response.getMissingIds()).isEqualTo(request.getLookupIds());
+    }
+    assertClosed(
+        request.toBuilder().setLookupIds(ByteString.copyFrom(new byte[17])).build(),
+        TlsIdentity.SERVER_NAME,
+        "INVALID_ARGUMENT",
+        "lookup_ids has 17 bytes");
+  }
+
+  @Test
   void keepsNoOrderAfterARequestWithoutARound() throws Exception {
     stream.submitGroup(gateways.signGroup(payer, 1, TRANSFER));
     stream.sendRound(1, gateways.signGroup(payer, 0, TRANSFER, TRANSFER));

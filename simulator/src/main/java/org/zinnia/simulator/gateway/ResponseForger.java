@@ -141,6 +141,7 @@ final class ResponseForger {
     private final Host host;
     private final Set<ResponseFault> faults;
     private final List<EntryContent> submitted = new ArrayList<>();
+    private final List<EntryId> lookupIds = new ArrayList<>();
     private int round;
     private Object request = Wire.GetStatusRequest.getDefaultInstance();
     private int knownEpoch;
@@ -156,6 +157,9 @@ final class ResponseForger {
       com.google.protobuf.Message message = (com.google.protobuf.Message) next;
       knownEpoch =
           (Integer) message.getField(message.getDescriptorForType().findFieldByName("known_epoch"));
+      if (next instanceof Wire.SubmitRequest submit) {
+        lookupIds.addAll(WireCodec.decodeIds(submit.getLookupIds()));
+      }
       if (next instanceof Wire.SubmitRequest submit && !submit.getGroups().isEmpty()) {
         round = submit.getRound();
         Batch batch = Admission.decodeGroups(submit.getGroups(), 0);
@@ -218,6 +222,7 @@ final class ResponseForger {
                 ? WireCodec.encodeValue(forgeBlockProof(Digest.ZERO))
                 : firstHorizonProof);
       }
+      alterLookups(response);
       for (EntryContent content : submitted) {
         Receipt old = firstReceipts.get(content.getKey());
         if (faults.contains(ResponseFault.FORGED_RECEIPT) && knownEpoch > 0) {
@@ -238,6 +243,23 @@ final class ResponseForger {
       submitted.clear();
 
       return response.build();
+    }
+
+    private void alterLookups(Wire.SubmitResponse.Builder response) {
+      for (Receipt old : lookupIds.isEmpty() ? List.<Receipt>of() : firstReceipts.values()) {
+        if (!lookupIds.contains(old.content().id())) {
+          continue;
+        }
+        if (faults.contains(ResponseFault.FORGED_RECEIPT) && knownEpoch > 0) {
+          response.addBlocks(0, SubmitEndpoint.encodeReceipt(forgeRejection(old.content())));
+        } else if (faults.contains(ResponseFault.OLD_RECEIPT)) {
+          response.addBlocks(0, SubmitEndpoint.encodeReceipt(old));
+        }
+      }
+      if (faults.contains(ResponseFault.FALSE_REFUSAL)) {
+        lookupIds.forEach(id -> SubmitEndpoint.addMissingId(response, id));
+      }
+      lookupIds.clear();
     }
 
     /**

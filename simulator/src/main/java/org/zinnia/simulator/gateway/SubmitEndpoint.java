@@ -62,6 +62,7 @@ final class SubmitEndpoint {
       round = request.getRound();
       roundRefusal = null;
     }
+    WireCodec.decodeIds(request.getLookupIds()).forEach(this::answerLookup);
     if (request.getGroups().isEmpty()) {
       return;
     }
@@ -79,6 +80,18 @@ final class SubmitEndpoint {
         addRefusal(batch.getId(index), reason);
       }
     }
+  }
+
+  private void answerLookup(EntryId id) {
+    if (!api.views.isWritable(api.host.getStatus())) {
+      response.addRefusals(createRefusal(id, Wire.Refusal.Reason.REASON_NOT_WRITABLE));
+    } else if (!addReceipt(id)) {
+      addMissingId(response, id);
+    }
+  }
+
+  static void addMissingId(Wire.SubmitResponse.Builder response, EntryId id) {
+    response.setMissingIds(response.getMissingIds().concat(WireCodec.encodeValue(id)));
   }
 
   private Admission admitGroups(Batch batch) {
@@ -178,11 +191,13 @@ final class SubmitEndpoint {
 
   private void addRefusal(EntryId id, Wire.Refusal.Reason reason) {
     endRound(reason);
-    response.addRefusals(
-        Refusals.createRefusal(reason)
-            .setIds(WireCodec.encodeValue(id))
-            .setRound(round)
-            .setState(ReplicaViews.encodeState(api.host.getStatus().state())));
+    response.addRefusals(createRefusal(id, reason).setRound(round));
+  }
+
+  private Wire.Refusal.Builder createRefusal(EntryId id, Wire.Refusal.Reason reason) {
+    return Refusals.createRefusal(reason)
+        .setIds(WireCodec.encodeValue(id))
+        .setState(ReplicaViews.encodeState(api.host.getStatus().state()));
   }
 
   private ChainReader createReader() {

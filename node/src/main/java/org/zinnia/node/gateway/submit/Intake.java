@@ -62,6 +62,7 @@ public final class Intake implements ReplicaListener, AutoCloseable {
   private final RecentResults recentResults;
   private final EventLoop thread;
   private final ScheduledThreadPoolExecutor admissionThreads;
+  private final ScheduledThreadPoolExecutor sweepThreads;
   private final ScheduledThreadPoolExecutor lookupThread =
       GatewayThreads.createScheduler("zinnia-gateway-lookup", 1);
   private final ScheduledThreadPoolExecutor archiveLookupThread =
@@ -121,15 +122,38 @@ public final class Intake implements ReplicaListener, AutoCloseable {
     RepeatResolver repeats =
         new RepeatResolver(host, pending, responder, lookup, this::executeTask);
     blockAnswers = new BlockAnswers(pending, sessions, responder, repeats);
+    int sweepThreadCount = Math.clamp(host.getConfig().workerThreads() / 2, 2, 4);
+    sweepThreads = GatewayThreads.createScheduler("zinnia-gateway-sweep", sweepThreadCount);
+    BulkLookups bulkLookups =
+        new BulkLookups(
+            new BulkReader(host, chain),
+            sessions,
+            responder,
+            backlog::isDeferringReads,
+            sweepThreads,
+            sweepThreadCount,
+            this::executeAfterPoll);
     batcher =
         new Batcher(
-            host, pending, sessions, responder, repeats, admissionThreads, this::executeTask);
+            host,
+            pending,
+            sessions,
+            responder,
+            repeats,
+            bulkLookups,
+            admissionThreads,
+            this::executeTask);
     ReplicaStatus status = host.getStatus();
     announcedState = status.state();
     announcedEpoch = status.epoch();
     thread.scheduleWithFixedDelay(() -> runTask(this::enforceLimits), 1, 1, TimeUnit.SECONDS);
     thread.scheduleWithFixedDelay(
-        () -> runTask(repeats::retryLookups),
+        () ->
+            runTask(
+                () -> {
+                  repeats.retryLookups();
+                  bulkLookups.resumeSweep();
+                }),
         RETRY_INTERVAL_MILLIS,
         RETRY_INTERVAL_MILLIS,
         TimeUnit.MILLISECONDS);
@@ -274,6 +298,7 @@ public final class Intake implements ReplicaListener, AutoCloseable {
   public void close() {
     GatewayThreads.stopLoops(thread.parent());
     GatewayThreads.stopScheduler(admissionThreads);
+    GatewayThreads.stopScheduler(sweepThreads);
     GatewayThreads.stopScheduler(lookupThread);
     GatewayThreads.stopScheduler(archiveLookupThread);
   }

@@ -13,15 +13,12 @@ import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
-import org.zinnia.history.receipt.BlockExcerpt;
-import org.zinnia.history.receipt.BlockResults;
 import org.zinnia.history.receipt.EntryLocator;
 import org.zinnia.history.receipt.ResultLeaf;
 import org.zinnia.ledger.api.LogPosition;
 import org.zinnia.ledger.api.StoreRead;
 import org.zinnia.node.gateway.common.ChainAccess;
 import org.zinnia.node.host.ReplicaHost;
-import org.zinnia.protocol.chain.BlockProof;
 import org.zinnia.protocol.entry.EntryKey;
 
 /**
@@ -176,67 +173,36 @@ final class ReceiptLookup {
   }
 
   private void answerRequests(long height, List<Request> requests) {
+    // An expired entry is sent again, so a long sweep would otherwise grow with each retry. An
+    // entry
+    // never becomes pending again, so an outdated read of its stage only wastes work.
+    requests.removeIf(request -> !request.entry.isPending());
+    if (requests.isEmpty()) {
+      return;
+    }
     requests.sort(Comparator.comparingInt(request -> request.leafIndex));
-    if (!tryAnswerFromExcerpt(height, requests)) {
-      answerFromBlock(height, requests);
-    }
-  }
-
-  /** Returns false, and answers nothing, unless the excerpt has every result. */
-  private boolean tryAnswerFromExcerpt(long height, List<Request> requests) {
-    BlockExcerpt excerpt = chain.getRecentResults().findExcerpt(chain.getStore(), height);
-    if (excerpt == null) {
-      return false;
-    }
-    List<ResultLeaf> leaves = new ArrayList<>(requests.size());
-    for (Request request : requests) {
-      ResultLeaf leaf = excerpt.findLeaf(request.leafIndex);
-      if (leaf == null || !leaf.batch().getKey(leaf.index()).equals(request.entry.getKey())) {
-        return false;
-      }
-      leaves.add(leaf);
-    }
-    BlockProof proof = chain.createReader(host.getHead()).findBlockProof(excerpt.getHeader());
-    if (proof == null) {
-      return false;
-    }
-    ProvenBlock proven = ProvenBlock.of(proof, excerpt);
-    for (int index = 0; index < leaves.size(); index++) {
-      addReceipt(requests.get(index), proven, leaves.get(index));
-    }
-    return true;
-  }
-
-  private void answerFromBlock(long height, List<Request> requests) {
-    BlockResults block =
-        sweep.getBlockCount() >= LONG_SWEEP_BLOCK_COUNT
-            ? chain.getResults().scanCommittedBlock(height)
-            : chain.getResults().readCommittedBlock(height);
-    if (block == null && archiveLookup != null) {
+    ProvenLeaves proven =
+        ProvenLeaves.readLeaves(
+            chain,
+            chain.createReader(host.getHead()),
+            height,
+            requests.stream()
+                .map(request -> new ProvenLeaves.Query(request.entry.getKey(), request.leafIndex))
+                .toList(),
+            /* isScan= */ sweep.getBlockCount() >= LONG_SWEEP_BLOCK_COUNT);
+    if (proven == null && archiveLookup != null) {
       archiveLookup.queueRequests(requests);
       return;
     }
-    BlockProof proof =
-        block == null
-            ? null
-            : chain.createReader(host.getHead()).findBlockProof(block.getBlock().getHeader());
-    if (block == null || proof == null) {
-      requests.forEach(request -> addMiss(request, Miss.BLOCK_UNAVAILABLE));
-      return;
-    }
-    ProvenBlock proven = ProvenBlock.of(proof, block.getTree());
-    for (Request request : requests) {
-      int leafIndex = block.findLeafIndex(request.entry.getKey());
-      if (leafIndex < 0) {
+    for (int index = 0; index < requests.size(); index++) {
+      Request request = requests.get(index);
+      ResultLeaf leaf = proven == null ? null : proven.leaves().get(index);
+      if (proven == null || leaf == null) {
         addMiss(request, Miss.BLOCK_UNAVAILABLE);
       } else {
-        addReceipt(request, proven, block.getLeaf(leafIndex));
+        answers.add(() -> responder.addReceipt(request.entry, proven.block(), leaf));
       }
     }
-  }
-
-  private void addReceipt(Request request, ProvenBlock block, ResultLeaf leaf) {
-    answers.add(() -> responder.addReceipt(request.entry, block, leaf));
   }
 
   private void addMiss(Request request, Miss miss) {

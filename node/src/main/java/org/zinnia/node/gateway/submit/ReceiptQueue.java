@@ -42,7 +42,12 @@ final class ReceiptQueue {
     }
   }
 
-  /** Returns the size of the blocks that the last {@link #moveBlocks} has left. */
+  void addBlock(Wire.BlockReceipts block) {
+    blocks.add(block);
+    byteCount += block.getSerializedSize();
+  }
+
+  /** Returns the size of the waiting blocks, without the one that can still get results. */
   long getByteCount() {
     return byteCount;
   }
@@ -75,9 +80,7 @@ final class ReceiptQueue {
       if (openResults != null) {
         openResults.writeResults(openBlock.results(), openReceipts);
       }
-      Wire.BlockReceipts block = openReceipts.build();
-      blocks.add(block);
-      byteCount += block.getSerializedSize();
+      addBlock(openReceipts.build());
       openBlock = null;
       openReceipts = null;
       openResults = null;

@@ -9,6 +9,7 @@ import org.zinnia.consensus.api.ReplicaState;
 import org.zinnia.node.gateway.common.Refusals;
 import org.zinnia.node.gateway.common.ReplicaViews;
 import org.zinnia.protocol.codec.ByteWriter;
+import org.zinnia.protocol.entry.EntryId;
 
 /** The refusals that wait for a stream's next response. Intake thread only. */
 final class RefusalList {
@@ -17,12 +18,20 @@ final class RefusalList {
 
   private final Map<Kind, ByteWriter> idsByKind = new LinkedHashMap<>();
   private final ByteWriter deferredIds = new ByteWriter();
+  private final ByteWriter missingIds = new ByteWriter();
 
   void addEntries(
       List<PendingEntry> entries, Wire.Refusal.Reason reason, int round, ReplicaState state) {
-    ByteWriter ids =
-        idsByKind.computeIfAbsent(new Kind(reason, round, state), _ -> new ByteWriter());
+    ByteWriter ids = getIds(new Kind(reason, round, state));
     entries.forEach(entry -> writeId(entry, ids));
+  }
+
+  void addLookups(ByteString ids, Wire.Refusal.Reason reason, ReplicaState state) {
+    getIds(new Kind(reason, 0, state)).writeBytes(ids.toByteArray());
+  }
+
+  void addMissingIds(List<EntryId> ids) {
+    ids.forEach(missingIds::write);
   }
 
   void addDeferredEntry(PendingEntry entry) {
@@ -38,6 +47,11 @@ final class RefusalList {
                     .setRound(kind.round)
                     .setState(ReplicaViews.encodeState(kind.state))));
     response.setDeferredIds(ByteString.copyFrom(deferredIds.toBuffer()));
+    response.setMissingIds(ByteString.copyFrom(missingIds.toBuffer()));
+  }
+
+  private ByteWriter getIds(Kind kind) {
+    return idsByKind.computeIfAbsent(kind, _ -> new ByteWriter());
   }
 
   private static void writeId(PendingEntry entry, ByteWriter writer) {

@@ -1,5 +1,6 @@
 package org.zinnia.node.gateway.submit;
 
+import com.google.protobuf.ByteString;
 import com.google.protobuf.UnsafeByteOperations;
 import java.util.Arrays;
 import java.util.LinkedHashSet;
@@ -9,6 +10,8 @@ import org.zinnia.client.grpc.Wire;
 import org.zinnia.client.grpc.WireCodec;
 import org.zinnia.history.receipt.ResultLeaf;
 import org.zinnia.node.host.ReplicaHost;
+import org.zinnia.protocol.chain.BlockProof;
+import org.zinnia.protocol.entry.EntryId;
 import org.zinnia.protocol.entry.Outcome;
 
 /** Answers pending entries, each once, with a receipt or a refusal. Intake thread only. */
@@ -93,6 +96,17 @@ final class Responder {
                   block.results().getPath(leaf.leafIndex()))
               .setConflict(!entry.hasOperationOf(content)));
     }
+  }
+
+  void addLookupReceipts(SubmitSession session, BlockProof proof, Wire.BlockReceipts receipts) {
+    finalProofs.addReceipt(session, proof);
+    sessions.beginResponse(session).getReceipts(/* isLookup= */ true).addBlock(receipts);
+  }
+
+  /** Lookups are in no round, so this ends none. */
+  void refuseLookups(SubmitSession session, ByteString ids, Wire.Refusal.Reason reason) {
+    refusals.addCount(reason, ids.size() / EntryId.LENGTH);
+    sessions.beginResponse(session).getRefusals().addLookups(ids, reason, host.getStatus().state());
   }
 
   private void recordReceipt(PendingEntry entry, Outcome outcome) {

@@ -34,7 +34,7 @@ final class SessionTable {
   private static final long MAXIMUM_SESSION_UNREAD_BYTES = 32 << 20;
 
   /** Unread responses are in direct memory, whose limit is by default that of the heap. */
-  private static final long MAXIMUM_TOTAL_UNREAD_BYTES =
+  static final long MAXIMUM_TOTAL_UNREAD_BYTES =
       Math.min(256 << 20, Runtime.getRuntime().maxMemory() / 4);
 
   /** Within this time a pending entry, such as the rotation of the key, gets its answer. */

@@ -4,9 +4,11 @@ import com.google.protobuf.ByteString;
 import io.grpc.Status;
 import io.grpc.StatusRuntimeException;
 import io.grpc.stub.StreamObserver;
+import java.util.List;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicInteger;
 import org.jspecify.annotations.Nullable;
+import org.zinnia.client.grpc.SharedProofs;
 import org.zinnia.client.grpc.Wire;
 import org.zinnia.node.gateway.common.FormatVersion;
 import org.zinnia.node.gateway.common.Principal;
@@ -70,6 +72,7 @@ public final class SubmitSession implements StreamObserver<Wire.SubmitRequest> {
 
   private boolean withFinalProofs;
   private boolean withPackedResults;
+  private boolean withSharedProofs;
   private long unreadBytes;
   private int pendingCount;
   private int invalidKeySeconds;
@@ -148,6 +151,7 @@ public final class SubmitSession implements StreamObserver<Wire.SubmitRequest> {
 
     withFinalProofs = hasStarted() ? withFinalProofs : request.getWithFinalProofs();
     withPackedResults = hasStarted() ? withPackedResults : request.getWithPackedResults();
+    withSharedProofs |= !request.getLookupIds().isEmpty();
     boolean endsOrder =
         request.getRound() == 0 && round.number > 0 && !request.getGroups().isEmpty();
     if (request.getRound() > round.number || endsOrder) {
@@ -215,6 +219,11 @@ public final class SubmitSession implements StreamObserver<Wire.SubmitRequest> {
 
   ReceiptQueue getReceipts(boolean isLookup) {
     return isLookup ? lookupReceipts : entryReceipts;
+  }
+
+  /** Returns the size of the receipts of lookups that wait for the transport. */
+  long getLookupBytes() {
+    return lookupReceipts.getByteCount();
   }
 
   RefusalList getRefusals() {
@@ -288,6 +297,10 @@ public final class SubmitSession implements StreamObserver<Wire.SubmitRequest> {
   }
 
   private void sendMessage(Wire.SubmitResponse.Builder builder) {
+    if (withSharedProofs && builder.getBlocksCount() > 1) {
+      List<Wire.BlockReceipts> blocks = SharedProofs.shortenProofs(builder.getBlocksList());
+      builder.clearBlocks().addAllBlocks(blocks);
+    }
     Wire.SubmitResponse message = builder.setOverCapacity(isOverCapacity).build();
     unreadBytes = getSentUnreadBytes() + message.getSerializedSize();
     responses.sendResponse(message);

@@ -3,7 +3,6 @@ package org.zinnia.node.gateway.submit;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.zinnia.node.TestNetwork.waitUntil;
 
-import io.grpc.Status;
 import java.io.IOException;
 import java.lang.reflect.Proxy;
 import java.nio.file.Path;
@@ -269,6 +268,47 @@ class BacklogTest {
     assertThat(host.getStatus().entryCount()).isOne();
   }
 
+  /** When both shared one sweep, a repeat expired before the sweep reached its block. */
+  @Test
+  void answersARepeatWhileTheLookupsOfDisplacedReceiptsWait() {
+    showStatus(ReplicaState.ACTIVE, null);
+    // No time ends this phase.
+    intake
+        .getLoop()
+        .submit(
+            () -> {
+              backlog.recordUnwritable(/* holdsEntries= */ true, 0);
+              backlog.recordWritable(1, Long.MAX_VALUE / 4);
+            })
+        .syncUninterruptibly();
+    assertThat(backlog.isDeferringReads()).isTrue();
+
+    session.onNext(
+        createRequest(0, 1).setLookupIds(WireCodec.encodeValue(createContent(0).id())).build());
+
+    waitUntil("the receipt", () -> stream.listReceipts().equals(List.of(0L)));
+    assertThat(stream.responses)
+        .flatMap(Wire.SubmitResponse::getBlocksList)
+        .allMatch(block -> block.getPackedResults().isEmpty());
+  }
+
+  @Test
+  void readsNoBlockForARepeatThatHasExpired() {
+    Queue<Runnable> lookupTasks = new ArrayDeque<>();
+    Queue<Runnable> intakeTasks = new ArrayDeque<>();
+    var pending = new PendingTable();
+    var sessions = new SessionTable(new ReplicaViews(host));
+    var responder = new Responder(host, pending, sessions, new FinalProofSender(sessions));
+    var lookup =
+        new ReceiptLookup(
+            host, new ChainAccess(host), responder, lookupTasks::add, intakeTasks::add, null);
+
+    responder.refuseEntry(queueLookup(pending, lookup), Wire.Refusal.Reason.REASON_EXPIRED);
+    runTasks(lookupTasks);
+
+    assertThat(intakeTasks).isEmpty();
+  }
+
   @Test
   void takesNewPaymentsAndRefusesRepeatsWithoutACompleteIndex() {
     shownStore =
@@ -387,7 +427,7 @@ class BacklogTest {
         new ReceiptLookup(host, new ChainAccess(host), responder, tasks::add, tasks::add, null);
     var repeats = new RepeatResolver(host, pending, responder, lookup, tasks::add);
     var batcher =
-        new Batcher(host, pending, sessions, responder, repeats, Runnable::run, tasks::add);
+        new Batcher(host, pending, sessions, responder, repeats, null, Runnable::run, tasks::add);
 
     var sender = new SubmitSession(session.getPrincipal(), new RecordingStream(), intake);
     sessions.addSession(sender);
@@ -523,41 +563,5 @@ class BacklogTest {
             new Class<?>[] {type},
             (_, method, arguments) ->
                 method.getName().equals(methodName) ? result : method.invoke(target, arguments)));
-  }
-
-  private static final class RecordingStream implements ResponseStream {
-    final List<Wire.SubmitResponse> responses = new CopyOnWriteArrayList<>();
-    volatile boolean isReady = true;
-
-    List<Long> listRefused() {
-      return responses.stream()
-          .flatMap(response -> response.getRefusalsList().stream())
-          .flatMap(refusal -> SubmitMessages.listNumbers(refusal).stream())
-          .toList();
-    }
-
-    List<Long> listReceipts() {
-      return responses.stream()
-          .flatMap(response -> response.getBlocksList().stream())
-          .flatMap(block -> block.getResultsList().stream())
-          .map(result -> WireCodec.decodeValue(result.getContent(), EntryContent::read).id().low())
-          .toList();
-    }
-
-    @Override
-    public void requestMessages(int count) {}
-
-    @Override
-    public boolean isReady() {
-      return isReady;
-    }
-
-    @Override
-    public void sendResponse(Wire.SubmitResponse response) {
-      responses.add(response);
-    }
-
-    @Override
-    public void closeStream(Status status) {}
   }
 }

@@ -1,0 +1,137 @@
+package org.zinnia.node.gateway.submit;
+
+import com.google.protobuf.ByteString;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.Iterator;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
+import org.zinnia.client.grpc.PackedResults;
+import org.zinnia.client.grpc.Wire;
+import org.zinnia.client.grpc.WireCodec;
+import org.zinnia.history.receipt.ChainReader;
+import org.zinnia.history.receipt.EntryLocator;
+import org.zinnia.history.receipt.ResultLeaf;
+import org.zinnia.ledger.api.LogPosition;
+import org.zinnia.ledger.api.StoreRead;
+import org.zinnia.node.gateway.common.ChainAccess;
+import org.zinnia.node.host.ReplicaHost;
+import org.zinnia.protocol.chain.BlockProof;
+import org.zinnia.protocol.entry.EntryId;
+import org.zinnia.protocol.entry.EntryKey;
+
+/** The reads of the index and the log for {@link BulkLookups}. Thread-safe. */
+record BulkReader(ReplicaHost host, ChainAccess chain) {
+  /** The ids of one request that one block has, by leaf index. A fork leaves millions of these. */
+  static final class Run {
+    private static final int WORDS_PER_ID = 3;
+
+    final SubmitSession session;
+    final long height;
+    private final long[] words;
+
+    private Run(SubmitSession session, long height, List<ProvenLeaves.Query> queries) {
+      this.session = session;
+      this.height = height;
+      queries.sort(Comparator.comparingInt(ProvenLeaves.Query::leafIndex));
+      words = new long[WORDS_PER_ID * queries.size()];
+      int offset = 0;
+      for (ProvenLeaves.Query query : queries) {
+        words[offset++] = query.key().id().high();
+        words[offset++] = query.key().id().low();
+        words[offset++] = query.leafIndex();
+      }
+    }
+
+    int getIdCount() {
+      return words.length / WORDS_PER_ID;
+    }
+
+    List<EntryId> listIds() {
+      return IntStream.range(0, getIdCount()).mapToObj(this::getId).toList();
+    }
+
+    private EntryId getId(int index) {
+      return new EntryId(words[WORDS_PER_ID * index], words[WORDS_PER_ID * index + 1]);
+    }
+
+    private ProvenLeaves.Query createQuery(int index) {
+      return new ProvenLeaves.Query(
+          EntryKey.of(session.getPrincipal().gatewayId(), getId(index)),
+          (int) words[WORDS_PER_ID * index + 2]);
+    }
+  }
+
+  record Locations(List<Run> runs, List<EntryId> missingIds) {}
+
+  record Answer(Run run, BlockProof proof, Wire.BlockReceipts receipts) {}
+
+  /** {@code missingRuns} are those of which the block lacks an id now, or is unavailable. */
+  record Answers(List<Answer> answers, List<Run> missingRuns) {}
+
+  Locations locateIds(SubmitSession session, ByteString encodedIds) {
+    long minimumHeight = host.getHead().payments().forgottenHeight() + 1;
+    EntryLocator locator = chain.getResults().getLocator();
+    Map<Long, List<ProvenLeaves.Query>> queriesByHeight = new TreeMap<>();
+    List<EntryId> missingIds = new ArrayList<>();
+    for (EntryId id : WireCodec.decodeIds(encodedIds)) {
+      EntryKey key = EntryKey.of(session.getPrincipal().gatewayId(), id);
+      if (!id.isSequence()
+          && locator.readIdPosition(key, minimumHeight, Long.MAX_VALUE)
+              instanceof StoreRead.Present<LogPosition>(LogPosition position)) {
+        queriesByHeight
+            .computeIfAbsent(position.height(), _ -> new ArrayList<>())
+            .add(new ProvenLeaves.Query(key, position.leafIndex()));
+      } else {
+        missingIds.add(id);
+      }
+    }
+    List<Run> runs = new ArrayList<>(queriesByHeight.size());
+    queriesByHeight.forEach((height, queries) -> runs.add(new Run(session, height, queries)));
+    return new Locations(runs, missingIds);
+  }
+
+  /** Proves all blocks under one head, so that their proofs share a certificate. */
+  Answers readReceipts(List<LookupSweep.Step<Run>> steps) {
+    ChainReader reader = chain.createReader(host.getHead());
+    Answers result = new Answers(new ArrayList<>(), new ArrayList<>());
+    for (LookupSweep.Step<Run> step : steps) {
+      List<ProvenLeaves.Query> queries = new ArrayList<>();
+      for (Run run : step.lookups()) {
+        IntStream.range(0, run.getIdCount()).forEach(index -> queries.add(run.createQuery(index)));
+      }
+      ProvenLeaves proven =
+          ProvenLeaves.readLeaves(chain, reader, step.height(), queries, /* isScan= */ true);
+      if (proven == null) {
+        result.missingRuns.addAll(step.lookups());
+      } else {
+        packReceipts(step.lookups(), proven, result);
+      }
+    }
+    return result;
+  }
+
+  private static void packReceipts(List<Run> runs, ProvenLeaves proven, Answers result) {
+    ProvenBlock block = proven.block();
+    Iterator<@Nullable ResultLeaf> leaves = proven.leaves().iterator();
+    for (Run run : runs) {
+      PackedResults packed = new PackedResults();
+      boolean isComplete = true;
+      for (int index = 0; index < run.getIdCount(); index++) {
+        ResultLeaf leaf = leaves.next();
+        isComplete &=
+            leaf != null && packed.addResult(leaf.leafIndex(), leaf.copyContent(), leaf.outcome());
+      }
+      if (isComplete) {
+        Wire.BlockReceipts receipts =
+            packed.writeResults(block.results(), block.encoded().toBuilder()).build();
+        result.answers.add(new Answer(run, block.proof(), receipts));
+      } else {
+        result.missingRuns.add(run);
+      }
+    }
+  }
+}
