@@ -95,7 +95,10 @@ public enum Invariant {
    */
   PAYER_GETS_THE_SURVIVING_OUTCOME(Invariant::getSupermajorityBound),
 
-  /** The events of an honest bank's feed, less its reversals, become its applied transfers. */
+  /**
+   * The events of an honest bank's feed, less its reversals, become its applied transfers. None
+   * repeats without {@code mayRepeat}, or first arrives below an earlier {@code completeHeight}.
+   */
   BOOKS_EQUAL_THE_LEDGER(Invariant::getSupermajorityBound),
 
   /** No input makes a replica throw. */
