@@ -141,3 +141,7 @@ The profiles of a recovery and of 200 million accounts differ from those of four
 ## Do latency, memory and local disk stay flat for 30 minutes?
 
 Four replicas show it, but their archives take over 100 GB, which no single test machine holds.
+
+## Which phase takes a transfer's time, and at which rate do groups break?
+
+The phases depend on the delays between 31 machines, and on which hosts are slow.
