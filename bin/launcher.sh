@@ -158,6 +158,8 @@ add_node_options() {
   # journal/recovery-cpu.md has the gain.
   java_options+=(-XX:InitialRAMPercentage=17 -XX:MaxHeapFreeRatio=100 -XX:MinHeapFreeRatio=10
     -XX:GCTimeRatio=3)
+  # A node with many accounts enlarges its heap by requesting a collection, which must not stop it.
+  java_options+=(-XX:+ExplicitGCInvokesConcurrent)
   # Account pages outlive several collections, each of which would copy them again.
   # journal/growth-runs.md has the gain.
   java_options+=(-XX:MaxTenuringThreshold=1)

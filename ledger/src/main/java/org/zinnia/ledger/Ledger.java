@@ -536,6 +536,14 @@ public final class Ledger {
     keys.replaceKeys(state.collectValidKeys(), state.getBanks().size());
   }
 
+  /**
+   * Allocates the memory of the genesis's accounts, which the first transfers would otherwise do
+   * within seconds. It changes no state.
+   */
+  public void allocateAccounts() {
+    state.getAccounts().allocateArrays();
+  }
+
   /** Shares the account pages with the result and hashes nothing. Not allowed during a replay. */
   public LedgerSnapshot takeSnapshot() {
     if (isReplaying()) {

@@ -30,8 +30,8 @@ import org.zinnia.protocol.entry.Operation;
  * Measures one thread with 31 banks, 10 million accounts and 4,030 gateways. Accounts are drawn
  * with probability inversely proportional to their rank, and ranks are scattered over the pages.
  * Signatures are checked and ids looked up in advance, as on a replica. With the argument
- * "controls", every gateway has all limits and every transfer a deadline. The system properties
- * "accounts" and "groupSize" replace the defaults.
+ * "controls", every gateway has all limits and every transfer a deadline. With "checkpoints", it
+ * ends after those. The system properties "accounts" and "groupSize" replace the defaults.
  */
 public final class LedgerBenchmark {
   private static final int BANK_COUNT = 31;
@@ -48,6 +48,8 @@ public final class LedgerBenchmark {
 
   private final TestChain chain;
 
+  private final List<LedgerSnapshot> snapshots = new ArrayList<>();
+
   private final boolean hasControls;
 
   private LedgerBenchmark(boolean hasControls) {
@@ -56,6 +58,7 @@ public final class LedgerBenchmark {
     long start = System.nanoTime();
     chain = new TestChain(genesis, KeyTableLimits.DEFAULT);
     chain.ledger.setPaymentIndex(new EmptyIndex());
+    chain.ledger.allocateAccounts();
     System.out.printf("genesis: %.1f ms%n", getElapsedMillis(start));
     if (hasControls) {
       var limits =
@@ -78,6 +81,9 @@ public final class LedgerBenchmark {
     var benchmark = new LedgerBenchmark(List.of(arguments).contains("controls"));
     for (int round = 0; round < 8; round++) {
       benchmark.measureCheckpointInterval(round < 2 ? 30 : 150);
+    }
+    if (List.of(arguments).contains("checkpoints")) {
+      return;
     }
     for (int round = 0; round < 3; round++) {
       benchmark.measureRecovery(200);
@@ -117,13 +123,23 @@ public final class LedgerBenchmark {
     var snapshot = chain.ledger.takeSnapshot();
     double snapshotMillis = getElapsedMillis(start);
     start = System.nanoTime();
+    snapshot.hashPages(0, snapshot.getPageCount());
     snapshot.getStateRoot();
+    double rootMillis = getElapsedMillis(start);
+    // A replica saves a checkpoint while it executes the next one.
+    start = System.nanoTime();
+    if (snapshots.size() == 2) {
+      snapshots.getLast().encodeChanges(snapshots.removeFirst());
+    }
+    snapshots.add(snapshot);
     System.out.printf(
-        "%d transfers: %.0f ns and %d bytes each, snapshot %.1f ms, state root %.1f ms%n",
+        "%d transfers: %.0f ns and %d bytes each, snapshot %.1f ms, state root %.1f ms,"
+            + " changes %.1f ms%n",
         blockCount * BLOCK_SIZE,
         executionMillis * 1e6 / blockCount / BLOCK_SIZE,
         allocatedBytes / blockCount / BLOCK_SIZE,
         snapshotMillis,
+        rootMillis,
         getElapsedMillis(start));
   }
 

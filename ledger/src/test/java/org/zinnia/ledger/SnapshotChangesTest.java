@@ -43,6 +43,11 @@ class SnapshotChangesTest {
     var chain = new TestChain(genesis);
     var states = new ArrayList<>(List.of(chain.ledger.takeSnapshot()));
     for (int step = 0; step < 12; step++) {
+      if (random.nextInt(12) == 0) {
+        chain.ledger.allocateAccounts();
+        assertThat(listChunks(chain.ledger.takeSnapshot()))
+            .containsExactlyElementsOf(listChunks(states.getLast()));
+      }
       if (random.nextInt(4) == 0) {
         chain.rollBackTo(random.nextLong(chain.ledger.getHeight() + 1));
       } else {

@@ -61,6 +61,9 @@ final class ChainRestorer {
     RestartSnapshot restart = store.loadRestartSnapshot();
     tryLoadRestartSnapshot(restart, checkpointHeight, certifiedHeight);
     context.getListener().onStateLoaded(executor.getLedger().getGatewayKeys());
+    if (executor.getCommittedId().height() == 0) {
+      executor.getLedger().allocateAccounts();
+    }
     BlockId id;
     while ((id = store.getCommittedId(executor.getCommittedId().height() + 1)) != null
         && epochStarter.beginEpochs()

@@ -33,6 +33,9 @@ import org.zinnia.protocol.receipt.RegistryProof;
  * the calling thread; reading an account or a gateway never waits for them.
  */
 public final class LedgerSnapshot {
+  /** The most memory that the balances of one of {@link #getPageCount} pages take. */
+  public static final int PAGE_HEAP_BYTES = AccountPage.HEAP_BYTES;
+
   private record Commitment(List<Digest> chunkHashes, MerkleTree tree) {}
 
   private final SnapshotContent content;

@@ -24,6 +24,7 @@ final class PageChanges {
   private static final int TARGET_CHUNK_BYTES = 64 << 10;
 
   private final List<byte[]> chunks = new ArrayList<>();
+  private final long[] balances = new long[AccountPage.SIZE];
   private @Nullable ByteWriter openChunk;
 
   private PageChanges() {}
@@ -44,7 +45,8 @@ final class PageChanges {
         }
       }
       if (!page.equals(previous)) {
-        changes.addPage(page, previous == null ? null : page.findChangedSlots(previous));
+        changes.addPage(
+            page, previous == null ? null : page.findChangedSlots(previous, changes.balances));
       }
     }
     for (AccountPage removed : previousPages.subList(previousIndex, previousPages.size())) {
@@ -81,7 +83,7 @@ final class PageChanges {
     } else if (!changedSlots.isEmpty()) {
       ByteWriter writer = startRecord(page, changedSlots.cardinality());
       for (int slot = -1; (slot = changedSlots.nextSetBit(slot + 1)) >= 0; ) {
-        writeShort(writer, slot).writeLong(page.getBalance(slot));
+        writeShort(writer, slot).writeLong(balances[slot]);
       }
     }
   }

@@ -23,6 +23,9 @@ import org.zinnia.protocol.receipt.AccountProof.Run;
 public final class AccountPage {
   public static final int SIZE = AccountProof.Page.SIZE;
 
+  /** The memory of the balances of a page that is not sparse. */
+  public static final int HEAP_BYTES = BalanceArrays.LENGTH_WITH_LOG * Long.BYTES;
+
   private static final ThreadLocal<ByteWriter> CHUNK_WRITERS =
       ThreadLocal.withInitial(ByteWriter::new);
 
@@ -200,6 +203,17 @@ public final class AccountPage {
     return copy;
   }
 
+  /** Returns a frozen equal page whose successors need no new array. This page must be frozen. */
+  AccountPage allocateArray() {
+    if (sparse != null || BalanceArrays.hasLog(balances)) {
+      return this;
+    }
+    AccountPage copy = createWritableCopy();
+    copy.freeze();
+    copy.chunkHash = chunkHash;
+    return copy;
+  }
+
   void addToBalance(int slot, long amount) {
     setBalance(slot, getBalance(slot) + amount);
   }
@@ -249,9 +263,10 @@ public final class AccountPage {
 
   /**
    * Returns at least the slots whose balances differ from those of {@code previous}, or null if the
-   * terms of an account differ too. Both pages must be frozen.
+   * terms of an account differ too. {@code values} receives this page's balances of those slots.
+   * Both pages must be frozen.
    */
-  public @Nullable BitSet findChangedSlots(AccountPage previous) {
+  public @Nullable BitSet findChangedSlots(AccountPage previous, long[] values) {
     boolean sharesTerms =
         sparse == null
             && previous.sparse == null
@@ -263,10 +278,11 @@ public final class AccountPage {
     BitSet slots = new BitSet(SIZE);
     if (sharesTerms && balances == previous.balances && previous.logPosition <= logPosition) {
       BalanceArrays.markWrittenSlots(balances, previous.logPosition, logPosition, slots);
+      BalanceArrays.copyBalances(balances, logPosition, slots, values);
       return slots;
     }
-    long[] oldBalances = previous.toChunk().balances();
-    long[] newBalances = toChunk(CHUNK_BALANCES.get()).balances();
+    long[] oldBalances = previous.toChunk(CHUNK_BALANCES.get()).balances();
+    long[] newBalances = toChunk(values).balances();
     for (int slot = 0; slot < SIZE; slot++) {
       slots.set(slot, oldBalances[slot] != newBalances[slot]);
     }

@@ -184,6 +184,11 @@ public final class AccountTable {
     return pages;
   }
 
+  /** Gives its own array to each page that still shares the balances of its genesis range. */
+  public void allocateArrays() {
+    freezePages().parallelStream().map(AccountPage::allocateArray).toList().forEach(this::putPage);
+  }
+
   private SparseArray<AccountPage> getPages(long accountId) {
     return pagesByBank[Ids.getAccountBank(accountId)];
   }

@@ -37,7 +37,7 @@ final class BalanceArrays {
 
   private static final int VALUES_INDEX = SHARED_BITS_INDEX + SIZE / Long.SIZE;
   private static final int LOG_INDEX = VALUES_INDEX + SIZE;
-  private static final int LENGTH_WITH_LOG = LOG_INDEX + GROUP_COUNT * GROUP_LENGTH;
+  static final int LENGTH_WITH_LOG = LOG_INDEX + GROUP_COUNT * GROUP_LENGTH;
 
   private static final VarHandle WORDS = MethodHandles.arrayElementVarHandle(long[].class);
 
@@ -64,6 +64,10 @@ final class BalanceArrays {
     return copy;
   }
 
+  static boolean hasLog(long[] words) {
+    return words.length != LOG_INDEX;
+  }
+
   static long getVersion(long[] words) {
     return (long) WORDS.getAcquire(words, VERSION_INDEX);
   }
@@ -77,8 +81,7 @@ final class BalanceArrays {
    * the array has no log, or if another ledger was first.
    */
   static boolean tryStartVersion(long[] words, long version) {
-    if (words.length == LOG_INDEX
-        || !WORDS.compareAndSet(words, VERSION_INDEX, version, version + 1)) {
+    if (!hasLog(words) || !WORDS.compareAndSet(words, VERSION_INDEX, version, version + 1)) {
       return false;
     }
     Arrays.fill(words, SHARED_BITS_INDEX, VALUES_INDEX, -1L);
@@ -131,6 +134,18 @@ final class BalanceArrays {
 
   static void copyBalances(long[] words, int logPosition, long[] target, int offset) {
     System.arraycopy(words, VALUES_INDEX, target, offset, SIZE);
+    undoWrites(words, logPosition, target, offset);
+  }
+
+  /** The same for {@code slots} alone. Other elements of {@code target} become arbitrary. */
+  static void copyBalances(long[] words, int logPosition, BitSet slots, long[] target) {
+    for (int slot = -1; (slot = slots.nextSetBit(slot + 1)) >= 0; ) {
+      target[slot] = words[VALUES_INDEX + slot];
+    }
+    undoWrites(words, logPosition, target, 0);
+  }
+
+  private static void undoWrites(long[] words, int logPosition, long[] target, int offset) {
     VarHandle.loadLoadFence();
     for (int record = getRecordCount(words) - 1; record >= logPosition; record--) {
       target[offset + getSlot(words, record)] = words[getOldValueIndex(record)];

@@ -19,9 +19,6 @@ import java.util.stream.Stream;
  * a virtual machine. {@code -XX:+AlwaysPreTouch} would pay that before each start of the node.
  */
 final class HeapPages {
-  /** More than a recovery uses. */
-  private static final long MAXIMUM_BYTES = 8L << 30;
-
   /** The kernel holds a lock of the address space during each call. */
   private static final long STEP_BYTES = 2 << 20;
 
@@ -40,7 +37,7 @@ final class HeapPages {
 
   /** Returns the number of populated bytes, which is 0 on a system without this function. */
   @SuppressWarnings("restricted") // The launcher enables native access.
-  static long populateHeap() {
+  static long populateHeap(long maximumBytes) {
     long populatedBytes = 0;
     try {
       Mapping heap = findHeap().orElseThrow();
@@ -49,7 +46,7 @@ final class HeapPages {
           linker.downcallHandle(
               linker.defaultLookup().findOrThrow("madvise"),
               FunctionDescriptor.of(JAVA_INT, JAVA_LONG, JAVA_LONG, JAVA_INT));
-      while (populatedBytes + STEP_BYTES <= Math.min(heap.length, MAXIMUM_BYTES)) {
+      while (populatedBytes + STEP_BYTES <= Math.min(heap.length, maximumBytes)) {
         long startNanos = System.nanoTime();
         if ((int) madvise.invokeExact(heap.start + populatedBytes, STEP_BYTES, MADV_POPULATE_WRITE)
             != 0) {

@@ -2,7 +2,6 @@ package org.zinnia.node.runner;
 
 import java.time.Duration;
 import java.util.function.BooleanSupplier;
-import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 import org.zinnia.consensus.chain.RecoveryDryRun;
@@ -31,11 +30,10 @@ public final class RecoveryWarmUp implements Runnable {
 
   private final ReplicaHost host;
   private final BooleanSupplier hasVectorSupport;
+  private final HeapPreparer heap = new HeapPreparer();
   private long lastEntryCount = Long.MAX_VALUE;
   private long dryRunEntryCount;
   private long nextMillis = Long.MIN_VALUE;
-  private long populatedHeapBytes;
-  private @Nullable Thread heapThread;
 
   public RecoveryWarmUp(ReplicaHost host, BooleanSupplier hasVectorSupport) {
     this.host = host;
@@ -50,26 +48,9 @@ public final class RecoveryWarmUp implements Runnable {
       if (MonotonicClock.getMillis() >= nextMillis && host.getStatus().hasCompleteIndex()) {
         runRecoverySteps();
       }
-      populateHeap();
     }
+    heap.prepareHeap(host.getHead(), isBusy && host.getStatus().isWritable());
     lastEntryCount = host.getStatus().entryCount();
-  }
-
-  /** Uses a thread of its own, because the pauses would delay the other maintenance tasks. */
-  private void populateHeap() {
-    long heapBytes = Runtime.getRuntime().totalMemory();
-    if (heapBytes > populatedHeapBytes && (heapThread == null || !heapThread.isAlive())) {
-      populatedHeapBytes = heapBytes;
-      heapThread =
-          Thread.ofPlatform()
-              .name("heap-pages")
-              .daemon()
-              .start(
-                  () ->
-                      LOG.atInfo()
-                          .addKeyValue("bytes", HeapPages.populateHeap())
-                          .log("heap populated"));
-    }
   }
 
   private void runRecoverySteps() {

@@ -42,9 +42,8 @@ public final class ByteWriter {
 
   public ByteWriter writeLongs(long[] values, int offset, int count) {
     ByteBuffer target = reserveBytes(count * Long.BYTES);
-    for (int index = offset; index < offset + count; index++) {
-      target.putLong(values[index]);
-    }
+    target.asLongBuffer().put(values, offset, count);
+    target.position(target.position() + count * Long.BYTES);
     return this;
   }
 
