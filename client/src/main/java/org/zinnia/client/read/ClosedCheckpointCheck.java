@@ -6,10 +6,6 @@ import com.google.common.collect.Multiset;
 import java.util.List;
 import java.util.function.Predicate;
 import java.util.function.Supplier;
-import org.jspecify.annotations.Nullable;
-import org.zinnia.client.Credentials;
-import org.zinnia.client.connection.Caller;
-import org.zinnia.client.connection.RuntimeCore;
 import org.zinnia.client.grpc.Wire;
 import org.zinnia.protocol.chain.Statement;
 import org.zinnia.protocol.epoch.EpochHistory;
@@ -21,8 +17,8 @@ import org.zinnia.protocol.epoch.EpochHistory;
 public final class ClosedCheckpointCheck implements Predicate<Statement> {
   private final Supplier<List<Statement>> confirmed;
 
-  public ClosedCheckpointCheck(RuntimeCore runtime, @Nullable Credentials credentials) {
-    confirmed = Suppliers.memoize(() -> collectConfirmed(runtime, credentials));
+  public ClosedCheckpointCheck(QueryRouter router) {
+    confirmed = Suppliers.memoize(() -> collectConfirmed(router.createUnpinnedRouter()));
   }
 
   @Override
@@ -30,9 +26,7 @@ public final class ClosedCheckpointCheck implements Predicate<Statement> {
     return confirmed.get().contains(checkpoint);
   }
 
-  private static List<Statement> collectConfirmed(
-      RuntimeCore runtime, @Nullable Credentials credentials) {
-    QueryRouter router = new QueryRouter(new Caller(runtime, credentials), credentials, null);
+  private static List<Statement> collectConfirmed(QueryRouter router) {
     int epoch = router.getEpoch();
     Multiset<Statement> names = HashMultiset.create();
     return router
@@ -43,7 +37,7 @@ public final class ClosedCheckpointCheck implements Predicate<Statement> {
                 .build())
         .collectAnswers(
             response -> {
-              EpochHistory history = runtime.getHistory();
+              EpochHistory history = router.getRuntime().getHistory();
               Statement statement =
                   AccountReading.verifyCheckpoint(response.getCheckpoint(), history).statement();
               names.add(statement);

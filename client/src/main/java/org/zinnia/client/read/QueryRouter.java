@@ -40,9 +40,25 @@ public final class QueryRouter {
 
   /** Returns how many of the asked replicas may lie. A caller that selects one trusts it. */
   public int getFaultBound() {
-    return onlyBank != null
-        ? 0
-        : Thresholds.getFaultBound(runtime.getHistory().getCommittee().getSize());
+    return isPinned() ? 0 : getCommitteeFaultBound();
+  }
+
+  int getCommitteeFaultBound() {
+    return Thresholds.getFaultBound(runtime.getHistory().getCommittee().getSize());
+  }
+
+  /** Returns whether every call goes to one selected replica. */
+  public boolean isPinned() {
+    return onlyBank != null;
+  }
+
+  /** Returns a router that asks all replicas, through a caller of its own. */
+  QueryRouter createUnpinnedRouter() {
+    return new QueryRouter(new Caller(runtime, credentials), credentials, null);
+  }
+
+  public RuntimeCore getRuntime() {
+    return runtime;
   }
 
   public EpochHistory listEpochs() {
