@@ -205,6 +205,27 @@ class SpreadingTest {
     assertThat(submissions).allMatch(Submission::isSavedResultDone);
   }
 
+  @Test
+  void keepsMoreThanTwoSecondsOfItsRateInFlightAfterAnOutage() {
+    cluster.replicas.forEach(replica -> replica.isOmitted = _ -> true);
+    submitTransfers(3, 1, 1_000);
+    announceState(Wire.ReplicaState.REPLICA_STATE_NO_QUORUM);
+    submitTransfers(3, 1, 3_000);
+    clearCounts();
+
+    announceState(Wire.ReplicaState.REPLICA_STATE_ACTIVE);
+    process.runFor(900);
+
+    assertThat(listEntryCounts().stream().mapToInt(count -> count).sum()).isGreaterThan(7_000);
+  }
+
+  private void announceState(Wire.ReplicaState state) {
+    for (MockReplica replica : cluster.replicas) {
+      replica.state = state;
+      replica.sendState(state);
+    }
+  }
+
   private void submitTransfers(int count, int intervalMillis, int durationMillis) {
     long startMillis = process.getNowMillis();
     for (int offsetMillis = 0; offsetMillis < durationMillis; offsetMillis += intervalMillis) {

@@ -200,6 +200,10 @@ final class EntrySender implements ReplicaSelector.Handler, RequestScheduler.Han
     if (outbox.rate.isBusy() && outbox.rate.countStreams() > streamCount) {
       pool.spreadStreams(nowMillis);
     }
+    backlog.recordUnsentCount(outbox.getUnsentCount());
+    if (backlog.isCatchingUp(nowMillis)) {
+      pool.raiseWindowsForCatchUp();
+    }
     long medianMillis = pool.getMedianLatencyMillis(nowMillis);
     for (SubmitStream stream : pool.listStreams()) {
       String cause =

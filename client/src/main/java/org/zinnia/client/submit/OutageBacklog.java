@@ -1,6 +1,7 @@
 package org.zinnia.client.submit;
 
 import org.jspecify.annotations.Nullable;
+import org.zinnia.protocol.entry.Group;
 
 /**
  * The time in which a client sends the entries that it accumulated in an outage. After an epoch
@@ -10,6 +11,9 @@ import org.jspecify.annotations.Nullable;
 final class OutageBacklog {
   /** For this long after an outage, a replica that delivers slowly is admitting a backlog. */
   private static final long DURATION_MILLIS = 15_000;
+
+  /** The same while the client's windows hold back entries of the outage. */
+  private static final long CATCH_UP_DURATION_MILLIS = 60_000;
 
   /** Well above the latency of an unloaded cluster that spans the world. */
   private static final long BUSY_WAIT_MILLIS = 1_000;
@@ -22,6 +26,8 @@ final class OutageBacklog {
   /** No replica can extend this, so none can keep a client from auditing its receipts. */
   private long drainDeadlineMillis = Long.MIN_VALUE;
 
+  private boolean hasUnsentBacklog;
+
   void recordEpochChange(long nowMillis) {
     recordWritable(nowMillis);
     drainDeadlineMillis = nowMillis + 2 * DURATION_MILLIS;
@@ -29,6 +35,7 @@ final class OutageBacklog {
 
   void recordWritable(long nowMillis) {
     resumeMillis = nowMillis;
+    hasUnsentBacklog = true;
     waitStartMillis = nowMillis;
   }
 
@@ -37,7 +44,16 @@ final class OutageBacklog {
   }
 
   boolean isRecent(long nowMillis) {
-    return nowMillis - resumeMillis < DURATION_MILLIS;
+    return nowMillis - resumeMillis < DURATION_MILLIS || isCatchingUp(nowMillis);
+  }
+
+  /** Returns whether more than a group has waited for the windows ever since the last outage. */
+  boolean isCatchingUp(long nowMillis) {
+    return hasUnsentBacklog && nowMillis - resumeMillis < CATCH_UP_DURATION_MILLIS;
+  }
+
+  void recordUnsentCount(int unsentCount) {
+    hasUnsentBacklog &= unsentCount > Group.MAXIMUM_ITEM_COUNT;
   }
 
   /** Returns whether the backlog of the last epoch change remains. Once false, it stays false. */

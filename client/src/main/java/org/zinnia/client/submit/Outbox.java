@@ -486,6 +486,7 @@ final class Outbox {
           .setKnownEpoch(history.getEpoch())
           .setRound(stream.isOrdered() ? stream.round : 0)
           .setGroups(signer.signGroups(history, signed, groups))
+          .setHasBacklog(getUnsentCount() > Group.MAXIMUM_ITEM_COUNT)
           .setLookupIds(WireCodec.encodeIds(lookupIds))
           .build();
     }

@@ -37,7 +37,7 @@ final class ReversalResolver {
   private static final int MAXIMUM_CALL_COUNT = 16;
 
   interface Handler {
-    void onReceipt(TrackedSubmission submission, Delivery delivery);
+    void onSuccessor(TrackedSubmission submission, Delivery delivery);
 
     /** More replicas than may be faulty say that the id is unused after the replay. */
     void onSuccessorAbsent(TrackedSubmission submission);
@@ -54,7 +54,6 @@ final class ReversalResolver {
     /** The banks whose replicas have no current receipt after their replay. */
     BankSet denyingBanks = BankSet.EMPTY;
 
-    boolean isSent;
     boolean isReported;
 
     Query(TrackedSubmission submission, long startMillis) {
@@ -77,7 +76,7 @@ final class ReversalResolver {
   /** Those that the submit stream will probably answer, oldest first. There can be millions. */
   private final Deque<Query> streamQueries = new ArrayDeque<>();
 
-  /** When the stream last answered the oldest of those. */
+  /** When the stream last answered one of those. */
   private long progressMillis = Long.MIN_VALUE;
 
   private boolean hasNewFailure;
@@ -96,6 +95,11 @@ final class ReversalResolver {
         .add(new Query(submission, caller.getLoop().getNowMillis()));
   }
 
+  /** A successor has arrived without a call. They come in the order of the replica's sweep. */
+  void recordProgress() {
+    progressMillis = caller.getLoop().getNowMillis();
+  }
+
   /** A submission with an open reversal has failed. */
   void recordFailure() {
     hasNewFailure = true;
@@ -109,7 +113,7 @@ final class ReversalResolver {
           query -> query.submission.getState() == State.FAILED && callQueries.add(query));
     }
     while (!streamQueries.isEmpty() && !streamQueries.getFirst().isOpen()) {
-      progressMillis = streamQueries.removeFirst().isSent ? progressMillis : nowMillis;
+      streamQueries.removeFirst();
     }
     if (callCount > 0) {
       return;
@@ -156,7 +160,6 @@ final class ReversalResolver {
             .setReceipt(WireCodec.encodeValue(query.reversal.displacedReceipt()))
             .setAcceptsMissingCulprits(true)
             .build();
-    query.isSent = true;
     callCount++;
     // After a failed call or an invalid answer the query stays open for the next replica.
     // Without the token, a replica omits a current receipt that has another operation.
@@ -196,7 +199,7 @@ final class ReversalResolver {
       query.isReported = true;
       handler.onReversalAfterFailure(query.submission, completed);
     } else {
-      handler.onReceipt(query.submission, delivery);
+      handler.onSuccessor(query.submission, delivery);
     }
   }
 }

@@ -160,6 +160,17 @@ final class StreamPool {
     }
   }
 
+  /** Lets the selected streams carry twice the usual entries, however few of them are ready. */
+  void raiseWindowsForCatchUp() {
+    List<SubmitStream> ready =
+        streams.stream()
+            .filter(stream -> stream.isSelected && stream.isReady() && !stream.view.getDegraded())
+            .toList();
+    for (SubmitStream stream : ready) {
+      stream.window.raiseForCatchUp((double) outbox.rate.countStreams() / ready.size());
+    }
+  }
+
   /** Final proofs follow the receipts, so a stream stays for {@code idleMillis} after its use. */
   void closeUnusedStreams(long idleMillis, long abandonedMillis, long nowMillis) {
     for (SubmitStream stream : listStreams()) {

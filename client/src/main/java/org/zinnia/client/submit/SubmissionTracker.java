@@ -422,6 +422,14 @@ public final class SubmissionTracker {
           ReversalResolver.Handler {
     @Override
     public void onReceipt(TrackedSubmission submission, Delivery delivery) {
+      if (submission.getOpenReversal() != null) {
+        reversals.recordProgress();
+      }
+      acceptReceipt(submission, delivery);
+    }
+
+    @Override
+    public void onSuccessor(TrackedSubmission submission, Delivery delivery) {
       acceptReceipt(submission, delivery);
     }
 

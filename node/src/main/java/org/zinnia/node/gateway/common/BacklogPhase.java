@@ -77,6 +77,11 @@ public final class BacklogPhase {
     writableEpoch = epoch;
   }
 
+  /** A caller's window can hold back its entries, so that the replica has no queue. */
+  public void recordCallerBacklog(long nowMillis) {
+    lastBusyMillis = nowMillis;
+  }
+
   /**
    * Ends the phase once the load has fallen. No gateway can postpone that beyond the deadline.
    *

@@ -434,6 +434,9 @@ public final class Intake implements ReplicaListener, AutoCloseable {
         sessions.beginResponse(session);
       }
       session.recordRequest(queued.request);
+      if (queued.request.getHasBacklog()) {
+        backlog.recordCallerBacklog(nowMillis);
+      }
       try {
         batcher.addRequest(session, queued.request, mode, epoch, nowMillis);
       } catch (InvalidDataException exception) {

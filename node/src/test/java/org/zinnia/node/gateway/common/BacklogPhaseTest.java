@@ -32,6 +32,18 @@ class BacklogPhaseTest {
   }
 
   @Test
+  void defersReadsWhileAGatewayHoldsItsBacklogBack() {
+    resumeAfter(4_000, 1);
+
+    phase.recordCallerBacklog(6_000);
+    phase.recordLoad(false, 0, 6_999);
+    assertThat(phase.isDeferringReads()).isTrue();
+    phase.recordCallerBacklog(12_000);
+    phase.recordLoad(false, 0, 12_000);
+    assertThat(phase.isDeferringReads()).isFalse();
+  }
+
+  @Test
   void endsAfterTwiceTheOutageAlthoughAGatewayKeepsTheQueueFull() {
     resumeAfter(4_000, 1);
 
