@@ -1,12 +1,11 @@
 package org.zinnia.storage;
 
+import com.google.common.io.Closer;
 import java.io.Closeable;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.Path;
-import java.util.ArrayList;
 import java.util.List;
-import java.util.Objects;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import org.zinnia.consensus.api.CertifiedSnapshot;
@@ -21,14 +20,10 @@ import org.zinnia.protocol.block.FullBlock;
 import org.zinnia.protocol.chain.BlockHeader;
 import org.zinnia.protocol.chain.BlockId;
 import org.zinnia.protocol.chain.Certificate;
-import org.zinnia.protocol.codec.ByteWriter;
-import org.zinnia.protocol.codec.Encodable;
 import org.zinnia.protocol.codec.InvalidDataException;
 import org.zinnia.protocol.entry.Batch;
-import org.zinnia.protocol.file.DirectoryLock;
 import org.zinnia.protocol.hash.Digest;
 import org.zinnia.protocol.hash.MerkleFrontier;
-import org.zinnia.storage.archive.Archive;
 import org.zinnia.storage.archive.ArchiveLocation;
 import org.zinnia.storage.archive.ArchiveUnavailableException;
 import org.zinnia.storage.disk.DataDirectory;
@@ -40,13 +35,8 @@ import org.zinnia.storage.index.ChainIndex;
 import org.zinnia.storage.index.IndexKeys;
 import org.zinnia.storage.index.IndexTable;
 import org.zinnia.storage.index.MergeTree;
-import org.zinnia.storage.index.SequenceFiles;
-import org.zinnia.storage.index.SummaryTables;
-import org.zinnia.storage.index.TableFiles;
 import org.zinnia.storage.log.LogRecord;
-import org.zinnia.storage.log.QueuedRecord;
 import org.zinnia.storage.log.SegmentFiles;
-import org.zinnia.storage.log.SegmentScanner;
 import org.zinnia.storage.payment.PaymentIndexer;
 
 /**
@@ -64,12 +54,13 @@ public final class FileChainStore implements ChainStore, Closeable {
   private final MergeTree tree;
   private final ChainIndex chain;
   private final BlockIndex blocks;
+  private final ChainAppender appender;
   private final RecoveryReport recoveryReport;
   private final long recoveredPosition;
   private final @Nullable StoreWriter writer;
 
   /** Closed in reverse order. */
-  private final List<Closeable> resources;
+  private final Closer resources;
 
   /** Null while the store is being opened, and if it is read-only. */
   private volatile @Nullable IndexMaintenance maintenance;
@@ -123,11 +114,11 @@ public final class FileChainStore implements ChainStore, Closeable {
       DataDirectory directory, Digest chainId, StoreOptions options, boolean isWritable)
       throws IOException {
     while (true) {
-      List<Closeable> resources = new ArrayList<>();
+      Closer resources = Closer.create();
       try {
         return new FileChainStore(directory, chainId, options, isWritable, resources);
       } catch (IOException | RuntimeException exception) {
-        closeResources(resources);
+        resources.close();
         Throwable cause =
             exception instanceof UncheckedIOException ? exception.getCause() : exception;
         // Closing deleted the corrupt table, so the next attempt rebuilds it.
@@ -143,137 +134,72 @@ public final class FileChainStore implements ChainStore, Closeable {
       Digest chainId,
       StoreOptions options,
       boolean isWritable,
-      List<Closeable> resources)
+      Closer resources)
       throws IOException {
     this.directory = directory;
     this.chainId = chainId;
     this.resources = resources;
-    disk = new Disk(options.faultInjector());
-    segments =
-        new SegmentFiles(
-            new Archive(disk, options.archive(), directory.getFormatFile()),
-            directory.getLogDirectory());
-    SequenceFiles sequences = new SequenceFiles(directory.getIndexDirectory(), segments);
-    Archiver archiver = new Archiver(directory, segments, sequences);
-    archiveMover = new ArchiveMover(this, archiver, options);
-    snapshots = new SnapshotFiles(directory.getSnapshotDirectory(), disk);
+    StoreFiles files = StoreFiles.create(directory, chainId, options);
+    disk = files.disk();
+    segments = files.segments();
+    snapshots = files.snapshots();
+    archiveMover =
+        new ArchiveMover(this, new Archiver(directory, segments, files.sequences()), options);
     failures = new FailureLatch(directory.root());
     if (isWritable) {
-      disk.createDirectory(directory.root());
-      resources.add(DirectoryLock.acquireLock(directory.root()));
-      directory.prepareLayout(disk, chainId);
-      archiveMover.moveFilesForSpace();
-      directory.prepareReserve(disk, options.reserveBytes(), options.segmentBytes());
-      if (options.reserveBytes() > 0 || segments.archive().isObjectStore()) {
-        archiver.prepareReferenceReserve();
-      }
-      directory.upgradeFormatFile(disk);
-      segments.prepareLog();
-      archiveMover.markArchiveDirectory();
+      files.prepareForWrites(archiveMover, options, resources);
     }
-    TableFiles tableFiles = new TableFiles(directory.getIndexDirectory(), disk);
-    List<IndexTable> tables = tableFiles.openTables(segments);
-    if (isWritable) {
-      tables = sequences.retainCompleteTables(tables);
-    }
-    tree = new MergeTree(tableFiles, sequences, tables, this::scheduleTableRebuild);
-    resources.add(tree);
-    if (isWritable) {
-      resources.add(tree::deleteCorruptTables);
-      tableFiles.deleteOtherTables(tables);
-      sequences.deleteFiles(TableFiles.countIndexedSegments(tables), Integer.MAX_VALUE);
-    }
-    chain = new ChainIndex(tree);
-    blocks = new BlockIndex(tree, chain, segments, this::findQueuedRecord);
-    resources.add(blocks);
-    LogRecovery recovery = new LogRecovery(segments, disk, tree, chain, blocks);
-    SummaryTables summaries = new SummaryTables(directory, segments);
-    SegmentScanner scanner =
-        recovery.replayLog(TableFiles.countIndexedSegments(tables), chainId, isWritable, summaries);
-    blocks.checkUnindexedBlocks();
-    recoveryReport = recovery.createReport(scanner);
-    recoveredPosition = scanner.getEndPosition();
-    if (isWritable) {
-      directory.deleteRebuildDirectory();
-      snapshots.deleteSnapshotsAfter(recoveredPosition);
-      summaries.deleteSummariesFrom(LogRecord.getSegment(recoveredPosition));
-      recovery.repairLog(scanner, recoveryReport);
-      IndexMaintenance newMaintenance =
-          new IndexMaintenance(directory, chainId, segments, tree, failures);
-      resources.add(newMaintenance);
-      maintenance = newMaintenance;
-      writer =
-          new StoreWriter(
-              chainId,
-              options,
-              segments,
-              recoveredPosition,
-              failures,
-              tree,
-              chain,
-              snapshots,
-              () -> getPayments().finishSegment(),
-              newMaintenance::scheduleRun);
-      resources.add(writer);
+    StoreIndexes indexes =
+        StoreIndexes.recoverIndexes(
+            files, isWritable, resources, this::scheduleTableRebuild, this::findQueuedRecord);
+    tree = indexes.tree();
+    chain = indexes.chain();
+    blocks = indexes.blocks();
+    recoveryReport = indexes.report();
+    recoveredPosition = indexes.recoveredPosition();
+    appender = new ChainAppender(this, tree, chain, blocks, failures);
+    writer = isWritable ? startWriter(options) : null;
+    if (writer != null) {
       openPayments(new PaymentIndexer.Log(failures, writer.getLog()::syncLog));
-      if (scanner.getSkippedBlockCount() > 0) {
+      if (indexes.hasSkippedBlock()) {
         // In an open segment, the next recovery would take the corrupt block for the torn tail.
         writer.sealSegment();
       }
-    } else {
-      writer = null;
     }
-    resources.add(segments.archive());
+    resources.register(segments.archive());
+  }
+
+  private StoreWriter startWriter(StoreOptions options) throws IOException {
+    IndexMaintenance started =
+        resources.register(new IndexMaintenance(directory, chainId, segments, tree, failures));
+    maintenance = started;
+    return resources.register(
+        new StoreWriter(
+            chainId,
+            options,
+            segments,
+            recoveredPosition,
+            failures,
+            tree,
+            chain,
+            snapshots,
+            () -> getPayments().finishSegment(),
+            started::scheduleRun));
   }
 
   @Override
   public void putBlock(BlockId id, FullBlock block) {
-    if (block.isContentOnly() || block.getHeader().hasFlag(BlockHeader.REPLAY)) {
-      appendBlock(
-          id,
-          block,
-          LogRecord.Type.COMPACT_BLOCK,
-          payload -> payload.write(CompactBlock.encodeLossless(block)));
-    } else {
-      appendBlock(id, block, LogRecord.Type.BLOCK, block);
-    }
+    appender.putBlock(id, block);
   }
 
   @Override
   public void putBlock(BlockId id, FullBlock block, CompactBlock encoded) {
-    appendBlock(id, block, LogRecord.Type.COMPACT_BLOCK, encoded);
+    appender.putBlock(id, block, encoded);
   }
 
   @Override
   public boolean hasWholeBlock(BlockId id) {
     return blocks.hasWholeBlock(id);
-  }
-
-  private void appendBlock(BlockId id, FullBlock block, LogRecord.Type type, Encodable encoded) {
-    StoreWriter output = getWriter();
-    if (!(block.isContentOnly() || blocks.hasWholeBlock(id)) || blocks.findBlock(id) == null) {
-      int damagedSegment = blocks.findDamagedSegment(id);
-      Encodable payload = writer -> writer.write(id).write(encoded);
-      QueuedRecord record =
-          type == LogRecord.Type.BLOCK
-              ? output.appendRecord(type, id.encode().length + block.getEncodedLength(), payload)
-              : output.appendRecord(type, payload);
-      blocks.addBlock(id, block, record.position(), record.getLength());
-      if (type == LogRecord.Type.BLOCK) {
-        blocks.addBatchLocations(id, block, record.position() + record.getLength());
-      }
-      updateIndex(() -> chain.restoreEntries(id, block));
-      if (damagedSegment >= 0) {
-        RepairedSegments.addSegment(this, damagedSegment);
-      }
-      getMetrics()
-          .evidenceBytes
-          .add(
-              new ByteWriter()
-                  .write(block.getHeader())
-                  .writeOptional(block.block().justify())
-                  .getLength());
-    }
   }
 
   @Override
@@ -350,60 +276,27 @@ public final class FileChainStore implements ChainStore, Closeable {
 
   @Override
   public void commitBlock(BlockId id, FullBlock block) {
-    requireHeight("commitBlock", id.height(), chain.getState().getTipHeight() + 1);
-    appendBlockMarker(LogRecord.Type.COMMIT, id, block, id);
-    updateIndex(() -> chain.commitBlock(id, block));
-    getPayments().commitBlock(id, block);
+    appender.commitBlock(id, block);
   }
 
   @Override
   public void rollBack(long height) {
-    ChainIndex.ChainState state = chain.getState();
-    if (!state.containsHeight(height)) {
-      throw new IllegalArgumentException(
-          "rollBack height="
-              + height
-              + " is outside "
-              + state.lowestHeight()
-              + ".."
-              + state.getTipHeight());
-    }
-    getWriter().appendRecord(LogRecord.Type.ROLLBACK, payload -> payload.writeLong(height));
-    updateIndex(
-        () ->
-            getPayments()
-                .rollBack(
-                    Objects.requireNonNull(getCommittedId(height)), () -> chain.rollBack(height)));
+    appender.rollBack(height);
   }
 
   @Override
   public void resetToCheckpoint(BlockId id, FullBlock block, MerkleFrontier history) {
-    requireHeight("resetToCheckpoint", id.height(), history.size());
-    QueuedRecord record =
-        appendBlockMarker(
-            LogRecord.Type.RESET, id, block, payload -> payload.write(id).write(history));
-    updateIndex(
-        () ->
-            getPayments()
-                .resetChain(
-                    id, block, () -> chain.resetChain(id, block, history, record.position())));
+    appender.resetToCheckpoint(id, block, history);
   }
 
   @Override
   public void backfillBlock(BlockId id, FullBlock block) {
-    requireHeight("backfillBlock", id.height(), getLowestHeight() - 1);
-    appendBlockMarker(LogRecord.Type.BACKFILL, id, block, id);
-    updateIndex(() -> chain.backfillBlock(id, block));
+    appender.backfillBlock(id, block);
   }
 
   @Override
   public boolean joinReplacedChain(BlockId parentId) {
-    boolean canJoin = chain.canJoinReplacedChain(parentId);
-    if (canJoin) {
-      getWriter().appendRecord(LogRecord.Type.JOIN, _ -> {});
-      updateIndex(chain::joinReplacedChain);
-    }
-    return canJoin;
+    return appender.joinReplacedChain(parentId);
   }
 
   @Override
@@ -467,7 +360,7 @@ public final class FileChainStore implements ChainStore, Closeable {
         throw new IOException("store in " + directory.root() + " is closed");
       }
       indexer = PaymentIndexer.open(disk, directory.getPaymentDirectory(), describeChain(), log);
-      resources.add(indexer);
+      resources.register(indexer);
       payments = indexer;
     }
     return indexer;
@@ -480,14 +373,7 @@ public final class FileChainStore implements ChainStore, Closeable {
 
   @Override
   public void putDocument(String name, byte[] content) {
-    byte[] key = IndexKeys.createDocumentKey(name);
-    QueuedRecord record =
-        getWriter()
-            .appendRecord(
-                LogRecord.Type.DOCUMENT,
-                payload -> payload.writeString(name).writeSizedBytes(content));
-    tree.putValue(key, content.clone());
-    getMetrics().evidenceBytes.add(record.getLength());
+    appender.putDocument(name, content);
   }
 
   @Override
@@ -644,9 +530,7 @@ public final class FileChainStore implements ChainStore, Closeable {
   public void close() throws IOException {
     isClosed = true;
     synchronized (this) {
-      List<Closeable> openResources = List.copyOf(resources);
-      resources.clear();
-      closeResources(openResources);
+      resources.close();
     }
   }
 
@@ -671,24 +555,13 @@ public final class FileChainStore implements ChainStore, Closeable {
     }
   }
 
-  private StoreWriter getWriter() {
+  StoreWriter getWriter() {
     if (writer == null || isClosed) {
       throw new IllegalStateException(
           "store in " + directory.root() + " is " + (isClosed ? "closed" : "read-only"));
     }
     failures.requireNoFailure();
     return writer;
-  }
-
-  /**
-   * The record is already in the log, so after a failed read the index no longer matches the log.
-   */
-  private void updateIndex(Runnable update) {
-    try {
-      update.run();
-    } catch (UncheckedIOException exception) {
-      throw failures.recordFailure(Objects.requireNonNull(exception.getCause()));
-    }
   }
 
   private void scheduleTableRebuild() {
@@ -700,29 +573,5 @@ public final class FileChainStore implements ChainStore, Closeable {
 
   private @Nullable LogRecord findQueuedRecord(long position) {
     return writer == null ? null : writer.getLog().findQueuedRecord(position);
-  }
-
-  /** Stores the block again first if its record was found to be corrupt. */
-  private QueuedRecord appendBlockMarker(
-      LogRecord.Type type, BlockId id, FullBlock block, Encodable payload) {
-    if (!hasBlock(id)) {
-      putBlock(id, block);
-    }
-    return getWriter().appendRecord(type, payload);
-  }
-
-  private static void requireHeight(String operation, long height, long expectedHeight) {
-    if (height != expectedHeight || height < 0) {
-      throw new IllegalArgumentException(
-          operation + " has height=" + height + ", expected " + expectedHeight);
-    }
-  }
-
-  private static void closeResources(List<Closeable> resources) throws IOException {
-    if (!resources.isEmpty()) {
-      try (Closeable _ = resources.getFirst()) {
-        closeResources(resources.subList(1, resources.size()));
-      }
-    }
   }
 }
