@@ -21,6 +21,7 @@ import org.zinnia.protocol.chain.StatementKind;
 import org.zinnia.protocol.codec.ByteReader;
 import org.zinnia.protocol.codec.ByteWriter;
 import org.zinnia.protocol.codec.Encodable;
+import org.zinnia.protocol.committee.BankSet;
 import org.zinnia.protocol.committee.Genesis;
 import org.zinnia.protocol.committee.Thresholds;
 import org.zinnia.protocol.crypto.LibraryVerifier;
@@ -203,11 +204,12 @@ final class HistoryBlocks {
         statement.kind().isCheckpoint()
             ? Thresholds.getSupermajority(size)
             : Thresholds.getQuorum(size);
+    return signCertificate(statement, shape.getAllBanks().filter(bank -> bank < signerCount));
+  }
+
+  Certificate signCertificate(Statement statement, BankSet signers) {
     byte[] message = statement.createSignedBytes(chainId);
-    return Certificate.of(
-        statement,
-        shape.getAllBanks().filter(bank -> bank < signerCount),
-        bank -> replicaKeys.get(bank).sign(message));
+    return Certificate.of(statement, signers, bank -> replicaKeys.get(bank).sign(message));
   }
 
   private static long getTimeMillis(long height) {

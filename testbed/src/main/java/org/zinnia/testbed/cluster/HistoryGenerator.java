@@ -109,10 +109,14 @@ public final class HistoryGenerator {
       store.sealSegment();
       store.getPayments().awaitIdle();
     }
-    Certificate lock = signTip(StatementKind.PREPARE);
+    return encodeSignerState(signTip(StatementKind.PREPARE));
+  }
+
+  /** Returns the signer state of a replica that has left the view of {@code lock}. */
+  static byte[] encodeSignerState(Certificate lock) {
     VotingState voting =
         new VotingState(
-            tip.header().view() + 1, lock, null, lock.getRank(), lock, lock.getRank(), null);
+            lock.getRank().view() + 1, lock, null, lock.getRank(), lock, lock.getRank(), null);
     return new SignerState(
             0,
             Digest.ZERO,

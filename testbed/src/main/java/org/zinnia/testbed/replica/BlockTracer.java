@@ -73,7 +73,8 @@ final class BlockTracer implements ReplicaListener {
     long height = block.getHeader().height();
     onBlockStep(BlockStep.COMMITTED, height, MonotonicClock.getMillis());
     List<BlockTrace.Sample> samples = new ArrayList<>();
-    for (Batch batch : block.batches()) {
+    // A block that a recovery has fetched has not hashed its batches.
+    for (Batch batch : block.isContentOnly() ? List.<Batch>of() : block.batches()) {
       SentBatch sent = sentBatches.remove(batch.getDigest());
       if (sent != null) {
         int index = ThreadLocalRandom.current().nextInt(batch.getEntryCount());
