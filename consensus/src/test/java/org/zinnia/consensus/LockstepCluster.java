@@ -258,6 +258,11 @@ final class LockstepCluster {
     /** While true, no signature check that starts ever finishes. */
     boolean isVerifierStalled;
 
+    /** While true, no step of a recovery runs in the background. */
+    boolean isRecoveryWorkerStalled;
+
+    final List<Certificate> displacedCommits = new ArrayList<>();
+
     /** The incoming messages that this host loses. */
     Predicate<Message> lossFilter = _ -> false;
 
@@ -400,6 +405,20 @@ final class LockstepCluster {
             store.getPaymentIndex().isOnWorker = false;
             onResult.accept(result);
           });
+    }
+
+    @Override
+    public <T> void runWithPriority(Supplier<T> work, Consumer<T> onResult) {
+      if (isRecoveryWorkerStalled) {
+        scheduleEvent(() -> runWithPriority(work, onResult));
+      } else {
+        runInBackground(work, onResult);
+      }
+    }
+
+    @Override
+    public void onDisplacedCommit(Certificate certificate) {
+      displacedCommits.add(certificate);
     }
 
     @Override

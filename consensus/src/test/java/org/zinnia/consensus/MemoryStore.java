@@ -2,8 +2,10 @@ package org.zinnia.consensus;
 
 import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import org.jspecify.annotations.Nullable;
 import org.zinnia.consensus.api.CertifiedSnapshot;
 import org.zinnia.consensus.api.ChainStore;
@@ -19,6 +21,9 @@ import org.zinnia.protocol.hash.MerkleFrontier;
 
 /** A store that never fails, and holds every block from the genesis on. */
 final class MemoryStore implements ChainStore {
+  /** The arguments of {@link #hasWholeBlock}. */
+  final Set<BlockId> wholeBlockQueries = new HashSet<>();
+
   private final Map<BlockId, FullBlock> blocks = new HashMap<>();
   private final List<BlockId> committedIds = new ArrayList<>();
   private final Map<String, byte[]> documents = new HashMap<>();
@@ -39,6 +44,7 @@ final class MemoryStore implements ChainStore {
 
   @Override
   public boolean hasWholeBlock(BlockId id) {
+    wholeBlockQueries.add(id);
     return hasBlock(id) && !blocks.get(id).isContentOnly();
   }
 

@@ -261,14 +261,23 @@ public final class Executor {
     setCommittedHeader(fork);
   }
 
+  /** Returns how many uncommitted replay blocks this replica derives, proposes and votes for. */
+  int getReplayBlockLimit() {
+    return ReplayCopy.getBlockLimit(context.getEnvironment().getKeyTableLimits());
+  }
+
+  /** Returns whether deriving a replay block reads the payment index, and so is slow. */
+  boolean isReplayReadingIndex() {
+    return replayLookups.getLastLookupEpoch() == ledger.getEpoch();
+  }
+
   /** Executes one more replay block ahead of the proposals. Returns false if none is due. */
   boolean deriveReplayBlock() {
     return divergence == null
         && ledger.isReplaying()
         && ledger.isReplayPrepared()
         && hasCompleteIndex()
-        && speculativeBlocks.size() + derivedBlocks.size()
-            < ReplayCopy.getBlockLimit(context.getEnvironment().getKeyTableLimits())
+        && speculativeBlocks.size() + derivedBlocks.size() < getReplayBlockLimit()
         && replayGuard.tryRunStep(ledger::getReplayBatches)
         && tryAddDerivedBlock();
   }
@@ -290,7 +299,7 @@ public final class Executor {
     return derivedBlocks.stream().skip(height - getHeadId().height() - 1).findFirst().orElse(null);
   }
 
-  /** Returns the height up to which the ledger has executed, as far as a leader may propose. */
+  /** Returns the height up to which the ledger has executed, as far as a leader must propose. */
   long getDerivedHeight() {
     return Math.min(
         getHeadId().height() + derivedBlocks.size(),

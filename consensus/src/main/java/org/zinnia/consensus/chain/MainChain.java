@@ -20,7 +20,6 @@ import org.zinnia.consensus.context.ReplicaContext;
 import org.zinnia.consensus.engine.BlockSlot;
 import org.zinnia.consensus.engine.BlockTimeRule;
 import org.zinnia.consensus.engine.InstanceChain;
-import org.zinnia.consensus.engine.ReplayWait;
 import org.zinnia.consensus.sync.BlockFetcher;
 import org.zinnia.consensus.sync.BranchDownload;
 import org.zinnia.ledger.api.LimitFinality;
@@ -448,7 +447,9 @@ public final class MainChain implements InstanceChain {
 
   private boolean isOverUncommittedLimit() {
     return executor.getHeadHeader().height() - getCommittedHeight()
-        >= (executor.isReplayingAtHead() ? ReplayWait.WINDOW_BLOCK_COUNT : UNCOMMITTED_BLOCK_LIMIT);
+        >= (executor.isReplayingAtHead()
+            ? executor.getReplayBlockLimit()
+            : UNCOMMITTED_BLOCK_LIMIT);
   }
 
   private List<Batch> selectBatches(BlockSlot slot) {

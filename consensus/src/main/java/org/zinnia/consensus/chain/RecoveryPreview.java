@@ -132,9 +132,13 @@ final class RecoveryPreview {
     return copy.ledger;
   }
 
-  /** Returns whether {@link #takeReplay} must wait for a step, or for the index. */
+  /**
+   * Returns whether {@link #takeReplay} must wait for the winner, a step or the index. That also
+   * holds on the winning side: without the copy's table, each entry that both branches have would
+   * cost a read of the payment index.
+   */
   boolean isReplayBusy() {
-    return hasDecidedReplay() && (isBusy || indexBuilder != null);
+    return hasDecidedReplay() ? isBusy || indexBuilder != null : isExecutingWinner();
   }
 
   /** Ends the preview. Returns the decided replay if it has begun. */
@@ -382,6 +386,11 @@ final class RecoveryPreview {
   private void advanceReplay(ReplayCopy copy) {
     copy.pollNewBlocks().forEach(executor::hashInBackground);
     boolean hasBranches = hasReplayStarted || pollDisplacedBlocks(copy.getPlan());
+    if (hasBranches && !hasReplayStarted && indexBuilder == null) {
+      // The plan has only just changed, and the replay needs the lookups and the reserved keys.
+      indexBuilder = createIndexBuilder(copy.getPlan());
+      advanceIndex(copy.getPlan());
+    }
     if (hasBranches && indexBuilder != null) {
       indexBuilder.failIfBlocked();
     }

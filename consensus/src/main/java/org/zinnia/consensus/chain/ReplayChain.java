@@ -17,7 +17,7 @@ import org.zinnia.protocol.chain.BlockId;
  * each replica derives their entries, also one that is too late to vote.
  */
 final class ReplayChain {
-  /** The replay of a fork of ten minutes has about 350 blocks. */
+  /** The replay of a fork of ten minutes has about 570 blocks. */
   private static final int MAXIMUM_PROPOSAL_COUNT = 2_048;
 
   private final ReplicaContext context;
@@ -94,6 +94,7 @@ final class ReplayChain {
       long targetHeight = executor.getCommittedId().height() + committer.getRemainingCount();
       return executor.getLedger().isReplaying()
           && executor.hasCompleteIndex()
+          && !executor.isReplayReadingIndex()
           && id.height() <= targetHeight + ReplayWait.WINDOW_BLOCK_COUNT;
     }
     return !derived.isHashed() || tryStoreBlock(id, proposal, derived);

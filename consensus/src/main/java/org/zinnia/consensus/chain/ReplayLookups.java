@@ -19,6 +19,7 @@ final class ReplayLookups {
   private final Environment environment;
   private final LookupBackoff backoff;
   private Request request = Request.NONE;
+  private int lastLookupEpoch = -1;
 
   ReplayLookups(Environment environment) {
     this.environment = environment;
@@ -49,10 +50,16 @@ final class ReplayLookups {
     return lookups;
   }
 
+  /** Returns the epoch of the last replay that needed a lookup, or -1. */
+  int getLastLookupEpoch() {
+    return lastLookupEpoch;
+  }
+
   private void startLookup(Ledger ledger, Request target, int index) {
     if (target.activeIndexes.get(index) || backoff.isWaiting() || !ledger.canDecideIds()) {
       return;
     }
+    lastLookupEpoch = ledger.getEpoch();
     target.activeIndexes.set(index);
     environment.runWithPriority(
         ledger.prepareLookup(target.batches.get(index)),

@@ -15,7 +15,10 @@ import org.zinnia.protocol.committee.Committee;
  * reconcile, and cannot pace the replay at one block for each deadline.
  */
 public final class ReplayWait {
-  /** The most uncommitted replay blocks. Each replica holds up to 5 MB for one until it commits. */
+  /**
+   * The uncommitted replay blocks that can be due. Each replica holds up to 5 MB for one until it
+   * commits, and takes more if its heap allows.
+   */
   public static final int WINDOW_BLOCK_COUNT = 48;
 
   private final ReplicaContext context;

@@ -2,6 +2,7 @@ package org.zinnia.consensus.recovery;
 
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
 import org.zinnia.consensus.api.Branch;
@@ -16,6 +17,7 @@ import org.zinnia.protocol.chain.Certificate;
 import org.zinnia.protocol.chain.Instance;
 import org.zinnia.protocol.chain.Statement;
 import org.zinnia.protocol.chain.StatementKind;
+import org.zinnia.protocol.committee.BankSet;
 
 /**
  * Spreads the commit certificates of displaced blocks that an epoch record lacks, and fetches their
@@ -118,7 +120,7 @@ public final class DisplacedCommits {
       return false;
     }
     // A report that the decision omits can have caused their download.
-    if (branch != null && !branch.suffix().stream().allMatch(context.getStore()::hasWholeBlock)) {
+    if (branch != null && !hasWholeLateBlocks(branch, certificate.statement().epoch())) {
       fetcher.getSignatureGap().addLateBranch(certificate.getBlockId(), branch.forkHeight());
     }
     finished.add(certificate.statement());
@@ -126,5 +128,21 @@ public final class DisplacedCommits {
       context.getListener().onDisplacedCommit(certificate);
     }
     return true;
+  }
+
+  /**
+   * Examines only the blocks that the decision of {@code epoch} does not have. Receipts present a
+   * certificate for each block of a displaced branch, so the whole branch would be quadratic work.
+   */
+  private boolean hasWholeLateBlocks(Branch branch, int epoch) {
+    long decidedHeight =
+        context.getHistory().getRecords().get(epoch).decision().displaced().stream()
+            .map(segment -> fetcher.getDownload(segment.tip(), BankSet.EMPTY).pollHeaders())
+            .filter(Objects::nonNull)
+            .mapToLong(branch::findCommonHeight)
+            .reduce(branch.forkHeight(), Math::max);
+    return branch.suffix().reversed().stream()
+        .limit(branch.getHeight() - decidedHeight)
+        .allMatch(context.getStore()::hasWholeBlock);
   }
 }

@@ -25,6 +25,12 @@ final class KeySegment {
   /** A row has the key's two words, the height with the scope, and the earlier bucket. */
   private static final int ROW_LENGTH = 4;
 
+  /**
+   * No collection can begin while an array is being zeroed, so one of a gigabyte would stop every
+   * thread for seconds. With its header, a chunk just fits 32 MiB of the collector's regions.
+   */
+  private static final int CHUNK_ROW_COUNT = (1 << 20) - 1;
+
   /** Senders must not know them, or they could force collisions. They change no result. */
   private static final long[] SEEDS = new SecureRandom().longs(4).toArray();
 
@@ -33,7 +39,8 @@ final class KeySegment {
   private static final long PRODUCT_SEED = SEEDS[2];
   private static final long SCOPE_SEED = SEEDS[3];
 
-  private final long[] rows;
+  private final int capacity;
+  private final long[][] chunks;
   private final long[] buckets;
   private int rowCount;
 
@@ -42,12 +49,18 @@ final class KeySegment {
 
   /** {@code capacity} is at most {@link KeyTableLimits#MAXIMUM_RESERVABLE_KEY_COUNT}. */
   KeySegment(int capacity) {
-    rows = new long[capacity * ROW_LENGTH];
+    this.capacity = capacity;
+    chunks = new long[Math.ceilDiv(capacity, CHUNK_ROW_COUNT)][];
+    Arrays.setAll(
+        chunks,
+        index ->
+            new long[Math.min(CHUNK_ROW_COUNT, capacity - index * CHUNK_ROW_COUNT) * ROW_LENGTH]);
     buckets = new long[Integer.highestOneBit(Math.ceilDiv(capacity, KEYS_PER_BUCKET) * 3 / 2)];
   }
 
   private KeySegment(KeySegment original) {
-    rows = original.rows.clone();
+    capacity = original.capacity;
+    chunks = Arrays.stream(original.chunks).map(long[]::clone).toArray(long[][]::new);
     buckets = original.buckets.clone();
     rowCount = original.rowCount;
   }
@@ -83,7 +96,7 @@ final class KeySegment {
   }
 
   int getCapacity() {
-    return rows.length / ROW_LENGTH;
+    return capacity;
   }
 
   boolean isEmpty() {
@@ -138,7 +151,8 @@ final class KeySegment {
   void addKey(long hash, int scope, long high, long low, long height) {
     int bucketIndex = getBucketIndex(hash);
     long bucket = buckets[bucketIndex];
-    int offset = ROW_LENGTH * rowCount++;
+    long[] rows = chunks[rowCount / CHUNK_ROW_COUNT];
+    int offset = ROW_LENGTH * (rowCount++ % CHUNK_ROW_COUNT);
     rows[offset] = high;
     rows[offset + 1] = low;
     rows[offset + 2] = height << SCOPE_BITS | scope;
@@ -169,23 +183,27 @@ final class KeySegment {
   }
 
   private long getHigh(int row) {
-    return rows[row * ROW_LENGTH];
+    return getWord(row, 0);
   }
 
   private long getLow(int row) {
-    return rows[row * ROW_LENGTH + 1];
+    return getWord(row, 1);
   }
 
   private int getScope(int row) {
-    return (int) rows[row * ROW_LENGTH + 2] & SCOPE_MASK;
+    return (int) getWord(row, 2) & SCOPE_MASK;
   }
 
   long getHeight(int row) {
-    return rows[row * ROW_LENGTH + 2] >>> SCOPE_BITS;
+    return getWord(row, 2) >>> SCOPE_BITS;
   }
 
   private long getEarlierBucket(int row) {
-    return rows[row * ROW_LENGTH + 3];
+    return getWord(row, 3);
+  }
+
+  private long getWord(int row, int wordIndex) {
+    return chunks[row / CHUNK_ROW_COUNT][ROW_LENGTH * (row % CHUNK_ROW_COUNT) + wordIndex];
   }
 
   private static boolean passesFilter(long bucket, long hash) {

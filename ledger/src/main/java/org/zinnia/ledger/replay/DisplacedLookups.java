@@ -2,11 +2,14 @@ package org.zinnia.ledger.replay;
 
 import it.unimi.dsi.fastutil.longs.Long2LongOpenHashMap;
 import java.util.Arrays;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 import org.zinnia.ledger.api.BatchLookup;
 import org.zinnia.ledger.api.PaymentIndex;
 import org.zinnia.ledger.api.StoreRead;
+import org.zinnia.protocol.block.FullBlock;
 import org.zinnia.protocol.entry.Batch;
+import org.zinnia.protocol.entry.Outcome;
 
 /**
  * What the payment index has for the displaced entries, up to a block below the fork. That is known
@@ -36,23 +39,33 @@ public final class DisplacedLookups {
     referenceHeights.defaultReturnValue(BatchLookup.ABSENT);
   }
 
-  /** Looks up a batch of a displaced block, whose first entry has {@code firstAddress}. */
-  void addBatch(Batch batch, long firstAddress) {
-    if (hasFailed || batch.isLegacy()) {
-      return;
+  /**
+   * Looks up the displaced block at {@code blockIndex}, whose branch forks at {@code forkHeight}.
+   * Its voters have found each id unused and each applied reference unpaid, in all blocks that
+   * their branch had not forgotten. So only the heights up to its horizon need the index, unless it
+   * has a duplicate.
+   */
+  void addBlock(FullBlock block, int blockIndex, long forkHeight) {
+    long uncheckedHeight =
+        forkHeight < coveredHeight
+            ? coveredHeight
+            : Math.min(coveredHeight, block.getHeader().getHorizon().height());
+    int position = 0;
+    for (Batch batch : block.batches()) {
+      int endPosition = position + batch.getEntryCount();
+      boolean isFirst = generation == Long.MAX_VALUE;
+      long maximumHeight =
+          isFirst || hasDuplicate(block.getOutcomes(), position, endPosition)
+              ? coveredHeight
+              : uncheckedHeight;
+      if (!hasFailed && !batch.isLegacy() && maximumHeight >= minimumHeight) {
+        addBatch(batch, ReplayBlock.createAddress(blockIndex, position), maximumHeight);
+      }
+      position = endPosition;
     }
-    if (!(paymentIndex.lookUpBatch(batch, minimumHeight, coveredHeight)
-            instanceof StoreRead.Present<BatchLookup>(BatchLookup lookup))
-        || lookup.coveredHeight() != coveredHeight) {
-      hasFailed = true;
-      return;
-    }
-    generation = Math.min(generation, lookup.generation());
-    addHeights(lookup.idHeights(), firstAddress, idHeights);
-    addHeights(lookup.referenceHeights(), firstAddress, referenceHeights);
   }
 
-  /** Returns null if the index could not answer. Every displaced batch must have been added. */
+  /** Returns null if the index could not answer. Every displaced block must have been added. */
   @Nullable BatchLookup createLookup(ReplayBlock block, int firstPosition, int entryCount) {
     return hasFailed || generation == Long.MAX_VALUE
         ? null
@@ -62,6 +75,23 @@ public final class DisplacedLookups {
             generation,
             selectHeights(idHeights, block, firstPosition, entryCount),
             selectHeights(referenceHeights, block, firstPosition, entryCount));
+  }
+
+  private void addBatch(Batch batch, long firstAddress, long maximumHeight) {
+    if (!(paymentIndex.lookUpBatch(batch, minimumHeight, maximumHeight)
+            instanceof StoreRead.Present<BatchLookup>(BatchLookup lookup))
+        || lookup.coveredHeight() != maximumHeight) {
+      hasFailed = true;
+      return;
+    }
+    generation = Math.min(generation, lookup.generation());
+    addHeights(lookup.idHeights(), firstAddress, idHeights);
+    addHeights(lookup.referenceHeights(), firstAddress, referenceHeights);
+  }
+
+  private static boolean hasDuplicate(byte[] outcomes, int startPosition, int endPosition) {
+    return IntStream.range(startPosition, endPosition)
+        .anyMatch(position -> outcomes[position] == Outcome.REJECTED_DUPLICATE_REPAYMENT.getCode());
   }
 
   private static void addHeights(long[] heights, long firstAddress, Long2LongOpenHashMap target) {
@@ -75,7 +105,11 @@ public final class DisplacedLookups {
   private static long[] selectHeights(
       Long2LongOpenHashMap source, ReplayBlock block, int firstPosition, int entryCount) {
     long[] heights = new long[entryCount];
-    Arrays.setAll(heights, index -> source.get(block.getAddress(firstPosition + index)));
+    if (source.isEmpty()) {
+      Arrays.fill(heights, BatchLookup.ABSENT);
+    } else {
+      Arrays.setAll(heights, index -> source.get(block.getAddress(firstPosition + index)));
+    }
     return heights;
   }
 }

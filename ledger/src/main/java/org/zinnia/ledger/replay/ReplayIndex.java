@@ -83,10 +83,10 @@ public class ReplayIndex {
     FullBlock block = blocks.scanBlock(indexedBlockCount);
     byte[] outcomes = block.getOutcomes();
     int position = 0;
+    if (lookups != null) {
+      lookups.addBlock(block, indexedBlockCount, blocks.getSegment(indexedBlockCount).forkHeight());
+    }
     for (Batch batch : block.batches()) {
-      if (lookups != null) {
-        lookups.addBatch(batch, ReplayBlock.createAddress(indexedBlockCount, position));
-      }
       for (int index = 0; index < batch.getEntryCount(); index++, position++) {
         long address = ReplayBlock.createAddress(indexedBlockCount, position);
         indexEntry(batch, index, Outcome.fromCode(outcomes[position]), address);

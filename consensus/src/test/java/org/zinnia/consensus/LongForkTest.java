@@ -1,0 +1,79 @@
+package org.zinnia.consensus;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.util.List;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
+import org.zinnia.consensus.LockstepCluster.Host;
+import org.zinnia.ledger.api.KeyTableLimits;
+import org.zinnia.protocol.chain.Certificate;
+import org.zinnia.protocol.entry.Group;
+
+/** The work of a recovery that must not grow faster than the branches. */
+class LongForkTest {
+  /** Only a reserved segment holds the keys of a branch. */
+  private final LockstepCluster cluster =
+      new LockstepCluster(4, null, new KeyTableLimits(2, 1, 4, 1024));
+
+  private final List<Host> winningSide = cluster.getHosts(0, 1, 3);
+  private final Host winner = winningSide.getFirst();
+  private final Host loser = cluster.getHosts(2).getFirst();
+  private final List<Host> losingSide = List.of(loser, cluster.addHost(1), cluster.addHost(3));
+  private final List<Host> honestHosts = List.of(winner, loser);
+
+  @Test
+  void waitsForALateCopyOfTheWinnerInsteadOfReadingTheIndex() {
+    List<Group.Item> shared = createOrders(10);
+    commitOrders(losingSide, shared);
+    commitOrders(winningSide, shared);
+    commitOrders(winningSide, createOrders(10));
+    winner.isRecoveryWorkerStalled = true;
+    cluster.connectOnly(honestHosts);
+    cluster.waitUntil(honestHosts, host -> host.getStatus().epoch() == 1);
+    cluster.runFor(200);
+    int lookupCount = winner.store.getPaymentIndex().workerLookupCount;
+
+    winner.isRecoveryWorkerStalled = false;
+    waitForRecovery();
+
+    assertThat(winner.readPayeeBalance()).isEqualTo(120);
+    assertThat(winner.store.getPaymentIndex().workerLookupCount).isEqualTo(lookupCount);
+  }
+
+  @Test
+  void readsNoDecidedBlockForTheCertificateOfADisplacedReceipt() {
+    commitOrders(losingSide, createOrders(1));
+    cluster.waitUntil(List.of(loser), host -> host.getStatus().committedTip().height() >= 60);
+    Certificate presented = loser.getReplica().getHead().commitCertificate();
+    commitOrders(losingSide, createOrders(1));
+    commitOrders(winningSide, createOrders(10));
+    cluster.waitUntil(List.of(winner), host -> host.getStatus().committedTip().height() >= 80);
+    cluster.connectOnly(honestHosts);
+    waitForRecovery();
+    cluster.runFor(5_000);
+    loser.store.wholeBlockQueries.clear();
+
+    loser.getReplica().submitCertificate(presented);
+    cluster.waitUntil(List.of(loser), host -> host.displacedCommits.contains(presented));
+
+    assertThat(loser.store.wholeBlockQueries)
+        .noneMatch(id -> id.height() <= presented.getRank().height());
+  }
+
+  private void waitForRecovery() {
+    cluster.waitUntil(
+        honestHosts, host -> host.getStatus().epoch() == 1 && host.getStatus().isWritable());
+  }
+
+  private void commitOrders(List<Host> side, List<Group.Item> orders) {
+    cluster.connectOnly(side);
+    Host first = side.getFirst();
+    cluster.commitGroup(first, cluster.signGroup(first, orders));
+    cluster.waitForBlock(side, first.getStatus().committedTip());
+  }
+
+  private List<Group.Item> createOrders(int orderCount) {
+    return Stream.generate(() -> cluster.createTransfer(1)).limit(orderCount).toList();
+  }
+}

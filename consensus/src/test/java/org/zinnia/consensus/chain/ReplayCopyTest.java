@@ -1,0 +1,143 @@
+package org.zinnia.consensus.chain;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
+import org.junit.jupiter.api.Test;
+import org.zinnia.consensus.engine.ReplayWait;
+import org.zinnia.ledger.Ledger;
+import org.zinnia.ledger.api.BlockSource;
+import org.zinnia.ledger.api.KeyTableLimits;
+import org.zinnia.ledger.api.LedgerLimits;
+import org.zinnia.ledger.api.ReplayPlan;
+import org.zinnia.ledger.api.RuleVersion;
+import org.zinnia.protocol.block.Block;
+import org.zinnia.protocol.block.FullBlock;
+import org.zinnia.protocol.chain.BlockHeader;
+import org.zinnia.protocol.chain.BlockId;
+import org.zinnia.protocol.chain.CertificateVerifier;
+import org.zinnia.protocol.chain.EntryPayload;
+import org.zinnia.protocol.chain.Instance;
+import org.zinnia.protocol.chain.Rank;
+import org.zinnia.protocol.committee.Genesis;
+import org.zinnia.protocol.committee.Member;
+import org.zinnia.protocol.committee.ReplicaIdentity;
+import org.zinnia.protocol.crypto.LibraryVerifier;
+import org.zinnia.protocol.crypto.PublicKey;
+import org.zinnia.protocol.entry.Batch;
+import org.zinnia.protocol.entry.Currency;
+import org.zinnia.protocol.entry.Horizon;
+import org.zinnia.protocol.entry.Ids;
+import org.zinnia.protocol.entry.UnsignedBatchBuilder;
+import org.zinnia.protocol.epoch.DisplacedSegment;
+import org.zinnia.protocol.hash.Digest;
+
+/** Each displaced block fills one replay block with transfers of one cent. */
+class ReplayCopyTest implements BlockSource {
+  private static final int BLOCK_ENTRY_COUNT = LedgerLimits.MAXIMUM_REPLAY_BLOCK_ENTRIES;
+  private static final int BLOCK_LIMIT = ReplayWait.WINDOW_BLOCK_COUNT + 2;
+  private static final int GATEWAY_ID = Ids.createGatewayId(0, 1);
+  private static final long PAYER = Ids.createAccountId(0, 0);
+  private static final long PAYEE = Ids.createAccountId(0, 1);
+  private static final long OPENING_BALANCE = 10_000_000;
+
+  private final Genesis genesis =
+      new Genesis(
+          "replay",
+          IntStream.range(0, 4).mapToObj(ReplayCopyTest::createMember).toList(),
+          List.of(new Genesis.Gateway(GATEWAY_ID, createKey(100))),
+          List.of(
+              new Genesis.AccountRange(PAYER, 2, Currency.parseCode("EUR"), OPENING_BALANCE, 0)));
+  private final Digest chainId = genesis.computeChainId();
+  private final BlockHeader root = BlockHeader.createRoot(chainId, 0, Instance.MAIN);
+  private final Map<BlockId, BlockHeader> headers = new HashMap<>();
+
+  @Test
+  void derivesAsManyBlocksAsTheHeapAllowsAndCanUndoThemAll() {
+    var limits = new KeyTableLimits(1 << 18, 8, 32, BLOCK_LIMIT * 4 * BLOCK_ENTRY_COUNT);
+    Ledger ledger =
+        Ledger.fromGenesis(
+            genesis, new CertificateVerifier(chainId, LibraryVerifier.INSTANCE), limits);
+    var copy = new ReplayCopy(createPlan(BLOCK_LIMIT + 1), ledger, this, limits);
+
+    while (copy.hasMoreWork()) {
+      assertThat(copy.tryAdvance(null)).isTrue();
+    }
+
+    assertThat(copy.getBlocks()).hasSize(BLOCK_LIMIT);
+    assertThat(ledger.isReplaying()).isTrue();
+    assertThat(ledger.getAccount(PAYEE).balance())
+        .isEqualTo(OPENING_BALANCE + (long) BLOCK_LIMIT * BLOCK_ENTRY_COUNT);
+
+    copy.getBlocks().reversed().forEach(block -> block.undo(ledger));
+
+    assertThat(ledger.getAccount(PAYEE).balance()).isEqualTo(OPENING_BALANCE);
+    assertThat(DerivedBlock.execute(ledger).getSummary().payload())
+        .isEqualTo(copy.getBlocks().getFirst().getSummary().payload());
+  }
+
+  @Override
+  public FullBlock getBlock(BlockId id) {
+    var batches = new UnsignedBatchBuilder(0, Batch.UNKNOWN_ORIGIN, BLOCK_ENTRY_COUNT, false);
+    for (int index = 0; index < BLOCK_ENTRY_COUNT; index++) {
+      batches.addTransfer(GATEWAY_ID, -id.height(), index, PAYER, PAYEE, 1, 0, 0);
+    }
+    var payload = new EntryPayload(List.of(), new byte[BLOCK_ENTRY_COUNT]);
+    return new FullBlock(new Block(headers.get(id), payload, null), batches.buildBatches());
+  }
+
+  @Override
+  public @Nullable BlockHeader getHeader(BlockId id) {
+    return headers.get(id);
+  }
+
+  @Override
+  public @Nullable BlockId getCommittedId(long height) {
+    return height == 0 ? root.computeId() : null;
+  }
+
+  private ReplayPlan createPlan(int displacedCount) {
+    BlockId tip = root.computeId();
+    for (long height = 1; height <= displacedCount; height++) {
+      var header =
+          new BlockHeader(
+              chainId,
+              0,
+              Instance.MAIN,
+              1,
+              height,
+              tip.hash(),
+              Rank.ZERO,
+              Digest.ZERO,
+              Digest.ZERO,
+              Digest.ZERO,
+              BLOCK_ENTRY_COUNT,
+              Digest.ZERO,
+              height * BLOCK_ENTRY_COUNT,
+              0,
+              RuleVersion.CURRENT.getHeaderFlags(),
+              0,
+              Horizon.ZERO);
+      tip = header.computeId();
+      headers.put(tip, header);
+    }
+    return new ReplayPlan(
+        root, List.of(new DisplacedSegment(tip, 0, 0, true)), 0, RuleVersion.CURRENT);
+  }
+
+  private static Member createMember(int bank) {
+    return new Member(
+        "Bank " + bank,
+        "BANKZZ0000" + bank,
+        createKey(bank),
+        new ReplicaIdentity(createKey(10 + bank), createKey(20 + bank), "a:1", "b:1"));
+  }
+
+  private static PublicKey createKey(int seed) {
+    return PublicKey.of(new Digest(seed, 0, 0, 0).encode());
+  }
+}
