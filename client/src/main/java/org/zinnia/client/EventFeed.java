@@ -31,6 +31,7 @@ import org.zinnia.protocol.receipt.ReversalProof;
 public final class EventFeed implements AutoCloseable {
   private static final long RETRY_INTERVAL_MILLIS = 5_000;
   private static final long POLL_MILLIS = 20;
+  private static final long MAXIMUM_AUDIT_DELAY_MILLIS = 120_000;
 
   /**
    * Store {@code cursor} atomically with the effects of the batch. {@link EventId} identifies the
@@ -72,6 +73,8 @@ public final class EventFeed implements AutoCloseable {
       @Nullable String failoverReason,
       boolean isFromOwnReceipts) {}
 
+  private record WaitingAudit(Wire.EventCursor position, long deadlineMillis) {}
+
   private final FeedTransport transport;
   private final Supplier<List<Integer>> listBanks;
   private final FeedTracker tracker;
@@ -94,6 +97,7 @@ public final class EventFeed implements AutoCloseable {
   /** An audit at the stream's replica if that is trusted, and otherwise a probe of the first. */
   private @Nullable EventStream secondStream;
 
+  private @Nullable WaitingAudit waitingAudit;
   private long secondStreamMillis;
   private @Nullable String failoverReason;
 
@@ -284,11 +288,11 @@ public final class EventFeed implements AutoCloseable {
     reversedBlockCount += verified.reversedBlockCount();
     tracker.recordBatch(verified, replicaBank, isTrusted());
     confirmations.recordDelivery(tracker, transport.getTimeMillis());
-    if (isTrusted()
-        && tracker.hasUnconfirmedEvents()
-        && verified.isOnHistory()
-        && isSecondStreamDue()) {
-      secondStream = openStream(replicaBank, tracker.startAudit());
+    if (!verified.isOnHistory()) {
+      // The audit would count the reversals of a late branch, which its target lacks.
+      waitingAudit = null;
+    } else if (isTrusted() && tracker.hasUnconfirmedEvents()) {
+      scheduleAudit();
     }
     Wire.EventCursor position = verified.position();
     long deliveredHeight =
@@ -316,6 +320,24 @@ public final class EventFeed implements AutoCloseable {
           verified.isStale() ? RETRY_INTERVAL_MILLIS : 4 * EventStream.STALL_TIMEOUT_MILLIS);
     }
     return batch;
+  }
+
+  /**
+   * An audit ends at the first position that the trusted replica holds. After a fork it reads
+   * millions of events again, so it waits while the feed has a backlog of new ones.
+   */
+  private void scheduleAudit() {
+    long nowMillis = transport.getTimeMillis();
+    if (waitingAudit == null && isSecondStreamDue()) {
+      waitingAudit = new WaitingAudit(tracker.startAudit(), nowMillis + MAXIMUM_AUDIT_DELAY_MILLIS);
+    }
+    if (waitingAudit != null
+        && (stream.isNearTip()
+            || confirmations.isPinned()
+            || nowMillis >= waitingAudit.deadlineMillis)) {
+      secondStream = openStream(stream.getReplicaBank(), waitingAudit.position);
+      waitingAudit = null;
+    }
   }
 
   /** A seat's key or address can change with the epoch, so the stream starts again. */
@@ -421,6 +443,7 @@ public final class EventFeed implements AutoCloseable {
       secondStream.close();
     }
     secondStream = null;
+    waitingAudit = null;
     secondStreamMillis = transport.getTimeMillis() + delayMillis;
   }
 

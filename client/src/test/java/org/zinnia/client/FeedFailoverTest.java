@@ -133,6 +133,28 @@ class FeedFailoverTest {
   }
 
   @Test
+  void deliversItsBacklogBeforeItStartsAnAudit() throws Exception {
+    replicas.stoppedBanks.add(0);
+    replicas.addTransfers(1);
+    pollFor(1_000);
+    replicas.stoppedBanks.clear();
+    replicas.addTransfers(150);
+    List<Long> auditStartHeights = new ArrayList<>();
+    replicas.onCall =
+        (bank, cursor) -> {
+          if (bank == 0 && cursor.getHeight() == 1) {
+            auditStartHeights.add(batches.getLast().deliveredHeight());
+          }
+        };
+
+    pollFor(30_000);
+
+    assertThat(auditStartHeights).singleElement().matches(height -> height > 100);
+    assertThat(batches.getLast().completeHeight()).isEqualTo(152);
+    assertEachEventOnce(152);
+  }
+
+  @Test
   void staysIfOnlyItsClockIsAhead() throws Exception {
     replicas.wallTimeMillis = Long.MAX_VALUE;
     List.of(0, 1, 2, 3).forEach(bank -> setHeight(bank, 20 + bank));

@@ -16,12 +16,17 @@ import org.zinnia.protocol.crypto.SignatureVerifier;
  */
 public final class CachingVerifier implements SignatureVerifier {
   private static final int MAXIMUM_SIGNATURE_COUNT = 4_096;
+  private static final int MAXIMUM_KEY_COUNT = 512;
 
   private record Signed(PublicKey key, ByteString message, ByteString signature) {}
 
   private final SignatureVerifier delegate;
   private final Cache<Signed, Boolean> validSignatures =
       CacheBuilder.newBuilder().maximumSize(MAXIMUM_SIGNATURE_COUNT).build();
+
+  /** The check of a culprit's key takes a point multiplication. */
+  private final Cache<PublicKey, Boolean> keyVerdicts =
+      CacheBuilder.newBuilder().maximumSize(MAXIMUM_KEY_COUNT).build();
 
   public CachingVerifier(SignatureVerifier delegate) {
     this.delegate = delegate;
@@ -71,6 +76,6 @@ public final class CachingVerifier implements SignatureVerifier {
 
   @Override
   public boolean isValidKey(PublicKey key) {
-    return delegate.isValidKey(key);
+    return keyVerdicts.asMap().computeIfAbsent(key, delegate::isValidKey);
   }
 }

@@ -52,6 +52,7 @@ public final class EventStream implements AutoCloseable {
   /** How long the next batch may take. That of a recovery has no such bound. */
   private long silenceMillis;
 
+  private boolean isNearTip;
   private boolean isLagging;
   private boolean isDegraded;
 
@@ -108,6 +109,11 @@ public final class EventStream implements AutoCloseable {
   /** Like {@link #isStalled}, but a replica that is behind gets the whole timeout too. */
   public boolean hasTimedOut() {
     return isIdleFor(STALL_TIMEOUT_MILLIS);
+  }
+
+  /** Returns whether the feed has caught up with the height that the replica has claimed last. */
+  public boolean isNearTip() {
+    return isNearTip;
   }
 
   /** A wrong clock can cause this, so it only justifies a comparison with other replicas. */
@@ -186,10 +192,11 @@ public final class EventStream implements AutoCloseable {
     isDegraded = batch.getView().getDegraded();
     silenceMillis = verified.isSettled() ? SILENCE_MILLIS : Long.MAX_VALUE;
     Wire.EventCursor position = verified.position();
+    isNearTip = position.getHeight() + TIP_BLOCK_COUNT >= replicaHeight;
     isLagging =
         verified.isSettled()
             && !position.getBlockProof().isEmpty()
-            && position.getHeight() + TIP_BLOCK_COUNT >= replicaHeight
+            && isNearTip
             && BlockHeader.read(new ByteReader(position.getBlockProof().asReadOnlyByteBuffer()))
                     .timestampMillis()
                 < transport.getWallTimeMillis() - lagMillis;

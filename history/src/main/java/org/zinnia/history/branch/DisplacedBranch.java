@@ -83,8 +83,12 @@ public record DisplacedBranch(Certificate certificate, List<BlockId> chain, int 
 
   /** Returns whether the certificate commits {@code id} as a displaced block. */
   public boolean containsBlock(BlockId id) {
-    long index = id.height() - chain.getFirst().height();
-    return index >= 0 && index < chain.size() && chain.get((int) index).equals(id);
+    return id.equals(findBlockId(id.height()));
+  }
+
+  public @Nullable BlockId findBlockId(long height) {
+    long index = height - chain.getFirst().height();
+    return index >= 0 && index < chain.size() ? chain.get((int) index) : null;
   }
 
   /** Returns whether a block between {@code tip} and the committed chain is not readable. */

@@ -9,6 +9,7 @@ import org.zinnia.history.receipt.BlockResults;
 import org.zinnia.history.receipt.ResultReader;
 import org.zinnia.ledger.api.DataUnavailableException;
 import org.zinnia.ledger.api.LedgerLimits;
+import org.zinnia.protocol.chain.BlockHeader;
 import org.zinnia.protocol.entry.EntryKey;
 
 /**
@@ -23,6 +24,7 @@ public final class SurvivingResults {
   private static final int RECENT_RESULT_COUNT = 3 * LedgerLimits.MAXIMUM_REPLAY_BLOCK_ENTRIES;
 
   private final ResultReader reader;
+  private final int epoch;
   private final long forkHeight;
   private final Function<EntryKey, ResultReader.@Nullable Result> lookup;
 
@@ -34,10 +36,11 @@ public final class SurvivingResults {
 
   private SurvivingResults(
       ResultReader reader,
-      long forkHeight,
+      DisplacedBranch branch,
       Function<EntryKey, ResultReader.@Nullable Result> lookup) {
     this.reader = reader;
-    this.forkHeight = forkHeight;
+    epoch = branch.getEpoch();
+    forkHeight = branch.getForkHeight();
     this.lookup = lookup;
   }
 
@@ -47,7 +50,7 @@ public final class SurvivingResults {
     long forkHeight = branch.getForkHeight();
     return new SurvivingResults(
         reader,
-        forkHeight,
+        branch,
         key -> reader.requireSurvivingResult(key, branch.getEpoch(), forkHeight, forgottenHeight));
   }
 
@@ -59,7 +62,7 @@ public final class SurvivingResults {
         BlockKeyIndex.ofCommittedBlocks(reader.getBlocks(), forkHeight, endHeight);
     return new SurvivingResults(
         reader,
-        forkHeight,
+        branch,
         key ->
             key.id().isSequence() || reader.getLocator().getLowestPaymentHeight() <= forkHeight + 1
                 ? reader.requireFirstResult(key, forkHeight, endHeight)
@@ -81,7 +84,11 @@ public final class SurvivingResults {
     ResultReader.Result result = lookup.apply(key);
     // A block with a higher horizon can have the second use of another id.
     if (result != null && result.getHeader().getHorizon().height() <= forkHeight) {
-      reader.prefetchAbove(result.getHeader().height());
+      BlockHeader header = result.getHeader();
+      // An entry that was submitted again can be in any later block.
+      if (header.epoch() <= epoch || header.hasFlag(BlockHeader.REPLAY)) {
+        reader.prefetchAbove(header, reader.getBlocks()::getCommittedId, true);
+      }
       recentBlocks.addFirst(result.block());
       while (recentBlocks.size() > RECENT_BLOCK_COUNT
           || (recentBlocks.size() > 1 && countRecentResults() > RECENT_RESULT_COUNT)) {

@@ -233,15 +233,15 @@ public final class FeedReader {
         && eventCount < MAXIMUM_BATCH_EVENT_COUNT
         && entryCount < MAXIMUM_BATCH_ENTRY_COUNT) {
       long height = next.height() + 1;
-      // Another feed that is behind can be reading the archive, where this would read blocks twice.
-      if (reversals.hasReadBlock()) {
-        results.prefetchAbove(height);
-      }
       BlockResults block = results.scanCommittedBlock(height);
       if (block == null) {
         throw createMissingBlockException(height);
       }
       BlockHeader header = block.getBlock().getHeader();
+      // Another feed that is behind can be reading the archive, where this would read blocks twice.
+      if (height < endHeight && (reversals.hasReadBlock() || results.isAboveRecentFork(height))) {
+        results.prefetchAbove(header, chain.getStore()::getCommittedId, false);
+      }
       BlockProof proof = reader.findBlockProof(header);
       if (proof == null && next.height() == position.height()) {
         // A backfill stores a block before the history nodes that its proof needs.

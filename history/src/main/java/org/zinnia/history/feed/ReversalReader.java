@@ -214,10 +214,9 @@ final class ReversalReader {
     DisplacedBranch branch = view.getBranch();
     FeedCursor.BranchPosition position = getPosition(branch.getTip());
     boolean isShared = id.height() < branch.listOwnBlocks().getFirst().height();
-    int prefetchIndex =
-        (int) (id.height() - branch.getForkHeight()) - 1 + ResultReader.PREFETCH_DISTANCE;
-    if (prefetchIndex < branch.chain().size()) {
-      chain.getResults().prefetchBlock(branch.chain().get(prefetchIndex));
+    BlockHeader header = chain.getStore().getHeader(id);
+    if (header != null) {
+      chain.getResults().prefetchAbove(header, branch::findBlockId, true);
     }
     List<DisplacedEntry> entries = new ArrayList<>();
     int nextLeafIndex =

@@ -130,6 +130,14 @@ public final class BlockResults {
     return results == null ? buildTree() : results;
   }
 
+  /** Does the work of the first {@link #getTree}, and optionally of the first search. */
+  void prepareReads(boolean needsIndex) {
+    if (needsIndex) {
+      var _ = getIndex();
+    }
+    var _ = getTree();
+  }
+
   private synchronized MerkleTree buildTree() {
     MerkleTree results = tree;
     if (results == null) {

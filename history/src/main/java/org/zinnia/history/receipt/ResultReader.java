@@ -3,6 +3,8 @@ package org.zinnia.history.receipt;
 import java.lang.ref.WeakReference;
 import java.util.Arrays;
 import java.util.UUID;
+import java.util.concurrent.Executor;
+import java.util.function.LongFunction;
 import org.jspecify.annotations.Nullable;
 import org.zinnia.consensus.api.ChainHead;
 import org.zinnia.consensus.api.ChainStore;
@@ -26,7 +28,7 @@ import org.zinnia.protocol.receipt.Receipt;
 /** Finds results in stored blocks, through a cache of the blocks that it read last. Thread-safe. */
 public final class ResultReader {
   /** Short, because all scans of a replica share the store's memory for blocks read ahead. */
-  public static final int PREFETCH_DISTANCE = 2;
+  private static final int PREFETCH_DISTANCE = 2;
 
   /** About 55 MB with the results trees. */
   private static final int MAXIMUM_CACHE_WEIGHT = 1 << 18;
@@ -104,9 +106,19 @@ public final class ResultReader {
   private final BoundedCache<Fork, BlockKeyIndex> replayIndexes =
       new BoundedCache<>(MAXIMUM_REPLAY_INDEX_COUNT, _ -> 1);
 
+  private final @Nullable ReadAhead readAhead;
   private volatile @Nullable ForkCache forkCache;
 
   public ResultReader(ChainStore store) {
+    this(store, null);
+  }
+
+  /** Without {@code readAheadThreads}, only the store reads ahead, and a scan hashes its blocks. */
+  public ResultReader(ChainStore store, @Nullable Executor readAheadThreads) {
+    readAhead =
+        readAheadThreads == null
+            ? null
+            : new ReadAhead(readAheadThreads, id -> findCachedBlock(id) != null, this::loadBlock);
     blocks = store;
     locator = new EntryLocator(store);
   }
@@ -174,16 +186,29 @@ public final class ResultReader {
     return id == null ? null : readWithoutCaching(id);
   }
 
-  /** Starts to read the block in the background, for a scan that will need it soon. */
-  public void prefetchBlock(@Nullable BlockId id) {
+  /**
+   * Starts to read and hash the blocks above {@code current} in the background, for a scan that
+   * will prove their results soon.
+   *
+   * @param findId gives the scan's block at a height, or null above its end
+   * @param needsIndex whether the scan finds results by key or leaf index
+   */
+  public void prefetchAbove(
+      BlockHeader current, LongFunction<@Nullable BlockId> findId, boolean needsIndex) {
+    if (readAhead != null) {
+      readAhead.queueBlocks(current, findId, block -> block.prepareReads(needsIndex));
+      return;
+    }
+    BlockId id = findId.apply(current.height() + PREFETCH_DISTANCE);
     if (id != null && findCachedBlock(id) == null) {
       blocks.prefetchResults(id);
     }
   }
 
-  /** The same for the committed block {@link #PREFETCH_DISTANCE} above {@code height}. */
-  public void prefetchAbove(long height) {
-    prefetchBlock(blocks.getCommittedId(height + PREFETCH_DISTANCE));
+  /** Returns whether {@code height} is above the start of a fork whose blocks are still cached. */
+  public boolean isAboveRecentFork(long height) {
+    ForkCache fork = forkCache;
+    return fork != null && height > fork.forkHeight;
   }
 
   public @Nullable BlockResults readCommittedBlock(long height) {
@@ -297,6 +322,13 @@ public final class ResultReader {
   }
 
   private @Nullable BlockResults readWithoutCaching(BlockId id) {
+    if (readAhead != null) {
+      readAhead.awaitRead(id);
+    }
+    return loadBlock(id);
+  }
+
+  private @Nullable BlockResults loadBlock(BlockId id) {
     BlockResults cached = findCachedBlock(id);
     FullBlock block = cached == null ? blocks.getBlock(id) : null;
     if (block == null) {

@@ -54,10 +54,16 @@ final class GatewayService extends GatewayServiceGrpc.GatewayServiceImplBase
 
   private final FairQueue anonymousQueries = new FairQueue(queryThreads, QUERY_THREAD_COUNT);
 
+  /** Half of the processors, so that the others remain for new transfers. */
+  private final ScheduledThreadPoolExecutor readAheadThreads =
+      GatewayThreads.createScheduler(
+          "zinnia-gateway-read-ahead",
+          Math.clamp(Runtime.getRuntime().availableProcessors() / 2, 1, 8));
+
   GatewayService(ReplicaHost host) {
     this.host = host;
     ReplicaViews views = new ReplicaViews(host);
-    ChainAccess chain = new ChainAccess(host);
+    ChainAccess chain = new ChainAccess(host, readAheadThreads);
     BranchRegistry branches = new BranchRegistry(chain);
     BacklogPhase backlog = new BacklogPhase();
     intake = new Intake(host, views, chain, backlog);
@@ -203,6 +209,7 @@ final class GatewayService extends GatewayServiceGrpc.GatewayServiceImplBase
     intake.close();
     events.close();
     GatewayThreads.stopScheduler(queryThreads);
+    GatewayThreads.stopScheduler(readAheadThreads);
   }
 
   private <T extends Message> void queueRead(
