@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
@@ -22,6 +23,8 @@ import org.junit.jupiter.params.provider.ValueSource;
 import org.zinnia.client.grpc.Wire;
 import org.zinnia.client.grpc.WireCodec;
 import org.zinnia.protocol.chain.BlockProof;
+import org.zinnia.protocol.entry.Currency;
+import org.zinnia.protocol.receipt.AccountProof;
 import tools.jackson.databind.JsonNode;
 
 /** Reads of bank 0, while its own replica or others are faulty or behind. */
@@ -113,6 +116,36 @@ class FaultyReplicaReadTest {
         3,
         "account statement 0:0 --after-height " + (getHeight(0) - 1) + CALLER,
         "2 replicas must list the same transfers");
+  }
+
+  /** Replica 0 has kept the state after the second credit, and replica 1 that after the first. */
+  @ParameterizedTest
+  @CsvSource({"1021, 0:0, false", "1021, '', false", "5000, 0:0, true"})
+  void endsAStatementAtTheBalancesThatEachReplicaHasKept(
+      long claimedBalance, String account, boolean isFromProof) {
+    keepBalance(0, getHeight(1), claimedBalance);
+    keepBalance(1, getHeight(0), 1001);
+
+    JsonNode statement =
+        banks.runJson(
+            0, ("account statement --to-height " + getHeight(0) + " " + account).strip() + CALLER);
+
+    assertThat(statement.findValue("closing_balance").asString()).isEqualTo("1001");
+    assertThat(statement.findValuesAsString("amount")).containsExactly("1");
+    assertThat(statement.get("basis").asString())
+        .contains(isFromProof ? "from the proven balances" : "as many give the same balances");
+  }
+
+  @Test
+  void refusesClosingBalancesThatNoSecondReplicaConfirms() {
+    for (int bank = 0; bank < proxies.size(); bank++) {
+      keepBalance(bank, getHeight(0), bank);
+    }
+
+    banks.assertError(
+        3,
+        "account statement 0:0 --to-height " + getHeight(0) + CALLER,
+        "2 replicas must give the same closing balances");
   }
 
   @Test
@@ -291,6 +324,19 @@ class FaultyReplicaReadTest {
                                         != height)
                             .toList())
                     .build()
+                : message;
+  }
+
+  /** The replica claims that account 0:0 had {@code balance}, and 0:1 that of the genesis. */
+  private static void keepBalance(int bank, long height, long balance) {
+    int size = AccountProof.Page.SIZE;
+    long[] balances = Arrays.copyOf(new long[] {balance, 1000}, size);
+    var run = new AccountProof.Run(size, Currency.parseCode("USD"), 0);
+    var page = WireCodec.encodeValue(new AccountProof.Page(0, List.of(run), balances));
+    proxies.get(bank).editor =
+        message ->
+            message instanceof Wire.ListPastAccountsResponse response
+                ? response.toBuilder().setHeight(height).addPages(page).build()
                 : message;
   }
 

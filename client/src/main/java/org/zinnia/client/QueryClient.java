@@ -35,6 +35,7 @@ import org.zinnia.protocol.epoch.EpochHistory;
 import org.zinnia.protocol.epoch.Waiver;
 import org.zinnia.protocol.evidence.Proof;
 import org.zinnia.protocol.receipt.AccountProof;
+import org.zinnia.protocol.receipt.PastAccounts;
 import org.zinnia.protocol.receipt.Receipt;
 import org.zinnia.protocol.receipt.RegistryProof;
 import org.zinnia.protocol.receipt.ReversalProof;
@@ -286,6 +287,20 @@ public final class QueryClient {
   public AccountListing listProvenAccounts() {
     int bank = Ids.getGatewayBank(requireCredentials("listProvenAccounts").gatewayId());
     return new AccountLister(router, staleness, bank).listProvenAccounts();
+  }
+
+  /**
+   * Returns one replica's claim of the bank's accounts at the lowest checkpoint from {@code
+   * minimumHeight} that it has kept, or null if it has none. Use it after {@link #atBank}.
+   *
+   * @param startIndex the result starts with the first page that begins at or above this account
+   * @param pageLimit at most {@link PastAccounts#MAXIMUM_PAGE_COUNT}; fewer pages are the last
+   */
+  public @Nullable PastAccounts findPastAccounts(
+      long minimumHeight, int startIndex, int pageLimit) {
+    int bank = Ids.getGatewayBank(requireCredentials("findPastAccounts").gatewayId());
+    return accounts.findPastAccounts(
+        minimumHeight, Ids.createAccountId(bank, startIndex), pageLimit);
   }
 
   /** Returns the verified header at {@code height}, or null if no replica has it as final. */

@@ -83,7 +83,9 @@ record Archiver(DataDirectory directory, SegmentFiles segments, SequenceFiles se
     }
     List<Path> paths =
         sequences.selectFilesToArchive(oldest, (long) retainedSegmentCount * segmentBytes);
-    return paths.isEmpty() ? null : paths.getFirst();
+    return paths.isEmpty()
+        ? new BalanceFiles(directory.getBalanceDirectory(), segments.archive()).findFileToArchive()
+        : paths.getFirst();
   }
 
   /**

@@ -24,6 +24,7 @@ import org.zinnia.protocol.codec.InvalidDataException;
 import org.zinnia.protocol.entry.Batch;
 import org.zinnia.protocol.hash.Digest;
 import org.zinnia.protocol.hash.MerkleFrontier;
+import org.zinnia.protocol.receipt.PastAccounts;
 import org.zinnia.storage.archive.ArchiveLocation;
 import org.zinnia.storage.archive.ArchiveUnavailableException;
 import org.zinnia.storage.disk.DataDirectory;
@@ -50,6 +51,7 @@ public final class FileChainStore implements ChainStore, Closeable {
   private final SegmentFiles segments;
   private final ArchiveMover archiveMover;
   private final SnapshotFiles snapshots;
+  private final BalanceFiles balances;
   private final FailureLatch failures;
   private final MergeTree tree;
   private final ChainIndex chain;
@@ -143,6 +145,7 @@ public final class FileChainStore implements ChainStore, Closeable {
     disk = files.disk();
     segments = files.segments();
     snapshots = files.snapshots();
+    balances = new BalanceFiles(directory.getBalanceDirectory(), segments.archive());
     archiveMover =
         new ArchiveMover(this, new Archiver(directory, segments, files.sequences()), options);
     failures = new FailureLatch(directory.root());
@@ -183,6 +186,7 @@ public final class FileChainStore implements ChainStore, Closeable {
             tree,
             chain,
             snapshots,
+            balances,
             () -> getPayments().finishSegment(),
             started::scheduleRun));
   }
@@ -406,6 +410,12 @@ public final class FileChainStore implements ChainStore, Closeable {
       throw new UncheckedIOException(
           "cannot read the snapshots in " + snapshots.directory(), exception);
     }
+  }
+
+  @Override
+  public @Nullable PastAccounts findPastAccounts(
+      long minimumHeight, long startId, long endId, int pageLimit) {
+    return balances.findAccounts(minimumHeight, startId, endId, pageLimit, this::getCommittedId);
   }
 
   @Override

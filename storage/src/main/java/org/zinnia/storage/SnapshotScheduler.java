@@ -39,6 +39,7 @@ final class SnapshotScheduler {
 
   private final StoreOptions options;
   private final SnapshotFiles files;
+  private final BalanceFiles balances;
   private final LogWriter log;
   private final ChainIndex chain;
   private final FailureLatch failures;
@@ -65,12 +66,14 @@ final class SnapshotScheduler {
   SnapshotScheduler(
       StoreOptions options,
       SnapshotFiles files,
+      BalanceFiles balances,
       LogWriter log,
       ChainIndex chain,
       FailureLatch failures)
       throws IOException {
     this.options = options;
     this.files = files;
+    this.balances = balances;
     this.log = log;
     this.chain = chain;
     this.failures = failures;
@@ -140,6 +143,7 @@ final class SnapshotScheduler {
         saved != null && canExtendChain(saved, position, resetPosition)
             ? files.saveChanges(position, snapshot, saved)
             : files.saveSnapshot(position, snapshot));
+    balances.offerState(snapshot, intervalFactor);
   }
 
   /** A scrub deletes corrupt files, and a file of changes must not replace the one before it. */

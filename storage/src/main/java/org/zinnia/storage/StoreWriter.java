@@ -51,6 +51,7 @@ final class StoreWriter implements Closeable {
       MergeTree tree,
       ChainIndex chain,
       SnapshotFiles snapshotFiles,
+      BalanceFiles balances,
       Runnable onSealed,
       Runnable onTableSaved)
       throws IOException {
@@ -62,7 +63,7 @@ final class StoreWriter implements Closeable {
     this.tree = tree;
     this.chain = chain;
     log = new LogWriter(snapshotFiles.disk(), files, endPosition, failures, logExecutor);
-    snapshots = new SnapshotScheduler(options, snapshotFiles, log, chain, failures);
+    snapshots = new SnapshotScheduler(options, snapshotFiles, balances, log, chain, failures);
     if (LogRecord.getOffset(endPosition) == 0) {
       appendSegmentStart();
     }

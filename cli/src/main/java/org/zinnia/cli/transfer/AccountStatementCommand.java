@@ -3,6 +3,7 @@ package org.zinnia.cli.transfer;
 import com.google.common.collect.Comparators;
 import java.io.IOException;
 import java.time.Instant;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
@@ -35,7 +36,7 @@ import tools.jackson.databind.node.ObjectNode;
     name = "statement",
     description = {
       "List the final debits and credits of one account, or of all accounts of the caller's bank.",
-      "Each listed transfer is verified, and more replicas than may be faulty confirm the list. The balances are computed back from the proven ones of the last checkpoint."
+      "Each listed transfer is verified, and more replicas than may be faulty confirm the list. As many must agree on the balances, which are computed back from those of a later checkpoint."
     },
     footer =
         "  zinnia account statement --from 2027-01-07 --to 2027-01-08 --format camt.053 --genesis genesis.json --gateway 0:1 --key gateway.key")
@@ -121,30 +122,33 @@ final class AccountStatementCommand extends BaseCommand {
               range.from == null ? Long.MIN_VALUE : range.from.toEpochMilli(),
               range.getEndMillis());
       HeightRange listed = new HeightRange(openingHeight, closingHeight);
-      try (StatementSpool spool = new StatementSpool(checkpoint.accounts, closingHeight)) {
+      ClosingBalances.Result closing =
+          new ClosingBalances(checkpoint.accounts, checkpoint.height, closingHeight)
+              .readBalances(
+                  client,
+                  caller.listReplicas(runtime),
+                  caller.countRequiredReplicas(runtime),
+                  this::printProgress);
+      try (StatementSpool spool = new StatementSpool(checkpoint.accounts, closing.balances())) {
         Consumer<Receipt> timeCheck = receipt -> checkTransferTime(receipt, spool, overlap, listed);
-        for (HeightRange earlier :
-            range.from == null
-                ? List.<HeightRange>of()
-                : overlap.listEarlierRanges(openingHeight)) {
+        for (HeightRange other : listOtherRanges(overlap, listed, checkpoint.height)) {
           new ComparedScan(
                   client,
                   /* includesRejected= */ false,
-                  earlier.startHeight(),
-                  earlier.endHeight(),
+                  other.startHeight(),
+                  other.endHeight(),
                   this::printProgress)
               .visitTransfers(
                   caller.listReplicas(runtime),
                   caller.countRequiredReplicas(runtime),
                   () -> timeCheck);
         }
-        // It reads on to the checkpoint, because only there the balances have a proof.
         List<Integer> replicaBanks =
             new ComparedScan(
                     client,
                     /* includesRejected= */ false,
                     openingHeight,
-                    checkpoint.height,
+                    closingHeight,
                     this::printProgress)
                 .visitTransfers(
                     caller.listReplicas(runtime),
@@ -159,6 +163,7 @@ final class AccountStatementCommand extends BaseCommand {
                 openingHeight,
                 closingHeight,
                 checkpoint.height,
+                closing.isFromProof(),
                 replicaBanks,
                 checkpoint.isStale);
         switch (format) {
@@ -212,6 +217,19 @@ final class AccountStatementCommand extends BaseCommand {
     AccountListing listing = client.listProvenAccounts();
     return new Checkpoint(
         listing.getAccounts(), listing.getCheckpoint().statement().getHeight(), listing.isStale());
+  }
+
+  /** Returns the blocks of the requested times that are not in {@code listed}. */
+  private List<HeightRange> listOtherRanges(
+      TimeOverlap overlap, HeightRange listed, long checkpointHeight) {
+    List<HeightRange> ranges = new ArrayList<>();
+    if (range.from != null) {
+      ranges.addAll(overlap.listEarlierRanges(listed.startHeight()));
+    }
+    if (range.to != null) {
+      ranges.addAll(overlap.listLaterRanges(listed.endHeight(), checkpointHeight));
+    }
+    return ranges;
   }
 
   /**

@@ -24,6 +24,7 @@ import tools.jackson.databind.node.ObjectNode;
 /**
  * The statements of the blocks above {@code openingHeight}. Each line is formatted on demand.
  *
+ * @param isFromProof whether the balances follow from those of the checkpoint
  * @param replicaBanks the banks whose replicas listed the same transfers
  */
 record StatementFormats(
@@ -31,6 +32,7 @@ record StatementFormats(
     long openingHeight,
     long closingHeight,
     long checkpointHeight,
+    boolean isFromProof,
     List<Integer> replicaBanks,
     boolean isStale) {
   private static final String ROW_FORMAT = "%10s  %-24s  %-14s  %16s  %16s  %s";
@@ -57,13 +59,16 @@ record StatementFormats(
   String describeBasis() {
     return (isStale ? "STALE: the log may have later transfers. " : "")
         + "Each listed transfer is verified. The opening and closing balances are computed back"
-        + " from the proven balances of the checkpoint at height "
-        + checkpointHeight
+        + (isFromProof
+            ? " from the proven balances of the checkpoint at height " + checkpointHeight
+            : " from past balances that have no proof")
         + (replicaBanks.size() == 1
-            ? ", and trust the replica of bank %d not to omit a transfer."
-                .formatted(replicaBanks.getFirst())
-            : ". %d replicas, more than may be faulty, list the same transfers."
-                .formatted(replicaBanks.size()));
+            ? ", and trust the replica of bank %d not to omit a transfer%s."
+                .formatted(replicaBanks.getFirst(), isFromProof ? "" : " or alter a balance")
+            : ". %d replicas, more than may be faulty, list the same transfers%s."
+                .formatted(
+                    replicaBanks.size(),
+                    isFromProof ? "" : ", and as many give the same balances"));
   }
 
   /** Each result can be serialized once. */

@@ -1,6 +1,7 @@
 package org.zinnia.cli.transfer;
 
 import com.google.common.collect.AbstractIterator;
+import com.google.common.primitives.ImmutableLongArray;
 import java.io.Closeable;
 import java.io.EOFException;
 import java.io.IOException;
@@ -51,15 +52,15 @@ final class StatementSpool implements Closeable {
     final long id;
     final int currency;
     long openingBalance;
-    long closingBalance;
+    final long closingBalance;
     private long firstOffset = NO_OFFSET;
     private long lastOffset = NO_OFFSET;
 
-    private Account(AccountProof proof) {
+    private Account(AccountProof proof, long closingBalance) {
       id = proof.accountId();
       currency = proof.getCurrency();
-      openingBalance = proof.getBalance();
-      closingBalance = proof.getBalance();
+      openingBalance = closingBalance;
+      this.closingBalance = closingBalance;
     }
 
     @Override
@@ -85,15 +86,16 @@ final class StatementSpool implements Closeable {
 
   private final Map<Long, Account> accounts = new LinkedHashMap<>();
   private final Iterable<AccountProof> proofs;
-  private final long closingHeight;
+  private final ImmutableLongArray closingBalances;
   private final FileChannel file;
   private long length;
 
-  /** {@code proofs} are of a checkpoint at or above {@code closingHeight}. */
-  StatementSpool(Iterable<AccountProof> proofs, long closingHeight) throws IOException {
+  /** {@code closingBalances} are in the order of {@code proofs}. */
+  StatementSpool(Iterable<AccountProof> proofs, ImmutableLongArray closingBalances)
+      throws IOException {
     this.proofs = proofs;
+    this.closingBalances = closingBalances;
     clearTransfers();
-    this.closingHeight = closingHeight;
     file =
         FileChannel.open(
             Files.createTempFile("zinnia-statement-", ".tmp"),
@@ -103,7 +105,10 @@ final class StatementSpool implements Closeable {
   }
 
   void clearTransfers() {
-    proofs.forEach(proof -> accounts.put(proof.accountId(), new Account(proof)));
+    int index = 0;
+    for (AccountProof proof : proofs) {
+      accounts.put(proof.accountId(), new Account(proof, closingBalances.get(index++)));
+    }
     length = 0;
   }
 
@@ -116,8 +121,8 @@ final class StatementSpool implements Closeable {
   }
 
   /**
-   * Takes one side of each transfer from the opening height to the checkpoint, in log order.
-   * Returns false if the account is not in the statement.
+   * Takes one side of each transfer of the statement, in log order. Returns false if the account is
+   * not in the statement.
    */
   boolean addTransfer(Receipt receipt, long accountId, boolean isDebit) {
     Account account = accounts.get(accountId);
@@ -133,10 +138,6 @@ final class StatementSpool implements Closeable {
             isDebit,
             0);
     account.openingBalance -= line.getChange();
-    if (header.height() > closingHeight) {
-      account.closingBalance -= line.getChange();
-      return true;
-    }
     writeBytes(encodeLine(line), length);
     if (account.lastOffset == NO_OFFSET) {
       account.firstOffset = length;

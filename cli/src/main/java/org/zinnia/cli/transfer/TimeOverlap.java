@@ -69,11 +69,18 @@ record TimeOverlap(
     if (selected.startHeight < selected.endHeight) {
       ranges.add(selected);
     }
+    ranges.addAll(listLaterRanges(isReversed ? 0 : selected.endHeight, finalHeight));
+    return ranges;
+  }
+
+  /** Returns the blocks of the time range in the epochs that begin above {@code endHeight}. */
+  List<HeightRange> listLaterRanges(long endHeight, long finalHeight) {
+    List<HeightRange> ranges = new ArrayList<>();
     List<Long> boundaries = new ArrayList<>(epochEndHeights);
     boundaries.add(finalHeight);
     long previousHeight = 0;
     for (long height : boundaries) {
-      if (isReversed || previousHeight >= selected.endHeight) {
+      if (previousHeight >= endHeight) {
         addEpochRange(ranges, previousHeight, Math.min(height, finalHeight));
       }
       previousHeight = height;

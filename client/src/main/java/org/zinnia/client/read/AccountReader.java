@@ -1,5 +1,6 @@
 package org.zinnia.client.read;
 
+import com.google.protobuf.ByteString;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
@@ -9,8 +10,12 @@ import org.zinnia.client.QueryClient.ProvenAccount;
 import org.zinnia.client.UnavailableException;
 import org.zinnia.client.connection.RuntimeCore;
 import org.zinnia.client.grpc.Wire;
+import org.zinnia.client.grpc.WireCodec;
+import org.zinnia.protocol.codec.InvalidDataException;
 import org.zinnia.protocol.entry.Ids;
 import org.zinnia.protocol.epoch.EpochHistory;
+import org.zinnia.protocol.receipt.AccountProof;
+import org.zinnia.protocol.receipt.PastAccounts;
 
 /** Reads single accounts, with or without a proof. Thread-safe. */
 public final class AccountReader {
@@ -57,6 +62,38 @@ public final class AccountReader {
               .formatted(history.getEpoch()));
     }
     return markOutdated(highest.toProvenAccount(history));
+  }
+
+  /** See {@link org.zinnia.client.QueryClient#findPastAccounts}. */
+  public @Nullable PastAccounts findPastAccounts(long minimumHeight, long startId, int pageLimit) {
+    return router
+        .createPastListingFanOut(
+            Wire.ListPastAccountsRequest.newBuilder()
+                .setMinimumHeight(minimumHeight)
+                .setStartIndex(Ids.getAccountIndex(startId))
+                .setPageLimit(pageLimit))
+        .findAnswer(
+            response -> {
+              if (response.getHeight() == 0) {
+                return null;
+              }
+              InvalidDataException.require(
+                  response.getHeight() >= minimumHeight && response.getPagesCount() <= pageLimit,
+                  "the response is below minimumHeight=%d, or exceeds pageLimit=%d",
+                  minimumHeight,
+                  pageLimit);
+              List<AccountProof.Page> pages = new ArrayList<>();
+              for (ByteString bytes : response.getPagesList()) {
+                AccountProof.Page page = WireCodec.decodeValue(bytes, AccountProof.Page::read);
+                InvalidDataException.require(
+                    page.firstAccountId()
+                        > (pages.isEmpty() ? startId - 1 : pages.getLast().firstAccountId()),
+                    "the pages do not ascend from account %s",
+                    Ids.formatAccountId(startId));
+                pages.add(page);
+              }
+              return new PastAccounts(response.getHeight(), pages);
+            });
   }
 
   private ProvenAccount markOutdated(ProvenAccount account) {

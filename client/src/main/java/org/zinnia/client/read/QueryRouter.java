@@ -81,6 +81,14 @@ public final class QueryRouter {
         GatewayServiceGrpc.getListAccountsMethod(), request, Wire.ListAccountsResponse::getView);
   }
 
+  public FanOut<Wire.ListPastAccountsResponse> createPastListingFanOut(
+      Wire.ListPastAccountsRequest.Builder request) {
+    return createFanOut(
+        GatewayServiceGrpc.getListPastAccountsMethod(),
+        request.setKnownEpoch(getEpoch()).build(),
+        Wire.ListPastAccountsResponse::getView);
+  }
+
   public FanOut<Wire.GetGatewayResponse> createRegistryFanOut(int gatewayId) {
     refreshEpochs();
     Wire.GetGatewayRequest request =

@@ -18,6 +18,7 @@ import org.zinnia.protocol.codec.ByteReader;
 import org.zinnia.protocol.entry.Batch;
 import org.zinnia.protocol.hash.Digest;
 import org.zinnia.protocol.hash.MerkleFrontier;
+import org.zinnia.protocol.receipt.PastAccounts;
 
 /**
  * The replica's blocks and small documents. One thread writes; any thread may read, and sees every
@@ -179,6 +180,16 @@ public interface ChainStore extends BlockSource {
    * offer, unless it has no snapshot since its creation or {@link #resetToCheckpoint}.
    */
   void offerSnapshot(Certificate checkpoint, LedgerSnapshot snapshot);
+
+  /**
+   * Returns the first {@code pageLimit} pages from {@code startId} to below {@code endId} of the
+   * lowest checkpoint from {@code minimumHeight} whose accounts the store has kept. Returns null if
+   * there is none, or if they are not readable. Any thread.
+   */
+  default @Nullable PastAccounts findPastAccounts(
+      long minimumHeight, long startId, long endId, int pageLimit) {
+    return null;
+  }
 
   /** Returns the newest intact saved snapshot, or null. */
   @Nullable CertifiedSnapshot loadSnapshot();

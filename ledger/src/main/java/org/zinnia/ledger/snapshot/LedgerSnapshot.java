@@ -9,6 +9,7 @@ import java.util.function.ToLongFunction;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 import java.util.stream.Stream;
+import java.util.stream.StreamSupport;
 import org.jspecify.annotations.Nullable;
 import org.zinnia.ledger.api.Account;
 import org.zinnia.ledger.api.GatewayState;
@@ -35,6 +36,9 @@ import org.zinnia.protocol.receipt.RegistryProof;
 public final class LedgerSnapshot {
   /** The most memory that the balances of one of {@link #getPageCount} pages take. */
   public static final int PAGE_HEAP_BYTES = AccountPage.HEAP_BYTES;
+
+  /** 400 million accounts, whose pages one thread barely hashes between two checkpoints. */
+  private static final int LARGE_STATE_PAGE_COUNT = 780_000;
 
   private record Commitment(List<Digest> chunkHashes, MerkleTree tree) {}
 
@@ -126,7 +130,9 @@ public final class LedgerSnapshot {
   public boolean hashPages(int firstIndex, int count) {
     List<AccountPage> pages = content.pages();
     int end = Math.min(pages.size(), firstIndex + count);
-    pages.subList(firstIndex, end).forEach(AccountPage::getChunkHash);
+    StreamSupport.stream(
+            pages.subList(firstIndex, end).spliterator(), pages.size() >= LARGE_STATE_PAGE_COUNT)
+        .forEach(AccountPage::getChunkHash);
     return end < pages.size();
   }
 
@@ -146,7 +152,11 @@ public final class LedgerSnapshot {
     }
     return index < getFirstPageChunkIndex()
         ? content.reservationPages().get(index - chunks.size()).encodeChunk()
-        : content.pages().get(index - getFirstPageChunkIndex()).toChunk().encode();
+        : getPage(index - getFirstPageChunkIndex()).encode();
+  }
+
+  public AccountProof.Page getPage(int pageIndex) {
+    return content.pages().get(pageIndex).toChunk();
   }
 
   public @Nullable Account getAccount(long accountId) {

@@ -160,6 +160,16 @@ final class GatewayService extends GatewayServiceGrpc.GatewayServiceImplBase
   }
 
   @Override
+  public void listPastAccounts(
+      Wire.ListPastAccountsRequest request,
+      StreamObserver<Wire.ListPastAccountsResponse> responses) {
+    queueRead(
+        responses,
+        /* needsConfirmation= */ false,
+        principal -> statementQueries.listPastAccounts(request, principal));
+  }
+
+  @Override
   public void getBlockProof(
       Wire.GetBlockProofRequest request, StreamObserver<Wire.GetBlockProofResponse> responses) {
     queueRead(responses, _ -> statementQueries.getBlockProof(request));

@@ -40,6 +40,11 @@ public record DataDirectory(Path root) {
     return root.resolve("snapshots");
   }
 
+  /** Exists once it has a file. A backup omits it. */
+  public Path getBalanceDirectory() {
+    return root.resolve("balances");
+  }
+
   /** The payment index prepares it under a lock of its own. */
   public Path getPaymentDirectory() {
     return root.resolve("payments");

@@ -17,7 +17,9 @@ import org.zinnia.node.gateway.common.Principal;
 import org.zinnia.node.gateway.common.ReplicaViews;
 import org.zinnia.protocol.chain.BlockHeader;
 import org.zinnia.protocol.chain.BlockId;
+import org.zinnia.protocol.codec.InvalidDataException;
 import org.zinnia.protocol.entry.Ids;
+import org.zinnia.protocol.receipt.PastAccounts;
 
 /** The reads that a statement needs besides the feed. They run on query threads. */
 public final class StatementQueries {
@@ -72,6 +74,30 @@ public final class StatementQueries {
         .setCheckpoint(WireCodec.encodeValue(checkpoint.checkpoint()))
         .setHasMore(hasMore)
         .build();
+  }
+
+  public Wire.ListPastAccountsResponse listPastAccounts(
+      Wire.ListPastAccountsRequest request, Principal principal) {
+    InvalidDataException.require(
+        request.getPageLimit() >= 1 && request.getPageLimit() <= PastAccounts.MAXIMUM_PAGE_COUNT,
+        "page_limit is %s, expected 1 to %d",
+        Integer.toUnsignedString(request.getPageLimit()),
+        PastAccounts.MAXIMUM_PAGE_COUNT);
+    Wire.ListPastAccountsResponse.Builder response =
+        Wire.ListPastAccountsResponse.newBuilder()
+            .setView(views.createView(views.getReadableHead(), request.getKnownEpoch()));
+    PastAccounts accounts =
+        chain
+            .getStore()
+            .findPastAccounts(
+                request.getMinimumHeight(),
+                Ids.createAccountId(principal.getBank(), request.getStartIndex()),
+                Ids.createAccountId(principal.getBank() + 1, 0),
+                request.getPageLimit());
+    if (accounts != null) {
+      response.setHeight(accounts.height()).addAllPages(WireCodec.encodeValues(accounts.pages()));
+    }
+    return response.build();
   }
 
   public Wire.GetBlockProofResponse getBlockProof(Wire.GetBlockProofRequest request) {
