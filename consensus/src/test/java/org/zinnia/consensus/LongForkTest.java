@@ -2,13 +2,20 @@ package org.zinnia.consensus;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 import org.zinnia.consensus.LockstepCluster.Host;
+import org.zinnia.consensus.message.BatchReference;
+import org.zinnia.consensus.message.Message;
+import org.zinnia.consensus.message.SyncMessage;
 import org.zinnia.ledger.api.KeyTableLimits;
 import org.zinnia.protocol.chain.Certificate;
 import org.zinnia.protocol.entry.Group;
+import org.zinnia.protocol.entry.Outcome;
 
 /** The work of a recovery that must not grow faster than the branches. */
 class LongForkTest {
@@ -61,6 +68,56 @@ class LongForkTest {
         .noneMatch(id -> id.height() <= presented.getRank().height());
   }
 
+  /** The second batch repeats an order, so a reference has a skipped entry. */
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void takesTheBatchesOfBothBranchesFromItsOwnStore(boolean areReferencesForged) {
+    List<Group.Item> shared = createOrders(5);
+    for (List<Group.Item> orders : List.of(shared.subList(0, 3), shared.subList(2, 5))) {
+      commitOrders(losingSide, createOrders(1));
+      commitOrders(losingSide, orders);
+      commitOrders(winningSide, orders);
+      commitOrders(winningSide, createOrders(2));
+    }
+    List<SyncMessage.ContentResponse> responses = new ArrayList<>();
+    cluster.setMessageMapper(
+        message -> {
+          if (!(message instanceof SyncMessage.ContentResponse response)) {
+            return message;
+          }
+          responses.add(response);
+          return areReferencesForged ? forgeReferences(response) : response;
+        });
+
+    cluster.connectOnly(honestHosts);
+    waitForRecovery();
+
+    assertThat(honestHosts).allMatch(host -> host.readPayeeBalance() == 111);
+    assertThat(responses.stream().flatMap(response -> response.references().stream()))
+        .anyMatch(reference -> reference.outcomes()[0] == Outcome.SKIPPED_ID_USED.getCode());
+    int rowCount =
+        responses.stream()
+            .flatMap(response -> response.blocks().stream())
+            .mapToInt(block -> block.getBlock().getEntryPayload().outcomes().length)
+            .sum();
+    assertThat(rowCount).isEqualTo(areReferencesForged ? 6 + 16 : 6);
+  }
+
+  private static Message forgeReferences(SyncMessage.ContentResponse response) {
+    return new SyncMessage.ContentResponse(
+        response.firstId(),
+        response.blocks(),
+        response.references().stream()
+            .map(
+                reference ->
+                    new BatchReference(
+                        reference.height(),
+                        reference.rowCount(),
+                        reference.offerIndex() + 1,
+                        reference.outcomes()))
+            .toList());
+  }
+
   private void waitForRecovery() {
     cluster.waitUntil(
         honestHosts, host -> host.getStatus().epoch() == 1 && host.getStatus().isWritable());
@@ -68,7 +125,8 @@ class LongForkTest {
 
   private void commitOrders(List<Host> side, List<Group.Item> orders) {
     cluster.connectOnly(side);
-    Host first = side.getFirst();
+    // Bank 1 is on both sides, so equal orders give equal batches.
+    Host first = side.get(1);
     cluster.commitGroup(first, cluster.signGroup(first, orders));
     cluster.waitForBlock(side, first.getStatus().committedTip());
   }

@@ -393,6 +393,7 @@ public final class Executor {
     committedHistory = executed.history();
     committedForgottenHeight = executed.forgottenHeight();
     pool.onBlockCommitted(executed.block());
+    fetcher.recordCommittedBlock(executed.id(), executed.block());
     return executed;
   }
 

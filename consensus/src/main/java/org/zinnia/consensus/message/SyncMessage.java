@@ -200,32 +200,43 @@ public sealed interface SyncMessage extends Message {
     }
   }
 
-  /** Asks for main-chain blocks. Those of epochs below {@code wholeEpoch} may be content-only. */
-  record ContentRequest(List<BlockId> ids, int wholeEpoch) implements SyncMessage {
+  /**
+   * Asks for main-chain blocks. Those of epochs below {@code wholeEpoch} may be content-only.
+   *
+   * @param fingerprints the first eight bytes of the digests of batches that the sender holds
+   */
+  record ContentRequest(List<BlockId> ids, int wholeEpoch, List<Long> fingerprints)
+      implements SyncMessage {
     static ContentRequest read(ByteReader reader) {
       return new ContentRequest(
-          reader.readList("ids", MAXIMUM_BLOCK_COUNT, BlockId::read), reader.readEpoch());
+          reader.readList("ids", MAXIMUM_BLOCK_COUNT, BlockId::read),
+          reader.readEpoch(),
+          reader.readList("fingerprints", BatchReference.MAXIMUM_COUNT, ByteReader::readLong));
     }
 
     @Override
     public void write(ByteWriter writer) {
-      writer.writeList(ids).writeInt(wholeEpoch);
+      writer.writeList(ids).writeInt(wholeEpoch).writeList(fingerprints, ByteWriter::writeLong);
     }
   }
 
   /**
    * Like {@link BlockResponse}. It also answers a {@link BlockRequest} whose first block the sender
-   * holds content-only.
+   * holds content-only. {@code blocks} lack the entries for which {@code references} stand.
    */
-  record ContentResponse(BlockId firstId, List<CompactBlock> blocks) implements SyncMessage {
+  record ContentResponse(
+      BlockId firstId, List<CompactBlock> blocks, List<BatchReference> references)
+      implements SyncMessage {
     static ContentResponse read(ByteReader reader) {
       return new ContentResponse(
-          BlockId.read(reader), reader.readList("blocks", MAXIMUM_BLOCK_COUNT, CompactBlock::read));
+          BlockId.read(reader),
+          reader.readList("blocks", MAXIMUM_BLOCK_COUNT, CompactBlock::read),
+          reader.readList("references", BatchReference.MAXIMUM_COUNT, BatchReference::read));
     }
 
     @Override
     public void write(ByteWriter writer) {
-      writer.write(firstId).writeList(blocks);
+      writer.write(firstId).writeList(blocks).writeList(references);
     }
 
     @Override

@@ -60,6 +60,7 @@ public final class BlockFetcher implements BlockSource {
 
   private final Map<DownloadKey, BranchDownload> downloads = new LinkedHashMap<>();
   private final HeldProposals proposals = new HeldProposals();
+  final BatchOffers offers = new BatchOffers();
   final LateFetchBudget lateBudget = new LateFetchBudget();
   private @Nullable HeaderRanges ranges;
   private @Nullable CatchUpWindows windows;
@@ -183,6 +184,11 @@ public final class BlockFetcher implements BlockSource {
     }
   }
 
+  /** Lets a recovery take the block's batches from the store instead of a peer. */
+  public void recordCommittedBlock(BlockId id, FullBlock block) {
+    offers.addCommittedBlock(id, block);
+  }
+
   /** Call this for each new commit certificate. */
   public void recordCommit(BlockId id) {
     lastCommitMillis = context.getTimeMillis();
@@ -221,6 +227,7 @@ public final class BlockFetcher implements BlockSource {
   /** The main chain of this epoch validates no further block, so content is enough for it too. */
   public void beginEpochChange() {
     isFrozen = true;
+    offers.beginEpochChange();
     windows = null;
   }
 

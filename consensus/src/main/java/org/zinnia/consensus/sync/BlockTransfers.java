@@ -12,6 +12,7 @@ import org.jspecify.annotations.Nullable;
 import org.zinnia.consensus.api.ChainStore;
 import org.zinnia.consensus.context.Peer;
 import org.zinnia.consensus.context.ReplicaContext;
+import org.zinnia.consensus.message.BatchReference;
 import org.zinnia.consensus.message.Message;
 import org.zinnia.consensus.message.SyncMessage;
 import org.zinnia.protocol.block.Block;
@@ -56,7 +57,10 @@ final class BlockTransfers {
   /** The blocks of one request, which end before {@code endIndex} of the caller's list. */
   private record Group(List<BlockId> ids, int endIndex, RequestTable.Size size) {}
 
-  private record Verdict(List<FullBlock> blocks, @Nullable InvalidDataException defect) {}
+  /** A verified block, and the form in which to store it unless that is with its batches. */
+  private record Content(FullBlock block, @Nullable CompactBlock encoded) {}
+
+  private record Verdict(List<Content> contents, @Nullable InvalidDataException defect) {}
 
   private final ReplicaContext context;
   private final ChainStore store;
@@ -115,7 +119,11 @@ final class BlockTransfers {
 
   /** Collects the next request's blocks among those from {@code startIndex} that need one. */
   private Group collectGroup(List<BlockId> ids, int startIndex, BankSet holders, Form form) {
-    int entryLimit = store.getLowestHeight() > 0 ? ENTRIES_PER_REQUEST / 2 : ENTRIES_PER_REQUEST;
+    int ordinaryCount =
+        form == Form.CONTENT && fetcher.isRecovering()
+            ? fetcher.offers.scaleEntryCount(ENTRIES_PER_REQUEST)
+            : ENTRIES_PER_REQUEST;
+    int entryLimit = store.getLowestHeight() > 0 ? ordinaryCount / 2 : ordinaryCount;
     List<BlockId> group = new ArrayList<>();
     int index = startIndex;
     int entryCount = 0;
@@ -138,7 +146,7 @@ final class BlockTransfers {
         group.add(id);
       }
     }
-    int weight = Math.max(1, (entryCount + ENTRIES_PER_REQUEST / 2) / ENTRIES_PER_REQUEST);
+    int weight = Math.max(1, (entryCount + ordinaryCount / 2) / ordinaryCount);
     long allowedMillis = form == Form.CONTENT ? 0 : computeAllowedMillis(entryCount, newestMillis);
     return new Group(group, index, new RequestTable.Size(weight, allowedMillis));
   }
@@ -170,12 +178,23 @@ final class BlockTransfers {
     for (int count = 0; count < assignment.skipCount() && !group.ids.isEmpty(); count++) {
       group = collectGroup(ids, group.endIndex, holders, Form.CONTENT);
     }
-    Message request = new SyncMessage.ContentRequest(group.ids, fetcher.getWholeEpoch());
+    if (group.ids.isEmpty()) {
+      return false;
+    }
+    Message request =
+        new SyncMessage.ContentRequest(group.ids, fetcher.getWholeEpoch(), createOffer(group.ids));
     boolean isSent =
-        !group.ids.isEmpty()
-            && requests.send(
-                group.ids.getFirst(), group.ids, group.size, holders, assignment.peer(), request);
+        requests.send(
+            group.ids.getFirst(), group.ids, group.size, holders, assignment.peer(), request);
     return recordRequest(isSent, group);
+  }
+
+  private List<Long> createOffer(List<BlockId> ids) {
+    BlockHeader first = fetcher.getHeader(ids.getFirst());
+    BlockHeader last = fetcher.getHeader(ids.getLast());
+    return first == null || last == null || first.epoch() >= fetcher.getWholeEpoch()
+        ? List.of()
+        : fetcher.offers.listFingerprints(first, last);
   }
 
   private boolean recordRequest(boolean isSent, Group group) {
@@ -197,7 +216,8 @@ final class BlockTransfers {
         response.firstId(),
         response.blocks().stream()
             .map(block -> new Delivery(block.block(), () -> requireWhole(block), null))
-            .toList());
+            .toList(),
+        List.of());
   }
 
   void onContentResponse(Peer peer, SyncMessage.ContentResponse response) {
@@ -206,11 +226,13 @@ final class BlockTransfers {
         response.firstId(),
         response.blocks().stream()
             .map(block -> new Delivery(block.getBlock(), block::decodeBlock, block))
-            .toList());
+            .toList(),
+        response.references());
   }
 
   /** An answer after the timeout is still used: on a slow link every answer may be late. */
-  private void onDeliveries(Peer peer, BlockId firstId, List<Delivery> deliveries) {
+  private void onDeliveries(
+      Peer peer, BlockId firstId, List<Delivery> deliveries, List<BatchReference> references) {
     boolean isOutstanding = requests.isOutstanding(firstId, peer);
     boolean hasMissingBlock =
         !deliveries.isEmpty()
@@ -224,12 +246,18 @@ final class BlockTransfers {
             List.of());
     Map<BlockId, Delivery> accepted = new LinkedHashMap<>();
 
-    int entryCount = 0;
+    long entryCount = 0;
     for (Delivery delivery : deliveries) {
       BlockId id = delivery.block.header().computeId();
-      entryCount += delivery.block.getEntryPayload().outcomes().length;
+      entryCount +=
+          Math.max(
+              delivery.block.getEntryPayload().outcomes().length,
+              delivery.block.header().resultCount());
       if (isUseful(id, delivery.block)
-          && (askedIds.contains(id) || (fetcher.hasFetchedHeader(id) && !requestedIds.contains(id)))
+          && (askedIds.contains(id)
+              || (references.isEmpty()
+                  && fetcher.hasFetchedHeader(id)
+                  && !requestedIds.contains(id)))
           && entryCount <= MAXIMUM_RESPONSE_ENTRY_COUNT) {
         accepted.put(id, delivery);
       }
@@ -256,11 +284,19 @@ final class BlockTransfers {
     // Before new requests take the capacity that this answer has freed.
     repeatSlowRequests();
     EpochHistory history = context.getHistory();
+    SharedBatchDecoder decoder = createDecoder(firstId, references);
     context
         .getEnvironment()
         .runInBackground(
-            () -> verifyBlocks(history, List.copyOf(accepted.values())),
-            verdict -> storeBlocks(peer, accepted, verdict));
+            () -> verifyBlocks(history, List.copyOf(accepted.values()), decoder),
+            verdict -> storeBlocks(peer, accepted, verdict, !references.isEmpty()));
+  }
+
+  private SharedBatchDecoder createDecoder(BlockId firstId, List<BatchReference> references) {
+    int count = references.stream().mapToInt(BatchReference::offerIndex).max().orElse(-1) + 1;
+    BlockHeader first = count == 0 ? null : fetcher.getHeader(firstId);
+    return new SharedBatchDecoder(
+        store, first == null ? List.of() : fetcher.offers.listLocations(first, count), references);
   }
 
   /** Nothing authenticates the entry epochs of such a block, and execution reads them. */
@@ -291,39 +327,58 @@ final class BlockTransfers {
     return unverifiedIds.contains(id) || store.hasBlock(id);
   }
 
-  private static Verdict verifyBlocks(EpochHistory history, List<Delivery> deliveries) {
+  private static Verdict verifyBlocks(
+      EpochHistory history, List<Delivery> deliveries, SharedBatchDecoder decoder) {
     try {
-      List<FullBlock> blocks = deliveries.stream().map(delivery -> delivery.decoder.get()).toList();
-      blocks.forEach(block -> BlockFetcher.verifyBlock(history, block));
-      return new Verdict(blocks, null);
+      List<Content> contents = new ArrayList<>();
+      for (Delivery delivery : deliveries) {
+        FullBlock received = delivery.decoder.get();
+        FullBlock block = decoder.completeBlock(received);
+        BlockFetcher.verifyBlock(history, block);
+        contents.add(
+            new Content(
+                block,
+                block.equals(received) ? delivery.encoded : CompactBlock.encodeLossless(block)));
+      }
+      return new Verdict(contents, null);
     } catch (InvalidDataException exception) {
       return new Verdict(List.of(), exception);
     }
   }
 
-  private void storeBlocks(Peer peer, Map<BlockId, Delivery> deliveries, Verdict verdict) {
+  private void storeBlocks(
+      Peer peer, Map<BlockId, Delivery> deliveries, Verdict verdict, boolean hasReferences) {
     deliveries.keySet().forEach(unverifiedIds::remove);
     unverifiedResponseCount--;
     fetcher.recordChange();
     if (verdict.defect != null) {
       selector.recordFailure(peer);
-      context.rejectPeerData(peer, "BlockResponse", verdict.defect);
+      if (hasReferences) {
+        // The cause can be an own block, or a collision. A response without an offer shows it.
+        deliveries.keySet().forEach(id -> fetcher.offers.recordFailure(id.height()));
+      } else {
+        context.rejectPeerData(peer, "BlockResponse", verdict.defect);
+      }
       return;
     }
     int index = 0;
     for (Map.Entry<BlockId, Delivery> delivery : deliveries.entrySet()) {
       BlockId id = delivery.getKey();
-      FullBlock block = verdict.blocks.get(index++);
-      CompactBlock encoded = delivery.getValue().encoded;
+      Content content = verdict.contents.get(index++);
+      FullBlock block = content.block;
+      CompactBlock received = delivery.getValue().encoded;
       if (block.isContentOnly()) {
+        fetcher.offers.recordBlock(
+            block.getOutcomes().length,
+            delivery.getValue().block.getEntryPayload().outcomes().length);
         fetcher.getSignatureGap().addHeight(id.height());
       }
-      if (encoded == null) {
+      if (content.encoded == null) {
         store.putBlock(id, block);
       } else {
-        store.putBlock(id, block, encoded);
+        store.putBlock(id, block, content.encoded);
       }
-      fetcher.onBlockStored(id, encoded == null ? block.getEncodedLength() : encoded.getLength());
+      fetcher.onBlockStored(id, received == null ? block.getEncodedLength() : received.getLength());
     }
   }
 }

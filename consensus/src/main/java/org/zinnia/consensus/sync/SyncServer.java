@@ -100,7 +100,7 @@ public final class SyncServer {
     responses.addJob(
         peer,
         () -> readContent(request, isFrozen ? 4 : 2),
-        new SyncMessage.ContentResponse(request.ids().getFirst(), List.of()));
+        new SyncMessage.ContentResponse(request.ids().getFirst(), List.of(), List.of()));
   }
 
   public void onAncestorRequest(Peer peer, SyncMessage.AncestorRequest request) {
@@ -192,7 +192,7 @@ public final class SyncServer {
 
   private ResponseQueue.Response readBlocks(List<BlockId> ids) {
     if (store.hasBlock(ids.getFirst()) && !store.hasWholeBlock(ids.getFirst())) {
-      return readContent(new SyncMessage.ContentRequest(ids, 0), 2);
+      return readContent(new SyncMessage.ContentRequest(ids, 0, List.of()), 2);
     }
     List<FullBlock> blocks = new ArrayList<>();
     long costBytes = 0;
@@ -230,6 +230,7 @@ public final class SyncServer {
   private ResponseQueue.Response readContent(SyncMessage.ContentRequest request, int readDivisor) {
     List<BlockId> ids = request.ids();
     List<CompactBlock> blocks = new ArrayList<>();
+    SharedBatchEncoder encoder = new SharedBatchEncoder(request.fingerprints());
     long readBytes = 0;
     long sentBytes = 0;
     for (int index = 0; index < ids.size() && readBytes < RESPONSE_BYTES; index++) {
@@ -237,14 +238,14 @@ public final class SyncServer {
       if (block != null) {
         blocks.add(
             block.getHeader().epoch() < request.wholeEpoch()
-                ? CompactBlock.encodeContent(block)
+                ? encoder.encodeContent(block)
                 : CompactBlock.encodeLossless(block));
         sentBytes += blocks.getLast().getLength();
       }
       readBytes += block == null ? 2 * ResponseQueue.MISS_COST_BYTES : block.getEncodedLength();
     }
     return new ResponseQueue.Response(
-        new SyncMessage.ContentResponse(ids.getFirst(), blocks),
+        new SyncMessage.ContentResponse(ids.getFirst(), blocks, encoder.getReferences()),
         Math.max(sentBytes, readBytes / readDivisor));
   }
 

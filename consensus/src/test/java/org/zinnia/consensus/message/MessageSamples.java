@@ -97,8 +97,11 @@ final class MessageSamples {
         new OrderingMessage.Ping(7),
         new SyncMessage.PartialBlockRequest(id, BitSet.valueOf(new long[] {0x401})),
         new SyncMessage.PartialBlockResponse(id, block.batches()),
-        new SyncMessage.ContentRequest(List.of(id), 2),
-        new SyncMessage.ContentResponse(id, List.of(CompactBlock.encodeContent(block))),
+        new SyncMessage.ContentRequest(List.of(id), 2, List.of(-5L)),
+        new SyncMessage.ContentResponse(
+            id,
+            List.of(CompactBlock.encodeContent(block)),
+            List.of(new BatchReference(1, 2, 3, new byte[4]))),
         new OrderingMessage.Pong(7),
         new GossipMessage.DecisionList(digests, -1),
         new GossipMessage.ReadIndexRequest(7),

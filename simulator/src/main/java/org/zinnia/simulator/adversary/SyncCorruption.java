@@ -88,7 +88,9 @@ final class SyncCorruption extends Misbehavior {
     if (altered == null) {
       recordDeviation();
     } else {
-      sendAltered(peers, new SyncMessage.ContentResponse(response.firstId(), altered));
+      sendAltered(
+          peers,
+          new SyncMessage.ContentResponse(response.firstId(), altered, response.references()));
     }
   }
 

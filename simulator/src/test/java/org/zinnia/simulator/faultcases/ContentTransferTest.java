@@ -47,7 +47,6 @@ import org.zinnia.history.receipt.ResultReader;
 import org.zinnia.ledger.api.DataUnavailableException;
 import org.zinnia.ledger.state.UndoLog;
 import org.zinnia.protocol.block.Block;
-import org.zinnia.protocol.block.CompactBlock;
 import org.zinnia.protocol.block.FullBlock;
 import org.zinnia.protocol.chain.BlockHeader;
 import org.zinnia.protocol.chain.BlockId;
@@ -465,12 +464,13 @@ class ContentTransferTest {
           new SyncMessage.BlockResponse(
               firstId,
               blocks.stream().filter(block -> block.getHeader().height() <= height).toList());
-      case SyncMessage.ContentResponse(BlockId firstId, List<CompactBlock> blocks) ->
+      case SyncMessage.ContentResponse(var firstId, var blocks, var references) ->
           new SyncMessage.ContentResponse(
               firstId,
               blocks.stream()
                   .filter(block -> block.getBlock().header().height() <= height)
-                  .toList());
+                  .toList(),
+              references);
       default -> message;
     };
   }

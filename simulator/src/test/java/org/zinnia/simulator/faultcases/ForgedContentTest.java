@@ -35,7 +35,7 @@ class ForgedContentTest {
     Set<Integer> attackedBanks = new HashSet<>();
     script.dropMessages(
         (sender, receiver, message) -> {
-          if (message instanceof SyncMessage.ContentResponse(var firstId, var blocks)
+          if (message instanceof SyncMessage.ContentResponse(var firstId, var blocks, _)
               && blocks.stream()
                   .anyMatch(block -> block.getBlock().header().computeId().equals(winningId))
               && attackedBanks.add(receiver.getBank())) {

@@ -298,7 +298,8 @@ class RetiredKeyTest {
 
     attacker.offerDisplacedBlock(
         invented.getHeader(),
-        new SyncMessage.ContentResponse(id, List.of(CompactBlock.encodeContent(invented))));
+        new SyncMessage.ContentResponse(
+            id, List.of(CompactBlock.encodeContent(invented)), List.of()));
     simulation.runFor(10_000);
 
     assertThat(script.cluster.getHonestHosts())

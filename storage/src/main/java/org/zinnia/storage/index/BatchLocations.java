@@ -13,7 +13,7 @@ import org.zinnia.storage.log.SegmentFiles;
 
 /** Where the batches of the recently written blocks are in the log. Thread-safe. */
 final class BatchLocations {
-  private static final int MAXIMUM_BYTES = 4 << 20;
+  private static final int MAXIMUM_BYTES = 8 << 20;
   private static final int OVERHEAD_BYTES = 160;
 
   /** The log position of each batch, and then that of the last one's end. */
