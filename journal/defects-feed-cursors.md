@@ -90,11 +90,11 @@ A consumer restarted with a cursor of epoch 1 and without stored epoch records, 
 
 **Cause.** Two decisions were one. The feed chose a replica for its latency, and only a return to the own replica started an audit. So a replica that stayed stale, degraded or lagging never confirmed anything. And the batch repeated the claims of whichever replica supplied it.
 **Fix.** `completeHeight` and `isStale` now follow the confirmed mark, and `deliveredHeight` has the old meaning. An audit needs a replica that holds the feed's block, not one that is current.
-After 30 s without a confirmation, the feed is pinned to its own replica until the audit and any second pass have ended. Only a refusal, silence or 15 s without progress ends a pin earlier.
+A feed at another replica audits at its own every 20 s, in the background. After a difference, or after 120 s without a confirmation, it is pinned to its own replica until an audit and any second pass have ended. Only a refusal, silence or 15 s without progress ends a pin earlier.
 
-**Rejected.** A confirmation by `f + 1` other replicas: the books are promised with up to 18 faulty seats of 31. An audit beside a stream that stays at the other replica: after a difference the feed must return anyway, so that its own replica withdraws a foreign branch.
+**Rejected.** A confirmation by `f + 1` other replicas: the books are promised with up to 18 faulty seats of 31. A pin every 30 s without a background audit was built first, in 8978abba: a replica that is 13 s behind would stop its feed for as long each time.
 
-**Cost.** While a bank's replica is down, its feed delivers events but is stale, and `reconcileBooks` waits. A slow replica delays its feed for one audit every 30 s.
+**Cost.** While a bank's replica is down, its feed delivers events but is stale, and `reconcileBooks` waits. A slow replica still reads each block for its feed.
 **Tests.** `FeedFailoverTest.getsOmittedEventsFromAnOwnReplicaThatNeverRecovers` and the seed. The simulator now also fails a run in which an event first arrives below an earlier `completeHeight`.
 
 ## The testbed took the cursor's height for delivered events

@@ -94,9 +94,10 @@ public final class EventFeed implements AutoCloseable {
   private int epoch;
   private EventStream stream;
 
-  /** An audit at the stream's replica if that is trusted, and otherwise a probe of the first. */
+  /** An audit at a trusted replica, or a probe of the bank's own. */
   private @Nullable EventStream secondStream;
 
+  private boolean isAuditOpen;
   private @Nullable WaitingAudit waitingAudit;
   private long secondStreamMillis;
   private @Nullable String failoverReason;
@@ -230,10 +231,10 @@ public final class EventFeed implements AutoCloseable {
 
   private @Nullable Batch pollStreams() throws InterruptedException {
     followEpoch();
-    if (!isTrusted()) {
+    if (!isTrusted() && !isAuditOpen) {
       probeFirstReplica();
     }
-    boolean isAuditing = isTrusted() && secondStream != null && pollAudit();
+    boolean isAuditing = isAuditOpen && pollAudit();
     FeedVerifier.VerifiedBatch batch = pollStream(stream, isAuditing ? 0 : POLL_MILLIS);
     // A lagging replica can send batches without a pause. One that is dropped here comes again.
     FailoverProbes.Result probe =
@@ -331,12 +332,8 @@ public final class EventFeed implements AutoCloseable {
     if (waitingAudit == null && isSecondStreamDue()) {
       waitingAudit = new WaitingAudit(tracker.startAudit(), nowMillis + MAXIMUM_AUDIT_DELAY_MILLIS);
     }
-    if (waitingAudit != null
-        && (stream.isNearTip()
-            || confirmations.isPinned()
-            || nowMillis >= waitingAudit.deadlineMillis)) {
-      secondStream = openStream(stream.getReplicaBank(), waitingAudit.position);
-      waitingAudit = null;
+    if (waitingAudit != null && (stream.isNearTip() || nowMillis >= waitingAudit.deadlineMillis)) {
+      openAudit(stream.getReplicaBank(), waitingAudit.position);
     }
   }
 
@@ -384,31 +381,61 @@ public final class EventFeed implements AutoCloseable {
       return;
     }
     Wire.EventCursor position = tracker.getDeliveredPosition();
-    boolean isOverdue = confirmations.isOverdue(transport.getTimeMillis());
-    if (isOverdue && (batch.isOnHistory() || batch.isProgress())) {
-      confirmations.pinFeed(position.getHeight());
-      moveStream(ownBank, 0);
+    long nowMillis = transport.getTimeMillis();
+    if (confirmations.isReturnDue(nowMillis)) {
+      if (batch.isOnHistory() || batch.isProgress()) {
+        confirmations.pinFeed(position.getHeight());
+        moveStream(ownBank, 0);
+      } else if (probe.hasTimedOut()) {
+        closeSecondStream(RETRY_INTERVAL_MILLIS);
+      }
     } else if (!batch.isStale()
         && !probe.isDegraded()
         && FailoverProbes.isCurrent(probe, position)) {
       moveStream(ownBank, 0);
-    } else if (!isOverdue || probe.hasTimedOut()) {
+    } else {
       closeSecondStream(RETRY_INTERVAL_MILLIS);
+      if (confirmations.isAuditDue(nowMillis) && stream.isOnHistory() && stream.isNearTip()) {
+        openAudit(ownBank, tracker.startAudit());
+      }
     }
+  }
+
+  private void openAudit(int bank, Wire.EventCursor position) {
+    secondStream = openStream(bank, position);
+    isAuditOpen = true;
+    waitingAudit = null;
   }
 
   /** Returns whether the audit advanced, and so may have more at once. */
   private boolean pollAudit() throws InterruptedException {
+    EventStream audit = secondStream;
     FeedVerifier.VerifiedBatch batch = pollSecondStream();
-    if (batch == null) {
+    if (audit == null || batch == null) {
       return false;
     }
-    switch (tracker.recordAuditBatch(batch)) {
-      case CONTINUING -> {}
-      case CONFIRMED -> closeSecondStream(0);
-      case OMISSION_FOUND -> moveStream(stream.getReplicaBank(), 0);
+    FeedTracker.AuditResult result = tracker.recordAuditBatch(batch);
+    if (result == FeedTracker.AuditResult.CONTINUING) {
+      if (!isTrusted() && audit.hasTimedOut()) {
+        closeSecondStream(RETRY_INTERVAL_MILLIS);
+      }
+      return batch.isProgress();
     }
-    return batch.isProgress();
+    closeSecondStream(0);
+    boolean isEqual = result == FeedTracker.AuditResult.EQUAL;
+    if (isTrusted() && isEqual) {
+      tracker.confirmDeliveredEvents();
+    } else if (isTrusted()) {
+      tracker.rewindForOmission();
+      moveStream(stream.getReplicaBank(), 0);
+    } else if (isEqual) {
+      tracker.confirmAuditTarget(ownBank, batch.position().getFinalHeight());
+      confirmations.restartInterval();
+    } else {
+      // The delivered block can be on another branch, which only a cursor on it can withdraw.
+      confirmations.recordDifference();
+    }
+    return false;
   }
 
   private FeedVerifier.@Nullable VerifiedBatch pollSecondStream() throws InterruptedException {
@@ -443,6 +470,7 @@ public final class EventFeed implements AutoCloseable {
       secondStream.close();
     }
     secondStream = null;
+    isAuditOpen = false;
     waitingAudit = null;
     secondStreamMillis = transport.getTimeMillis() + delayMillis;
   }

@@ -123,13 +123,49 @@ class FeedFailoverTest {
       assertThat(batches.getLast().completeHeight()).isLessThan(3);
       assertThat(batches.getLast().isStale() || batches.getLast().mayRepeat()).isTrue();
       assertThat(replicas.getTimeMillis())
-          .isLessThan(ConfirmationSchedule.INTERVAL_MILLIS + 15_000);
+          .isLessThan(ConfirmationSchedule.AUDIT_INTERVAL_MILLIS + 15_000);
       replicas.addTransfers(1);
       pollFor(1_000);
     }
     pollFor(5_000);
 
     assertThat(batches).anyMatch(batch -> batch.completeHeight() > 20);
+  }
+
+  @Test
+  void confirmsEventsAtADegradedOwnReplicaWithoutReturningToIt() throws Exception {
+    replicas.edits.put(0, batch -> batch.setView(batch.getView().toBuilder().setDegraded(true)));
+    replicas.addTransfers(3);
+    pollFor(2_000);
+    int firstIndex = batches.size();
+
+    while (replicas.getTimeMillis() < ConfirmationSchedule.RETURN_TIMEOUT_MILLIS + 30_000) {
+      replicas.addTransfers(1);
+      pollFor(3_000);
+    }
+
+    assertThat(batches.subList(firstIndex, batches.size()))
+        .allMatch(batch -> batch.replicaBank() == 1 && batch.isStale());
+    assertThat(batches.getLast().deliveredHeight() - batches.getLast().completeHeight())
+        .isLessThan(15);
+    assertEachEventOnce(replicas.chain.listExecutions().size());
+  }
+
+  @Test
+  void returnsToAStaleOwnReplicaIfTheOtherAllowsNoAudit() throws Exception {
+    replicas.stoppedBanks.add(0);
+    replicas.edits.put(
+        1, batch -> batch.setReversals(Wire.EventBatch.Reversals.REVERSALS_REMAINING));
+    pollFor(1_000);
+    replicas.stoppedBanks.clear();
+    replicas.edits.put(0, batch -> batch.setView(batch.getView().toBuilder().setStale(true)));
+
+    while (replicas.getTimeMillis() < ConfirmationSchedule.RETURN_TIMEOUT_MILLIS + 20_000) {
+      replicas.addTransfers(1);
+      pollFor(3_000);
+    }
+
+    assertThat(batches).anyMatch(batch -> batch.completeHeight() > 30);
   }
 
   @Test

@@ -24,7 +24,8 @@ class FeedTrackerTest {
     tracker.recordBatch(createBatch(delivered), 3, /* isTrusted= */ false);
     tracker.startAudit();
     assertThat(tracker.recordAuditBatch(createBatch(omitted, delivered)))
-        .isEqualTo(FeedTracker.AuditResult.OMISSION_FOUND);
+        .isEqualTo(FeedTracker.AuditResult.DIFFERENT);
+    tracker.rewindForOmission();
 
     tracker.recordBatch(
         createBatch(appendTransfer(loser, 0, 3), appendTransfer(loser, 1, 4)),
@@ -50,8 +51,8 @@ class FeedTrackerTest {
     assertThat(tracker.isRepeating(reversals)).isFalse();
     tracker.recordBatch(reversals, 3, /* isTrusted= */ false);
     tracker.startAudit();
-    assertThat(tracker.recordAuditBatch(transfers))
-        .isEqualTo(FeedTracker.AuditResult.OMISSION_FOUND);
+    assertThat(tracker.recordAuditBatch(transfers)).isEqualTo(FeedTracker.AuditResult.DIFFERENT);
+    tracker.rewindForOmission();
 
     tracker.recordBatch(transfers, 0, /* isTrusted= */ true);
 

@@ -4,30 +4,46 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Bounds the time for which a feed delivers unconfirmed events. A feed leaves its own replica for a
- * lower latency, but only that replica can find an omission. So once a confirmation is overdue, the
- * feed is pinned to that replica until it has one, even if the replica is stale, degraded or
- * lagging. Not thread-safe.
+ * lower latency, but only that replica can find an omission. So it audits there in the background,
+ * even if the replica is stale, degraded or lagging. After a difference, or if no such audit ends,
+ * the feed is pinned to that replica until it is confirmed. Not thread-safe.
  */
 public final class ConfirmationSchedule {
-  public static final long INTERVAL_MILLIS = 30_000;
+  public static final long AUDIT_INTERVAL_MILLIS = 20_000;
+  public static final long RETURN_TIMEOUT_MILLIS = 120_000;
 
-  /** Null while every delivered event is confirmed. */
-  private @Nullable Long deadlineMillis;
+  /** The time of the first unconfirmed batch since the last confirmation. */
+  private @Nullable Long startMillis;
 
+  private boolean hasDifference;
   private @Nullable Long pinnedHeight;
 
   /** Call this after each delivered batch. */
   public void recordDelivery(FeedTracker tracker, long nowMillis) {
     if (tracker.hasUnconfirmedEvents()) {
-      deadlineMillis = deadlineMillis == null ? nowMillis + INTERVAL_MILLIS : deadlineMillis;
+      startMillis = startMillis == null ? nowMillis : startMillis;
     } else if (pinnedHeight == null || tracker.getDeliveredPosition().getHeight() >= pinnedHeight) {
-      deadlineMillis = null;
-      pinnedHeight = null;
+      restartInterval();
     }
   }
 
-  public boolean isOverdue(long nowMillis) {
-    return deadlineMillis != null && nowMillis >= deadlineMillis;
+  public void restartInterval() {
+    startMillis = null;
+    hasDifference = false;
+    pinnedHeight = null;
+  }
+
+  public void recordDifference() {
+    hasDifference = true;
+  }
+
+  public boolean isAuditDue(long nowMillis) {
+    return startMillis != null && nowMillis - startMillis >= AUDIT_INTERVAL_MILLIS;
+  }
+
+  public boolean isReturnDue(long nowMillis) {
+    return hasDifference
+        || (startMillis != null && nowMillis - startMillis >= RETURN_TIMEOUT_MILLIS);
   }
 
   /** The pin ends at a confirmation of {@code height}, so it includes a pass for omitted events. */
@@ -39,11 +55,10 @@ public final class ConfirmationSchedule {
     return pinnedHeight != null;
   }
 
-  /** Ends a pin whose replica has failed. The next one is an interval later. */
+  /** Ends a pin whose replica has failed. */
   public void cancelPin() {
     if (pinnedHeight != null) {
-      pinnedHeight = null;
-      deadlineMillis = null;
+      restartInterval();
     }
   }
 }

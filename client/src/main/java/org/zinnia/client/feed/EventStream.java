@@ -53,6 +53,7 @@ public final class EventStream implements AutoCloseable {
   private long silenceMillis;
 
   private boolean isNearTip;
+  private boolean isOnHistory;
   private boolean isLagging;
   private boolean isDegraded;
 
@@ -114,6 +115,11 @@ public final class EventStream implements AutoCloseable {
   /** Returns whether the feed has caught up with the height that the replica has claimed last. */
   public boolean isNearTip() {
     return isNearTip;
+  }
+
+  /** Returns {@link FeedVerifier.VerifiedBatch#isOnHistory} of the last batch. */
+  public boolean isOnHistory() {
+    return isOnHistory;
   }
 
   /** A wrong clock can cause this, so it only justifies a comparison with other replicas. */
@@ -192,6 +198,7 @@ public final class EventStream implements AutoCloseable {
     isDegraded = batch.getView().getDegraded();
     silenceMillis = verified.isSettled() ? SILENCE_MILLIS : Long.MAX_VALUE;
     Wire.EventCursor position = verified.position();
+    isOnHistory = verified.isOnHistory();
     isNearTip = position.getHeight() + TIP_BLOCK_COUNT >= replicaHeight;
     isLagging =
         verified.isSettled()

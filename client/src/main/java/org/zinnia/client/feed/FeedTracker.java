@@ -249,8 +249,8 @@ public final class FeedTracker {
         && batch.position().getEpoch() > getDeliveredPosition().getEpoch()) {
       state.addClosedEpochMarks(state.getDelivered());
     }
-    if (isTrusted && !state.getConfirmingBanksList().contains(replicaBank)) {
-      state.addConfirmingBanks(replicaBank);
+    if (isTrusted) {
+      addConfirmingBank(replicaBank);
     }
     if (isTrusted && !state.hasDelivered()) {
       confirmMark(mark);
@@ -275,9 +275,8 @@ public final class FeedTracker {
   }
 
   /**
-   * Returns the position from which the audit reads. The last recorded batch must be on the
-   * history, and from the trusted replica that supplies every batch until the audit ends. A new
-   * epoch needs a new audit.
+   * Returns the position from which an audit of the delivered events reads. The last recorded batch
+   * must be on its replica's history. A new epoch needs a new audit.
    */
   public Wire.EventCursor startAudit() {
     audit = new Audit(getDelivered(), confirmed.getSum());
@@ -286,9 +285,8 @@ public final class FeedTracker {
 
   public enum AuditResult {
     CONTINUING,
-    CONFIRMED,
-    /** The delivered position has returned to that of a closed epoch, or to the confirmed one. */
-    OMISSION_FOUND
+    EQUAL,
+    DIFFERENT
   }
 
   public AuditResult recordAuditBatch(FeedVerifier.VerifiedBatch batch) {
@@ -299,13 +297,38 @@ public final class FeedTracker {
     if (!batch.isOnHistory() || batch.position().getHeight() < target.getHeight()) {
       return AuditResult.CONTINUING;
     }
+    return sum == running.target.getSum() ? AuditResult.EQUAL : AuditResult.DIFFERENT;
+  }
+
+  /** Follows an equal audit, if the trusted replica has supplied every batch since its start. */
+  public void confirmDeliveredEvents() {
+    confirmMark(getDelivered());
+    state.clearDelivered().clearClosedEpochMarks();
+  }
+
+  /**
+   * Follows an equal audit at {@code replicaBank}, while another replica supplies the feed.
+   *
+   * @param finalHeight that of the audit's last batch
+   */
+  public void confirmAuditTarget(int replicaBank, long finalHeight) {
+    Wire.FeedState.Mark.Builder target =
+        Objects.requireNonNull(audit, "no audit has started").target.toBuilder();
+    target
+        .getPositionBuilder()
+        .setFinalHeight(Math.min(finalHeight, target.getPosition().getHeight()));
+    confirmMark(target.build());
+    state.clearClosedEpochMarks();
+    addConfirmingBank(replicaBank);
+  }
+
+  /**
+   * Returns to the mark of a closed epoch, or to the confirmed one, after an audit with another
+   * sum. The trusted replica must have supplied the last batch, on its history.
+   */
+  public void rewindForOmission() {
     Wire.FeedState.Mark delivered = getDelivered();
     state.clearDelivered();
-    if (sum == running.target.getSum()) {
-      state.clearClosedEpochMarks();
-      confirmMark(delivered);
-      return AuditResult.CONFIRMED;
-    }
     int lastIndex = state.getClosedEpochMarksCount() - 1;
     if (lastIndex >= 0) {
       state.setDelivered(state.getClosedEpochMarks(lastIndex)).removeClosedEpochMarks(lastIndex);
@@ -316,7 +339,6 @@ public final class FeedTracker {
     // The auditing replica can get a displaced branch at any time after the second pass.
     state.setWithdrawalEpoch(
         Math.max(state.getWithdrawalEpoch(), delivered.getPosition().getEpoch()));
-    return AuditResult.OMISSION_FOUND;
   }
 
   /**
@@ -348,6 +370,12 @@ public final class FeedTracker {
 
   private Wire.FeedState.Mark getDelivered() {
     return state.hasDelivered() ? state.getDelivered() : confirmed;
+  }
+
+  private void addConfirmingBank(int bank) {
+    if (!state.getConfirmingBanksList().contains(bank)) {
+      state.addConfirmingBanks(bank);
+    }
   }
 
   private void confirmMark(Wire.FeedState.Mark mark) {
