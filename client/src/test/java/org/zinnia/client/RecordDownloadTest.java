@@ -26,7 +26,6 @@ import org.zinnia.protocol.epoch.EpochHistory;
 import org.zinnia.protocol.epoch.MissingRecordsException;
 import org.zinnia.protocol.epoch.RecordSource;
 import org.zinnia.protocol.receipt.Receipt;
-import org.zinnia.testing.ExpectedFailure;
 
 /** A runtime starts from a compact trust anchor, and downloads the records that it omits. */
 class RecordDownloadTest {
@@ -129,18 +128,16 @@ class RecordDownloadTest {
 
   @Test
   void savesAPaymentWhileAWatchWaitsForTheRecords() throws Exception {
-    payWhileRecordsLoad(client -> client.watchReceipt(oldReceipt), Duration.ofMinutes(1));
+    payWhileRecordsLoad(client -> client.watchReceipt(oldReceipt));
   }
 
-  /** The event loop waits for the records when it verifies the receipt in a replica's response. */
   @Test
-  @ExpectedFailure("payment while the records load")
   void savesAPaymentWhileARepeatedKeyWaitsForTheRecords() throws Exception {
-    payWhileRecordsLoad(client -> client.submit("old", createTransfer(1)), Duration.ofSeconds(5));
+    payWhileRecordsLoad(client -> client.submit("old", createTransfer(1)));
   }
 
-  private void payWhileRecordsLoad(
-      Function<GatewayClient, Submission> followOldOrder, Duration timeout) throws Exception {
+  private void payWhileRecordsLoad(Function<GatewayClient, Submission> followOldOrder)
+      throws Exception {
     var loadStart = new CountDownLatch(1);
     var loadPermit = new CountDownLatch(1);
     RecordSource source =
@@ -154,7 +151,11 @@ class RecordDownloadTest {
       Submission old = followOldOrder.apply(client);
       try {
         loadStart.await();
-        assertThat(client.submit("new", createTransfer(2)).awaitSaved(timeout).getOutcome())
+        assertThat(
+                client
+                    .submit("new", createTransfer(2))
+                    .awaitSaved(Duration.ofMinutes(1))
+                    .getOutcome())
             .as("payment while the records load")
             .isEqualTo(SubmissionResult.Kind.APPLIED);
       } finally {

@@ -15,6 +15,7 @@ import org.zinnia.client.connection.TrackedBlock;
 import org.zinnia.client.grpc.SharedProofs;
 import org.zinnia.client.grpc.Wire;
 import org.zinnia.client.grpc.WireCodec;
+import org.zinnia.protocol.chain.BlockProof;
 import org.zinnia.protocol.codec.InvalidDataException;
 import org.zinnia.protocol.committee.BankSet;
 import org.zinnia.protocol.crypto.KeyUnavailableException;
@@ -57,6 +58,7 @@ final class EntrySender implements ReplicaSelector.Handler, RequestScheduler.Han
   private long surveyStartMillis;
   private long nextCheckMillis;
   private boolean isGatewayRefused;
+  private boolean isAwaitingRecords;
   private boolean isClosed;
   private Wire.ReplicaState lastState = Wire.ReplicaState.REPLICA_STATE_UNSPECIFIED;
   private String lastError = "";
@@ -291,7 +293,11 @@ final class EntrySender implements ReplicaSelector.Handler, RequestScheduler.Han
     TrackedSubmission oldest = outbox.findOldestSubmission();
     int startCount = stream.receiptCount;
     for (Wire.BlockReceipts receipts : SharedProofs.restoreProofs(response.getBlocksList())) {
-      outbox.acceptReceipts(receipts, stream, nowMillis);
+      if (needsOmittedRecords(receipts)) {
+        resendAfterRecordDownload();
+      } else {
+        outbox.acceptReceipts(receipts, stream, nowMillis);
+      }
     }
     for (ByteString proof : response.getFinalProofsList()) {
       TrackedBlock block = runtime.getBlocks().acceptFinalProof(proof, runtime.getHistory());
@@ -312,6 +318,36 @@ final class EntrySender implements ReplicaSelector.Handler, RequestScheduler.Han
           selector.recordProgress();
         }
       }
+    }
+  }
+
+  /** Returns whether verifying {@code receipts} would block the event loop for a download. */
+  private boolean needsOmittedRecords(Wire.BlockReceipts receipts) {
+    EpochHistory newest = caller.getRuntime().getHistory();
+    return !newest.hasAllRecords()
+        && WireCodec.decodeValue(receipts.getBlockProof(), BlockProof::read)
+                .certificate()
+                .statement()
+                .epoch()
+            < newest.getFirstEpoch();
+  }
+
+  /** The unverified receipts are dropped, so their entries stay in flight and can time out. */
+  private void resendAfterRecordDownload() {
+    if (!isAwaitingRecords) {
+      isAwaitingRecords = true;
+      caller
+          .getRuntime()
+          .getEpochs()
+          .requestOmittedRecords()
+          .thenRunAsync(this::resendEntries, caller.getLoop());
+    }
+  }
+
+  private void resendEntries() {
+    if (!isClosed) {
+      pool.listStreams().forEach(this::restartSending);
+      scheduleFlush();
     }
   }
 
