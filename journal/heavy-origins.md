@@ -78,6 +78,20 @@ The shared rate can exceed the whole capacity of a slow committee. In the simula
 
 With 12,000 checks a second, an eighth without the three deadlines gave 3,000 to 5,200 of 6,000. A junk batch then takes 680 ms, which no rate can hide.
 
+### Large batches in parts
+
+With 10,000 checks a second, honest origins got half of their 4,950 entries a second, although the replicas were idle for a quarter of the time. One junk batch held the only worker for 820 ms, so every acknowledgement was late and every window shrank.
+A heavy origin's batch of more than two tasks is now checked in parts, each of which takes its turn in the fair queue. One simulated run each:
+
+| | Honest entries in the first 10 s, of 49,500 | In 40 s, of 198,000 |
+|---|---|---|
+| Before | 35,082 | 104,304 |
+| A 64th of the rate in an overload, not an eighth | 35,862 | 131,009 |
+| The same junk in batches of 1,020, as the bound of this change | 45,554 | 195,154 |
+| **In parts** | 45,664 | 195,176 |
+
+The limiter charges the whole batch at its first part, so that an origin's least rate stays one batch in each timeout. Light origins' batches stay whole. This has not run on saturated real machines.
+
 ## What remains
 
 [Limits that follow an origin's throughput](origin-throughput.md) later removed the last two points.

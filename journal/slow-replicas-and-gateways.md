@@ -68,7 +68,7 @@ The moves were not the cause: the last row waited as long without them. Junk had
 | Longest wait of a faulty bank's gateway, s | 12.3, 14.7, 32.3 | 9.7, **10.6**, **11.2** |
 | Runs that passed | 2 | 3 |
 
-So the target of 10 s is still missed. The next attempt is to check a large batch in parts: on a slow machine, one junk batch delays everything else by over half a second.
+So the target of 10 s is still missed. On a slow machine, one junk batch delayed everything else by over half a second. It is now [checked in parts](heavy-origins.md#large-batches-in-parts), and these runs were not repeated.
 
 On six cores the testbed uses only the C1 compiler, and that cluster fell behind before the attack.
 

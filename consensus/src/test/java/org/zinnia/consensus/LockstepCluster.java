@@ -422,10 +422,9 @@ final class LockstepCluster {
     }
 
     @Override
-    public void runSignatureTask(
-        List<Batch> batches, Consumer<List<Batch>> check, Runnable onFinished) {
+    public void runSignatureTask(int entryCount, Runnable check, Runnable onFinished) {
       if (!isVerifierStalled) {
-        Environment.super.runSignatureTask(batches, check, onFinished);
+        Environment.super.runSignatureTask(entryCount, check, onFinished);
       }
     }
 

@@ -44,7 +44,10 @@ import static org.zinnia.protocol.entry.Outcome.SKIPPED_WRONG_HORIZON;
 
 import java.util.List;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 import org.zinnia.ledger.api.RuleVersion;
 import org.zinnia.protocol.chain.CertificateVerifier;
 import org.zinnia.protocol.committee.Genesis;
@@ -172,6 +175,29 @@ class ExecutionTest {
     assertThat(decodeOutcomes(chain.executeBatches(batches)))
         .containsExactly(APPLIED, SKIPPED_INVALID_SIGNATURE, APPLIED);
     assertThat(chain.verifier.callCount).isEqualTo(1);
+    assertThat(chain.verifier.signatureCount).isEqualTo(3);
+  }
+
+  /** Five parts of three groups include empty ones. */
+  @ParameterizedTest
+  @ValueSource(ints = {2, 5})
+  void reusesVerdictsFromACheckInPartsOnceAllHaveFinished(int partCount) {
+    var forged = signEntry(getDefaultKey(ADMIN), GATEWAY, 1, CANCEL);
+    var batch =
+        createBatches(List.of(createPayment(0, 1), forged, createPayment(2, 1)), 3).getFirst();
+    var check = chain.ledger.getGatewayKeys().createPartialCheck(batch, partCount);
+    var parts = Stream.generate(check::startPart).limit(partCount).toList();
+    assertThat(check.hasUnstartedPart()).isFalse();
+
+    for (Runnable part : parts.reversed()) {
+      assertThat(batch.getSignatureChecks()).isNull();
+      part.run();
+      check.finishPart();
+    }
+
+    assertThat(batch.getSignatureChecks().results()).containsExactly(true, false, true);
+    assertThat(decodeOutcomes(chain.executeBatches(List.of(batch))))
+        .containsExactly(APPLIED, SKIPPED_INVALID_SIGNATURE, APPLIED);
     assertThat(chain.verifier.signatureCount).isEqualTo(3);
   }
 

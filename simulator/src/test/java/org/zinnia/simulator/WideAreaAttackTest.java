@@ -16,7 +16,6 @@ import org.zinnia.simulator.adversary.Forgery;
 import org.zinnia.simulator.adversary.MisbehaviorMode;
 import org.zinnia.simulator.world.ClusterOptions;
 import org.zinnia.simulator.world.Host;
-import org.zinnia.testing.ExpectedFailure;
 
 /** Ten faulty replicas of 31 on the round trips of the reference network, whose margin is thin. */
 class WideAreaAttackTest {
@@ -124,7 +123,6 @@ class WideAreaAttackTest {
 
   /** The check of one junk batch takes 820 ms. */
   @Test
-  @ExpectedFailure("committed entries of 49,500")
   void carriesTheHonestLoadOfVerySlowReplicasUnderWithheldJunk() {
     assertThat(commitUnderWithheldJunk(10_000, 550))
         .as("committed entries of 49,500")

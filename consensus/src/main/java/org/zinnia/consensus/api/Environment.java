@@ -8,7 +8,6 @@ import org.zinnia.consensus.message.Message;
 import org.zinnia.consensus.message.Priority;
 import org.zinnia.ledger.api.KeyTableLimits;
 import org.zinnia.protocol.crypto.PublicKey;
-import org.zinnia.protocol.entry.Batch;
 import org.zinnia.protocol.epoch.TrustState;
 
 /**
@@ -78,14 +77,13 @@ public interface Environment {
   void saveTrustState(TrustState trust);
 
   /**
-   * Applies {@code check} to {@code batches} without delaying messages for long, and then runs
-   * {@code onFinished}.
+   * Runs {@code check}, which covers {@code entryCount} entries, without delaying messages for
+   * long, and then runs {@code onFinished}.
    */
-  default void runSignatureTask(
-      List<Batch> batches, Consumer<List<Batch>> check, Runnable onFinished) {
+  default void runSignatureTask(int entryCount, Runnable check, Runnable onFinished) {
     runInBackground(
         () -> {
-          check.accept(batches);
+          check.run();
           return onFinished;
         },
         Runnable::run);

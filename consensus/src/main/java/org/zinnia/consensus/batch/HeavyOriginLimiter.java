@@ -65,6 +65,10 @@ final class HeavyOriginLimiter {
     return !isHeavy(next.batch.getOrigin(), next.cost - queuedCost);
   }
 
+  boolean isHeavy(int origin) {
+    return isHeavy(origin, 0);
+  }
+
   /** Returns when the next check beyond an allowance may start. */
   long getPermitMillis() {
     return Math.min((long) Math.ceil(nextPermitMillis), timeoutMillis);

@@ -3,6 +3,7 @@ package org.zinnia.consensus.batch;
 import org.jspecify.annotations.Nullable;
 import org.zinnia.consensus.message.DisseminationMessage.BatchMessage;
 import org.zinnia.ledger.api.BatchLookup;
+import org.zinnia.ledger.signature.PartialCheck;
 import org.zinnia.protocol.committee.BankSet;
 import org.zinnia.protocol.entry.Batch;
 import org.zinnia.protocol.hash.Digest;
@@ -40,8 +41,14 @@ final class PooledBatch {
    */
   boolean isChecked;
 
-  /** Whether a task is checking its signatures. */
+  /** Whether a task is checking its signatures, or their last part. */
   boolean isInCheck;
+
+  /** The number of tasks that check its signatures. */
+  int partCount = 1;
+
+  /** Null until the first of several parts has started. */
+  @Nullable PartialCheck partialCheck;
 
   /** What the payment index has of its ids and references, or null if it was not looked up. */
   @Nullable BatchLookup lookup;
@@ -79,6 +86,10 @@ final class PooledBatch {
 
   Digest getDigest() {
     return batch.getDigest();
+  }
+
+  int getPartCost() {
+    return cost / partCount;
   }
 
   /** Returns the batch's length in the leader's fair queueing. No block's limit uses it. */

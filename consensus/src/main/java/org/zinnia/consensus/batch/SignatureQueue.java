@@ -1,20 +1,13 @@
 package org.zinnia.consensus.batch;
 
-import java.util.ArrayList;
 import java.util.LinkedHashSet;
-import java.util.List;
 import java.util.Map;
 import java.util.SequencedSet;
 import java.util.TreeMap;
 import java.util.function.Consumer;
-import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import org.zinnia.consensus.context.ReplicaContext;
 import org.zinnia.ledger.Ledger;
-import org.zinnia.ledger.api.BatchLookup;
-import org.zinnia.ledger.api.StoreRead;
-import org.zinnia.ledger.signature.GatewayKeys;
-import org.zinnia.protocol.entry.Batch;
 
 /**
  * The held batches whose signatures are not checked, and whose ids are not looked up, yet. A
@@ -83,6 +76,7 @@ final class SignatureQueue {
       origin.virtualTime = Math.max(origin.virtualTime, virtualTime - BatchWeight.ORIGIN_SHARE);
     }
     if (!origin.others.contains(pooled)) {
+      splitIfHeavy(pooled);
       origin.cost += pooled.cost;
       queuedCost += pooled.cost;
     }
@@ -98,6 +92,7 @@ final class SignatureQueue {
   void addProposedBatch(PooledBatch pooled) {
     if (!pooled.isInCheck && !proposed.contains(pooled)) {
       removeBatch(pooled);
+      splitIfHeavy(pooled);
       proposed.add(pooled);
       queuedCost += pooled.cost;
       deadlineMillis = Long.MIN_VALUE;
@@ -124,11 +119,9 @@ final class SignatureQueue {
       if (!isLeader && queuedCost < MINIMUM_TASK_COST && context.getTimeMillis() < deadlineMillis) {
         return deadlineMillis;
       }
-      List<PooledBatch> selected = selectBatches();
-      if (selected.isEmpty()) {
+      if (!startTask(ledger)) {
         return limiter.getPermitMillis();
       }
-      startTask(ledger, selected);
     }
     return Long.MAX_VALUE;
   }
@@ -145,54 +138,45 @@ final class SignatureQueue {
     deadlineMillis = Long.MAX_VALUE;
   }
 
-  private List<PooledBatch> selectBatches() {
-    List<PooledBatch> selected = new ArrayList<>();
+  /**
+   * A slow machine would check nothing else for most of a second, and every window would shrink.
+   */
+  private void splitIfHeavy(PooledBatch pooled) {
+    if (pooled.cost > 2 * TASK_COST && limiter.isHeavy(pooled.batch.getOrigin())) {
+      pooled.partCount = Math.ceilDiv(pooled.cost, TASK_COST);
+    }
+  }
+
+  /** Returns false if the limiter permits no check. */
+  private boolean startTask(Ledger ledger) {
+    SignatureTask task = new SignatureTask(ledger);
     for (int cost = 0; cost < TASK_COST && queuedCost > 0; ) {
       PooledBatch pooled = proposed.isEmpty() ? selectFairBatch() : selectUrgentBatch();
       if (pooled == null) {
         break;
       }
-      limiter.chargeBatch(pooled);
-      removeBatch(pooled);
-      pooled.isInCheck = true;
-      selected.add(pooled);
-      cost += pooled.cost;
+      if (pooled.partialCheck == null) {
+        limiter.chargeBatch(pooled);
+      }
+      if (task.addBatch(pooled)) {
+        removeBatch(pooled);
+      }
+      cost += pooled.getPartCost();
     }
-    return selected;
-  }
-
-  private void startTask(Ledger ledger, List<PooledBatch> selected) {
-    List<Batch> batches = selected.stream().map(pooled -> pooled.batch).toList();
-    GatewayKeys keys = ledger.getGatewayKeys();
-    List<Supplier<StoreRead<BatchLookup>>> lookupTasks =
-        ledger.canDecideIds() && !ledger.isLookupUsable(null)
-            ? batches.stream().map(ledger::prepareLookup).toList()
-            : List.of();
-    List<StoreRead<BatchLookup>> reads = new ArrayList<>();
+    if (task.getEntryCount() == 0) {
+      return false;
+    }
     taskCount++;
     context
         .getEnvironment()
         .runSignatureTask(
-            batches,
-            checked -> {
-              keys.checkSignatures(checked);
-              lookupTasks.forEach(task -> reads.add(task.get()));
-            },
-            () -> finishTask(selected, reads));
-  }
-
-  /** {@code reads} is empty, or has one for each batch. */
-  private void finishTask(List<PooledBatch> selected, List<StoreRead<BatchLookup>> reads) {
-    taskCount--;
-    for (int index = 0; index < selected.size(); index++) {
-      PooledBatch pooled = selected.get(index);
-      if (!reads.isEmpty()
-          && reads.get(index) instanceof StoreRead.Present<BatchLookup>(BatchLookup lookup)) {
-        pooled.lookup = lookup;
-      }
-      pooled.isInCheck = false;
-      onChecked.accept(pooled);
-    }
+            task.getEntryCount(),
+            task::runChecks,
+            () -> {
+              taskCount--;
+              task.finishChecks(onChecked);
+            });
+    return true;
   }
 
   /**
@@ -214,12 +198,12 @@ final class SignatureQueue {
     if (oldest == null) {
       PooledBatch first = proposed.getFirst();
       overdueCredit =
-          Math.min(TASK_COST, overdueCredit + Math.ceilDiv(first.cost, OVERDUE_DIVISOR));
+          Math.min(TASK_COST, overdueCredit + Math.ceilDiv(first.getPartCost(), OVERDUE_DIVISOR));
       return first;
     }
     PooledBatch overdue = oldest.getNextBatch();
-    overdueCredit -= overdue.cost;
-    oldest.virtualTime += overdue.cost;
+    overdueCredit -= overdue.getPartCost();
+    oldest.virtualTime += overdue.getPartCost();
     return overdue;
   }
 
@@ -231,19 +215,22 @@ final class SignatureQueue {
       // A batch with a correct holder never waits, or it would not become due at every replica.
       if (!origin.isEmpty()
           && (selected == null || origin.virtualTime < selected.virtualTime)
-          && (hasPermit || !origin.acknowledged.isEmpty() || isWithinAllowance(origin))) {
+          && (hasPermit
+              || !origin.acknowledged.isEmpty()
+              || origin.getNextBatch().partialCheck != null
+              || isWithinAllowance(origin))) {
         selected = origin;
       }
     }
     if (selected == null) {
       return null;
     }
-    if (!isWithinAllowance(selected)) {
+    PooledBatch pooled = selected.getNextBatch();
+    if (pooled.partialCheck == null && !isWithinAllowance(selected)) {
       limiter.recordExcessCheck();
     }
-    PooledBatch pooled = selected.getNextBatch();
     virtualTime = Math.max(virtualTime, selected.virtualTime);
-    selected.virtualTime += pooled.cost;
+    selected.virtualTime += pooled.getPartCost();
     return pooled;
   }
 

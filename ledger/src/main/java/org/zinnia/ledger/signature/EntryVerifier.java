@@ -98,6 +98,17 @@ final class EntryVerifier {
     }
   }
 
+  /** Writes the keys and verdicts of a range of groups to {@code checks}. */
+  void verifyGroups(
+      Batch batch, int startGroup, int endGroup, KeySelector selector, SignatureChecks checks) {
+    for (int group = startGroup; group < endGroup; group++) {
+      checks.keys()[group] = selector.selectKey(batch, batch.getGroupStart(group));
+    }
+    Request request = new Request(endGroup - startGroup);
+    request.addGroups(batch, startGroup, endGroup, checks);
+    request.verifyAll();
+  }
+
   /** Returns a key or null for each group. */
   static @Nullable PublicKey[] selectKeys(Batch batch, KeySelector selector) {
     @Nullable PublicKey[] keys = new PublicKey[batch.getGroupCount()];

@@ -96,6 +96,10 @@ public final class GatewayKeys {
         version);
   }
 
+  public PartialCheck createPartialCheck(Batch batch, int partCount) {
+    return new PartialCheck(verifier, this::selectKey, version, batch, partCount);
+  }
+
   /** Returns whether the batch was checked before one of its senders got its present key. */
   public boolean hasStaleVerdicts(Batch batch) {
     Batch.SignatureChecks checks = batch.getSignatureChecks();

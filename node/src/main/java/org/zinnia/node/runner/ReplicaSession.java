@@ -23,7 +23,6 @@ import org.zinnia.io.DeadlineTimer;
 import org.zinnia.io.MonotonicClock;
 import org.zinnia.ledger.api.KeyTableLimits;
 import org.zinnia.protocol.crypto.PublicKey;
-import org.zinnia.protocol.entry.Batch;
 import org.zinnia.protocol.epoch.EpochHistory;
 import org.zinnia.protocol.epoch.TrustState;
 import org.zinnia.storage.archive.ArchiveWaits;
@@ -220,12 +219,11 @@ final class ReplicaSession implements Environment {
   }
 
   @Override
-  public void runSignatureTask(
-      List<Batch> batches, Consumer<List<Batch>> check, Runnable onFinished) {
+  public void runSignatureTask(int entryCount, Runnable check, Runnable onFinished) {
     runElsewhere(
         threads.signatureExecutor(),
         () -> {
-          check.accept(batches);
+          check.run();
           return onFinished;
         });
   }

@@ -31,7 +31,6 @@ import org.zinnia.protocol.chain.BlockHeader;
 import org.zinnia.protocol.chain.Certificate;
 import org.zinnia.protocol.crypto.PublicKey;
 import org.zinnia.protocol.crypto.SigningKey;
-import org.zinnia.protocol.entry.Batch;
 import org.zinnia.protocol.entry.Ids;
 import org.zinnia.protocol.epoch.TrustState;
 import org.zinnia.protocol.hash.MerkleTree;
@@ -228,12 +227,11 @@ final class SimulatedReplica implements Environment, ReplicaListener {
   }
 
   @Override
-  public void runSignatureTask(
-      List<Batch> batches, Consumer<List<Batch>> check, Runnable onFinished) {
+  public void runSignatureTask(int entryCount, Runnable check, Runnable onFinished) {
     scheduleEvent(
-        host.chargeSignatureChecks(batches.stream().mapToInt(Batch::getEntryCount).sum()),
+        host.chargeSignatureChecks(entryCount),
         () -> {
-          check.accept(batches);
+          check.run();
           onFinished.run();
         });
   }
