@@ -25,6 +25,7 @@ import org.zinnia.ledger.payments.KeyReservation;
 import org.zinnia.ledger.payments.PaymentHistory;
 import org.zinnia.ledger.payments.PaymentVerdicts;
 import org.zinnia.ledger.payments.RecentKeys;
+import org.zinnia.ledger.payments.WinnerHits;
 import org.zinnia.ledger.replay.DisplacedBlocks;
 import org.zinnia.ledger.replay.ReplayBlock;
 import org.zinnia.ledger.replay.ReplayIndex;
@@ -276,7 +277,11 @@ public final class Ledger {
                 ? keys.createVerdicts(replayQueue.getNextBlock(epoch)::selectKey)
                 : keys.createVerdicts(),
             finality,
-            paymentHistory.createVerdicts(batches, lookups, getForgottenHeight()),
+            paymentHistory.createVerdicts(
+                batches,
+                lookups,
+                isReplaying() ? replayQueue.getNextBlock(epoch).getWinnerHits() : WinnerHits.NONE,
+                getForgottenHeight()),
             (batch, index, _) -> state.getPayments().isValidHorizon(batch.getHorizon(index)));
     return executeBlock(batches, timeMillis, rules, verdicts);
   }
@@ -308,7 +313,8 @@ public final class Ledger {
     List<Batch> batches = block.batches();
     requireOutcomeCount(batches, block.getOutcomes());
     PaymentVerdicts payments =
-        paymentHistory.createVerdicts(batches, createEmptyLookups(batches), getForgottenHeight());
+        paymentHistory.createVerdicts(
+            batches, createEmptyLookups(batches), WinnerHits.NONE, getForgottenHeight());
     return executeBlock(
         batches,
         block.getHeader().timestampMillis(),
@@ -397,7 +403,9 @@ public final class Ledger {
     requireWinner(plan);
     if (plan.equals(plan.retainSegments(getForgottenHeight()))) {
       beginEpoch(plan, preparation.getIndex());
-      paymentHistory.getRecentKeys().setReservation(preparation.takeReservation());
+      if (isReplaying()) {
+        paymentHistory.beginReplay(height, preparation.takeReservation());
+      }
     } else {
       beginEpoch(plan, preparation.getSource());
     }
@@ -447,6 +455,15 @@ public final class Ledger {
    */
   public List<@Nullable BatchLookup> createReplayLookups() {
     return replayQueue.getNextBlock(epoch).createLookups();
+  }
+
+  /**
+   * Returns a task that prepares the replay block after {@link #getReplayBatches}. Any thread may
+   * run it while that one executes. It changes no result.
+   */
+  public Runnable prepareReplayReadAhead() {
+    return replayQueue.prepareReadAhead(
+        epoch, paymentHistory.prepareWinnerSearch(getForgottenHeight()));
   }
 
   /** Returns the rules of the next replay block, which are those of its decision. */
@@ -576,7 +593,7 @@ public final class Ledger {
       executor.beginBlock(replayQueue.createContext(++height));
       outcomes = replayQueue.executeBlock(replayBlock, verdicts);
       if (!isReplaying()) {
-        paymentHistory.getRecentKeys().endReservation();
+        paymentHistory.endReplay();
       }
     } else {
       requireVersion(batches, rules);

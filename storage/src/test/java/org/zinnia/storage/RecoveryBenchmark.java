@@ -84,7 +84,9 @@ public final class RecoveryBenchmark {
     /** The winner and the replay each have one segment. */
     RESERVED,
     /** The displaced entries are looked up while they are indexed. */
-    AHEAD
+    AHEAD,
+    /** The step {@code ahead}, which a node runs on another thread, prepares each replay block. */
+    PIPELINED
   }
 
   private final SplittableRandom random = new SplittableRandom(1);
@@ -169,7 +171,7 @@ public final class RecoveryBenchmark {
     ledger.beginEpoch(index);
     long replayedCount = 0;
     while (ledger.isReplaying()) {
-      replayedCount += replayBlock(ledger);
+      replayedCount += replayBlock(ledger, variant);
     }
     System.out.print(variant + ": ");
     nanosByStep.forEach((step, nanos) -> System.out.printf("%s %d, ", step, nanos / 1_000_000));
@@ -193,8 +195,11 @@ public final class RecoveryBenchmark {
     store.sync();
   }
 
-  private int replayBlock(Ledger ledger) {
+  private int replayBlock(Ledger ledger, Variant variant) {
     List<Batch> batches = measureStep("collect", ledger::getReplayBatches);
+    if (variant == Variant.PIPELINED) {
+      measureAction("ahead", ledger.prepareReplayReadAhead());
+    }
     List<BatchLookup> lookups = measureStep("lookups", () -> lookUpBatches(ledger, batches));
     byte[] outcomes =
         measureStep(
@@ -234,7 +239,7 @@ public final class RecoveryBenchmark {
     if (variant.compareTo(Variant.RESERVED) >= 0) {
       index.reserveKeys(KeyTableLimits.ofHeap(Runtime.getRuntime().maxMemory()));
     }
-    if (variant == Variant.AHEAD) {
+    if (variant.compareTo(Variant.AHEAD) >= 0) {
       index.enableLookups(store.getPaymentIndex(), 0, PREFIX_BLOCK_COUNT);
     }
     index.indexBlocks(Long.MAX_VALUE, _ -> true);

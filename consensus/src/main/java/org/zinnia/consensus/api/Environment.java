@@ -103,8 +103,8 @@ public interface Environment {
   <T> void runInBackground(Supplier<T> work, Consumer<T> onResult);
 
   /**
-   * Lets idle threads take part in {@code work}, which the core is about to do itself. It runs any
-   * number of times, concurrently, and maybe never.
+   * Lets idle threads take part in {@code work}, which the caller is about to do itself. It runs
+   * any number of times, concurrently, and maybe never. Any thread.
    */
   default void shareWork(Runnable work) {}
 

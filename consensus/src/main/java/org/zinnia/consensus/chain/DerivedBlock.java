@@ -1,8 +1,10 @@
 package org.zinnia.consensus.chain;
 
 import java.util.List;
+import java.util.function.Consumer;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
+import org.zinnia.consensus.api.Environment;
 import org.zinnia.ledger.Ledger;
 import org.zinnia.ledger.api.BatchLookup;
 import org.zinnia.ledger.api.LimitFinality;
@@ -38,14 +40,20 @@ final class DerivedBlock {
     this.outcomes = outcomes;
   }
 
-  /** Executes the next replay block of {@code ledger}, and can read the index on this thread. */
-  static DerivedBlock execute(Ledger ledger) {
-    return execute(ledger, ledger.createReplayLookups());
+  /**
+   * Executes the next replay block of {@code ledger}, and can read the index on this thread.
+   *
+   * @param shareWork is {@link Environment#shareWork}, and prepares the following block meanwhile
+   */
+  static DerivedBlock execute(Ledger ledger, Consumer<Runnable> shareWork) {
+    return execute(ledger, ledger.createReplayLookups(), shareWork);
   }
 
   /** The same with a lookup for each of the block's batches. */
-  static DerivedBlock execute(Ledger ledger, List<@Nullable BatchLookup> lookups) {
+  static DerivedBlock execute(
+      Ledger ledger, List<@Nullable BatchLookup> lookups, Consumer<Runnable> shareWork) {
     List<Batch> batches = ledger.getReplayBatches();
+    shareWork.accept(ledger.prepareReplayReadAhead());
     // A replay does not move the horizon.
     Horizon horizon = ledger.getReplayRules().isLegacy() ? null : ledger.getHorizon();
     byte[] outcomes =

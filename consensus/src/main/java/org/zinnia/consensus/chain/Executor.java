@@ -462,7 +462,8 @@ public final class Executor {
     if (lookups == null) {
       return false;
     }
-    derivedBlocks.addLast(DerivedBlock.execute(ledger, lookups));
+    derivedBlocks.addLast(
+        DerivedBlock.execute(ledger, lookups, context.getEnvironment()::shareWork));
     hashInBackground(derivedBlocks.getLast());
     return true;
   }

@@ -87,7 +87,7 @@ public final class RecoveryDryRun {
     ledger.beginEpoch(index);
     long entryCount = 0;
     while (ledger.isReplaying()) {
-      entryCount += DerivedBlock.execute(ledger).getSummary().resultCount();
+      entryCount += DerivedBlock.execute(ledger, Runnable::run).getSummary().resultCount();
     }
     return entryCount;
   }

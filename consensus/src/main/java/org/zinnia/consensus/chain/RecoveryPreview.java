@@ -398,7 +398,7 @@ final class RecoveryPreview {
       ReplayPreparation index = indexBuilder == null ? null : indexBuilder.findCompleteIndex();
       indexBuilder = null;
       hasReplayStarted = true;
-      runStep(() -> copy.tryAdvance(index));
+      runStep(() -> copy.tryAdvance(index, context.getEnvironment()::shareWork));
     }
   }
 

@@ -2,6 +2,7 @@ package org.zinnia.consensus.chain;
 
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import org.zinnia.consensus.engine.ReplayWait;
 import org.zinnia.ledger.Ledger;
@@ -17,7 +18,9 @@ import org.zinnia.ledger.state.UndoLog;
 /** A copy of the ledger that runs the first blocks of an expected replay. One thread at a time. */
 final class ReplayCopy {
   private static final int PREPARATION_ENTRY_COUNT = 1 << 20;
-  private static final int STEP_BLOCK_COUNT = 4;
+
+  /** The next step waits for the core, which is busy with the winner's commit. */
+  private static final int STEP_BLOCK_COUNT = 12;
 
   /** Below {@link UndoLog#RETAINED_BLOCK_COUNT}, because a later epoch change undoes them. */
   private static final int MAXIMUM_BLOCK_COUNT = 256;
@@ -84,7 +87,7 @@ final class ReplayCopy {
    * Does a bounded step. Returns false if a stored block or the payment index is unreadable. {@code
    * index} is that of the plan, if it was built ahead.
    */
-  boolean tryAdvance(@Nullable ReplayPreparation index) {
+  boolean tryAdvance(@Nullable ReplayPreparation index, Consumer<Runnable> shareWork) {
     try {
       if (!hasBegun && index != null) {
         ledger.beginEpoch(index);
@@ -98,7 +101,7 @@ final class ReplayCopy {
       for (int count = 0;
           count < STEP_BLOCK_COUNT && ledger.isReplayPrepared() && hasMoreWork();
           count++) {
-        blocks.add(DerivedBlock.execute(ledger));
+        blocks.add(DerivedBlock.execute(ledger, shareWork));
       }
       return true;
     } catch (MissingBlockException | IndexUnavailableException _) {

@@ -5,11 +5,13 @@ import static org.assertj.core.api.Assertions.assertThat;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.ForkJoinPool;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.Test;
 import org.zinnia.consensus.engine.ReplayWait;
 import org.zinnia.ledger.Ledger;
+import org.zinnia.ledger.ReplayPreparation;
 import org.zinnia.ledger.api.BlockSource;
 import org.zinnia.ledger.api.KeyTableLimits;
 import org.zinnia.ledger.api.LedgerLimits;
@@ -32,6 +34,7 @@ import org.zinnia.protocol.entry.Batch;
 import org.zinnia.protocol.entry.Currency;
 import org.zinnia.protocol.entry.Horizon;
 import org.zinnia.protocol.entry.Ids;
+import org.zinnia.protocol.entry.Outcome;
 import org.zinnia.protocol.entry.UnsignedBatchBuilder;
 import org.zinnia.protocol.epoch.DisplacedSegment;
 import org.zinnia.protocol.hash.Digest;
@@ -62,10 +65,10 @@ class ReplayCopyTest implements BlockSource {
     Ledger ledger =
         Ledger.fromGenesis(
             genesis, new CertificateVerifier(chainId, LibraryVerifier.INSTANCE), limits);
-    var copy = new ReplayCopy(createPlan(BLOCK_LIMIT + 1), ledger, this, limits);
+    var copy = new ReplayCopy(createPlan(root, BLOCK_LIMIT + 1), ledger, this, limits);
 
     while (copy.hasMoreWork()) {
-      assertThat(copy.tryAdvance(null)).isTrue();
+      assertThat(copy.tryAdvance(null, Runnable::run)).isTrue();
     }
 
     assertThat(copy.getBlocks()).hasSize(BLOCK_LIMIT);
@@ -76,15 +79,50 @@ class ReplayCopyTest implements BlockSource {
     copy.getBlocks().reversed().forEach(block -> block.undo(ledger));
 
     assertThat(ledger.getAccount(PAYEE).balance()).isEqualTo(OPENING_BALANCE);
-    assertThat(DerivedBlock.execute(ledger).getSummary().payload())
+    assertThat(DerivedBlock.execute(ledger, _ -> {}).getSummary().payload())
         .isEqualTo(copy.getBlocks().getFirst().getSummary().payload());
+  }
+
+  /** The winner has an id of the second displaced block, and a reference of the third. */
+  @Test
+  void findsTheWinnersKeysWhileAnotherThreadReadsAhead() {
+    Ledger winner =
+        Ledger.fromGenesis(genesis, new CertificateVerifier(chainId, LibraryVerifier.INSTANCE));
+    var entries = new UnsignedBatchBuilder(0, Batch.UNKNOWN_ORIGIN, 2, false);
+    entries.addTransfer(GATEWAY_ID, -2, 100, PAYER, PAYEE, 1, 0, 0);
+    entries.addTransfer(GATEWAY_ID, -9, 0, PAYER, PAYEE, 1, 3, 1);
+    winner.executeCertified(entries.buildBatches(), new byte[2], 0, RuleVersion.CURRENT);
+    ReplayPlan plan = createPlan(createHeader(root.computeId(), 2), 3);
+    var index = new ReplayPreparation(plan, this::getHeader, this);
+    Ledger ledger = winner.createCopy(winner.getGatewayKeys());
+    var copy = new ReplayCopy(plan, ledger, this, KeyTableLimits.DEFAULT);
+
+    assertThat(copy.tryAdvance(index, ForkJoinPool.commonPool()::execute)).isTrue();
+
+    byte[][] expected = new byte[3][BLOCK_ENTRY_COUNT];
+    expected[1][100] = Outcome.SKIPPED_ID_USED.getCode();
+    expected[2][0] = Outcome.REJECTED_DUPLICATE_REPAYMENT.getCode();
+    assertThat(copy.getBlocks().stream().map(block -> block.getSummary().payload().outcomes()))
+        .containsExactly(expected);
+
+    copy.getBlocks().get(2).undo(ledger);
+    copy.getBlocks().get(1).undo(ledger);
+    ledger.prepareReplayReadAhead().run();
+    copy.getBlocks().getFirst().undo(ledger);
+
+    for (byte[] outcomes : expected) {
+      assertThat(DerivedBlock.execute(ledger, Runnable::run).getSummary().payload().outcomes())
+          .isEqualTo(outcomes);
+    }
   }
 
   @Override
   public FullBlock getBlock(BlockId id) {
     var batches = new UnsignedBatchBuilder(0, Batch.UNKNOWN_ORIGIN, BLOCK_ENTRY_COUNT, false);
     for (int index = 0; index < BLOCK_ENTRY_COUNT; index++) {
-      batches.addTransfer(GATEWAY_ID, -id.height(), index, PAYER, PAYEE, 1, 0, 0);
+      long referenceHigh = index == 0 ? id.height() : 0;
+      batches.addTransfer(
+          GATEWAY_ID, -id.height(), index, PAYER, PAYEE, 1, referenceHigh, index == 0 ? 1 : 0);
     }
     var payload = new EntryPayload(List.of(), new byte[BLOCK_ENTRY_COUNT]);
     return new FullBlock(new Block(headers.get(id), payload, null), batches.buildBatches());
@@ -100,33 +138,37 @@ class ReplayCopyTest implements BlockSource {
     return height == 0 ? root.computeId() : null;
   }
 
-  private ReplayPlan createPlan(int displacedCount) {
+  private ReplayPlan createPlan(BlockHeader winner, int displacedCount) {
     BlockId tip = root.computeId();
-    for (long height = 1; height <= displacedCount; height++) {
-      var header =
-          new BlockHeader(
-              chainId,
-              0,
-              Instance.MAIN,
-              1,
-              height,
-              tip.hash(),
-              Rank.ZERO,
-              Digest.ZERO,
-              Digest.ZERO,
-              Digest.ZERO,
-              BLOCK_ENTRY_COUNT,
-              Digest.ZERO,
-              height * BLOCK_ENTRY_COUNT,
-              0,
-              RuleVersion.CURRENT.getHeaderFlags(),
-              0,
-              Horizon.ZERO);
+    while (tip.height() < displacedCount) {
+      BlockHeader header = createHeader(tip, BLOCK_ENTRY_COUNT);
       tip = header.computeId();
       headers.put(tip, header);
     }
     return new ReplayPlan(
-        root, List.of(new DisplacedSegment(tip, 0, 0, true)), 0, RuleVersion.CURRENT);
+        winner, List.of(new DisplacedSegment(tip, 0, 0, true)), 0, RuleVersion.CURRENT);
+  }
+
+  private BlockHeader createHeader(BlockId parent, int resultCount) {
+    long height = parent.height() + 1;
+    return new BlockHeader(
+        chainId,
+        0,
+        Instance.MAIN,
+        1,
+        height,
+        parent.hash(),
+        Rank.ZERO,
+        Digest.ZERO,
+        Digest.ZERO,
+        Digest.ZERO,
+        resultCount,
+        Digest.ZERO,
+        height * resultCount,
+        0,
+        RuleVersion.CURRENT.getHeaderFlags(),
+        0,
+        Horizon.ZERO);
   }
 
   private static Member createMember(int bank) {

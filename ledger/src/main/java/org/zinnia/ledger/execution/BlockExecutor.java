@@ -4,6 +4,7 @@ import java.util.List;
 import org.jspecify.annotations.Nullable;
 import org.zinnia.ledger.api.LimitFinality;
 import org.zinnia.ledger.api.RuleVersion;
+import org.zinnia.ledger.payments.PaymentVerdicts;
 import org.zinnia.ledger.payments.RecentKeys;
 import org.zinnia.ledger.signature.SignatureVerdicts;
 import org.zinnia.ledger.state.AccountTable;
@@ -75,7 +76,8 @@ public final class BlockExecutor {
     return count;
   }
 
-  public byte[] executeEntries(List<Batch> batches, EntryRule rule) {
+  /** {@code verdicts} only tell which entries need no prefetch. */
+  public byte[] executeEntries(List<Batch> batches, PaymentVerdicts verdicts, EntryRule rule) {
     byte[] outcomes = new byte[countEntries(batches)];
     int position = 0;
     int resultCount = 0;
@@ -83,7 +85,10 @@ public final class BlockExecutor {
       int entryCount = batch.getEntryCount();
       for (int start = 0; start < entryCount; start += PREFETCH_ENTRY_COUNT) {
         int end = Math.min(entryCount, start + PREFETCH_ENTRY_COUNT);
-        int firstNewIndex = recentKeys.skipRepeatedIds(batch, start, end);
+        int firstNewIndex =
+            Math.max(
+                recentKeys.skipRepeatedIds(batch, start, end),
+                start + verdicts.skipUsedIds(position) - position);
         if (firstNewIndex < end) {
           accounts.prefetchAccounts(batch, firstNewIndex, end);
           recentKeys.prefetchKeys(batch, firstNewIndex, end);

@@ -36,6 +36,7 @@ public final class PaymentExecutor {
     byte[] outcomes =
         executor.executeEntries(
             batches,
+            verdicts.payments(),
             (batch, index, position) ->
                 isUpgradeBlock
                     ? Outcome.SKIPPED_DEFERRED

@@ -31,7 +31,9 @@ public final class LegacyExecutor {
   public byte[] executeBlock(List<Batch> batches, int epoch, BlockVerdicts verdicts) {
     Arrays.fill(claimCountsByBank, 0);
     return executor.executeEntries(
-        batches, (batch, index, position) -> executeEntry(batch, index, position, epoch, verdicts));
+        batches,
+        verdicts.payments(),
+        (batch, index, position) -> executeEntry(batch, index, position, epoch, verdicts));
   }
 
   /** Returns whether the entry is a claim with its gateway's next claim number. */

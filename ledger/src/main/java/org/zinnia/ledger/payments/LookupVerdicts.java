@@ -9,6 +9,7 @@ import org.zinnia.protocol.entry.Batch;
 final class LookupVerdicts implements PaymentVerdicts {
   private final List<Batch> batches;
   private final List<@Nullable BatchLookup> lookups;
+  private final WinnerHits winnerHits;
   private final RecentKeys recentKeys;
   private final long forgottenHeight;
   private int nextBatchIndex;
@@ -24,10 +25,12 @@ final class LookupVerdicts implements PaymentVerdicts {
   LookupVerdicts(
       List<Batch> batches,
       List<@Nullable BatchLookup> lookups,
+      WinnerHits winnerHits,
       RecentKeys recentKeys,
       long forgottenHeight) {
     this.batches = batches;
     this.lookups = lookups;
+    this.winnerHits = winnerHits;
     this.recentKeys = recentKeys;
     this.forgottenHeight = forgottenHeight;
   }
@@ -36,6 +39,7 @@ final class LookupVerdicts implements PaymentVerdicts {
   public boolean isIdUsed(Batch batch, int index, int position) {
     selectBatch(position);
     return (lookup != null && lookup.idHeights()[index] > forgottenHeight)
+        || winnerHits.isIdUsed(position)
         || recentKeys.hasIdAbove(batch, index, coveredHeight);
   }
 
@@ -43,14 +47,23 @@ final class LookupVerdicts implements PaymentVerdicts {
   public boolean isReferencePaid(Batch batch, int index, int position) {
     selectBatch(position);
     return (lookup != null && lookup.referenceHeights()[index] > forgottenHeight)
+        || winnerHits.isReferencePaid(position)
         || recentKeys.hasReferenceAbove(batch, index, coveredHeight);
+  }
+
+  @Override
+  public int skipUsedIds(int position) {
+    return winnerHits.skipUsedIds(position);
   }
 
   private void selectBatch(int position) {
     while (position >= endPosition) {
       lookup = lookups.get(nextBatchIndex);
       endPosition += batches.get(nextBatchIndex++).getEntryCount();
-      coveredHeight = Math.max(forgottenHeight, lookup == null ? 0 : lookup.coveredHeight());
+      coveredHeight =
+          Math.max(
+              Math.max(forgottenHeight, winnerHits.getWinnerHeight()),
+              lookup == null ? 0 : lookup.coveredHeight());
     }
   }
 }

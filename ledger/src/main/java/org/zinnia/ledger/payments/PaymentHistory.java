@@ -2,6 +2,7 @@ package org.zinnia.ledger.payments;
 
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.Function;
 import java.util.function.Supplier;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
@@ -25,6 +26,11 @@ public final class PaymentHistory {
   private long indexedHeight;
 
   private boolean retainsUnindexedKeys;
+
+  /** The table as of {@link #winnerHeight}, during a replay that was prepared ahead. */
+  private @Nullable RecentKeys winnerKeys;
+
+  private long winnerHeight;
 
   /** Starts after the block at {@code height}, without an index. */
   public PaymentHistory(KeyTableLimits limits, long height) {
@@ -70,6 +76,28 @@ public final class PaymentHistory {
     }
   }
 
+  /** The replay above {@code height} puts its keys into {@code reservation}. */
+  public void beginReplay(long height, @Nullable KeyReservation reservation) {
+    winnerKeys = recentKeys.createCopy();
+    winnerHeight = height;
+    recentKeys.setReservation(reservation);
+  }
+
+  public void endReplay() {
+    winnerKeys = null;
+    recentKeys.endReservation();
+  }
+
+  /** Returns a search of the winner's keys for the batches of one replay block, for any thread. */
+  public Function<List<Batch>, WinnerHits> prepareWinnerSearch(long forgottenHeight) {
+    RecentKeys table = winnerKeys == null ? null : winnerKeys.createCopy();
+    long height = winnerHeight;
+    return batches ->
+        table == null
+            ? WinnerHits.NONE
+            : WinnerHits.search(table, batches, forgottenHeight, height);
+  }
+
   /** Takes note that the blocks above {@code height} have been undone. */
   public void removeKeysAbove(long height) {
     recentKeys.removeKeysAbove(height);
@@ -109,7 +137,10 @@ public final class PaymentHistory {
    * usable, and throws {@link IndexUnavailableException} if that does not help.
    */
   public PaymentVerdicts createVerdicts(
-      List<Batch> batches, List<@Nullable BatchLookup> lookups, long forgottenHeight) {
+      List<Batch> batches,
+      List<@Nullable BatchLookup> lookups,
+      WinnerHits winnerHits,
+      long forgottenHeight) {
     if (lookups.size() != batches.size()) {
       throw new IllegalArgumentException(
           lookups.size() + " lookups for " + batches.size() + " batches");
@@ -119,7 +150,7 @@ public final class PaymentHistory {
       usableLookups.add(
           selectLookup(batches.get(batchIndex), lookups.get(batchIndex), forgottenHeight));
     }
-    return new LookupVerdicts(batches, usableLookups, recentKeys, forgottenHeight);
+    return new LookupVerdicts(batches, usableLookups, winnerHits, recentKeys, forgottenHeight);
   }
 
   private @Nullable BatchLookup selectLookup(

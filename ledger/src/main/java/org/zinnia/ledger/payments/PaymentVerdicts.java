@@ -28,4 +28,9 @@ public interface PaymentVerdicts {
       }
     };
   }
+
+  /** Returns the first position from {@code position} on whose id is not known to be used yet. */
+  default int skipUsedIds(int position) {
+    return position;
+  }
 }

@@ -3,10 +3,12 @@ package org.zinnia.ledger.replay;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 import org.zinnia.ledger.api.LedgerLimits;
 import org.zinnia.ledger.execution.BlockExecutor;
 import org.zinnia.ledger.execution.BlockVerdicts;
+import org.zinnia.ledger.payments.WinnerHits;
 import org.zinnia.protocol.block.FullBlock;
 import org.zinnia.protocol.crypto.PublicKey;
 import org.zinnia.protocol.entry.Batch;
@@ -44,6 +46,8 @@ public abstract class Replay {
   private final List<LongArrayList> deferredByPass = new ArrayList<>();
 
   private final DeferredEntryCache deferredEntries = new DeferredEntryCache();
+
+  private @Nullable PendingReplayBlock pendingBlock;
 
   protected Replay(ReplayIndex index, BlockExecutor executor) {
     blocks = index.getBlocks();
@@ -124,16 +128,46 @@ public abstract class Replay {
   ReplayBlock createNextBlock(int epoch) {
     indexBlocks(Long.MAX_VALUE);
     Cursor cursor = cursors.getLast();
+    PendingReplayBlock pending = pendingBlock;
+    pendingBlock = null;
+    if (pending != null && cursor.pass == 0 && pending.getOffset() == cursor.offset) {
+      return pending.getBlock();
+    }
     return cursor.pass == 0
         ? ReplayBlock.createForFirstPass(epoch, this, cursor.offset)
         : ReplayBlock.createForRetryPass(
             epoch, this, deferredByPass.get(cursor.pass - 1), deferredEntries, (int) cursor.offset);
   }
 
+  /**
+   * Returns a task for any thread, which collects the block after {@code next}. It does nothing if
+   * those entries depend on outcomes, as they do in a retry pass and before version 4.
+   */
+  Runnable prepareReadAhead(int epoch, ReplayBlock next, Function<List<Batch>, WinnerHits> search) {
+    if (!isFirstPass() || next.isEndOfPass() || blocks.getRules().isLegacy()) {
+      return () -> {};
+    }
+    pendingBlock =
+        new PendingReplayBlock(
+            next.getNextOffset(),
+            () -> {
+              ReplayBlock block = ReplayBlock.createForFirstPass(epoch, this, next.getNextOffset());
+              block.setWinnerHits(search.apply(block.getBatches()));
+              return block;
+            });
+    return pendingBlock::collectAhead;
+  }
+
+  /** A pending block has the epoch in which it was prepared. */
+  void discardPendingBlock() {
+    pendingBlock = null;
+  }
+
   protected byte[] executeBlock(ReplayBlock block, BlockVerdicts verdicts) {
     byte[] outcomes =
         executor.executeEntries(
             block.getBatches(),
+            verdicts.payments(),
             (batch, index, position) -> {
               Outcome outcome = replayEntry(block, batch, index, position, verdicts);
               if (outcome == Outcome.SKIPPED_DEFERRED) {

@@ -7,6 +7,7 @@ import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 import org.zinnia.ledger.api.BatchLookup;
 import org.zinnia.ledger.api.LedgerLimits;
+import org.zinnia.ledger.payments.WinnerHits;
 import org.zinnia.protocol.block.FullBlock;
 import org.zinnia.protocol.crypto.PublicKey;
 import org.zinnia.protocol.entry.Batch;
@@ -22,6 +23,7 @@ public final class ReplayBlock {
   private final LongArrayList addresses = new LongArrayList();
   private final List<Outcome> originalOutcomes = new ArrayList<>();
   private List<Batch> batches = List.of();
+  private WinnerHits winnerHits = WinnerHits.NONE;
   private int scannedCount;
 
   /** Where the pass continues: an address in the first pass, a list index in a retry pass. */
@@ -100,6 +102,14 @@ public final class ReplayBlock {
       position += batch.getEntryCount();
     }
     return lookups;
+  }
+
+  public WinnerHits getWinnerHits() {
+    return winnerHits;
+  }
+
+  void setWinnerHits(WinnerHits hits) {
+    winnerHits = hits;
   }
 
   long getNextOffset() {

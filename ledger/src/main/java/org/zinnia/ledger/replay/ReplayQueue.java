@@ -4,13 +4,16 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 import org.zinnia.ledger.api.ReplayPlan;
 import org.zinnia.ledger.api.RuleVersion;
 import org.zinnia.ledger.execution.BlockContext;
 import org.zinnia.ledger.execution.BlockExecutor;
 import org.zinnia.ledger.execution.BlockVerdicts;
+import org.zinnia.ledger.payments.WinnerHits;
 import org.zinnia.ledger.state.LedgerState;
+import org.zinnia.protocol.entry.Batch;
 
 /**
  * The replays of successive decisions. Each one finishes, retry passes included, before the next
@@ -46,6 +49,7 @@ public final class ReplayQueue {
   public void beginEpoch(ReplayIndex index) {
     RuleVersion rules = index.getBlocks().getPlan().rules();
     replays.removeIf(Replay::isFinished);
+    replays.forEach(Replay::discardPendingBlock);
     approvalExpiringReplays.keySet().retainAll(replays);
     executedBlocks.clear();
     nextBlock = null;
@@ -90,6 +94,10 @@ public final class ReplayQueue {
       nextBlock = getCurrentReplay().createNextBlock(epoch);
     }
     return nextBlock;
+  }
+
+  public Runnable prepareReadAhead(int epoch, Function<List<Batch>, WinnerHits> search) {
+    return getCurrentReplay().prepareReadAhead(epoch, getNextBlock(epoch), search);
   }
 
   public byte[] executeBlock(ReplayBlock block, BlockVerdicts verdicts) {

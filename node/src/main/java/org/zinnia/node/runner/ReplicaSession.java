@@ -189,7 +189,14 @@ final class ReplicaSession implements Environment {
 
   @Override
   public void shareWork(Runnable work) {
-    threads.hashThreads().shareWork(work);
+    threads
+        .hashThreads()
+        .shareWork(
+            () -> {
+              // The core can wait for this work.
+              ArchiveWaits.forbidWaits();
+              work.run();
+            });
   }
 
   @Override
