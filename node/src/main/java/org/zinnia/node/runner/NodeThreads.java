@@ -4,6 +4,8 @@ import io.netty.channel.EventLoop;
 import io.netty.channel.EventLoopGroup;
 import io.netty.util.concurrent.DefaultThreadFactory;
 import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.concurrent.Executor;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
@@ -56,27 +58,43 @@ public record NodeThreads(
         workerCount == 0
             ? NettyTransport.createPollingLoops("zinnia-core", 1, POLL_INTERVAL)
             : NettyTransport.createEventLoops("zinnia-core", 1);
-    return new NodeThreads(
-        coreGroup.next(),
-        workerCount == 0
-            ? coreGroup
-            : NettyTransport.createPollingLoops(
-                "zinnia-peer", Math.ceilDiv(workerCount, WORKERS_PER_SOCKET_LOOP), POLL_INTERVAL),
-        // A scheduled task waits for the next poll, where an executed one would starve the sockets.
-        workerCount == 0
-            ? task -> coreGroup.schedule(task, 0, TimeUnit.NANOSECONDS)
-            : Executors.newFixedThreadPool(
-                workerCount, new DefaultThreadFactory("zinnia-worker", true)),
-        Math.max(1, SIGNATURE_TASKS_PER_WORKER * workerCount),
-        new HelperThreads("zinnia-hash", Math.min(workerCount, HASH_THREAD_COUNT)),
-        Executors.newSingleThreadExecutor(
-            new DefaultThreadFactory("zinnia-sync", true, Thread.MAX_PRIORITY)),
-        Executors.newFixedThreadPool(
-            2 + workerCount / 2,
-            new DefaultThreadFactory("zinnia-background", true, Thread.MIN_PRIORITY)),
-        Executors.newFixedThreadPool(2, new DefaultThreadFactory("zinnia-recovery", true)),
-        new PeerReadExecutor(),
-        Executors.newScheduledThreadPool(3, new DefaultThreadFactory("zinnia-maintenance", true)));
+    NodeThreads threads =
+        new NodeThreads(
+            coreGroup.next(),
+            workerCount == 0
+                ? coreGroup
+                : NettyTransport.createPollingLoops(
+                    "zinnia-peer",
+                    Math.ceilDiv(workerCount, WORKERS_PER_SOCKET_LOOP),
+                    POLL_INTERVAL),
+            // A scheduled task waits for the next poll, where an executed one would starve the
+            // sockets.
+            workerCount == 0
+                ? task -> coreGroup.schedule(task, 0, TimeUnit.NANOSECONDS)
+                : Executors.newFixedThreadPool(
+                    workerCount, ThreadScheduling.createLowPriorityFactory("zinnia-worker")),
+            Math.max(1, SIGNATURE_TASKS_PER_WORKER * workerCount),
+            new HelperThreads("zinnia-hash", Math.min(workerCount, HASH_THREAD_COUNT)),
+            Executors.newSingleThreadExecutor(
+                new DefaultThreadFactory("zinnia-sync", true, Thread.MAX_PRIORITY)),
+            Executors.newFixedThreadPool(
+                2 + workerCount / 2,
+                new DefaultThreadFactory("zinnia-background", true, Thread.MIN_PRIORITY)),
+            Executors.newFixedThreadPool(2, new DefaultThreadFactory("zinnia-recovery", true)),
+            new PeerReadExecutor(),
+            Executors.newScheduledThreadPool(
+                3, new DefaultThreadFactory("zinnia-maintenance", true)));
+    if (workerCount > 0) {
+      threads.maintenanceExecutor.execute(threads::shortenSlices);
+    }
+    return threads;
+  }
+
+  /** Each vote passes through these threads, which would otherwise wait behind the workers. */
+  private void shortenSlices() {
+    List<Executor> executors = new ArrayList<>(List.of(coreLoop, syncExecutor));
+    ioGroup.forEach(executors::add);
+    ThreadScheduling.shortenSlices(executors);
   }
 
   /** Returns false if the node has stopped. */
