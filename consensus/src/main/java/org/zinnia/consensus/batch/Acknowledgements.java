@@ -2,12 +2,12 @@ package org.zinnia.consensus.batch;
 
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.Collection;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
-import java.util.Set;
-import java.util.function.BiConsumer;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import org.zinnia.consensus.context.ReplicaContext;
 import org.zinnia.protocol.committee.BankSet;
@@ -22,7 +22,7 @@ final class Acknowledgements {
   /** A seat's oldest acknowledgement is forgotten beyond this. */
   private static final int COUNT_PER_SEAT = 32_768;
 
-  /** The acknowledgements of one batch. Only the enclosing class changes them. */
+  /** The acknowledgements of one batch. Other classes change only {@link #pooled}. */
   static final class Tally {
     BankSet holders = BankSet.EMPTY;
     long dueMillis = NOT_DUE;
@@ -33,7 +33,11 @@ final class Acknowledgements {
     /** Since when a quorum has had the batch from its origin, or the end of the grace period. */
     long owedMillis = NOT_DUE;
 
-    private final Digest digest;
+    final Digest digest;
+
+    /** The pool's cache of its batch with this digest, or null. */
+    @Nullable PooledBatch pooled;
+
     private final List<Promise> promises = new ArrayList<>();
 
     /** No promise expires before this time. */
@@ -96,12 +100,12 @@ final class Acknowledgements {
   private static final Tally EMPTY_TALLY = new Tally(Digest.ZERO);
 
   private final ReplicaContext context;
-  private final BiConsumer<Digest, Tally> onChanged;
+  private final Consumer<Tally> onChanged;
   private final Map<Digest, Tally> tallies = new LinkedHashMap<>();
   private final SeatPromises[] seats = new SeatPromises[Ids.MAXIMUM_BANK_COUNT];
 
-  /** {@code onChanged} sees each digest whose holders have changed. */
-  Acknowledgements(ReplicaContext context, BiConsumer<Digest, Tally> onChanged) {
+  /** {@code onChanged} sees each tally whose holders have changed. */
+  Acknowledgements(ReplicaContext context, Consumer<Tally> onChanged) {
     this.context = context;
     this.onChanged = onChanged;
     Arrays.setAll(seats, _ -> new SeatPromises());
@@ -116,16 +120,27 @@ final class Acknowledgements {
   }
 
   boolean hasCorrectHolder(Digest digest) {
-    return getHolders(digest).size() > Thresholds.getFaultBound(context.getCommittee().getSize());
+    return hasCorrectHolder(getTally(digest));
   }
 
-  Set<Digest> getDigests() {
-    return tallies.keySet();
+  boolean hasCorrectHolder(Tally tally) {
+    return tally.holders.size() > Thresholds.getFaultBound(context.getCommittee().getSize());
   }
 
-  /** Runs for each seat and batch, so it makes one lookup. */
-  void addHolder(Digest digest, int bank, long expiryMillis, boolean isFromOrigin) {
-    Tally tally = tallies.computeIfAbsent(digest, Tally::new);
+  Collection<Tally> getTallies() {
+    return tallies.values();
+  }
+
+  @Nullable Tally findTally(Digest digest) {
+    return tallies.get(digest);
+  }
+
+  /** The caller must add a holder to the result. */
+  Tally openTally(Digest digest) {
+    return tallies.computeIfAbsent(digest, Tally::new);
+  }
+
+  void addHolder(Tally tally, int bank, long expiryMillis, boolean isFromOrigin) {
     Promise promise =
         tally.holders.contains(bank) ? tally.findPromise(bank) : new Promise(tally, bank);
     promise.expiryMillis = expiryMillis;
@@ -181,22 +196,21 @@ final class Acknowledgements {
   }
 
   private void updateTally(Tally tally) {
-    tally.dueMillis = computeQuorumMillis(tally.holders, tally.dueMillis);
-    long graceEndMillis =
-        tally.dueMillis == NOT_DUE
-            ? NOT_DUE
-            : tally.dueMillis + context.getTimeouts().getRelayGraceMillis();
-    tally.owedMillis =
-        Math.min(graceEndMillis, computeQuorumMillis(tally.recipients, tally.owedMillis));
+    int quorum = context.getCommittee().getQuorum();
+    if (tally.holders.size() < quorum) {
+      tally.dueMillis = NOT_DUE;
+      tally.owedMillis = NOT_DUE;
+    } else {
+      long nowMillis = context.getTimeMillis();
+      tally.dueMillis = Math.min(tally.dueMillis, nowMillis);
+      tally.owedMillis =
+          Math.min(
+              tally.dueMillis + context.getTimeouts().getRelayGraceMillis(),
+              tally.recipients.size() < quorum ? NOT_DUE : Math.min(tally.owedMillis, nowMillis));
+    }
     if (tally.holders.isEmpty()) {
       tallies.remove(tally.digest);
     }
-    onChanged.accept(tally.digest, tally);
-  }
-
-  private long computeQuorumMillis(BankSet seats, long previousMillis) {
-    return seats.size() < context.getCommittee().getQuorum()
-        ? NOT_DUE
-        : Math.min(previousMillis, context.getTimeMillis());
+    onChanged.accept(tally);
   }
 }

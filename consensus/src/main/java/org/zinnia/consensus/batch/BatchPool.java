@@ -193,9 +193,7 @@ public final class BatchPool {
 
   /** Returns whether to fetch a batch because of its acknowledgements. */
   boolean isNeeded(Digest digest) {
-    boolean wasDropped =
-        acknowledgements.getHolders(digest).contains(context.getPeers().getOwnBank());
-    return !batches.containsKey(digest) && isEligible(digest) && (!wasDropped || isDue(digest));
+    return isNeeded(acknowledgements.getTally(digest));
   }
 
   /**
@@ -244,14 +242,20 @@ public final class BatchPool {
    * An acknowledgement that arrives after the commit is ignored. That ends well before a correct
    * replica accepts the batch again, so a leader never ignores a batch that is due elsewhere.
    */
-  void addAcknowledgement(int bank, Heartbeat.Acknowledgement acknowledgement) {
-    Digest digest = acknowledgement.digest();
-    if (!committed.isInLatestBlocks(digest, CommittedBatches.ANCESTOR_COUNT / 2)) {
-      acknowledgements.addHolder(
-          digest,
-          bank,
-          context.getTimeMillis() + acknowledgement.remainingMillis(),
-          acknowledgement.isFromOrigin());
+  void addAcknowledgements(int bank, List<Heartbeat.Acknowledgement> received) {
+    long nowMillis = context.getTimeMillis();
+    for (Heartbeat.Acknowledgement acknowledgement : received) {
+      Digest digest = acknowledgement.digest();
+      // This runs for each seat and batch. A commit removes the tally, so one lookup is usual.
+      Acknowledgements.Tally tally = acknowledgements.findTally(digest);
+      if (tally != null
+          || !committed.isInLatestBlocks(digest, CommittedBatches.ANCESTOR_COUNT / 2)) {
+        acknowledgements.addHolder(
+            tally == null ? acknowledgements.openTally(digest) : tally,
+            bank,
+            nowMillis + acknowledgement.remainingMillis(),
+            acknowledgement.isFromOrigin());
+      }
     }
   }
 
@@ -282,7 +286,9 @@ public final class BatchPool {
         .forEach(this::removeBatch);
     acknowledgements.removeExpired();
     window.finishLostBatches();
-    acknowledgements.getDigests().stream().filter(this::isNeeded).forEach(onMissing);
+    acknowledgements.getTallies().stream()
+        .filter(this::isNeeded)
+        .forEach(tally -> onMissing.accept(tally.digest));
   }
 
   @Nullable PooledBatch findUncommittedBatch(Digest digest) {
@@ -358,9 +364,17 @@ public final class BatchPool {
   }
 
   /** A batch that no block may repeat yet must not become due, or every leader would fail. */
-  private boolean isEligible(Digest digest) {
-    return acknowledgements.hasCorrectHolder(digest)
-        && !committed.isInLatestBlocks(digest, CommittedBatches.ANCESTOR_COUNT);
+  private boolean isEligible(Acknowledgements.Tally tally) {
+    return acknowledgements.hasCorrectHolder(tally)
+        && !committed.isInLatestBlocks(tally.digest, CommittedBatches.ANCESTOR_COUNT);
+  }
+
+  private boolean isNeeded(Acknowledgements.Tally tally) {
+    if (tally.pooled != null || !isEligible(tally) || batches.containsKey(tally.digest)) {
+      return false;
+    }
+    boolean wasDropped = tally.holders.contains(context.getPeers().getOwnBank());
+    return !wasDropped || tally.dueMillis != Acknowledgements.NOT_DUE;
   }
 
   private PooledBatch createPooledBatch(Batch batch) {
@@ -372,12 +386,19 @@ public final class BatchPool {
     pooled.account = account;
     pooled.isChecked = batch.getSignatureChecks() != null && getLedger().isLookupUsable(null);
     batches.put(batch.getDigest(), pooled);
-    onHoldersChanged(batch.getDigest(), acknowledgements.getTally(batch.getDigest()));
+    Acknowledgements.Tally tally = acknowledgements.findTally(batch.getDigest());
+    if (tally != null) {
+      onHoldersChanged(tally);
+    }
     return pooled;
   }
 
   private void removeBatch(PooledBatch pooled) {
     batches.remove(pooled.getDigest());
+    Acknowledgements.Tally tally = acknowledgements.findTally(pooled.getDigest());
+    if (tally != null) {
+      tally.pooled = null;
+    }
     getQueue(pooled).removeBatch(pooled);
     quotas.releaseCharge(pooled);
     if (pooled.isAuthentic) {
@@ -397,13 +418,16 @@ public final class BatchPool {
   }
 
   /** Runs for each seat and batch, so it avoids lookups. */
-  private void onHoldersChanged(Digest digest, Acknowledgements.Tally tally) {
-    PooledBatch pooled = batches.get(digest);
+  private void onHoldersChanged(Acknowledgements.Tally tally) {
+    PooledBatch pooled = tally.pooled == null ? batches.get(tally.digest) : tally.pooled;
     if (pooled == null) {
-      if (isNeeded(digest)) {
-        onMissing.accept(digest);
+      if (isNeeded(tally)) {
+        onMissing.accept(tally.digest);
       }
       return;
+    }
+    if (tally.pooled == null) {
+      tally.pooled = pooled;
     }
     pooled.holders = tally.holders;
     if (tally.dueMillis != pooled.dueMillis || tally.owedMillis != pooled.owedMillis) {
@@ -413,9 +437,9 @@ public final class BatchPool {
             pooled.dueMillis = tally.dueMillis;
             pooled.owedMillis = tally.owedMillis;
           });
-      window.finishBatch(digest);
+      window.finishBatch(tally.digest);
     }
-    if (!(pooled.isAuthentic && pooled.isChecked) && isEligible(digest)) {
+    if (!(pooled.isAuthentic && pooled.isChecked) && isEligible(tally)) {
       acknowledgeBatch(pooled);
     }
   }
@@ -462,7 +486,10 @@ public final class BatchPool {
     if (ownBank >= 0) {
       unannouncedBatches.add(pooled);
       acknowledgements.addHolder(
-          pooled.getDigest(), ownBank, pooled.expiryMillis, pooled.isFromOrigin);
+          acknowledgements.openTally(pooled.getDigest()),
+          ownBank,
+          pooled.expiryMillis,
+          pooled.isFromOrigin);
     }
   }
 

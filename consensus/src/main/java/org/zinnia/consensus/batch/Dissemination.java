@@ -126,7 +126,7 @@ public final class Dissemination {
   /** Takes the acknowledgements of a heartbeat of the current epoch. */
   public void onAcknowledgements(Peer peer, List<Heartbeat.Acknowledgement> acknowledgements) {
     if (peer.getBank() >= 0) {
-      acknowledgements.forEach(received -> pool.addAcknowledgement(peer.getBank(), received));
+      pool.addAcknowledgements(peer.getBank(), acknowledgements);
     }
   }
 

@@ -35,6 +35,10 @@ final class OriginQueue {
       new TreeSet<>(
           Comparator.<PooledBatch>comparingLong(pooled -> pooled.owedMillis)
               .thenComparing(BY_ARRIVAL));
+
+  /** The earliest time in {@link #owed}, which the pacemaker reads after every event. */
+  private long firstOwedMillis = Acknowledgements.NOT_DUE;
+
   private final ArrayDeque<Commit> recentCommits = new ArrayDeque<>();
   private int recentWeight;
   private long shareStartMillis = Long.MIN_VALUE;
@@ -47,6 +51,7 @@ final class OriginQueue {
   void addBatch(PooledBatch pooled) {
     if (pooled.isOwed()) {
       owed.add(pooled);
+      firstOwedMillis = Math.min(firstOwedMillis, pooled.owedMillis);
     }
     if (pooled.isOrdered && !pooled.isDue() && orderedNotDue.add(pooled)) {
       orderedNotDueCost += pooled.cost;
@@ -61,12 +66,15 @@ final class OriginQueue {
   }
 
   void removeBatch(PooledBatch pooled) {
-    if (orderedNotDue.remove(pooled)) {
+    if (pooled.isOrdered && !pooled.isDue() && orderedNotDue.remove(pooled)) {
       orderedNotDueCost -= pooled.cost;
     }
-    owed.remove(pooled);
-    unordered.remove(pooled);
-    unorderedDue.remove(pooled);
+    if (pooled.isOwed() && owed.remove(pooled) && pooled.owedMillis == firstOwedMillis) {
+      firstOwedMillis = owed.isEmpty() ? Acknowledgements.NOT_DUE : owed.first().owedMillis;
+    }
+    if (!pooled.isOrdered && unordered.remove(pooled)) {
+      unorderedDue.remove(pooled);
+    }
   }
 
   int getOrderedNotDueCost() {
@@ -121,8 +129,6 @@ final class OriginQueue {
    * later, so that an origin's own backlog does not count against the leader.
    */
   long getWaitStartMillis() {
-    return owed.isEmpty()
-        ? Acknowledgements.NOT_DUE
-        : Math.max(owed.first().owedMillis, shareStartMillis);
+    return Math.max(firstOwedMillis, shareStartMillis);
   }
 }

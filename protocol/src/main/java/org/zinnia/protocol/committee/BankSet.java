@@ -92,7 +92,11 @@ public record BankSet(long low, long high) implements Encodable {
   }
 
   public BankSet filter(IntPredicate predicate) {
-    return of(Arrays.stream(toArray()).filter(predicate).toArray());
+    BankSet result = EMPTY;
+    for (int bank : toArray()) {
+      result = predicate.test(bank) ? result.add(bank) : result;
+    }
+    return result;
   }
 
   @Override

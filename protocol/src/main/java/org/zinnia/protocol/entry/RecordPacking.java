@@ -65,16 +65,20 @@ record RecordPacking(int recordLength, int recordCount, long mask) {
     }
     byte[] records = new byte[recordCount * recordLength];
     int width = Long.bitCount(mask);
+    long expectedMask = requiredMask;
     for (Word word : listWords()) {
       long sharedBits = (long) WORD_VIEW.get(template, word.recordOffset);
       int packedOffset = position + word.packedOffset;
+      long first = (long) WORD_VIEW.get(source, packedOffset);
+      long differences = 0;
       for (int start = word.recordOffset; start < records.length; start += recordLength) {
         long packed = (long) WORD_VIEW.get(source, packedOffset);
         WORD_VIEW.set(records, start, sharedBits | Long.expand(packed, word.bitMask));
+        differences |= packed ^ first;
         packedOffset += width;
       }
+      expectedMask |= findNonzeroBytes(Long.expand(differences, word.bitMask)) << word.recordOffset;
     }
-    long expectedMask = select(records, recordLength, requiredMask).mask;
     InvalidDataException.require(
         mask == expectedMask, "mask=%x is not canonical, expected %x", mask, expectedMask);
     return records;
@@ -104,9 +108,13 @@ record RecordPacking(int recordLength, int recordCount, long mask) {
     for (int offset = wordOffset; offset < records.length; offset += recordLength) {
       differences |= (long) WORD_VIEW.get(records, offset) ^ first;
     }
+    return findNonzeroBytes(differences);
+  }
+
+  private static long findNonzeroBytes(long word) {
     long mask = 0;
     for (int index = 0; index < Long.BYTES; index++) {
-      mask |= (differences >>> (Byte.SIZE * index) & 0xff) == 0 ? 0 : 1L << index;
+      mask |= (word >>> (Byte.SIZE * index) & 0xff) == 0 ? 0 : 1L << index;
     }
     return mask;
   }

@@ -7,6 +7,7 @@ import java.security.MessageDigest;
 import java.security.NoSuchAlgorithmException;
 import java.util.Arrays;
 import java.util.HexFormat;
+import org.jspecify.annotations.Nullable;
 import org.zinnia.protocol.codec.ByteReader;
 import org.zinnia.protocol.codec.ByteWriter;
 import org.zinnia.protocol.codec.Encodable;
@@ -67,6 +68,22 @@ public record Digest(long word0, long word1, long word2, long word3)
 
   public String toHex() {
     return HexFormat.of().formatHex(encode());
+  }
+
+  /** The generated method is a chain of method handles, which exceeds the node's inlining depth. */
+  @Override
+  public boolean equals(@Nullable Object object) {
+    return object instanceof Digest other
+        && word0 == other.word0
+        && word1 == other.word1
+        && word2 == other.word2
+        && word3 == other.word3;
+  }
+
+  @Override
+  public int hashCode() {
+    int hash = 31 * Long.hashCode(word0) + Long.hashCode(word1);
+    return 31 * (31 * hash + Long.hashCode(word2)) + Long.hashCode(word3);
   }
 
   @Override
