@@ -9,9 +9,11 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.extension.RegisterExtension;
 import org.zinnia.client.grpc.Wire;
+import org.zinnia.protocol.codec.ByteReader;
 import org.zinnia.protocol.entry.Disposition;
 import org.zinnia.protocol.entry.EntryContent;
 import org.zinnia.protocol.entry.Outcome;
+import org.zinnia.protocol.receipt.Receipt;
 import org.zinnia.protocol.receipt.ReversalProof;
 
 /** How a client gets the receipts of payments that have executed already. */
@@ -94,6 +96,22 @@ class SuccessorLookupTest {
       assertThat(process.awaitSaved(submission).getOutcome())
           .isEqualTo(SubmissionResult.Kind.APPLIED);
       assertThat(cluster.chain.listExecutions()).hasSize(1);
+    }
+  }
+
+  @Test
+  void acceptsARejectionOfALaterRelease() {
+    try (var process = new SimulatedProcess(cluster)) {
+      cluster.chain.appendBlock(
+          MockChain.createContent("order", createTransfer(1)), Outcome.REJECTED_RESERVED_31);
+
+      var result = process.awaitFinal(process.openClient().submit("order", createTransfer(1)));
+
+      assertThat(result.getOutcome()).isEqualTo(SubmissionResult.Kind.REJECTED);
+      assertThat(result.getReason()).isEqualTo("RESERVED_31");
+      assertThat(ByteReader.decode(result.receipt().encode(), Receipt::read))
+          .isEqualTo(result.receipt());
+      assertThat(Outcome.isValidCode(Outcome.REJECTED_RESERVED_27.getCode())).isFalse();
     }
   }
 

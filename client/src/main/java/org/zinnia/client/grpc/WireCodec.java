@@ -247,9 +247,7 @@ public final class WireCodec {
       case OUTCOME_APPLIED -> Outcome.APPLIED;
       case OUTCOME_CANCELLED -> Outcome.CANCELLED;
       default -> {
-        if (reason != (byte) reason
-            || !Outcome.isValidCode((byte) reason)
-            || !Outcome.fromCode((byte) reason).isRejected()) {
+        if (!Outcome.isRejectionCode(reason)) {
           throw new InvalidDataException("a receipt cannot have rejection reason " + reason);
         }
         yield Outcome.fromCode((byte) reason);

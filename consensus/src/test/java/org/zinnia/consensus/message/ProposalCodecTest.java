@@ -34,7 +34,8 @@ class ProposalCodecTest {
     byte[] outcomes = new byte[EntryPayload.MAXIMUM_ENTRY_COUNT];
     for (int start = 0, end; start < outcomes.length; start = end) {
       end = Math.min(outcomes.length, start + 1 + random.nextInt(maximumRunLength));
-      Arrays.fill(outcomes, start, end, (byte) random.nextInt(Outcome.values().length));
+      Arrays.fill(
+          outcomes, start, end, (byte) random.nextInt(Outcome.REJECTED_RESERVED_27.getCode()));
     }
     Block block = createBlock(outcomes);
 

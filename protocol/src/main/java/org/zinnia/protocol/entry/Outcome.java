@@ -46,7 +46,16 @@ public enum Outcome implements Encodable {
   /** A transfer or cancel before the bank has completed its import, or an import after that. */
   SKIPPED_WRONG_IMPORT_PHASE,
   /** Replay only: the entry was a duplicate, and its reference is no longer paid. */
-  SKIPPED_REFERENCE_UNPAID;
+  SKIPPED_REFERENCE_UNPAID,
+  /**
+   * This and the following codes are for the rejections of later releases, whose receipts a gateway
+   * of this release must accept. No block of this release has them.
+   */
+  REJECTED_RESERVED_27,
+  REJECTED_RESERVED_28,
+  REJECTED_RESERVED_29,
+  REJECTED_RESERVED_30,
+  REJECTED_RESERVED_31;
 
   private static final Outcome[] CONSTANTS = values();
 
@@ -55,8 +64,14 @@ public enum Outcome implements Encodable {
     return CONSTANTS[code];
   }
 
+  /** Returns whether a block of this release can have {@code code}. */
   public static boolean isValidCode(byte code) {
-    return code >= 0 && code < CONSTANTS.length;
+    return code >= 0 && code < REJECTED_RESERVED_27.ordinal();
+  }
+
+  /** Returns whether {@code code} is that of a rejection, of this release or a later one. */
+  public static boolean isRejectionCode(int code) {
+    return code >= 0 && code < CONSTANTS.length && CONSTANTS[code].isRejected();
   }
 
   public static Outcome read(ByteReader reader) {
@@ -73,7 +88,7 @@ public enum Outcome implements Encodable {
   }
 
   public boolean isSkipped() {
-    return ordinal() >= SKIPPED_WRONG_EPOCH.ordinal();
+    return ordinal() >= SKIPPED_WRONG_EPOCH.ordinal() && ordinal() < REJECTED_RESERVED_27.ordinal();
   }
 
   public boolean isRejected() {
