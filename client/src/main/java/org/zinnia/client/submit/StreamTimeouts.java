@@ -28,6 +28,7 @@ final class StreamTimeouts {
   private final OutageBacklog backlog;
   private int consecutiveTimeoutCount;
   private int lookupTimeoutCount;
+  private long lastReceiptMillis;
 
   /** How long the slow ones among the recent receipts took, on any stream. */
   private long receiptMillis;
@@ -45,6 +46,7 @@ final class StreamTimeouts {
 
   /** {@code stream} has delivered receipts. An abandoned one shows that the timeout was short. */
   void recordReceipts(SubmitStream stream, long nowMillis) {
+    lastReceiptMillis = nowMillis;
     receiptMillis =
         stream.isAbandoned
             ? Math.max(receiptMillis, nowMillis - stream.lastUseMillis + stream.abandonedWaitMillis)
@@ -97,7 +99,7 @@ final class StreamTimeouts {
 
   private boolean areLookupsLate(SubmitStream stream, long nowMillis) {
     long waitMillis = outbox.getLookupWaitMillis(stream, nowMillis);
-    long silentMillis = Math.min(waitMillis, nowMillis - stream.lastReceiptMillis);
+    long silentMillis = Math.min(waitMillis, nowMillis - lastReceiptMillis);
     return Math.max(waitMillis / LOOKUP_FACTOR, silentMillis) > baseMillis << lookupTimeoutCount;
   }
 
