@@ -14,13 +14,23 @@ public record BlockTrace(long height, Map<BlockStep, Long> stepMicros, List<Samp
   public record Sample(
       int gateway, long orderNumber, int entryCount, long admissionMicros, long batchMicros) {}
 
-  /** Returns the time of {@code step}, or of the earliest later step if that came first. */
+  /** Returns the time of {@code step}, or of the next one if it was omitted. */
   public long getMicros(BlockStep step) {
     return stepMicros.entrySet().stream()
         .filter(reached -> reached.getKey().compareTo(step) >= 0)
+        .min(Map.Entry.comparingByKey())
+        .orElseThrow()
+        .getValue();
+  }
+
+  /**
+   * Returns when the replica had reached {@code step} and all earlier ones that it did not omit.
+   */
+  public long getCompletionMicros(BlockStep step) {
+    return stepMicros.entrySet().stream()
+        .filter(reached -> reached.getKey().compareTo(step) <= 0)
         .mapToLong(Map.Entry::getValue)
-        .min()
-        .orElseThrow();
+        .reduce(getMicros(step), Math::max);
   }
 
   public boolean hasStep(BlockStep step) {

@@ -56,7 +56,7 @@ final class TimeReport {
           .tracesByReplica()
           .forEach(
               (replica, trace) -> {
-                if (trace.hasStep(BlockStep.RECEIVED)) {
+                if (trace.hasStep(BlockStep.RECEIVED) && trace.hasStep(BlockStep.PREPARE_SENT)) {
                   votesByReplica.computeIfAbsent(replica, _ -> new ArrayList<>()).add(trace);
                 }
               });
@@ -68,6 +68,11 @@ final class TimeReport {
         (replica, traces) ->
             addActivities(
                 replicas.withObjectProperty(replica.toString()).putObject("voter"), traces));
+    votesByReplica.forEach(
+        (replica, traces) ->
+            replicas
+                .withObjectProperty(replica.toString())
+                .put("voted_block_count", traces.size()));
     figures.transfers().stream()
         .collect(Collectors.groupingBy(TracedTransfer::replica))
         .forEach(
@@ -141,7 +146,11 @@ final class TimeReport {
           json.putObject(activity.name),
           createHistogram(
               traces,
-              trace -> trace.getMicros(activity.end) - trace.getMicros(activity.start),
+              trace ->
+                  Math.max(
+                      0,
+                      trace.getCompletionMicros(activity.end)
+                          - trace.getCompletionMicros(activity.start)),
               _ -> 1));
     }
   }
@@ -161,7 +170,7 @@ final class TimeReport {
                   trace ->
                       Map.entry(
                           trace.getKey(),
-                          Math.max(0, trace.getValue().getMicros(step) - proposalMicros)))
+                          Math.max(0, findMicros(trace.getValue(), step) - proposalMicros)))
               .sorted(Map.Entry.comparingByValue())
               .toList();
       sortedDelays.add(delays.stream().mapToLong(Map.Entry::getValue).toArray());
@@ -183,6 +192,12 @@ final class TimeReport {
         .forEach(
             last ->
                 lastReplicas.put(last.getKey().toString(), 100 * last.getValue() / blocks.size()));
+  }
+
+  /** A replica that did not vote counts as finished once it has committed the block. */
+  private static long findMicros(BlockTrace trace, BlockStep step) {
+    return trace.getMicros(
+        step == BlockStep.PREPARE_SENT && !trace.hasStep(step) ? BlockStep.COMMITTED : step);
   }
 
   private static <T> Histogram createHistogram(
