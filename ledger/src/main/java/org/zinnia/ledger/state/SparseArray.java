@@ -8,8 +8,8 @@ import org.jspecify.annotations.Nullable;
 /**
  * A radix table over non-negative indexes, whose leaves store only their present elements. Unlike a
  * hash table it iterates in index order and has no worst case in time or memory that a bank could
- * provoke by its choice of ids. Low indexes, where dense numbering puts all elements, are also in a
- * plain array, whose length is in proportion to the number of elements.
+ * provoke by its choice of ids. Low indexes, where dense numbering puts all elements, are in a
+ * plain array instead, whose length is in proportion to the number of elements.
  */
 final class SparseArray<T> {
   private static final int LEAF_BITS = 12;
@@ -40,9 +40,9 @@ final class SparseArray<T> {
       values[position] = value;
     }
 
-    void removeValue(int position) {
-      moveTail(position + 1, position);
-      values[count] = null;
+    void removeValues(int start, int end) {
+      moveTail(end, start);
+      Arrays.fill(values, count, count + end - start, null);
     }
 
     private void moveTail(int start, int newStart) {
@@ -73,6 +73,14 @@ final class SparseArray<T> {
 
   /** Removes the element if {@code value} is null. */
   void put(int index, @Nullable T value) {
+    if (index >= lowValues.length && index <= LOW_INDEXES_PER_ELEMENT * size) {
+      growLowValues(computeCapacity(index));
+    }
+    if (index < lowValues.length) {
+      size += (value == null ? 0 : 1) - (lowValues[index] == null ? 0 : 1);
+      lowValues[index] = value;
+      return;
+    }
     int leafIndex = index >>> LEAF_BITS;
     if (leafIndex >= leaves.length) {
       leaves = Arrays.copyOf(leaves, computeCapacity(leafIndex));
@@ -86,17 +94,28 @@ final class SparseArray<T> {
     if (position >= 0 && value != null) {
       leaf.values[position] = value;
     } else if (position >= 0) {
-      leaf.removeValue(position);
+      leaf.removeValues(position, position + 1);
       size--;
     } else if (value != null) {
       leaf.insertValue(-position - 1, index & LEAF_MASK, value);
       size++;
     }
-    if (index < lowValues.length) {
-      lowValues[index] = value;
-    } else if (index <= LOW_INDEXES_PER_ELEMENT * size) {
-      lowValues = new Object[computeCapacity(index)];
-      Arrays.setAll(lowValues, this::findValue);
+  }
+
+  private void growLowValues(int length) {
+    lowValues = Arrays.copyOf(lowValues, length);
+    for (int leafIndex = 0;
+        leafIndex < leaves.length && leafIndex << LEAF_BITS < length;
+        leafIndex++) {
+      Leaf leaf = leaves[leafIndex];
+      if (leaf != null) {
+        int firstIndex = leafIndex << LEAF_BITS;
+        int position = 0;
+        for (; position < leaf.count && firstIndex + leaf.offsets[position] < length; position++) {
+          lowValues[firstIndex + leaf.offsets[position]] = leaf.values[position];
+        }
+        leaf.removeValues(0, position);
+      }
     }
   }
 
@@ -107,6 +126,11 @@ final class SparseArray<T> {
   @SuppressWarnings("unchecked") // Only put stores elements.
   List<T> listValues() {
     List<T> values = new ArrayList<>(size);
+    for (Object value : lowValues) {
+      if (value != null) {
+        values.add((T) value);
+      }
+    }
     for (Leaf leaf : leaves) {
       for (int position = 0; leaf != null && position < leaf.count; position++) {
         values.add((T) leaf.values[position]);
