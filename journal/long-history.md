@@ -53,13 +53,33 @@ On 8 cores, from the store on the same machine:
 
 `verify` checked one block at a time, in parallel only over its batches, and a generated block has one. So a real log gains less. It keeps the library's verifier, at ten times the node's cost, because an audit should not share that code's faults.
 
-**Open: a statement still reads from its start to the last checkpoint,** because no replica keeps an older balance.
+### Statements
 
-| Option | Why not yet |
+A statement read from its start to the last checkpoint, because no replica kept an older balance.
+
+| Option | Verdict |
 |---|---|
-| Compute forward from the genesis when that is shorter | It only halves the worst case, and loses the comparison with a proven balance. |
+| Compute forward from the genesis when that is shorter | It only halves the worst case. |
 | Filter by account on the replica | `f + 1` replicas would still read every later block. |
-| Keep a snapshot for each 64 times its length of log, and end the scan at the next one | The right design: 1.6% of the log, and a scan of at most 5 GB beyond the period. But these files need the archive and the backup, and a rejoined replica has none. Retired keys can certify any old state, so `f + 1` replicas must keep the same heights and confirm the root. |
+| Keep certified snapshots at agreed heights | Retired keys can certify any old state, so `f + 1` replicas must confirm the root anyway. But replicas skip different checkpoints, and would all write at once. |
+| **Each replica keeps the accounts of its own checkpoints, one for each 64 times their length of log** | Chosen. The client computes the closing balances back from each replica's next one, and `f + 1` results must be equal. The list's completeness had that trust already. |
+
+The files are derived, so they have no repair and no backup. A replica without one is read up to the last checkpoint, and the statement then waits for it.
+The scan beyond the period is at most about 5 GB with 10 million accounts, and 100 GB with 200 million.
+
+After 4.9 million transfers among 200,000 accounts, ten early blocks of one account took 9.6, 8.7 and 8.8 s before, and 6.7, 6.8 and 6.8 s after, alternately and with the JVM's start.
+All accounts of ten later blocks took 7.3 and 4.1 s. The outputs were equal, and the four replicas had kept three different sets of heights. No longer history was timed.
+
+### An old payment, and a restart
+
+With 200 GB, a lookup took 161 ms on separate machines, and one restart 10.7 s. Neither was improved. On one machine, with 2 GB in the store:
+
+- A lookup took 27 ms. It makes one request, of 455 KB on average, and none for the index or the proof.
+  **Wrong guess:** SeaweedFS fetches a whole chunk of its own for a range. Its volume server sent the same 455 KB.
+  So the rest is the network's: the test store calls its metadata server and a volume server on two more machines, and each connection may need a slow start. That was not measured.
+  Reading only the payment's 64 KB would need each archived block's subtree roots and batch offsets on the local disk, about 0.25 bytes a transfer. It would not save the store's own round trips. Not built.
+- A start made no request to the store, and 2.3 GB of cached filters loaded in 0.8 s on 5 cores. So neither explains the 2.8 s between the two single runs with and without the store.
+  Loading the filters beside the log's recovery would save at most 0.4 s. Not built.
 
 ## Comparing sizes on a noisy machine
 

@@ -76,9 +76,54 @@ The longest chain, 64 generated files, loaded and hashed in 5.1 to 5.9 s, agains
 
 What remains:
 
-- Hashing follows the changed pages, not the changed accounts. Sixteen pages at once in vector lanes would save an estimated third. Near a billion accounts, a root would take longer than the interval of 5 s.
+- Hashing follows the changed pages, not the changed accounts. Sixteen pages at once in vector lanes would save an estimated third.
 - Taking a snapshot stops the core for 15 to 23 ms, because it visits every page.
 - While no checkpoint is certified, restart snapshots are whole, and twice their length of log apart. A start then takes longer than 10 s.
+
+## The heap with 200 million accounts
+
+**Problem.** `growth-wide.json` failed twice on 31 machines, the second time with a p50 of 2.9 s and a p99 of 11.7 s. The logs of that run showed two causes in the heap:
+
+- The pages of a genesis range shared one array. So the first transfers allocated 2.5 GB, at every replica in the same ten seconds, and the collector copied it into memory that had never been used.
+  Pauses reached 700 ms, and 19 replicas marked themselves as slow within 20 s. Their gateways moved to the others, whose uplinks were then full: a fifth as many refusals as transfers followed.
+- Afterwards 4.7 GB were live in a heap of 5.5 GB, because the launcher lets it grow only when it is nearly full. G1 marked without a break, for 0.35 cores, and paused about once a second for 50 to 400 ms.
+
+**Wrong guess:** the key tables of 16,000 gateways were short of capacity. Every key had one. Hashing took 0.24 cores and saving changes 0.10, on machines with one to two idle cores.
+
+| Option | Verdict |
+|---|---|
+| **Allocate the genesis's pages before the node listens** | Chosen. A start from a snapshot does the same. In the benchmark, the first 300,000 transfers allocate 195 instead of 5,354 bytes each, and take 1.5 to 1.7 instead of 2.3 to 2.6 µs. A first start takes 0.5 to 0.9 s longer there. |
+| A higher `MinHeapFreeRatio` in the launcher | The heap would then grow during a recovery, into unused memory. |
+| A larger initial heap for every node | The young generation would use it, whatever the state. |
+| **The node enlarges its heap once, by twice its pages, and populates it before any load** | Chosen. With 100 million accounts on one machine, it grew from 2.7 to 5.3 GB a second after the start. Then no marking cycle ran under load. |
+| Balances outside the heap | Snapshots and ledgers share arrays, so freeing them needs reference counts. Not built. |
+
+Smaller changes, in `LedgerBenchmark` on 5 cores of a shared Xeon, alternating:
+
+| Change | Before | After |
+|---|---|---|
+| A page's balances are encoded by one copy; a root on one thread, ms | 2,077, 2,201, 2,226 | 2,016, 2,039, 1,991 |
+| A page's changes are read in one pass over its undo log, ms | 385, 395, 392 | 337, 328, 325 |
+| A dense page is stored in one array instead of two; a transfer, ns | 705, 798, 753 | 674, 728, 687 |
+
+The second change should gain more on a replica, whose next checkpoint has lengthened the logs meanwhile: there, the search for each slot was 76% of a save.
+SHA-256 is now 80% of a root. Execution has no peak left: a third of it waits for pages, and a third for the recent keys.
+
+## A billion accounts
+
+Only the benchmark was run, with 1.5 million transfers for each checkpoint, and a heap of 26 GB. Once each:
+
+| | 200 million | A billion |
+|---|---|---|
+| Live heap | 2.8 GB | 13.2 to 13.8 GB |
+| A transfer | 0.7 µs | 0.86 µs |
+| A snapshot stops the core | 13 to 22 ms | 75 to 145 ms |
+| A root on one thread; on five | 2.0 s; 0.6 s | **6.4 s**; 2.0 s |
+| Encoding a checkpoint's changes | 0.33 s | 0.66 s |
+| Young pauses | About 40 ms | 20 to 115 ms |
+
+One thread would miss the interval of 5 s, so from 400 million accounts each slice is hashed on all cores. That costs 1.3 cores at 300,000 transfers a second.
+By calculation, a replica needs 64 GB of memory, a whole snapshot has 8 GB, and a start takes over 20 s. The compressed pointers' limit of 32 GB ends at about two billion accounts.
 
 ## More than 16.7 million accounts in a bank
 
