@@ -398,9 +398,9 @@ public final class Simulation {
   /** Does what the operators must do when unproven seats block an epoch, once for each epoch. */
   private boolean trySubmitWaiver(FinalAudit audit) {
     int epoch = cluster.getNewestHistory().getEpoch();
-    BankSet seats = audit.findWaiverSeats();
+    BankSet seats = audit.getBlockedSeats().findWaiverSeats();
     if (seats == null && governanceDriver.getLastWaiverEpoch() < epoch) {
-      seats = audit.findSeatsOfStalledChange();
+      seats = audit.getBlockedSeats().findSeatsOfStalledChange();
     }
     if (seats == null || epoch == waivedEpoch) {
       return false;
@@ -415,7 +415,7 @@ public final class Simulation {
   private boolean tryReplaceRekeyedCulprits(FinalAudit audit) {
     Committee committee = cluster.getNewestHistory().getCommittee();
     int epoch = committee.getEpoch();
-    BankSet culprits = audit.findRekeyedCulprits();
+    BankSet culprits = audit.getBlockedSeats().findRekeyedCulprits();
     if (culprits.isEmpty() || epoch == replacementEpoch) {
       return false;
     }

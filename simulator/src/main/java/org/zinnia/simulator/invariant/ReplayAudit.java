@@ -133,7 +133,7 @@ final class ReplayAudit implements BlockSource {
     records.forEach(
         record ->
             forgottenHeights.add(
-                FinalAudit.findForgottenHeight(disk, record.decision().winner().height())));
+                ReceiptAudit.findForgottenHeight(disk, record.decision().winner().height())));
     long readLimit = 0;
     for (FullBlock block; (block = disk.getCommittedBlock(ledger.getHeight() + 1)) != null; ) {
       while (ledger.getEpoch() < block.getHeader().epoch()) {
