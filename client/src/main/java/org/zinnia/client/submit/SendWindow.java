@@ -14,8 +14,6 @@ final class SendWindow {
   /** Over a second of a busy client's share for one stream. Up to here the latency is ignored. */
   private static final int BUSY_SIZE = 1_024;
 
-  private static final int MAXIMUM_CATCH_UP_SIZE = 8 * BUSY_SIZE;
-
   private static final long TARGET_QUEUE_MILLIS = 150;
   private static final long MINIMUM_PAUSE_MILLIS = 20;
   private static final long MAXIMUM_PAUSE_MILLIS = 1_000;
@@ -64,12 +62,9 @@ final class SendWindow {
   /**
    * The same after an outage, whose uneven latency keeps a window near {@link #BUSY_SIZE}. That
    * carries little more than the new submissions, so the backlog would hardly shrink.
-   *
-   * @param streamShare the streams that the client's rate needs, for each one that it has
    */
-  void raiseForCatchUp(double streamShare) {
-    raiseSize(
-        (int) Math.min(2 * BUSY_SIZE * streamShare, Math.min(MAXIMUM_CATCH_UP_SIZE, threshold)));
+  void raiseForCatchUp() {
+    raiseSize(Math.min(2 * BUSY_SIZE, threshold));
   }
 
   boolean isPaused(long nowMillis) {

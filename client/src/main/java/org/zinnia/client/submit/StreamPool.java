@@ -160,15 +160,10 @@ final class StreamPool {
     }
   }
 
-  /** Lets the selected streams carry twice the usual entries, however few of them are ready. */
   void raiseWindowsForCatchUp() {
-    List<SubmitStream> ready =
-        streams.stream()
-            .filter(stream -> stream.isSelected && stream.isReady() && !stream.view.getDegraded())
-            .toList();
-    for (SubmitStream stream : ready) {
-      stream.window.raiseForCatchUp((double) outbox.rate.countStreams() / ready.size());
-    }
+    streams.stream()
+        .filter(stream -> stream.isSelected && !stream.view.getDegraded())
+        .forEach(stream -> stream.window.raiseForCatchUp());
   }
 
   /** Final proofs follow the receipts, so a stream stays for {@code idleMillis} after its use. */

@@ -69,7 +69,13 @@ final class StreamTimeouts {
       return null;
     }
     long waitMillis = outbox.getWaitMillis(stream, nowMillis);
-    if (waitMillis > baseMillis / 2
+    // A busy client already sends less to a slow replica. Leaving it would only add duplicates.
+    boolean isDraining =
+        outbox.rate.isBusy()
+            && backlog.isCatchingUp(nowMillis)
+            && stream.receiptCount > 0
+            && nowMillis - stream.lastReceiptMillis < baseMillis;
+    if (waitMillis > (isDraining ? getLongestMillis() : baseMillis / 2)
         && waitMillis > getTimeoutMillis(isPrimary ? consecutiveTimeoutCount : 0, nowMillis)) {
       consecutiveTimeoutCount += isPrimary ? 1 : 0;
       return "no receipt within the timeout";

@@ -12,7 +12,15 @@ public final class BacklogPhase {
   /** Well above the latency of an unloaded cluster that spans the world. */
   public static final long BUSY_LATENCY_MILLIS = 1_000;
 
-  static final long MAXIMUM_DRAIN_MILLIS = 30_000;
+  static final long MAXIMUM_DRAIN_MILLIS = 60_000;
+
+  /**
+   * A backlog clears within this many times its outage if the capacity is a third above the load.
+   */
+  private static final int DRAIN_FACTOR = 3;
+
+  /** Below the 48 s after which the client library leaves a replica that omits lookups. */
+  private static final long MAXIMUM_LOOKUP_PAUSE_MILLIS = 30_000;
 
   /** A small first block commits sooner, so the oldest entries get their receipts sooner. */
   static final int FIRST_BATCH_LIMIT = 128;
@@ -39,6 +47,11 @@ public final class BacklogPhase {
   /** Returns whether feeds must slow down. */
   public boolean isDeferringReads() {
     return isDeferringReads;
+  }
+
+  /** Returns whether the lookups of displaced receipts must wait. */
+  public boolean isPausingLookups(long nowMillis) {
+    return isDeferringReads && nowMillis - resumeMillis < MAXIMUM_LOOKUP_PAUSE_MILLIS;
   }
 
   public boolean isActive() {
@@ -70,7 +83,8 @@ public final class BacklogPhase {
       resumeMillis = nowMillis;
       lastBusyMillis = nowMillis;
       deadlineMillis =
-          nowMillis + Math.min(2 * (nowMillis - outageStartMillis), MAXIMUM_DRAIN_MILLIS);
+          nowMillis
+              + Math.min(DRAIN_FACTOR * (nowMillis - outageStartMillis), MAXIMUM_DRAIN_MILLIS);
       batchLimit = FIRST_BATCH_LIMIT;
       isDeferringReads = epoch != writableEpoch;
     }

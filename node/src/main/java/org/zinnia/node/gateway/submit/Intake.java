@@ -129,7 +129,7 @@ public final class Intake implements ReplicaListener, AutoCloseable {
             new BulkReader(host, chain),
             sessions,
             responder,
-            backlog::isDeferringReads,
+            () -> backlog.isPausingLookups(getTimeMillis()),
             sweepThreads,
             sweepThreadCount,
             this::executeAfterPoll);

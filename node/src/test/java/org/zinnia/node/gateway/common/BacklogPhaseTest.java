@@ -38,18 +38,18 @@ class BacklogPhaseTest {
     phase.recordCallerBacklog(6_000);
     phase.recordLoad(false, 0, 6_999);
     assertThat(phase.isDeferringReads()).isTrue();
-    phase.recordCallerBacklog(12_000);
-    phase.recordLoad(false, 0, 12_000);
+    phase.recordCallerBacklog(16_000);
+    phase.recordLoad(false, 0, 16_000);
     assertThat(phase.isDeferringReads()).isFalse();
   }
 
   @Test
-  void endsAfterTwiceTheOutageAlthoughAGatewayKeepsTheQueueFull() {
+  void endsAfterThreeTimesTheOutageAlthoughAGatewayKeepsTheQueueFull() {
     resumeAfter(4_000, 1);
 
-    phase.recordLoad(true, 0, 11_999);
+    phase.recordLoad(true, 0, 15_999);
     assertThat(phase.isActive()).isTrue();
-    phase.recordLoad(true, 0, 12_000);
+    phase.recordLoad(true, 0, 16_000);
     assertThat(phase.isActive()).isFalse();
   }
 
@@ -57,6 +57,8 @@ class BacklogPhaseTest {
   void boundsThePhaseAfterALongOutage() {
     resumeAfter(3_600_000, 1);
 
+    assertThat(phase.isPausingLookups(3_629_999)).isTrue();
+    assertThat(phase.isPausingLookups(3_630_000)).isFalse();
     phase.recordLoad(true, 0, 3_600_000 + BacklogPhase.MAXIMUM_DRAIN_MILLIS);
     assertThat(phase.isActive()).isFalse();
   }
