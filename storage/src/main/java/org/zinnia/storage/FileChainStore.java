@@ -279,6 +279,11 @@ public final class FileChainStore implements ChainStore, Closeable {
   }
 
   @Override
+  public void prepareCommit(BlockId id, FullBlock block) {
+    getPayments().prepareCommit(id, block);
+  }
+
+  @Override
   public void commitBlock(BlockId id, FullBlock block) {
     appender.commitBlock(id, block);
   }

@@ -32,6 +32,12 @@ public interface ChainStore extends BlockSource {
   default void prefetchResults(@Nullable BlockId id) {}
 
   /**
+   * Hints that this stored block, which follows that of the last call, will be committed with many
+   * others at once. Any thread, which may wait for the disk. It changes no result.
+   */
+  default void prepareCommit(BlockId id, FullBlock block) {}
+
+  /**
    * Stores a block of any branch. Does nothing if it is already stored and intact, unless a whole
    * block replaces a content-only one.
    */

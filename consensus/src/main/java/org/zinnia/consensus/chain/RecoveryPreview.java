@@ -379,6 +379,9 @@ final class RecoveryPreview {
       }
       // Above the fork, the index has the keys of the displaced branch.
       ledger.setIndexedHeight(forkHeight);
+      if (ledger.getHeight() > forkHeight) {
+        store.prepareCommit(ids.get(index), block);
+      }
     }
     return true;
   }

@@ -107,6 +107,23 @@ final class IndexState {
     retireIfUnused(run);
   }
 
+  /** Uses a new run for {@code tip}, which is its first block. */
+  synchronized void addRun(Run run, BlockRange tip) {
+    setCoverage(view.coverage.addPart(new Part(run, tip)));
+    retireIfUnused(run);
+  }
+
+  /** Adds {@code tip} to the part of {@code run}. Returns false unless that ends just below it. */
+  synchronized boolean tryExtendRun(Run run, BlockRange tip) {
+    for (Part part : view.coverage.parts().reversed()) {
+      if (part.source().equals(run) && part.range().getLastHeight() + 1 == tip.firstHeight()) {
+        setCoverage(view.coverage.addPart(new Part(run, part.range().withEnd(tip))));
+        return true;
+      }
+    }
+    return false;
+  }
+
   synchronized void addUnconfirmedRun(Run run) {
     if (phase == Phase.CLOSED) {
       run.close();
@@ -206,7 +223,7 @@ final class IndexState {
     }
   }
 
-  private void retireIfUnused(Run run) {
+  synchronized void retireIfUnused(Run run) {
     if (!view.coverage.listRuns().contains(run)) {
       retiredRuns.add(run);
     }

@@ -49,13 +49,27 @@ final class IndexThreads {
 
   /** Waits if too many tables are unsaved. A failure to save one fails the store. */
   void scheduleSave(MemoryTable table) {
+    scheduleWrite(() -> saveTable(table));
+  }
+
+  /** The same for any run. Any thread. Does nothing once the store is closed. */
+  void scheduleWrite(FailureLatch.FileTask write) {
     unsavedTablePermits.acquireUninterruptibly();
-    tableExecutor.execute(
-        () -> {
-          failures.runBackgroundTask(() -> saveTable(table));
-          scheduleBuilder();
-          unsavedTablePermits.release();
-        });
+    try {
+      tableExecutor.execute(
+          () -> {
+            failures.runBackgroundTask(
+                () -> {
+                  // A start can use a run only if the log has its last block.
+                  syncLog.run();
+                  write.run();
+                });
+            scheduleBuilder();
+            unsavedTablePermits.release();
+          });
+    } catch (RejectedExecutionException _) {
+      unsavedTablePermits.release();
+    }
   }
 
   /** Returns an empty table with the arrays of a saved one, if there is one. */
@@ -91,8 +105,6 @@ final class IndexThreads {
   }
 
   private void saveTable(MemoryTable table) throws IOException {
-    // A start can use a run only if the log has its last block.
-    syncLog.run();
     for (Part part : state.getView().coverage().parts()) {
       if (part.isOfTable(table)) {
         KeyList keys = ((MemoryTable.Snapshot) part.source()).keys();

@@ -52,6 +52,7 @@ public final class PaymentIndexer implements Closeable {
   /** Null if the index is read-only. */
   private final @Nullable IndexThreads threads;
 
+  private final PreparedRuns preparedRuns;
   private @Nullable OpenTable openTable;
   private @Nullable MemoryTable tableAtLastSeal;
   private int expectedKeyCount;
@@ -66,6 +67,7 @@ public final class PaymentIndexer implements Closeable {
         log == null
             ? null
             : new IndexThreads(new RunBuilder(files, scanner), log.failures, log.syncLog);
+    preparedRuns = new PreparedRuns(files, scanner, this::scheduleWrite);
   }
 
   /**
@@ -125,9 +127,20 @@ public final class PaymentIndexer implements Closeable {
             .sum());
   }
 
+  /** Any thread. Indexes ahead a block of another branch, whose blocks come in ascending order. */
+  public void prepareCommit(BlockId id, FullBlock block) {
+    preparedRuns.addBlock(id, block);
+  }
+
   /** Call it after the chain has committed the block. */
   public void commitBlock(BlockId id, FullBlock block) {
     BlockRange range = BlockRange.of(id, block.getHeader());
+    if (preparedRuns.tryCommitBlock(id, range, this::saveOpenTable)) {
+      if (scanner.layout().isTableFull(range)) {
+        scheduleBuilder();
+      }
+      return;
+    }
     MemoryTable table;
     if (openTable == null) {
       table = takeEmptyTable();
@@ -203,6 +216,7 @@ public final class PaymentIndexer implements Closeable {
       if (threads != null) {
         threads.close();
       }
+      preparedRuns.deleteRuns();
       state.close();
     }
   }
@@ -253,6 +267,12 @@ public final class PaymentIndexer implements Closeable {
       if (!run.isClosed()) {
         throw exception;
       }
+    }
+  }
+
+  private void scheduleWrite(Runnable write) {
+    if (threads != null) {
+      threads.scheduleWrite(write::run);
     }
   }
 

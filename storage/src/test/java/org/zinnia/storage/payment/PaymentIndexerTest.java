@@ -89,6 +89,51 @@ class PaymentIndexerTest {
     assertComplete();
   }
 
+  /** The chain takes a part of each prepared branch, which can be none, and then other blocks. */
+  @ParameterizedTest
+  @ValueSource(longs = {1, 2, 3})
+  void matchesTheModelWithPreparedBranches(long seed) throws IOException {
+    random = new Random(seed);
+    commitBlocks(40);
+    for (int round = 0; round < 12; round++) {
+      long forkHeight = chain.getTipHeight();
+      List<FullBlock> branch = prepareBranch(random.nextInt(40));
+      commitBlocks(random.nextInt(2) * random.nextInt(3));
+      if (random.nextBoolean()) {
+        indexer.awaitIdle();
+      }
+      rollBack(forkHeight);
+      for (FullBlock block : branch.subList(0, random.nextInt(branch.size() + 1))) {
+        commitBlock(block);
+        assertNoWrongAnswer();
+      }
+      if (random.nextInt(3) == 0) {
+        reopenIndexer();
+      }
+      commitBlocks(random.nextInt(10));
+      assertComplete();
+    }
+  }
+
+  @Test
+  void usesAPreparedRunFromItsFirstBlockAndDeletesTheUnusedOnes() throws IOException {
+    commitBlocks(1);
+    indexer.saveOpenTable();
+    List<FullBlock> branch = prepareBranch(60);
+    indexer.awaitIdle();
+    assertThat(RunFiles.listFiles(directory.resolve("index"))).hasSizeGreaterThan(5);
+    assertThat(indexer.getUsage().runCount()).isOne();
+    assertNoWrongAnswer();
+
+    commitBlock(branch.getFirst());
+
+    assertThat(indexer.getUsage().runCount()).isEqualTo(2);
+    assertComplete();
+    reopenIndexer();
+    assertThat(RunFiles.listFiles(directory.resolve("index"))).hasSize(2);
+    assertComplete();
+  }
+
   @Test
   void keepsTheStartOfARunAfterARollbackIntoItAndARestart() throws IOException {
     commitBlocks(250);
@@ -453,6 +498,19 @@ class PaymentIndexerTest {
 
   private void commitBlock(FullBlock block) {
     indexer.commitBlock(chain.commitBlock(block), block);
+  }
+
+  /** Returns stored blocks that extend the tip, and are not committed. */
+  private List<FullBlock> prepareBranch(int blockCount) {
+    long tipHeight = chain.getTipHeight();
+    List<FullBlock> branch = new ArrayList<>();
+    while (branch.size() < blockCount) {
+      branch.add(createRandomBlock());
+      chain.commitBlock(branch.getLast());
+    }
+    chain.committedIds.tailMap(tipHeight, false).clear();
+    branch.forEach(block -> indexer.prepareCommit(block.getHeader().computeId(), block));
+    return branch;
   }
 
   private void rollBack(long height) {
