@@ -35,7 +35,11 @@ class SeededRunTest {
     JsonNode checks =
         Documents.parseJson(output.toString().getBytes(StandardCharsets.UTF_8)).path("checks");
     for (String name :
-        List.of("history_is_identical", "final_is_in_history", "balance_is_correct")) {
+        List.of(
+            "history_is_identical",
+            "final_is_in_history",
+            "balance_is_correct",
+            "controls_are_enforced")) {
       assertThat(checks.path(name).path("case_count").asInt()).as(name).isPositive();
     }
   }

@@ -2,6 +2,8 @@ package org.zinnia.promises.check;
 
 import static java.util.Objects.requireNonNull;
 
+import java.util.ArrayDeque;
+import java.util.Deque;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
@@ -37,6 +39,7 @@ record FeedChecks(RecordIndex index, Findings findings) {
   private void checkFeed(Feed feed, List<Exchange<Event.Batch>> batches) {
     Map<EventId, Execution> books = new HashMap<>();
     long lastHeight = 0;
+    Deque<Execution> unconfirmed = new ArrayDeque<>(listExpectedEvents(feed));
     for (Exchange<Event.Batch> exchange : batches) {
       Event.Batch batch = exchange.response();
       batch.reversals().forEach(reversal -> books.remove(new EventId(reversal.displaced())));
@@ -64,22 +67,40 @@ record FeedChecks(RecordIndex index, Findings findings) {
           lastHeight = transfer.height();
         }
       }
+      if (feed.action == Event.Action.FOLLOW_FINAL
+          || !index.mayBeOnOtherBranch(Execution.UNKNOWN_EPOCH, exchange.responseLine())) {
+        while (!unconfirmed.isEmpty()
+            && unconfirmed.getFirst().height() <= batch.completeHeight()) {
+          Execution expected = unconfirmed.removeFirst();
+          findings.checkCase(
+              Promise.FEED_EQUALS_HISTORY,
+              books.containsKey(new EventId(expected)),
+              "a feed is complete up to height " + batch.completeHeight() + " without a transfer",
+              exchange,
+              expected);
+        }
+      }
     }
     compareBooks(feed, books);
   }
 
+  private List<Execution> listExpectedEvents(Feed feed) {
+    return index.history.stream()
+        .filter(Execution::isApplied)
+        .filter(execution -> requireNonNull(execution.transfer()).concernsBank(feed.bank))
+        .toList();
+  }
+
   private void compareBooks(Feed feed, Map<EventId, Execution> books) {
     Set<EventId> surplus = new HashSet<>(books.keySet());
-    for (Execution execution : index.history) {
-      if (execution.isApplied() && requireNonNull(execution.transfer()).concernsBank(feed.bank)) {
-        surplus.remove(new EventId(execution));
-        findings.checkCase(
-            Promise.FEED_EQUALS_HISTORY,
-            execution.isSameAs(books.get(new EventId(execution))),
-            "the books lack a transfer",
-            feed,
-            execution);
-      }
+    for (Execution execution : listExpectedEvents(feed)) {
+      surplus.remove(new EventId(execution));
+      findings.checkCase(
+          Promise.FEED_EQUALS_HISTORY,
+          execution.isSameAs(books.get(new EventId(execution))),
+          "the books lack a transfer",
+          feed,
+          execution);
     }
     findings.checkCase(
         Promise.FEED_EQUALS_HISTORY,

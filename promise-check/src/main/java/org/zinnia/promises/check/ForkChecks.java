@@ -62,10 +62,10 @@ record ForkChecks(RecordIndex index, Findings findings) {
   /** The winner or the replay must have the key, and the replay must keep a failure. */
   private void checkReplay(Execution displaced, Event.Fork fork) {
     Execution surviving = index.finalExecutions.get(displaced.id());
-    if (fork.mayMissBranch()
-        || displaced.outcome().equals("DUPLICATE_REPAYMENT")
+    if (displaced.outcome().equals("DUPLICATE_REPAYMENT")
         || surviving == null
-        || surviving.block() == null) {
+        || surviving.block() == null
+        || (fork.mayMissBranch() && !surviving.block().isReplay())) {
       return;
     }
     findings.checkCase(
@@ -76,5 +76,14 @@ record ForkChecks(RecordIndex index, Findings findings) {
         "the recovery has missed a saved entry, or changed a failure",
         displaced,
         surviving);
+    if (surviving.block().isReplay() && displaced.isApplied() && displaced.transfer() != null) {
+      // Neither branch of a run's fork has the seats to make a limit or a revocation final.
+      findings.checkCase(
+          Promise.CONTROLS_ARE_ENFORCED,
+          surviving.outcome().matches("APPLIED|INSUFFICIENT_FUNDS|DUPLICATE_REPAYMENT"),
+          "a control that was not final has reverted a saved transfer",
+          displaced,
+          surviving);
+    }
   }
 }

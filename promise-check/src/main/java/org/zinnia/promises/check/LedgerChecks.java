@@ -1,6 +1,7 @@
 package org.zinnia.promises.check;
 
 import static java.util.Objects.requireNonNull;
+import static java.util.Objects.requireNonNullElse;
 
 import java.util.HashMap;
 import java.util.HashSet;
@@ -17,8 +18,13 @@ import org.zinnia.promises.record.Transfer;
 
 /** Executes the history by the rules of docs/ledger.md, and compares the outcomes and the reads. */
 final class LedgerChecks {
+  /** {@link ForkChecks} compares these outcomes of a replay with the displaced ones. */
+  private static final Set<String> KEPT_REJECTIONS =
+      Set.of("INSUFFICIENT_FUNDS", "NOT_AUTHORIZED", "LIMIT_EXCEEDED");
+
   private final RecordIndex index;
   private final Findings findings;
+  private final ControlState controls;
 
   /** For each account, its balance after each height at which that changed. */
   private final Map<String, NavigableMap<Long, Long>> balances = new HashMap<>();
@@ -26,6 +32,7 @@ final class LedgerChecks {
   LedgerChecks(RecordIndex index, Findings findings) {
     this.index = index;
     this.findings = findings;
+    controls = new ControlState(index);
   }
 
   void checkAll() {
@@ -50,6 +57,7 @@ final class LedgerChecks {
           submitted.contains(List.of(execution.id(), transfer)) && usedIds.add(execution.id()),
           "an entry was never submitted, or its key has executed before",
           execution);
+      controls.advanceTo(execution);
       checkOutcome(execution, transfer, paidReferences.contains(transfer.reference()));
       if (execution.isApplied()) {
         findings.checkCase(
@@ -57,6 +65,7 @@ final class LedgerChecks {
             paidReferences.add(transfer.reference()),
             "a reference is paid twice",
             execution);
+        controls.addPayment(execution);
         addAmount(transfer.debit(), execution.height(), -transfer.amount());
         addAmount(transfer.credit(), execution.height(), transfer.amount());
       }
@@ -66,11 +75,21 @@ final class LedgerChecks {
   private void checkOutcome(Execution execution, Transfer transfer, boolean isReferencePaid) {
     Execution.Block block = requireNonNull(execution.block());
     boolean hasFunds = transfer.amount() <= getBalance(transfer.debit(), execution.height());
+    String rejection = block.isReplay() ? null : controls.findRejection(execution);
     String expected =
-        isReferencePaid ? "DUPLICATE_REPAYMENT" : hasFunds ? "APPLIED" : "INSUFFICIENT_FUNDS";
-    boolean keepsRejection = block.isReplay() && execution.outcome().equals("INSUFFICIENT_FUNDS");
+        isReferencePaid
+            ? "DUPLICATE_REPAYMENT"
+            : requireNonNullElse(rejection, hasFunds ? "APPLIED" : "INSUFFICIENT_FUNDS");
+    boolean keepsRejection = block.isReplay() && KEPT_REJECTIONS.contains(execution.outcome());
+    if (!block.isReplay()) {
+      findings.checkCase(
+          Promise.CONTROLS_ARE_ENFORCED,
+          !controls.isRevokedOrSuspended(execution),
+          "a transfer of a revoked gateway or a suspended bank has executed",
+          execution);
+    }
     findings.checkCase(
-        Promise.OUTCOME_FOLLOWS_RULES,
+        rejection == null ? Promise.OUTCOME_FOLLOWS_RULES : Promise.CONTROLS_ARE_ENFORCED,
         keepsRejection || execution.outcome().equals(expected),
         "the outcome is not " + expected,
         execution);

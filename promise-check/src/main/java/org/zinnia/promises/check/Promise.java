@@ -14,6 +14,8 @@ public enum Promise {
   NO_FALSE_BLAME,
   /** In a conflict, a replica is not writable, and its reads are stale. */
   CONFLICT_IS_VISIBLE,
+  /** A replica that cannot confirm its state with a quorum refuses a read, or marks it stale. */
+  UNCONFIRMED_READ_IS_STALE,
   /** All honest replicas list the same transfers from the first block on. */
   HISTORY_IS_IDENTICAL,
   /**
@@ -29,6 +31,11 @@ public enum Promise {
    * Outcomes follow the balances and paid references, and no transfer executes after its deadline.
    */
   OUTCOME_FOLLOWS_RULES,
+  /**
+   * Outside a replay, no transfer executes beyond its gateway's limits, after the gateway's
+   * revocation, or while its bank is suspended. A change that is not final reverts no transfer.
+   */
+  CONTROLS_ARE_ENFORCED,
   /** Only an order beyond the retention is too old. */
   TOO_OLD_ONLY_BEYOND_RETENTION,
   /**
@@ -43,10 +50,10 @@ public enum Promise {
   BALANCE_IS_CORRECT,
   /**
    * A feed, less its reversals, is exactly the bank's applied transfers, across restarts and
-   * failovers.
+   * failovers. It has delivered everything up to its {@code completeHeight}.
    */
   FEED_EQUALS_HISTORY,
-  /** Refusals are retryable. */
+  /** Refusals are retryable, except that of a revoked key. */
   REFUSAL_IS_RETRYABLE,
   /**
    * Every order is decided, every replica recovers, and every feed catches up, each within three

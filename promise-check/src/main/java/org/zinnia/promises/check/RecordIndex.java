@@ -26,6 +26,10 @@ final class RecordIndex {
     }
   }
 
+  static final Comparator<Execution> LOG_ORDER =
+      Comparator.comparingLong(Execution::height)
+          .thenComparingInt(execution -> requireNonNull(execution.block()).entryIndex());
+
   final List<Line> lines;
   final Event.Setup setup;
   final Event.@Nullable End end;
@@ -35,7 +39,10 @@ final class RecordIndex {
 
   final List<Exchange<Event.Result>> results;
 
-  /** For each id, its entry in the history, or else the first final result, which is a cancel. */
+  /**
+   * For each id, its entry in the history, or else the first final result, which is a cancel or an
+   * admin entry.
+   */
   final Map<String, Execution> finalExecutions = new HashMap<>();
 
   private final Map<Event.Fork, Integer> forkLines = new HashMap<>();
@@ -59,9 +66,7 @@ final class RecordIndex {
         history.addAll(exchange.response.transfers());
       }
     }
-    history.sort(
-        Comparator.comparingLong(Execution::height)
-            .thenComparingInt(execution -> requireNonNull(execution.block()).entryIndex()));
+    history.sort(LOG_ORDER);
     history.forEach(execution -> finalExecutions.putIfAbsent(execution.id(), execution));
     for (Exchange<Event.Result> exchange : results) {
       Execution execution = exchange.response.execution();

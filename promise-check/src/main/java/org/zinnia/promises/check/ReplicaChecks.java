@@ -3,13 +3,16 @@ package org.zinnia.promises.check;
 import static java.util.Objects.requireNonNull;
 
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.stream.Collectors;
 import org.zinnia.promises.check.RecordIndex.Exchange;
+import org.zinnia.promises.record.Control;
 import org.zinnia.promises.record.Event;
 import org.zinnia.promises.record.Execution;
+import org.zinnia.promises.record.Line;
 
 /** Checks what the replicas say about themselves and each other, and that the run completed. */
 record ReplicaChecks(RecordIndex index, Findings findings) {
@@ -22,18 +25,60 @@ record ReplicaChecks(RecordIndex index, Findings findings) {
             findings.checkCase(Promise.RUN_COMPLETES, false, "failure", failure.description()));
     findings.checkCase(
         Promise.RUN_COMPLETES, index.end != null || !failures.isEmpty(), "the record has no end");
-    for (Event.Refusal refusal : index.listEvents(Event.Refusal.class)) {
-      findings.checkCase(Promise.REFUSAL_IS_RETRYABLE, refusal.isRetryable(), "refused", refusal);
-    }
+    checkRefusals();
     for (Exchange<Event.Balances> read : index.listExchanges(Event.Balances.class)) {
       if (CONFLICT_STATES.contains(read.response().state())) {
         findings.checkCase(
             Promise.CONFLICT_IS_VISIBLE, read.response().isStale(), "a read is not stale", read);
       }
     }
+    checkUnconfirmedReads();
     checkStatuses();
     if (index.end != null) {
       checkHistories(index.end);
+    }
+  }
+
+  /** Checks the reads that began and ended while their replica could not ask its peers. */
+  private void checkUnconfirmedReads() {
+    Integer replica = null;
+    Map<Long, Event.Request> requests = new HashMap<>();
+    for (Line line : index.lines) {
+      if (line.event() instanceof Event.OutboundLoss loss) {
+        replica = loss.isActive() ? loss.replica() : null;
+        requests.clear();
+      } else if (line.event() instanceof Event.Request request
+          && request.action() == Event.Action.READ_BALANCE
+          && replica != null
+          && replica.equals(request.replica())) {
+        requests.put(request.id(), request);
+      } else if (line.event() instanceof Event.Balances read
+          && requests.containsKey(read.requestId())) {
+        findings.checkCase(
+            Promise.UNCONFIRMED_READ_IS_STALE,
+            read.isStale(),
+            "a read is not stale",
+            requests.get(read.requestId()),
+            read);
+      }
+    }
+  }
+
+  private void checkRefusals() {
+    Set<List<Integer>> revokedGateways = new HashSet<>();
+    for (Line line : index.lines) {
+      if (line.event() instanceof Event.Request request
+          && request.control() instanceof Control.Revocation revocation) {
+        revokedGateways.add(List.of(request.bank(), revocation.gatewayIndex()));
+      } else if (line.event() instanceof Event.Refusal refusal) {
+        findings.checkCase(
+            Promise.REFUSAL_IS_RETRYABLE,
+            refusal.isRetryable()
+                || (refusal.reason().equals("REASON_UNKNOWN_KEY")
+                    && revokedGateways.contains(List.of(refusal.bank(), refusal.gatewayIndex()))),
+            "refused",
+            refusal);
+      }
     }
   }
 

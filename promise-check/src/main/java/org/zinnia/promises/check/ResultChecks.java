@@ -38,9 +38,9 @@ final class ResultChecks {
   void checkAll() {
     for (Exchange<Event.Result> exchange : index.results) {
       Order order = exchange.request().order();
+      checkReceipt(exchange, exchange.response().execution());
+      checkReceipt(exchange, exchange.response().payment());
       if (order != null) {
-        checkReceipt(exchange, exchange.response().execution());
-        checkReceipt(exchange, exchange.response().payment());
         checkVerdict(exchange, order);
       }
     }

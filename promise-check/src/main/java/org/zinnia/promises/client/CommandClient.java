@@ -3,12 +3,14 @@ package org.zinnia.promises.client;
 import static java.util.Objects.requireNonNull;
 
 import java.io.IOException;
+import java.nio.file.Path;
 import java.time.Instant;
 import java.util.ArrayList;
 import java.util.EnumSet;
 import java.util.List;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 import org.zinnia.cli.ZinniaCommand;
 import org.zinnia.promises.record.Event;
@@ -20,7 +22,7 @@ import org.zinnia.promises.record.Transfer;
 import org.zinnia.protocol.document.Documents;
 import tools.jackson.databind.JsonNode;
 
-/** Executes each request as one process of the {@code zinnia} command. */
+/** Executes each request, or each payment file, as one process of the {@code zinnia} command. */
 public final class CommandClient implements Client {
   private static final Set<Action> ACTIONS =
       EnumSet.of(
@@ -36,6 +38,9 @@ public final class CommandClient implements Client {
   private final Consumer<Event> recorder;
   private final Set<Process> processes = ConcurrentHashMap.newKeySet();
   private final RequestThreads threads;
+
+  /** The rows of a file arrive consecutively, and share their bank and creation time. */
+  private final List<Event.Request> fileRows = new ArrayList<>();
 
   public CommandClient(Identities identities, Consumer<Event> recorder) {
     this.identities = identities;
@@ -55,7 +60,16 @@ public final class CommandClient implements Client {
 
   @Override
   public void sendRequest(Event.Request request) {
-    threads.startCall(request, () -> executeRequest(request));
+    if (request.action() != Action.SUBMIT || request.argument().isEmpty()) {
+      threads.startCall(request, () -> executeRequest(request));
+      return;
+    }
+    fileRows.add(request);
+    if (fileRows.size() == Integer.parseInt(request.argument())) {
+      List<Event.Request> rows = List.copyOf(fileRows);
+      fileRows.clear();
+      threads.startCall(request, () -> submitFile(rows));
+    }
   }
 
   @Override
@@ -67,8 +81,30 @@ public final class CommandClient implements Client {
   }
 
   private void executeRequest(Event.Request request) throws IOException, InterruptedException {
-    List<String> arguments = createArguments(request);
-    arguments.addAll(identities.createCallerOptions(request.bank()));
+    runCommand(
+        request.bank(),
+        createArguments(request),
+        (exitCode, output) -> recorder.accept(parseOutput(request, exitCode, output)));
+  }
+
+  private void submitFile(List<Event.Request> rows) throws IOException, InterruptedException {
+    Event.Request first = rows.getFirst();
+    Path file = identities.resolveFile("payments-" + first.id() + ".csv");
+    PaymentFiles.writeOrders(file, rows);
+    Instant createdAt = Instant.ofEpochMilli(requireNonNull(first.order()).createdMillis());
+    runCommand(
+        first.bank(),
+        List.of("transfer", "submit", file.toString(), "--created-at=" + createdAt),
+        (exitCode, output) ->
+            PaymentFiles.readResults(file, rows, exitCode, output.path("error").asString(""))
+                .forEach(recorder));
+  }
+
+  /** Passes the exit code and the output to {@code handler}, unless the process is killed. */
+  private void runCommand(int bank, List<String> command, BiConsumer<Integer, JsonNode> handler)
+      throws IOException, InterruptedException {
+    List<String> arguments = new ArrayList<>(command);
+    arguments.addAll(identities.createCallerOptions(bank));
     arguments.add("--json");
     Process process = JavaProcesses.startProcess(identities, ZinniaCommand.class, arguments);
     processes.add(process);
@@ -76,7 +112,7 @@ public final class CommandClient implements Client {
     int exitCode = process.waitFor();
     processes.remove(process);
     if (exitCode != KILLED_EXIT_CODE) {
-      recorder.accept(parseOutput(request, exitCode, Documents.parseJson(output)));
+      handler.accept(exitCode, Documents.parseJson(output));
     }
   }
 

@@ -1,14 +1,19 @@
 package org.zinnia.promises.client;
 
+import java.nio.ByteBuffer;
 import java.util.Arrays;
+import java.util.Base64;
 import java.util.List;
 import java.util.UUID;
 import org.jspecify.annotations.Nullable;
+import org.zinnia.promises.record.Control;
 import org.zinnia.promises.record.Event;
 import org.zinnia.promises.record.Execution;
 import org.zinnia.promises.record.Transfer;
 import org.zinnia.protocol.chain.BlockHeader;
+import org.zinnia.protocol.codec.ByteReader;
 import org.zinnia.protocol.committee.BankSet;
+import org.zinnia.protocol.entry.GatewayLimits;
 import org.zinnia.protocol.entry.Ids;
 import org.zinnia.protocol.entry.Operation;
 import org.zinnia.protocol.epoch.EpochHistory;
@@ -24,8 +29,7 @@ public final class Conversions {
   }
 
   static long parseAccount(String account) {
-    return Ids.createAccountId(
-        Transfer.parseBank(account), Integer.parseInt(account.substring(account.indexOf(':') + 1)));
+    return Ids.createAccountId(Transfer.parseBank(account), Transfer.parseIndex(account));
   }
 
   static Operation toOperation(Transfer transfer) {
@@ -35,6 +39,35 @@ public final class Conversions {
         transfer.amount(),
         UUID.fromString(transfer.reference()),
         transfer.deadlineMillis());
+  }
+
+  static Operation toOperation(int bank, Control control) {
+    return switch (control) {
+      case Control.Limit limit ->
+          new Operation.LimitGateway(
+              Ids.createGatewayId(bank, limit.gatewayIndex()),
+              new GatewayLimits(
+                  limit.version(),
+                  GatewayLimits.Role.PAYING,
+                  0,
+                  limit.lastIndex(),
+                  limit.transferLimit(),
+                  limit.periodLimit(),
+                  Control.PERIOD_SECONDS));
+      case Control.Revocation revocation ->
+          new Operation.RevokeGateway(Ids.createGatewayId(bank, revocation.gatewayIndex()));
+      case Control.Suspension approval ->
+          new Operation.ApproveSuspension(
+              approval.bank(), approval.isSuspended(), approval.versionMillis());
+    };
+  }
+
+  public static String encodeReceipt(Receipt receipt) {
+    return Base64.getEncoder().encodeToString(receipt.encode());
+  }
+
+  static Receipt decodeReceipt(String encoded) {
+    return Receipt.read(new ByteReader(ByteBuffer.wrap(Base64.getDecoder().decode(encoded))));
   }
 
   static @Nullable Execution toOptionalExecution(@Nullable Receipt receipt) {
@@ -61,7 +94,8 @@ public final class Conversions {
             header.timestampMillis(),
             header.hasFlag(BlockHeader.REPLAY),
             receipt.leafIndex()),
-        receipt.blockProof().isFinal());
+        receipt.blockProof().isFinal(),
+        Ids.getGatewayIndex(receipt.content().gatewayId()));
   }
 
   /** Throws if {@code proof} is invalid. */

@@ -8,6 +8,7 @@ import org.zinnia.promises.record.Event;
 import org.zinnia.promises.record.Event.Verdict;
 import org.zinnia.promises.record.Execution;
 import org.zinnia.promises.record.Transfer;
+import org.zinnia.protocol.entry.EntryId;
 import tools.jackson.databind.JsonNode;
 
 /** Reads the responses of the HTTP gateway. */
@@ -71,14 +72,17 @@ final class HttpResults {
     return entry == null || entry.isNull() ? null : parseEntry(entry);
   }
 
-  /** An event's id ends with the hash of its block. */
+  /** An event's id ends with the hash of its block. An admin entry has a decimal payment id. */
   private static Execution parseEntry(JsonNode entry) {
     String outcome = entry.required("outcome").asString();
     String eventId = entry.path("id").asString("");
+    String gateway = entry.required("gateway").asString();
+    String paymentId = entry.required("payment_id").asString();
+    boolean isAdmin = Transfer.parseIndex(gateway) == 0;
     return new Execution(
-        Transfer.parseBank(entry.required("gateway").asString())
+        Transfer.parseBank(gateway)
             + "/"
-            + entry.required("payment_id").asString(),
+            + (isAdmin ? EntryId.ofSequence(Long.parseLong(paymentId)).toHex() : paymentId),
         entry.hasNonNull("amount")
             ? new Transfer(
                 entry.required("debit_account").asString(),
@@ -99,7 +103,8 @@ final class HttpResults {
                 parseMillis(entry.required("time")),
                 false,
                 0),
-        entry.required("finality").asString().equals("FINAL"));
+        entry.required("finality").asString().equals("FINAL"),
+        null);
   }
 
   private static long parseMillis(JsonNode time) {

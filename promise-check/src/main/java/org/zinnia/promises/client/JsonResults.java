@@ -27,7 +27,8 @@ final class JsonResults {
         result.required("epoch").asInt(),
         result.required("height").asLong(),
         null,
-        result.required("finality").asString().equals("FINAL"));
+        result.required("finality").asString().equals("FINAL"),
+        null);
   }
 
   /** {@code result} is one account, or has a list of them. */

@@ -7,16 +7,15 @@ import static org.zinnia.promises.client.Conversions.toOptionalExecution;
 import java.io.BufferedReader;
 import java.io.IOException;
 import java.io.InputStreamReader;
-import java.nio.ByteBuffer;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Path;
 import java.time.Instant;
-import java.util.Base64;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletionException;
 import org.zinnia.client.ClientRuntime;
+import org.zinnia.client.Credentials;
 import org.zinnia.client.GatewayClient;
 import org.zinnia.client.GatewayListener;
 import org.zinnia.client.LinkShaper;
@@ -31,8 +30,8 @@ import org.zinnia.promises.record.Event;
 import org.zinnia.promises.record.Event.Verdict;
 import org.zinnia.promises.record.Line;
 import org.zinnia.promises.record.Order;
-import org.zinnia.protocol.codec.ByteReader;
 import org.zinnia.protocol.document.Documents;
+import org.zinnia.protocol.entry.Ids;
 import org.zinnia.protocol.receipt.Receipt;
 import org.zinnia.protocol.receipt.ReversalProof;
 import org.zinnia.testbed.layout.ClusterDirectory;
@@ -41,7 +40,7 @@ import org.zinnia.testbed.layout.ClusterDirectory;
  * A bank's application on the client library. It reads requests from standard input, and prints the
  * responses. The arguments are the cluster's directory and the gateway index.
  */
-public final class LibraryHost implements GatewayListener {
+public final class LibraryHost {
   /** One of this many saved receipts is kept for a later {@code watchReceipt}. */
   private static final int STORED_RECEIPT_INTERVAL = 16;
 
@@ -50,6 +49,25 @@ public final class LibraryHost implements GatewayListener {
   private final Map<Integer, GatewayClient> clients = new HashMap<>();
   private final Map<Integer, QueryClient> queryClients = new HashMap<>();
   private volatile List<String> cutReplicas = List.of();
+
+  private record Listener(ClientRuntime runtime, int bank, int gatewayIndex)
+      implements GatewayListener {
+    @Override
+    public void onRefusal(int replica, Wire.Refusal refusal) {
+      printEvent(
+          new Event.Refusal(
+              replica, bank, gatewayIndex, refusal.getReason().name(), refusal.getRetryable()));
+    }
+
+    @Override
+    public void onReversal(Submission submission, ReversalProof proof) {
+      try {
+        printEvent(Conversions.toReversal(proof, runtime.getHistory()));
+      } catch (RuntimeException exception) {
+        printEvent(new Event.Failure("onReversal has an invalid proof: " + exception));
+      }
+    }
+  }
 
   private LibraryHost(Identities identities) throws IOException {
     this.identities = identities;
@@ -80,20 +98,6 @@ public final class LibraryHost implements GatewayListener {
     Runtime.getRuntime().halt(0);
   }
 
-  @Override
-  public void onRefusal(int bank, Wire.Refusal refusal) {
-    printEvent(new Event.Refusal(bank, refusal.getReason().name(), refusal.getRetryable()));
-  }
-
-  @Override
-  public void onReversal(Submission submission, ReversalProof proof) {
-    try {
-      printEvent(Conversions.toReversal(proof, runtime.getHistory()));
-    } catch (RuntimeException exception) {
-      printEvent(new Event.Failure("onReversal has an invalid proof: " + exception));
-    }
-  }
-
   static void printEvent(Event event) {
     System.out.println(new Line(event).formatJson() + ";");
   }
@@ -104,19 +108,16 @@ public final class LibraryHost implements GatewayListener {
       cutReplicas = List.of(request.argument().split(","));
       return;
     }
-    if (!clients.containsKey(bank)) {
-      clients.put(
-          bank,
-          GatewayClient.builder(runtime, identities.createCredentials(bank))
-              .setListener(this)
-              .open());
-      queryClients.put(bank, new QueryClient(runtime, identities.createCredentials(bank)));
-    }
-    GatewayClient client = requireNonNull(clients.get(bank));
     switch (request.action()) {
       case SUBMIT, CANCEL -> {
         Order order = requireNonNull(request.order());
         Instant createdAt = Instant.ofEpochMilli(order.createdMillis());
+        GatewayClient client =
+            getClient(
+                bank,
+                request.argument().isEmpty()
+                    ? identities.gatewayIndex()
+                    : Integer.parseInt(request.argument()));
         followSubmission(
             request,
             request.action() == Event.Action.CANCEL
@@ -126,12 +127,37 @@ public final class LibraryHost implements GatewayListener {
       case WATCH_RECEIPT ->
           followSubmission(
               request,
-              client.watchReceipt(
-                  Receipt.read(
-                      new ByteReader(
-                          ByteBuffer.wrap(Base64.getDecoder().decode(request.argument()))))));
-      default -> startRead(request, requireNonNull(queryClients.get(bank)));
+              getClient(bank, identities.gatewayIndex())
+                  .watchReceipt(Conversions.decodeReceipt(request.argument())));
+      case SEND_CONTROL ->
+          followSubmission(
+              request,
+              getClient(bank, 0)
+                  .submitAdminEntry(
+                      Long.parseLong(request.argument()),
+                      Conversions.toOperation(bank, requireNonNull(request.control()))));
+      default -> {
+        if (!queryClients.containsKey(bank)) {
+          queryClients.put(bank, new QueryClient(runtime, identities.createCredentials(bank)));
+        }
+        startRead(request, requireNonNull(queryClients.get(bank)));
+      }
     }
+  }
+
+  private GatewayClient getClient(int bank, int gatewayIndex) throws IOException {
+    int gatewayId = Ids.createGatewayId(bank, gatewayIndex);
+    GatewayClient client = clients.get(gatewayId);
+    if (client == null) {
+      Credentials credentials =
+          new Identities(identities.cluster(), gatewayIndex).createCredentials(bank);
+      client =
+          GatewayClient.builder(runtime, credentials)
+              .setListener(new Listener(runtime, bank, gatewayIndex))
+              .open();
+      clients.put(gatewayId, client);
+    }
+    return client;
   }
 
   private void startRead(Event.Request request, QueryClient queries) {
@@ -179,7 +205,7 @@ public final class LibraryHost implements GatewayListener {
             toOptionalExecution(receipt),
             toOptionalExecution(result.payingReceipt()),
             storesReceipt && receipt != null && !receipt.blockProof().isFinal()
-                ? Base64.getEncoder().encodeToString(receipt.encode())
+                ? Conversions.encodeReceipt(receipt)
                 : ""));
   }
 

@@ -9,6 +9,7 @@ import java.util.ArrayList;
 import java.util.Base64;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.TreeMap;
 import java.util.UUID;
 import org.zinnia.client.AccountListing;
@@ -24,14 +25,21 @@ import org.zinnia.promises.record.Execution;
 import org.zinnia.promises.record.Order;
 import org.zinnia.protocol.chain.Certificate;
 import org.zinnia.protocol.entry.Ids;
+import org.zinnia.protocol.receipt.Receipt;
 
 /** Executes one blocking request of a {@link LibraryHost}. */
 record LibraryReader(ClientRuntime runtime, QueryClient queries, Event.Request request) {
   private static final long RETRY_MILLIS = 300;
 
+  @FunctionalInterface
+  private interface BlockingCall<T> {
+    T executeCall() throws InterruptedException;
+  }
+
   void executeRequest() throws IOException, InterruptedException {
     switch (request.action()) {
       case FIND_KEY, FIND_REFERENCE -> findPayment(requireNonNull(request.order()));
+      case PRESENT_RECEIPT -> presentReceipt(Conversions.decodeReceipt(request.argument()));
       case READ_BALANCE -> readBalance();
       case READ_PROVEN_BALANCE -> {
         QueryClient.ProvenAccount account =
@@ -81,6 +89,20 @@ record LibraryReader(ClientRuntime runtime, QueryClient queries, Event.Request r
             ""));
   }
 
+  /** Repeats the call until the replicas have a proof for the displaced {@code receipt}. */
+  private void presentReceipt(Receipt receipt) throws InterruptedException {
+    while (true) {
+      QueryClient.ReceiptStatus status =
+          retryCall(() -> Optional.ofNullable(queries.submitReceipt(receipt))).orElse(null);
+      if (status != null && status.reversal() != null) {
+        printEvent(Conversions.toReversal(status.reversal(), runtime.getHistory()));
+        printEvent(new Event.Result(request.id(), Event.Verdict.DROPPED, ""));
+        return;
+      }
+      Thread.sleep(RETRY_MILLIS);
+    }
+  }
+
   private void readBalance() {
     Wire.GetAccountResponse response =
         queries.getAccount(Conversions.parseAccount(request.argument()));
@@ -115,7 +137,7 @@ record LibraryReader(ClientRuntime runtime, QueryClient queries, Event.Request r
       try (EventFeed feed =
           queries.watchEvents(cursor, request.action() == Event.Action.FOLLOW_SAVED)) {
         while (true) {
-          EventFeed.Batch batch = readBatch(feed);
+          EventFeed.Batch batch = retryCall(feed::readBatch);
           printEvent(
               new Event.Batch(
                   request.id(),
@@ -147,7 +169,7 @@ record LibraryReader(ClientRuntime runtime, QueryClient queries, Event.Request r
     List<Execution> transfers = new ArrayList<>();
     try (EventFeed feed = queries.watchAttempts(Wire.EventCursor.getDefaultInstance())) {
       for (long completeHeight = 0; completeHeight < height; ) {
-        EventFeed.Batch batch = readBatch(feed);
+        EventFeed.Batch batch = retryCall(feed::readBatch);
         batch.transfers().stream()
             .map(Conversions::toExecution)
             .filter(execution -> execution.id().startsWith(request.bank() + "/"))
@@ -158,10 +180,10 @@ record LibraryReader(ClientRuntime runtime, QueryClient queries, Event.Request r
     printEvent(new Event.History(request.id(), transfers));
   }
 
-  private static EventFeed.Batch readBatch(EventFeed feed) throws InterruptedException {
+  private static <T> T retryCall(BlockingCall<T> call) throws InterruptedException {
     while (true) {
       try {
-        return feed.readBatch();
+        return call.executeCall();
       } catch (UnavailableException _) {
         Thread.sleep(RETRY_MILLIS);
       }

@@ -14,7 +14,8 @@ public sealed interface Event {
    * @param culprits the replicas that may misbehave
    * @param retentionMillis the time for which the ledger remembers a key
    */
-  record Setup(long seed, long openingBalance, List<Integer> culprits, long retentionMillis)
+  record Setup(
+      long seed, int bankCount, long openingBalance, List<Integer> culprits, long retentionMillis)
       implements Event {}
 
   record Fault(String description) implements Event {}
@@ -29,6 +30,9 @@ public sealed interface Event {
   /** Every honest replica is active again after the fork of {@code epoch}. */
   record Recovered(int epoch) implements Event {}
 
+  /** While {@code isActive}, no message of {@code replica} reaches a peer. */
+  record OutboundLoss(int replica, boolean isActive) implements Event {}
+
   /** The process of {@code client} is killed, so its open requests get no response. */
   record ClientKilled(String client) implements Event {}
 
@@ -42,6 +46,8 @@ public sealed interface Event {
     SUBMIT,
     CANCEL,
     WATCH_RECEIPT,
+    SEND_CONTROL,
+    PRESENT_RECEIPT,
     FIND_KEY,
     FIND_REFERENCE,
     READ_BALANCE,
@@ -55,7 +61,7 @@ public sealed interface Event {
 
     /** Returns whether the library answers with a saved result, and then with a final one. */
     public boolean isFollowedUntilFinal() {
-      return this == SUBMIT || this == CANCEL || this == WATCH_RECEIPT;
+      return this == SUBMIT || this == CANCEL || this == WATCH_RECEIPT || this == SEND_CONTROL;
     }
   }
 
@@ -63,7 +69,9 @@ public sealed interface Event {
    * A call by {@code client} as a gateway of {@code bank}.
    *
    * @param replica the only replica to ask, or null for the usual failover
-   * @param argument an account, an encoded receipt or cursor, a height, or a list of replicas
+   * @param argument an account, an encoded receipt or cursor, a height, a list of replicas, or the
+   *     sequence number of {@code control}. For a submit, the library takes the index of another
+   *     gateway, and the command the row count of a payment file.
    */
   record Request(
       long id,
@@ -71,6 +79,7 @@ public sealed interface Event {
       Action action,
       int bank,
       @Nullable Order order,
+      @Nullable Control control,
       @Nullable Integer replica,
       String argument)
       implements Event {}
@@ -128,7 +137,8 @@ public sealed interface Event {
       Execution displaced, @Nullable Execution current, @Nullable List<Integer> culprits)
       implements Event {}
 
-  record Refusal(int replica, String reason, boolean isRetryable) implements Event {}
+  record Refusal(int replica, int bank, int gatewayIndex, String reason, boolean isRetryable)
+      implements Event {}
 
   /** {@code withdrawnHeight} is set if the feed withdraws all events above it. */
   record Batch(

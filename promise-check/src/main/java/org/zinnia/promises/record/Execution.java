@@ -7,9 +7,10 @@ import org.jspecify.annotations.Nullable;
  * What a client was told about one executed entry.
  *
  * @param id as in {@link Order}
- * @param transfer null for a cancel
+ * @param transfer null for a cancel or an admin entry
  * @param outcome APPLIED, CANCELLED or the reason of a rejection
  * @param block null if the response has no receipt
+ * @param gatewayIndex the sender; null unless the library has reported the entry
  */
 public record Execution(
     String id,
@@ -18,7 +19,8 @@ public record Execution(
     int epoch,
     long height,
     @Nullable Block block,
-    boolean isFinal) {
+    boolean isFinal,
+    @Nullable Integer gatewayIndex) {
   /** HTTP responses name no epoch. */
   public static final int UNKNOWN_EPOCH = -1;
 

@@ -9,6 +9,10 @@ public record Transfer(
     return Integer.parseInt(account.substring(0, account.indexOf(':')));
   }
 
+  public static int parseIndex(String account) {
+    return Integer.parseInt(account.substring(account.indexOf(':') + 1));
+  }
+
   public boolean concernsBank(int bank) {
     return parseBank(debit) == bank || parseBank(credit) == bank;
   }

@@ -16,6 +16,8 @@ public enum FaultKind {
   PAUSE,
   /** A partition in one or both directions. */
   PARTITION,
+  /** One honest replica receives every message, but all that it sends to its peers is lost. */
+  DROP_OUTBOUND,
   /** Slow disks and blocked UDP. */
   SLOW_DOWN,
   /** An empty disk, with or without the signer state. */
@@ -34,6 +36,8 @@ public enum FaultKind {
    * crash during the recovery.
    */
   FORK,
+  /** A fork whose second branch is one withheld receipt, which a host presents later. */
+  HIDDEN_FORK,
   /** A staged upgrade, with crashes during the switch. */
   UPGRADE;
 
@@ -44,11 +48,11 @@ public enum FaultKind {
   public static List<FaultKind> selectFaults(long seed, int count) {
     Random random = new Random(~seed * 0x9E3779B97F4A7C15L);
     List<FaultKind> candidates =
-        List.of(values()).stream().filter(kind -> kind != FORK && kind != UPGRADE).toList();
+        List.of(values()).stream().filter(kind -> kind.compareTo(FORK) < 0).toList();
     List<FaultKind> faults = new ArrayList<>();
     random.ints(count, 0, candidates.size()).forEach(index -> faults.add(candidates.get(index)));
     if (random.nextInt(4) > 0) {
-      faults.set(random.nextInt(count), FORK);
+      faults.set(random.nextInt(count), random.nextInt(4) == 0 ? HIDDEN_FORK : FORK);
     }
     return faults;
   }

@@ -8,6 +8,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Random;
 import java.util.stream.Collectors;
+import org.jspecify.annotations.Nullable;
 import org.zinnia.promises.client.Client;
 import org.zinnia.promises.client.CommandClient;
 import org.zinnia.promises.client.Conversions;
@@ -18,11 +19,16 @@ import org.zinnia.promises.record.Event;
 import org.zinnia.promises.record.Event.Action;
 import org.zinnia.promises.record.Order;
 import org.zinnia.protocol.committee.BankSet;
+import org.zinnia.protocol.entry.Ids;
+import org.zinnia.protocol.receipt.Receipt;
 import org.zinnia.testbed.layout.ClusterDirectory;
 
 /** The clients of the paying banks, and their faults. */
 final class Hosts {
-  static final int GATEWAYS_PER_BANK = 4;
+  static final int HOST_COUNT = 4;
+
+  /** Each host has its own gateway, and the others are for {@link Controls}. */
+  static final int GATEWAYS_PER_BANK = HOST_COUNT + 28;
 
   final List<Integer> banks;
   final List<Integer> honestReplicas;
@@ -33,6 +39,7 @@ final class Hosts {
   /** Whether only the library hosts run, each of which reaches one side of a fork. */
   volatile boolean isForkIsolated;
 
+  private @Nullable Receipt presentedReceipt;
   private final Recorder recorder;
   private final Random random;
   private final Map<Client, BankSet> forkCuts = new HashMap<>();
@@ -85,6 +92,13 @@ final class Hosts {
       recorder.sendRequest(
           client, feed.action(), feed.bank(), null, null, batch == null ? "" : batch.cursor());
     }
+    sendPresentedReceipt(client);
+  }
+
+  /** Each library host asks for the proof of {@code receipt}, also after each restart. */
+  synchronized void presentReceipt(Receipt receipt) {
+    presentedReceipt = receipt;
+    libraries.forEach(this::sendPresentedReceipt);
   }
 
   /** Library host {@code i} does not reach the replicas in {@code cuts[i]}. */
@@ -135,13 +149,28 @@ final class Hosts {
           repeatOrCancel(request.order());
         }
       }
+      repeatControls();
     }
+  }
+
+  Client selectLibrary() {
+    return libraries.get(random.nextInt(libraries.size()));
+  }
+
+  void readBalance(int replica) {
+    int bank = banks.getFirst();
+    recorder.sendRequest(selectLibrary(), Action.READ_BALANCE, bank, null, replica, bank + ":0");
+  }
+
+  /** Repeats each admin entry that has no final result. */
+  void repeatControls() {
+    recorder.listUndecidedControls().forEach(entry -> recorder.sendControl(selectLibrary(), entry));
   }
 
   /** Does what any host of the bank may do with an order whose outcome is unknown. */
   void repeatOrCancel(Order order) {
     recorder.sendRequest(
-        libraries.get(random.nextInt(libraries.size())),
+        selectLibrary(),
         random.nextInt(4) == 0 ? Action.CANCEL : Action.SUBMIT,
         Workload.getBank(order),
         order,
@@ -156,6 +185,15 @@ final class Hosts {
   private synchronized void setFaultCut(Client client, BankSet cut) {
     faultCuts.put(client, cut);
     sendCut(client);
+  }
+
+  private void sendPresentedReceipt(Client client) {
+    Receipt receipt = presentedReceipt;
+    if (receipt != null && libraries.contains(client)) {
+      int bank = Ids.getGatewayBank(receipt.content().gatewayId());
+      recorder.sendRequest(
+          client, Action.PRESENT_RECEIPT, bank, null, null, Conversions.encodeReceipt(receipt));
+    }
   }
 
   private void sendCut(Client client) {

@@ -9,12 +9,14 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
 import org.zinnia.promises.client.Client;
+import org.zinnia.promises.record.Control;
 import org.zinnia.promises.record.Event;
 import org.zinnia.promises.record.Event.Action;
 import org.zinnia.promises.record.Execution;
@@ -29,6 +31,8 @@ final class Recorder implements AutoCloseable {
   private final Map<Long, Event.Request> openRequests = new LinkedHashMap<>();
   private final Set<String> runningClients = new HashSet<>();
   private final Map<String, Order> undecidedOrders = new LinkedHashMap<>();
+  private final Set<AdminEntry> undecidedControls = new LinkedHashSet<>();
+  private final Map<String, Integer> unfundedCounts = new HashMap<>();
   private final List<Order> failedOrders = new ArrayList<>();
   private final List<StoredReceipt> storedReceipts = new ArrayList<>();
   private final Map<Feed, Event.Batch> lastBatches = new HashMap<>();
@@ -38,6 +42,8 @@ final class Recorder implements AutoCloseable {
   private boolean hasConflictingReceipts;
 
   record StoredReceipt(Order order, String encoded) {}
+
+  record AdminEntry(int bank, long sequence, Control control) {}
 
   record Feed(String client, Action action, int bank) {}
 
@@ -53,19 +59,47 @@ final class Recorder implements AutoCloseable {
       @Nullable Order order,
       @Nullable Integer replica,
       String argument) {
-    if (!runningClients.contains(client.getName())) {
-      return;
+    if (runningClients.contains(client.getName())) {
+      if (order != null && (action == Action.SUBMIT || action == Action.CANCEL)) {
+        undecidedOrders.put(order.id(), order);
+      }
+      openRequest(
+          client,
+          new Event.Request(
+              ++requestCount, client.getName(), action, bank, order, null, replica, argument));
     }
-    Event.Request request =
-        new Event.Request(++requestCount, client.getName(), action, bank, order, replica, argument);
-    recordEvent(request);
-    if (action != Action.CUT_LINKS) {
-      openRequests.put(request.id(), request);
+  }
+
+  /** While {@code client} is killed, it only keeps {@code entry} for a later repeat. */
+  synchronized void sendControl(Client client, AdminEntry entry) {
+    undecidedControls.add(entry);
+    if (runningClients.contains(client.getName())) {
+      openRequest(
+          client,
+          new Event.Request(
+              ++requestCount,
+              client.getName(),
+              Action.SEND_CONTROL,
+              entry.bank,
+              null,
+              entry.control,
+              null,
+              Long.toString(entry.sequence)));
     }
-    if (order != null && (action == Action.SUBMIT || action == Action.CANCEL)) {
-      undecidedOrders.put(order.id(), order);
-    }
-    client.sendRequest(request);
+  }
+
+  /** Stops waiting for the library's submissions through one gateway, and returns their orders. */
+  synchronized List<Order> abandonOrders(int bank, int gatewayIndex) {
+    List<Event.Request> abandoned =
+        openRequests.values().stream()
+            .filter(request -> request.action() == Action.SUBMIT && isFromLibrary(request))
+            .filter(
+                request ->
+                    request.bank() == bank
+                        && request.argument().equals(Integer.toString(gatewayIndex)))
+            .toList();
+    abandoned.forEach(request -> openRequests.remove(request.id()));
+    return abandoned.stream().map(request -> Objects.requireNonNull(request.order())).toList();
   }
 
   synchronized void recordEvent(Event event) {
@@ -115,6 +149,17 @@ final class Recorder implements AutoCloseable {
     return List.copyOf(undecidedOrders.values());
   }
 
+  synchronized List<AdminEntry> listUndecidedControls() {
+    return List.copyOf(undecidedControls);
+  }
+
+  /**
+   * Returns how many receipts for insufficient funds {@code client} has had that were not final.
+   */
+  synchronized int getUnfundedCount(Client client) {
+    return unfundedCounts.getOrDefault(client.getName(), 0);
+  }
+
   /** Returns the orders that have been finally rejected or cancelled since the last call. */
   synchronized List<Order> takeFailedOrders() {
     List<Order> orders = List.copyOf(failedOrders);
@@ -143,21 +188,43 @@ final class Recorder implements AutoCloseable {
     output.close();
   }
 
+  private void openRequest(Client client, Event.Request request) {
+    recordEvent(request);
+    if (request.action() != Action.CUT_LINKS) {
+      openRequests.put(request.id(), request);
+    }
+    client.sendRequest(request);
+  }
+
   private void applyResponse(Event.Request request, Event.Response response) {
     if (response instanceof Event.Batch batch) {
       lastBatches.put(new Feed(request.client(), request.action(), request.bank()), batch);
       return;
     }
-    if (response instanceof Event.Result result && request.order() != null) {
-      applyResult(request.order(), result, request.action());
-      if (result.execution() != null
-          && !result.execution().isFinal()
-          && request.client().startsWith("library")
-          && request.action().isFollowedUntilFinal()) {
-        return;
+    if (response instanceof Event.Result result) {
+      if (request.order() != null) {
+        applyResult(request.order(), result, request.action());
+      }
+      Execution execution = result.execution();
+      if (execution != null && isFromLibrary(request) && request.action().isFollowedUntilFinal()) {
+        if (!execution.isFinal()) {
+          if (execution.outcome().equals("INSUFFICIENT_FUNDS")) {
+            unfundedCounts.merge(request.client(), 1, Integer::sum);
+          }
+          return;
+        }
+        if (request.control() != null) {
+          undecidedControls.remove(
+              new AdminEntry(
+                  request.bank(), Long.parseLong(request.argument()), request.control()));
+        }
       }
     }
     openRequests.remove(request.id());
+  }
+
+  private static boolean isFromLibrary(Event.Request request) {
+    return request.client().startsWith("library");
   }
 
   private void applyResult(Order order, Event.Result result, Action action) {

@@ -1,18 +1,27 @@
 package org.zinnia.promises.run;
 
 import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collections;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Random;
 import java.util.concurrent.TimeoutException;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
+import org.zinnia.promises.client.Client;
 import org.zinnia.promises.client.Conversions;
 import org.zinnia.promises.record.Event.Fault;
 import org.zinnia.promises.record.Event.Fork;
+import org.zinnia.promises.record.Event.OutboundLoss;
 import org.zinnia.promises.record.Event.Recovered;
 import org.zinnia.protocol.committee.BankSet;
+import org.zinnia.protocol.document.Documents;
+import org.zinnia.protocol.document.ReceiptDocument;
 import org.zinnia.simulator.adversary.ForkMode;
 import org.zinnia.simulator.adversary.MisbehaviorMode;
 import org.zinnia.testbed.cluster.ReplicaGroup;
@@ -33,7 +42,19 @@ final class ReplicaFaults {
           MisbehaviorMode.WITHHOLD_BATCHES,
           MisbehaviorMode.NO_VOTES);
 
+  /** The replicas apply an event asynchronously. */
+  private static final Duration EVENT_DELIVERY_TIME = Duration.ofSeconds(2);
+
+  /** Longer than a read waits for a quorum, and shorter than the timeout for a stall. */
+  private static final Duration OUTBOUND_LOSS_TIME = Duration.ofSeconds(7);
+
+  /** The longest wait for rejections on both branches, which a fault of a host can prevent. */
+  private static final Duration DIVERGENCE_TIMEOUT = Duration.ofSeconds(10);
+
+  private static final int UNFUNDED_COUNT_PER_BRANCH = 3;
+
   private final ReplicaGroup replicas;
+  private final Path hiddenReceiptFile;
   private final Recorder recorder;
   private final Hosts hosts;
   private final Consumer<String> progress;
@@ -48,6 +69,7 @@ final class ReplicaFaults {
 
   ReplicaFaults(
       ReplicaGroup replicas,
+      Path hiddenReceiptFile,
       ClusterShape shape,
       BankSet culprits,
       Recorder recorder,
@@ -55,6 +77,7 @@ final class ReplicaFaults {
       Random random,
       Consumer<String> progress) {
     this.replicas = replicas;
+    this.hiddenReceiptFile = hiddenReceiptFile;
     this.culprits = culprits;
     this.recorder = recorder;
     this.hosts = hosts;
@@ -96,6 +119,7 @@ final class ReplicaFaults {
       case PARTITION ->
           applyUntilHealed(
               new Event.Partition(List.of(some, allBanks.subtract(some)), random.nextBoolean()));
+      case DROP_OUTBOUND -> dropOutboundMessages();
       case SLOW_DOWN -> {
         applyEvent(new Event.DelaySyncs(some, 50 + random.nextInt(1500)));
         applyUntilHealed(new Event.BlockUdp(selectBanks(random, seats, 1)));
@@ -104,7 +128,7 @@ final class ReplicaFaults {
       case WIPE, RESTORE -> loseDisk(kind);
       case MISBEHAVE -> misbehave();
       case REPLACE -> changeSeats();
-      case FORK -> forkLog();
+      case FORK, HIDDEN_FORK -> forkLog(kind);
       case UPGRADE -> upgradeRelease();
     }
     Thread.sleep(random.nextInt(4000));
@@ -124,6 +148,22 @@ final class ReplicaFaults {
   private void applyUntilHealed(Event event) throws IOException, InterruptedException {
     applyEvent(event);
     sleepDuringFault();
+    applyEvent(new Event.Heal());
+  }
+
+  private void dropOutboundMessages() throws IOException, InterruptedException, TimeoutException {
+    waitUntilHealthy();
+    BankSet bank = selectBanks(random, honest, 1);
+    applyEvent(new Event.Partition(List.of(bank, allBanks.subtract(bank)), true));
+    Thread.sleep(EVENT_DELIVERY_TIME);
+    recorder.recordEvent(new OutboundLoss(bank.toArray()[0], true));
+    Waits.pollUntil(
+        OUTBOUND_LOSS_TIME,
+        () -> {
+          hosts.readBalance(bank.toArray()[0]);
+          return false;
+        });
+    recorder.recordEvent(new OutboundLoss(bank.toArray()[0], false));
     applyEvent(new Event.Heal());
   }
 
@@ -196,7 +236,7 @@ final class ReplicaFaults {
   }
 
   /** Does nothing once the culprits are excluded. */
-  private void forkLog() throws IOException, InterruptedException, TimeoutException {
+  private void forkLog(FaultKind kind) throws IOException, InterruptedException, TimeoutException {
     if (culprits.isEmpty()) {
       return;
     }
@@ -204,19 +244,11 @@ final class ReplicaFaults {
     BankSet first = selectBanks(random, honest, honest.size() / 2);
     BankSet second = honest.subtract(first);
     recorder.recordEvent(new Fork(epoch, seats.size(), hasLostSignerState));
-    hosts.setForkCuts(List.of(second, allBanks.subtract(second)), random.nextInt(4) > 0);
-    ForkMode mode = random.nextBoolean() ? ForkMode.SAME_VIEW : ForkMode.CROSS_VIEW;
-    applyEvent(new Event.Fork(mode, culprits, List.of(first, second), BankSet.EMPTY, false));
-    Waits.waitUntil(
-        "clients hold conflicting receipts, or a replica has seen the fork",
-        () ->
-            recorder.hasConflictingReceipts()
-                || replicas.readStatuses(machines.getCurrent(honest)).stream()
-                    .anyMatch(status -> status.isFrozen() || status.epoch() > epoch));
-    sleepDuringFault();
-    sleepDuringFault();
-    applyEvent(new Event.Heal());
-    hosts.setForkCuts(List.of(BankSet.EMPTY, BankSet.EMPTY), false);
+    if (kind == FaultKind.HIDDEN_FORK) {
+      hideCertificate(epoch, first, second);
+    } else {
+      separateBranches(epoch, first, second);
+    }
     if (random.nextBoolean()) {
       Thread.sleep(random.nextInt(800));
       interruptProcesses(
@@ -233,6 +265,59 @@ final class ReplicaFaults {
             .members();
     culprits = BankSet.EMPTY;
     recorder.recordEvent(new Recovered(epoch));
+  }
+
+  private void separateBranches(int epoch, BankSet first, BankSet second)
+      throws IOException, InterruptedException, TimeoutException {
+    int choice = random.nextInt(4);
+    boolean isIsolated = choice != 0;
+    // A culprit's batches go to both branches, so its gateways' transfers are kept, not replayed.
+    boolean isDisjoint = choice != 1;
+    hosts.setForkCuts(
+        List.of(isDisjoint ? allBanks.subtract(first) : second, allBanks.subtract(second)),
+        isIsolated);
+    ForkMode mode = random.nextBoolean() ? ForkMode.SAME_VIEW : ForkMode.CROSS_VIEW;
+    applyEvent(new Event.Fork(mode, culprits, List.of(first, second), BankSet.EMPTY, isDisjoint));
+    Waits.waitUntil(
+        "clients hold conflicting receipts, or a replica has seen the fork",
+        () -> recorder.hasConflictingReceipts() || isForkDetected(epoch));
+    Map<Client, Integer> startCounts = new HashMap<>();
+    hosts.libraries.forEach(client -> startCounts.put(client, recorder.getUnfundedCount(client)));
+    sleepDuringFault();
+    sleepDuringFault();
+    Waits.pollUntil(
+        isIsolated ? DIVERGENCE_TIMEOUT : Duration.ZERO,
+        () ->
+            isForkDetected(epoch)
+                || startCounts.entrySet().stream()
+                    .allMatch(
+                        start ->
+                            recorder.getUnfundedCount(start.getKey())
+                                >= start.getValue() + UNFUNDED_COUNT_PER_BRANCH));
+    applyEvent(new Event.Heal());
+    hosts.setForkCuts(List.of(BankSet.EMPTY, BankSet.EMPTY), false);
+  }
+
+  private void hideCertificate(int epoch, BankSet first, BankSet second)
+      throws IOException, InterruptedException, TimeoutException {
+    applyEvent(
+        new Event.Fork(
+            ForkMode.HIDDEN_CERTIFICATE, culprits, List.of(first, second), BankSet.EMPTY, false));
+    Waits.waitUntil(
+        "the culprits hold a hidden receipt, or a replica has seen the fork",
+        () -> Files.exists(hiddenReceiptFile) || isForkDetected(epoch));
+    sleepDuringFault();
+    applyEvent(new Event.Heal());
+    sleepDuringFault();
+    if (Files.exists(hiddenReceiptFile)) {
+      recorder.recordEvent(new Fault("present the hidden receipt"));
+      hosts.presentReceipt(Documents.read(hiddenReceiptFile, ReceiptDocument.class).receipt());
+    }
+  }
+
+  private boolean isForkDetected(int epoch) throws IOException {
+    return replicas.readStatuses(machines.getCurrent(honest)).stream()
+        .anyMatch(status -> status.isFrozen() || status.epoch() > epoch);
   }
 
   /**

@@ -112,11 +112,20 @@ public final class Run {
     recorder.recordEvent(
         new Event.Setup(
             options.seed(),
+            shape.replicaCount(),
             Workload.OPENING_BALANCE,
             Conversions.toList(culprits),
             retention.minimumMillis()));
     ReplicaFaults faults =
-        new ReplicaFaults(replicas, shape, culprits, recorder, hosts, random, progress);
+        new ReplicaFaults(
+            replicas,
+            cluster.getHiddenReceiptFile(),
+            shape,
+            culprits,
+            recorder,
+            hosts,
+            random,
+            progress);
     replicas.startReplicas();
     for (Client client : hosts.listClients()) {
       hosts.startClient(client);
@@ -172,6 +181,8 @@ public final class Run {
   }
 
   private void decideOrders() throws IOException, InterruptedException, TimeoutException {
+    hosts.repeatControls();
+    workload.endRestrictions();
     workload.watchStoredReceipts(FINAL_WATCH_COUNT);
     waitForResponses();
     recorder.listUndecidedOrders().forEach(hosts::repeatOrCancel);

@@ -5,6 +5,7 @@ import java.util.Collections;
 import java.util.List;
 import java.util.Random;
 import java.util.UUID;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.zinnia.promises.client.Client;
 import org.zinnia.promises.record.Event.Action;
@@ -22,6 +23,7 @@ final class Workload {
   private static final int MAXIMUM_OPEN_HTTP_COUNT = 200;
   private static final int MAXIMUM_OPEN_READ_COUNT = 40;
   private static final int MAXIMUM_COMMAND_COUNT = 2;
+  private static final int MAXIMUM_FILE_ROW_COUNT = 40;
   private static final List<Action> READS =
       List.of(
           Action.FIND_KEY,
@@ -37,7 +39,9 @@ final class Workload {
   private final Hosts hosts;
   private final RunOptions options;
   private final Random random;
+  private final Controls controls;
   private final List<Order> orders = new ArrayList<>();
+  private List<Order> lastFile = List.of();
   private List<Client> orderClients = List.of();
   private List<Client> readClients = List.of();
 
@@ -49,6 +53,7 @@ final class Workload {
     this.hosts = hosts;
     this.options = options;
     random = new Random(options.seed());
+    controls = new Controls(recorder, hosts, options.replicaCount(), random);
   }
 
   /** Returns when the thread is interrupted. */
@@ -59,11 +64,19 @@ final class Workload {
         if (tick % (8_000 / TICK_MILLIS) == 0) {
           busyHost = random.nextBoolean() ? random.nextInt(hosts.libraries.size()) : -1;
         }
+        if (tick % (500 / TICK_MILLIS) == 0) {
+          controls.sendChanges();
+        }
         sendTick();
       }
     } catch (InterruptedException _) {
       // The load has ended.
     }
+  }
+
+  /** Call this after {@link #sendLoad} has returned. */
+  void endRestrictions() {
+    controls.endRestrictions();
   }
 
   /** Presents up to {@code count} random stored receipts, which may be old or displaced. */
@@ -82,12 +95,18 @@ final class Workload {
     }
     for (int index = random.nextInt(3); index > 0; index--) {
       Client client = select(orderClients);
-      sendNewOrder(
-          client, client == hosts.httpGateway ? hosts.banks.getFirst() : select(hosts.banks));
+      int bank = client == hosts.httpGateway ? hosts.banks.getFirst() : select(hosts.banks);
+      if (client == hosts.commands && random.nextBoolean()) {
+        sendFile(bank);
+      } else if (hosts.libraries.contains(client) && random.nextInt(3) == 0) {
+        sendNewOrder(client, bank, Integer.toString(controls.getGatewayIndex(bank)));
+      } else {
+        sendNewOrder(client, bank, "");
+      }
     }
     if (busyHost >= 0 && orderClients.contains(hosts.libraries.get(busyHost))) {
       for (int index = 0; index < options.busyRate() * TICK_MILLIS / 1000; index++) {
-        sendNewOrder(hosts.libraries.get(busyHost), hosts.banks.getFirst());
+        sendNewOrder(hosts.libraries.get(busyHost), hosts.banks.getFirst(), "");
       }
     }
     if (orders.isEmpty()) {
@@ -131,23 +150,42 @@ final class Workload {
     }
   }
 
-  private void sendNewOrder(Client client, int bank) {
-    long nowMillis = System.currentTimeMillis();
-    Long deadlineMillis =
-        random.nextInt(12) == 0 ? nowMillis + select(List.of(-500, 60, 300, 2000, 8000)) : null;
-    Order order =
-        addOrder(
-            nowMillis,
-            new Transfer(
-                selectAccount(bank),
-                selectAccount(select(hosts.banks)),
-                1 + random.nextInt(random.nextInt(6) == 0 ? 15_000 : 500),
-                new UUID(random.nextLong(), random.nextLong()).toString(),
-                deadlineMillis));
-    sendOrder(client, Action.SUBMIT, order, "");
+  private void sendNewOrder(Client client, int bank, String argument) {
+    Order order = addNewOrder(bank, System.currentTimeMillis());
+    sendOrder(client, Action.SUBMIT, order, argument);
     if (random.nextInt(8) == 0) {
       sendVariant(order, select(hosts.libraries));
     }
+  }
+
+  /** Submits a new payment file, or the last one again. */
+  private void sendFile(int bank) {
+    if (lastFile.isEmpty() || random.nextInt(3) > 0) {
+      long nowMillis = System.currentTimeMillis();
+      lastFile =
+          Stream.generate(() -> addNewOrder(bank, nowMillis))
+              .limit(1 + random.nextInt(MAXIMUM_FILE_ROW_COUNT))
+              .toList();
+    }
+    // A kill of the host must not come between two rows.
+    synchronized (recorder) {
+      for (Order order : lastFile) {
+        sendOrder(hosts.commands, Action.SUBMIT, order, Integer.toString(lastFile.size()));
+      }
+    }
+  }
+
+  private Order addNewOrder(int bank, long nowMillis) {
+    Long deadlineMillis =
+        random.nextInt(12) == 0 ? nowMillis + select(List.of(-500, 60, 300, 2000, 8000)) : null;
+    return addOrder(
+        nowMillis,
+        new Transfer(
+            selectAccount(bank),
+            selectAccount(select(hosts.banks)),
+            1 + random.nextInt(random.nextInt(6) == 0 ? 15_000 : 500),
+            new UUID(random.nextLong(), random.nextLong()).toString(),
+            deadlineMillis));
   }
 
   /** Repeats or cancels {@code order}, or reuses its key or its reference for another one. */

@@ -4,6 +4,7 @@ import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.zinnia.promises.check.Promise.BALANCE_IS_CORRECT;
 import static org.zinnia.promises.check.Promise.CONFLICT_IS_VISIBLE;
+import static org.zinnia.promises.check.Promise.CONTROLS_ARE_ENFORCED;
 import static org.zinnia.promises.check.Promise.FEED_EQUALS_HISTORY;
 import static org.zinnia.promises.check.Promise.FINAL_IS_IN_HISTORY;
 import static org.zinnia.promises.check.Promise.HISTORY_IS_IDENTICAL;
@@ -18,6 +19,7 @@ import static org.zinnia.promises.check.Promise.REVERSAL_HAS_PROOF;
 import static org.zinnia.promises.check.Promise.RUN_COMPLETES;
 import static org.zinnia.promises.check.Promise.SAVED_IS_NOT_REVERTED;
 import static org.zinnia.promises.check.Promise.TOO_OLD_ONLY_BEYOND_RETENTION;
+import static org.zinnia.promises.check.Promise.UNCONFIRMED_READ_IS_STALE;
 
 import java.io.IOException;
 import java.io.InputStream;
@@ -63,6 +65,7 @@ class FindingsTest {
             CONFLICT_IS_VISIBLE, "writable", "'Status','requestId':8", "'epoch':1", "'epoch':0"),
         new Edit(
             CONFLICT_IS_VISIBLE, "not stale", "'CONFLICT'", "'isStale':true", "'isStale':false"),
+        new Edit(UNCONFIRMED_READ_IS_STALE, "not stale", "'NO_QUORUM'", "true", "false"),
         new Edit(HISTORY_IS_IDENTICAL, "another history", "'requestId':21", "'b1'", "'other'"),
         new Edit(HISTORY_IS_IDENTICAL, "or none", "'requestId':21", ".*", ""),
         new Edit(FINAL_IS_IN_HISTORY, "differs", "'requestId':2,", "INSUFFICIENT_FUNDS", "APPLIED"),
@@ -82,6 +85,25 @@ class FindingsTest {
             "'openingBalance':200"),
         new Edit(
             OUTCOME_FOLLOWS_RULES, "deadline", "'re'", "'deadlineMillis':9", "'deadlineMillis':4"),
+        new Edit(
+            CONTROLS_ARE_ENFORCED,
+            "is not LIMIT",
+            "'Limit'",
+            "'transferLimit':5",
+            "'transferLimit':4"),
+        new Edit(
+            CONTROLS_ARE_ENFORCED, "is not LIMIT", "'Limit'", "'periodLimit':5", "'periodLimit':4"),
+        new Edit(
+            CONTROLS_ARE_ENFORCED, "is not NOT_AUTH", "'Limit'", "'lastIndex':0", "'lastIndex':-1"),
+        new Edit(CONTROLS_ARE_ENFORCED, "revoked", "'Revocation'", "Index':6", "Index':5"),
+        new Edit(
+            CONTROLS_ARE_ENFORCED, "suspended", "'Suspension'", "'bank':1,'is", "'bank':0,'is"),
+        new Edit(
+            CONTROLS_ARE_ENFORCED,
+            "has reverted",
+            "'History'",
+            "APPLIED(','epoch':1)",
+            "LIMIT_EXCEEDED$1"),
         new Edit(TOO_OLD_ONLY_BEYOND_RETENTION, "too old", "'Setup'", "300000", "900000"),
         new Edit(LOOKUP_IS_CURRENT, "NOT_FOUND", "'id':4,", "'0/z'", "'0/a'"),
         new Edit(
@@ -101,6 +123,7 @@ class FindingsTest {
             "'reversals':[],'may"),
         new Edit(FEED_EQUALS_HISTORY, "repeats", "'cursor':'3'", ".*", "$0\n$0"),
         new Edit(FEED_EQUALS_HISTORY, "not final", "'FOLLOW_SAVED'", "SAVED", "FINAL"),
+        new Edit(FEED_EQUALS_HISTORY, "is complete", "'cursor':'4'", "Height':3", "Height':4"),
         new Edit(REFUSAL_IS_RETRYABLE, "refused", "'Refusal'", "true", "false"),
         new Edit(RUN_COMPLETES, "no final result", "'requestId':3,", ".*", ""),
         new Edit(RUN_COMPLETES, "crash", "'Fault'", "'Fault'", "'Failure'"),
