@@ -93,6 +93,7 @@ public final class BatchSelector {
       selected.add(next.batch);
       selection.addUnprepared(next.batch);
       pool.setOrdered(next, true);
+      selection.allowance.invalidateCost(queue);
       virtualTime = Math.max(virtualTime, queue.finishTag);
       queue.finishTag = 0;
       selection.addCandidate(queue);

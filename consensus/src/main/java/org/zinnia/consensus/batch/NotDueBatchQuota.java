@@ -1,6 +1,8 @@
 package org.zinnia.consensus.batch;
 
 import java.util.Arrays;
+import java.util.HashMap;
+import java.util.Map;
 import java.util.function.ToLongFunction;
 import org.zinnia.consensus.context.ReplicaContext;
 import org.zinnia.protocol.committee.Thresholds;
@@ -9,7 +11,8 @@ import org.zinnia.protocol.committee.Thresholds;
  * Bounds the proposed batches that are not due. Their origin may have given them only to the
  * leader, from which they must spread to every voter before a later block can commit. So the
  * heaviest origins, as many as may be faulty, share what the leader alone can serve to all in a
- * short wait. An origin's throughput of one unit is exempt, up to a second limit.
+ * short wait. An origin's throughput of one unit is exempt, up to a second limit. A batch's cost is
+ * divided among its correct holders, which all serve it. An instance is valid for one selection.
  */
 final class NotDueBatchQuota {
   /** Voters also serve each other. At 6, a burst of withheld batches removes a correct leader. */
@@ -19,6 +22,7 @@ final class NotDueBatchQuota {
   private final int faultBound;
   private final long unitMillis;
   private final long costLimit;
+  private final Map<OriginQueue, Long> orderedCosts = new HashMap<>();
 
   NotDueBatchQuota(ReplicaContext context, BatchPool pool) {
     this.pool = pool;
@@ -39,6 +43,21 @@ final class NotDueBatchQuota {
             && sumHeaviestOrigins(notDue, this::computeExemptCost) <= costLimit);
   }
 
+  /** Call this after the leader has ordered a batch of {@code queue}. */
+  void invalidateCost(OriginQueue queue) {
+    orderedCosts.remove(queue);
+  }
+
+  private long sumOrderedCosts(OriginQueue queue) {
+    return queue.getOrderedNotDueBatches().stream().mapToLong(this::computeCostPerHolder).sum();
+  }
+
+  /** Only recipients count, because a replica also acknowledges a copy that it has no room for. */
+  private long computeCostPerHolder(PooledBatch pooled) {
+    int recipientCount = pool.getAcknowledgements().getTally(pooled.getDigest()).recipients.size();
+    return Math.ceilDiv(pooled.cost, Math.max(1, recipientCount - faultBound));
+  }
+
   private long computeExemptCost(OriginQueue queue) {
     return pool.getThroughput().estimateCost(queue.origin, unitMillis);
   }
@@ -48,7 +67,9 @@ final class NotDueBatchQuota {
     long[] costs = new long[pool.getQueues().size()];
     int count = 0;
     for (OriginQueue queue : pool.getQueues()) {
-      long cost = (long) queue.getOrderedNotDueCost() + (queue == ownQueue ? notDue.cost : 0);
+      long cost =
+          orderedCosts.computeIfAbsent(queue, this::sumOrderedCosts)
+              + (queue == ownQueue ? computeCostPerHolder(notDue) : 0);
       costs[count++] = Math.max(0, cost - exemptCosts.applyAsLong(queue));
     }
     Arrays.sort(costs);

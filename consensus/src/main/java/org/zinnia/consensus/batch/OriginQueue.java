@@ -27,7 +27,6 @@ final class OriginQueue {
   private long dueOnlyEndMillis = Long.MIN_VALUE;
 
   private final Set<PooledBatch> orderedNotDue = new HashSet<>();
-  private int orderedNotDueCost;
 
   private final NavigableSet<PooledBatch> unordered = new TreeSet<>(BY_ARRIVAL);
   private final NavigableSet<PooledBatch> unorderedDue = new TreeSet<>(BY_ARRIVAL);
@@ -53,8 +52,8 @@ final class OriginQueue {
       owed.add(pooled);
       firstOwedMillis = Math.min(firstOwedMillis, pooled.owedMillis);
     }
-    if (pooled.isOrdered && !pooled.isDue() && orderedNotDue.add(pooled)) {
-      orderedNotDueCost += pooled.cost;
+    if (pooled.isOrdered && !pooled.isDue()) {
+      orderedNotDue.add(pooled);
     }
     // Few replicas may hold a relayed batch, and its origin cannot be penalized for that.
     if (!pooled.isOrdered && (pooled.isFromOrigin || pooled.isDue())) {
@@ -66,8 +65,8 @@ final class OriginQueue {
   }
 
   void removeBatch(PooledBatch pooled) {
-    if (pooled.isOrdered && !pooled.isDue() && orderedNotDue.remove(pooled)) {
-      orderedNotDueCost -= pooled.cost;
+    if (pooled.isOrdered && !pooled.isDue()) {
+      orderedNotDue.remove(pooled);
     }
     if (pooled.isOwed() && owed.remove(pooled) && pooled.owedMillis == firstOwedMillis) {
       firstOwedMillis = owed.isEmpty() ? Acknowledgements.NOT_DUE : owed.first().owedMillis;
@@ -77,8 +76,8 @@ final class OriginQueue {
     }
   }
 
-  int getOrderedNotDueCost() {
-    return orderedNotDueCost;
+  Set<PooledBatch> getOrderedNotDueBatches() {
+    return orderedNotDue;
   }
 
   /** Until {@code endMillis}, the leader takes this origin's batches only when they are due. */
