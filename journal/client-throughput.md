@@ -45,6 +45,7 @@ An idle machine with 32 AMD EPYC cores, old and new alternately. The old code go
 - A file's phases run in sequence, because nothing may be sent before the whole file is valid. Sending starts slowly: the client's windows need about 4 s to reach 100,000 a second.
 - The XML parser of an ISO 20022 message is one thread. It was a quarter of the reading; it now records each transaction's events, and other threads check and map them.
   On 5 cores, alternately, reading 500,000 transfers took 25.2, 25.1 and 25.8 s before, and 12.6, 10.2 and 12.4 s after, for 15% more CPU. Several passes over the file were rejected, because it can change between them.
-  Both versions gave the same payments or errors for 3,914 mutated examples, except that an error now names the line of its tag instead of the next event's.
+  Formatting the pacs.002 on several threads took it from 1.5 to 0.8 s, in three alternating runs. With the four replicas on the same 5 cores, a new file then took 21.4 s, and a CSV file 19.1 s under a profiler; one run each.
+  Both readers gave the same payments or errors for 3,914 mutated examples, except that an error now names the line of its tag instead of the next event's.
 - A file is held in memory, and the command asks for 4 KiB of heap for each row.
 - A callback that runs a statement adds a round trip to the database for each order or event.

@@ -85,7 +85,7 @@ What remains:
 **Problem.** `growth-wide.json` failed twice on 31 machines, the second time with a p50 of 2.9 s and a p99 of 11.7 s. The logs of that run showed two causes in the heap:
 
 - The pages of a genesis range shared one array. So the first transfers allocated 2.5 GB, at every replica in the same ten seconds, and the collector copied it into memory that had never been used.
-  Pauses reached 700 ms, and 19 replicas marked themselves as slow within 20 s. Their gateways moved to the others, whose uplinks were then full: a fifth as many refusals as transfers followed.
+  Pauses reached 700 ms, and 18 replicas marked themselves as slow within 20 s. Their gateways moved to the others, whose uplinks were then full: a fifth as many refusals as transfers followed.
 - Afterwards 4.7 GB were live in a heap of 5.5 GB, because the launcher lets it grow only when it is nearly full. G1 marked without a break, for 0.35 cores, and paused about once a second for 50 to 400 ms.
 
 **Wrong guess:** the key tables of 16,000 gateways were short of capacity. Every key had one. Hashing took 0.24 cores and saving changes 0.10, on machines with one to two idle cores.

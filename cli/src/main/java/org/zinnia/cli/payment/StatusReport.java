@@ -1,5 +1,7 @@
 package org.zinnia.cli.payment;
 
+import com.google.common.collect.Lists;
+import com.google.common.io.CharStreams;
 import java.io.IOException;
 import java.io.Writer;
 import java.time.Instant;
@@ -19,25 +21,29 @@ import org.zinnia.protocol.receipt.Receipt;
 public final class StatusReport {
   private static final String NAMESPACE = "urn:iso:std:iso:20022:tech:xsd:pacs.002.001.10";
 
+  private static final int CHUNK_RESULT_COUNT = 8_192;
+  private static final int TASK_RESULT_COUNT = 512;
+
+  private final Writer output;
   private final XMLStreamWriter writer;
 
-  private StatusReport(XMLStreamWriter writer) {
-    this.writer = writer;
+  private StatusReport(Writer output) throws XMLStreamException {
+    this.output = output;
+    writer = XMLOutputFactory.newDefaultFactory().createXMLStreamWriter(output);
   }
 
   /** {@code output} must encode UTF-8. */
   public static void writeResults(Writer output, PacsMessage original, List<PaymentResult> results)
       throws IOException {
     try {
-      new StatusReport(XMLOutputFactory.newDefaultFactory().createXMLStreamWriter(output))
-          .writeDocument(original, results);
+      new StatusReport(output).writeDocument(original, results);
     } catch (XMLStreamException exception) {
       throw new IOException(exception.getMessage(), exception);
     }
   }
 
   private void writeDocument(PacsMessage original, List<PaymentResult> results)
-      throws XMLStreamException {
+      throws XMLStreamException, IOException {
     writer.writeStartDocument("UTF-8", "1.0");
     startGroup("Document");
     writer.writeDefaultNamespace(NAMESPACE);
@@ -51,12 +57,32 @@ public final class StatusReport {
     writeField("OrgnlMsgNmId", original.name());
     writeField("OrgnlNbOfTxs", Integer.toString(results.size()));
     writer.writeEndElement();
-    for (PaymentResult result : results) {
-      writeTransactionStatus(result);
+    writer.flush();
+    for (List<PaymentResult> chunk : Lists.partition(results, CHUNK_RESULT_COUNT)) {
+      for (String text :
+          Lists.partition(chunk, TASK_RESULT_COUNT).parallelStream()
+              .map(StatusReport::formatStatuses)
+              .toList()) {
+        output.write(text);
+      }
     }
     writer.writeEndDocument();
     writer.writeCharacters("\n");
     writer.close();
+  }
+
+  private static String formatStatuses(List<PaymentResult> results) {
+    StringBuilder text = new StringBuilder();
+    try {
+      StatusReport fragment = new StatusReport(CharStreams.asWriter(text));
+      for (PaymentResult result : results) {
+        fragment.writeTransactionStatus(result);
+      }
+      fragment.writer.flush();
+    } catch (XMLStreamException exception) {
+      throw new IllegalStateException("cannot format a status in memory", exception);
+    }
+    return text.toString();
   }
 
   private void writeTransactionStatus(PaymentResult result) throws XMLStreamException {
