@@ -98,6 +98,10 @@ What remains:
 | **The node enlarges its heap once, by twice its pages, and populates it before any load** | Chosen. With 100 million accounts on one machine, it grew from 2.7 to 5.3 GB a second after the start. Then no marking cycle ran under load. |
 | Balances outside the heap | Snapshots and ledgers share arrays, so freeing them needs reference counts. Not built. |
 
+With both, one run on 31 machines passed every check, in 12.0 GB. The collector fell from 0.35 to 0.09 cores, and its pauses from 3.1 to 1.1 s in total. **The p99 was still 6.0 s,** and the p50 1.9 s.
+What remains is mostly the gateways': a replica's gateway threads took 0.32 cores against 0.13 with 4,000, and the load generator on the same machine 1.36 against 0.88. With one core withheld, replicas marked themselves as slow one after another, and the others' uplinks filled.
+A fifth of the gateway thread looks up other replicas' entries in `PendingIndex`, which happens once a bank's gateways have spread. Young pauses are 50 to 170 ms, about every 10 s.
+
 Smaller changes, in `LedgerBenchmark` on 5 cores of a shared Xeon, alternating:
 
 | Change | Before | After |
