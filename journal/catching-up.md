@@ -140,6 +140,12 @@ So the limit is probably its core thread, which runs only while its own virtual 
 
 The least rate is 512 KiB a second for each holder and bank, so full uplinks still give a replica about 0.4 of the chain. Beside less than 4 MiB a second of own batches, only the older limit applies.
 
+## A small committee
+
+In [a run of 30 minutes](growth-runs.md) with four replicas, one fell behind while its host withheld three cores. For the next 140 s it gained 5 blocks a second, where the chain grew by about 22, and it had three idle cores.
+The other three were needed for every quorum, so all probably counted as busy. One request a second from each is 49,000 entries, which matches that rate. The limit had been chosen for 30 holders.
+It now divides 30 requests a second among the holders. Only tests show that; the run was not repeated with four replicas.
+
 ## The rules with their constants
 
 The manual summarizes these rules of 0.4.0.
@@ -154,4 +160,4 @@ recorded outcomes, and may sign `COMMIT`, but never `PREPARE`. If it holds half 
 | Over 128, until 64 | Its heartbeats say that it is **far behind**. Origins send it no batches, so that its links carry only the blocks that it needs next. It fetches those from all seats that are neither far behind nor slow, about 32 full blocks ahead of their execution, and ignores acknowledgements. Afterwards its peers repeat their uncommitted batches and acknowledgements. |
 | Over `snapshot_sync_distance` | Takes a checkpoint's state. |
 
-A replica that leads, is slow, or has 2.5Δ of uncommitted blocks answers one request for whole blocks a second from each peer, and refuses the others. That ends after 5Δ without a commit, because the quorum may need that peer. A replica also refuses while its earlier answers need over Δ at the rate that its uplink leaves.
+A replica that leads, is slow, or has 2.5Δ of uncommitted blocks answers a few requests for whole blocks from each peer, and refuses the others. All holders together answer 30 a second, so each of 30 answers one. That ends after 5Δ without a commit, because the quorum may need that peer. A replica also refuses while its earlier answers need over Δ at the rate that its uplink leaves.

@@ -95,7 +95,7 @@ class CatchUpTest {
   }
 
   @Test
-  void getsOneAnswerWithBlocksEachSecondFromTheLeader() {
+  void getsTenAnswersWithBlocksEachSecondFromTheLeaderOfFourSeats() {
     List<Integer> blockCounts = new ArrayList<>();
     slow.lossFilter =
         message ->
@@ -104,11 +104,15 @@ class CatchUpTest {
     Message request =
         new SyncMessage.BlockRequest(Instance.MAIN, List.of(leader.getStatus().committedTip()));
 
-    for (int count = 0; count < 2; count++) {
+    for (int count = 0; count < 12; count++) {
       slow.sendToAll(request);
-      cluster.runFor(200);
+      if (count == 5) {
+        // A holder queues at most eight answers for one peer.
+        cluster.runFor(50);
+      }
     }
-    assertThat(blockCounts).containsExactlyInAnyOrder(1, 1, 1, 1, 1, 0);
+    cluster.runFor(200);
+    assertThat(blockCounts).hasSize(3 * 12).filteredOn(count -> count == 0).hasSize(2);
 
     cluster.runFor(1_000);
     blockCounts.clear();

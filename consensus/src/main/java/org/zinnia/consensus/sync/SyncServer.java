@@ -11,7 +11,6 @@ import org.zinnia.consensus.api.Branch;
 import org.zinnia.consensus.api.CertifiedSnapshot;
 import org.zinnia.consensus.api.ChainStore;
 import org.zinnia.consensus.api.Environment;
-import org.zinnia.consensus.context.IntervalTimer;
 import org.zinnia.consensus.context.Peer;
 import org.zinnia.consensus.context.ReplicaContext;
 import org.zinnia.consensus.message.Message;
@@ -35,15 +34,21 @@ public final class SyncServer {
   /** A range is served if its tip is at most this far from the committed chain. */
   private static final int MAXIMUM_UNCOMMITTED_COUNT = 64;
 
-  /** How often a replica that is busy with its votes serves one peer's request for whole blocks. */
+  /** The longest interval at which a replica that is busy with its votes serves one peer. */
   static final long BUSY_INTERVAL_MILLIS = 1_000;
+
+  /**
+   * Even if all holders are busy, they together answer this many of one peer's requests for whole
+   * blocks in that interval. That is 490,000 entries a second, so the peer gains on the chain.
+   */
+  private static final int BUSY_REQUEST_COUNT = 30;
 
   private final ReplicaContext context;
   private final ChainStore store;
   private final ResponseQueue responses;
   private final RetainedSnapshots snapshots;
   private final PaymentRunServer runServer;
-  private final Map<Peer, IntervalTimer> busyTimers = new WeakHashMap<>();
+  private final Map<Peer, Long> nextBusyMillisByPeer = new WeakHashMap<>();
 
   public SyncServer(ReplicaContext context) {
     this.context = context;
@@ -80,7 +85,7 @@ public final class SyncServer {
    */
   public void onBlockRequest(Peer peer, List<BlockId> ids, boolean isBusy) {
     Message refusal = new SyncMessage.BlockResponse(ids.getFirst(), List.of());
-    if (hasBacklog(peer) || (isBusy && !tryRestartBusyTimer(peer))) {
+    if (hasBacklog(peer) || (isBusy && !tryAdmitBusyRequest(peer))) {
       context.getPeers().send(peer, refusal);
     } else {
       responses.addJob(peer, () -> readBlocks(ids), refusal);
@@ -144,10 +149,18 @@ public final class SyncServer {
         > context.getTimeouts().unitMillis();
   }
 
-  private boolean tryRestartBusyTimer(Peer peer) {
-    return busyTimers
-        .computeIfAbsent(peer, _ -> new IntervalTimer(BUSY_INTERVAL_MILLIS))
-        .tryRestart(context.getTimeMillis());
+  /** A requester pauses after a refusal, so the requests of one interval may come together. */
+  private boolean tryAdmitBusyRequest(Peer peer) {
+    int holderCount = Math.clamp(context.getCommittee().getSize() - 1, 1, BUSY_REQUEST_COUNT);
+    long nowMillis = context.getTimeMillis();
+    long nextMillis =
+        Math.max(nowMillis, nextBusyMillisByPeer.getOrDefault(peer, nowMillis))
+            + BUSY_INTERVAL_MILLIS * holderCount / BUSY_REQUEST_COUNT;
+    if (nextMillis > nowMillis + BUSY_INTERVAL_MILLIS) {
+      return false;
+    }
+    nextBusyMillisByPeer.put(peer, nextMillis);
+    return true;
   }
 
   private ResponseQueue.Response readHeaders(SyncMessage.HeaderRequest request) {

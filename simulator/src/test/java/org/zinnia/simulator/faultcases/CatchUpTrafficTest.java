@@ -7,6 +7,8 @@ import java.util.List;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.zinnia.consensus.api.ReplicaConfig;
 import org.zinnia.consensus.message.DisseminationMessage.BatchMessage;
 import org.zinnia.consensus.message.SyncMessage;
@@ -117,6 +119,31 @@ class CatchUpTrafficTest {
     }
 
     assertThat(blockCounts).containsExactly(1, 0, 1);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"4, 10", "7, 5", "31, 1"})
+  void servesMoreRequestsAsALeaderIfTheCommitteeHasFewerHolders(int seatCount, int expectedRate) {
+    var cluster = new ScriptedCluster(seatCount, BankSet.EMPTY);
+    cluster.simulation.runUntilCommitted(2);
+    int leader = cluster.getStatus(0).leader();
+    List<Integer> blockCounts = new ArrayList<>();
+    cluster.dropMessages(
+        (_, _, message) ->
+            message instanceof SyncMessage.BlockResponse response
+                && blockCounts.add(response.blocks().size()));
+    var request =
+        new SyncMessage.BlockRequest(
+            Instance.MAIN, List.of(cluster.getStatus(leader).committedTip()));
+
+    for (int index = 0; index < 100; index++) {
+      cluster.injectMessage(leader == 1 ? 0 : 1, BankSet.of(leader), request);
+      cluster.simulation.runFor(40);
+    }
+
+    // Four seconds, and the initial allowance of one.
+    assertThat(blockCounts.stream().filter(count -> count > 0).count())
+        .isBetween(4L * expectedRate, 5L * expectedRate);
   }
 
   private void countFetchedEntries() {
