@@ -376,3 +376,28 @@ So one seed is a weak test of a fork. In a quarter of them, the commands and the
 
 The runs on the real product found one inconsistency. In a JSON bulk request, a reference that was paid with another amount gave `DUPLICATE_REPAYMENT`, which says that the order is paid.
 It now gives `CONFLICT`, as a single request does. One run timed out through the recorder's own mistake: it wiped a replica after an upgrade and did not stage the release again, which the replica's status said.
+
+## The sixth check
+
+The rewritten manual was compared with the checker. The promises that move money and had no check were the controls, payment files and hidden certificates, so those were added.
+The relays were left out, because they need a database and `BankFaultTest` already runs them under faults.
+
+**Controls.** No feed lists admin entries. So each has a fixed sequence number, is repeated until it has a final receipt, and the checker merges those receipts into the history by height and index.
+It then predicts every limit's outcome outside a replay. A revoked gateway's submission never ends, so the recorder repeats or cancels it through another gateway.
+
+**Why the fifth check missed two planted faults.**
+
+- The first library host reached the culprits, whose batches go to both branches. Such transfers are kept, not replayed, which is the likely cause.
+  Three of four forks are now disjoint, and an isolated one lasts up to 10 s longer, until both hosts hold rejections for lack of funds.
+- A replica that hears no peer refuses reads after about 1.5 s, which is before the read's own 3 s. A first attempt, a one-way partition towards one replica, therefore found nothing.
+  The opposite direction does: the replica hears everyone and stays `ACTIVE`, but can confirm nothing. Its balances are still current, so the check is the documented mark itself.
+
+| Planted fault | Result |
+|---|---|
+| A replay executes a transfer again that had lacked funds. | Found in two of three runs, 2 and 9 times. In the third, a replica detected the fork at once and nothing was displaced. |
+| An unconfirmed read is not marked stale. | Found in the one run of `drop_outbound`, in both of its reads. The fault now sends ten reads a second. |
+| A change of a gateway's limits resets its period's sum. | Found in the first run, 2 times. |
+| A replay applies a revocation that is not final. | Missed in a fork of 3 s. Revocations are now ten times as frequent during an isolated fork, and the next run found it 10 times. |
+
+The first runs of the new recorder failed through two mistakes of its own. It took the decimal `payment_id` of an admin entry's HTTP reversal for a hexadecimal one,
+and it expected the refusal of a revoked key to be retryable.
