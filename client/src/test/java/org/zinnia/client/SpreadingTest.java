@@ -219,6 +219,30 @@ class SpreadingTest {
     assertThat(listEntryCounts().stream().mapToInt(count -> count).sum()).isGreaterThan(7_000);
   }
 
+  @Test
+  void staysWithSlowReplicasWhileTheyDeliverItsBacklog() {
+    cluster.replicas.forEach(replica -> replica.isOmitted = _ -> true);
+    submitTransfers(3, 1, 1_000);
+    announceState(Wire.ReplicaState.REPLICA_STATE_NO_QUORUM);
+    submitTransfers(3, 1, 6_000);
+    announceState(Wire.ReplicaState.REPLICA_STATE_ACTIVE);
+    process.runFor(900);
+    int bank = client.getStatus().bank();
+
+    // The first window stays unanswered, apart from one receipt in each 500 ms.
+    for (int index = 0; index < 10; index++) {
+      for (MockReplica replica : cluster.replicas) {
+        replica.sendReceipt(
+            cluster.chain.executeEntry(
+                submissions
+                    .get(index * REPLICA_COUNT + cluster.replicas.indexOf(replica))
+                    .getContent()));
+      }
+      process.runFor(500);
+      assertThat(client.getStatus().bank()).isEqualTo(bank);
+    }
+  }
+
   private void announceState(Wire.ReplicaState state) {
     for (MockReplica replica : cluster.replicas) {
       replica.state = state;

@@ -448,7 +448,11 @@ public final class Intake implements ReplicaListener, AutoCloseable {
 
   private void announceStatus(ReplicaStatus status) {
     long nowMillis = getTimeMillis();
-    boolean canHold = views.canHoldEntries(status);
+    // A replica that ends its replay late first fetches the blocks that the others have added
+    // since.
+    boolean keepsHolding =
+        holdsEntries && status.state() == ReplicaState.SYNCING && status.epoch() == announcedEpoch;
+    boolean canHold = keepsHolding || views.canHoldEntries(status);
     if (status.isWritable()) {
       backlog.recordWritable(status.epoch(), nowMillis);
     } else {
@@ -464,7 +468,7 @@ public final class Intake implements ReplicaListener, AutoCloseable {
       return;
     }
     // An epoch change drops the unordered batches.
-    if (!status.isWritable() || status.epoch() != announcedEpoch) {
+    if (!keepsHolding && (!status.isWritable() || status.epoch() != announcedEpoch)) {
       pending
           .listEntries(_ -> true)
           .forEach(entry -> responder.refuseEntry(entry, Wire.Refusal.Reason.REASON_NOT_WRITABLE));

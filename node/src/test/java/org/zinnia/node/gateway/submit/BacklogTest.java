@@ -158,6 +158,21 @@ class BacklogTest {
   }
 
   @Test
+  void keepsHeldEntriesWhileItFetchesTheBlocksAfterALateReplay() {
+    showStatus(ReplicaState.RECOVERING, ReplicaStatus.Phase.REPLAYING);
+    session.onNext(createRequest(1, 3).build());
+    waitUntil("the view", () -> !stream.responses.isEmpty());
+
+    showStatus(ReplicaState.SYNCING, null);
+    assertThat(stream.responses.getLast().getView().getHoldsEntries()).isTrue();
+    showStatus(ReplicaState.ACTIVE, null);
+
+    waitUntil(
+        "both answers", () -> stream.listReceipts().size() + stream.listRefused().size() == 2);
+    assertThat(stream.listRefused()).isEmpty();
+  }
+
+  @Test
   void refusesEntriesUntilTheEpochIsDecidedAndIfItFreezesAgain() {
     showStatus(ReplicaState.RECOVERING, ReplicaStatus.Phase.DECIDING);
     session.onNext(createRequest(1, 2).build());
