@@ -154,7 +154,7 @@ public final class LookupCommand extends BaseCommand {
   }
 
   /** The latency of a lookup includes its failed attempts. */
-  private <T> T callWithRetries(Supplier<T> request) {
+  <T> T callWithRetries(Supplier<T> request) {
     for (int attempt = 1; ; attempt++) {
       try {
         return request.get();
