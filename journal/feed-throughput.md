@@ -56,3 +56,50 @@ On 31 machines, one run each, with the first version of the failover: in `growth
 In `growth-region-lost.json` the p99 was 0.54 s, but two feeds reached 2.12 s. That run had a stall when the ten replicas restarted; the cause of those two was not examined.
 
 A lead of 16 blocks is 0.8 s under load, but 6 s on an idle chain. The first batch of a new feed may take 4 s before probes start, and that after a recovery 15 s.
+
+## After a large fork
+
+A feed reads the displaced branch with the blocks that replaced it, and then the winner and the replay. To prove one event, the replica needs the results tree of its whole block, so its work follows all entries and not the bank's.
+On 31 machines, after 60 s at 300,000 a second, 58% of the feed threads' time rebuilt those trees, on one thread for each feed. Over the whole run, 3.7 of 8 cores were busy.
+
+These are estimates for ten minutes at 60,000 a second: 95 million entries to read, and 6 million receipts for one bank. The costs of an entry and a receipt are from the runs below.
+
+| Stage | Cost | Seconds |
+|---|---|---|
+| Decode and hash the blocks | 0.2 µs an entry | 19 on one thread, 6 on three |
+| Select and encode | 0.12 µs an entry | 11 |
+| Verify in the client | 1.7 µs a receipt | 10 |
+| Send, if the bank has lost its replica | 165 bytes a receipt, at 200 Mbit/s | 40 |
+
+So an excluded bank's feed is bound by the link. That of a bank with half of 300,000 transfers a second needs about 2.5 GB after a fork of 60 s, and cannot be current within a minute.
+
+| Change | Cause | Gain |
+|---|---|---|
+| `ReadAhead` decodes and hashes the next 65,536 entries on half of the processors. | One thread hashed and encoded. | See below. |
+| An audit waits until the feed has caught up, for at most 120 s. | Each excluded bank's feed read both branches twice at once: 40% to 100% more, by calculation. | Not timed. |
+| The client remembers its checks of the culprits' keys. | They took 12% of its time with two culprits, and recur in each batch. The testbed's verifier hid that. | The client's thread took 1.6 to 1.8 s instead of 1.9 to 2.1 s. |
+
+A new feed read 213,000 reversals and 513,000 events from an idle replica, after a fork of 90 s at 40,000 a second with four replicas. The replicas and the client shared four cores. Seconds of the second and third pass:
+
+| Runs | Before | After |
+|---|---|---|
+| One pair without the vector kernel, second pass only | 7.7 | 6.7 |
+| One pair | 6.1, 5.8 | 3.1, 2.9 |
+| Three alternating pairs, later, at a load average of about 80 on the machine | 5.6, 5.0; 4.2, 3.8; 4.6, 4.9 | 5.0, 4.2; 4.2, 3.7; 5.5, 5.2 |
+
+The replica's processor time stayed at about 5 s, so reading ahead can only gain on idle cores, and the alternating pairs show no gain. A bank with most of the entries took 11 to 15 s in both versions, of which its client's thread took 9 s.
+
+On 31 machines, one run each, with other changes:
+
+| Fork of 60 s | Feeds current, in seconds from the heal |
+|---|---|
+| 60,000 a second | Median 18.5, and 29 of 31 within 30. Bank 0's took 44.4 on a machine with half of its processors withheld, and bank 5's 32.7. |
+| 300,000 a second | 27 of 31 after 60 to 92, and four never. The feeds had hardly advanced until 50 s after the heal, because they yield to the backlog. |
+
+**Not built.**
+
+- Keeping the trees of the execution takes 64 bytes an entry. With only the levels above 16 leaves, a bank with one entry in 15 still needs two thirds of the subtrees.
+- A low priority for the threads that read ahead: they take the locks of caches that the core uses.
+- Leaving a slow replica during the reversals. A feed moves only on a settled batch, which is the likely cause of bank 0's 44.4 s.
+
+**Wrong guess.** The busiest bank's client seemed to be the limit on 31 machines. Its profile had about a third of a core.

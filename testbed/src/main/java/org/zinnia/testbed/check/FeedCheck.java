@@ -182,7 +182,7 @@ final class FeedCheck {
         Promise.FEED_MATCHES_HISTORY,
         !isDue,
         () ->
-            "%s is not current: it ends at height %d, without the events of height %d"
+            "%s is not current: it is confirmed to height %d, and lacks events of height %d"
                 .formatted(describeFeed(), deliveredHeight, block.id().height()));
   }
 
