@@ -122,7 +122,8 @@ of its gateway that holds most. There, all addresses without a token count as on
 | Queued entries | As many again, from 2,048 to 65,536, or the latter while receipts take under 1 s; for 2 s each; 262,144 with the batched ones. Each bank keeps an equal share of both, and only its longest queues are refused. | `OVERLOADED` |
 | Queued entries [after an outage](../docs/gateway.md#after-an-outage) | 65,536 and each gateway's share, for 6 s from the end of the outage | `OVERLOADED` |
 | Batched entries after an outage | 512 before the replay commits; then 128 in the first batch interval, doubling; 24,576 in all, or the usual limit if that is higher | The entry is queued. |
-| Reads during a recovery's backlog | Two batches a second for each feed; for at most twice the outage, or 30 s | They wait. |
+| Waiting `lookup_ids` | One for each 800 bytes of heap; 32,768 for each bank regardless | `OVERLOADED` |
+| Reads during a recovery's backlog | Two batches a second for each feed, for at most three times the outage, or 60 s; no block for `lookup_ids`, for at most 30 s | They wait. |
 | Outlines of recent blocks, for the receipts of repeats | 24 MB | An older repeat reads its whole block. |
 | Used ids that are batched with the new entries of their group | One for 16 new entries of the stream, in a burst of 256 | `MIXED_GROUP` |
 | Pending repeats of all gateways | 262,144; each bank keeps 8,192 | `OVERLOADED` |
@@ -198,7 +199,7 @@ Every second the library asks another bank's replica about its non-final blocks,
 
 A revoked gateway or a suspended bank gets a reversal proof without a current receipt once `f + 1` replicas say so, and another if the entry executes later.
 
-After a recovery, the library asks about displaced receipts when the backlog has drained, or after at most 30 s. While new entries wait, it sends one such request a second.
+After a recovery, the library asks about displaced receipts when the backlog has drained, or after at most 30 s. It then sends their ids without a window. It leaves a replica that has not answered them in 16 receipt timeouts, or in one without any receipt; each such failover doubles both, up to 16 times.
 
 ## Feeds and reads
 

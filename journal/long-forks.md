@@ -53,7 +53,7 @@ Entries that both branches have keep their order, so the search now tries the ro
 ## After writes resume
 
 Every gateway sends its displaced payments again to get their new receipts, every feed reads both branches and the replay, and every replica fetches the signatures. On 31 machines that took 7 of 8 cores for 12 s, and up to 750 Mbit/s.
-These changes were not timed apart.
+These changes were not timed apart. [Lookups by id](displaced-receipts.md) have since replaced the resending.
 
 | Change | Cause |
 |---|---|

@@ -84,4 +84,4 @@ That gain is within the noise. Four replicas at 60,000 a second on 8 cores had a
 ## Clients
 
 An unknown operation decodes as malformed bytes, so its receipt still verifies. The codes from 128 on are reserved for operations that change balances, and name their accounts, so that a replica cannot stop a feed with another bank's entry.
-An unknown outcome code does not decode. The client treats it as an invalid answer, so a later version must answer the operations of version 4 with its outcomes.
+The outcome codes 27 to 31 are reserved for the rejections of later releases: receipts with them verify, and blocks of version 4 cannot have them. Any other unknown code is an invalid answer. `Outcome` stays an enum, so the range is small.

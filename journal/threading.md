@@ -72,6 +72,7 @@ As of 0.4.0.
 | `zinnia-gateway` | 1 | The client library's submit connections, batching, pending entries and receipts. |
 | `zinnia-gateway-admission` | Half as many as workers | Check the signatures of submitted groups, and look their ids up in the index. |
 | `zinnia-gateway-io` | 1 | Accepts gateway connections, and runs the gRPC server for all other calls. |
+| `zinnia-gateway-sweep` | Half as many as workers, 2 to 4 | The [successors of displaced receipts](displaced-receipts.md). |
 | `zinnia-gateway-lookup`, `-archive`, `-query`, `-events` | 1, 1, 4, 2 to 8 | Receipts from disk and from the archive, reads, and event feeds. |
 | `storage-log`, `-table`, `-merge`, `-snapshot` | 1 each | Log writes, index tables, their merges, and snapshots. |
 | `storage-payment-table`, `-merge` | 3, 1 | Save the newest keys of the payment index; merge its runs, and fill its gaps from blocks. |
