@@ -432,4 +432,41 @@ A reader who did not write it found it as strict as before. The repeat follows o
 ## `PaymentRunTransferTest` waited for an impossible balance
 
 Its loop numbered bank 1's transfers from bank 0's count, and the expected balance follows from that number. The loop ran only if no checkpoint had passed the last batch yet, so the test failed only now and then.
-The numbers now start at 0, and the loop always runs. No assertion or timeout changed. Nobody else has reviewed this change.
+The numbers now start at 0, and the loop always runs. No assertion or timeout changed, as a later review confirmed.
+
+## Independent check of the final changes
+
+A reviewer who wrote none of it compared this file with the commits since `a852eaac`, and read every change to a checker, a scenario or an existing test after `2e3f56bb`. No existing scenario file changed after that commit.
+
+The sections above miss no change to a checker. They did not cover the other tests from `a852eaac` to `7e63f4cc`, which were only screened: of 278 changed test methods, the 15 with fewer assertions were read, and so were the names of the 431 deleted or renamed ones.
+What they lost is about journals, claims, reservations, sequence numbers and clients of older formats, all deleted. The two expected failures of a withheld certificate, and that of the continued culprit, are recorded above.
+
+| Change | Verdict |
+|---|---|
+| `ConsortiumTest`, `FrozenDetectorTest`, the receipts that the promise check presents | Stricter: the end of the message, a power loss, and 2,000 receipts of every age instead of 200 recent ones. |
+| `8978abba`: `EventFeedTest`, `GatewayServerTest` | For a [changed rule](../docs/event-feed.md): a batch of another bank's replica is stale. The tests wait for `deliveredHeight`, which has the former meaning of `completeHeight`. |
+| `BOOKS_EQUAL_THE_LEDGER`, `feed_equals_history` | Stricter: no event may be missing at or below a `completeHeight`. |
+| `FeedRecorder` | As strict. It records the confirmed height instead of that of the cursor, which can be displaced. A due block above it still fails the run. |
+| `FailoverTest` | The same assertions. The fault is now in the lookups, which replaced the signed repeats. |
+| `RecordDownloadTest` | The timeout is a minute instead of 5 s. As strict: the download is held until the payment is saved. |
+| `SeededRunTest`, `WideAreaAttackTest`, `RecordDownloadTest` | Three expected failures pass, with the same seeds and limits. |
+| `UpgradeDriver` | Follows the new rule, and is stricter: malicious hosts claim to have switched. |
+| `AttackCheck` | Stricter: a fork must stay undetected while its sides are separated. |
+| `LostBranchRunTest` | The same assertions. The wipe waits for both branches, which the test assumed. **Weaker on a slow machine:** after a wait past 8 s, the recovery runs without load. |
+| `BacklogPhaseTest`, `CatchUpTest` | As exact, for changed limits: three times the outage, and ten answers a second with four seats. |
+| `ProposalCodecTest` | The same 27 codes. |
+| `FinalAudit`, `ReceiptAudit`, `BlockedSeats` | A move. No condition changed. |
+| The testbed's `lookup` | **Weaker:** it tries an unavailable replica ten times. It reports the retries, their time counts as latency, and a missing receipt still fails. |
+| The promise check: `refusal_is_retryable`, and a replay's kept rejections | Two exemptions for the new controls: a revoked gateway's refusal, and `NOT_AUTHORIZED` or `LIMIT_EXCEEDED` in a replay. Those are compared with the displaced outcome only if a client received it, as `INSUFFICIENT_FUNDS` was. All else is stricter. |
+
+The reviewer also read the changes to the feed, the lookups by id, statements, batch references, the replay, the upgrade's quorum, the reserved codes, the ISO 20022 reader and the checks in parts, and found no wrong answer. Existing tests caught all eight planted faults:
+
+| Fault | Caught by |
+|---|---|
+| A displaced duplicate, or the heights up to a horizon, is not looked up | `PaymentPropertyTest` |
+| The read-ahead omits the winner's ids, or its references | `ReplayCopyTest` |
+| A prepared run is started, or extended, by a block of another branch | `PaymentIndexerTest` |
+| `completeHeight` is the delivered height, or an audit ignores a difference | `FeedFailoverTest` |
+
+Random runs never fill a replay block, so they do not reach the read-ahead. A build with 4 entries in a replay block, and with every second batch checked in three parts, passed 2,000 simulator seeds.
+It also passed 20,000 cases of `PaymentPropertyTest` with the read-ahead on a second thread.
