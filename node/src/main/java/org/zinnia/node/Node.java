@@ -159,11 +159,13 @@ public final class Node implements AutoCloseable {
     }
   }
 
-  /** Returns whether the replica still leads. */
+  /** Returns whether the replica still leads, and another seat could take over. */
   private static boolean declineLead(Replica replica) {
     replica.setDeclining(true);
     ReplicaStatus status = replica.getStatus();
-    return status.isWritable() && status.leader() == replica.getBank();
+    return status.isWritable()
+        && status.leader() == replica.getBank()
+        && status.committee().getSize() > 1;
   }
 
   private OperatorServer startOperatorServerAndLoad(NodeConfig config, NodeHooks hooks)

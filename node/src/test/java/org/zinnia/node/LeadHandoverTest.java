@@ -11,6 +11,7 @@ import java.util.concurrent.atomic.AtomicInteger;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.zinnia.consensus.api.ReplicaStatus;
 import org.zinnia.consensus.message.Message;
 import org.zinnia.consensus.message.OrderingMessage;
 import org.zinnia.node.hook.MessageInterceptor;
@@ -61,6 +62,31 @@ class LeadHandoverTest {
       cluster.stopNode(leader);
 
       assertThat(timeoutSenders).contains(leader);
+    }
+  }
+
+  @Test
+  void keepsTheViewWhenTheOnlySeatDeclines() throws IOException {
+    try (var cluster = new TestCluster(directory, 1)) {
+      cluster.startNode(
+          0, Map.of("view_duration_ms", 600_000, "timeout_unit_ms", 1_000), NodeHooks.NONE);
+      cluster.waitUntilActive(0);
+      cluster.commitTransfer(0, 0);
+      var host = cluster.getHost(0);
+      ReplicaStatus before =
+          host.callReplica(
+                  replica -> {
+                    replica.setDeclining(true);
+                    return replica.getStatus();
+                  })
+              .join();
+
+      // A replica ignores a decline for one unit after its start, which is three idle blocks.
+      TestNetwork.waitUntil(
+          "five more blocks",
+          () -> host.getStatus().committedTip().height() >= before.committedTip().height() + 5);
+
+      assertThat(host.getStatus().view()).isEqualTo(before.view());
     }
   }
 }

@@ -205,10 +205,11 @@ final class Pacemaker {
     interruptedView = view;
   }
 
+  /** The only seat would pass the lead to itself, so it declines only an interrupted view. */
   boolean isDeclining() {
     return isDistant
         || (view == interruptedView && getLeader(view) == context.getPeers().getOwnBank())
-        || candidacy.isDeclining(timeouts);
+        || (schedule.getSeatCount() > 1 && candidacy.isDeclining(timeouts));
   }
 
   /** Returns whether the leader has caused a long wait within the duration of a view. */
