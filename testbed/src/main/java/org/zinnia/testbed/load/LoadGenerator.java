@@ -49,7 +49,7 @@ import org.zinnia.testbed.scenario.TransferRequest;
 
 /**
  * One shard of a scenario's load. It sends each transfer at its scheduled time, whatever became of
- * the earlier ones, and applies the scenario's events to its own links.
+ * the earlier ones, unless its client is full. It applies the scenario's events to its own links.
  */
 public final class LoadGenerator implements Closeable {
   private static final int RATE_PER_THREAD = 8_000;
@@ -58,7 +58,7 @@ public final class LoadGenerator implements Closeable {
   private static final long RECEIPT_TIMEOUT_MILLIS = 3000;
   private static final long PACING_MICROS = 1000;
 
-  /** A client refuses over 1,048,576 submissions that are not final, so a file waits for them. */
+  /** Bounds the heap that a file's submissions take until they are final. */
   private static final int MAXIMUM_OPEN_ROW_COUNT = 1 << 19;
 
   /**
@@ -358,9 +358,11 @@ public final class LoadGenerator implements Closeable {
                 new UUID(references.nextLong(), references.nextLong()));
         Instant createdAt = Instant.ofEpochMilli(scheduledMicros / 1000);
         recorder.recordSubmission(scheduledMicros, request, order.number(), workload.isBulk());
+        GatewayClient client = Objects.requireNonNull(clients.get(order.gateway()));
         Submission submission =
-            Objects.requireNonNull(clients.get(order.gateway()))
-                .submit(order.computeId(), transfer, createdAt);
+            SubmissionRetry.submitUntilAccepted(
+                () -> client.submit(order.computeId(), transfer, createdAt),
+                pool::hasEpochConflict);
         submission.getSaved().thenRun(() -> recorder.recordLatency(scheduledMicros));
         submission
             .getFinal()
