@@ -1,5 +1,6 @@
 package org.zinnia.simulator;
 
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.random.RandomGenerator;
@@ -98,6 +99,25 @@ public final class SelectiveAttacker implements MessageFilter {
             new BatchMessage(batch));
         acknowledgeBatch(batch, cluster.getHonestBanks());
       }
+    }
+  }
+
+  /**
+   * Each malicious origin gives batches to {@code voters}, and to the leader once their
+   * acknowledgements have reached it. Only {@code informed} get the malicious acknowledgements.
+   */
+  void sendAcknowledgedBurst(int batchCount, int entryCount, BankSet voters, BankSet informed) {
+    List<Batch> batches = new ArrayList<>();
+    for (int origin : malicious.toArray()) {
+      for (int count = 0; count < batchCount; count++) {
+        batches.add(Forgery.createJunkBatch(0, origin, entryCount, nonce++));
+      }
+    }
+    batches.forEach(batch -> injectMessage(batch.getOrigin(), voters, new BatchMessage(batch)));
+    simulation.runFor(STAGGER_MILLIS);
+    for (Batch batch : batches) {
+      acknowledgeBatch(batch, informed);
+      injectMessage(batch.getOrigin(), BankSet.of(getLeader()), new BatchMessage(batch));
     }
   }
 

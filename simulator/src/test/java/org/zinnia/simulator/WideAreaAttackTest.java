@@ -68,15 +68,25 @@ class WideAreaAttackTest {
   @Test
   void keepsAnHonestLeaderThatGetsWithheldBatchesFromBusyOrigins() {
     var simulation = startSimulation(BEST_CONNECTED);
-    List<OriginLoad> loads =
-        Arrays.stream(simulation.getCluster().getOptions().malicious().toArray())
-            .mapToObj(bank -> new OriginLoad(simulation, bank, 10_000, 1))
-            .toList();
-    simulation.runFor(1_800);
-    loads.forEach(load -> load.setRate(0));
-    simulation.runFor(200);
+    runFaultyOrigins(simulation, 10_000);
     var attacker = new SelectiveAttacker(simulation);
     attacker.sendBurst(8, 500, 0);
+    new BatchBandwidthModel(simulation, 400);
+    assertLeaderIsKept(simulation, attacker, 2_500);
+  }
+
+  /**
+   * The voters see too few acknowledgements to authenticate these batches, so they can serve each
+   * other only through copy notices. Two distant recipients and the leader halve a batch's cost.
+   */
+  @ParameterizedTest
+  @CsvSource({"1, 0", "2, 2"})
+  void keepsAnHonestLeaderThatAloneGetsTheFaultyAcknowledgements(long seed, int recipientCount) {
+    var simulation = startSimulation(seed, 31, BEST_CONNECTED);
+    runFaultyOrigins(simulation, 5_000);
+    var attacker = new SelectiveAttacker(simulation);
+    attacker.sendAcknowledgedBurst(
+        8, 500, BankSet.of(Arrays.copyOf(new int[] {3, 8}, recipientCount)), BankSet.of(LEADER));
     new BatchBandwidthModel(simulation, 400);
     assertLeaderIsKept(simulation, attacker, 2_500);
   }
@@ -172,6 +182,17 @@ class WideAreaAttackTest {
     var load = new OriginLoad(simulation, 1, 10_000, 1);
     simulation.runFor(3_000);
     return load.getSubmittedCount();
+  }
+
+  /** Each faulty origin commits valid entries, which raises its limits. */
+  private static void runFaultyOrigins(Simulation simulation, int entriesPerSecond) {
+    List<OriginLoad> loads =
+        Arrays.stream(simulation.getCluster().getOptions().malicious().toArray())
+            .mapToObj(bank -> new OriginLoad(simulation, bank, entriesPerSecond, 1))
+            .toList();
+    simulation.runFor(1_800);
+    loads.forEach(load -> load.setRate(0));
+    simulation.runFor(200);
   }
 
   /** The honest origins submit 60,000 entries a second. They are skipped, which saves time. */

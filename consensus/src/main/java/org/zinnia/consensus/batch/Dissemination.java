@@ -1,5 +1,6 @@
 package org.zinnia.consensus.batch;
 
+import java.util.ArrayList;
 import java.util.Collection;
 import java.util.List;
 import java.util.Map;
@@ -37,6 +38,7 @@ public final class Dissemination {
 
   private final ProposedDigests proposed = new ProposedDigests();
   private final Map<Peer, Session> sessions = new WeakHashMap<>();
+  private final List<Heartbeat.Acknowledgement> copyNotices = new ArrayList<>();
   private final LateArrivals lateArrivals;
   private long nextExpiryMillis = Long.MIN_VALUE;
   private boolean isCatchingUp;
@@ -126,13 +128,27 @@ public final class Dissemination {
   /** Takes the acknowledgements of a heartbeat of the current epoch. */
   public void onAcknowledgements(Peer peer, List<Heartbeat.Acknowledgement> acknowledgements) {
     if (peer.getBank() >= 0) {
-      pool.addAcknowledgements(peer.getBank(), acknowledgements);
+      List<Heartbeat.Acknowledgement> promises = new ArrayList<>(acknowledgements.size());
+      for (Heartbeat.Acknowledgement received : acknowledgements) {
+        if (received.isCopyNotice()) {
+          recordCopyHolder(received.digest(), peer.getBank());
+        } else {
+          promises.add(received);
+        }
+      }
+      pool.addAcknowledgements(peer.getBank(), promises);
     }
   }
 
   /** Returns the acknowledgements that no heartbeat has carried yet. */
   public List<Heartbeat.Acknowledgement> pollAcknowledgements() {
-    return createAcknowledgements(pool.pollUnannouncedBatches());
+    List<Heartbeat.Acknowledgement> polled = createAcknowledgements(pool.pollUnannouncedBatches());
+    if (!copyNotices.isEmpty()) {
+      copyNotices.addAll(polled);
+      polled = List.copyOf(copyNotices);
+      copyNotices.clear();
+    }
+    return polled;
   }
 
   /**
@@ -231,6 +247,7 @@ public final class Dissemination {
     for (int leader : findProposers(batch.getDigest()).toArray()) {
       if (pool.addBatch(batch, new BatchQuotas.Account(BatchQuotas.Reason.PROPOSED, leader))
           != null) {
+        copyNotices.add(Heartbeat.Acknowledgement.createCopyNotice(batch.getDigest()));
         return true;
       }
     }
@@ -251,7 +268,10 @@ public final class Dissemination {
         || (proposers.isEmpty() && !pool.isNeeded(digest))) {
       return BankSet.EMPTY;
     }
-    return pool.getAcknowledgements().getHolders(digest).union(proposers);
+    return pool.getAcknowledgements()
+        .getHolders(digest)
+        .union(proposers)
+        .union(proposed.findCopyHolders(digest));
   }
 
   private void sendRequest(Peer peer, List<Digest> digests, boolean isHedged) {
@@ -259,6 +279,15 @@ public final class Dissemination {
     context
         .getPeers()
         .send(peer, new BatchRequest(List.copyOf(digests.subList(0, count)), isHedged));
+  }
+
+  private void recordCopyHolder(Digest digest, int bank) {
+    PooledBatch pooled = pool.findServedBatch(digest);
+    if (pooled == null) {
+      proposed.addCopyHolder(digest, bank);
+    } else {
+      pooled.copyHolders = pooled.copyHolders.add(bank);
+    }
   }
 
   /** Only more requesters than the fault bound count, so faulty seats cannot frame an origin. */

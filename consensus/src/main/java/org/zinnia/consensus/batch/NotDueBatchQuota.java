@@ -11,12 +11,18 @@ import org.zinnia.protocol.committee.Thresholds;
  * Bounds the proposed batches that are not due. Their origin may have given them only to the
  * leader, from which they must spread to every voter before a later block can commit. So the
  * heaviest origins, as many as may be faulty, share what the leader alone can serve to all in a
- * short wait. An origin's throughput of one unit is exempt, up to a second limit. A batch's cost is
- * divided among its correct holders, which all serve it. An instance is valid for one selection.
+ * short wait. An origin's throughput of one unit is exempt, up to a second limit. A batch that
+ * several correct replicas can serve counts half. An instance is valid for one selection.
  */
 final class NotDueBatchQuota {
   /** Voters also serve each other. At 6, a burst of withheld batches removes a correct leader. */
   private static final int SPREAD_FACTOR = 4;
+
+  /**
+   * With this many correct recipients, a batch counts half. Dividing its cost by their number lets
+   * a burst remove a correct leader; see journal/origin-throughput.md.
+   */
+  private static final int SERVER_COUNT = 3;
 
   private final BatchPool pool;
   private final int faultBound;
@@ -49,13 +55,13 @@ final class NotDueBatchQuota {
   }
 
   private long sumOrderedCosts(OriginQueue queue) {
-    return queue.getOrderedNotDueBatches().stream().mapToLong(this::computeCostPerHolder).sum();
+    return queue.getOrderedNotDueBatches().stream().mapToLong(this::computeChargedCost).sum();
   }
 
   /** Only recipients count, because a replica also acknowledges a copy that it has no room for. */
-  private long computeCostPerHolder(PooledBatch pooled) {
+  private long computeChargedCost(PooledBatch pooled) {
     int recipientCount = pool.getAcknowledgements().getTally(pooled.getDigest()).recipients.size();
-    return Math.ceilDiv(pooled.cost, Math.max(1, recipientCount - faultBound));
+    return recipientCount - faultBound >= SERVER_COUNT ? pooled.cost / 2 : pooled.cost;
   }
 
   private long computeExemptCost(OriginQueue queue) {
@@ -69,7 +75,7 @@ final class NotDueBatchQuota {
     for (OriginQueue queue : pool.getQueues()) {
       long cost =
           orderedCosts.computeIfAbsent(queue, this::sumOrderedCosts)
-              + (queue == ownQueue ? computeCostPerHolder(notDue) : 0);
+              + (queue == ownQueue ? computeChargedCost(notDue) : 0);
       costs[count++] = Math.max(0, cost - exemptCosts.applyAsLong(queue));
     }
     Arrays.sort(costs);

@@ -67,6 +67,9 @@ final class PooledBatch {
   /** The seats that have acknowledged it. Unlike the tally, this outlives the commit. */
   BankSet holders = BankSet.EMPTY;
 
+  /** The seats that hold it for a proposal, and could not acknowledge it. */
+  BankSet copyHolders = BankSet.EMPTY;
+
   /** The seats that have requested it since it was ordered. */
   BankSet requesters = BankSet.EMPTY;
 
@@ -99,6 +102,10 @@ final class PooledBatch {
 
   BatchMessage createMessage(boolean isRequested) {
     return new BatchMessage(batch, isRequested, predecessor);
+  }
+
+  boolean isHeldBy(int bank) {
+    return holders.contains(bank) || copyHolders.contains(bank);
   }
 
   boolean isOwed() {

@@ -125,6 +125,18 @@ public sealed interface DisseminationMessage extends Message {
      */
     public record Acknowledgement(Digest digest, int remainingMillis, boolean isFromOrigin)
         implements Encodable {
+      /**
+       * Tells the peers where to fetch a proposed batch whose origin the sender cannot verify. It
+       * has remainingMillis=0, and counts towards no threshold.
+       */
+      public static Acknowledgement createCopyNotice(Digest digest) {
+        return new Acknowledgement(digest, 0, false);
+      }
+
+      public boolean isCopyNotice() {
+        return remainingMillis == 0;
+      }
+
       static Acknowledgement read(ByteReader reader) {
         return new Acknowledgement(Digest.read(reader), reader.readInt(), reader.readBoolean());
       }
