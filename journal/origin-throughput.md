@@ -48,6 +48,38 @@ An exemption can be earned by faulty origins too: ten of them send 10,000 valid 
 | **16,000** | 1,170 to 1,345; four seeds | Stayed |
 | 24,000, our first guess | 1,400 to 1,675; five seeds | Removed once |
 
+## Slow replicas, and who serves a batch
+
+On 31 machines at 300,000 a second, a batch waited 176 ms for the leader (p50; p99 399), even the leader's own. Five to nine slow machines delayed the quorum's acknowledgements, so the quota was full, and a transfer waited twice for the 21st-fastest replica.
+The simulator shows the same with eight replicas that receive everything 200 ms late. Its heap cannot hold that load, so the batches' cost and the limits were scaled to a fifth. One seed each.
+
+| A batch that `k` seats have from its origin counts | Until proposed, p50 / p99, ms | Until committed |
+|---|---|---|
+| In full, as before | 164 / 226 | 540 / 650 |
+| **Half, if `k - f` is at least 3** | 117 / 178 | 500 / 600 |
+| The same, and a third from 5 | 115 / 175 | 500 / 590 |
+| `1 / (k - f)` | 103 / 148 | 490 / 570 |
+| Nothing | 98 / 147 | 480 / 570 |
+
+Doubling the limit of unprepared batches changed nothing, also with eleven late replicas.
+
+`1 / (k - f)` passed every existing attack, and was wrong. In those attacks the faulty seats acknowledge to all, which authenticates the batch, so each voter that fetches it acknowledges and serves it.
+If they acknowledge only to the leader, the voters see at most `f` holders and cannot acknowledge. Then nobody learns of a new holder, and nothing cancels a hedged request, so every holder sends every copy: ten holders were hardly faster than one.
+**That also removed the leader under the old quota.** A voter now announces such a copy with an acknowledgement of zero duration. This *copy notice* names a source and cancels requests, and counts towards no threshold.
+
+Below, ten busy origins give 80,000 entries to up to nine distant correct seats, and 700 ms later to the leader.
+
+| Rule | Copy notices | Runs that removed the leader | Longest wait of an honest batch, ms |
+|---|---|---|---|
+| In full | No | 2 of 3 | 1,065 to 1,815 |
+| `1 / (k - f)` | No | 9 of 9 | 2,185 to 2,515 |
+| In full | Yes | 0 of 4 | 815 to 1,285 |
+| `1 / (k - f)` | Yes | 1 of 3 | 1,215 to 1,465 |
+| Half or a third | Yes | 0 of 3 | 1,065 to 1,310 |
+| **Half** | **Yes** | 0 of 14, five seeds | 820 to 1,245 |
+
+If the faulty seats acknowledge to all instead, the chosen rule kept the leader in two runs, with waits of 1,225 and 1,450 ms.
+
 ## Small blocks under a backlog
 
 On 31 machines, a leader that was behind in its checks proposed 60 to 160 blocks a second. It ended a block at the first unchecked batch, and took that block for a full one. It now passes over that origin.
@@ -71,4 +103,4 @@ The shorter hash pays for the unpacking, so the packed form is also the stored a
 - Valid entries of faulty origins can use all spare capacity. They cannot be told from those of a large bank.
 - Faulty origins that use up the heavy rate slow a correct origin's rise from idle.
 - One unusual entry, such as a key registration, widens all items of its batch.
-- Above about 350,000 singly signed entries a second, by calculation, some batches again wait until they are due.
+- With slow replicas, the quota still adds about 20 ms at 300,000 singly signed entries a second, and more above that.
