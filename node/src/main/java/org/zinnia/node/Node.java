@@ -106,6 +106,7 @@ public final class Node implements AutoCloseable {
         gateway.dismissGateways();
         handOverLead();
         waitForGateways(gateway);
+        gateway.flushResponses();
       }
     }
     closeAtOnce();

@@ -152,6 +152,12 @@ public final class GatewayServer implements AutoCloseable {
     return service.getIntake().isIdle();
   }
 
+  /** Waits until the answers to the settled entries have reached their sockets. */
+  public void flushResponses() {
+    service.getIntake().waitForResponses(SHUTDOWN_TIMEOUT_SECONDS);
+    ioLoop.submit(() -> {}).awaitUninterruptibly(SHUTDOWN_TIMEOUT_SECONDS, TimeUnit.SECONDS);
+  }
+
   /** Must run before the host stops its loops. */
   @Override
   public void close() {

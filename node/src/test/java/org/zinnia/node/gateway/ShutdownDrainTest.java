@@ -22,12 +22,12 @@ import org.zinnia.protocol.crypto.PublicKey;
 
 @Timeout(120)
 class ShutdownDrainTest {
-  /** The leader's core is blocked, so that the entry is pending when its node begins to stop. */
+  /** The other cores are blocked, so that the entry is pending when its node begins to stop. */
   @Test
   void dismissesItsGatewaysAndSendsThePendingReceiptBeforeItStops(@TempDir Path directory)
       throws Exception {
     var batchSent = new CompletableFuture<Boolean>();
-    var leaderReleased = new CompletableFuture<Boolean>();
+    var peersReleased = new CompletableFuture<Boolean>();
     var interceptor =
         new MessageInterceptor() {
           @Override
@@ -42,7 +42,8 @@ class ShutdownDrainTest {
       for (int index = 0; index < 4; index++) {
         cluster.startNode(
             index,
-            Map.of("view_duration_ms", 600_000, "timeout_unit_ms", 3_000),
+            Map.of(
+                "view_duration_ms", 600_000, "timeout_unit_ms", 3_000, "gossip_interval_ms", 3_000),
             new NodeHooks(NodeHooks.NONE.socketHook(), interceptor, false));
       }
       IntStream.range(0, 4).forEach(cluster::waitUntilActive);
@@ -51,7 +52,9 @@ class ShutdownDrainTest {
       var gateways = new Gateways(cluster.network);
       var payer = gateways.getGateway(bank);
       try (var stream = new RawStream(cluster.network, bank, payer)) {
-        var _ = cluster.getHost(leader).runOnCore(_ -> leaderReleased.join());
+        for (int offset = 1; offset < 4; offset++) {
+          var _ = cluster.getHost((bank + offset) % 4).runOnCore(_ -> peersReleased.join());
+        }
         stream.sendGroups(
             List.of(gateways.signGroup(payer, 0, Gateways.createTransfer(bank, leader, 1))));
         batchSent.get();
@@ -63,11 +66,11 @@ class ShutdownDrainTest {
         }
         assertThatThrownBy(() -> stopped.get(300, TimeUnit.MILLISECONDS))
             .isInstanceOf(TimeoutException.class);
-        leaderReleased.complete(true);
+        peersReleased.complete(true);
         assertThat(stream.readAnswer().getBlocksCount()).isOne();
         stopped.get();
       } finally {
-        leaderReleased.complete(true);
+        peersReleased.complete(true);
       }
     }
   }

@@ -223,6 +223,13 @@ public final class Intake implements ReplicaListener, AutoCloseable {
     return !isDrainScheduled.get() && !pending.hasEntries();
   }
 
+  /**
+   * Waits for the task that has made the intake idle, which sends its responses only at its end.
+   */
+  public void waitForResponses(long timeoutSeconds) {
+    thread.submit(() -> {}).awaitUninterruptibly(timeoutSeconds, TimeUnit.SECONDS);
+  }
+
   void openSession(SubmitSession session) {
     executeTask(() -> sessions.addSession(session));
   }
