@@ -169,7 +169,7 @@ class GenesisCeremonyTest {
         BANKDEF0;7;EUR;9223372036854775807;0;\r
         """);
 
-    banks.assertError(1, CREATE + " --delimiter ,", "--delimiter");
+    banks.assertError(1, CREATE + " --delimiter ,", "separated by \",\"");
     banks.runJson(0, CREATE);
 
     assertThat(Documents.readGenesis(directory.resolve("genesis.json")).accounts())
