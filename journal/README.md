@@ -156,6 +156,7 @@ Each file starts with the cause and what prevents it. Its sections are the singl
 | [Roofline](roofline.md) | A transfer's CPU time against its lower bound |
 | [One machine](one-machine.md) | 31 replicas on 32 cores, and a regression in the cold start |
 | [Runs on 31 machines](growth-runs.md) | What limited 300,000 transfers a second, run by run |
+| [Displaced receipts](displaced-receipts.md) | Gateways look their new receipts up by id, in one shared sweep |
 | [Where the time goes](where-the-time-goes.md) | The phases of a transfer and of a recovery, beside their limits |
 | [Wide-area bottlenecks](wide-area-bottlenecks.md) | The first runs on a real network |
 | [Ten liars](ten-liars.md), [leader measurements](leader-measurements.md) | Stalls and latency under each attack |
