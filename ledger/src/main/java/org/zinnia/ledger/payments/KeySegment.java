@@ -44,6 +44,9 @@ final class KeySegment {
   private final long[] buckets;
   private int rowCount;
 
+  /** The height of the last row, which every search reads. */
+  private long lastHeight;
+
   /** Whether several tables have this segment, so that none may change it. */
   private boolean isShared;
 
@@ -63,6 +66,7 @@ final class KeySegment {
     chunks = Arrays.stream(original.chunks).map(long[]::clone).toArray(long[][]::new);
     buckets = original.buckets.clone();
     rowCount = original.rowCount;
+    lastHeight = original.lastHeight;
   }
 
   /** Returns the key's three bits of a filter, and below them the bits that select its bucket. */
@@ -109,7 +113,7 @@ final class KeySegment {
 
   /** The segment must not be empty. */
   long getLastHeight() {
-    return getHeight(rowCount - 1);
+    return lastHeight;
   }
 
   /** Returns false for all but about one absent key in 130. */
@@ -158,11 +162,13 @@ final class KeySegment {
     rows[offset + 2] = height << SCOPE_BITS | scope;
     rows[offset + 3] = bucket;
     buckets[bucketIndex] = ((bucket | hash) & FILTER_MASK) | rowCount;
+    lastHeight = height;
   }
 
   void removeLastKey() {
     int row = --rowCount;
     buckets[getBucketIndex(hashRow(row))] = getEarlierBucket(row);
+    lastHeight = row == 0 ? 0 : getHeight(row - 1);
   }
 
   void clear() {
