@@ -55,3 +55,23 @@ Acknowledgements of batches were 7%, the table of the payment index 7%, and the 
 Adding blocks to the index on another thread, and a table of account arrays that bypasses the pages, would each save an estimated 0.1 µs.
 
 Not tried: storing a proposal before its execution, so that the write overlaps it; and checking the signatures of votes on another thread, which is 6% of the core at 31 seats.
+
+## A third pass
+
+Four profiles of `growth.json` on 31 machines, with 4,081 samples of the core, which took 1.3 µs a transfer:
+
+| Work | Share |
+|---|---|
+| Execution: accounts 21%, recent keys 14%, the rest the rules | 45% |
+| Acknowledgements of batches, 23,000 a second | 10% |
+| The table of the payment index | 7% |
+| Votes, mostly their signatures | 6% |
+| Everything else, none above 3% | 32% |
+
+| Change | Gain |
+|---|---|
+| An acknowledgement takes one lookup instead of three, and `Digest` has its own `equals`: a record's is a chain of method handles that the node's inlining depth cuts | [A half of their cost](fixed-cost.md#where-the-fixed-cost-goes). Twelve simulated runs have the same trace. |
+| A key segment keeps its last height in a field | Not established. `LedgerBenchmark` on a busy machine took 524, 493, 584 and 577 ns without it, and 493, 562, 575 and 474 with it. |
+| The default inlining limits | 500 against 553 ns in one pair. Not kept: they [double the compilation](jvm-options.md). |
+
+The bound of 0.2 µs is far. Execution waits for four or five cache lines of each account, and no item of the rest is large. A block is executed twice in sequence, which is 17 ms of a transfer's 690.

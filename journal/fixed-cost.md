@@ -41,3 +41,20 @@ In `LeaderChangeTest`, a leader that runs a quarter of the time, or checks too s
 
 In `growth.json` on 31 machines, the lead passed over three slow replicas and a distant one in the first 20 s, and then stayed. In a run that collapsed, it changed seven times in 35 s, at about 0.5 s each.
 Requiring a quorum of prompt seats would prevent that, but would keep a hopeless leader beside five limited and six slow machines. The successor is the next seat of the schedule, and a distant one leads for 10 s.
+
+## Where the fixed cost goes
+
+31 nodes ran in one JVM on six cores, with the emulated network, 3,000 transfers a second and all intervals doubled. Each core thread, which also ran the sockets, took 0.12 cores.
+
+| Work | Share |
+|---|---|
+| Packets: 1,360 writes a second, their encryption, their reception and the emulation | About 45% |
+| Acknowledged digests | 9% |
+| Votes, two thirds of it their signatures | 9% |
+| The tasks after each event, and the blocks | 14% |
+| Decoding; of that, certificates in gossip | 5%; 0.5% |
+| Handling gossip | 0.5% |
+
+With one lookup for each acknowledgement, their share was 5.4%, 3.9% and 3.9%, against 9.1%, 8.5% and 8.5% in alternating runs. The machine was too busy to compare the totals.
+**Wrong guess:** the certificates in gossip are a large part. Apart from their packets they take 1%, so they were left. The cost follows the number of writes, which is about five for each block and link.
+`peak.json` on one machine was not run again.

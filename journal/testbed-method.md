@@ -90,3 +90,15 @@ The bounds apply to each epoch, with the machines that have its seats and the di
 If a whole side of a fork loses its data, `run` gives the banks that the status names fresh seats after the last event, as the runbook says. That side's feed of saved events must withdraw the lost branch and continue. Its final feed must have the reversals of every block that a replica has listed. The balances that this side served from the lost branch are not checked.
 Beyond the bound for finality, a final receipt is checked like a saved one. If that epoch has two successors, every honest replica must have stopped, and only the checks that need no common history remain:
 exclusions, culprits, refusals, the `stale` mark, gaps, and the outcomes of one replica's chain.
+
+## The phases of a transfer
+
+A latency does not say what it waited for. The core now reports each block's steps to its listener, and a test replica writes one line for each committed block.
+
+| Option | Verdict |
+|---|---|
+| A histogram for each phase on each replica | Rejected. A transfer's phases lie on three machines, and separate percentiles do not show which phase made the slowest transfers slow. |
+| Flight recorder events | Rejected. Every replica would need a recording, and the checker another reader. |
+| **One random transfer of each batch, weighted by the batch's size and joined with its gateway's record** | Chosen. In one run the samples had a p50 and p99 of 690 and 1,172 ms, and all transfers 689 and 1,171. |
+
+The phases between machines include their clocks' errors, but always sum to the latency. A voter's table omits the blocks for which it did not vote: at first their backlog appeared as a sync of up to 34 s.

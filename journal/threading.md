@@ -52,6 +52,35 @@ and 26.5 µs with 3. Those runs had 14 s of warm-up and 12 s of measurement. Thr
 
 Without workers, the loop now defers its signature checks and its polls; [the roofline](roofline.md#the-second-pass) has the gains.
 
+## Waiting for a processor
+
+On 31 machines at 300,000 transfers a second, the core thread ran for 0.42 of the time and waited in the run queue for 0.31, although 1.9 cores were idle on average. The workers wake in bursts.
+The JVM ignores thread priorities on Linux, so a node on its own machine had none.
+
+Four replicas with four workers each ran on six cores at 65,000 a second, and the settings changed every 2 s within one run. The figures are the waits in cores, summed over the replicas, in two rounds.
+
+| Setting | Core threads | Peer threads | Workers |
+|---|---|---|---|
+| None | 0.57, 0.62 | 0.59, 0.62 | 0.43, 0.47 |
+| Workers at nice 5 | 0.64, 0.60 | 0.70, 0.63 | 1.14, 1.06 |
+| Workers at nice 10 | 0.49, 0.48 | 0.54, 0.53 | 0.92, 0.59 |
+| The same with `SCHED_BATCH` | 0.55, 0.49 | 0.65, 0.53 | 1.54, 1.30 |
+| Workers with `SCHED_IDLE` | 0.28, 0.24 | 0.36, 0.32 | 1.47, 1.16 |
+| A slice of 0.3 ms for the core, peer and sync threads | 0.50, 0.37 | 0.33, 0.24 | 0.93, 0.61 |
+| **That slice, and workers at nice 5** | 0.38, 0.30 | 0.24, 0.18 | 1.08, 0.69 |
+
+In the third round the cluster fell behind under `SCHED_IDLE`, whose workers then waited for 12 cores, and did not recover during the settings that followed. That policy was rejected.
+**In a second run, on cores that other work saturated, no setting shortened the core's wait.** The slice needs Linux 6.12.
+
+**Wrong guess:** a low priority of the workers suffices. It helps only a replica that lacks processor time. One of four ran on a core that a real-time task took for 55% or 72% of the time, at 40,000 a second:
+
+| Mean time from a proposal to the last commit, ms; alternating | Without | Workers at nice 5 |
+|---|---|---|
+| 55% | 338, 324 | 294, 284 |
+| 72% | 3,446, 4,742 | 3,087, 1,109 |
+
+On 31 machines, two pairs of runs with nice 5 alone disagreed: a p99 of 1,171 and 7,860 ms with it, and 1,997 and 2,384 without. Its cost is that other processes delay the checks, and so the acknowledgements.
+
 ## Not tried
 
 - BBR on a real lossy link. Its periodic minimum-RTT probe shrinks the window to four packets, which may delay votes on a long path.
