@@ -28,7 +28,7 @@ That is about 10 s on three threads, and 9 s of an uplink. Every further pass co
 | The sweep has its own threads, and pauses while the backlog drains. | The thread of the repeats: see below. |
 | A stream with too much unread is passed, and served in a later pass. | Waiting for it: one caller could stop the sweep. |
 | Each block proof omits the suffix that it shares with the previous one. | A new proof format: the gateway restores the bytes, so its verification is unchanged. |
-| An id without a receipt is reported as missing, for any cause, and the gateway then signs its entry. | Handling the object store and an incomplete index twice. |
+| An id without a receipt is reported as missing, and the gateway then signs its entry. A replica that has yet to fetch its index or the block refuses instead. | Reporting those as missing too: see the last section. |
 
 A false "missing" turns lookups into costly repeats, so the gateway looks them up again when it leaves that replica. The wait of a lookup no longer makes a gateway search for a faster replica, and each timeout of a lookup doubles the next.
 
@@ -76,3 +76,11 @@ One machine does not show the collapse: a pass there takes 2 s, and the load gen
 **Left:** looking the ids of a request up as one batch, and outlines for the replay's blocks, which would save most of the hashing.
 
 Two changes in the gateway came from its profile, and were not timed apart. Each final proof made it check all its blocks, 16% of its loops' samples during a fork of 130 s. An epoch change sorted all open submissions, for 2 s of those loops just before the backlog.
+
+## The fork of ten minutes, with lookups
+
+One run on 31 machines, which **failed**. Writes resumed after 46 s, and 15 s later 2.5 of the 2.8 million pending transfers were saved. The rest shrank to 45,000 and then grew again.
+At the end, 155 s after the heal, the checks of reversal proofs had 5.3 million violations instead of 14.4, and 171,000 new transfers had no receipt. Gateway threads, feeds included, took 2.1 to 3.8 of a replica's cores throughout, and at most about one was idle.
+
+Three replicas on slow hosts had skipped to a checkpoint, without the index or the fork's blocks, and so reported ids as missing. The pending transfers grew without timeouts, and most in the regions of two of them.
+The probable cause: a gateway that left such a replica without a fault kept thousands of "missing" payments as repeats, ahead of its new entries. Such a replica now refuses lookups, and a gateway repeats them whenever it leaves the stream. Neither change has run at that scale.

@@ -491,7 +491,6 @@ final class EntrySender implements ReplicaSelector.Handler, RequestScheduler.Han
       LOGGER.debug("leaving replica {}: {}", stream.bank, cause);
       recordError(stream.bank, cause);
       ranking.recordFault(stream.bank, nowMillis);
-      outbox.repeatLookups(stream);
     }
     if (keepsStream) {
       pool.abandonStream(stream, nowMillis);

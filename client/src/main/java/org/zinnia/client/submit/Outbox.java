@@ -370,8 +370,8 @@ final class Outbox {
   }
 
   /**
-   * The replica of {@code stream} is faulty. If it has denied receipts, the next one would have to
-   * read a block for each entry, ahead of the new ones.
+   * The client leaves {@code stream}. If its replica has denied receipts, the next one would have
+   * to read a block for each entry, ahead of the new ones.
    */
   void repeatLookups(SubmitStream stream) {
     if (stream.hasMissingIds) {

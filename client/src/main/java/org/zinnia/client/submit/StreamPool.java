@@ -85,6 +85,7 @@ final class StreamPool {
   void abandonStream(SubmitStream stream, long nowMillis) {
     stream.abandonedWaitMillis = stream.getWaitMillis(nowMillis);
     stream.isAbandoned = true;
+    outbox.repeatLookups(stream);
     stream.lastUseMillis = nowMillis;
     requeueAbandonedEntries(nowMillis);
     primary = primary == stream ? null : primary;
@@ -96,6 +97,7 @@ final class StreamPool {
     streams.remove(stream);
     primary = primary == stream ? null : primary;
     outbox.requeueStream(stream);
+    outbox.repeatLookups(stream);
   }
 
   /**

@@ -8,12 +8,12 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.concurrent.Executor;
 import java.util.function.BooleanSupplier;
 import java.util.function.Supplier;
 import org.zinnia.client.grpc.Limits;
 import org.zinnia.client.grpc.Wire;
-import org.zinnia.client.grpc.WireCodec;
 import org.zinnia.io.ThrottledLog;
 import org.zinnia.node.gateway.common.FairQueue;
 import org.zinnia.node.gateway.submit.BulkReader.Run;
@@ -112,14 +112,19 @@ final class BulkLookups {
     indexTasks.addTask(
         session.getPrincipal().getOwner().party(),
         () -> {
-          BulkReader.Locations locations =
+          Optional<BulkReader.Locations> found =
               readLocally(
-                  () -> reader.locateIds(session, ids),
-                  () -> new BulkReader.Locations(List.of(), WireCodec.decodeIds(ids)));
+                  () -> Optional.ofNullable(reader.locateIds(session, ids)), Optional::empty);
+          BulkReader.Locations locations = found.orElse(null);
           intakeThread.execute(
               () -> {
-                reportMissingIds(session, locations.missingIds());
-                locations.runs().forEach(this::addRun);
+                if (locations == null) {
+                  updateCounts(session, -ids.size() / EntryId.LENGTH);
+                  responder.refuseLookups(session, ids, Wire.Refusal.Reason.REASON_NOT_WRITABLE);
+                } else {
+                  reportMissingIds(session, locations.missingIds());
+                  locations.runs().forEach(this::addRun);
+                }
                 unlocatedRequestCount--;
                 continueSweep();
               });
@@ -230,16 +235,16 @@ final class BulkLookups {
   }
 
   /**
-   * What the object store or a failed read holds back is reported as missing. The caller then sends
-   * the entry, and {@link ReceiptLookup} handles those cases.
+   * What is only in the object store is reported as missing. The caller then sends the entry, and
+   * {@link ReceiptLookup} waits for the store.
    */
-  private static <T> T readLocally(Supplier<T> read, Supplier<T> allMissing) {
+  private static <T> T readLocally(Supplier<T> read, Supplier<T> afterFailure) {
     ArchiveWaits.forbidWaits();
     try {
       return read.get();
     } catch (RuntimeException exception) {
-      LOG.atWarn().setCause(exception).log("cannot answer lookup_ids; reporting them as missing");
-      return allMissing.get();
+      LOG.atWarn().setCause(exception).log("cannot read the index or a block for lookup_ids");
+      return afterFailure.get();
     }
   }
 }

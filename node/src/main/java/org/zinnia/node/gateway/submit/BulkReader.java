@@ -72,16 +72,26 @@ record BulkReader(ReplicaHost host, ChainAccess chain) {
   /** {@code missingRuns} are those of which the block lacks an id now, or is unavailable. */
   record Answers(List<Answer> answers, List<Run> missingRuns) {}
 
-  Locations locateIds(SubmitSession session, ByteString encodedIds) {
+  /** Returns null if the replica has yet to fetch the index or a block for one of the ids. */
+  @Nullable Locations locateIds(SubmitSession session, ByteString encodedIds) {
     long minimumHeight = host.getHead().payments().forgottenHeight() + 1;
     EntryLocator locator = chain.getResults().getLocator();
     Map<Long, List<ProvenLeaves.Query>> queriesByHeight = new TreeMap<>();
     List<EntryId> missingIds = new ArrayList<>();
     for (EntryId id : WireCodec.decodeIds(encodedIds)) {
       EntryKey key = EntryKey.of(session.getPrincipal().gatewayId(), id);
-      if (!id.isSequence()
-          && locator.readIdPosition(key, minimumHeight, Long.MAX_VALUE)
-              instanceof StoreRead.Present<LogPosition>(LogPosition position)) {
+      StoreRead<LogPosition> read =
+          id.isSequence()
+              ? new StoreRead.Absent<>()
+              : locator.readIdPosition(key, minimumHeight, Long.MAX_VALUE);
+      if (read instanceof StoreRead.Unavailable<LogPosition> unavailable
+          && unavailable.cause() != StoreRead.Cause.ARCHIVE_MISSING) {
+        return null;
+      }
+      if (read instanceof StoreRead.Present<LogPosition>(LogPosition position)) {
+        if (position.height() < chain.getStore().getLowestHeight()) {
+          return null;
+        }
         queriesByHeight
             .computeIfAbsent(position.height(), _ -> new ArrayList<>())
             .add(new ProvenLeaves.Query(key, position.leafIndex()));

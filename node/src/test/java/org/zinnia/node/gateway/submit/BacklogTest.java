@@ -343,6 +343,24 @@ class BacklogTest {
         .containsExactly(Wire.Refusal.Reason.REASON_NOT_WRITABLE);
   }
 
+  /** If they were reported as missing, the gateway would send each as a repeat. */
+  @Test
+  void refusesLookupsWithoutACompleteIndex() {
+    shownStore =
+        replaceResult(
+            ChainStore.class,
+            host.getStore(),
+            "getPaymentIndex",
+            createUnavailableIndex(StoreRead.Cause.NOT_BACKFILLED));
+    showStatus(ReplicaState.ACTIVE, null);
+
+    session.onNext(
+        createRequest(0, 0).setLookupIds(WireCodec.encodeValue(createContent(0).id())).build());
+
+    waitUntil("the refusal", () -> stream.listRefused().equals(List.of(0L)));
+    assertThat(stream.responses).allMatch(response -> response.getMissingIds().isEmpty());
+  }
+
   /** The ledger's own table has only the ids of the newest blocks. */
   @Test
   void findsARepeatInTheIndex() {
