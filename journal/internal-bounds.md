@@ -59,7 +59,7 @@ of its gateway that holds most. There, all addresses without a token count as on
 | Block | 16,384 entries, less 32 for each batch | Invalid. |
 | Replay block | 32,768 entries | Invalid. |
 | Blocks without a certificate | 64 | The leader and the voters wait. |
-| Uncommitted blocks | 256, or 48 in a replay, each of up to 5 MB | The same. |
+| Uncommitted blocks | 256, and in a replay at least 48, by the heap; each of up to 5 MB | The same. |
 | Committed batches that are still served to voters | A cost of 131,072 | The oldest is dropped. The voter fetches the block. |
 | Missing batches | 32,768 | Further ones are requested later. |
 | Fetched headers without their blocks | In a catch-up, one window: eight times `snapshot_sync_distance`, between 128 and 32,768. In an epoch change 1,048,576, about 400 MB. | A longer catch-up reads the headers twice. An epoch change drops the oldest. |
