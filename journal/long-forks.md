@@ -123,7 +123,7 @@ In `RecoveryBenchmark`, the other thread takes a replay's serial part from 716, 
 
 ## What is left
 
-On 31 machines at `ba96087e`, writes resumed 45.8 s after the fork of ten minutes, against a target of 30. Eleven replicas had stored the branches after 13 to 20 s, and the epoch record came after 21.8 s.
+On 31 machines at `ba96087e`, writes resumed 45.8 s after the fork of ten minutes, against a target of 30. Eleven replicas had stored the branches after 13 to 21 s, and the epoch record came after 21.8 s.
 Five replicas were late, so the quorum needed each of the other twelve. The slowest of those began its replay after 32.9 s, and the replay took 12.6 s from then.
 
 - The winner executes on one thread at 0.38 µs an entry, which is now about as slow as the fetch. The winning side executes its own branch again only for the keys. Adding the keys on another thread would save about 30%, and most of it on the winning side.
