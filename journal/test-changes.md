@@ -456,6 +456,8 @@ What they lost is about journals, claims, reservations, sequence numbers and cli
 | `BacklogPhaseTest`, `CatchUpTest` | As exact, for changed limits: three times the outage, and ten answers a second with four seats. |
 | `ProposalCodecTest` | The same 27 codes. |
 | `FinalAudit`, `ReceiptAudit`, `BlockedSeats` | A move. No condition changed. |
+| `GenesisCeremonyTest`, `ShutdownDrainTest` | As strict. The first follows a new message. The second blocks all three peers instead of the leader, with the same assertions. |
+| `LoadGenerator` | **Weaker:** a shard waits while its client is full, where it used to fail. Latencies still count from the scheduled time. |
 | The testbed's `lookup` | **Weaker:** it tries an unavailable replica ten times. It reports the retries, their time counts as latency, and a missing receipt still fails. |
 | The promise check: `refusal_is_retryable`, and a replay's kept rejections | Two exemptions for the new controls: a revoked gateway's refusal, and `NOT_AUTHORIZED` or `LIMIT_EXCEEDED` in a replay. Those are compared with the displaced outcome only if a client received it, as `INSUFFICIENT_FUNDS` was. All else is stricter. |
 
