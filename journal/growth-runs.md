@@ -145,3 +145,7 @@ Four replicas show it, but their archives take over 100 GB, which no single test
 ## Which phase takes a transfer's time, and at which rate do groups break?
 
 The phases depend on the delays between 31 machines, and on which hosts are slow.
+
+## What are the figures of the release?
+
+Each row of the manual needs 31 machines. Three sets of them run at once.
