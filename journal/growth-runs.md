@@ -122,29 +122,75 @@ The throughput rows, the forks and the upgrade each need 31 uplinks and about 15
 **No run had the 1.5 withheld cores of the collapse above, so its end is not shown.** A transfer still costs 8.3 to 8.9 µs: workers 3.2 to 3.4, the peer thread 1.4 to 1.5, and the core 1.2 to 1.4.
 At `15645419`, the worst bank of `growth-concentrated.json` had 852, 1,859 and 3,539 ms in three runs. At `1197c3ec`, five slow replicas took 25 s to catch up, and a feed was 18 s behind.
 
-Attempts that are left: the core thread, which limits a catch-up; the peer thread; certificates in gossip; sending the entries that both branches of a fork share as numbers; and the pauses with 200 million accounts.
+Attempts that are left: the core thread, which limits a catch-up; the peer thread; certificates in gossip; and the cost of gateways that have moved.
 
 ### The fork of ten minutes
 
 `a50e8878`, on machines of 6 cores. The branches were stored after 25 to 27 s, and the winner was committed after 30 to 37 s. **The replay then took about 50 s,** so writes resumed after 86 s.
 In one replica's profile, 29% of the recovery threads' samples tested the index's filters, and the core thread's top frames were in the block index.
 
-Two findings have no confirmed cause:
-
-- Bank 0's feed lacked the blocks from height 3,741, although its cursor was higher. Its lag suggests that it began the winner's events about 10 s before the end. The recorder stores the height that the bank's own replica has confirmed, which may still be on the old branch. If so, this is lag and no omission, and the recorder should store `completeHeight`.
-- Two transfers of one gateway executed at height 14,490, and had no receipt about 30 s later. Their shard's last refusal was `EXPIRED`.
+Two findings were first unexplained. Bank 0's feed lacked blocks below its cursor, which was [lag and a wrong height in the recorder](defects-feed-cursors.md).
+Two executed transfers had no receipt after about 30 s, which by reading was [a wait behind displaced payments](displaced-receipts.md).
 
 ## Where does the time go, and do the proofs of a large fork arrive?
 
 The profiles of a recovery and of 200 million accounts differ from those of four replicas, and no run has outlasted the replacement of 4.6 million receipts.
 
+`c607be2a`, with about one core withheld on average and five at most. [Where the time goes](where-the-time-goes.md) has the phases. All three runs failed.
+
+| Scenario | Result |
+|---|---|
+| `growth` | Two load shards on the slowest hosts started too late. The rest had 625 / 1,139 / 2,480, and one replica ended 265 blocks behind. |
+| `growth-fork`, with a drain of 130 s | Writes after 19.4 s, the backlog after 77 s, and **every reversal proof** by the end. The feeds were not current, and one shard was missing. |
+| `growth-wide` for 60 s | 2,861 / 11,739 / 14,565. Three replicas ended 400 to 1,000 blocks behind. |
+
 ## Do latency, memory and local disk stay flat for 30 minutes?
 
 Four replicas show it, but their archives take over 100 GB, which no single test machine holds.
 
+`8978abba`, `growth-long.json`: four machines of 8 cores with the emulated `reference` network, 256 gateways that sign in groups, a retention of 5 minutes, and a store on eight machines. **The run failed, and was not checked.**
+
+- For 25 minutes it saved the whole load. The local log stayed at 1.6 to 1.9 GB, and from the tenth minute the index varied between 5.3 and 7.2 GB.
+- The live heap stayed below 5 GB. But the collector kept growing the heap, and a replica's resident size reached 16 GB after 20 minutes, where it stayed. Young pauses reached 258 ms.
+- Then a host withheld three cores of one replica for a minute. That replica [did not catch up](catching-up.md#a-small-committee) until the load fell, four minutes later.
+- Four seats need all four for finality. The gateways of one load shard so held 9 million submissions that were not final, which filled its heap of 11 GB.
+
+No p99 for each minute exists, because the checker refuses an incomplete record. The run was not repeated.
+
 ## Which phase takes a transfer's time, and at which rate do groups break?
 
 The phases depend on the delays between 31 machines, and on which hosts are slow.
+
+All runs below had the same 31 machines, whose hosts were busy: 0.85 to 1.25 cores were withheld on average. The last eight rows ran for 40 s, alternately in pairs. The first row failed, with two replicas behind at its end. The others passed.
+
+| `growth.json` with | Latency | Saved a second | Until selected, p50 | µs | Withheld |
+|---|---|---|---|---|---|
+| `23b07d6c` | 2,226 / 14,639 / 17,400 | 272,295 | 647 | 10.6 | 1.07 |
+| `06166862` | 957 / 1,997 / 3,543 | 300,476 | 278 | 9.6 | 1.22 |
+| | 963 / 2,384 / 3,271 | 300,665 | | 9.8 | 0.98 |
+| `06166862` and workers at nice 5 | 689 / 1,171 / 1,518 | 301,839 | 176 | 9.9 | 0.96 |
+| | 1,903 / 7,860 / 12,239 | 289,539 | 579 | 11.0 | 0.85 |
+| `ba96087e`: also a short slice for the core, and cheaper acknowledgements | 698 / 1,506 / 6,230 | 301,006 | 251 | 9.4 | 0.97 |
+| | 719 / 1,300 / 2,626 | 300,107 | 242 | 9.8 | 0.95 |
+| `a9e6a923`: also [a larger quota](origin-throughput.md) of batches that are not due | 640 / 1,289 / 2,210 | 300,952 | 191 | 9.5 | 1.00 |
+| | 643 / 1,344 / 2,204 | 300,979 | 189 | 9.6 | 0.91 |
+
+The low priority alone shows no gain. The quota gave about 60 ms at the median and nothing at p99. That variant of it failed an attack, and the released one is smaller.
+
+**Wrong guess:** the collapse is the uplinks' again, because the origins sent about 500 Mbit/s each. In other runs they sent 630 without one. The machines that a quorum needed had about one idle core, and their core threads waited for a processor as long as they ran.
+
+**Groups did not reach 600,000 a second on these hosts.** `23b07d6c` was offered 600,000 to 1.2 million in four steps, and the busy banks' backlog grew from the first step on. One shard then stopped at its client's limit, so the run has no report.
+
+| Fork, on the same machines | Writes resume | Backlog | Receipts replaced | Feeds | Checks |
+|---|---|---|---|---|---|
+| `growth-fork`, `23b07d6c`: lookups by id | 23.2 | 89.7 | 44.0, with a third as many receipts | Not all | Feeds failed |
+| `growth-fork`, `e3a16851`: references | 19.8 | 92.5 | 66.8 | 27 after 60 to 92 s | Feeds failed |
+| `peak-fork`, `e3a16851` | 5.9 | 19.7 | 20.5 | 44.4 | Passed |
+| `peak-fork-long`, `ba96087e`, ended 155 s after the heal | 45.8 | Not cleared | 155 | 21 after 87 to 149 s | Failed: 5.3 million proofs missing, 171,312 pending, and three replicas without their history |
+
+`growth-wide` at `e3a16851` passed its checks, with 293,234 a second and 1,904 / 6,038 / 7,049.
+
+With four replicas, of which two were silent after a fork, the signatures of a million entries took 154 s to come back. The cause is not known. The first pass asks the branch's voters, which include the excluded seats.
 
 ## What are the figures of the release?
 
