@@ -151,7 +151,9 @@ record AttackCheck(
     return streamSamples(input.getHonestReplicas())
         .anyMatch(
             sample ->
-                sample.epoch() == epoch && sample.isFrozen() && sample.timeMicros() < endMicros);
+                sample.epoch() == epoch
+                    && sample.isFrozen()
+                    && sample.timeMicros() < endMicros - StatusTimeline.Freeze.MARGIN_MICROS);
   }
 
   private static boolean mayEndSeparation(Event event) {

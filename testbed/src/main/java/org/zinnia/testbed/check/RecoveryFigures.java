@@ -94,7 +94,11 @@ public record RecoveryFigures(
         toSeconds(findBackfillEndMicros(honestTimelines, window), originMicros),
         honestTimelines.stream()
             .flatMap(timeline -> timeline.getSamples().stream())
-            .anyMatch(sample -> sample.isFrozen() && sample.timeMicros() < originMicros),
+            .anyMatch(
+                sample ->
+                    sample.isFrozen()
+                        && sample.timeMicros()
+                            < originMicros - StatusTimeline.Freeze.MARGIN_MICROS),
         resyncBytes);
   }
 
