@@ -195,3 +195,19 @@ With four replicas, of which two were silent after a fork, the signatures of a m
 ## What are the figures of the release?
 
 Each row of the manual needs 31 machines. Three sets of them run at once.
+
+`4a26ea51`. [Performance](../docs/performance.md) has the figures. The ten-minute fork and the upgrade ran on the busy machines of the section above, and the rest on two new sets.
+A rolling restart of all 31 ran too, but its machines were released by mistake before its check had ended, so it has no result.
+
+These are the figures that they replaced. The hosts differed, and withheld less in the best of those runs, so the comparison shows neither a gain nor a loss in the steady state.
+
+| Scenario, commit | Earlier figures |
+|---|---|
+| `growth`, `a50392c6`, with 0.9, 0.6 and 0.4 cores withheld | 596 / 1,171 / 3,557; 512 / 799 / 1,559; 463 / 646 / 796 |
+| `growth-concentrated`, `a50392c6`, 0.5 withheld | 383 / 526 / 856 |
+| `growth-slow-replicas`, `a50392c6` | p99 680, the worst bank's 1,102 |
+| `growth-region-lost`, `d060bd9f` | p99 2,687, and at most 5,779 |
+| `growth-fork`, `a50392c6` | Writes after 19.7 s and the backlog after 67 s. 775,250 proofs were missing after 80 s. |
+| `peak-fork-long`, `a50e8878` | Writes after 85.8 s. 14.4 million proofs were missing after 180 s. |
+| `upgrade`, `a50392c6`, with one site's delays lifted by mistake | A pause of 4.4 s, and at most 7.5 s |
+| `peak` on one machine, `15645419` | p99 4.2 s (3.6 to 12.9), against 12.7 for 0.3.0 |

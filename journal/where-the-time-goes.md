@@ -60,3 +60,39 @@ A fork of 60 s at 300,000 a second, at `c607be2a`. The times are in seconds from
 Disks were busy for 9% to 17% of the time. The fetch was limited by the links, and the replay by one thread and its votes, with 3.7 cores idle.
 Two of the last three replicas had 1.5 and 2.3 cores withheld. The very last had a fault: it had dropped its late copy of the replay, and read the payment index for each entry.
 The backlog waited for the busy gateways' windows, and shared the processors with feeds and lookups.
+
+## After those changes
+
+`4a26ea51`, on other machines. The transfer is from the median of three runs.
+
+| Until the transfer is | Limit, mean | p50 / p99, ms |
+|---|---|---|
+| Admitted; sent in a batch | 0 | 51 / 254; 5 / 58 |
+| Selected; proposed | 57 | 148 / 307; 12 / 32 |
+| Received; executed; synced | 57 | 61 / 120; 10 / 214; 6 / 62 |
+| Prepared | 104 | 138 / 218 |
+| Committed | 85 | 129 / 183 |
+| Verified by its gateway | 0 | 11 / 198 |
+| **In all** | **302** | **591 / 1,047** |
+
+The median is 1.9 times its limit of 310 ms, and the p99 is 2.9 times the farthest region's. Half of the replicas had committed the median block 354 ms after its proposal, 90% after 392, and the last after 716.
+The last was one of two machines for 73% of the blocks. Their hosts withheld 2.8 and 2.3 cores, the most of all. On average 4.7 cores computed, 0.7 were withheld and 2.5 were idle. A machine sent 333 Mbit/s, and its disk was busy for 11% of the time.
+
+| Recovery, seconds from the heal | 60 s at 300,000 a second: half; 90%; last | Ten minutes at 60,000 |
+|---|---|---|
+| Both branches stored, where that preceded the decision | 6.3; 6.4; 6.4 | 15.1; 18.5; 18.6 |
+| Epoch record adopted | 6.7; 6.9; 6.9 | 18.8; 18.9; 18.9 |
+| Winner committed | 9.5; 12.8; 13.9 | 23.9; 39.8; 58.5 |
+| Replay committed | 17.3; 21.4; 22.4 | 37.9; 62.3; 80.9 |
+| Writes resumed | 18.1 | 37.7 |
+| The limit, for the bytes that are now fetched | 11 | 24 |
+
+After the ten minutes, the last three replicas were those with the most withheld cores: 1.7 to 3.2. During both replays, 3.5 to 4.4 cores were idle, and the links nearly so.
+
+## What stands in the way
+
+- **The worst bank's p99:** its machine is short of processors. In the slowest 1%, admission, execution and the receipt take 361, 120 and 245 ms, against medians of 51, 10 and 11. A transfer costs a replica 9.5 to 9.9 µs, and signatures are 4.3 of those.
+- **The median:** selection takes 91 ms more than the network needs. The quota that causes part of that keeps faulty origins from removing an honest leader, and [a larger one failed that attack](origin-throughput.md).
+- **The leader's region:** in these runs the leader was not in the best region, which costs the median transfer 45 ms. That was not examined.
+- **The replay** runs on one thread, and each of its blocks needs two rounds of votes from 12 of 17 replicas. The core thread was busy for only about 45% of that time, so the waits between its stages come first.
+- **Feeds and receipts after a long fork** had only about one idle core left on each machine.
