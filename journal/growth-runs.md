@@ -211,3 +211,8 @@ These are the figures that they replaced. The hosts differed, and withheld less 
 | `peak-fork-long`, `a50e8878` | Writes after 85.8 s. 14.4 million proofs were missing after 180 s. |
 | `upgrade`, `a50392c6`, with one site's delays lifted by mistake | A pause of 4.4 s, and at most 7.5 s |
 | `peak` on one machine, `15645419` | p99 4.2 s (3.6 to 12.9), against 12.7 for 0.3.0 |
+
+### The peak on one machine
+
+The p99 of 17.8 s looked like a regression, so a second comparison ran `4aa6954d` against `4a26ea51` without the short slices, alternately. The p99s were 28.1, 17.1 and 8.8 s, against 18.7, 7.1 and 8.0 s.
+In both versions they fell with the time that the host withheld. So no regression is shown, and the slices' effect on a saturated machine is not known. The 31 replicas take 26 of the 32 cores, and the load five more.

@@ -11,6 +11,7 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.zinnia.protocol.committee.Thresholds;
 import org.zinnia.simulator.world.Trace;
+import org.zinnia.testing.ExpectedFailure;
 
 class SeededRunTest {
   @ParameterizedTest(name = "{0} replicas, {1} malicious")
@@ -98,6 +99,12 @@ class SeededRunTest {
   @Test
   void completesAFeedWhoseOwnReplicaKeepsLosingItsQuorum() {
     executePassingRun(407_784, 4, 2);
+  }
+
+  @Test
+  @ExpectedFailure("has no current entry for the receipt")
+  void findsASavedEntryOfAGatewayThatTheWinnerMadeReadOnly() {
+    executePassingRun(9_144_367, 7, 3);
   }
 
   @Test
