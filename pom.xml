@@ -4,7 +4,7 @@
 
   <groupId>org.zinnia</groupId>
   <artifactId>zinnia-parent</artifactId>
-  <version>0.4.0</version>
+  <version>0.5.0</version>
   <packaging>pom</packaging>
   <name>Zinnia</name>
   <description>A Byzantine fault-tolerant settlement log.</description>

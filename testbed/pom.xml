@@ -5,7 +5,7 @@
   <parent>
     <groupId>org.zinnia</groupId>
     <artifactId>zinnia-parent</artifactId>
-    <version>0.4.0</version>
+    <version>0.5.0</version>
   </parent>
 
   <artifactId>zinnia-testbed</artifactId>

@@ -155,8 +155,8 @@ class UpgradeTest {
     }
 
     assertThat(findDecisionRules(0))
-        .isEqualTo(isAttested ? RuleVersion.VERSION_4 : RuleVersion.VERSION_3);
-    assertThat(findDecisionRules(1)).isEqualTo(RuleVersion.VERSION_4);
+        .isEqualTo(isAttested ? RuleVersion.CURRENT : RuleVersion.VERSION_3);
+    assertThat(findDecisionRules(1)).isEqualTo(RuleVersion.CURRENT);
   }
 
   private RuleVersion findDecisionRules(int closedEpoch) {

@@ -323,9 +323,9 @@ public final class Ledger {
   }
 
   /**
-   * Advances a genesis ledger to {@code newHeight}, as blocks of version 4 would whose transfers
-   * leave every balance as it was. A generated history needs this to be built in parts. Only an
-   * index can then decide the ids of those blocks.
+   * Advances a genesis ledger to {@code newHeight}, as current blocks would whose transfers leave
+   * every balance as it was. A generated history needs this to be built in parts. Only an index can
+   * then decide the ids of those blocks.
    *
    * @param entryCounts gives the number of results up to each height
    */
@@ -334,7 +334,7 @@ public final class Ledger {
     PaymentState payments = state.getPayments();
     while (height < newHeight) {
       long timeMillis = timesMillis.applyAsLong(++height);
-      executor.beginBlock(new BlockContext(height, timeMillis, RuleVersion.VERSION_4, false));
+      executor.beginBlock(new BlockContext(height, timeMillis, RuleVersion.CURRENT, false));
       payments.addToEntryCount(entryCounts.applyAsLong(height) - payments.getEntryCount());
       payments.advanceHorizon(height, timeMillis);
     }

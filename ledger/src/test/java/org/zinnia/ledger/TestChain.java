@@ -59,7 +59,7 @@ final class TestChain implements BlockSource {
       new ArrayList<>(List.of(FullBlock.createGenesis(Fixtures.CHAIN_ID)));
   final Map<BlockId, FullBlock> blocks = new HashMap<>();
   final List<Long> committedReadHeights = new ArrayList<>();
-  RuleVersion rules = RuleVersion.VERSION_4;
+  RuleVersion rules = RuleVersion.CURRENT;
   boolean hasEntryIndex = true;
   boolean isEntryIndexPending;
   boolean drawsControls = true;

@@ -83,7 +83,7 @@ class UpgradeTest {
   void refusesABatchOfAnotherVersion() {
     assertThatThrownBy(() -> chain.executeBatches(createLegacyBatches(List.of(COMPLETION), 1)))
         .isInstanceOf(InvalidDataException.class)
-        .hasMessageContaining("is not of rules=VERSION_4");
+        .hasMessageContaining("is not of rules=VERSION_5");
     assertThat(chain.ledger.getHeight()).isZero();
   }
 

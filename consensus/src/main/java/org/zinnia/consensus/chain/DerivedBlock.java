@@ -8,6 +8,7 @@ import org.zinnia.consensus.api.Environment;
 import org.zinnia.ledger.Ledger;
 import org.zinnia.ledger.api.BatchLookup;
 import org.zinnia.ledger.api.LimitFinality;
+import org.zinnia.ledger.api.RuleVersion;
 import org.zinnia.protocol.block.Block;
 import org.zinnia.protocol.block.CompactBlock;
 import org.zinnia.protocol.chain.EntryPayload;
@@ -30,11 +31,13 @@ final class DerivedBlock {
 
   private final List<Batch> batches;
   private final byte[] outcomes;
+  private final RuleVersion rules;
   private final @Nullable Horizon horizon;
   private volatile @Nullable Summary summary;
 
   /** Takes a replay block that the ledger has executed. */
-  DerivedBlock(List<Batch> batches, byte[] outcomes, @Nullable Horizon horizon) {
+  DerivedBlock(List<Batch> batches, byte[] outcomes, RuleVersion rules, @Nullable Horizon horizon) {
+    this.rules = rules;
     this.horizon = horizon;
     this.batches = batches;
     this.outcomes = outcomes;
@@ -54,11 +57,16 @@ final class DerivedBlock {
       Ledger ledger, List<@Nullable BatchLookup> lookups, Consumer<Runnable> shareWork) {
     List<Batch> batches = ledger.getReplayBatches();
     shareWork.accept(ledger.prepareReplayReadAhead());
+    RuleVersion rules = ledger.getReplayRules();
     // A replay does not move the horizon.
-    Horizon horizon = ledger.getReplayRules().isLegacy() ? null : ledger.getHorizon();
-    byte[] outcomes =
-        ledger.execute(batches, lookups, 0, ledger.getReplayRules(), LimitFinality.ALL_FINAL);
-    return new DerivedBlock(batches, outcomes, horizon);
+    Horizon horizon = rules.isLegacy() ? null : ledger.getHorizon();
+    byte[] outcomes = ledger.execute(batches, lookups, 0, rules, LimitFinality.ALL_FINAL);
+    return new DerivedBlock(batches, outcomes, rules, horizon);
+  }
+
+  /** Returns the version that the header names: that of the decision, but at least 3. */
+  RuleVersion getHeaderRules() {
+    return rules.isLegacy() ? RuleVersion.VERSION_3 : rules;
   }
 
   /** Returns null in the replay of a decision of versions 1 to 3. */

@@ -17,6 +17,7 @@ import org.zinnia.consensus.engine.ReplayWait;
 import org.zinnia.consensus.sync.BlockFetcher;
 import org.zinnia.ledger.Ledger;
 import org.zinnia.ledger.api.BatchLookup;
+import org.zinnia.ledger.api.RuleVersion;
 import org.zinnia.ledger.signature.GatewayKeys;
 import org.zinnia.ledger.snapshot.LedgerSnapshot;
 import org.zinnia.protocol.block.FullBlock;
@@ -333,7 +334,11 @@ public final class Executor {
       if (block.getHeader().hasFlag(BlockHeader.REPLAY)) {
         // The next leader's block at this height has the same entries.
         derivedBlocks.addFirst(
-            new DerivedBlock(block.batches(), block.getOutcomes(), block.getHeader().horizon()));
+            new DerivedBlock(
+                block.batches(),
+                block.getOutcomes(),
+                RuleVersion.of(block.getHeader()),
+                block.getHeader().horizon()));
         hashInBackground(derivedBlocks.getFirst());
       } else {
         ledger.undo(block.batches(), block.getOutcomes());

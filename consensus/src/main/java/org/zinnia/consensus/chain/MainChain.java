@@ -523,6 +523,7 @@ public final class MainChain implements InstanceChain {
             results.getLeafCount(),
             isCheckpoint,
             flags,
+            RuleVersion.CURRENT,
             executor.getLedger().getHorizon());
     return new BuiltBlock(
         new FullBlock(slot.createBlock(parent, executor.getHeadHistory(), this, content), batches),

@@ -69,6 +69,7 @@ final class ReplayChain {
             summary.resultCount(),
             false,
             flags,
+            derived.getHeaderRules(),
             derived.getHorizon());
     Block block =
         slot.createBlock(executor.getHeadHeader(), executor.getHeadHistory(), chain, content);

@@ -36,6 +36,7 @@ public record BlockSlot(
       int resultCount,
       boolean isCheckpoint,
       int flags,
+      RuleVersion rules,
       @Nullable Horizon horizon) {}
 
   public static BlockSlot of(Block block) {
@@ -107,8 +108,7 @@ public record BlockSlot(
             parent.entryCount() + content.resultCount,
             content.isCheckpoint ? height : parent.checkpointHeight(),
             content.flags
-                | (content.horizon == null ? RuleVersion.VERSION_3 : RuleVersion.VERSION_4)
-                    .getHeaderFlags()
+                | content.rules.getHeaderFlags()
                 | (isLastInView ? BlockHeader.LAST_IN_VIEW : 0),
             getHeaderTimeMillis(parent),
             content.horizon);

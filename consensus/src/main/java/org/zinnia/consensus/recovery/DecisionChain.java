@@ -166,6 +166,12 @@ final class DecisionChain implements InstanceChain {
         computeHistory(slot.parentId()),
         this,
         new BlockSlot.Content(
-            payload, Merkle.EMPTY_ROOT, 0, false, 0, version.isLegacy() ? null : Horizon.ZERO));
+            payload,
+            Merkle.EMPTY_ROOT,
+            0,
+            false,
+            0,
+            version,
+            version.isLegacy() ? null : Horizon.ZERO));
   }
 }

@@ -275,9 +275,9 @@ final class DecisionRules {
   }
 
   /**
-   * A decision replays by version 4 if its attested block, or else the epoch's start, is or extends
-   * the upgrade block, or if the chain started at that version. Only then can a branch have entries
-   * of version 4. Returns null if the winner's first header is unreadable.
+   * A decision replays by the current rules if its attested block, or else the epoch's start, is or
+   * extends the upgrade block, or if the chain started at version 4 or later. Only then can a
+   * branch have payment ids. Returns null if the winner's first header is unreadable.
    */
   private @Nullable VersionedDecision selectVersion(BranchSelection selection, Decision decision) {
     long upgradeHeight = executor.getLedger().getUpgradeHeight();
@@ -296,7 +296,7 @@ final class DecisionRules {
         !selection.getAttestedHeader().isLegacy()
             || (upgradeHeight > 0 && upgradeHeight <= startHeight);
     return new VersionedDecision(
-        decision, startsAtVersion4 || isUpgraded ? RuleVersion.VERSION_4 : RuleVersion.VERSION_3);
+        decision, startsAtVersion4 || isUpgraded ? RuleVersion.CURRENT : RuleVersion.VERSION_3);
   }
 
   private static void applyKeyRotations(FullBlock block, List<PublicKey> adminKeys) {

@@ -13,8 +13,11 @@ public enum RuleVersion {
   /** Of release 0.3.0. */
   VERSION_3(BlockHeader.RULES_V2 | BlockHeader.RULES_V3),
 
-  /** Payment ids. */
-  VERSION_4(BlockHeader.RULES_V2 | BlockHeader.RULES_V3 | BlockHeader.RULES_V4);
+  /** Of release 0.4.0, which introduced payment ids. */
+  VERSION_4(BlockHeader.RULES_V2 | BlockHeader.RULES_V3 | BlockHeader.RULES_V4),
+
+  /** Of release 0.5.0. */
+  VERSION_5(VERSION_4.headerFlags | BlockHeader.RULES_V5);
 
   /** The rules of every new block outside a replay. */
   public static final RuleVersion CURRENT = fromFlags(BlockHeader.CURRENT_RULES);
@@ -44,7 +47,7 @@ public enum RuleVersion {
 
   private static RuleVersion fromFlags(int flags) {
     if ((flags & BlockHeader.RULES_V4) != 0) {
-      return VERSION_4;
+      return (flags & BlockHeader.RULES_V5) != 0 ? VERSION_5 : VERSION_4;
     }
     if ((flags & BlockHeader.RULES_V2) == 0) {
       return ORIGINAL;

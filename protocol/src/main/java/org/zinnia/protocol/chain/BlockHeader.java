@@ -64,8 +64,11 @@ public record BlockHeader(
   /** The block was built under version 4, and has a horizon. It also has the earlier two flags. */
   public static final int RULES_V4 = 32;
 
-  /** The flags of every new block, except that a decision and its replay can be of version 3. */
-  public static final int CURRENT_RULES = RULES_V2 | RULES_V3 | RULES_V4;
+  /** The block was built under version 5. It also has the earlier three flags. */
+  public static final int RULES_V5 = 64;
+
+  /** The flags of every new block, except that a decision and its replay can be older. */
+  public static final int CURRENT_RULES = RULES_V2 | RULES_V3 | RULES_V4 | RULES_V5;
 
   private static final Digest EMPTY_PAYLOAD_DIGEST = EntryPayload.EMPTY.computeDigest();
 

@@ -290,7 +290,7 @@ class InvalidDecisionTest {
         header.historyRoot(),
         header.entryCount(),
         header.checkpointHeight(),
-        header.flags() & ~BlockHeader.RULES_V4,
+        header.flags() & ~(BlockHeader.RULES_V4 | BlockHeader.RULES_V5),
         header.timestampMillis(),
         null);
   }

@@ -60,9 +60,11 @@ class InvalidProposalTest {
     "MAIN,8",
     "MAIN,16",
     "MAIN,24",
+    "MAIN,64",
     "EPOCH_CHANGE,8",
     "EPOCH_CHANGE,16",
-    "EPOCH_CHANGE,24"
+    "EPOCH_CHANGE,24",
+    "EPOCH_CHANGE,64"
   })
   void votesForNoBlockUnderAnEarlierVersionOfTheRules(Instance instance, int omittedFlag) {
     var script = new ScriptedCluster(7, BankSet.of(LEADERS[0]));
