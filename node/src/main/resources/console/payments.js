@@ -22,6 +22,8 @@ const ACTIONS = {
     "It was applied, and is now finally rejected or cancelled. Reverse the booking. Refund the order or pay it again only if its idempotency key has that final result.",
   NOT_EXECUTED:
     "It was applied, and is not applied now. Reverse the booking. The order may still be paid, or be paid already, so neither refund it nor pay it again: get its final result by its idempotency key.",
+  UNCERTAIN:
+    "Its block was displaced, and the ledger may have forgotten a later result of the order. Look for its id in an account statement before you correct your books.",
   ADMINISTRATIVE: "An admin entry has another result. Check it, and repeat the command.",
   NO_EFFECT:
     "No money moved under this id. If it has no receipt, the order may be paid yet: cancel it by its idempotency key.",

@@ -146,6 +146,16 @@ class HttpGatewayTest {
         .isEqualTo(first.getField("payment_id"));
     assertThat(caller.call("PUT", "/v1/payments/third" + WAIT, formatOrder(3, field)).statusCode())
         .isEqualTo(409);
+    Reply lookup = caller.call("GET", "/v1/payments/third" + WAIT, "");
+    assertThat(duplicate.getField("comparison")).isEqualTo("SAME_VALUES");
+    assertThat(lookup.getField("comparison")).isEqualTo("OTHER_VALUES");
+    assertThat(lookup.parseBody().at("/paid_by/amount").asString()).isEqualTo("2");
+    assertThat(
+            banks
+                .runJson(1, "transfer get --idempotency-key third" + PayingBank.CALLER)
+                .get("comparison")
+                .asString())
+        .isEqualTo("OTHER_VALUES");
     String array = List.of(formatOrder(3, field + ",\"key\":\"fourth\"")).toString();
     for (int attempt = 0; attempt < 2; attempt++) {
       JsonNode row = caller.call("POST", "/v1/payments" + WAIT, array).parseBody().get(0);
@@ -226,6 +236,17 @@ class HttpGatewayTest {
           .contains("pacs.002.001.10", "<TxSts>ACSC</TxSts>");
     }
 
+    String legacyMessage =
+        "<?xml version=\"1.0\" encoding=\"ISO-8859-1\"?>" + message.replace(">E<", ">&#200;<");
+    assertProblem(
+        caller.call(
+            "POST",
+            "/v1/payments",
+            legacyMessage,
+            "application/xml; charset=\"ISO-8859-2\"",
+            BEARER),
+        400,
+        "charset ISO-8859-2");
     assertThat(readBalance()).isEqualTo(balance - 8);
   }
 
@@ -265,6 +286,15 @@ class HttpGatewayTest {
     return Stream.of(
         arguments(JSON, "[]", 400, "no payments"),
         arguments(JSON, "[" + valid, 400, "invalid JSON"),
+        arguments(
+            JSON,
+            "["
+                + valid
+                + ","
+                + formatOrder(1, ",\"key\":\"b\",\"created_at\":\"0001-01-01T00:00:00Z\"")
+                + "]",
+            400,
+            "before 1970"),
         arguments(JSON, "[" + valid + "," + valid + "]", 400, "index 1: an earlier transfer"),
         arguments(JSON, "[" + valid + "," + formatOrder(1, "") + "]", 400, "key is missing"),
         arguments(

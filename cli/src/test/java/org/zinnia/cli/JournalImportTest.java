@@ -118,6 +118,18 @@ class JournalImportTest {
         version == 2 ? AMBIGUOUS : DUPLICATE);
     assertReturnStatus(
         secondMessage.replace("<TxInf>", "<TxInf><RtrId>OTHER</RtrId>"), CALLER, DUPLICATE);
+
+    commands.runJson(
+        0,
+        "transfer cancel --idempotency-key "
+            + ReturnTest.FORMER_KEY
+            + TestConsortium.CREATED_AT
+            + CALLER);
+    assertReturnStatus(
+        Files.readString(Path.of("../examples/payment-files/pacs.004.xml"))
+            .replace("<RtrId>RETURN-1</RtrId>", ""),
+        CALLER,
+        "RJCT,CANCELLED");
   }
 
   @ParameterizedTest(name = "version={0}")

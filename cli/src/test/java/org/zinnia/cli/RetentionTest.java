@@ -12,6 +12,8 @@ import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.time.Instant;
+import java.time.LocalDateTime;
+import java.time.ZoneOffset;
 import java.util.ArrayList;
 import java.util.List;
 import org.junit.jupiter.api.AfterEach;
@@ -157,10 +159,34 @@ class RetentionTest {
 
       assertThat(run.exitCode()).as("%s", run).isOne();
       assertThat(run.parseOutput().get("paid_by").isNull()).isTrue();
+      assertThat(run.parseOutput().get("comparison").asString()).isEqualTo("NOT_COMPARED");
       assertThat(run.errorOutput()).contains("do not pay it again", "were not compared");
     } finally {
       proxies.forEach(GatewayProxy::close);
     }
+  }
+
+  @Test
+  void asksForTheCreationTimeOfAMessageThatIsTooOldOnlyInSomeTimeZones() throws IOException {
+    Instant now = Instant.now();
+    banks.setClocks(now.minus(Duration.ofHours(12)));
+    banks.createDraft(RETENTION);
+    banks.startChainFromDraft();
+    banks.runJson(0, "account create 0:9 --currency EUR" + ADMIN);
+    forgetPayments(now.minus(Duration.ofHours(12)));
+    bank.writeMessage(
+        PayingBank.createMessageWithOneUetr("FIRST")
+            .replaceFirst(
+                "<CreDtTm>[^<]*", "<CreDtTm>" + LocalDateTime.ofInstant(now, ZoneOffset.UTC)));
+
+    banks.assertError(1, "transfer submit" + XML + CALLER, "Add --created-at");
+    banks.assertError(1, "transfer cancel" + XML + CALLER, "Add --created-at");
+    bank.assertBalance(1000);
+
+    FallenBlockTimeTest.advanceClocks(banks, Instant.now());
+    banks.runJson(0, "transfer submit" + XML + " --created-at " + now + CALLER);
+    banks.runJson(0, "transfer submit" + XML + CALLER);
+    bank.assertBalance(750);
   }
 
   private void writeReturn(String messageId, Instant createdAt) throws IOException {

@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.zinnia.cli.PayingBank.ADMIN;
 import static org.zinnia.cli.PayingBank.CALLER;
 import static org.zinnia.cli.PayingBank.XML;
+import static org.zinnia.cli.TestConsortium.CREATED_AT;
 import static org.zinnia.cli.TestConsortium.GENESIS;
 
 import java.io.IOException;
@@ -32,7 +33,7 @@ class ReturnTest {
   private static final String BANK_1 = GENESIS + " --gateway 1:1 --key @bank1/gateway.key";
 
   /** The key that version 0.2.0 gave the return of {@link #createReturn}, for any MsgId. */
-  private static final String FORMER_KEY =
+  static final String FORMER_KEY =
       "pacs.004:"
           + Digest.compute(
                   ("\0\0ORDER-9\0TRANSACTION-9\0TRANSACTION-9\0" + UETR)
@@ -132,6 +133,10 @@ class ReturnTest {
       bank.writeMessage(createReturn("SECOND", secondAmount));
       banks.runJson(1, SUBMIT + caller);
       bank.assertStatuses("RJCT AM05");
+      String comparison = secondAmount.equals("2.50") ? "SAME_VALUES" : "OTHER_VALUES";
+      assertThat(bank.readTransactionStatuses().getFirst().getStsRsnInf().getFirst().getAddtlInf())
+          .endsWith(comparison);
+      assertThat(directory.resolve("file.xml.results.csv")).content().endsWith(comparison + "\n");
     }
     bank.assertBalance(750);
   }
@@ -193,25 +198,33 @@ class ReturnTest {
     bank.assertBalance(750);
   }
 
-  /** Version 0.2.0 also paid returns that have no original. */
-  @Test
-  void reportsEachMessageThatMatchesAPaidFormerKeyAsAmbiguous() throws IOException {
-    long height = banks.runJson(0, SUBMIT_FORMER_KEY).get("height").asLong();
-
-    for (String messageId : List.of("FIRST", "SECOND")) {
-      bank.writeMessage(createReturn(messageId, "2.50"));
-      for (String command : List.of(SUBMIT, "transfer cancel" + XML)) {
-        CommandRun run = CommandRun.execute(directory, command + CALLER);
-        assertThat(run.exitCode()).as(run.errorOutput()).isEqualTo(3);
-        assertThat(run.errorOutput())
-            .contains("paid in block " + height, "transfer get --idempotency-key " + FORMER_KEY);
-        bank.assertStatuses("PDNG NARR");
-        assertThat(directory.resolve("file.xml.results.csv"))
-            .content()
-            .contains(",PDNG,UNKNOWN,AMBIGUOUS_RETURN,");
-      }
+  /** Its first key equals the former key of the second message. */
+  @ParameterizedTest
+  @ValueSource(booleans = {true, false})
+  void sendsTheRetryOfAFailedReturnWhoseIdEqualsTheOriginalTransactionId(boolean isCancelled)
+      throws IOException {
+    receiveOriginal();
+    if (isCancelled) {
+      banks.runJson(0, "transfer cancel --idempotency-key " + FORMER_KEY + CREATED_AT + CALLER);
+    } else {
+      banks.runJson(1, SUBMIT_FORMER_KEY.replace("--to 1:0", "--to 1:77"));
     }
-    banks.runJson(0, "transfer get --idempotency-key " + FORMER_KEY + CALLER);
+    bank.writeMessage(createReturn("RETRY", "2.50"));
+
+    banks.runJson(0, SUBMIT + CALLER);
+
+    bank.assertBalance(750);
+  }
+
+  @Test
+  void reportsADuplicateAfterAPaidReturnWhoseIdEqualsTheOriginalTransactionId() throws IOException {
+    receiveOriginal();
+    banks.runJson(0, SUBMIT_FORMER_KEY);
+    bank.writeMessage(createReturn("SECOND", "2.50"));
+
+    banks.runJson(1, SUBMIT + CALLER);
+
+    bank.assertStatuses("RJCT AM05");
     bank.assertBalance(750);
   }
 
@@ -249,18 +262,6 @@ class ReturnTest {
       bank.assertStatuses("RJCT AM05");
     }
     bank.assertBalance(750);
-  }
-
-  @Test
-  void paysNoReturnWhoseFormerKeyIsCancelled() throws IOException {
-    receiveOriginal();
-    banks.runJson(0, "transfer cancel --idempotency-key " + FORMER_KEY + CALLER);
-    bank.writeMessage(createReturn("FIRST", "2.50"));
-
-    banks.runJson(1, SUBMIT + CALLER);
-
-    bank.assertStatuses("RJCT DS02");
-    bank.assertBalance(1000);
   }
 
   @Test

@@ -31,6 +31,11 @@ import tools.jackson.databind.JsonNode;
  */
 final class TestConsortium implements AutoCloseable {
   static final int BANK_COUNT = 4;
+
+  /** Precedes every block. A chain with the default retention forgets nothing within a test. */
+  static final String CREATION_TIME = "2020-01-01T00:00:00Z";
+
+  static final String CREATED_AT = " --created-at " + CREATION_TIME;
   static final String GENESIS = " --genesis @genesis.json";
   private static final Duration TIMEOUT = Duration.ofMinutes(2);
 

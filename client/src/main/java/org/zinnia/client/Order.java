@@ -24,7 +24,10 @@ public record Order(
      * PaymentConflictException}.
      */
     CONFLICT,
-    /** The order <b>may be paid</b>; see {@link OrderTooOldException}. */
+    /**
+     * The order <b>may be paid</b>; see {@link OrderTooOldException}. This is also the state of a
+     * duplicate if the ledger has forgotten the payment of its reference.
+     */
     TOO_OLD
   }
 }

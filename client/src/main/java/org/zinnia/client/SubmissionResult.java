@@ -1,7 +1,9 @@
 package org.zinnia.client;
 
 import org.jspecify.annotations.Nullable;
+import org.zinnia.client.submit.ReceiptMatcher;
 import org.zinnia.protocol.entry.Disposition;
+import org.zinnia.protocol.entry.Operation;
 import org.zinnia.protocol.entry.Outcome;
 import org.zinnia.protocol.receipt.Receipt;
 
@@ -12,7 +14,7 @@ import org.zinnia.protocol.receipt.Receipt;
  * @param disposition set if a recovery displaced an earlier receipt
  * @param previousOutcome the outcome on that earlier receipt
  * @param payingReceipt for the reason DUPLICATE_REPAYMENT, the verified receipt that paid the
- *     reference; null if the ledger has forgotten that payment since
+ *     reference; null if it was not found. See {@link #getComparison}.
  */
 public record SubmissionResult(
     @Nullable Receipt receipt,
@@ -32,6 +34,16 @@ public record SubmissionResult(
   public enum Finality {
     SAVED,
     FINAL
+  }
+
+  /** How the accounts and the amount of a duplicate compare with the payment of its reference. */
+  public enum Comparison {
+    /** The order is paid under another key. */
+    SAME_VALUES,
+    /** The reference is paid, but not with this order's values. */
+    OTHER_VALUES,
+    /** The payment was not found, as after the retention. It may have other values. */
+    NOT_COMPARED
   }
 
   public SubmissionResult(
@@ -59,6 +71,21 @@ public record SubmissionResult(
     return receipt != null && receipt.outcome().isRejected()
         ? receipt.outcome().name().replace("REJECTED_", "")
         : null;
+  }
+
+  /** Returns null unless the reason is DUPLICATE_REPAYMENT. */
+  public @Nullable Comparison getComparison() {
+    if (receipt == null || !ReceiptMatcher.isDuplicate(receipt)) {
+      return null;
+    }
+    if (payingReceipt == null) {
+      return Comparison.NOT_COMPARED;
+    }
+    return ReceiptMatcher.movesSameFunds(
+            (Operation.Transfer) receipt.content().operation(),
+            (Operation.Transfer) payingReceipt.content().operation())
+        ? Comparison.SAME_VALUES
+        : Comparison.OTHER_VALUES;
   }
 
   /** Returns null if the outcome is unknown. */

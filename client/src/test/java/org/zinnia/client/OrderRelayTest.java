@@ -14,6 +14,7 @@ import java.util.Arrays;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
+import java.util.UUID;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 import javax.sql.ConnectionPoolDataSource;
@@ -561,6 +562,21 @@ class OrderRelayTest {
     assertPaidOnce(1);
     assertThat(database.listBookings()).isEmpty();
     assertThat(database.<Order>runTransaction(next -> table.findOrder(next, "1")).state())
+        .isEqualTo(Order.State.TOO_OLD);
+  }
+
+  @Test
+  void storesADuplicateWhosePaymentIsForgottenAsTooOld() throws Exception {
+    var reference = new UUID(7, 7);
+    cluster.chain.executeEntry(MockChain.createContent("first", createTransfer(1, reference)));
+    cluster.chain.moveHorizon(Instant.EPOCH);
+    cluster.chain.executeEntry(MockChain.createContent("second", createTransfer(9, reference)));
+    cluster.chain.moveHorizon(Instant.EPOCH);
+    addOrder("second", createTransfer(9, reference));
+
+    finishOrders(new Host());
+
+    assertThat(database.<Order>runTransaction(next -> table.findOrder(next, "second")).state())
         .isEqualTo(Order.State.TOO_OLD);
   }
 

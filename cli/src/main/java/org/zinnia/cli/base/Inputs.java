@@ -72,6 +72,11 @@ public final class Inputs {
 
   /** A creation time in the future would extend the order's life beyond the ledger's retention. */
   public static Instant requirePastTime(String name, Instant time) {
+    InvalidDataException.require(
+        !time.isBefore(Instant.EPOCH),
+        "%s %s is before 1970; expected the order's creation time",
+        name,
+        time);
     Instant now = Instant.now();
     InvalidDataException.require(
         !time.isAfter(now.plus(Duration.ofMinutes(1))),

@@ -80,7 +80,7 @@ record BulkRoute(LogAccess log, @Nullable Path settlementAccountsFile) {
     log.requireCapacity(count);
     PaymentRun run;
     try {
-      run = compareWithLog(content, wait);
+      run = compareWithLog(content, request.findParameter("created_at") != null, wait);
     } catch (UnavailableException exception) {
       return reportResults(
           content,
@@ -125,15 +125,20 @@ record BulkRoute(LogAccess log, @Nullable Path settlementAccountsFile) {
             CSV_TYPE, reader.readPayments(BODY_NAME, body), Map.of(), createdAt, null);
       }
       case XML_TYPE, "text/xml" -> {
-        InvalidDataException.require(
-            createdAt == null,
-            "created_at is not for a message, whose creation time is its CreDtTm");
         BankDirectory banks = listBanks();
         if (settlementAccountsFile != null) {
           banks.readSettlementAccounts(settlementAccountsFile, null);
         }
-        PacsMessage message = new PacsReader(banks).readMessage(BODY_NAME, body);
-        yield new Content(XML_TYPE, message.payments(), Map.of(), message.creationTime(), message);
+        PacsMessage message = new PacsReader(banks).readMessage(BODY_NAME, body, request.charset());
+        InvalidDataException.require(
+            createdAt == null || !message.creationTime().isExact(),
+            "created_at is not for this message, whose creation time is its CreDtTm");
+        yield new Content(
+            XML_TYPE,
+            message.payments(),
+            Map.of(),
+            message.creationTime().selectTime(createdAt),
+            message);
       }
       default ->
           throw new ProblemException(
@@ -148,7 +153,8 @@ record BulkRoute(LogAccess log, @Nullable Path settlementAccountsFile) {
     return new BankDirectory(LogAccess.readReplicas(log.paymentQueries()::listEpochs).getMembers());
   }
 
-  private PaymentRun compareWithLog(Content content, WaitOptions wait) throws InterruptedException {
+  private PaymentRun compareWithLog(Content content, boolean hasStatedTime, WaitOptions wait)
+      throws InterruptedException {
     log.accounts().checkPayments(content.payments, log.getBank());
     PaymentLookups lookups = new PaymentLookups(log.paymentQueries(), wait.getTimeout(), _ -> {});
     // Any creation time makes the replicas search beyond the retention.
@@ -164,7 +170,10 @@ record BulkRoute(LogAccess log, @Nullable Path settlementAccountsFile) {
     } catch (InvalidDataException refusal) {
       throw LogAccess.convertRefusal(refusal);
     }
-    run.reopenDuplicates();
+    if (content.message != null && !hasStatedTime) {
+      run.checkMessageTime(
+          content.message.creationTime(), log.paymentQueries(), "the parameter created_at");
+    }
     run.checkReturns(new ReturnCheck(lookups, log.accounts()));
     return run;
   }

@@ -63,6 +63,7 @@ final class HttpConnection extends ChannelInboundHandlerAdapter {
   private volatile boolean isStopping;
   private Router.@Nullable Match match;
   private String mediaType = "";
+  private @Nullable String charset;
   private boolean isKeepAlive;
   private long requestStartNanos;
   private ByteArrayOutputStream body = new ByteArrayOutputStream(0);
@@ -166,6 +167,8 @@ final class HttpConnection extends ChannelInboundHandlerAdapter {
     checkBodyLength(HttpUtil.getContentLength(header, 0L));
     isKeepAlive = HttpUtil.isKeepAlive(header);
     mediaType = Objects.toString(HttpUtil.getMimeType(header), "").strip().toLowerCase(Locale.ROOT);
+    CharSequence parameter = HttpUtil.getCharsetAsSequence(header);
+    charset = parameter == null ? null : parameter.toString().replace("\"", "").strip();
     if (HttpUtil.is100ContinueExpected(header)) {
       channel.writeAndFlush(
           new DefaultFullHttpResponse(HttpVersion.HTTP_1_1, HttpResponseStatus.CONTINUE));
@@ -186,6 +189,7 @@ final class HttpConnection extends ChannelInboundHandlerAdapter {
             accepted.pathParameter(),
             accepted.query(),
             mediaType,
+            charset,
             body.toByteArray(),
             memory,
             channel.eventLoop(),

@@ -13,6 +13,7 @@ import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import org.zinnia.cli.base.Inputs;
 import org.zinnia.cli.option.WaitOptions;
+import org.zinnia.cli.payment.DuplicatePayments;
 import org.zinnia.cli.payment.JsonPaymentReader;
 import org.zinnia.cli.payment.Payment;
 import org.zinnia.cli.payment.PaymentRun;
@@ -127,12 +128,32 @@ record PaymentRoutes(LogAccess log, Executor readExecutor) {
       return CompletableFuture.completedFuture(reportUnknown(reply, UnknownReason.NOT_FOUND, ""));
     }
     if (reply.waitOptions.isSettled(lookup.getResult())) {
-      return CompletableFuture.completedFuture(reportResult(reply, lookup.getResult(), null));
+      return reportLookupResult(reply, lookup.getResult(), null);
     }
     log.requireCapacity(1);
     Submission watch = log.client().watchReceipt(receipt);
     return awaitSettlement(request, reply, watch)
-        .thenApplyAsync(_ -> reportKeyResult(reply, watch), request.loop());
+        .thenComposeAsync(
+            _ ->
+                reportLookupResult(
+                    reply, PaymentRun.getResult(watch), PaymentRun.findFailure(watch)),
+            request.loop());
+  }
+
+  /** Unlike a submission's, the result of a lookup lacks the payment of a duplicate's reference. */
+  private CompletableFuture<Response> reportLookupResult(
+      Reply reply, SubmissionResult result, @Nullable Throwable failure) {
+    UUID reference = DuplicatePayments.findUncomparedReference(result);
+    if (reference == null || !reply.waitOptions.isSettled(result)) {
+      return CompletableFuture.completedFuture(reportResult(reply, result, failure));
+    }
+    return CompletableFuture.supplyAsync(
+        () -> {
+          PaymentLookup lookup =
+              LogAccess.readReplicas(() -> log.paymentQueries().findPaymentByReference(reference));
+          return reportResult(reply, DuplicatePayments.attachPayment(result, lookup), failure);
+        },
+        readExecutor);
   }
 
   private CompletableFuture<Response> awaitSubmission(

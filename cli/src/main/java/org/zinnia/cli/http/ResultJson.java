@@ -48,6 +48,7 @@ final class ResultJson {
   static void writeDecidedFields(JsonGenerator json, SubmissionResult result) {
     writeEntryFields(json, Objects.requireNonNull(result.receipt()));
     writeOptional(json, "disposition", result.disposition());
+    writeOptional(json, "comparison", result.getComparison());
     if (result.payingReceipt() != null) {
       writeEntry(json.writeName("paid_by"), result.payingReceipt());
     }

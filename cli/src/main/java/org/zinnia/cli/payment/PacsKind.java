@@ -53,7 +53,12 @@ record PacsKind(
           "TxInf",
           "RtrdIntrBkSttlmAmt",
           new Side(
-              List.of("InstgAgt", "RtrChain/DbtrAgt", "RtrChain/Dbtr/Agt", "OrgnlTxRef/CdtrAgt"),
+              List.of(
+                  "InstgAgt",
+                  "RtrChain/DbtrAgt",
+                  "RtrChain/Dbtr/Agt",
+                  "OrgnlTxRef/CdtrAgt",
+                  "OrgnlTxRef/Cdtr/Agt"),
               listReturnAccounts(DEBIT_ACCOUNTS, CREDIT_ACCOUNTS)),
           new Side(
               List.of(
@@ -61,7 +66,8 @@ record PacsKind(
                   "RtrChain/IntrmyAgt1",
                   "RtrChain/CdtrAgt",
                   "RtrChain/Cdtr/Agt",
-                  "OrgnlTxRef/DbtrAgt"),
+                  "OrgnlTxRef/DbtrAgt",
+                  "OrgnlTxRef/Dbtr/Agt"),
               listReturnAccounts(CREDIT_ACCOUNTS, DEBIT_ACCOUNTS)));
 
   static final String NAMES = "pacs.008, pacs.009 or pacs.004";

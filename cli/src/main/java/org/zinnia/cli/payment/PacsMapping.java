@@ -1,22 +1,18 @@
 package org.zinnia.cli.payment;
 
+import com.google.common.collect.Comparators;
 import java.math.BigDecimal;
 import java.nio.charset.StandardCharsets;
-import java.time.Instant;
 import java.time.LocalDate;
-import java.time.LocalDateTime;
 import java.time.ZoneId;
-import java.time.ZoneOffset;
 import java.time.format.DateTimeFormatter;
 import java.time.format.DateTimeParseException;
-import java.time.format.ResolverStyle;
-import java.time.temporal.ChronoField;
-import java.time.temporal.TemporalAccessor;
 import java.util.Currency;
 import java.util.List;
 import java.util.Locale;
 import java.util.Objects;
 import java.util.UUID;
+import java.util.concurrent.atomic.AtomicReference;
 import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 import org.zinnia.cli.base.Inputs;
@@ -26,8 +22,17 @@ import org.zinnia.protocol.entry.Ids;
 import org.zinnia.protocol.entry.Operation;
 import org.zinnia.protocol.hash.Digest;
 
-/** Maps the transactions of one message to transfers, by the rules of docs/payment-files.md. */
-record PacsMapping(BankDirectory banks, PacsKind kind, XmlFields header) {
+/**
+ * Maps the transactions of one message to transfers, by the rules of docs/payment-files.md.
+ *
+ * @param lastSettlementDate the latest IntrBkSttlmDt of the transactions that are mapped so far
+ */
+record PacsMapping(
+    BankDirectory banks,
+    PacsKind kind,
+    XmlFields header,
+    IdentifierEncoding encoding,
+    AtomicReference<LocalDate> lastSettlementDate) {
 
   private static final Pattern LEDGER_ACCOUNT = Pattern.compile("[0-9]+\\s*:\\s*[0-9]+");
   private static final Pattern PLACEHOLDER =
@@ -44,6 +49,10 @@ record PacsMapping(BankDirectory banks, PacsKind kind, XmlFields header) {
           case "INDA", "INGA" -> "the agents settle this message on their own accounts";
           default -> "it is not an ISO 20022 settlement method";
         });
+  }
+
+  PacsMapping(BankDirectory banks, PacsKind kind, XmlFields header, IdentifierEncoding encoding) {
+    this(banks, kind, header, encoding, new AtomicReference<>(LocalDate.MIN));
   }
 
   /** {@code originalGroup} is a pacs.004's OrgnlGrpInf, or empty. */
@@ -101,21 +110,10 @@ record PacsMapping(BankDirectory banks, PacsKind kind, XmlFields header) {
     return new Payment(id, key, transfer, currency, identification, returnDetails);
   }
 
-  /** A time without an offset is read in the zone that makes it earliest, so every host agrees. */
-  Instant parseCreationTime() {
-    String text = header.getText("CreDtTm");
-    try {
-      TemporalAccessor time =
-          DateTimeFormatter.ISO_DATE_TIME.withResolverStyle(ResolverStyle.SMART).parse(text);
-      return Inputs.requirePastTime(
-          "CreDtTm",
-          time.isSupported(ChronoField.OFFSET_SECONDS)
-              ? Instant.from(time)
-              : LocalDateTime.from(time).toInstant(ZoneOffset.ofHours(14)));
-    } catch (DateTimeParseException exception) {
-      throw new InvalidDataException(
-          "CreDtTm is \"" + text + "\"; expected a time such as 2027-01-07T18:00:00+01:00");
-    }
+  /** Call it after the last {@link #createPayment}. */
+  MessageTime parseCreationTime() {
+    return MessageTime.parseTime(
+        header.getText("CreDtTm"), Objects.requireNonNull(lastSettlementDate.get()));
   }
 
   private Payment.Identification readIdentification(XmlFields transaction) {
@@ -180,17 +178,19 @@ record PacsMapping(BankDirectory banks, PacsKind kind, XmlFields header) {
         actual.toPlainString());
   }
 
-  private static void checkSettlementDate(XmlFields fields) {
+  private void checkSettlementDate(XmlFields fields) {
     String text = fields.findText("IntrBkSttlmDt");
     if (text == null) {
       return;
     }
     try {
+      LocalDate date = LocalDate.parse(text, DateTimeFormatter.ISO_DATE);
       InvalidDataException.require(
-          !LocalDate.parse(text, DateTimeFormatter.ISO_DATE)
-              .isAfter(LocalDate.now(ZoneId.systemDefault())),
-          "IntrBkSttlmDt %s is in the future, and the log settles at once; submit the file on that day",
-          text);
+          !date.isAfter(LocalDate.now(ZoneId.systemDefault())),
+          "IntrBkSttlmDt %s is in the future in this host's time zone %s, and the log settles at once; submit or cancel the file on that day",
+          text,
+          ZoneId.systemDefault());
+      lastSettlementDate.accumulateAndGet(date, Comparators::max);
     } catch (DateTimeParseException exception) {
       throw new InvalidDataException("IntrBkSttlmDt is \"" + text + "\"; expected YYYY-MM-DD");
     }
@@ -223,10 +223,25 @@ record PacsMapping(BankDirectory banks, PacsKind kind, XmlFields header) {
       }
     }
     boolean hasMessageId = (!isUnique && uetr == null) || needsMessageId;
-    return kind.name()
-        + ":"
-        + hashIdentifiers(
-            hasMessageId ? header.getIdentifier("MsgId") : null, identification, transactionId);
+    String messageId = hasMessageId ? header.getIdentifier("MsgId") : null;
+    String key = kind.name() + ":" + hashIdentifiers(messageId, identification, transactionId);
+    checkEncoding(messageId, key);
+    checkEncoding(identification.instructionId(), key);
+    checkEncoding(identification.endToEndId(), key);
+    checkEncoding(identification.transactionId(), key);
+    if (kind.isReturn()) {
+      checkEncoding(transaction.findIdentifier("OrgnlTxId"), key);
+    }
+    return key;
+  }
+
+  private void checkEncoding(@Nullable String identifier, String key) {
+    String ambiguity = identifier == null ? null : encoding.findAmbiguity(identifier);
+    if (ambiguity != null) {
+      throw new InvalidDataException(
+          "the identifier \"%s\" %s. If release 0.4.0 or earlier has had this file, first run 'zinnia transfer get --idempotency-key %s', because a corrected identifier is a new order"
+              .formatted(identifier, ambiguity, key));
+    }
   }
 
   private static String hashIdentifiers(

@@ -1,6 +1,5 @@
 package org.zinnia.cli.payment;
 
-import java.time.Instant;
 import java.util.List;
 
 /**
@@ -9,4 +8,4 @@ import java.util.List;
  * @param name such as "pacs.008.001.08"
  */
 public record PacsMessage(
-    String name, String messageId, Instant creationTime, List<Payment> payments) {}
+    String name, String messageId, MessageTime creationTime, List<Payment> payments) {}

@@ -33,11 +33,16 @@ public record PacsReader(BankDirectory banks) {
   public PacsMessage readMessage(Path file) throws IOException {
     InvalidDataException.require(
         Files.size(file) <= MAXIMUM_FILE_BYTES, "%s is larger than 1 GiB", file);
-    return readMessage(file.toString(), MoreFiles.asByteSource(file));
+    return readMessage(file.toString(), MoreFiles.asByteSource(file), null);
   }
 
-  /** {@code name} stands for {@code source} in error messages. */
-  public PacsMessage readMessage(String name, ByteSource source) throws IOException {
+  /**
+   * {@code name} stands for {@code source} in error messages.
+   *
+   * @param charset the one that an HTTP request states. It is only compared with the message's own.
+   */
+  public PacsMessage readMessage(String name, ByteSource source, @Nullable String charset)
+      throws IOException {
     XMLInputFactory factory = XMLInputFactory.newDefaultFactory();
     factory.setProperty(XMLInputFactory.SUPPORT_DTD, false);
     factory.setProperty(XMLInputFactory.IS_SUPPORTING_EXTERNAL_ENTITIES, false);
@@ -47,11 +52,12 @@ public record PacsReader(BankDirectory banks) {
     XMLStreamReader reader = null;
     try (InputStream input = source.openBufferedStream()) {
       reader = factory.createXMLStreamReader(input);
+      IdentifierEncoding encoding = new IdentifierEncoding(reader.getEncoding(), charset);
       PacsKind kind = skipToMessage(reader);
       if (kind == null) {
         throw new InvalidDataException("there is no " + PacsKind.NAMES + " message");
       }
-      PacsMessage message = readTransactions(reader, kind);
+      PacsMessage message = readTransactions(reader, kind, encoding);
       InvalidDataException.require(
           skipToMessage(reader) == null, "a file can have only one Document, with one message");
       return message;
@@ -87,10 +93,19 @@ public record PacsReader(BankDirectory banks) {
         case "CpyDplct" ->
             throw new InvalidDataException(
                 "the application header has CpyDplct, so this message is a copy for information and settles nothing");
+        // This header describes another message.
+        case "Rltd" -> skipElement(reader);
         default -> {}
       }
     }
     return null;
+  }
+
+  private static void skipElement(XMLStreamReader reader) throws XMLStreamException {
+    for (int depth = 1; depth > 0; ) {
+      reader.next();
+      depth += reader.isStartElement() ? 1 : reader.isEndElement() ? -1 : 0;
+    }
   }
 
   private static Matcher parseNamespace(XMLStreamReader reader) {
@@ -104,7 +119,8 @@ public record PacsReader(BankDirectory banks) {
     return name;
   }
 
-  private PacsMessage readTransactions(XMLStreamReader reader, PacsKind kind)
+  private PacsMessage readTransactions(
+      XMLStreamReader reader, PacsKind kind, IdentifierEncoding encoding)
       throws XMLStreamException, ElementException {
     reader.nextTag();
     requireElement(reader, "GrpHdr");
@@ -118,7 +134,7 @@ public record PacsReader(BankDirectory banks) {
     XmlFieldReader fieldReader = fieldReaders.get();
     XmlFields header =
         fieldReader.readElement(new RecordedElement(reader), types.findChildType("GrpHdr"));
-    PacsMapping mapping = new PacsMapping(banks, kind, header);
+    PacsMapping mapping = new PacsMapping(banks, kind, header, encoding);
     TransactionPipeline pipeline =
         new TransactionPipeline(
             fieldReaders, types.findChildType(kind.transactionElement()), mapping);

@@ -1,5 +1,6 @@
 package org.zinnia.cli.payment;
 
+import com.google.common.base.Suppliers;
 import com.google.common.collect.Comparators;
 import com.google.common.collect.Iterators;
 import java.time.Duration;
@@ -10,9 +11,11 @@ import java.util.Iterator;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.UUID;
 import java.util.concurrent.Future;
 import java.util.function.Consumer;
 import java.util.function.Function;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import org.zinnia.cli.base.CommandException;
 import org.zinnia.cli.base.ExitCodes;
@@ -21,8 +24,13 @@ import org.zinnia.client.GatewayClient;
 import org.zinnia.client.OrderTooOldException;
 import org.zinnia.client.PaymentConflictException;
 import org.zinnia.client.PaymentLookup;
+import org.zinnia.client.QueryClient;
 import org.zinnia.client.Submission;
 import org.zinnia.client.SubmissionResult;
+import org.zinnia.client.UnavailableException;
+import org.zinnia.protocol.chain.BlockHeader;
+import org.zinnia.protocol.codec.InvalidDataException;
+import org.zinnia.protocol.entry.Horizon;
 import org.zinnia.protocol.entry.Ids;
 import org.zinnia.protocol.entry.Operation;
 import org.zinnia.protocol.entry.Outcome;
@@ -51,7 +59,10 @@ public final class PaymentRun {
     final boolean isAmbiguous;
 
     /** Whether {@link #earlierReceipt} is the result, so that the row is not sent. */
-    boolean isClosed;
+    final boolean isClosed;
+
+    /** {@link #earlierReceipt}, with the payment of its reference if it is a final duplicate. */
+    SubmissionResult earlierResult;
 
     /** Null until the row is sent. */
     @Nullable Submission submission;
@@ -60,6 +71,7 @@ public final class PaymentRun {
       this.payment = payment;
       this.earlierReceipt = earlierReceipt;
       this.isAmbiguous = isAmbiguous;
+      earlierResult = new SubmissionResult(earlierReceipt, null, null);
       isClosed = earlierReceipt != null && earlierReceipt.blockProof().isFinal();
     }
   }
@@ -87,11 +99,15 @@ public final class PaymentRun {
                 payments.stream().map(Payment::getFormerKey).filter(Objects::nonNull).toList(),
                 createdAt)
             .iterator();
+    Supplier<Boolean> isUpgradedChain = Suppliers.memoize(() -> isUpgradedChain(lookups.queries()));
     List<Row> rows = new ArrayList<>(payments.size());
     for (Payment payment : payments) {
       Receipt receipt = results.next().receipt();
       Receipt formerReceipt =
           payment.getFormerKey() == null ? null : formerResults.next().receipt();
+      if (formerReceipt != null && !isOfFormerRelease(formerReceipt, isUpgradedChain)) {
+        formerReceipt = null;
+      }
       boolean isAmbiguous =
           formerReceipt != null && isAmbiguousReturn(payment, createdAt, receipt, formerReceipt);
       if (isAmbiguous
@@ -108,7 +124,44 @@ public final class PaymentRun {
       }
       rows.add(new Row(payment, receipt, isAmbiguous));
     }
+    compareDuplicates(rows, lookups);
     return new PaymentRun(rows);
+  }
+
+  /**
+   * A former key is also the present key of a return whose RtrId equals its OrgnlTxId. An order of
+   * version 0.2.0 has a sequence number, unless it was cancelled during or after its import.
+   */
+  private static boolean isOfFormerRelease(Receipt receipt, Supplier<Boolean> isUpgradedChain) {
+    return receipt.content().id().isSequence()
+        || (!(receipt.content().operation() instanceof Operation.Transfer)
+            && isUpgradedChain.get());
+  }
+
+  private static boolean isUpgradedChain(QueryClient queries) {
+    BlockHeader first = queries.getFinalHeader(1);
+    if (first == null) {
+      throw new UnavailableException("no replica proves the first block");
+    }
+    return first.isLegacy();
+  }
+
+  /** A submission makes this comparison itself, so it is only for the rows that are not sent. */
+  private static void compareDuplicates(List<Row> rows, PaymentLookups lookups)
+      throws InterruptedException {
+    List<Row> duplicates = new ArrayList<>();
+    List<UUID> references = new ArrayList<>();
+    for (Row row : rows) {
+      UUID reference = DuplicatePayments.findUncomparedReference(row.earlierResult);
+      if (row.isClosed && reference != null) {
+        duplicates.add(row);
+        references.add(reference);
+      }
+    }
+    Iterator<PaymentLookup> results = lookups.findFinalReferences(references).iterator();
+    for (Row row : duplicates) {
+      row.earlierResult = DuplicatePayments.attachPayment(row.earlierResult, results.next());
+    }
   }
 
   /**
@@ -125,7 +178,7 @@ public final class PaymentRun {
       return false;
     }
     if (payment.idempotencyKey().equals(payment.getFormerKey())) {
-      return formerReceipt.content().id().isSequence();
+      return true;
     }
     Instant paidAt = Instant.ofEpochMilli(formerReceipt.blockProof().header().timestampMillis());
     return (receipt == null || receipt.outcome() != Outcome.APPLIED)
@@ -181,6 +234,26 @@ public final class PaymentRun {
     }
   }
 
+  /**
+   * Throws if a message without a stated creation time would be too old only in some time zones.
+   *
+   * @param optionName the way to state that time
+   */
+  public void checkMessageTime(MessageTime time, QueryClient queries, String optionName) {
+    if (time.isExact() || rows.stream().allMatch(row -> row.earlierReceipt != null)) {
+      return;
+    }
+    Horizon horizon = LedgerHorizon.fetchHorizon(queries);
+    Instant expiry = Instant.ofEpochMilli(horizon.expiryMillis());
+    InvalidDataException.require(
+        horizon.height() == 0 || !time.isUndecided(expiry),
+        "the message's CreDtTm or IntrBkSttlmDt has no time zone, so it dates the orders between %s and %s, and the ledger forgets those created until %s. Nothing was sent now, but an earlier attempt may be paid. Add %s with a time at or before the message's first submission, and keep that time in every repeat",
+        time.earliest(),
+        time.latest(),
+        expiry,
+        optionName);
+  }
+
   /** Throws unless the log justifies each return whose key it lacks. */
   public void checkReturns(ReturnCheck check) throws InterruptedException {
     originalTimes =
@@ -226,20 +299,6 @@ public final class PaymentRun {
   }
 
   /**
-   * Repeats each key that was rejected as a duplicate, because only a submission compares the order
-   * with the payment of its reference. A return's receipt can be of another key, so it is left.
-   */
-  public void reopenDuplicates() {
-    for (Row row : rows) {
-      if (row.earlierReceipt != null
-          && row.earlierReceipt.outcome() == Outcome.REJECTED_DUPLICATE_REPAYMENT
-          && row.payment.returnDetails() == null) {
-        row.isClosed = false;
-      }
-    }
-  }
-
-  /**
    * Returns, by idempotency key, the operations that have a key or a reference with other values.
    */
   public Map<String, Receipt> findConflicts() {
@@ -248,6 +307,10 @@ public final class PaymentRun {
       if (row.submission != null
           && findFailure(row.submission) instanceof PaymentConflictException conflict) {
         conflicts.put(row.payment.idempotencyKey(), conflict.getReceipt());
+      } else if (row.earlierResult.getComparison() == SubmissionResult.Comparison.OTHER_VALUES) {
+        conflicts.put(
+            row.payment.idempotencyKey(),
+            Objects.requireNonNull(row.earlierResult.payingReceipt()));
       }
     }
     return conflicts;
@@ -275,10 +338,7 @@ public final class PaymentRun {
           row.payment, false, SubmissionResult.UNKNOWN, PaymentResult.Failure.AMBIGUOUS_RETURN);
     }
     Submission submission = row.submission;
-    SubmissionResult result =
-        submission == null
-            ? new SubmissionResult(row.earlierReceipt, null, null)
-            : getResult(submission);
+    SubmissionResult result = submission == null ? row.earlierResult : getResult(submission);
     Throwable exception = submission == null ? null : findFailure(submission);
     PaymentResult.Failure failure =
         exception instanceof OrderTooOldException ? PaymentResult.Failure.TOO_OLD : null;

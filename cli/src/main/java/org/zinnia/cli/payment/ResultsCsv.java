@@ -33,7 +33,8 @@ public final class ResultsCsv {
           "payment_id",
           "height",
           "repeated",
-          "idempotency_key");
+          "idempotency_key",
+          "comparison");
 
   private ResultsCsv() {}
 
@@ -75,6 +76,7 @@ public final class ResultsCsv {
         EntryId.fromKey(payment.idempotencyKey()).toHex(),
         receipt == null ? "" : Long.toString(receipt.blockProof().header().height()),
         Boolean.toString(row.isRepeated()),
-        CsvWriter.escapeFormula(payment.idempotencyKey()));
+        CsvWriter.escapeFormula(payment.idempotencyKey()),
+        Objects.toString(result.getComparison(), ""));
   }
 }

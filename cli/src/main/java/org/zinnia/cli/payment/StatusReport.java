@@ -100,22 +100,27 @@ public final class StatusReport {
     writeField("TxSts", result.getStatus().name());
     Receipt receipt = result.result().receipt();
     if (result.failure() != null) {
-      writeReason(result.isFinal() ? "AM05" : "NARR", result.failure().name());
+      writeReason(result.isFinal() ? "AM05" : "NARR", result.failure().name(), null);
     } else if (receipt != null) {
       if (result.getStatus() == PaymentResult.Status.RJCT) {
-        writeReason(getReasonCode(receipt.outcome()), receipt.outcome().name());
+        writeReason(
+            getReasonCode(receipt.outcome()),
+            receipt.outcome().name(),
+            Objects.toString(result.result().getComparison(), null));
       }
       writeField("ClrSysRef", CamtWriter.formatClearingReference(receipt.content()));
     }
     writer.writeEndElement();
   }
 
-  private void writeReason(String code, String description) throws XMLStreamException {
+  private void writeReason(String code, String description, @Nullable String comparison)
+      throws XMLStreamException {
     writer.writeStartElement("StsRsnInf");
     writer.writeStartElement("Rsn");
     writeField("Cd", code);
     writer.writeEndElement();
     writeField("AddtlInf", description);
+    writeField("AddtlInf", comparison);
     writer.writeEndElement();
   }
 

@@ -3,6 +3,7 @@ package org.zinnia.cli.transfer;
 import java.io.IOException;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
+import org.zinnia.cli.base.CommandException;
 import org.zinnia.cli.base.ExitCodes;
 import org.zinnia.cli.base.FieldTable;
 import org.zinnia.cli.payment.PaymentRun;
@@ -14,8 +15,7 @@ import org.zinnia.client.Submission;
 import org.zinnia.client.SubmissionRefusedException;
 import org.zinnia.client.SubmissionResult;
 import org.zinnia.protocol.codec.InvalidDataException;
-import org.zinnia.protocol.entry.Outcome;
-import org.zinnia.protocol.receipt.Receipt;
+import org.zinnia.protocol.entry.Ids;
 import picocli.CommandLine.ArgGroup;
 import tools.jackson.databind.node.ObjectNode;
 
@@ -27,6 +27,7 @@ abstract class OrderCommand extends ResultCommand {
   /** Prints the totals of the file, and returns the exit code. */
   final int runFile(PaymentFileOptions options, PaymentFileRun.Action action)
       throws IOException, InterruptedException {
+    requireGateway();
     try (ClientRuntime runtime = caller.createRuntime()) {
       PaymentFileRun run =
           new PaymentFileRun(runtime, caller, wait, options, action, this::printProgress);
@@ -57,18 +58,8 @@ abstract class OrderCommand extends ResultCommand {
               .formatted(key, PaymentRun.describeEntry(conflict.getReceipt())));
     }
     SubmissionResult result = PaymentRun.getResult(submission);
-    Receipt payingReceipt = result.payingReceipt();
     ObjectNode json = formatResult(submission.getId(), key, result);
     putRecoveryClaim(runtime, json, result);
-    if (payingReceipt != null) {
-      json.set("paid_by", describeTransfer(payingReceipt));
-      printProgress("The reference was paid under another id, so do not pay it again.");
-    } else if (result.receipt() != null
-        && result.receipt().outcome() == Outcome.REJECTED_DUPLICATE_REPAYMENT) {
-      json.putNull("paid_by");
-      printProgress(
-          "The reference was paid under another id, so do not pay it again. No replica supplied that payment, which can be beyond the retention, so its accounts and amount were not compared. Search for it with 'zinnia transfer find --from'.");
-    }
     int exitCode = reportResult(runtime, json, result, successKind);
     if (exitCode == ExitCodes.UNAVAILABLE) {
       printProgress(
@@ -110,7 +101,17 @@ abstract class OrderCommand extends ResultCommand {
    */
   final GatewayClient openClient(ClientRuntime runtime, String key, int refusalExitCode)
       throws IOException {
+    requireGateway();
     checkCredentials(caller.withAllReplicas().createQueryClient(runtime), key, refusalExitCode);
     return caller.createClientBuilder(runtime).open();
+  }
+
+  private void requireGateway() {
+    if (Ids.getGatewayIndex(caller.getGatewayId()) == 0) {
+      throw new CommandException(
+          ExitCodes.USAGE,
+          "--gateway %s is an admin identity, which cannot pay or cancel; use a gateway of the bank"
+              .formatted(Ids.formatGatewayId(caller.getGatewayId())));
+    }
   }
 }

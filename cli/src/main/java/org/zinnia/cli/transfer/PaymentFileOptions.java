@@ -115,15 +115,16 @@ final class PaymentFileOptions {
           null,
           statedTime);
     }
-    if (statedTime != null) {
-      throw new CommandException(
-          ExitCodes.USAGE, "--created-at is not for a message, whose creation time is its CreDtTm");
-    }
     if (settlementAccountsFile != null) {
       banks.readSettlementAccounts(settlementAccountsFile, delimiter);
     }
     PacsMessage message = new PacsReader(banks).readMessage(file);
-    return new Content(message.payments(), message, message.creationTime());
+    if (statedTime != null && message.creationTime().isExact()) {
+      throw new CommandException(
+          ExitCodes.USAGE,
+          "--created-at is not for this message, whose creation time is its CreDtTm");
+    }
+    return new Content(message.payments(), message, message.creationTime().selectTime(statedTime));
   }
 
   /** Detects an unusable output path while nothing has been paid. */

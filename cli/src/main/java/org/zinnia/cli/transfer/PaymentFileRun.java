@@ -67,6 +67,9 @@ record PaymentFileRun(
     try {
       PaymentLookups lookups = new PaymentLookups(queries, waitOptions.getTimeout(), progress);
       run = PaymentRun.lookUpPayments(content.payments(), content.createdAt(), lookups);
+      if (content.message() != null && statedTime == null) {
+        run.checkMessageTime(content.message().creationTime(), queries, "--created-at");
+      }
       if (action == Action.SUBMIT) {
         run.checkReturns(new ReturnCheck(lookups, accounts));
       }

@@ -55,6 +55,9 @@ abstract class ResultCommand extends BaseCommand {
       ObjectNode json,
       SubmissionResult result,
       SubmissionResult.Kind successKind) {
+    if (result.getComparison() != null) {
+      printProgress(describeComparison(result.getComparison()));
+    }
     printResult(json, FieldTable.formatFields(json));
     Receipt receipt = result.receipt();
     if (receipt != null && receiptFile != null) {
@@ -114,7 +117,22 @@ abstract class ResultCommand extends BaseCommand {
           .put("height", receipt.blockProof().header().height())
           .set("operation", RecordMapper.toJson(receipt.content().operation()));
     }
+    if (result.getComparison() != null) {
+      Receipt paying = result.payingReceipt();
+      json.put("comparison", result.getComparison().name())
+          .set("paid_by", paying == null ? json.nullNode() : describeTransfer(paying));
+    }
     return json;
+  }
+
+  private static String describeComparison(SubmissionResult.Comparison comparison) {
+    return "The reference was paid under another id, so do not pay it again."
+        + switch (comparison) {
+          case SAME_VALUES -> "";
+          case OTHER_VALUES -> " That payment has other accounts or another amount; see paid_by.";
+          case NOT_COMPARED ->
+              " No replica supplied that payment, which can be beyond the retention, so its accounts and amount were not compared. Search for it with 'zinnia transfer find --from'.";
+        };
   }
 
   /** {@code receipt} must have a transfer. */

@@ -136,7 +136,14 @@ record StatementFormats(
               openingTime, account.openingBalance, closingTime, account.closingBalance));
       for (StatementSpool.Line line : account) {
         writer.writeBooking(
-            new CamtWriter.Booking(line.content(), line.isDebit(), false, line.time(), "TRANSFER"));
+            new CamtWriter.Booking(
+                line.content(),
+                line.isDebit(),
+                false,
+                line.time(),
+                "TRANSFER",
+                false,
+                line.useQualifier()));
       }
       writer.finishAccount();
     }

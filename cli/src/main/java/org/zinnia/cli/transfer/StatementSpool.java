@@ -17,6 +17,7 @@ import java.util.LinkedHashMap;
 import java.util.Map;
 import java.util.UUID;
 import org.jspecify.annotations.Nullable;
+import org.zinnia.node.report.CamtWriter;
 import org.zinnia.protocol.chain.BlockHeader;
 import org.zinnia.protocol.entry.EntryContent;
 import org.zinnia.protocol.entry.EntryId;
@@ -29,11 +30,17 @@ import org.zinnia.protocol.receipt.Receipt;
  * after the last one. Each account's lines form a linked list, so memory does not grow with them.
  */
 final class StatementSpool implements Closeable {
-  private static final int RECORD_LENGTH = 10 * Long.BYTES + Integer.BYTES + 1;
+  private static final int RECORD_LENGTH = 11 * Long.BYTES + Integer.BYTES + 1;
   private static final long NO_OFFSET = -1;
 
   /** One side of a transfer, with the account's balance after it. */
-  record Line(long height, Instant time, EntryContent content, boolean isDebit, long balance) {
+  record Line(
+      long height,
+      long useQualifier,
+      Instant time,
+      EntryContent content,
+      boolean isDebit,
+      long balance) {
     Operation.Transfer getTransfer() {
       return (Operation.Transfer) content.operation();
     }
@@ -133,6 +140,7 @@ final class StatementSpool implements Closeable {
     Line line =
         new Line(
             header.height(),
+            CamtWriter.getUseQualifier(header),
             Instant.ofEpochMilli(header.timestampMillis()),
             receipt.content(),
             isDebit,
@@ -159,6 +167,7 @@ final class StatementSpool implements Closeable {
     return ByteBuffer.allocate(RECORD_LENGTH)
         .putLong(NO_OFFSET)
         .putLong(line.height)
+        .putLong(line.useQualifier)
         .putLong(line.time.toEpochMilli())
         .putInt(line.content.gatewayId())
         .putLong(line.content.id().high())
@@ -174,6 +183,7 @@ final class StatementSpool implements Closeable {
 
   private static Line decodeLine(ByteBuffer record, long previousBalance) {
     long height = record.getLong();
+    long useQualifier = record.getLong();
     Instant time = Instant.ofEpochMilli(record.getLong());
     int gatewayId = record.getInt();
     EntryId id = new EntryId(record.getLong(), record.getLong());
@@ -185,7 +195,8 @@ final class StatementSpool implements Closeable {
             new UUID(record.getLong(), record.getLong()));
     boolean isDebit = record.get() == 1;
     long balance = previousBalance + (isDebit ? -transfer.amount() : transfer.amount());
-    return new Line(height, time, new EntryContent(gatewayId, id, transfer), isDebit, balance);
+    return new Line(
+        height, useQualifier, time, new EntryContent(gatewayId, id, transfer), isDebit, balance);
   }
 
   private void writeBytes(ByteBuffer bytes, long offset) {

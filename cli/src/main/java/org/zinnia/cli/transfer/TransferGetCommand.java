@@ -3,9 +3,11 @@ package org.zinnia.cli.transfer;
 import java.io.IOException;
 import java.time.Instant;
 import java.util.List;
+import java.util.UUID;
 import org.jspecify.annotations.Nullable;
 import org.zinnia.cli.base.CommandException;
 import org.zinnia.cli.base.ExitCodes;
+import org.zinnia.cli.payment.DuplicatePayments;
 import org.zinnia.client.ClientRuntime;
 import org.zinnia.client.QueryClient;
 import org.zinnia.client.SubmissionResult;
@@ -97,6 +99,10 @@ final class TransferGetCommand extends ResultCommand {
         reading = readEntry(queries, key, createdAt);
         result = reading.result;
       }
+    }
+    UUID reference = DuplicatePayments.findUncomparedReference(result);
+    if (reference != null) {
+      result = DuplicatePayments.attachPayment(result, queries.findPaymentByReference(reference));
     }
     ObjectNode json = formatResult(key.id(), idempotencyKey, result);
     if (reading.response != null) {

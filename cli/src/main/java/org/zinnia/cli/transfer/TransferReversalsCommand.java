@@ -8,18 +8,23 @@ import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.Objects;
 import java.util.Set;
 import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
 import org.zinnia.cli.base.BaseCommand;
 import org.zinnia.cli.base.ExitCodes;
 import org.zinnia.cli.base.FieldTable;
 import org.zinnia.cli.option.CallerOptions;
+import org.zinnia.cli.payment.LedgerHorizon;
 import org.zinnia.client.ClientRuntime;
 import org.zinnia.client.QueryClient;
+import org.zinnia.client.UnavailableException;
 import org.zinnia.node.report.ChangedPayment;
 import org.zinnia.node.report.ChangedPayments;
 import org.zinnia.protocol.document.Documents;
 import org.zinnia.protocol.document.ReversalDocument;
+import org.zinnia.protocol.entry.Horizon;
 import org.zinnia.protocol.entry.Ids;
 import org.zinnia.protocol.file.PendingFile;
 import org.zinnia.protocol.receipt.ReversalProof;
@@ -73,6 +78,9 @@ final class TransferReversalsCommand extends BaseCommand {
       if (listing.payments.hasBookings()) {
         lines.add(ChangedPayments.REVERSAL_NOTE);
       }
+      if (counts.path(ChangedPayment.Kind.UNCERTAIN.name()).asLong() > 0) {
+        lines.add(ChangedPayments.UNCERTAIN_NOTE);
+      }
       if (!listing.isComplete) {
         lines.add(
             "The list is incomplete: too few replicas confirm it, or they lack the blocks or the proofs of a saved branch. Repeat the command when the other replicas are back.");
@@ -107,10 +115,12 @@ final class TransferReversalsCommand extends BaseCommand {
   private Listing collectProofs(ClientRuntime runtime) throws IOException, InterruptedException {
     QueryClient client = caller.createQueryClient(runtime);
     Set<String> files = new LinkedHashSet<>();
+    Horizon horizon = findHorizon(client);
     ChangedPayments payments =
         new ChangedPayments(
             Ids.getGatewayBank(caller.getGatewayId()),
             runtime.getHistory().getGenesis(),
+            Objects.requireNonNullElse(horizon, Horizon.ZERO),
             new AccountCurrencies(runtime.getHistory().getGenesis(), client)::findCurrency);
     boolean isComplete =
         new ReversalScan(runtime, caller, client, this::printProgress)
@@ -130,6 +140,15 @@ final class TransferReversalsCommand extends BaseCommand {
                   files.add(file.toString());
                   payments.addProof(proof);
                 });
-    return new Listing(files, payments, isComplete);
+    return new Listing(files, payments, isComplete && horizon != null);
+  }
+
+  private @Nullable Horizon findHorizon(QueryClient client) {
+    try {
+      return LedgerHorizon.fetchHorizon(client);
+    } catch (UnavailableException exception) {
+      printProgress("It is unknown what the ledger has forgotten: " + exception.getMessage());
+      return null;
+    }
   }
 }

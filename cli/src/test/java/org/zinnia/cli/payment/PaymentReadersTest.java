@@ -3,9 +3,11 @@ package org.zinnia.cli.payment;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import com.google.common.io.ByteSource;
 import com.prowidesoftware.swift.model.mx.MxPacs00200110;
 import java.io.IOException;
 import java.io.StringWriter;
+import java.nio.charset.Charset;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -83,6 +85,105 @@ class PaymentReadersTest {
   void refusesAnAmbiguousOrInvalidDeadline(String text) {
     assertThatThrownBy(() -> readDeadline(text))
         .hasMessageContaining("row 2: not_after \"" + text + "\" is not a time with an offset");
+  }
+
+  @ParameterizedTest
+  @CsvSource({
+    "M\u00fcller, ISO-8859-1, ISO-8859-1, ",
+    "M\u00fcller, ISO-8859-1, ISO-8859-1, windows-1252",
+    "M\u00fcller, UTF-16, UTF-16, ",
+    "M\u00fcller, utf-8, UTF-8, ISO-8859-1",
+    "M&#252;ller, US-ASCII, US-ASCII, ",
+    "V\u00dd\u0160KA, UTF-8, UTF-8, "
+  })
+  void derivesOneKeyFromEachUnambiguousEncoding(
+      String id, String declared, String actual, String httpCharset) throws IOException {
+    assertThat(readEncodedMessage("", id, declared, actual, httpCharset))
+        .isEqualTo(readEncodedMessage("", id, "UTF-8", "UTF-8", null));
+  }
+
+  @ParameterizedTest
+  @CsvSource({
+    "false, M\u00fcller, ISO-8859-1, UTF-8, , decoded in another encoding",
+    "true, M\u00fcller, ISO-8859-1, UTF-8, , decoded in another encoding",
+    "false, M\u00fcller, windows-1252, UTF-8, utf-8, decoded in another encoding",
+    "false, M\u00c3\u00bcller, UTF-8, UTF-8, , decoded in another encoding",
+    "false, Mu\u0308ller, UTF-8, UTF-8, , normalization form C",
+    "false, M\ufffdller, UTF-8, UTF-8, , replacement character",
+    "false, \u010ceska, ISO-8859-1, ISO-8859-2, ISO-8859-2, charset ISO-8859-2",
+    "false, Wi\u0105zka, ISO-8859-2, ISO-8859-2, , convert the file to UTF-8",
+    "false, \u043c\u0438\u0440, windows-1251, UTF-8, , convert the file to UTF-8",
+    "false, 5 \u20ac, ISO-8859-1, ISO-8859-15, , convert the file to UTF-8"
+  })
+  void refusesAnIdentifierWhoseEncodingIsAmbiguous(
+      boolean hasByteOrderMark,
+      String id,
+      String declared,
+      String actual,
+      String httpCharset,
+      String expectedMessage) {
+    assertThatThrownBy(
+            () ->
+                readEncodedMessage(
+                    hasByteOrderMark ? "\ufeff" : "", id, declared, actual, httpCharset))
+        .isInstanceOf(InvalidDataException.class)
+        .hasMessageContainingAll(expectedMessage, "transfer get --idempotency-key pacs.009:");
+  }
+
+  @ParameterizedTest
+  @CsvSource({
+    "2025-03-03T00:30:00+01:00, 2025-03-02T23:30:00Z, 2025-03-02T23:30:00Z",
+    "2025-03-03T09:30:00, 2025-03-02T19:30:00Z, 2025-03-03T21:30:00Z",
+    "2025-02-28T17:00:00Z, 2025-03-02T10:00:00Z, 2025-03-03T12:00:00Z",
+    "2025-03-02T22:00:00Z, 2025-03-02T22:00:00Z, 2025-03-03T12:00:00Z"
+  })
+  void datesAMessageByWhenItCouldFirstBeSent(String text, Instant earliest, Instant latest)
+      throws IOException {
+    byte[] message =
+        readExample("pacs.008.xml")
+            .replace("2025-03-03T09:30:00Z", text)
+            .getBytes(StandardCharsets.UTF_8);
+
+    MessageTime time =
+        new PacsReader(banks).readMessage("file", ByteSource.wrap(message), null).creationTime();
+
+    assertThat(time.selectTime(null)).isEqualTo(earliest);
+    assertThat(time.selectTime(Instant.now())).isEqualTo(latest);
+  }
+
+  @Test
+  void takesTheBanksOfAReturnFromTheInstitutionsOfItsOriginal() throws IOException {
+    String message = readExample("pacs.004.xml");
+
+    assertThat(
+            readMessage(
+                message.replaceAll("<(Dbtr|Cdtr)Agt>(.*)</....Agt>", "<$1><Agt>$2</Agt></$1>")))
+        .isEqualTo(readMessage(message));
+  }
+
+  @Test
+  void ignoresTheCopyMarkOfARelatedHeader() throws IOException {
+    String message = readExample("pacs.009.xml");
+    String envelope =
+        message.replace(
+                "<Document",
+                "<E><AppHdr><Rltd><Fr><OrgId/></Fr><CpyDplct>COPY</CpyDplct></Rltd></AppHdr><Document")
+            + "</E>";
+
+    assertThat(readMessage(envelope)).isEqualTo(readMessage(message));
+    assertThatThrownBy(
+            () -> readMessage(envelope.replace("</Rltd>", "</Rltd><CpyDplct>COPY</CpyDplct>")))
+        .hasMessageContaining("copy for information");
+  }
+
+  private List<Payment> readEncodedMessage(
+      String prefix, String id, String declared, String actual, String httpCharset)
+      throws IOException {
+    String text =
+        prefix + readExample("pacs.009.xml").replace("UTF-8", declared).replace("NOTPROVIDED", id);
+    return new PacsReader(banks)
+        .readMessage("file", ByteSource.wrap(text.getBytes(Charset.forName(actual))), httpCharset)
+        .payments();
   }
 
   private long readDeadline(String text) throws IOException {
@@ -439,16 +540,6 @@ class PaymentReadersTest {
     }
   }
 
-  @Test
-  void readsACreationTimeWithoutAnOffsetAsTheEarliestInstant() throws IOException {
-    Path file =
-        Files.writeString(
-            directory.resolve("file.xml"), readExample("pacs.008.xml").replace(":00Z", ":00"));
-
-    assertThat(new PacsReader(banks).readMessage(file).creationTime())
-        .isEqualTo(Instant.parse("2025-03-02T19:30:00Z"));
-  }
-
   /** Version 0.3.0 printed these keys, and an import finds them only under the same hashes. */
   @Test
   void keepsTheKeysOfReleasedVersions() throws IOException {
@@ -534,7 +625,8 @@ class PaymentReadersTest {
     var report = new StringWriter();
     StatusReport.writeResults(
         report,
-        new PacsMessage("pacs.008.001.08", "M", Instant.EPOCH, payments),
+        new PacsMessage(
+            "pacs.008.001.08", "M", new MessageTime(Instant.EPOCH, Instant.EPOCH), payments),
         payments.stream().map(PaymentResult::createUnknown).toList());
 
     var statuses = MxPacs00200110.parse(report.toString()).getFIToFIPmtStsRpt().getTxInfAndSts();

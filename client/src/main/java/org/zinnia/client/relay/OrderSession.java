@@ -213,6 +213,10 @@ public final class OrderSession implements AutoCloseable {
     Future<SubmissionResult> future = sent.submission.getFinal();
     if (future.state() == Future.State.SUCCESS) {
       SubmissionResult result = future.resultNow();
+      // REJECTED with a duplicate's receipt says that the order is paid with the same values.
+      if (result.getComparison() == SubmissionResult.Comparison.NOT_COMPARED) {
+        return new FinalOrder(finishOrder(sent, Order.State.TOO_OLD), null);
+      }
       return new FinalOrder(
           finishOrder(sent, Order.State.valueOf(result.getOutcome().name())), result.receipt());
     }

@@ -85,7 +85,7 @@ public final class ReceiptMatcher {
         : new Conflict(linked, receipt);
   }
 
-  static boolean isDuplicate(Receipt receipt) {
+  public static boolean isDuplicate(Receipt receipt) {
     return receipt.outcome() == Outcome.REJECTED_DUPLICATE_REPAYMENT
         && receipt.content().operation() instanceof Operation.Transfer;
   }
@@ -120,7 +120,7 @@ public final class ReceiptMatcher {
     return matchesOperation(submission, submission.getOperation(), imported);
   }
 
-  private static boolean movesSameFunds(Operation.Transfer first, Operation.Transfer second) {
+  public static boolean movesSameFunds(Operation.Transfer first, Operation.Transfer second) {
     return first.debitAccount() == second.debitAccount()
         && first.creditAccount() == second.creditAccount()
         && first.amount() == second.amount();

@@ -137,6 +137,7 @@ public final class ReversalExport {
         new ChangedPayments(
             bank,
             head.history().getGenesis(),
+            head.payments().horizon(),
             accountId -> currencies.computeIfAbsent(accountId, this::findCurrency));
     Consumer<ReversalProof> openingTracker = payments.createOpeningTracker();
     for (List<ReversalProof> proofs = scan.readProofs();
@@ -146,11 +147,16 @@ public final class ReversalExport {
         throw new DataUnavailableException("another epoch change has begun");
       }
       for (ReversalProof proof : proofs) {
+        boolean isChange =
+            payments.isEntryOfBank(proof) && proof.getDisposition() == Disposition.REVERTED;
+        if (isChange && proof.displacedReceipt().getEpoch() < epoch) {
+          payments.recordUse(proof);
+        }
         if (proof.displacedReceipt().getEpoch() != epoch) {
           continue;
         }
         openingTracker.accept(proof);
-        if (payments.isEntryOfBank(proof) && proof.getDisposition() == Disposition.REVERTED) {
+        if (isChange) {
           payments.addProof(proof);
           proofWriter.writeProof(proof);
         }

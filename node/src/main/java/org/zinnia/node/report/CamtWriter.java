@@ -1,5 +1,7 @@
 package org.zinnia.node.report;
 
+import com.google.common.primitives.Bytes;
+import com.google.common.primitives.Longs;
 import java.io.IOException;
 import java.io.Writer;
 import java.math.BigDecimal;
@@ -9,6 +11,7 @@ import java.util.Locale;
 import java.util.UUID;
 import org.jspecify.annotations.Nullable;
 import org.zinnia.history.incident.Reversal;
+import org.zinnia.protocol.chain.BlockHeader;
 import org.zinnia.protocol.codec.InvalidDataException;
 import org.zinnia.protocol.entry.Currency;
 import org.zinnia.protocol.entry.EntryContent;
@@ -45,6 +48,7 @@ public final class CamtWriter {
    * @param code the proprietary bank transaction code
    * @param hasHashedReference whether AcctSvcrRef has a hash of {@code content} in place of its
    *     sequence number, which several reverted transfers can share. A payment id is always hashed.
+   * @param useQualifier distinguishes the uses of one payment id in AcctSvcrRef, unless it is 0
    */
   public record Booking(
       EntryContent content,
@@ -52,16 +56,8 @@ public final class CamtWriter {
       boolean isReversal,
       @Nullable Instant time,
       String code,
-      boolean hasHashedReference) {
-    public Booking(
-        EntryContent content,
-        boolean isDebitSide,
-        boolean isReversal,
-        @Nullable Instant time,
-        String code) {
-      this(content, isDebitSide, isReversal, time, code, false);
-    }
-  }
+      boolean hasHashedReference,
+      long useQualifier) {}
 
   /** The balances of a statement, in minor units. */
   public record Balances(Instant openingTime, long opening, Instant closingTime, long closing) {}
@@ -116,6 +112,15 @@ public final class CamtWriter {
         : String.format(Locale.ROOT, "%03d%s", key.getBank(), key.id().toHex());
   }
 
+  /**
+   * Returns {@link Booking#useQualifier} for a transfer that {@code header}'s block has applied. An
+   * id executes again only once the horizon has passed its previous use, so two uses differ in the
+   * horizon. Release 0.4.0 has exported the blocks of earlier versions without a qualifier.
+   */
+  public static long getUseQualifier(BlockHeader header) {
+    return header.hasFlag(BlockHeader.RULES_V5) ? header.getHorizon().height() : 0;
+  }
+
   /** Throws {@link InvalidDataException} if a balance has more than 18 digits. */
   public void startAccount(long accountId, int currency, @Nullable Balances balances)
       throws IOException {
@@ -143,9 +148,7 @@ public final class CamtWriter {
     // With a part index, either form has at most the schema's 35 characters.
     String entryReference =
         (booking.hasHashedReference || !booking.content.id().isSequence()
-                ? Digest.compute(Reversal.omitGateway(booking.content).encode())
-                    .toHex()
-                    .substring(0, 30)
+                ? hashBooking(booking).substring(0, 30)
                 : clearingReference)
             + (booking.isDebitSide ? "/D" : "/C")
             + (booking.isReversal ? "R" : "");
@@ -174,6 +177,26 @@ public final class CamtWriter {
   public void finishMessage() throws IOException {
     writeLine("</" + type.rootName + ">\n</Document>");
     output.flush();
+  }
+
+  /** A bank books each entry once by this value, so it must not change for an exported entry. */
+  private static String hashBooking(Booking booking) {
+    EntryContent content = Reversal.omitGateway(booking.content);
+    // A statement's lines have no deadline, and a notification of the same credit must match them.
+    if (!booking.isReversal && content.operation() instanceof Operation.Transfer transfer) {
+      content =
+          new EntryContent(
+              content.gatewayId(),
+              content.id(),
+              new Operation.Transfer(
+                  transfer.debitAccount(),
+                  transfer.creditAccount(),
+                  transfer.amount(),
+                  transfer.reference()));
+    }
+    byte[] qualifier =
+        booking.useQualifier == 0 ? new byte[0] : Longs.toByteArray(booking.useQualifier);
+    return Digest.compute(Bytes.concat(content.encode(), qualifier)).toHex();
   }
 
   private void writeBalance(long accountId, String code, long balance, Instant time)

@@ -7,6 +7,7 @@ import org.zinnia.history.incident.Reversal;
 import org.zinnia.protocol.chain.BlockHeader;
 import org.zinnia.protocol.entry.Abort;
 import org.zinnia.protocol.entry.EntryContent;
+import org.zinnia.protocol.entry.Horizon;
 import org.zinnia.protocol.entry.Operation;
 import org.zinnia.protocol.entry.Outcome;
 import org.zinnia.protocol.receipt.Receipt;
@@ -16,11 +17,13 @@ import org.zinnia.protocol.receipt.ReversalProof;
  * An entry whose saved receipt no longer holds.
  *
  * @param content the displaced entry, or the transfer that applied in place of a displaced cancel
- * @param currentOutcome a result of {@link Reversal#describeCurrentOutcome}, or NO_RECEIPT
+ * @param currentOutcome a result of {@link Reversal#describeCurrentOutcome}, NO_RECEIPT or
+ *     FORGOTTEN
  * @param currency 0 if no money is affected or the account does not exist any more
  * @param currentTime the time of the surviving receipt's block
  * @param hasHashedReference see {@link CamtWriter.Booking}. It is false for a block of rule version
  *     2 or earlier, whose reversals version 0.2.0 may have exported.
+ * @param useQualifier see {@link CamtWriter.Booking}
  */
 public record ChangedPayment(
     Kind kind,
@@ -31,7 +34,8 @@ public record ChangedPayment(
     int currency,
     @Nullable Instant currentTime,
     String proofFileName,
-    boolean hasHashedReference) {
+    boolean hasHashedReference,
+    long useQualifier) {
 
   /** In the order of urgency. */
   public enum Kind {
@@ -41,6 +45,8 @@ public record ChangedPayment(
     REVERSED(-1),
     /** Was applied, and is not applied now. Its order may still be paid, or be paid already. */
     NOT_EXECUTED(-1),
+    /** Its block is displaced, and the ledger may have forgotten a later result of its order. */
+    UNCERTAIN(0),
     /** Is not a transfer, a cancel or an abort. */
     ADMINISTRATIVE(0),
     /** Moved no money before, and moves none now. */
@@ -61,27 +67,57 @@ public record ChangedPayment(
     }
   }
 
-  /** {@code findCurrency} is called for a transfer that moves money on one of the branches. */
-  static ChangedPayment of(ReversalProof proof, ToIntFunction<Operation.Transfer> findCurrency) {
+  /**
+   * {@code findCurrency} is called for a transfer that moves money on one of the branches.
+   *
+   * @param horizon that of the committed chain, from no earlier than the proof
+   * @param displacedQualifier distinguishes the displaced use of the id from earlier displaced ones
+   */
+  static ChangedPayment of(
+      ReversalProof proof,
+      Horizon horizon,
+      long displacedQualifier,
+      ToIntFunction<Operation.Transfer> findCurrency) {
     Receipt previous = proof.displacedReceipt();
-    Receipt current = proof.current();
+    BlockHeader previousHeader = previous.blockProof().header();
+    // A result from after the order's expiry can be that of another order with the same id.
+    boolean isUncertain =
+        proof.current() == null
+            ? !previous.content().id().isSequence() && isExpired(previousHeader, horizon)
+            : isLaterUse(previousHeader, proof.current());
+    Receipt current = isUncertain ? null : proof.current();
     EntryContent content =
         current == null
             ? previous.content()
             : Reversal.selectContent(previous.content(), current.content(), current.outcome());
-    Kind kind = classifyChange(content, previous.outcome(), current);
+    Kind kind = isUncertain ? Kind.UNCERTAIN : classifyChange(content, previous.outcome(), current);
     return new ChangedPayment(
         kind,
         previous.getEpoch(),
         content,
         previous.outcome(),
-        describeOutcome(content, current),
+        isUncertain ? "FORGOTTEN" : describeOutcome(content, current),
         kind.hasBooking() ? findCurrency.applyAsInt((Operation.Transfer) content.operation()) : 0,
         current == null
             ? null
             : Instant.ofEpochMilli(current.blockProof().header().timestampMillis()),
         formatProofFileName(previous),
-        kind.direction < 0 && previous.blockProof().header().hasFlag(BlockHeader.RULES_V3));
+        kind.direction < 0 && previousHeader.hasFlag(BlockHeader.RULES_V3),
+        current != null && kind == Kind.NOW_APPLIED
+            ? CamtWriter.getUseQualifier(current.blockProof().header())
+            : displacedQualifier);
+  }
+
+  /** Returns whether {@code later} executed after the orders of {@code earlier} had expired. */
+  static boolean isLaterUse(BlockHeader earlier, Receipt later) {
+    BlockHeader header = later.blockProof().header();
+    return !later.content().id().isSequence()
+        && !header.hasFlag(BlockHeader.REPLAY)
+        && isExpired(earlier, header.getHorizon());
+  }
+
+  private static boolean isExpired(BlockHeader header, Horizon horizon) {
+    return horizon.height() > 0 && header.timestampMillis() <= horizon.expiryMillis();
   }
 
   ChangedPayment withCurrency(int newCurrency) {
@@ -94,7 +130,8 @@ public record ChangedPayment(
         newCurrency,
         currentTime,
         proofFileName,
-        hasHashedReference);
+        hasHashedReference,
+        useQualifier);
   }
 
   /** An entry can be displaced on several branches, so the name has the block's hash. */

@@ -14,11 +14,13 @@ import java.util.function.Consumer;
 import java.util.function.LongToIntFunction;
 import java.util.stream.Stream;
 import org.zinnia.history.incident.Reversal;
+import org.zinnia.protocol.chain.BlockHeader;
 import org.zinnia.protocol.chain.BlockId;
 import org.zinnia.protocol.committee.Genesis;
 import org.zinnia.protocol.entry.AccountOpening;
 import org.zinnia.protocol.entry.Currency;
 import org.zinnia.protocol.entry.EntryContent;
+import org.zinnia.protocol.entry.Horizon;
 import org.zinnia.protocol.entry.Ids;
 import org.zinnia.protocol.entry.Operation;
 import org.zinnia.protocol.entry.Outcome;
@@ -36,6 +38,10 @@ public final class ChangedPayments {
   public static final String REVERSAL_NOTE =
       "A reversal undoes one booking. A NOT_EXECUTED order can still be paid, or be paid already. Neither refund an order nor pay it again before its own idempotency key has a final rejection or cancel, and never after DUPLICATE_REPAYMENT.";
 
+  /** Accompanies a list with the kind UNCERTAIN. */
+  public static final String UNCERTAIN_NOTE =
+      "The ledger may have forgotten a later result of each UNCERTAIN order, so it has no booking. Look for its id in 'zinnia account statement' before you correct your books.";
+
   /** The ISO 4217 code for no currency. */
   private static final int UNKNOWN_CURRENCY = Currency.parseCode("XXX");
 
@@ -52,7 +58,10 @@ public final class ChangedPayments {
    * An entry that several branches displaced needs one correction. Its proofs can differ in kind,
    * because a rejection can become final between them.
    */
-  private record Change(EntryContent content, int direction) {}
+  private record Change(EntryContent content, int direction, long useQualifier) {}
+
+  /** The first displaced block of one order, and the qualifier of its reversal's reference. */
+  private record RevertedUse(BlockHeader header, long qualifier) {}
 
   /** {@code tip} is the certified block, so all blocks under it are of one branch. */
   private record DisplacedAccount(BlockId tip, long accountId) {}
@@ -65,12 +74,20 @@ public final class ChangedPayments {
 
   private final int bank;
   private final GenesisAccounts genesisAccounts;
+  private final Horizon horizon;
   private final LongToIntFunction findAccountCurrency;
+  private final Map<EntryContent, RevertedUse> lastUses = new HashMap<>();
   private final Map<String, DisplacedOpening> openingsByProofFile = new HashMap<>();
   private final Map<Change, ChangedPayment> payments = new LinkedHashMap<>();
 
-  /** {@code findAccountCurrency} returns 0 for an account of {@code bank} that is not open. */
-  public ChangedPayments(int bank, Genesis genesis, LongToIntFunction findAccountCurrency) {
+  /**
+   * {@code findAccountCurrency} returns 0 for an account of {@code bank} that is not open.
+   *
+   * @param horizon the present one of the committed chain
+   */
+  public ChangedPayments(
+      int bank, Genesis genesis, Horizon horizon, LongToIntFunction findAccountCurrency) {
+    this.horizon = horizon;
     this.bank = bank;
     genesisAccounts = new GenesisAccounts(genesis);
     this.findAccountCurrency = findAccountCurrency;
@@ -117,11 +134,31 @@ public final class ChangedPayments {
    * order.
    */
   public void addProof(ReversalProof proof) {
-    ChangedPayment payment = ChangedPayment.of(proof, this::findSurvivingCurrency);
+    ChangedPayment payment =
+        ChangedPayment.of(proof, horizon, recordUse(proof), this::findSurvivingCurrency);
     payments.merge(
-        new Change(Reversal.omitGateway(payment.content()), payment.kind().getDirection()),
+        new Change(
+            Reversal.omitGateway(payment.content()),
+            payment.kind().getDirection(),
+            payment.useQualifier()),
         payment,
         BinaryOperator.minBy(Comparator.comparing(ChangedPayment::kind)));
+  }
+
+  /**
+   * Takes a proof like {@link #addProof}, without listing it. Returns 0 unless an earlier order
+   * with the same id and values was reverted too, because its reversal needs another reference.
+   */
+  public long recordUse(ReversalProof proof) {
+    Receipt displaced = proof.displacedReceipt();
+    EntryContent content = Reversal.omitGateway(displaced.content());
+    RevertedUse use = lastUses.get(content);
+    if (use == null || ChangedPayment.isLaterUse(use.header, displaced)) {
+      BlockHeader header = displaced.blockProof().header();
+      use = new RevertedUse(header, use == null ? 0 : header.getHorizon().height());
+      lastUses.put(content, use);
+    }
+    return use.qualifier;
   }
 
   public int getCount() {
@@ -202,7 +239,8 @@ public final class ChangedPayments {
               payment.kind() != ChangedPayment.Kind.NOW_APPLIED,
               payment.currentTime(),
               payment.kind().name(),
-              payment.hasHashedReference()));
+              payment.hasHashedReference(),
+              payment.useQualifier()));
       writer.finishAccount();
     }
   }

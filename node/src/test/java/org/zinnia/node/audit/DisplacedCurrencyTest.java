@@ -31,6 +31,7 @@ import org.zinnia.protocol.chain.StatementKind;
 import org.zinnia.protocol.committee.BankSet;
 import org.zinnia.protocol.entry.Currency;
 import org.zinnia.protocol.entry.EntryContent;
+import org.zinnia.protocol.entry.Horizon;
 import org.zinnia.protocol.entry.Ids;
 import org.zinnia.protocol.entry.Operation;
 
@@ -92,7 +93,9 @@ class DisplacedCurrencyTest {
             .map(branch -> new BranchReader(branch, chain))
             .toList();
     var scan = new ReversalScan(chain, head, new BranchListing(views, List.of(), List.of()), 0);
-    var list = new ChangedPayments(0, cluster.network.genesis(), _ -> Currency.parseCode("USD"));
+    var list =
+        new ChangedPayments(
+            0, cluster.network.genesis(), Horizon.ZERO, _ -> Currency.parseCode("USD"));
     var openingTracker = list.createOpeningTracker();
     for (var proofs = scan.readProofs(); proofs != null; proofs = scan.readProofs()) {
       proofs.forEach(openingTracker);

@@ -33,7 +33,8 @@ class CamtWriterTest {
     writer.startAccount(
         ACCOUNT, Currency.parseCode(currency), new CamtWriter.Balances(TIME, 0, TIME, -1234));
     writer.writeBooking(
-        new CamtWriter.Booking(createTransfer(1234, uetr), true, false, TIME, "TRANSFER"));
+        new CamtWriter.Booking(
+            createTransfer(1234, uetr), true, false, TIME, "TRANSFER", false, 0));
     writer.finishAccount();
     writer.finishMessage();
 
@@ -55,7 +56,7 @@ class CamtWriterTest {
             transfer.gatewayId(), new EntryId(idHigh, Long.MAX_VALUE), transfer.operation());
 
     writer.startAccount(ACCOUNT, Currency.parseCode("JPY"), null);
-    writer.writeBooking(new CamtWriter.Booking(content, true, true, null, "REVERSED"));
+    writer.writeBooking(new CamtWriter.Booking(content, true, true, null, "REVERSED", false, 0));
     writer.finishAccount();
     writer.finishMessage();
 

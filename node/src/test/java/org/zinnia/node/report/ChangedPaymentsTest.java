@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import java.io.IOException;
 import java.io.StringWriter;
+import java.time.Instant;
 import java.util.List;
 import java.util.UUID;
 import org.junit.jupiter.api.Test;
@@ -20,6 +21,7 @@ import org.zinnia.protocol.entry.Abort;
 import org.zinnia.protocol.entry.Currency;
 import org.zinnia.protocol.entry.EntryContent;
 import org.zinnia.protocol.entry.EntryId;
+import org.zinnia.protocol.entry.Horizon;
 import org.zinnia.protocol.entry.Ids;
 import org.zinnia.protocol.entry.Operation;
 import org.zinnia.protocol.entry.Outcome;
@@ -30,6 +32,8 @@ import org.zinnia.protocol.receipt.ReversalProof;
 /** Bank 0's list, where every surviving account is in USD. */
 class ChangedPaymentsTest {
   private static final long ACCOUNT = Ids.createAccountId(0, 9000);
+  private static final int VERSION_5 =
+      BlockHeader.RULES_V2 | BlockHeader.RULES_V3 | BlockHeader.RULES_V4 | BlockHeader.RULES_V5;
 
   private final ChangedPayments payments = createPayments();
 
@@ -198,6 +202,125 @@ class ChangedPaymentsTest {
         .isEqualTo(ChangedPayment.Kind.NOT_EXECUTED);
   }
 
+  @Test
+  void booksNoReversalIfTheLedgerMayHaveForgottenALaterResult() {
+    ReversalProof proof = createPaymentProof(createHeader(0, 5, VERSION_5, 1000, Horizon.ZERO));
+    ChangedPayments retained = createPayments(new Horizon(3, 999));
+    ChangedPayments forgotten = createPayments(new Horizon(30, 1000));
+
+    retained.addProof(proof);
+    forgotten.addProof(proof);
+
+    assertThat(retained.listPayments().getFirst().kind())
+        .isEqualTo(ChangedPayment.Kind.NOT_EXECUTED);
+    ChangedPayment payment = forgotten.listPayments().getFirst();
+    assertThat(payment.kind() + " " + payment.currentOutcome()).isEqualTo("UNCERTAIN FORGOTTEN");
+    assertThat(payment.computeNetChange(0)).isZero();
+    assertThat(forgotten.hasBookings()).isFalse();
+  }
+
+  @Test
+  void takesNoResultOfALaterUseOfTheIdForThatOfTheOrder() {
+    Receipt displaced =
+        createReceipt(
+            createHeader(0, 5, VERSION_5, 1000, Horizon.ZERO), Outcome.REJECTED_INSUFFICIENT_FUNDS);
+    Receipt later =
+        createReceipt(createHeader(1, 90, VERSION_5, 9000, new Horizon(30, 2000)), Outcome.APPLIED);
+
+    payments.addProof(new ReversalProof(displaced, null, List.of(), later));
+
+    assertThat(payments.listPayments())
+        .extracting(ChangedPayment::kind)
+        .containsExactly(ChangedPayment.Kind.UNCERTAIN);
+  }
+
+  @Test
+  void reversesEachOfTwoOrdersWithOneIdUnderItsOwnReference() throws IOException {
+    ReversalProof first = createPaymentProof(createHeader(0, 5, VERSION_5, 1000, Horizon.ZERO));
+    ReversalProof second =
+        createPaymentProof(createHeader(1, 90, VERSION_5, 9000, new Horizon(30, 2000)));
+    ReversalProof secondCopy =
+        createPaymentProof(createHeader(1, 95, VERSION_5, 9500, new Horizon(40, 3000)));
+    List.of(first, second, secondCopy).forEach(payments::addProof);
+    ChangedPayments secondIncident = createPayments();
+    secondIncident.recordUse(first);
+    secondIncident.addProof(second);
+
+    assertThat(listEntryReferences(payments))
+        .hasSize(2)
+        .doesNotHaveDuplicates()
+        .endsWith(listEntryReferences(secondIncident).getFirst());
+  }
+
+  @Test
+  void givesANowAppliedTransferWithADeadlineTheReferenceOfItsStatementLine() throws IOException {
+    BlockHeader replay =
+        createHeader(1, 90, VERSION_5 | BlockHeader.REPLAY, 9000, new Horizon(30, 2000));
+    Receipt displaced =
+        createReceipt(
+            createHeader(0, 80, VERSION_5, 8000, new Horizon(20, 1000)),
+            Outcome.REJECTED_INSUFFICIENT_FUNDS);
+
+    payments.addProof(
+        new ReversalProof(displaced, null, List.of(), createReceipt(replay, Outcome.APPLIED)));
+
+    assertThat(listEntryReferences(payments)).containsExactly(formatStatementReference(replay));
+  }
+
+  @Test
+  void givesASecondUseOfAnIdAnotherStatementReferenceAndKeepsThoseOfVersionFour()
+      throws IOException {
+    int version4 = VERSION_5 & ~BlockHeader.RULES_V5;
+    String exported =
+        Digest.compute(createPayment(0, createTransfer(100).operation()).encode())
+                .toHex()
+                .substring(0, 30)
+            + "/D";
+
+    assertThat(formatStatementReference(createHeader(0, 50, version4, 0, new Horizon(20, 0))))
+        .isEqualTo(exported);
+    assertThat(
+            List.of(
+                exported,
+                formatStatementReference(createHeader(1, 70, VERSION_5, 0, new Horizon(50, 0))),
+                formatStatementReference(createHeader(1, 90, VERSION_5, 0, new Horizon(70, 0)))))
+        .doesNotHaveDuplicates();
+  }
+
+  private static String formatStatementReference(BlockHeader header) throws IOException {
+    StringWriter output = new StringWriter();
+    new CamtWriter(output, CamtWriter.MessageType.STATEMENT)
+        .writeBooking(
+            new CamtWriter.Booking(
+                createPayment(1, createTransfer(100).operation()),
+                true,
+                false,
+                null,
+                "TRANSFER",
+                false,
+                CamtWriter.getUseQualifier(header)));
+    return CamtMessages.listValues(output.toString(), "AcctSvcrRef").getFirst();
+  }
+
+  private static ReversalProof createPaymentProof(BlockHeader header) {
+    return new ReversalProof(createReceipt(header, Outcome.APPLIED), null, List.of(), null);
+  }
+
+  /** The receipt is of a payment of 100 with a deadline. */
+  private static Receipt createReceipt(BlockHeader header, Outcome outcome) {
+    EntryContent content =
+        createPayment(
+            1,
+            ((Operation.Transfer) createTransfer(100).operation())
+                .withDeadline(Instant.ofEpochSecond(99)));
+    return new Receipt(
+        content,
+        outcome,
+        0,
+        List.of(),
+        createProof(header, header, content).displacedReceipt().blockProof());
+  }
+
   /** Describes gateway 1's applied payment of 100, whose id has the given result now. */
   private static String describePayment(
       EntryContent content, Outcome outcome, StatementKind certificateKind) {
@@ -242,8 +365,12 @@ class ChangedPaymentsTest {
   }
 
   private static ChangedPayments createPayments() {
+    return createPayments(Horizon.ZERO);
+  }
+
+  private static ChangedPayments createPayments(Horizon horizon) {
     Genesis genesis = new Genesis("test", List.of(), List.of(), List.of());
-    return new ChangedPayments(0, genesis, _ -> Currency.parseCode("USD"));
+    return new ChangedPayments(0, genesis, horizon, _ -> Currency.parseCode("USD"));
   }
 
   private static List<String> listEntryReferences(ChangedPayments list) throws IOException {
@@ -282,6 +409,11 @@ class ChangedPaymentsTest {
   }
 
   private static BlockHeader createHeader(int epoch, long height, int flags) {
+    return createHeader(epoch, height, flags, 0, null);
+  }
+
+  private static BlockHeader createHeader(
+      int epoch, long height, int flags, long timeMillis, Horizon horizon) {
     Digest zero = Digest.ZERO;
     return new BlockHeader(
         zero,
@@ -299,7 +431,7 @@ class ChangedPaymentsTest {
         1,
         0,
         flags,
-        0,
-        null);
+        timeMillis,
+        horizon);
   }
 }

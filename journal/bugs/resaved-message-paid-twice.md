@@ -1,0 +1,18 @@
+# A message that was saved again was paid twice
+
+**Found by** an independent test of the payment commands.
+
+**How it showed.** A pacs.008 in ISO-8859-1 had `Müller` in its `EndToEndId`. An editor saved it as UTF-8 and left the declaration, and the repeat paid again with exit code 0. A byte order mark, decomposed letters and an HTTP `charset` did the same.
+
+**Cause.** The idempotency key is a hash of the decoded identifiers, and any character was accepted.
+
+**Fix.** `IdentifierEncoding` refuses an identifier of the key that is misread UTF-8, is not in normalization form C, has U+FFFD, or reads differently in similar legacy encodings or the request's charset. No key changes. The check also applies with a UETR: the reference stops a second payment, but a cancel of the changed key would report a paid order as cancelled.
+
+**Rejected.**
+- Normalizing changes the keys that 0.4.0 has paid.
+- Refusing everything but ASCII, as for CSV, leaves a correct UTF-8 message without a remedy that keeps its key.
+- Refusing all text whose windows-1252 bytes are valid UTF-8 hits real words, such as the Czech `VÝŠKA`. The check is limited to the lead bytes of Latin, Greek and Cyrillic letters and of longer characters.
+
+**Test.** `PaymentReadersTest.refusesAnIdentifierWhoseEncodingIsAmbiguous`, `derivesOneKeyFromEachUnambiguousEncoding`, and `HttpGatewayTest.answersAFileInItsOwnFormat`.
+
+**Cost.** Some files that 0.4.0 accepted are refused. The error names the key that it gave them, so that nobody corrects a paid identifier unknowingly. A conversion that replaces a letter by `?` or by another ASCII letter cannot be detected.
