@@ -1,10 +1,11 @@
-import { computeDigest } from "./bytes.js";
+import { computeDigest, type Hex } from "./bytes.js";
 import { type Chain, createChain, getCommittee, getNewestEpoch, restartChain } from "./chain.js";
-import { parseObject } from "./codec.js";
+import { DIGEST, defineArray, parseObject } from "./codec.js";
 import { mergeEpochRecords } from "./epochs.js";
-import { checkRule } from "./errors.js";
+import { checkRule, MissingRecordsError } from "./errors.js";
 import { prependTag, Tag } from "./hashes.js";
 import { parseJson } from "./json.js";
+import { mergeRecordsFile } from "./records.js";
 import {
   EPOCH_SUMMARY,
   type EpochSummary,
@@ -41,8 +42,8 @@ async function startFromSummary(genesisChain: Chain, summary: EpochSummary): Pro
   );
 }
 
-/** Verifies a genesis document or a trust anchor. The caller decides whether to trust it. */
-export async function verifyGenesis(bytes: Uint8Array): Promise<Chain> {
+/** Does not confirm a summary. */
+async function readAnchor(bytes: Uint8Array): Promise<Chain> {
   const json = parseObject(parseJson(bytes), "$");
   if (json.type !== "trust_anchor") {
     return createChain(GENESIS_DOCUMENT.parse(json, "$"));
@@ -66,4 +67,41 @@ export async function verifyGenesis(bytes: Uint8Array): Promise<Chain> {
     `addresses differs from the seats of epoch ${anchorEpoch}`,
   );
   return { ...chain, anchorEpoch };
+}
+
+async function computeFingerprint({ id, epochs, fingerprint }: Chain): Promise<Hex> {
+  const hashes = epochs.flatMap(({ decision }) => decision?.hash ?? []);
+  return fingerprint ?? computeDigest(id + defineArray(DIGEST, hashes.length).encode(hashes));
+}
+
+/** What confirms the summary of a compact anchor, which nobody signs. */
+export interface AnchorConfirmation {
+  /** An untrusted records file. Its later epochs count too. */
+  readonly records?: ReadableStream<Uint8Array> | undefined;
+  /** The fingerprint that the user expects. */
+  readonly fingerprint?: string | undefined;
+}
+
+/**
+ * Verifies a genesis document or a trust anchor. The caller decides whether to trust its chain id.
+ * Throws `MissingRecordsError` for a summary that nothing confirms.
+ */
+export async function verifyGenesis(
+  bytes: Uint8Array,
+  { records, fingerprint }: AnchorConfirmation = {},
+): Promise<Chain> {
+  const chain = await readAnchor(bytes);
+  checkRule(
+    fingerprint === undefined || fingerprint.toLowerCase() === (await computeFingerprint(chain)),
+    `its fingerprint is not the expected ${fingerprint}. It is of epoch ${chain.anchorEpoch}; if that is the expected epoch, the file is altered`,
+  );
+  if (records !== undefined) {
+    return mergeRecordsFile(chain, records);
+  }
+  if (chain.firstEpoch > 0 && fingerprint === undefined) {
+    throw new MissingRecordsError(
+      `the trust anchor has a summary of epoch ${chain.firstEpoch}, which counts only with its epoch records, or with a fingerprint that other banks have confirmed (--fingerprint)`,
+    );
+  }
+  return chain;
 }

@@ -27,11 +27,12 @@ export interface EpochState {
   readonly committee: Committee;
   /** The hash chain over the decision blocks before the epoch. */
   readonly recordsHash: Hex;
-  /** The decision that began the epoch. Absent in epoch 0; a summary lacks its encoded proofs. */
+  /** The decision that began the epoch. Absent in epoch 0; a summary has only the first two fields. */
   readonly decision?: {
     readonly hash: Hex;
     readonly winner: BlockHeader;
     readonly proofs?: readonly Hex[];
+    readonly forkHeights?: readonly bigint[];
   };
 }
 
@@ -104,13 +105,16 @@ export function findWinner(chain: Chain, epoch: number): BlockHeader | undefined
     : undefined;
 }
 
-/** Returns the encoded proofs in the decision that closed `epoch`. */
-export function getDecidedProofs(chain: Chain, epoch: number): readonly Hex[] {
-  const proofs = getEpochState(chain, epoch + 1).decision?.proofs;
-  if (proofs === undefined) {
+/** Returns the encoded proofs and the segments' fork heights in the decision that closed `epoch`. */
+export function getDecision(
+  chain: Chain,
+  epoch: number,
+): { proofs: readonly Hex[]; forkHeights: readonly bigint[] } {
+  const { proofs, forkHeights } = getEpochState(chain, epoch + 1).decision ?? {};
+  if (proofs === undefined || forkHeights === undefined) {
     throw createMissingRecordsError(chain.firstEpoch);
   }
-  return proofs;
+  return { proofs, forkHeights };
 }
 
 /** Returns where `replicaKey` first has a seat, or its seat in a compact anchor's summary. */

@@ -4,16 +4,17 @@ import { open, readFile, stat } from "node:fs/promises";
 import { Readable } from "node:stream";
 import { parseArgs } from "node:util";
 import { readDocument } from "./documents.js";
-import { createInvalidVerdict, createVerdict } from "./verdict.js";
+import { createVerdict } from "./verdict.js";
 
-const USAGE = `Usage: zinnia-verify FILE --genesis FILE [--records FILE] [--json]
+const USAGE = `Usage: zinnia-verify FILE --genesis FILE [--records FILE] [--fingerprint HEX] [--json]
 
 Verifies a receipt, evidence, a reversal proof or a proof of an unused number offline,
-trusting only the genesis file or trust anchor. --records takes the file of 'zinnia trust records',
-which a document after epoch 8 needs unless the anchor is of its epoch. For such a document
-the default is the --genesis name plus .records.
+trusting only the genesis file or trust anchor. --records takes the file of 'zinnia trust records';
+the default is the --genesis name plus .records, if it exists. An anchor or a document after
+epoch 8 needs that file, unless both are of one epoch and --fingerprint states the anchor's
+fingerprint. An anchor with another fingerprint is refused.
 Exit code: 0 valid, 1 invalid, 2 usage error, unreadable file or another type of document,
-3 no verdict without a records file.
+3 no verdict without a records file or a fingerprint.
 
 Example: zinnia-verify receipt.json --genesis genesis.json`;
 
@@ -35,6 +36,7 @@ async function runCommand(): Promise<number> {
     options: {
       genesis: { type: "string" },
       records: { type: "string" },
+      fingerprint: { type: "string" },
       json: { type: "boolean" },
       help: { type: "boolean", short: "h" },
     },
@@ -47,19 +49,13 @@ async function runCommand(): Promise<number> {
   if (file === undefined || extraFiles.length > 0 || values.genesis === undefined) {
     throw new Error(`expected one FILE and --genesis\n${USAGE}`);
   }
-  const records = values.records === undefined ? undefined : await openStream(values.records);
-  const defaultRecordsPath = `${values.genesis}.records`;
-  const verdict = await Promise.all([readPath(values.genesis), readPath(file)]).then(
-    async (files) => {
-      const first = await createVerdict(...files, records);
-      return first.verdict === "needs_records" &&
-        records === undefined &&
-        existsSync(defaultRecordsPath)
-        ? createVerdict(...files, await openStream(defaultRecordsPath))
-        : first;
-    },
-    createInvalidVerdict,
-  );
+  const { genesis, fingerprint } = values;
+  if (fingerprint !== undefined && !/^[0-9a-f]{64}$/i.test(fingerprint)) {
+    throw new Error(`--fingerprint=${fingerprint} is not 64 hexadecimal digits`);
+  }
+  const recordsPath = values.records ?? [`${genesis}.records`].find(existsSync);
+  const records = recordsPath === undefined ? undefined : await openStream(recordsPath);
+  const verdict = await createVerdict(readPath(genesis), readPath(file), { records, fingerprint });
   console.log(
     values.json ? JSON.stringify(verdict) : [verdict.headline, ...verdict.details].join("\n"),
   );

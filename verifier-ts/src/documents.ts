@@ -1,7 +1,7 @@
 import { type Chain, getNewestEpoch, isConfirmedKey, truncateChain } from "./chain.js";
 import { decodeToJson, defineEnumeration, parseObject } from "./codec.js";
 import { mergeEpochRecords } from "./epochs.js";
-import { checkRule, UnsupportedDocumentError } from "./errors.js";
+import { checkRule, OtherChainError, UnsupportedDocumentError } from "./errors.js";
 import { checkDocumentSize, parseJson } from "./json.js";
 import { listCulprits, type VerifiedProof, verifyProofs } from "./proofs.js";
 import { type VerifiedReceipt, verifyReceipt } from "./receipts.js";
@@ -89,10 +89,11 @@ export async function verifyDocument(
     throw new UnsupportedDocumentError(`a ${json.type} file`);
   }
   const document = DOCUMENTS[DOCUMENT_TYPE.parse(json.type, "$.type")].parse(json, "$");
-  checkRule(
-    document.chain_id === genesisChain.id,
-    `the document is for chain ${document.chain_id}, but the genesis is chain ${genesisChain.id}`,
-  );
+  if (document.chain_id !== genesisChain.id) {
+    throw new OtherChainError(
+      `the document is for chain ${document.chain_id}, but the genesis is chain ${genesisChain.id}`,
+    );
+  }
   const start = document.type === "unused_sequence" ? undefined : document.epoch_start;
   const chain = await mergeEpochRecords(genesisChain, document.epoch_records, start);
   const lastEpoch = (start?.epoch ?? 0) + document.epoch_records.length;

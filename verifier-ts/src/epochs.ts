@@ -233,6 +233,7 @@ async function verifyNextEpoch(chain: Chain, record: EpochRecord): Promise<Epoch
       hash,
       winner: decision.winner,
       proofs: decision.proofs.map((proof) => PROOF.encode(proof)),
+      forkHeights: decision.displaced.map(({ fork_height }) => fork_height),
     },
   };
 }

@@ -1,6 +1,9 @@
 /** The input is malformed or violates a verification rule. Any other exception is a defect. */
 export class InvalidDocumentError extends Error {}
 
+/** The document names another chain than the trusted file, so either can be the wrong file. */
+export class OtherChainError extends InvalidDocumentError {}
+
 /** The input may be valid, but only `zinnia verify` reads it. The message names its type. */
 export class UnsupportedDocumentError extends Error {}
 

@@ -1,4 +1,4 @@
-export { verifyGenesis } from "./anchors.js";
+export { type AnchorConfirmation, verifyGenesis } from "./anchors.js";
 export { type Chain, getCommittee } from "./chain.js";
 export { EPOCH, GATEWAY, I64 } from "./codec.js";
 export { ENTRY_CONTENT } from "./content.js";

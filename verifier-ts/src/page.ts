@@ -1,7 +1,8 @@
 import { readDocument } from "./documents.js";
-import { createInvalidVerdict, createVerdict } from "./verdict.js";
+import { createVerdict } from "./verdict.js";
 
 const output = document.getElementById("verdict") as HTMLElement;
+const fingerprintInput = document.getElementById("fingerprint") as HTMLInputElement;
 
 /** The content of each chosen file as it was when it was chosen, by the id of its input. */
 const contents = new Map<string, Promise<Uint8Array>>();
@@ -67,23 +68,23 @@ async function verifySelection(): Promise<void> {
     return;
   }
   showMessage("waiting", "Verifying…");
-  const { verdict, headline, details, isUnconfirmed } = await Promise.all([
+  const { verdict, headline, details, isUnconfirmed } = await createVerdict(
     genesisFile,
     documentFile,
-  ])
-    .then((files) => createVerdict(...files, records?.stream()), createInvalidVerdict)
-    .catch((error) => ({
-      verdict: "failed",
-      headline: "No verdict",
-      details: [String(error)],
-      isUnconfirmed: false,
-    }));
+    { records: records?.stream(), fingerprint: fingerprintInput.value.trim() || undefined },
+  ).catch((error) => ({
+    verdict: "failed",
+    headline: "No verdict",
+    details: [String(error)],
+    isUnconfirmed: false,
+  }));
   if (selection === selectionCount) {
     showMessage(verdict, headline, details, isUnconfirmed);
   }
 }
 
-for (const input of Array.from(document.querySelectorAll("input"))) {
+fingerprintInput.addEventListener("input", () => void verifySelection());
+for (const input of Array.from(document.querySelectorAll<HTMLInputElement>("input[type=file]"))) {
   input.addEventListener("change", () => selectFile(input));
   selectFile(input);
 }

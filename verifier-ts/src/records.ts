@@ -62,7 +62,7 @@ async function readChain(trustedChain: Chain, reader: StreamReader): Promise<Cha
     addEpoch(chain, await verifyEpochRecord(chain, EPOCH_RECORD.parse(json, "$")));
   }
   checkRule(await reader.isAtEnd(), "it has trailing bytes");
-  return mergeChains(trustedChain, chain);
+  return chain;
 }
 
 /**
@@ -73,11 +73,15 @@ export async function mergeRecordsFile(
   trustedChain: Chain,
   stream: ReadableStream<Uint8Array>,
 ): Promise<Chain> {
+  let cause = "the records file is unusable";
   try {
-    return await readChain(trustedChain, new StreamReader(stream));
+    const chain = await readChain(trustedChain, new StreamReader(stream));
+    cause =
+      "the trust anchor contradicts the valid epoch records. Do not use it before you have compared its fingerprint with other banks";
+    return mergeChains(trustedChain, chain);
   } catch (error) {
     throw error instanceof InvalidDocumentError
-      ? new MissingRecordsError(`the records file is unusable: ${error.message}`)
+      ? new MissingRecordsError(`${cause}: ${error.message}`)
       : error;
   }
 }

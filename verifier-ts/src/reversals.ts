@@ -1,10 +1,4 @@
-import {
-  type Chain,
-  computeFaultBound,
-  findWinner,
-  getCommittee,
-  getDecidedProofs,
-} from "./chain.js";
+import { type Chain, computeFaultBound, findWinner, getCommittee, getDecision } from "./chain.js";
 import { getEntryKey } from "./content.js";
 import { checkRule, verifyInContext } from "./errors.js";
 import { computeBlockId, hasAncestor } from "./hashes.js";
@@ -20,7 +14,7 @@ export interface VerifiedReversal {
   readonly causes: readonly VerifiedProof[];
   readonly seatedCulprits: readonly Culprit[];
   readonly current: VerifiedReceipt | null;
-  /** Null unless `current` is saved or final. */
+  /** Null unless `current` is saved or final, and is of the same use of the id. */
   readonly disposition: "KEPT" | "REPLAYED" | "REVERTED" | null;
 }
 
@@ -45,9 +39,26 @@ async function verifyDisplacement(
   checkRule(hash !== survivingHash, "the block of displaced_receipt is in the surviving history");
 }
 
+/** A payment id is unique only within the retention. */
+function isSameUse(
+  displaced: VerifiedReceipt,
+  current: VerifiedReceipt,
+  forkHeights: readonly bigint[],
+): boolean {
+  const displacedHeader = displaced.receipt.block_proof.header;
+  const { epoch, height, horizon } = current.receipt.block_proof.header;
+  const canBeEarlier =
+    epoch <= displaced.epoch && height <= (displacedHeader.horizon?.height ?? 0n);
+  const canBeLater = [displacedHeader.height - 1n, ...forkHeights].some(
+    (forkHeight) => (horizon?.height ?? 0n) > forkHeight,
+  );
+  return !("id" in displaced.receipt.content) || !(canBeEarlier || canBeLater);
+}
+
 function determineDisposition(
   displaced: VerifiedReceipt,
   current: VerifiedReceipt,
+  forkHeights: readonly bigint[],
 ): VerifiedReversal["disposition"] {
   const [previousContent, currentContent] = [displaced.receipt.content, current.receipt.content];
   checkRule(
@@ -60,7 +71,10 @@ function determineDisposition(
       current.epoch > displaced.epoch,
     `current is neither final nor certified after epoch ${displaced.epoch}`,
   );
-  if (current.finality === "CERTIFIED_IN_CLOSED_EPOCH") {
+  if (
+    current.finality === "CERTIFIED_IN_CLOSED_EPOCH" ||
+    !isSameUse(displaced, current, forkHeights)
+  ) {
     return null;
   }
   if (
@@ -85,7 +99,7 @@ export async function verifyReversal(
   const proofs = await verifyProofs(chain, reversal.proofs);
   const { seats } = getCommittee(chain, displaced.epoch);
   const seatedKeys = new Set([...seats.values()].map((seat) => seat.replica_key));
-  const decidedProofs = getDecidedProofs(chain, displaced.epoch);
+  const { proofs: decidedProofs, forkHeights } = getDecision(chain, displaced.epoch);
   const causes = proofs.filter(
     ({ proof }) =>
       (proof.first.epoch <= displaced.epoch || decidedProofs.includes(PROOF.encode(proof))) &&
@@ -108,6 +122,7 @@ export async function verifyReversal(
     causes,
     seatedCulprits,
     current,
-    disposition: current && determineDisposition(displaced, current),
+    disposition:
+      current && determineDisposition(displaced, current, [winner.height, ...forkHeights]),
   };
 }

@@ -1,6 +1,6 @@
 // The verdict that the command and the page show.
 
-import { verifyGenesis } from "./anchors.js";
+import { type AnchorConfirmation, verifyGenesis } from "./anchors.js";
 import type { Chain } from "./chain.js";
 import { ACCOUNT } from "./codec.js";
 import {
@@ -12,13 +12,13 @@ import {
 import {
   InvalidDocumentError,
   MissingRecordsError,
+  OtherChainError,
   UnsupportedDocumentError,
   verifyInContext,
 } from "./errors.js";
 import type { Operation } from "./operation.js";
 import type { VerifiedProof } from "./proofs.js";
 import type { VerifiedBlock, VerifiedReceipt } from "./receipts.js";
-import { mergeRecordsFile } from "./records.js";
 import type { Certificate, Genesis, Receipt, Statement } from "./structures.js";
 import type { VerifiedUnusedSequence } from "./unused-sequences.js";
 
@@ -197,6 +197,15 @@ function describeProofs(
   ];
 }
 
+function describeMissingDisposition(current: VerifiedReceipt | null): string {
+  if (current === null) {
+    return "";
+  }
+  return current.finality === "CERTIFIED_IN_CLOSED_EPOCH"
+    ? `: its current receipt is only certified in epoch ${current.epoch}, which is closed`
+    : ": its current receipt can be of another payment, because the id can be used again after the retention";
+}
+
 function describeDocument(document: VerifiedDocument, genesis: Genesis): Omit<Verdict, "verdict"> {
   switch (document.type) {
     case "receipt":
@@ -233,9 +242,7 @@ function describeDocument(document: VerifiedDocument, genesis: Genesis): Omit<Ve
               DISPOSITION_DESCRIPTIONS[disposition],
             ]
           : [
-              current
-                ? `The document does not show what became of the entry: its current receipt is only certified in epoch ${current.epoch}, which is closed.`
-                : "The document does not show what became of the entry.",
+              `The document does not show what became of the entry${describeMissingDisposition(current)}.`,
             ];
       return {
         headline: `Valid reversal proof: ${disposition ?? "displaced"}`,
@@ -268,20 +275,28 @@ function describeChain({ genesis, id, approvalCount, fingerprint }: Chain): stri
   );
 }
 
+/** Each file is its content, or the result of `readDocument`. */
 export async function createVerdict(
-  genesisBytes: Uint8Array,
-  documentBytes: Uint8Array,
-  recordsFile?: ReadableStream<Uint8Array>,
+  genesisFile: Uint8Array | Promise<Uint8Array>,
+  documentFile: Uint8Array | Promise<Uint8Array>,
+  confirmation: AnchorConfirmation = {},
 ): Promise<Verdict> {
+  // A failure of `documentFile` is reported after the genesis file is verified.
+  Promise.resolve(documentFile).catch(() => undefined);
+  let chain: Chain;
   try {
+    const genesisBytes = await genesisFile;
     if (await verifyInContext("the genesis file", async () => isCheckableDocument(genesisBytes))) {
       return SWAPPED_FILES;
     }
-    const chain = await verifyInContext("the genesis file", () => verifyGenesis(genesisBytes));
-    const document = await verifyDocument(
-      recordsFile === undefined ? chain : await mergeRecordsFile(chain, recordsFile),
-      documentBytes,
+    chain = await verifyInContext("the genesis file", () =>
+      verifyGenesis(genesisBytes, confirmation),
     );
+  } catch (error) {
+    return createAnchorVerdict(error);
+  }
+  try {
+    const document = await verifyDocument(chain, await documentFile);
     const description = describeDocument(document, chain.genesis);
     const details = [
       ...description.details,
@@ -292,6 +307,14 @@ export async function createVerdict(
   } catch (error) {
     return createInvalidVerdict(error);
   }
+}
+
+/** An error in the trusted file says nothing about the document. */
+function createAnchorVerdict(error: unknown): Verdict {
+  const verdict = createInvalidVerdict(error);
+  return verdict.verdict === "needs_records"
+    ? verdict
+    : { ...verdict, headline: "The genesis file is unusable, so the document was not checked" };
 }
 
 /** Rethrows an error that the input did not cause, which must not be mistaken for a verdict. */
@@ -308,7 +331,7 @@ export function createInvalidVerdict(error: unknown): Verdict {
   if (error instanceof MissingRecordsError) {
     return {
       verdict: "needs_records",
-      headline: "No verdict without a records file",
+      headline: "No verdict without the matching records file",
       details: [
         `Reason: ${escapeControlCharacters(error.message.slice(0, 1000))}`,
         "Write it with 'zinnia trust records epochs.records --genesis genesis.json', and give it to this verifier as the records file (--records).",
@@ -321,7 +344,10 @@ export function createInvalidVerdict(error: unknown): Verdict {
   const reason = escapeControlCharacters(error.message.slice(0, 1000));
   return {
     verdict: "invalid",
-    headline: "Invalid: the document proves nothing",
+    headline:
+      error instanceof OtherChainError
+        ? "The document and the genesis file are of different chains"
+        : "Invalid: the document proves nothing",
     details: [`Reason: ${reason}`],
   };
 }

@@ -1,16 +1,30 @@
-// The Java verifier and this one must give the same verdict for every input.
+// The Java verifier and this one must give the same verdict and make the same claims for every input.
 
 import assert from "node:assert/strict";
 
 import { readdirSync, readFileSync } from "node:fs";
 import { createInterface } from "node:readline";
 import { type TestContext, test } from "node:test";
+import { isDeepStrictEqual } from "node:util";
 import { type Chain, verifyDocument, verifyGenesis } from "../src/index.js";
 import { createInvalidVerdict } from "../src/verdict.js";
-import { resolveRepositoryPath, resolveVectorPath, startJava, VECTORS } from "./fixtures.js";
+import {
+  listClaims,
+  resolveRepositoryPath,
+  resolveVectorPath,
+  startJava,
+  VECTORS,
+} from "./fixtures.js";
 import { listMutations } from "./mutations.js";
 
-type Verifier = (chain: Chain, bytes: Uint8Array) => Promise<unknown>;
+/** Returns the claims of a valid document. */
+type Verifier = (chain: Chain, bytes: Uint8Array) => Promise<object>;
+
+const NO_CLAIMS = {
+  finality: null,
+  disposition: null,
+  culprits: { confirmed: [], unconfirmed: [] },
+};
 
 /** Returns a function that gives the verdict of both verifiers, as [Java, TypeScript]. */
 async function startVerifiers(context: TestContext, genesisFile: string, verify: Verifier) {
@@ -19,11 +33,11 @@ async function startVerifiers(context: TestContext, genesisFile: string, verify:
   const javaVerdicts = createInterface(java.stdout)[Symbol.asyncIterator]();
   return async (bytes: Uint8Array): Promise<[string, string]> => {
     java.stdin.write(`${Buffer.from(bytes).toString("base64")}\n`);
-    const verdict = await verify(chain, bytes).then(
-      () => "valid",
-      (error) => createInvalidVerdict(error).verdict,
-    );
-    return [(await javaVerdicts.next()).value, verdict];
+    const result = await verify(chain, bytes).catch((error) => createInvalidVerdict(error).verdict);
+    const javaResult: string = (await javaVerdicts.next()).value;
+    const verdict = typeof result === "string" ? result : "valid";
+    const isEqual = javaResult !== "invalid" && isDeepStrictEqual(JSON.parse(javaResult), result);
+    return [isEqual ? verdict : javaResult, verdict];
   };
 }
 
@@ -31,7 +45,7 @@ async function checkAgreement(
   context: TestContext,
   genesisFile: string,
   expectedVerdicts: Map<string, string>,
-  verify: Verifier = verifyDocument,
+  verify: Verifier = (chain, bytes) => verifyDocument(chain, bytes).then(listClaims),
   minimumInvalidCount = 1000,
 ): Promise<void> {
   const getVerdicts = await startVerifiers(context, genesisFile, verify);
@@ -77,6 +91,6 @@ test("both verifiers agree on tampered copies of a genesis file and of a trust a
     new Map(
       ["genesis.json", "trust-anchor.json"].map((file) => [resolveVectorPath(file), "valid"]),
     ),
-    (_, bytes) => verifyGenesis(bytes),
+    (_, bytes) => verifyGenesis(bytes).then(() => NO_CLAIMS),
     200,
   ));

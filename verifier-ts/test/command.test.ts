@@ -14,14 +14,20 @@ const CASES: [string, number, RegExp][] = [
   ],
   ["valid/reversal-reverted.json --genesis genesis.json --json", 0, /"disposition":"REVERTED"/],
   ["invalid/receipt-below-quorum.json --genesis genesis.json", 1, /4 signers; a COMMIT needs 5/],
-  ["valid/receipt-final.json --genesis README.md", 1, /the genesis file: the file is not JSON/],
+  [
+    "valid/receipt-final.json --genesis README.md",
+    1,
+    /^The genesis file is unusable.*the file is not JSON/s,
+  ],
   [
     "valid/receipt-final.json --genesis ../verifier-ts/test/fork/genesis.json",
     1,
-    /but the genesis is chain/,
+    /^The document and the genesis file are of different chains/,
   ],
+  ["compact/receipt.json --genesis compact/anchor-3.json", 3, /No verdict.*--fingerprint/s],
+  ["compact/receipt.json --genesis compact/anchor-3.json --fingerprint feb1", 2, /64 hexadecimal/],
   [
-    "compact/receipt.json --genesis compact/anchor-3.json",
+    "compact/receipt.json --genesis compact/anchor-3.json --records compact/epochs.records",
     0,
     /anchor's fingerprint: feb1d67df47806e6/,
   ],

@@ -2,6 +2,7 @@ import { spawn } from "node:child_process";
 import { readFileSync } from "node:fs";
 import type { TestContext } from "node:test";
 import { fileURLToPath } from "node:url";
+import type { VerifiedDocument } from "../src/index.js";
 
 export interface Vector {
   file: string;
@@ -35,6 +36,7 @@ export function startJava(context: TestContext, sourceFile: string, argument: st
 export interface CompactVector extends Vector {
   genesis: string;
   records: string | null;
+  fingerprint: string | null;
 }
 
 export const COMPACT_VECTORS: CompactVector[] = JSON.parse(
@@ -42,3 +44,28 @@ export const COMPACT_VECTORS: CompactVector[] = JSON.parse(
 );
 
 export const VECTORS: Vector[] = JSON.parse(readVector("index.json").toString());
+
+/** Returns the fields of the Java class `Verdict`, without its findings. */
+export function listClaims(document: VerifiedDocument): object {
+  if (document.type === "receipt") {
+    return {
+      finality: document.finality,
+      disposition: null,
+      culprits: { confirmed: [], unconfirmed: [] },
+    };
+  }
+  if (document.type === "unused_sequence") {
+    return {
+      finality: null,
+      disposition: null,
+      culprits: { confirmed: [], unconfirmed: [] },
+      sequence_status: document.status,
+    };
+  }
+  const isReversal = document.type === "reversal";
+  return {
+    finality: isReversal ? (document.current?.finality ?? null) : null,
+    disposition: isReversal ? document.disposition : null,
+    culprits: { confirmed: document.culprits, unconfirmed: document.unconfirmedCulprits },
+  };
+}

@@ -4,36 +4,12 @@
 import assert from "node:assert/strict";
 import { createInterface } from "node:readline";
 import { test } from "node:test";
-import { type VerifiedDocument, verifyDocument, verifyGenesis } from "../src/index.js";
+import { verifyDocument, verifyGenesis } from "../src/index.js";
 import { createInvalidVerdict } from "../src/verdict.js";
-import { readVector, startJava } from "./fixtures.js";
+import { listClaims, readVector, startJava } from "./fixtures.js";
 
 const GENERATOR = "protocol/src/test/java/org/zinnia/protocol/vectors/Forgeries.java";
 const COUNT_PER_CLASS = 1500;
-
-function listClaims(document: VerifiedDocument): object {
-  if (document.type === "receipt") {
-    return {
-      finality: document.finality,
-      disposition: null,
-      culprits: { confirmed: [], unconfirmed: [] },
-    };
-  }
-  if (document.type === "unused_sequence") {
-    return {
-      finality: null,
-      disposition: null,
-      culprits: { confirmed: [], unconfirmed: [] },
-      sequence_status: document.status,
-    };
-  }
-  const isReversal = document.type === "reversal";
-  return {
-    finality: isReversal ? (document.current?.finality ?? null) : null,
-    disposition: isReversal ? document.disposition : null,
-    culprits: { confirmed: document.culprits, unconfirmed: document.unconfirmedCulprits },
-  };
-}
 
 test("both verifiers make the same claims about forged documents", async (context) => {
   const genesis = await verifyGenesis(readVector("genesis.json"));

@@ -5,7 +5,13 @@ import { join } from "node:path";
 import { test } from "node:test";
 import { pathToFileURL } from "node:url";
 import { openPage, skip } from "./browser.js";
-import { readVector, resolveRepositoryPath, resolveVectorPath, VECTORS } from "./fixtures.js";
+import {
+  COMPACT_VECTORS,
+  readVector,
+  resolveRepositoryPath,
+  resolveVectorPath,
+  VECTORS,
+} from "./fixtures.js";
 
 const PAGE_URL = pathToFileURL(resolveRepositoryPath("verifier-ts/page/")).href;
 
@@ -48,6 +54,20 @@ test("the page asks for a records file, and reads it", { skip }, async (context)
   await page.setInputFiles("#document", resolveVectorPath("compact/receipt.json"));
   assert.match(await page.innerText("#verdict.needs_records"), /zinnia trust records/);
   await page.setInputFiles("#records", resolveVectorPath("compact/epochs.records"));
+  assert.match(await page.innerText("#verdict.valid"), /APPLIED, SAVED/);
+});
+
+test("the page uses a summary only with its fingerprint", { skip }, async (context) => {
+  const genesis = "compact/anchor-3.json";
+  const fingerprint = COMPACT_VECTORS.find((vector) => vector.genesis === genesis)?.fingerprint;
+  const page = await openPage(context);
+  await page.goto(`${PAGE_URL}index.html`);
+  await page.setInputFiles("#genesis", resolveVectorPath(genesis));
+  await page.setInputFiles("#document", resolveVectorPath("compact/receipt.json"));
+  assert.match(await page.innerText("#verdict.needs_records"), /fingerprint/);
+  await page.fill("#fingerprint", "0".repeat(64));
+  assert.match(await page.innerText("#verdict.invalid"), /genesis file is unusable/);
+  await page.fill("#fingerprint", ` ${fingerprint?.toUpperCase()} `);
   assert.match(await page.innerText("#verdict.valid"), /APPLIED, SAVED/);
 });
 

@@ -31,10 +31,13 @@ function createStream(bytes: Uint8Array): ReadableStream<Uint8Array> {
   });
 }
 
-for (const { file, genesis, records, verdict, result } of COMPACT_VECTORS) {
-  test(`${file} is ${verdict} with ${genesis} and records=${records}`, async () => {
+for (const { file, genesis, records, fingerprint, verdict, result } of COMPACT_VECTORS) {
+  test(`${file} is ${verdict} with ${genesis}, records=${records} and fingerprint=${fingerprint}`, async () => {
     const stream = records === null ? undefined : createStream(readVector(records));
-    const actual = await createVerdict(readVector(genesis), readVector(file), stream);
+    const actual = await createVerdict(readVector(genesis), readVector(file), {
+      records: stream,
+      fingerprint: fingerprint ?? undefined,
+    });
     assert.equal(actual.verdict, verdict, actual.details.join("\n"));
     assert.deepEqual({ ...actual.result, ...result }, { ...actual.result });
   });
@@ -53,7 +56,7 @@ test("gives no verdict with a damaged records file", async () => {
     const { verdict, details } = await createVerdict(
       readVector("genesis.json"),
       readVector("compact/receipt.json"),
-      createStream(damaged),
+      { records: createStream(damaged) },
     );
     assert.equal(verdict, "needs_records");
     assert.match(details.join(), /the records file is unusable/);

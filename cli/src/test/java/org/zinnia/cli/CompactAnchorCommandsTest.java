@@ -21,6 +21,7 @@ import org.zinnia.client.Credentials;
 import org.zinnia.client.GatewayClient;
 import org.zinnia.protocol.document.Documents;
 import org.zinnia.protocol.document.KeyFiles;
+import org.zinnia.protocol.document.TrustAnchorDocument;
 import org.zinnia.protocol.document.TrustFile;
 import org.zinnia.protocol.entry.Ids;
 import org.zinnia.protocol.entry.Operation;
@@ -94,7 +95,7 @@ class CompactAnchorCommandsTest {
 
   /** The receipt and the statement of epoch 0 each need the records from a replica. */
   private void checkGatewayWithOnlyTheAnchor() throws IOException {
-    Files.copy(directory.resolve("anchor.json"), directory.resolve("gateway.json"));
+    copyAnchor("gateway.json");
     submitTransfer("new", " --genesis @gateway.json");
     banks.runJson(0, "receipt finalize @old.json --output @final.json --genesis @gateway.json");
     assertThat(banks.runJson(0, "verify @final.json" + ANCHOR).get("finality").asString())
@@ -107,10 +108,17 @@ class CompactAnchorCommandsTest {
 
   private void checkVerification(String fingerprint) throws IOException {
     assertThat(Files.size(directory.resolve("new.json"))).isLessThan(10_000);
-    assertThat(banks.runJson(0, "verify @new.json --genesis @gateway.json").toString())
-        .contains(fingerprint);
+    String trust = " --genesis @gateway.json --fingerprint " + fingerprint;
+    assertThat(banks.runJson(0, "verify @new.json @new.json" + trust).toString())
+        .contains(fingerprint, "the incidents before epoch 9 are unknown");
+    banks.assertError(3, "verify @new.json --genesis @gateway.json", "--fingerprint");
+    Path alone = copyAnchor("auditor.json");
+    banks.assertError(3, "genesis verify " + alone, "--fingerprint");
+    banks.runJson(0, "genesis verify " + alone + " --fingerprint " + fingerprint);
+    banks.assertError(1, "genesis verify @genesis.json --fingerprint " + fingerprint, "expected");
+    banks.runJson(0, "evidence list --genesis " + alone);
     banks.assertError(3, "verify @new.json" + GENESIS, "'zinnia trust records");
-    banks.assertError(3, "verify @old.json --genesis @gateway.json", "no verdict for");
+    banks.assertError(3, "verify @old.json" + trust, "no verdict for");
     banks.assertError(3, "verify @new.json --records @new.json" + GENESIS, "not a records file");
     banks.runJson(0, "verify @old.json @new.json" + ANCHOR);
     assertThat(banks.runJson(0, "genesis verify @anchor.json").toString()).contains(fingerprint);
@@ -136,7 +144,7 @@ class CompactAnchorCommandsTest {
             + GENESIS);
     banks.stopNode("standby");
     banks.runJson(0, "proposal create committee-change @seat.json --output @key.json" + GENESIS);
-    Files.copy(directory.resolve("anchor.json"), directory.resolve("submitter.json"));
+    copyAnchor("submitter.json");
 
     banks.assertError(3, "proposal show @key.json --genesis @submitter.json", "are required");
     banks.assertError(
@@ -146,7 +154,7 @@ class CompactAnchorCommandsTest {
   private void checkPaymentWithoutRecords() throws Exception {
     List<String> loadingThreads = new CopyOnWriteArrayList<>();
     EpochHistory anchor =
-        Documents.readAnchor(directory.resolve("gateway.json"))
+        readTrustedAnchor("payer.json")
             .withRecordSource(
                 (compact, recordCount) -> {
                   loadingThreads.add(Thread.currentThread().getName());
@@ -174,7 +182,7 @@ class CompactAnchorCommandsTest {
 
   private void checkPrefetch() throws IOException {
     Path epochsFile = directory.resolve("prefetched.epochs");
-    try (var runtime = new ClientRuntime(Documents.readAnchor(directory.resolve("gateway.json")))) {
+    try (var runtime = new ClientRuntime(readTrustedAnchor("prefetcher.json"))) {
       runtime.persistEpochs(epochsFile);
       TestConsortium.waitUntil(() -> Files.exists(epochsFile));
     }
@@ -186,11 +194,21 @@ class CompactAnchorCommandsTest {
     for (int bank = 0; bank < TestConsortium.BANK_COUNT; bank++) {
       banks.stopNode("bank" + bank);
     }
-    try (var runtime = new ClientRuntime(Documents.readAnchor(directory.resolve("gateway.json")))) {
+    try (var runtime = new ClientRuntime(readTrustedAnchor("offline.json"))) {
       assertThatThrownBy(() -> runtime.getHistory().getCommittee(5))
           .isInstanceOf(MissingRecordsException.class)
           .hasMessageContaining("no replica supplied them");
     }
+  }
+
+  /** The copy has no records beside it. */
+  private Path copyAnchor(String name) throws IOException {
+    return Files.copy(directory.resolve("anchor.json"), directory.resolve(name));
+  }
+
+  private EpochHistory readTrustedAnchor(String name) throws IOException {
+    Path file = copyAnchor(name);
+    return Documents.readAnchor(file, TrustAnchorDocument.readFile(file).computeFingerprint());
   }
 
   private String writeRecords() {

@@ -16,11 +16,20 @@ import org.zinnia.protocol.epoch.EpochHistory;
 public final class ClientRuntime implements AutoCloseable {
   private final RuntimeCore core;
 
+  /** Has no file, so it stores no epoch record unless you call {@link #persistEpochs}. */
   public ClientRuntime(Genesis genesis) {
     this(new EpochHistory(genesis, LibraryVerifier.INSTANCE));
   }
 
-  /** {@code anchor} is the root of trust, as from {@link Documents#readAnchor}. */
+  /**
+   * {@code anchor} is the root of trust, from {@link Documents#readAnchor}. The runtime stores the
+   * epoch records that it verifies beside that file, or else in the user's state directory, and
+   * continues from them.
+   *
+   * <p>If neither a fingerprint nor local records confirm a compact anchor, this call fetches the
+   * records from a replica, and throws {@link org.zinnia.protocol.codec.InvalidDataException}
+   * unless they confirm it.
+   */
   public ClientRuntime(EpochHistory anchor) {
     this(anchor, 1, LinkShaper.NONE);
   }
@@ -44,8 +53,9 @@ public final class ClientRuntime implements AutoCloseable {
   }
 
   /**
-   * Continues from the epoch records in {@code file}, and stores each new one there, so that no
-   * closed epoch's keys are trusted again after a restart.
+   * Continues from the epoch records in {@code file}, and stores each new one there too, so that no
+   * closed epoch's keys are trusted again after a restart. Use it if the default files do not
+   * survive one, as in a container.
    */
   public void persistEpochs(Path file) throws IOException {
     core.getEpochs().addFile(file);

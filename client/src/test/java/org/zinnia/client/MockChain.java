@@ -22,6 +22,7 @@ import org.zinnia.protocol.chain.StatementKind;
 import org.zinnia.protocol.committee.Genesis;
 import org.zinnia.protocol.committee.Member;
 import org.zinnia.protocol.committee.ReplicaIdentity;
+import org.zinnia.protocol.committee.Thresholds;
 import org.zinnia.protocol.crypto.LibraryVerifier;
 import org.zinnia.protocol.crypto.Signature;
 import org.zinnia.protocol.crypto.SoftwareSigningKey;
@@ -282,7 +283,7 @@ final class MockChain {
 
   /**
    * Closes the epoch with a winner that has only the first {@code winnerHeight} blocks, and
-   * excludes banks 0 and 1.
+   * excludes one more bank than may be faulty, from bank 0 on.
    */
   synchronized void recoverFromFork(int winnerHeight) {
     executions.subList(winnerHeight, executions.size()).clear();
@@ -296,7 +297,7 @@ final class MockChain {
             StatementKind.COMMIT,
             createHeader(Instance.MAIN, 1, Merkle.EMPTY_ROOT, Digest.ZERO, Digest.ZERO));
     List<Proof.Culprit> culprits =
-        IntStream.of(0, 1)
+        IntStream.rangeClosed(0, Thresholds.getFaultBound(history.getCommittee().getSize()))
             .mapToObj(
                 bank ->
                     new Proof.Culprit(

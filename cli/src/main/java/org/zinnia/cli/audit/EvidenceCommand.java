@@ -88,12 +88,16 @@ public final class EvidenceCommand extends BaseCommand {
         return new Attribution(evidence.culprits(), List.of());
       }
       EpochHistory anchor = Documents.readAnchor(genesisFile);
-      if (evidence.epochStart() == null) {
+      if (evidence.epochStart() == null && anchor.getFirstEpoch() == 0) {
         return Attribution.of(evidence.culprits(), evidence.mergeEpochs(anchor), anchor);
       }
       try (ClientRuntime runtime = GenesisOption.createRuntime(genesisFile)) {
         EpochHistory history = new QueryClient(runtime, null).listEpochs();
-        return Attribution.of(evidence.culprits(), evidence.mergeEpochs(history), anchor);
+        // The prefix has the anchor's epochs, and can fetch the records that the anchor omits.
+        return Attribution.of(
+            evidence.culprits(),
+            evidence.mergeEpochs(history),
+            history.getPrefix(anchor.getEpoch()));
       }
     }
   }

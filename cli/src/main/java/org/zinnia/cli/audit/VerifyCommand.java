@@ -1,6 +1,7 @@
 package org.zinnia.cli.audit;
 
 import java.io.IOException;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.Collections;
@@ -13,6 +14,7 @@ import org.jspecify.annotations.Nullable;
 import org.zinnia.cli.base.BaseCommand;
 import org.zinnia.cli.base.CommandException;
 import org.zinnia.cli.base.ExitCodes;
+import org.zinnia.cli.option.FingerprintOption;
 import org.zinnia.history.audit.BundleVerifier;
 import org.zinnia.history.audit.CaseAudit;
 import org.zinnia.protocol.codec.InvalidDataException;
@@ -35,7 +37,7 @@ import tools.jackson.databind.node.ObjectNode;
     description = {
       "Verify a receipt, evidence, a reversal proof, an unused sequence number or an incident bundle offline, and say which key signed what.",
       "Several files are one case: each is judged against the newest epoch record in any of them.",
-      "Exit code 0: valid. 1: invalid, or the files disagree. 3: no verdict without a records file."
+      "Exit code 0: valid. 1: invalid, or the files disagree. 3: no verdict without a records file or a fingerprint."
     },
     footer = {
       "  zinnia verify evidence.json --genesis genesis.json",
@@ -57,9 +59,10 @@ public final class VerifyCommand extends BaseCommand {
       names = "--records",
       paramLabel = "FILE",
       description =
-          "The file of 'zinnia trust records', whose newest epoch then counts. Default: the --genesis name plus .records, of which only the epochs count that a file needs.")
+          "The file of 'zinnia trust records', whose newest epoch then counts. Default: the --genesis name plus .records, if it exists.")
   private @Nullable Path recordsFile;
 
+  @Mixin private FingerprintOption fingerprint;
   @Mixin private BundleOptions bundle;
 
   @Override
@@ -75,14 +78,17 @@ public final class VerifyCommand extends BaseCommand {
           "--reversals-dir requires an incident bundle, and only one, but %s has %d"
               .formatted(files, bundleCount));
     }
-    EpochHistory anchor = Documents.readAnchor(genesisFile);
+    RecordFile records =
+        recordsFile == null ? RecordFile.ofAnchor(genesisFile) : new RecordFile(recordsFile);
+    EpochHistory anchor = fingerprint.readAnchor(genesisFile).withRecordSource(records);
     EpochHistory known = anchor;
-    if (recordsFile != null) {
-      EpochHistory loaded = new RecordFile(recordsFile).loadHistory(anchor, 0);
+    if (recordsFile != null || Files.exists(records.path())) {
+      EpochHistory loaded = records.loadHistory(anchor, 0);
       // Both use the loaded records, and no other file.
       anchor = anchor.withRecordSource(RecordSource.ofHistory(loaded));
       known = anchor.mergeHistory(loaded);
     }
+    FingerprintOption.requireConfirmed(anchor, genesisFile);
     FileVerdict verdict =
         files.size() == 1
             ? verifyFile(inputs.getFirst(), anchor, known, new CaseAudit(known), true)
@@ -120,6 +126,11 @@ public final class VerifyCommand extends BaseCommand {
       findings.add(
           "The case has no valid bundle for the incidents %s."
               .formatted(audit.listMissingIncidents()));
+    }
+    if (audit.getFirstRecordedEpoch() > 0) {
+      findings.add(
+          "Without a records file, the incidents before epoch %d are unknown."
+              .formatted(audit.getFirstRecordedEpoch()));
     }
     boolean agrees = audit.getDisagreements().isEmpty();
     json.put("valid", invalidCount == 0 && agrees).put("agree", agrees);

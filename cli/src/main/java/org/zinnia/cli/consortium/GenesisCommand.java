@@ -11,6 +11,7 @@ import org.zinnia.cli.base.BaseCommand;
 import org.zinnia.cli.base.ExitCodes;
 import org.zinnia.cli.csv.DelimiterConverter;
 import org.zinnia.cli.option.AdminKeyOption;
+import org.zinnia.cli.option.FingerprintOption;
 import org.zinnia.cli.option.OutputOption;
 import org.zinnia.cli.option.SignedCopyOption;
 import org.zinnia.ledger.GenesisValidator;
@@ -25,6 +26,7 @@ import org.zinnia.protocol.document.Findings;
 import org.zinnia.protocol.document.GenesisDocument;
 import org.zinnia.protocol.document.MemberDocument;
 import org.zinnia.protocol.document.TrustAnchorDocument;
+import org.zinnia.protocol.epoch.EpochHistory;
 import org.zinnia.protocol.file.DurableFiles;
 import picocli.CommandLine.ArgGroup;
 import picocli.CommandLine.Command;
@@ -258,16 +260,18 @@ public final class GenesisCommand extends BaseCommand {
             "The bank's own copy of its member file. Without it, only the chain id shows that this is the genesis that the bank signed.")
     private @Nullable Path memberFile;
 
+    @Mixin private FingerprintOption fingerprint;
+
     @Override
     public Integer call() throws IOException {
-      GenesisValidator.validate(Documents.readGenesis(file), LibraryVerifier.INSTANCE);
+      EpochHistory anchor = FingerprintOption.requireConfirmed(fingerprint.readAnchor(file), file);
+      GenesisValidator.validate(anchor.getGenesis(), LibraryVerifier.INSTANCE);
       GenesisDocument document = TrustAnchorDocument.readFile(file).toGenesisDocument();
       if (memberFile != null) {
         Documents.read(memberFile, MemberDocument.class).requireInGenesis(document.genesis());
       }
-      List<String> fingerprint =
-          Findings.describeFingerprint(Documents.readAnchor(file)).stream().toList();
-      return printGenesis(file, document, Objects.requireNonNullElse(bank, -1), fingerprint)
+      List<String> advice = Findings.describeFingerprint(anchor).stream().toList();
+      return printGenesis(file, document, Objects.requireNonNullElse(bank, -1), advice)
           ? ExitCodes.SUCCESS
           : ExitCodes.INVALID;
     }

@@ -2,6 +2,8 @@ package org.zinnia.client.connection;
 
 import com.google.protobuf.ByteString;
 import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.nio.file.FileSystemException;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -21,6 +23,7 @@ import org.zinnia.client.grpc.Wire;
 import org.zinnia.client.grpc.WireCodec;
 import org.zinnia.protocol.codec.InvalidDataException;
 import org.zinnia.protocol.crypto.SignatureVerifier;
+import org.zinnia.protocol.document.AnchorFile;
 import org.zinnia.protocol.document.TrustFile;
 import org.zinnia.protocol.epoch.EpochHistory;
 import org.zinnia.protocol.epoch.EpochRecord;
@@ -54,6 +57,7 @@ public final class EpochFollower {
   private volatile long nextRefreshMillis;
   private volatile long nextPartialRefreshMillis;
 
+  /** Blocks until the records have confirmed the summary of {@code trusted}, if it needs them. */
   EpochFollower(EpochHistory trusted) {
     anchor =
         trusted.getFirstEpoch() == 0
@@ -61,7 +65,15 @@ public final class EpochFollower {
             : trusted.withRecordSource(
                 (compact, recordCount) -> loadOmittedRecords(trusted, compact));
     state = TrustState.of(anchor);
+    anchor.confirmSummary();
     registerReplicaKeys();
+    if (trusted.getRecordSource() instanceof AnchorFile anchorFile) {
+      try {
+        addDefaultFiles(anchorFile);
+      } catch (IOException exception) {
+        throw new UncheckedIOException(exception.getMessage(), exception);
+      }
+    }
     if (!anchor.hasAllRecords()) {
       prefetcher.start();
     }
@@ -173,6 +185,24 @@ public final class EpochFollower {
     return isDue;
   }
 
+  /** Continues from the stored records, and stores new ones in the first writable file. */
+  private void addDefaultFiles(AnchorFile anchorFile) throws IOException {
+    for (Path path : anchorFile.listReadableEpochsFiles(anchor)) {
+      readFile(path);
+    }
+    List<String> failures = new ArrayList<>();
+    for (Path path : anchorFile.listTargetEpochsFiles(anchor)) {
+      try {
+        addFile(path);
+        return;
+      } catch (FileSystemException exception) {
+        failures.add(exception.toString());
+      }
+    }
+    LOGGER.warn(
+        "cannot store new epoch records; set XDG_STATE_HOME to a writable directory: {}", failures);
+  }
+
   /** Uses the trusted history's own source, which is usually a file, and then the replicas. */
   private EpochHistory loadOmittedRecords(EpochHistory trusted, EpochHistory compact) {
     EpochHistory current = state.getHistory();
@@ -186,7 +216,9 @@ public final class EpochFollower {
       LOGGER.debug("fetching the epoch records from a replica: {}", exception.getMessage());
     }
     try {
-      return RecordDownload.fetchHistory(compact, current.getCommittee());
+      // An unconfirmed summary only says where to ask: the records are verified from the genesis.
+      return RecordDownload.fetchHistory(
+          compact, (current.isSummaryConfirmed() ? current : compact).getCommittee());
     } catch (InvalidDataException exception) {
       if (!(exception instanceof MissingRecordsException)) {
         anchorConflict = exception.getMessage();

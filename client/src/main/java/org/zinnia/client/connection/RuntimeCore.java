@@ -37,9 +37,14 @@ public final class RuntimeCore {
   public RuntimeCore(EpochHistory anchor, ClientEnvironment environment, LinkShaper shaper) {
     this.environment = environment;
     this.shaper = shaper;
-    epochs =
-        new EpochFollower(
-            anchor.withVerifier(new CachingVerifier(anchor.getVerifier().signatureVerifier())));
+    try {
+      epochs =
+          new EpochFollower(
+              anchor.withVerifier(new CachingVerifier(anchor.getVerifier().signatureVerifier())));
+    } catch (RuntimeException exception) {
+      environment.shutdown().run();
+      throw exception;
+    }
     blocks = new BlockCache(this::getNowMillis, environment.isDeterministic());
   }
 

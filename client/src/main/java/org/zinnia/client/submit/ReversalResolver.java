@@ -3,8 +3,10 @@ package org.zinnia.client.submit;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Deque;
+import java.util.HashMap;
 import java.util.Iterator;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
 import java.util.function.Predicate;
 import org.zinnia.client.connection.Caller;
@@ -13,6 +15,7 @@ import org.zinnia.client.grpc.GatewayServiceGrpc;
 import org.zinnia.client.grpc.Wire;
 import org.zinnia.client.grpc.WireCodec;
 import org.zinnia.client.submit.TrackedSubmission.State;
+import org.zinnia.protocol.chain.BlockHeader;
 import org.zinnia.protocol.committee.BankSet;
 import org.zinnia.protocol.committee.Committee;
 import org.zinnia.protocol.committee.Thresholds;
@@ -53,6 +56,9 @@ final class ReversalResolver {
 
     /** The banks whose replicas have no current receipt after their replay. */
     BankSet denyingBanks = BankSet.EMPTY;
+
+    /** The banks that have sent a receipt which can be of another use of the id, by its block. */
+    final Map<BlockHeader, BankSet> vouchingBanks = new HashMap<>();
 
     boolean isReported;
 
@@ -181,9 +187,8 @@ final class ReversalResolver {
         WireCodec.decodeValue(response.getReversalProof(), ReversalProof::read).current();
     if (current == null) {
       // Nothing proves an absence, so one of the replicas that claim it must be honest.
-      Committee committee = history.getCommittee();
-      query.denyingBanks = query.denyingBanks.add(bank).intersect(committee.getBanks());
-      if (query.denyingBanks.size() > Thresholds.getFaultBound(committee.getSize())) {
+      query.denyingBanks = query.denyingBanks.add(bank);
+      if (hasHonestReplica(query.denyingBanks, history)) {
         query.isReported = true;
         handler.onSuccessorAbsent(query.submission);
       }
@@ -195,11 +200,27 @@ final class ReversalResolver {
     if (!runtime.isInHistory(delivery.block().getProof())) {
       return;
     }
+    if (!ReversalProof.isSameUse(query.reversal.displacedReceipt(), current, history)) {
+      // Nothing proves that it is the first result above the fork, so an honest replica must say
+      // so.
+      BankSet banks =
+          query.vouchingBanks.merge(
+              current.blockProof().header(), BankSet.of(bank), BankSet::union);
+      if (!hasHonestReplica(banks, history)) {
+        return;
+      }
+    }
     if (query.submission.getState() == State.FAILED) {
       query.isReported = true;
       handler.onReversalAfterFailure(query.submission, completed);
     } else {
       handler.onSuccessor(query.submission, delivery);
     }
+  }
+
+  private static boolean hasHonestReplica(BankSet banks, EpochHistory history) {
+    Committee committee = history.getCommittee();
+    return banks.intersect(committee.getBanks()).size()
+        > Thresholds.getFaultBound(committee.getSize());
   }
 }

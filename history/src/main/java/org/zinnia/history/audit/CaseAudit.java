@@ -7,6 +7,8 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.UUID;
+import java.util.function.Predicate;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.zinnia.history.incident.IncidentSummary;
@@ -18,6 +20,7 @@ import org.zinnia.protocol.document.ReversalDocument;
 import org.zinnia.protocol.document.UnusedSequenceDocument;
 import org.zinnia.protocol.document.UnusedSequenceDocument.Status;
 import org.zinnia.protocol.document.Verdict;
+import org.zinnia.protocol.entry.EntryContent;
 import org.zinnia.protocol.entry.EntryId;
 import org.zinnia.protocol.entry.EntryKey;
 import org.zinnia.protocol.entry.Ids;
@@ -48,10 +51,13 @@ public final class CaseAudit {
     }
   }
 
+  private record PaidReference(int bank, UUID reference) {}
+
   private final EpochHistory history;
   private final List<UnusedSequence> unusedSequences = new ArrayList<>();
   private final List<NamedReceipt> finalReceipts = new ArrayList<>();
   private final Map<EntryKey, List<NamedReceipt>> currentReceipts = new HashMap<>();
+  private final Map<PaidReference, List<NamedReceipt>> payments = new HashMap<>();
   private final List<NamedReceipt> closedReceipts = new ArrayList<>();
   private final Map<BlockId, String> reversalNames = new HashMap<>();
   private final Set<Digest> closedResults = new HashSet<>();
@@ -143,9 +149,17 @@ public final class CaseAudit {
     return findings;
   }
 
-  /** Returns the epoch changes that displaced a block or proved a key, and have no bundle here. */
+  /** Returns the first epoch whose record is known. A compact anchor omits the earlier ones. */
+  public int getFirstRecordedEpoch() {
+    return history.hasAllRecords() ? 0 : history.getFirstEpoch();
+  }
+
+  /**
+   * Returns the epoch changes from {@link #getFirstRecordedEpoch} on that displaced a block or
+   * proved a key, and have no bundle here.
+   */
   public List<Integer> listMissingIncidents() {
-    return history.getRecords().stream()
+    return history.getRecords().subList(getFirstRecordedEpoch(), history.getEpoch()).stream()
         .filter(
             record ->
                 !record.decision().displaced().isEmpty() || !record.decision().proofs().isEmpty())
@@ -159,7 +173,8 @@ public final class CaseAudit {
     List<String> findings = new ArrayList<>();
     for (NamedReceipt closed : closedReceipts) {
       String reversalName = reversalNames.get(closed.receipt.blockProof().header().computeId());
-      NamedReceipt current = findCurrentReceipt(closed.receipt);
+      NamedReceipt current =
+          findCurrentReceipt(closed.receipt, other -> isSurvivingResult(closed.receipt, other));
       if (reversalName != null) {
         findings.add(
             "The block of the receipt in %s is displaced, as %s shows."
@@ -216,10 +231,12 @@ public final class CaseAudit {
     if (verdict.finality() == BlockVerdict.FINAL) {
       finalReceipts.add(added);
     }
-    NamedReceipt other = findCurrentReceipt(added.receipt);
+    NamedReceipt other =
+        findCurrentReceipt(added.receipt, receipt -> isWithinRetention(receipt, added.receipt));
     EntryKey key = added.receipt.content().getKey();
     if (other == null) {
       currentReceipts.computeIfAbsent(key, _ -> new ArrayList<>()).add(added);
+      addPayment(added);
     } else if (!hasSameResult(other.receipt, added.receipt)) {
       disagreements.add(
           "%s and %s give different results for %s, which shows a fork. Present both with 'zinnia evidence submit'."
@@ -227,13 +244,44 @@ public final class CaseAudit {
     }
   }
 
-  /** Returns a saved or final receipt for the same use of the key as {@code receipt}. */
-  private @Nullable NamedReceipt findCurrentReceipt(Receipt receipt) {
+  /** Releases with sequence numbers could pay a reference twice, and zero is no reference. */
+  private void addPayment(NamedReceipt added) {
+    EntryContent content = added.receipt.content();
+    if (added.receipt.outcome() != Outcome.APPLIED
+        || content.id().isSequence()
+        || !(content.operation() instanceof Operation.Transfer transfer)
+        || transfer.reference().equals(new UUID(0, 0))) {
+      return;
+    }
+    PaidReference paid = new PaidReference(content.getKey().getBank(), transfer.reference());
+    List<NamedReceipt> others = payments.computeIfAbsent(paid, _ -> new ArrayList<>());
+    others.stream()
+        .filter(other -> isWithinRetention(other.receipt, added.receipt))
+        .findFirst()
+        .ifPresent(
+            other ->
+                disagreements.add(
+                    "%s and %s both pay the reference %s of bank %d, which shows a fork. Present both with 'zinnia evidence submit'."
+                        .formatted(other.name, added.name, paid.reference, paid.bank)));
+    others.add(added);
+  }
+
+  /** Returns a saved or final receipt for the key of {@code receipt}. */
+  private @Nullable NamedReceipt findCurrentReceipt(Receipt receipt, Predicate<Receipt> isSameUse) {
     return currentReceipts.getOrDefault(receipt.content().getKey(), List.of()).stream()
-        .filter(named -> !isForgotten(named.receipt, receipt))
-        .filter(named -> !isForgotten(receipt, named.receipt))
+        .filter(named -> isSameUse.test(named.receipt))
         .findFirst()
         .orElse(null);
+  }
+
+  /** The block of {@code closed} can be in the history or displaced. */
+  private boolean isSurvivingResult(Receipt closed, Receipt current) {
+    return closed.blockProof().header().equals(current.blockProof().header())
+        || ReversalProof.isSameUse(closed, current, history);
+  }
+
+  private static boolean isWithinRetention(Receipt first, Receipt second) {
+    return !isForgotten(first, second) && !isForgotten(second, first);
   }
 
   /** Returns whether the ledger can have forgotten the id of {@code earlier} at {@code later}. */

@@ -30,7 +30,7 @@ import org.zinnia.protocol.epoch.EpochHistory;
 import org.zinnia.protocol.hash.Digest;
 import org.zinnia.protocol.receipt.Receipt;
 
-/** All receipts have one payment id. The audit does not verify them. */
+/** The audit does not verify the receipts. */
 class CaseAuditTest {
   private static final EntryId ID = EntryId.fromKey("order");
 
@@ -60,8 +60,37 @@ class CaseAuditTest {
     assertThat(audit.getDisagreements()).singleElement().asString().startsWith("later and forked");
   }
 
+  @Test
+  void findsAForkInOneReferenceThatTwoIdsOfABankPayWithinTheRetention() {
+    addPayment("first", 0, 1, 5, 0);
+    addPayment("first", 0, 1, 5, 0);
+    addPayment("other bank", 1, 1, 5, 0);
+    addPayment("no reference", 0, 0, 5, 0);
+    addPayment("no reference either", 0, 0, 5, 0);
+    addPayment("after the retention", 0, 1, 9, 5);
+    assertThat(audit.getDisagreements()).isEmpty();
+
+    addPayment("second", 0, 1, 5, 0);
+
+    assertThat(audit.getDisagreements())
+        .singleElement()
+        .asString()
+        .startsWith("first and second both pay the reference " + new UUID(0, 1) + " of bank 0");
+  }
+
+  private void addPayment(String key, int bank, long reference, long height, long horizonHeight) {
+    var transfer = new Operation.Transfer(0, 1, 100, new UUID(0, reference));
+    var content = new EntryContent(Ids.createGatewayId(bank, 1), EntryId.fromKey(key), transfer);
+    addReceipt(key, content, height, horizonHeight);
+  }
+
   private void addReceipt(
       String name, int gatewayId, long amount, long height, long horizonHeight) {
+    var transfer = new Operation.Transfer(0, 1, amount, new UUID(0, 0));
+    addReceipt(name, new EntryContent(gatewayId, ID, transfer), height, horizonHeight);
+  }
+
+  private void addReceipt(String name, EntryContent content, long height, long horizonHeight) {
     Digest zero = Digest.ZERO;
     var header =
         new BlockHeader(
@@ -84,8 +113,6 @@ class CaseAuditTest {
             new Horizon(horizonHeight, 0));
     var certificate =
         new Certificate(Statement.forBlock(StatementKind.COMMIT, header), BankSet.EMPTY, List.of());
-    var content =
-        new EntryContent(gatewayId, ID, new Operation.Transfer(0, 1, amount, new UUID(0, 0)));
     var receipt =
         new Receipt(
             content, Outcome.APPLIED, 0, List.of(), new BlockProof(header, null, certificate));

@@ -8,6 +8,7 @@ import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 import org.zinnia.protocol.codec.InvalidDataException;
 import org.zinnia.protocol.committee.Genesis;
 import org.zinnia.protocol.crypto.LibraryVerifier;
@@ -72,17 +73,33 @@ public final class Documents {
   }
 
   /**
-   * Reads and verifies a genesis file or a trust anchor. Its record source is {@link
-   * RecordFile#ofAnchor}.
+   * Reads and verifies a genesis file or a trust anchor. Its record source is {@link AnchorFile}.
+   * The summary of a compact anchor counts only once the epoch records confirm it.
    */
   public static EpochHistory readAnchor(Path file) throws IOException {
     return readAnchor(file, LibraryVerifier.INSTANCE);
   }
 
+  /**
+   * Like {@link #readAnchor(Path)}, but a summary needs no records.
+   *
+   * @param fingerprint the one that 'zinnia trust export' prints, from a source that the caller
+   *     trusts. Throws {@link InvalidDataException} if the file has another.
+   */
+  public static EpochHistory readAnchor(Path file, @Nullable Digest fingerprint)
+      throws IOException {
+    return readAnchor(file, LibraryVerifier.INSTANCE, fingerprint);
+  }
+
   public static EpochHistory readAnchor(Path file, SignatureVerifier verifier) throws IOException {
+    return readAnchor(file, verifier, null);
+  }
+
+  private static EpochHistory readAnchor(
+      Path file, SignatureVerifier verifier, @Nullable Digest fingerprint) throws IOException {
     TrustAnchorDocument anchor = TrustAnchorDocument.readFile(file);
     try {
-      return anchor.verifyHistory(verifier).withRecordSource(RecordFile.ofAnchor(file));
+      return anchor.verifyHistory(verifier, fingerprint).withRecordSource(new AnchorFile(file));
     } catch (InvalidDataException exception) {
       throw new InvalidDataException(file + ": " + exception.getMessage());
     }

@@ -51,6 +51,17 @@ public record RecordFile(Path path) implements RecordSource {
   /** Reads all records, also those after {@code recordCount}. */
   @Override
   public EpochHistory loadHistory(EpochHistory anchor, int recordCount) {
+    EpochHistory history = readHistory(anchor, recordCount);
+    try {
+      return anchor.mergeHistory(history);
+    } catch (InvalidDataException exception) {
+      throw new MissingRecordsException(
+          "the trust anchor contradicts the valid epoch records in %s: %s. Do not use it before you have compared its fingerprint with other banks"
+              .formatted(path, exception.getMessage()));
+    }
+  }
+
+  private EpochHistory readHistory(EpochHistory anchor, int recordCount) {
     try (var input = new DataInputStream(new BufferedInputStream(Files.newInputStream(path)))) {
       InvalidDataException.require(
           Arrays.equals(input.readNBytes(HEADER.length), HEADER), "it is not a records file");
@@ -68,7 +79,7 @@ public record RecordFile(Path path) implements RecordSource {
         history = history.appendRecord(ByteReader.decode(encoded, EpochRecord::read));
       }
       InvalidDataException.require(input.read() < 0, "it has trailing bytes");
-      return anchor.mergeHistory(history);
+      return history;
     } catch (NoSuchFileException exception) {
       throw createError(recordCount, "it does not exist");
     } catch (EOFException exception) {

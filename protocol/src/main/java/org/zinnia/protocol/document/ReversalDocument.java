@@ -60,9 +60,14 @@ public record ReversalDocument(
     Receipt current = reversal.current();
     BlockVerdict finality =
         current == null ? null : history.classifyBlockProof(current.blockProof());
-    boolean isConfirmed = current != null && finality != BlockVerdict.CERTIFIED_IN_CLOSED_EPOCH;
+    boolean isSameUse = current != null && ReversalProof.isSameUse(displaced, current, history);
+    boolean isConfirmed = isSameUse && finality != BlockVerdict.CERTIFIED_IN_CLOSED_EPOCH;
     if (current == null) {
       findings.add("The file holds no receipt for this entry from the surviving history.");
+    } else if (!isSameUse) {
+      findings.add(
+          "The file does not show what became of the entry. Its current receipt can be of another payment, because the id can be used again after the retention. It states: "
+              + Findings.describeEntry(current));
     } else {
       findings.add(
           isConfirmed

@@ -79,8 +79,10 @@ public record TrustAnchorDocument(
 
   /**
    * Returns the epochs of this anchor, or throws if an approval, a record or an address is wrong.
+   *
+   * @param fingerprint what the user expects. Without it, a summary is unconfirmed.
    */
-  public EpochHistory verifyHistory(SignatureVerifier verifier) {
+  public EpochHistory verifyHistory(SignatureVerifier verifier, @Nullable Digest fingerprint) {
     // The quorum of an empty committee is 0, so it would accept a certificate without signatures.
     InvalidDataException.require(!genesis.members().isEmpty(), "the genesis has no members");
     toGenesisDocument().verifyApprovals(LibraryVerifier.INSTANCE);
@@ -93,12 +95,20 @@ public record TrustAnchorDocument(
         addresses.equals(listAddresses(history)),
         "addresses differs from the seats of epoch %d",
         history.getEpoch());
+    if (fingerprint == null) {
+      return summary == null ? history : root.startFromUnconfirmedSummary(summary);
+    }
+    InvalidDataException.require(
+        fingerprint.equals(computeFingerprint()),
+        "its fingerprint is not the expected %s. It is of epoch %d; if that is the expected epoch, the file is altered",
+        fingerprint.toHex(),
+        history.getEpoch());
     return history;
   }
 
   @Override
   public List<String> verify(EpochHistory anchor) {
-    EpochHistory own = verifyHistory(anchor.getVerifier().signatureVerifier());
+    EpochHistory own = verifyHistory(anchor.getVerifier().signatureVerifier(), null);
     EpochHistory history = mergeEpochs(anchor);
     InvalidDataException.require(
         summary == null || summary.equals(history.getSummary(own.getEpoch())),

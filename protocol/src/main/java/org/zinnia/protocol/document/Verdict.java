@@ -11,7 +11,8 @@ import org.zinnia.protocol.epoch.BlockVerdict;
  *
  * @param findings one sentence for each element
  * @param finality the verdict of a receipt, or of the current receipt of a reversal proof
- * @param disposition of a reversal proof; null unless its current receipt is saved or final
+ * @param disposition of a reversal proof; null unless its current receipt is saved or final, and is
+ *     of the same use of the id
  * @param culprits of evidence, or those that caused a reversal
  * @param sequenceStatus of a proof that a sequence number is unused
  */

@@ -28,6 +28,9 @@ import org.zinnia.protocol.hash.Digest;
  * <p>A <i>compact</i> history begins with the summary of a trust anchor. A method that needs an
  * earlier epoch loads the records from the {@link RecordSource}, once, and throws {@link
  * MissingRecordsException} if that fails. So both forms give the same answers.
+ *
+ * <p>Nobody signs a summary. While it is <i>unconfirmed</i>, every method that would return or use
+ * a part of it loads the records too.
  */
 public final class EpochHistory {
   private final Genesis genesis;
@@ -63,10 +66,30 @@ public final class EpochHistory {
     return new EpochHistory(genesis, verifier, compact, compact.getFirstEpoch(), null);
   }
 
+  /** Returns a compact history that uses {@code summary} only once the records give the same. */
+  public EpochHistory startFromUnconfirmedSummary(EpochSummary summary) {
+    return startFromSummary(summary).withRecordSource(RecordSource.NONE, false);
+  }
+
   /** Returns the same history, which loads the records that it lacks from {@code source}. */
   public EpochHistory withRecordSource(RecordSource source) {
-    EpochHistory anchor = new EpochHistory(genesis, verifier, table, newestEpoch, null);
-    return new EpochHistory(genesis, verifier, table, newestEpoch, new RecordCache(anchor, source));
+    return withRecordSource(source, isSummaryConfirmed());
+  }
+
+  public RecordSource getRecordSource() {
+    return cache == null ? RecordSource.NONE : cache.getSource();
+  }
+
+  /** Returns false if the history has a summary that still needs its records. */
+  public boolean isSummaryConfirmed() {
+    return getFirstEpoch() == 0 || cache == null || cache.isSummaryConfirmed();
+  }
+
+  /** Loads the records if the summary is unconfirmed, and throws unless they give that summary. */
+  public void confirmSummary() {
+    if (!isSummaryConfirmed()) {
+      loadPrefix(getFirstEpoch());
+    }
   }
 
   /** Returns the epoch of the summary of a compact history, and otherwise 0. */
@@ -101,7 +124,7 @@ public final class EpochHistory {
         record.blockProof().winnerPath() == null, "an epoch record cannot have a winner path");
     record.blockProof().verify(verifier, Instance.EPOCH_CHANGE, verifyClosingRule(record));
     Committee next = verifyNextCommittee(record.decision());
-    return appendRow(table.getRow(newestEpoch).createNext(record, next));
+    return appendRow(getRow(newestEpoch).createNext(record, next));
   }
 
   /**
@@ -143,7 +166,7 @@ public final class EpochHistory {
       requireSameEpoch(other, getFirstEpoch());
     }
     requireSameEpoch(other, Math.min(newestEpoch, other.newestEpoch));
-    EpochHistory result = withTable(other.table, other.newestEpoch);
+    EpochHistory result = withTable(other.getConfirmedTable(), other.newestEpoch);
     while (result.newestEpoch < newestEpoch) {
       result = result.appendRow(getRowWithRecord(result.newestEpoch + 1));
     }
@@ -223,7 +246,7 @@ public final class EpochHistory {
 
   /** Returns the banks of the newest epoch by id, each as it joined. */
   public List<Member> getMembers() {
-    return table.getRow(newestEpoch).members();
+    return getRow(newestEpoch).members();
   }
 
   public int getBankCount() {
@@ -285,7 +308,7 @@ public final class EpochHistory {
   }
 
   public Committee getCommittee() {
-    return table.getRow(newestEpoch).committee();
+    return getRow(newestEpoch).committee();
   }
 
   /** Throws {@link InvalidDataException} if {@code epoch} is not known yet. */
@@ -309,7 +332,7 @@ public final class EpochHistory {
    * seat after the genesis and has it in the summary of a compact history, that is the summary's.
    */
   public @Nullable Integer findSeatEpoch(PublicKey replicaKey) {
-    int epoch = table.findReplicaKeyEpoch(replicaKey);
+    int epoch = getConfirmedTable().findReplicaKeyEpoch(replicaKey);
     if (getFirstEpoch() > 0) {
       if (genesis.members().stream()
           .anyMatch(member -> member.replica().replicaKey().equals(replicaKey))) {
@@ -327,7 +350,7 @@ public final class EpochHistory {
   }
 
   boolean wasAdminKeyUsed(PublicKey key) {
-    return table.findAdminKeyEpoch(key) <= newestEpoch
+    return getConfirmedTable().findAdminKeyEpoch(key) <= newestEpoch
         || (getFirstEpoch() > 0 && loadPrefix(getFirstEpoch()).wasAdminKeyUsed(key));
   }
 
@@ -347,11 +370,22 @@ public final class EpochHistory {
 
   private EpochTable selectTable(int epoch) {
     if (epoch >= getFirstEpoch()) {
-      return table;
+      return getConfirmedTable();
     }
     return epoch == 0
         ? new EpochTable(EpochTable.Row.ofGenesis(genesis, getChainId()))
         : loadPrefix(getFirstEpoch()).table;
+  }
+
+  private EpochTable getConfirmedTable() {
+    confirmSummary();
+    return table;
+  }
+
+  private EpochHistory withRecordSource(RecordSource source, boolean isSummaryConfirmed) {
+    EpochHistory anchor = new EpochHistory(genesis, verifier, table, newestEpoch, null);
+    return new EpochHistory(
+        genesis, verifier, table, newestEpoch, new RecordCache(anchor, source, isSummaryConfirmed));
   }
 
   /** Returns the history that the source's records before {@code epoch} give. */
@@ -373,16 +407,18 @@ public final class EpochHistory {
     if (epoch == 0) {
       return;
     }
+    // This comparison is what confirms a summary, so it must not require the confirmation.
+    EpochTable.Row row = epoch == getFirstEpoch() ? table.getRow(epoch) : getRow(epoch);
     InvalidDataException.require(
-        getDecisionHash(epoch).equals(other.getDecisionHash(epoch)),
+        row.decisionHash().equals(other.getDecisionHash(epoch)),
         "epoch %d has two successors: the epoch record contradicts the trusted one",
         epoch - 1);
     InvalidDataException.require(
-        getStart(epoch).equals(other.getStart(epoch)),
+        row.recordsHash().equals(other.getRow(epoch).recordsHash()),
         "an epoch before %d has two successors: the epoch records contradict the trusted ones",
         epoch);
     InvalidDataException.require(
-        epoch != getFirstEpoch() || getSummary(epoch).equals(other.getSummary(epoch)),
+        epoch != getFirstEpoch() || EpochSummary.of(row, genesis).equals(other.getSummary(epoch)),
         "the trust anchor's summary of epoch %d differs from the epoch records",
         epoch);
   }

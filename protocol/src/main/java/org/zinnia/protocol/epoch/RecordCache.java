@@ -6,11 +6,21 @@ import org.jspecify.annotations.Nullable;
 final class RecordCache {
   private final EpochHistory anchor;
   private final RecordSource source;
+  private final boolean isSummaryTrusted;
   private volatile @Nullable EpochHistory loaded;
 
-  RecordCache(EpochHistory anchor, RecordSource source) {
+  RecordCache(EpochHistory anchor, RecordSource source, boolean isSummaryTrusted) {
     this.anchor = anchor;
     this.source = source;
+    this.isSummaryTrusted = isSummaryTrusted;
+  }
+
+  RecordSource getSource() {
+    return source;
+  }
+
+  boolean isSummaryConfirmed() {
+    return isSummaryTrusted || isLoaded();
   }
 
   boolean isLoaded() {
@@ -21,7 +31,8 @@ final class RecordCache {
   synchronized EpochHistory loadHistory(int recordCount) {
     EpochHistory history = loaded;
     if (history == null || history.getEpoch() < recordCount) {
-      history = source.loadHistory(anchor, recordCount);
+      // The merge compares the summary with the records, whatever the source has checked.
+      history = anchor.mergeHistory(source.loadHistory(anchor, recordCount));
       loaded = history;
     }
     return history;

@@ -18,7 +18,7 @@ public interface RecordSource {
 
   /**
    * Returns {@code anchor} merged with at least {@code recordCount} records from epoch 0, or throws
-   * {@link MissingRecordsException}.
+   * {@link MissingRecordsException}. The summary of {@code anchor} can be false.
    */
   EpochHistory loadHistory(EpochHistory anchor, int recordCount);
 }

@@ -14,6 +14,8 @@ import org.zinnia.protocol.committee.Committee;
 import org.zinnia.protocol.committee.Thresholds;
 import org.zinnia.protocol.entry.Disposition;
 import org.zinnia.protocol.epoch.BlockVerdict;
+import org.zinnia.protocol.epoch.Decision;
+import org.zinnia.protocol.epoch.DisplacedSegment;
 import org.zinnia.protocol.epoch.EpochHistory;
 import org.zinnia.protocol.evidence.Proof;
 import org.zinnia.protocol.hash.Digest;
@@ -80,6 +82,30 @@ public record ReversalProof(
   }
 
   /**
+   * Returns whether the headers show that {@code surviving} is what became of {@code displaced},
+   * which has the same key and a closed epoch. A payment id is unique only within the retention, so
+   * the surviving history can also have an earlier and a later payment under it.
+   */
+  public static boolean isSameUse(Receipt displaced, Receipt surviving, EpochHistory history) {
+    if (displaced.content().id().isSequence()) {
+      return true;
+    }
+    BlockHeader displacedHeader = displaced.blockProof().header();
+    BlockHeader header = surviving.blockProof().header();
+    Decision decision = history.getRecords().get(displaced.getEpoch()).decision();
+    long forkHeight =
+        decision.displaced().stream()
+            .mapToLong(DisplacedSegment::forkHeight)
+            .reduce(Math.min(displacedHeader.height() - 1, decision.winner().height()), Math::min);
+    boolean canBeEarlier =
+        header.epoch() <= displaced.getEpoch()
+            && header.height() <= displacedHeader.getHorizon().height();
+    // The displaced entry can have survived at any height above the fork, also below its own.
+    boolean canBeLater = header.getHorizon().height() > forkHeight;
+    return !canBeEarlier && !canBeLater;
+  }
+
+  /**
    * Returns the proofs that can explain a fork of {@code epoch}: those against a key that has a
    * seat in it, which are of that epoch, of an earlier one, or in the decision that closed it. The
    * signers of a proof choose its epoch, but one in the decision is not younger than the decision.
@@ -103,7 +129,8 @@ public record ReversalProof(
   /**
    * Returns the seats that {@link #selectCauses} proves faulty, or throws. {@code history} must
    * contain the record that closes the displaced receipt's epoch. The disposition holds only if
-   * {@link EpochHistory#classifyBlockProof} finds the current receipt saved or final.
+   * {@link EpochHistory#classifyBlockProof} finds the current receipt saved or final, and if {@link
+   * #isSameUse} holds.
    */
   public BankSet verify(EpochHistory history) {
     BankSet culprits = verifyWithoutCulpritBound(history);

@@ -10,19 +10,23 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.Arrays;
 import java.util.List;
+import java.util.stream.Stream;
 import org.assertj.core.api.ThrowableAssert.ThrowingCallable;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.zinnia.protocol.chain.Statement;
+import org.zinnia.protocol.crypto.LibraryVerifier;
 import org.zinnia.protocol.epoch.EpochHistory;
 import org.zinnia.protocol.epoch.EpochRecord;
 import org.zinnia.protocol.epoch.MissingRecordsException;
+import org.zinnia.protocol.epoch.RecordSource;
 import org.zinnia.protocol.epoch.TrustState;
 import org.zinnia.protocol.evidence.Proof;
 import org.zinnia.protocol.fixture.FourEpochs;
 import org.zinnia.protocol.fixture.Keys;
 import org.zinnia.protocol.fixture.LongChain;
+import org.zinnia.protocol.receipt.Receipt;
 
 /** The anchor is of epoch 12, in a chain that has reached epoch 14. */
 class CompactAnchorTest {
@@ -69,7 +73,7 @@ class CompactAnchorTest {
 
   @Test
   void acceptsANewKeyOnlyWithTheEarlierRecords() throws IOException {
-    EpochHistory anchor = Documents.readAnchor(anchorFile);
+    EpochHistory anchor = readTrustedAnchor();
     EpochRecord genuine = HISTORY.getRecords().get(12);
     EpochRecord reuse = CHAIN.createRecord(12, CHAIN.getKey(0, 5));
     assertMissing(() -> anchor.appendRecord(genuine), "'zinnia trust records");
@@ -112,6 +116,48 @@ class CompactAnchorTest {
   }
 
   @Test
+  void revealsNothingOfASummaryWithoutItsRecordsOrItsFingerprint() throws IOException {
+    EpochHistory anchor = Documents.readAnchor(anchorFile);
+    Receipt receipt = CHAIN.createReceipt(12);
+
+    for (EpochHistory history :
+        List.of(
+            anchor,
+            anchor.withVerifier(LibraryVerifier.INSTANCE),
+            anchor.withRecordSource(RecordSource.NONE),
+            anchor.mergeRecords(List.of()))) {
+      Stream.<ThrowingCallable>of(
+              history::getCommittee,
+              history::getMembers,
+              history::getBankCount,
+              () -> history.getCommittee(12),
+              () -> history.getSummary(12),
+              () -> history.getStart(12),
+              () -> history.getStartHeader(12),
+              () -> history.getDecisionHash(12),
+              () -> history.getPrefix(12),
+              () -> history.findBank(CHAIN.getKey(1, 12).getPublicKey()),
+              () -> history.appendRecord(HISTORY.getRecords().get(12)),
+              () -> HISTORY.getPrefix(0).mergeHistory(history),
+              () -> receipt.verify(history),
+              () -> Documents.verify(ReceiptDocument.of(receipt, HISTORY.getPrefix(12)), history))
+          .forEach(call -> assertMissing(call, "before epoch 12"));
+    }
+  }
+
+  @Test
+  void refusesASummaryThatItsRecordsOrItsFingerprintContradict() throws IOException {
+    Documents.write(anchorFile, TrustAnchorDocument.of(createOtherSuccessor(), List.of()));
+    records.writeRecords(HISTORY);
+    EpochHistory anchor = Documents.readAnchor(anchorFile);
+
+    assertMissing(anchor::getCommittee, "the trust anchor contradicts the valid epoch records");
+    assertRejected(
+        anchor.withRecordSource(RecordSource.ofHistory(HISTORY))::getCommittee, "two successors");
+    assertRejected(this::readTrustedAnchor, "its fingerprint is not the expected");
+  }
+
+  @Test
   void replacesNoOtherFileWithRecords() {
     assertThatThrownBy(() -> new RecordFile(anchorFile).writeRecords(HISTORY))
         .isInstanceOf(FileAlreadyExistsException.class);
@@ -128,7 +174,7 @@ class CompactAnchorTest {
   void namesTheFingerprintInAVerdict() throws IOException {
     ReceiptDocument receipt = ReceiptDocument.of(CHAIN.createReceipt(12), HISTORY.getPrefix(12));
 
-    assertThat(Documents.verify(receipt, Documents.readAnchor(anchorFile)).getLast())
+    assertThat(Documents.verify(receipt, readTrustedAnchor()).getLast())
         .endsWith(ANCHOR.computeFingerprint().toHex());
   }
 
@@ -139,7 +185,7 @@ class CompactAnchorTest {
     var culprit = CHAIN.getConsortium().createCulprit(first, second, CHAIN.getKey(1, 12));
     var evidence =
         EvidenceDocument.of(List.of(new Proof(first, second, null, List.of(culprit))), HISTORY);
-    EpochHistory anchor = Documents.readAnchor(anchorFile);
+    EpochHistory anchor = readTrustedAnchor();
 
     assertThat(Documents.createVerdict(evidence, anchor, anchor).culprits().confirmed())
         .extracting(Culprit::bank)
@@ -185,6 +231,10 @@ class CompactAnchorTest {
     Files.delete(records.path());
     assertThat(TrustFile.open(Documents.readAnchor(anchorFile), file).getState().findStopReason())
         .contains("Epoch 12 has two successors");
+  }
+
+  private EpochHistory readTrustedAnchor() throws IOException {
+    return Documents.readAnchor(anchorFile, ANCHOR.computeFingerprint());
   }
 
   private static EpochHistory createOtherSuccessor() {

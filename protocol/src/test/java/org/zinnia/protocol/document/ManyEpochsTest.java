@@ -40,8 +40,9 @@ class ManyEpochsTest {
   @Test
   void verifiesACurrentReceiptWithoutAnyRecord() throws IOException {
     Path anchorFile = directory.resolve("anchor.json");
-    Documents.write(anchorFile, TrustAnchorDocument.of(HISTORY, List.of()));
-    EpochHistory anchor = Documents.readAnchor(anchorFile);
+    TrustAnchorDocument document = TrustAnchorDocument.of(HISTORY, List.of());
+    Documents.write(anchorFile, document);
+    EpochHistory anchor = Documents.readAnchor(anchorFile, document.computeFingerprint());
 
     assertThat(Documents.createVerdict(createReceipt(1_000), anchor, anchor).finality())
         .isEqualTo(BlockVerdict.SAVED);

@@ -11,6 +11,7 @@ import static org.zinnia.protocol.fixture.FourEpochs.SUPERMAJORITY;
 import static org.zinnia.protocol.fixture.FourEpochs.SURVIVORS;
 import static org.zinnia.protocol.fixture.FourEpochs.createSavedReceipt;
 
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
@@ -46,6 +47,7 @@ final class CompactVectors {
   private static final String MISSING = "epoch records before epoch";
 
   private final Map<String, JsonNode> files = new TreeMap<>();
+  private final Map<String, String> fingerprints = new TreeMap<>();
   private final ArrayNode index = JsonNodeFactory.instance.arrayNode();
 
   private CompactVectors() {}
@@ -187,6 +189,37 @@ final class CompactVectors {
         addAnchor("anchor-with-missing-seat", replaceSeats(summary, summary.seats().subList(0, 5)));
     addCase("compact/receipt.json", file, true, "needs_records")
         .put("error", "differs from the epoch records");
+    addCase("compact/receipt.json", file, false, "invalid")
+        .put("fingerprint", fingerprints.get(formatAnchorName(3)))
+        .put("error", "fingerprint");
+
+    // The key of bank 3 in the seat of bank 0, and evidence that names bank 0 for it.
+    List<EpochSummary.Seat> seats = new ArrayList<>(summary.seats());
+    seats.set(0, new EpochSummary.Seat(0, summary.seats().get(3).identity()));
+    seats.set(3, new EpochSummary.Seat(3, summary.seats().getFirst().identity()));
+    EpochSummary exchanged = replaceSeats(summary, seats);
+    List<Proof> proofs = List.of(createProof(Keys.getNewReplicaKey(3)));
+    String evidence =
+        addEvidence(
+            "evidence-against-exchanged-seat",
+            Culprit.listAll(proofs, HISTORY.startFromSummary(exchanged)),
+            proofs);
+    file = addAnchor("anchor-with-exchanged-seats", exchanged);
+    addCase(evidence, file, false, "needs_records").putNull("fingerprint").put("error", MISSING);
+    addCase(evidence, file, true, "needs_records").put("error", "contradicts the valid");
+
+    addCase("compact/receipt.json", formatAnchorName(3), false, "needs_records")
+        .putNull("fingerprint")
+        .put("error", MISSING);
+    String fullFingerprint =
+        TrustAnchorDocument.of(HISTORY, List.of()).computeFingerprint().toHex();
+    addCase("compact/receipt.json", "trust-anchor.json", false, "valid")
+        .put("fingerprint", fullFingerprint)
+        .putObject("result")
+        .put("finality", "SAVED");
+    addCase("valid/receipt-final.json", GENESIS, false, "invalid")
+        .put("fingerprint", fullFingerprint)
+        .put("error", "fingerprint");
   }
 
   private static Proof createProof(SigningKey key) {
@@ -218,10 +251,12 @@ final class CompactVectors {
                         seat.identity().peerAddress(),
                         seat.identity().gatewayAddress()))
             .toList();
-    return addFile(
-        name,
+    var anchor =
         new TrustAnchorDocument(
-            HISTORY.getChainId(), addresses, HISTORY.getGenesis(), List.of(), summary, List.of()));
+            HISTORY.getChainId(), addresses, HISTORY.getGenesis(), List.of(), summary, List.of());
+    String file = addFile(name, anchor);
+    fingerprints.put(file, anchor.computeFingerprint().toHex());
+    return file;
   }
 
   private String addReceipt(
@@ -247,12 +282,14 @@ final class CompactVectors {
     addCase(file, trustedFile, hasRecords, "valid").putObject("result").put(field, value);
   }
 
+  /** A compact anchor without the records has its own fingerprint. */
   private ObjectNode addCase(String file, String trustedFile, boolean hasRecords, String verdict) {
     return index
         .addObject()
         .put("file", file)
         .put("genesis", trustedFile)
         .put("records", hasRecords ? RECORDS_FILE : null)
+        .put("fingerprint", hasRecords ? null : fingerprints.get(trustedFile))
         .put("verdict", verdict);
   }
 }

@@ -22,6 +22,7 @@ import org.zinnia.protocol.document.RecordMapper;
 import org.zinnia.protocol.document.Verdict;
 import org.zinnia.protocol.epoch.EpochHistory;
 import org.zinnia.protocol.epoch.MissingRecordsException;
+import org.zinnia.protocol.hash.Digest;
 import tools.jackson.databind.JsonNode;
 import tools.jackson.databind.node.ArrayNode;
 import tools.jackson.databind.node.ObjectNode;
@@ -74,6 +75,19 @@ class TestVectorsTest {
         TestVectorsTest::checkCompactVerdict);
   }
 
+  /** The index takes its results from the verifier, so these are stated here too. */
+  @Test
+  void givesADispositionOnlyForTheSameUseOfAnId() {
+    assertThat(
+            Stream.of(
+                RetentionVectors.createEarlierUse(),
+                RetentionVectors.createSameUse(),
+                RetentionVectors.createLaterUse()))
+        .map(
+            document -> VectorGenerator.createResult(document).get("disposition").stringValue(null))
+        .containsExactly(null, "REPLAYED", null);
+  }
+
   private static void checkCompactVerdict(JsonNode entry) throws IOException {
     String expected = entry.get("verdict").stringValue();
     if (!expected.equals("valid")) {
@@ -94,12 +108,16 @@ class TestVectorsTest {
   }
 
   private static Verdict createCompactVerdict(JsonNode entry) throws IOException {
+    JsonNode fingerprint = entry.get("fingerprint");
     EpochHistory anchor =
-        Documents.readAnchor(DIRECTORY.resolve(entry.get("genesis").stringValue()));
-    EpochHistory known =
-        entry.get("records").isNull()
-            ? anchor
-            : new RecordFile(RECORDS_FILE).loadHistory(anchor, 0);
+        Documents.readAnchor(
+            DIRECTORY.resolve(entry.get("genesis").stringValue()),
+            fingerprint.isNull() ? null : Digest.fromHex(fingerprint.stringValue()));
+    EpochHistory known = anchor;
+    if (!entry.get("records").isNull()) {
+      anchor = anchor.withRecordSource(new RecordFile(RECORDS_FILE));
+      known = new RecordFile(RECORDS_FILE).loadHistory(anchor, 0);
+    }
     return Documents.createVerdict(
         Documents.read(DIRECTORY.resolve(entry.get("file").stringValue())), anchor, known);
   }

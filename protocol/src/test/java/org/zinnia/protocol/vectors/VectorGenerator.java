@@ -42,7 +42,8 @@ final class VectorGenerator {
             UnusedSequenceVectors.createVectors(),
             UnusedSequenceVectors.createRegistryVectors(),
             BankChangeVectors.createVectors(),
-            PaymentVectors.createVectors())
+            PaymentVectors.createVectors(),
+            RetentionVectors.createVectors())
         .flatMap(Function.identity());
   }
 
