@@ -166,6 +166,17 @@ add_node_options() {
   [[ $OSTYPE != linux* ]] || java_options+=(-XX:+UseTransparentHugePages)
 }
 
+# A staged release inherits the environment of the running node, whose process keeps the ports of
+# its agents, also after the switch.
+remove_agent_options() {
+  local name agent_pattern='(^|[[:space:]])-(Dcom\.sun\.management\.|javaagent:|agentlib:|agentpath:|Xrunjdwp)[^[:space:]]*'
+  for name in ZINNIA_JAVA_OPTS JAVA_TOOL_OPTIONS JDK_JAVA_OPTIONS; do
+    while [[ ${!name:-} =~ $agent_pattern ]]; do
+      export "$name=${!name/"${BASH_REMATCH[0]}"/}"
+    done
+  done
+}
+
 # Uses the ahead-of-time cache in file $1 if bin/zinnia-create-cache created it with this JDK. The
 # JVM itself ignores a cache of other jars, or with a wrong checksum. It refuses to start if it is
 # given a cache together with another option for class data.

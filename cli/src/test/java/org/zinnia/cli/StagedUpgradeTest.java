@@ -6,11 +6,16 @@ import static org.zinnia.cli.TestConsortium.waitUntil;
 
 import java.io.File;
 import java.io.IOException;
+import java.net.InetAddress;
+import java.net.ServerSocket;
+import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -19,6 +24,7 @@ import org.junit.jupiter.api.condition.EnabledOnOs;
 import org.junit.jupiter.api.condition.OS;
 import org.junit.jupiter.api.io.TempDir;
 import org.zinnia.cli.base.FileTrees;
+import org.zinnia.node.config.NodeConfig;
 import org.zinnia.protocol.file.DurableFiles;
 import org.zinnia.protocol.release.Release;
 import org.zinnia.storage.signer.FileSignerStore;
@@ -37,6 +43,7 @@ class StagedUpgradeTest {
   @TempDir Path directory;
   private final List<Process> processes = new ArrayList<>();
   private TestConsortium banks;
+  private String agentOptions = "";
 
   @BeforeEach
   void createChain() throws IOException {
@@ -121,10 +128,16 @@ class StagedUpgradeTest {
     assertThat(first.isAlive()).isTrue();
 
     // The observer has missed the upgrade, and learns of it from a refused connection.
-    startNode("old", "observer");
+    Process observer = startNode("old", "observer");
     waitUntil(
         () ->
             readField("observer", "/reason").contains("approved protocol version " + NEXT_VERSION));
+
+    // Without its own record of the approval, the new release asks the seats.
+    observer.destroyForcibly().waitFor();
+    Files.deleteIfExists(directory.resolve("observer/signer/upgrade/approved.json"));
+    startNode("next", "observer");
+    waitForField("observer", "/running_release/name", "next");
 
     first.destroyForcibly().waitFor();
     waitUntil(() -> isUnlocked("seat"));
@@ -135,6 +148,45 @@ class StagedUpgradeTest {
     second.destroy();
     assertThat(second.waitFor()).isEqualTo(143);
     assertThat(child.isAlive()).isFalse();
+  }
+
+  @Test
+  void stagesBesideAJmxPortAndSwitchesWithTheConfigurationOfThatMoment() throws Exception {
+    try (ServerSocket probe = new ServerSocket(0, 1, InetAddress.getLoopbackAddress())) {
+      agentOptions =
+          Stream.of(
+                  "port=" + probe.getLocalPort(),
+                  "host=127.0.0.1",
+                  "authenticate=false",
+                  "ssl=false")
+              .map(option -> "-Dcom.sun.management.jmxremote." + option)
+              .collect(Collectors.joining(" "));
+    }
+    startNode("old", "seat");
+    waitForField("seat", "/writable", "true");
+    banks.runJson(0, "node stage @next" + CONFIG);
+    Path configFile = directory.resolve("seat/node.toml");
+    Path keyFile = NodeConfig.read(configFile).replicaKeyFiles().getFirst();
+
+    Files.move(keyFile, keyFile.resolveSibling("moved.key"));
+    waitForField("seat", "/staged_release/name", "");
+    assertThat(directory.resolve("seat.log")).content().contains("no such file or directory");
+    Files.move(keyFile.resolveSibling("moved.key"), keyFile);
+    waitForField("seat", "/staged_release/name", "next");
+
+    Files.copy(keyFile, keyFile.resolveSibling("moved.key"));
+    DurableFiles.replaceFile(
+        configFile,
+        Files.readString(configFile)
+            .replace(keyFile.getFileName().toString(), "moved.key")
+            .getBytes(StandardCharsets.UTF_8));
+    Files.delete(keyFile);
+    banks.runJson(0, "proposal create upgrade --output @up.json" + GENESIS);
+    banks.signProposal("up.json", 0);
+    banks.runJson(0, "proposal submit @up.json --timeout 120" + GENESIS);
+
+    waitForField("seat", "/running_release/name", "next");
+    pay("after");
   }
 
   private JsonNode pay(String key) {
@@ -173,7 +225,7 @@ class StagedUpgradeTest {
         name,
         """
         export JAVA_HOME='%s' ZINNIA_CLASSPATH='%s'
-        export ZINNIA_JAVA_OPTS='-Xmx256m -XX:TieredStopAtLevel=1 -Dzinnia.home=%s -Djava.io.tmpdir=%s'
+        export ZINNIA_JAVA_OPTS="$AGENT_OPTIONS"' -Xmx256m -XX:TieredStopAtLevel=1 -Dzinnia.home=%s -Djava.io.tmpdir=%s'
         exec bash '%s' "$@"
         """
             .formatted(
@@ -193,7 +245,7 @@ class StagedUpgradeTest {
   }
 
   private Process startNode(String release, String machine) throws IOException {
-    processes.add(
+    ProcessBuilder builder =
         new ProcessBuilder(
                 directory.resolve(release + "/bin/zinnia").toString(),
                 "node",
@@ -202,8 +254,9 @@ class StagedUpgradeTest {
                 directory.resolve(machine + "/node.toml").toString())
             .redirectErrorStream(true)
             .redirectOutput(
-                ProcessBuilder.Redirect.appendTo(directory.resolve(machine + ".log").toFile()))
-            .start());
+                ProcessBuilder.Redirect.appendTo(directory.resolve(machine + ".log").toFile()));
+    builder.environment().put("AGENT_OPTIONS", agentOptions);
+    processes.add(builder.start());
     return processes.getLast();
   }
 }

@@ -172,7 +172,7 @@ final class EpochManager {
     conflict = null;
     parts.changes.beginEpoch();
     parts.governance.dropClosedDocuments();
-    parts.upgrades.dropRevokedApproval();
+    parts.upgrades.beginEpoch();
     record.getAllProofs().forEach(parts.proofs::addProof);
     parts.batchPool.clear();
     parts.fetcher.beginEpoch();

@@ -5,6 +5,7 @@ import org.zinnia.consensus.context.Peer;
 import org.zinnia.consensus.context.ReplicaContext;
 import org.zinnia.consensus.message.CitationNotice;
 import org.zinnia.consensus.message.GossipMessage;
+import org.zinnia.consensus.message.UpgradeStage;
 import org.zinnia.consensus.recovery.EpochChange;
 import org.zinnia.protocol.chain.Certificate;
 import org.zinnia.protocol.epoch.CommitteeChange;
@@ -73,8 +74,8 @@ final class GossipRouter {
       case GossipMessage.DecisionList decisions -> gossip.compareDecisions(peer, decisions);
       case GossipMessage.CommitteeChangeMessage(CommitteeChange change) ->
           runInEpoch(change.epoch(), () -> parts.governance.addChange(change));
-      case GossipMessage.UpgradeMessage(UpgradeApproval approval) ->
-          parts.upgrades.onPeerApproval(peer.getKey(), approval, /* hasSwitched= */ false);
+      case GossipMessage.UpgradeMessage(UpgradeApproval approval, UpgradeStage stage) ->
+          parts.upgrades.onPeerApproval(peer.getKey(), approval, stage);
       case GossipMessage.ReleasesMessage(NodeReleases releases) ->
           parts.upgrades.onReleases(peer, releases);
       case GossipMessage.WaiverMessage(Waiver waiver) ->

@@ -13,6 +13,7 @@ import org.zinnia.consensus.context.Peer;
 import org.zinnia.consensus.context.ReplicaContext;
 import org.zinnia.consensus.engine.ConsensusInstance;
 import org.zinnia.consensus.message.Message;
+import org.zinnia.consensus.message.UpgradeStage;
 import org.zinnia.consensus.recovery.EpochChange;
 import org.zinnia.ledger.api.GatewayState;
 import org.zinnia.ledger.signature.GatewayKeys;
@@ -283,7 +284,7 @@ public final class Replica {
   }
 
   /**
-   * Stops signing if {@code approval} is of a higher protocol version. Throws {@link
+   * Starts the agreement on {@code approval}, unless it is obsolete. Throws {@link
    * InvalidDataException} if it is invalid.
    */
   public void submitUpgrade(UpgradeApproval approval) {
@@ -293,7 +294,7 @@ public final class Replica {
 
   /** The same for the approval with which a peer of a higher protocol version refused a dial. */
   public void onPeerUpgraded(PublicKey peer, UpgradeApproval approval) {
-    parts.upgrades.onPeerApproval(peer, approval, /* hasSwitched= */ true);
+    parts.upgrades.onPeerApproval(peer, approval, UpgradeStage.SWITCHED);
     epochs.applyPendingChanges();
   }
 

@@ -111,8 +111,7 @@ final class ReplicaParts {
     snapshotFetcher = new SnapshotFetcher(context, fetcher, this::installSnapshot);
     governance = new Governance(context, changes::reportRuleChange);
     proofs = new ProofPool(context, this::isMemberKey, changes::reportRuleChange);
-    upgrades =
-        new UpgradeTracker(context, setup.release(), signer, proofs, changes::reportRuleChange);
+    upgrades = new UpgradeTracker(this, setup.release());
     detector = new ForkDetector(context, committer, fetcher, proofs, changes::reportConflict);
     finalizer =
         new Finalizer(

@@ -21,6 +21,7 @@ import org.zinnia.consensus.message.MessageCodec;
 import org.zinnia.consensus.message.OrderingMessage;
 import org.zinnia.consensus.message.PaymentRunMessage;
 import org.zinnia.consensus.message.SyncMessage;
+import org.zinnia.consensus.message.UpgradeStage;
 import org.zinnia.protocol.chain.BlockId;
 import org.zinnia.protocol.chain.Certificate;
 import org.zinnia.protocol.chain.Rank;
@@ -137,7 +138,8 @@ class MessageMutationTest {
                 simulation.getStatus(1).committedTip(), BitSet.valueOf(new long[] {0x401})),
             new SyncMessage.PartialBlockResponse(id, List.of(Forgery.createJunkBatch(0, 0, 1, 1))),
             new PaymentRunMessage.RunChunkResponse(chunkRequest, new byte[] {1}),
-            new GossipMessage.UpgradeMessage(new UpgradeApproval(0, 5, BankSet.EMPTY, List.of())),
+            new GossipMessage.UpgradeMessage(
+                new UpgradeApproval(0, 5, BankSet.EMPTY, List.of()), UpgradeStage.COMMITTED),
             new GossipMessage.ReleasesMessage(new NodeReleases(Release.CURRENT, Release.CURRENT)),
             new GossipMessage.DisplacedConfirmation(confirmed),
             new GossipMessage.CitationNoticeMessage(notice))) {

@@ -76,14 +76,20 @@ final class UpgradeDriver {
   }
 
   private void pollHost(Host host) {
-    if (host.getUpgradeStatus().findConfirmedVersion() == null) {
+    boolean isStaged =
+        cluster.getScheduler().getTimeMillis() >= stagingMillis.getOrDefault(host, 0L);
+    if (isStaged != (host.getUpgradeStatus().own().staged() != null)) {
+      host.callReplica(replica -> replica.announceReleases(isStaged ? NEXT : null));
+    }
+    if (host.getUpgradeStatus().confirmedVersion() == null) {
       Host peer = RandomChoices.selectElement(random, cluster.getHosts());
       if (peer.isResponsive()
           && peer.getRelease().equals(NEXT)
           && !cluster.getNetwork().isCut(peer, host)) {
-        refuseDial(host, peer, peer.isMalicious() ? approval : peer.getUpgradeStatus().approval());
+        refuseDial(
+            host, peer, peer.isMalicious() ? approval : peer.getUpgradeStatus().runningApproval());
       }
-    } else if (cluster.getScheduler().getTimeMillis() >= stagingMillis.getOrDefault(host, 0L)) {
+    } else if (isStaged) {
       // A power loss, which one time in four precedes the record of the active release.
       host.crashReplica();
       if (random.nextInt(4) > 0) {
@@ -97,12 +103,19 @@ final class UpgradeDriver {
 
   /** Answers a dial of {@code host} as {@code peer} does if it runs the next release. */
   static void refuseDial(Host host, Host peer, UpgradeApproval served) {
-    if (served != null && isValid(served, host.getReplica().getHead().history())) {
-      host.callReplica(replica -> replica.onPeerUpgraded(peer.getTransportKey(), served));
+    if (served != null) {
+      host.callReplica(
+          replica -> {
+            try {
+              replica.onPeerUpgraded(peer.getTransportKey(), served);
+            } catch (InvalidDataException _) {
+              // The node only logs an approval that it cannot verify.
+            }
+          });
     }
   }
 
-  private static void deliverApproval(Host host, UpgradeApproval delivered) {
+  static void deliverApproval(Host host, UpgradeApproval delivered) {
     if (host.isResponsive() && isValid(delivered, host.getReplica().getHead().history())) {
       host.callReplica(replica -> replica.submitUpgrade(delivered));
     }

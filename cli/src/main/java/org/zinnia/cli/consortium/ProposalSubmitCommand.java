@@ -152,6 +152,9 @@ final class ProposalSubmitCommand extends BaseCommand {
           false);
       int acceptedCount = new QueryClient(runtime, null).submitUpgrade(approval);
       printProgress(acceptedCount + " replicas accepted it. Waiting for the new release.");
+    } else if (!approval.isRevoked(runtime.getHistory())) {
+      // Late nodes get it from the seats, and all of those can have lost their data.
+      new QueryClient(runtime, null).submitUpgrade(approval);
     }
     long deadlineNanos = System.nanoTime() + TimeUnit.SECONDS.toNanos(timeoutSeconds);
     while (!releases.isInForce(version)) {

@@ -11,6 +11,7 @@ import org.zinnia.client.grpc.WireCodec;
 import org.zinnia.protocol.codec.InvalidDataException;
 import org.zinnia.protocol.committee.BankSet;
 import org.zinnia.protocol.committee.Committee;
+import org.zinnia.protocol.committee.Thresholds;
 import org.zinnia.protocol.release.NodeReleases;
 import org.zinnia.protocol.release.Release;
 
@@ -24,7 +25,7 @@ public final class SeatReleases {
     this.statuses = statuses;
   }
 
-  static SeatReleases surveySeats(ClientRuntime runtime) {
+  public static SeatReleases surveySeats(ClientRuntime runtime) {
     Committee committee = runtime.getHistory().getCommittee();
     return new SeatReleases(
         committee, new GovernanceClient(runtime).collectStatuses(committee.getSeats()));
@@ -52,6 +53,11 @@ public final class SeatReleases {
 
   BankSet findRunningSeats(int protocolVersion) {
     return findSeats(releases -> releases.running().protocolVersion() == protocolVersion);
+  }
+
+  /** Returns whether more seats than the fault bound run {@code protocolVersion}. */
+  public boolean hasCorrectSeat(int protocolVersion) {
+    return findRunningSeats(protocolVersion).size() > Thresholds.getFaultBound(committee.getSize());
   }
 
   /** Returns whether a quorum runs {@code protocolVersion} and accepts writes. */

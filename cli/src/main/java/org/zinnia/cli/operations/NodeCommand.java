@@ -19,6 +19,7 @@ import org.zinnia.cli.option.GenesisOption;
 import org.zinnia.node.config.NodeConfig;
 import org.zinnia.node.runner.NodeKeys;
 import org.zinnia.node.runner.NodeLayout;
+import org.zinnia.node.upgrade.FileStamps;
 import org.zinnia.node.upgrade.NodeSupervisor;
 import org.zinnia.node.upgrade.ParentConnection;
 import org.zinnia.node.upgrade.ReleaseMismatchException;
@@ -210,15 +211,19 @@ public final class NodeCommand extends BaseCommand {
     @Option(names = NodeProgram.CHILD_OPTION, hidden = true)
     private boolean isChild;
 
+    private @Nullable FileStamps configStamps;
+    private @Nullable NodeConfig validConfig;
+
     @Override
     public Integer call() throws IOException, InterruptedException {
       checkHeapSize();
-      NodeConfig config = readValidConfig();
       if (isChild) {
-        ParentConnection.openConnection().waitForStart(config.workerThreads() > 0);
+        boolean hasSpareCores = getCurrentConfig().workerThreads() > 0;
+        ParentConnection.openConnection().waitForStart(hasSpareCores, this::getCurrentConfig);
       }
+      NodeConfig config = getCurrentConfig();
       NodeSupervisor supervisor =
-          new NodeSupervisor(config, new NodeProgram(config, node.file, isObserver));
+          new NodeSupervisor(config, node.file, new NodeProgram(config, node.file, isObserver));
       startNode(supervisor);
       printResult(
           createObject()
@@ -261,6 +266,16 @@ public final class NodeCommand extends BaseCommand {
             "the heap has %d MiB, which an overload would exhaust; set at least -Xmx256m in ZINNIA_JAVA_OPTS, or add memory"
                 .formatted(heapBytes >> 20));
       }
+    }
+
+    /** A staged process can wait for days, so it reads the files again once they have changed. */
+    private NodeConfig getCurrentConfig() throws IOException {
+      FileStamps stamps = FileStamps.readStamps(node.file);
+      if (validConfig == null || !stamps.equals(configStamps)) {
+        configStamps = stamps;
+        validConfig = readValidConfig();
+      }
+      return validConfig;
     }
 
     /**

@@ -5,10 +5,18 @@ import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
+import org.zinnia.cli.consortium.SeatReleases;
+import org.zinnia.cli.option.GenesisOption;
+import org.zinnia.client.ClientRuntime;
+import org.zinnia.client.UnavailableException;
 import org.zinnia.node.Node;
 import org.zinnia.node.config.NodeConfig;
 import org.zinnia.node.hook.NodeHooks;
+import org.zinnia.node.runner.NodeLayout;
 import org.zinnia.node.upgrade.NodeSupervisor;
+import org.zinnia.protocol.document.Documents;
+import org.zinnia.protocol.epoch.EpochHistory;
+import org.zinnia.protocol.release.Release;
 
 /** {@code zinnia node start}, in this process and in that of another release. */
 record NodeProgram(NodeConfig config, Path configFile, boolean isObserver)
@@ -23,6 +31,17 @@ record NodeProgram(NodeConfig config, Path configFile, boolean isObserver)
   @Override
   public Node startNode() throws IOException {
     return Node.start(config, NodeHooks.NONE);
+  }
+
+  @Override
+  public boolean hasSwitchedSeats() throws IOException {
+    EpochHistory history =
+        NodeLayout.readTrustedHistory(config, Documents.readAnchor(config.genesisFile()));
+    try (ClientRuntime runtime = GenesisOption.connectRuntime(history)) {
+      return SeatReleases.surveySeats(runtime).hasCorrectSeat(Release.CURRENT.protocolVersion());
+    } catch (UnavailableException _) {
+      return false;
+    }
   }
 
   @Override

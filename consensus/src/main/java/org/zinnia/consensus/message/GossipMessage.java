@@ -36,7 +36,11 @@ public sealed interface GossipMessage extends Message {
             reader -> new CommitteeChangeMessage(CommitteeChange.read(reader))),
         new MessageType(10, WaiverMessage.class, reader -> new WaiverMessage(Waiver.read(reader))),
         new MessageType(
-            60, UpgradeMessage.class, reader -> new UpgradeMessage(UpgradeApproval.read(reader))),
+            60,
+            UpgradeMessage.class,
+            reader ->
+                new UpgradeMessage(
+                    UpgradeApproval.read(reader), reader.readEnum(UpgradeStage.values()))),
         new MessageType(
             61, ReleasesMessage.class, reader -> new ReleasesMessage(NodeReleases.read(reader))),
         new MessageType(40, DecisionList.class, DecisionList::read),
@@ -301,10 +305,10 @@ public sealed interface GossipMessage extends Message {
     }
   }
 
-  record UpgradeMessage(UpgradeApproval approval) implements GossipMessage {
+  record UpgradeMessage(UpgradeApproval approval, UpgradeStage stage) implements GossipMessage {
     @Override
     public void write(ByteWriter writer) {
-      writer.write(approval);
+      writer.write(approval).writeByte(stage.ordinal());
     }
   }
 

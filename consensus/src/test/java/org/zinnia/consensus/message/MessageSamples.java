@@ -119,7 +119,8 @@ final class MessageSamples {
             2, 3, List.of(certificate), createNotice(certificate, vote)),
         new GossipMessage.CitationNoticeMessage(createNotice(certificate, vote)),
         new GossipMessage.UpgradeMessage(
-            new UpgradeApproval(2, 5, BankSet.of(1), record.waiver().signatures())),
+            new UpgradeApproval(2, 5, BankSet.of(1), record.waiver().signatures()),
+            UpgradeStage.COMMITTED),
         new GossipMessage.ReleasesMessage(
             new NodeReleases(new Release("0.4.0", 4), new Release("0.5.0", 5))));
   }

@@ -49,7 +49,7 @@ public record ReleaseReport(ReplicaHost host) {
     GaugeWithCallback.builder()
         .name("zinnia_upgrade_pending")
         .help("1 while this node does not sign, because a higher protocol version is approved.")
-        .callback(gauge -> gauge.call(host.getUpgradeStatus().findPendingVersion() == null ? 0 : 1))
+        .callback(gauge -> gauge.call(host.getUpgradeStatus().confirmedVersion() == null ? 0 : 1))
         .register(registry);
   }
 

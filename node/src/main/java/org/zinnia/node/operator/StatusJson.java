@@ -73,7 +73,7 @@ final class StatusJson {
     UpgradeStatus upgrade = host.getUpgradeStatus();
     ReleaseReport.addReleases(json, upgrade.own());
     NetworkJson.addNetworkStatus(
-        json, host.getTransport(), status.isWritable() || upgrade.findPendingVersion() != null);
+        json, host.getTransport(), status.isWritable() || upgrade.confirmedVersion() != null);
     return json.put("disk_free_bytes", host.getDiskFreeBytes())
         .put("chain_id", host.getHead().history().getChainId().toHex())
         .put("bank", bank)

@@ -177,7 +177,7 @@ public final class PeerLink implements TransportListener<Message>, PeerAccess, R
 
   @Override
   public @Nullable UpgradeApproval getUpgradeApproval() {
-    return runner.getUpgradeStatus().approval();
+    return runner.getUpgradeStatus().runningApproval();
   }
 
   @Override

@@ -34,6 +34,7 @@ public final class ChildProcess implements AutoCloseable {
   /** Begins the line that answers a check or a warm-up. The child's release follows as JSON. */
   static final String READY_PREFIX = "ready ";
 
+  private static final int USAGE_EXIT_CODE = 2;
   private static final long EXIT_TIMEOUT_SECONDS = 5;
 
   /** The JVM of every node prints this, and has no option against it. */
@@ -94,6 +95,11 @@ public final class ChildProcess implements AutoCloseable {
 
   boolean isAlive() {
     return process.isAlive();
+  }
+
+  /** Returns whether the child has refused its configuration, so that a restart is useless. */
+  boolean hasUsageError() {
+    return !process.isAlive() && process.exitValue() == USAGE_EXIT_CODE;
   }
 
   int waitForExit() throws InterruptedException {

@@ -45,6 +45,11 @@ public final class NodeSupervisor implements AutoCloseable {
     /** Returns the command that runs the release in {@code directory} as a {@link ChildProcess}. */
     List<String> createChildCommand(Path directory);
 
+    /** Returns whether more seats than the fault bound run this release's protocol version. */
+    default boolean hasSwitchedSeats() throws IOException {
+      return false;
+    }
+
     /** Called when {@code successor} has been told to run the node. */
     default void onHandover(ChildProcess successor) {}
   }
@@ -58,11 +63,11 @@ public final class NodeSupervisor implements AutoCloseable {
   private @Nullable ChildProcess successor;
   private boolean isClosed;
 
-  public NodeSupervisor(NodeConfig config, Program program) {
+  public NodeSupervisor(NodeConfig config, Path configFile, Program program) {
     this.program = program;
     files = new UpgradeFiles(config);
     own = new InstalledRelease(Release.CURRENT, System.getProperty("zinnia.home", ""));
-    standby = new Standby(program::createChildCommand);
+    standby = new Standby(program::createChildCommand, configFile);
   }
 
   /**
@@ -88,7 +93,7 @@ public final class NodeSupervisor implements AutoCloseable {
 
               @Override
               public void onUpgradeStatus(UpgradeStatus status) {
-                if (!isSignalled && status.findConfirmedVersion() != null) {
+                if (!isSignalled && status.confirmedVersion() != null) {
                   isSignalled = true;
                   approvalSignal.release();
                 }
@@ -147,7 +152,7 @@ public final class NodeSupervisor implements AutoCloseable {
     if (!Objects.equals(readyRelease, status.own().staged())) {
       var _ = running.getHost().runOnCore(replica -> replica.announceReleases(readyRelease));
     }
-    Integer confirmedVersion = status.findConfirmedVersion();
+    Integer confirmedVersion = status.confirmedVersion();
     if (ready != null && Objects.equals(confirmedVersion, ready.release().protocolVersion())) {
       files.writeActive(ready);
       LOG.atInfo().addKeyValue("release", ready.release()).log("stopping for the approved upgrade");
@@ -156,7 +161,7 @@ public final class NodeSupervisor implements AutoCloseable {
       startSuccessor(ready, standby.takeProcess());
       return;
     }
-    if (status.findPendingVersion() != null) {
+    if (confirmedVersion != null) {
       standby.endWarmUp();
     }
     if (!Objects.equals(confirmedVersion, files.readApprovedVersion())) {
@@ -173,12 +178,16 @@ public final class NodeSupervisor implements AutoCloseable {
     return other.release().protocolVersion() > own.release().protocolVersion();
   }
 
-  /** A later release may convert the data, after which the earlier one cannot open it. */
+  /**
+   * A later release may convert the data, after which the earlier one cannot open it. A correct
+   * seat that has switched shows the approval too.
+   */
   private void requireApproval(InstalledRelease active) throws IOException {
     Integer approvedVersion = files.readApprovedVersion();
-    if (approvedVersion == null || approvedVersion != own.release().protocolVersion()) {
+    if (!Objects.equals(approvedVersion, own.release().protocolVersion())
+        && !program.hasSwitchedSeats()) {
       throw new ReleaseMismatchException(
-          "this is release %s, which the node has no approval for. Start release %s from %s, and run `zinnia node stage %s`"
+          "this is release %s, which the node has no approval for, and it reaches at most a third of the seats under that protocol version. Start release %s from %s, and run `zinnia node stage %s`"
               .formatted(own.release(), active.release(), active.directory(), own.directory()));
     }
   }

@@ -6,6 +6,7 @@ import java.io.InputStreamReader;
 import java.nio.charset.StandardCharsets;
 import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.LinkedBlockingQueue;
+import java.util.concurrent.TimeUnit;
 import org.zinnia.protocol.document.RecordMapper;
 import org.zinnia.protocol.release.Release;
 
@@ -18,6 +19,11 @@ public final class ParentConnection {
 
   private final BlockingQueue<String> lines = new LinkedBlockingQueue<>();
   private volatile boolean isStarted;
+
+  @FunctionalInterface
+  public interface ConfigCheck {
+    void checkConfig() throws IOException;
+  }
 
   private ParentConnection() {}
 
@@ -32,13 +38,18 @@ public final class ParentConnection {
    *
    * @param hasSpareCores false if a warm-up would slow the running node, so that a check replaces
    *     it
+   * @param configCheck runs every second. If it throws, the parent learns before the handover that
+   *     this process cannot run the node.
    */
-  public void waitForStart(boolean hasSpareCores) throws IOException, InterruptedException {
+  public void waitForStart(boolean hasSpareCores, ConfigCheck configCheck)
+      throws IOException, InterruptedException {
     try (var _ = RehearsalLogFilter.installFilter()) {
       for (String command = takeLine();
-          !command.equals(ChildProcess.START_COMMAND);
-          command = takeLine()) {
-        if (!command.equals(ChildProcess.END_WARM_UP_COMMAND)) {
+          !ChildProcess.START_COMMAND.equals(command);
+          command = lines.poll(1, TimeUnit.SECONDS)) {
+        if (command == null) {
+          configCheck.checkConfig();
+        } else if (!command.equals(ChildProcess.END_WARM_UP_COMMAND)) {
           boolean isWarmUp = hasSpareCores && command.equals(ChildProcess.WARM_UP_COMMAND);
           Rehearsal.runRehearsal(() -> isWarmUp && lines.isEmpty());
           System.out.println(ChildProcess.READY_PREFIX + RecordMapper.toJson(Release.CURRENT));

@@ -22,13 +22,22 @@ final class Standby implements AutoCloseable {
   private static final Logger LOG = LoggerFactory.getLogger(Standby.class);
 
   private final Function<Path, List<String>> createCommand;
+  private final Path configFile;
   private @Nullable InstalledRelease staged;
   private @Nullable ChildProcess process;
   private CompletableFuture<Release> readiness = new CompletableFuture<>();
   private long nextLaunchMillis;
+  private @Nullable FileStamps launchStamps;
 
-  Standby(Function<Path, List<String>> createCommand) {
+  /**
+   * The files that the last process has refused. Another attempt with a wrong PIN could lock a
+   * token.
+   */
+  private @Nullable FileStamps refusedStamps;
+
+  Standby(Function<Path, List<String>> createCommand, Path configFile) {
     this.createCommand = createCommand;
+    this.configFile = configFile;
   }
 
   /** Launches, replaces or ends the process. Returns the release that is ready, or null. */
@@ -41,13 +50,21 @@ final class Standby implements AutoCloseable {
     if (expected == null || MonotonicClock.getMillis() < nextLaunchMillis) {
       return null;
     }
+    if (process == null && FileStamps.readStamps(configFile).equals(refusedStamps)) {
+      return null;
+    }
     try {
       return pollProcess(expected) ? expected : null;
     } catch (IOException | CompletionException exception) {
+      boolean isRefused = process != null && process.hasUsageError();
+      refusedStamps = isRefused ? launchStamps : null;
       LOG.atError()
           .addKeyValue("directory", expected.directory())
           .addKeyValue("reason", exception.getMessage())
-          .log("the staged release does not run; trying again");
+          .log(
+              isRefused
+                  ? "the staged release refuses the configuration; correct it, and run `zinnia node stage` again"
+                  : "the staged release does not run; trying again");
       close();
       nextLaunchMillis = MonotonicClock.getMillis() + RETRY_INTERVAL_MILLIS;
       return null;
@@ -77,6 +94,7 @@ final class Standby implements AutoCloseable {
 
   private boolean pollProcess(InstalledRelease expected) throws IOException {
     if (process == null) {
+      launchStamps = FileStamps.readStamps(configFile);
       process = ChildProcess.launchProcess(createCommand.apply(Path.of(expected.directory())));
       readiness = process.requestWarmUp();
     }

@@ -37,6 +37,10 @@ public final class UpgradeFiles {
     directory = signerDirectory.resolve("upgrade");
   }
 
+  Path getStagedFile() {
+    return directory.resolve(STAGED_FILE_NAME);
+  }
+
   public @Nullable InstalledRelease readStaged() throws IOException {
     return readFile(STAGED_FILE_NAME, InstalledRelease.class);
   }

@@ -7,6 +7,7 @@ import org.zinnia.protocol.codec.Domain;
 import org.zinnia.protocol.codec.Encodable;
 import org.zinnia.protocol.codec.InvalidDataException;
 import org.zinnia.protocol.committee.BankSet;
+import org.zinnia.protocol.committee.Committee;
 import org.zinnia.protocol.committee.Thresholds;
 import org.zinnia.protocol.crypto.PublicKey;
 import org.zinnia.protocol.crypto.SignatureVerifier;
@@ -57,25 +58,45 @@ public record UpgradeApproval(
   public void verify(EpochHistory history) {
     InvalidDataException.require(
         !isRevoked(history), "a committee change has revoked the approval of epoch %d", epoch);
-    List<PublicKey> adminKeys = history.getCommittee().getAdminKeys();
-    byte[] message = createSignedBytes(history.getChainId());
-    SignatureVerifier verifier = history.getVerifier().signatureVerifier();
-    long signerCount =
-        signatures.stream()
-            .filter(
-                each ->
-                    each.bank() < adminKeys.size()
-                        && verifier.verify(adminKeys.get(each.bank()), message, each.signature()))
-            .map(AdminSignature::bank)
-            .distinct()
-            .count();
-    int quorum = Thresholds.getQuorum(adminKeys.size());
+    requireAdminQuorum(history, history.getCommittee());
+  }
+
+  /**
+   * Returns whether {@link #verify} passes. Throws unless a quorum of the newest admin keys, or of
+   * those of {@code epoch}, has signed.
+   */
+  public boolean verifyInAnyEpoch(EpochHistory history) {
+    Committee newest = history.getCommittee();
+    if (countSigners(history, newest) >= Thresholds.getQuorum(newest.getAdminKeys().size())) {
+      return !isRevoked(history);
+    }
+    requireAdminQuorum(history, history.getCommittee(Math.min(epoch, history.getEpoch())));
+    return false;
+  }
+
+  private void requireAdminQuorum(EpochHistory history, Committee committee) {
+    long signerCount = countSigners(history, committee);
+    int quorum = Thresholds.getQuorum(committee.getAdminKeys().size());
     InvalidDataException.require(
         signerCount >= quorum,
         "%d admin keys of epoch %d have signed the upgrade, %d required",
         signerCount,
-        history.getEpoch(),
+        committee.getEpoch(),
         quorum);
+  }
+
+  private long countSigners(EpochHistory history, Committee committee) {
+    List<PublicKey> adminKeys = committee.getAdminKeys();
+    byte[] message = createSignedBytes(history.getChainId());
+    SignatureVerifier verifier = history.getVerifier().signatureVerifier();
+    return signatures.stream()
+        .filter(
+            each ->
+                each.bank() < adminKeys.size()
+                    && verifier.verify(adminKeys.get(each.bank()), message, each.signature()))
+        .map(AdminSignature::bank)
+        .distinct()
+        .count();
   }
 
   private ByteWriter writeTerms(ByteWriter writer) {

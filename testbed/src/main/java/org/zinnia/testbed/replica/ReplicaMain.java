@@ -74,13 +74,13 @@ public final class ReplicaMain implements NodeSupervisor.Program {
     if (parent == null) {
       cluster.getProcessFile(replica).lockForThisProcess();
     } else {
-      parent.waitForStart(/* hasSpareCores= */ true);
+      parent.waitForStart(/* hasSpareCores= */ true, () -> {});
     }
     if (role != Role.DETACHED) {
       lastMessage = readControlMessage();
     }
-    NodeSupervisor supervisor =
-        new NodeSupervisor(NodeConfig.read(cluster.getConfigFile(replica)), this);
+    Path configFile = cluster.getConfigFile(replica);
+    NodeSupervisor supervisor = new NodeSupervisor(NodeConfig.read(configFile), configFile, this);
     supervisor.startNode();
     Runtime.getRuntime().addShutdownHook(new Thread(supervisor::close));
     if (role != Role.DETACHED) {
