@@ -48,6 +48,12 @@ public final class GenesisOption {
     return fetchEpochs(createRuntime());
   }
 
+  /** Like {@link #connectRuntime()}, but neither continues from stored epochs nor stores any. */
+  public static ClientRuntime connectRuntime(EpochHistory history) {
+    RecordSource source = history.getRecordSource();
+    return fetchEpochs(openRuntime(history.withRecordSource(source::loadHistory)));
+  }
+
   private EpochHistory fetchOmittedRecords(EpochHistory anchor, int recordCount) {
     try {
       return new AnchorFile(file).loadHistory(anchor, recordCount);
