@@ -5,18 +5,20 @@ import java.util.List;
 import java.util.Objects;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
-import org.zinnia.client.feed.ConfirmationSchedule;
+import org.zinnia.client.feed.CursorCompaction;
 import org.zinnia.client.feed.EventStream;
 import org.zinnia.client.feed.EventWithdrawal;
-import org.zinnia.client.feed.FailoverProbes;
+import org.zinnia.client.feed.FeedAudit;
 import org.zinnia.client.feed.FeedMode;
 import org.zinnia.client.feed.FeedTracker;
 import org.zinnia.client.feed.FeedTransport;
 import org.zinnia.client.feed.FeedVerifier;
 import org.zinnia.client.feed.NonFinalEvents;
+import org.zinnia.client.feed.StreamSelector;
 import org.zinnia.client.grpc.Wire;
 import org.zinnia.client.transport.NettyLoop;
 import org.zinnia.protocol.epoch.EpochHistory;
+import org.zinnia.protocol.epoch.MissingRecordsException;
 import org.zinnia.protocol.receipt.Receipt;
 import org.zinnia.protocol.receipt.ReversalProof;
 
@@ -29,9 +31,8 @@ import org.zinnia.protocol.receipt.ReversalProof;
  * {@link Batch#mayRepeat}. Not thread-safe.
  */
 public final class EventFeed implements AutoCloseable {
-  private static final long RETRY_INTERVAL_MILLIS = 5_000;
   private static final long POLL_MILLIS = 20;
-  private static final long MAXIMUM_AUDIT_DELAY_MILLIS = 120_000;
+  private static final int MAXIMUM_JOINED_EVENT_COUNT = 2048;
 
   /**
    * Store {@code cursor} atomically with the effects of the batch. {@link EventId} identifies the
@@ -43,19 +44,18 @@ public final class EventFeed implements AutoCloseable {
    *     reason to refund it or to pay it again.
    * @param cursor its height is that of the last block that a trusted replica has confirmed, which
    *     a recovery can have displaced
-   * @param isStale whether events may exist that the feed cannot supply now: newer ones, or ones
-   *     that an untrusted replica has omitted
+   * @param isStale whether events may exist that the feed has not delivered: those of its backlog,
+   *     newer ones that its replica lacks, or ones that an untrusted replica has omitted
    * @param replicaBank the bank whose replica supplied the batch
    * @param completeHeight the height up to which every event is delivered, as a trusted replica has
-   *     confirmed
+   *     confirmed. It can fall after an epoch change.
    * @param deliveredHeight the height that the feed has reached. Events above {@code
    *     completeHeight} can be missing.
    * @param hasMoreReversals whether that replica has reversals that it has not delivered
    * @param mayRepeat whether the feed went back for omitted events, or below a final height after a
    *     recovery, and so may repeat events, or the reversals can be of a lost branch that the
    *     caller has withdrawn already, or of blocks that a missed branch has in common with another,
-   *     or the events are of format versions 1 to 3 and the feed started without a cursor of
-   *     version 0.2.0 or later
+   *     or the events are of format versions 1 to 3
    * @param failoverReason why the feed left its first replica, or null while it is there
    * @param isFromOwnReceipts whether the feed has built {@code reversals} from the events that it
    *     delivered, because no replica could list them. They can then name too few culprits.
@@ -73,16 +73,15 @@ public final class EventFeed implements AutoCloseable {
       @Nullable String failoverReason,
       boolean isFromOwnReceipts) {}
 
-  private record WaitingAudit(Wire.EventCursor position, long deadlineMillis) {}
-
   private final FeedTransport transport;
-  private final Supplier<List<Integer>> listBanks;
   private final FeedTracker tracker;
   private final FeedMode mode;
-  private final int ownBank;
-  private final NonFinalEvents nonFinalEvents;
-  private final FailoverProbes probes;
-  private final ConfirmationSchedule confirmations = new ConfirmationSchedule();
+  private final StreamSelector selector;
+  private final FeedAudit audit;
+  private NonFinalEvents nonFinalEvents;
+
+  /** That of the last batch that the caller got. */
+  private Wire.EventCursor returnedCursor;
 
   /** While it is set, the streams are not read. */
   private @Nullable EventWithdrawal withdrawal;
@@ -90,21 +89,11 @@ public final class EventFeed implements AutoCloseable {
   /** Those since the last batch. */
   private final List<UnavailableException> failures = new ArrayList<>();
 
-  private List<Integer> banks;
-  private int epoch;
-  private EventStream stream;
-
-  /** An audit at a trusted replica, or a probe of the bank's own. */
-  private @Nullable EventStream secondStream;
-
-  private boolean isAuditOpen;
-  private @Nullable WaitingAudit waitingAudit;
-  private long secondStreamMillis;
-  private @Nullable String failoverReason;
-
   /** A replica has stalled, and no other has advanced the feed since. */
   private boolean hasStalled;
 
+  private boolean isReplicaStale;
+  private long progressMillis;
   private long reversedBlockCount;
   private boolean isClosed;
 
@@ -115,23 +104,19 @@ public final class EventFeed implements AutoCloseable {
       FeedTracker tracker,
       FeedMode mode) {
     this.transport = transport;
-    this.listBanks = listBanks;
     this.tracker = tracker;
     this.mode = mode;
-    ownBank = tracker.getDeliveredPosition().getBank();
     nonFinalEvents = new NonFinalEvents(tracker.getMaximumHeight());
-    probes = new FailoverProbes(transport, listBanks, mode);
-    epoch = transport.getHistory().getEpoch();
-    banks = listBanks.get();
-    tracker.distrustProvenReplicas(transport.getHistory());
-    stream = openStream(banks.getFirst(), tracker.getDeliveredPosition());
-    secondStreamMillis = transport.getTimeMillis();
+    returnedCursor = tracker.createCursor();
+    progressMillis = transport.getTimeMillis();
+    selector = new StreamSelector(transport, listBanks, tracker, mode);
+    audit = new FeedAudit(transport, tracker, selector, mode);
   }
 
   /**
    * Waits for the next batch, which may be empty. Throws {@link UnavailableException} once every
    * replica has failed; the next call tries them again. A feed of saved events can throw {@link
-   * LostBranchException}.
+   * LostBranchException}. After any exception, the feed continues after the last returned batch.
    */
   public Batch readBatch() throws InterruptedException {
     Batch batch;
@@ -147,26 +132,82 @@ public final class EventFeed implements AutoCloseable {
     if (isClosed) {
       throw new UnavailableException("the feed is closed");
     }
-    if (withdrawal != null) {
-      return pollWithdrawal(withdrawal);
+    if (Thread.interrupted()) {
+      throw new InterruptedException();
     }
     try {
-      Batch batch = pollStreams();
-      if (batch != null) {
-        failures.clear();
+      if (withdrawal != null) {
+        return pollWithdrawal(withdrawal);
       }
-      return batch;
-    } catch (UnknownOperationException exception) {
-      // The entry is proven, so another replica could only omit it.
-      moveStream(stream.getReplicaBank(), RETRY_INTERVAL_MILLIS);
-      throw exception;
-    } catch (LostBranchException exception) {
-      moveStream(stream.getReplicaBank(), RETRY_INTERVAL_MILLIS);
-      startWithdrawal(exception);
+      if (selector.followEpoch()) {
+        audit.close();
+      }
+      tracker.distrustProvenReplicas(transport.getHistory());
+      return pollStreams() ? commitBatch(this::takeBatches) : null;
+    } catch (MissingRecordsException exception) {
+      // The records that a compact anchor omits come from the replicas, so this is an outage.
+      throw new UnavailableException(Objects.requireNonNull(exception.getMessage()));
+    }
+  }
+
+  /** Returns how many displaced blocks the feed has passed, as a measure of its progress. */
+  public long getReversedBlockCount() {
+    return reversedBlockCount;
+  }
+
+  /**
+   * Returns whether the replica of the last batch was cut off, stalled or in an epoch change. A
+   * batch is also {@link Batch#isStale} for other reasons, such as a backlog.
+   */
+  public boolean isReplicaStale() {
+    return isReplicaStale;
+  }
+
+  @Override
+  public void close() {
+    isClosed = true;
+    selector.close();
+    audit.close();
+  }
+
+  /** Returns whether the selector's stream has a batch to deliver. Takes none from it. */
+  private boolean pollStreams() throws InterruptedException {
+    EventStream stream = selector.getStream();
+    boolean hasBatch;
+    try {
+      Objects.requireNonNullElse(audit.findAwaitedStream(), stream).awaitBatch(POLL_MILLIS);
+      if (!audit.pollAudit()) {
+        throw createLostBranchException();
+      }
+      hasBatch = selector.pollStream();
     } catch (UnavailableException exception) {
-      failOver(Objects.requireNonNull(exception.getMessage()), RETRY_INTERVAL_MILLIS);
+      handleFailure(exception);
+      return false;
+    } catch (RuntimeException | Error failure) {
+      // A stream's verifier can have passed a batch that the stream does not hold.
+      selector.resetStream();
+      audit.close();
+      throw failure;
+    }
+    return hasBatch && audit.findAwaitedStream() == null;
+  }
+
+  private void handleFailure(UnavailableException exception) {
+    EventStream stream = selector.getStream();
+    selector.resetStream();
+    if (exception instanceof UnknownOperationException) {
+      // The entry is proven, so another replica could only omit it.
+      throw exception;
+    }
+    if (exception instanceof LostBranchException) {
+      startWithdrawal(exception);
+    } else if (stream.lacksReversals() && selector.isTrusted()) {
+      // Only a trusted replica can make the caller withdraw events without their reversals.
+      startWithdrawal(createLostBranchException());
+    } else {
+      selector.leaveFailedReplica(Objects.requireNonNull(exception.getMessage()));
       failures.add(exception);
-      if (failures.size() >= banks.size()) {
+      if (failures.size() >= selector.getBankCount()) {
         UnavailableException first = failures.getFirst();
         failures.clear();
         if (!stream.isDisplaceable()) {
@@ -175,307 +216,145 @@ public final class EventFeed implements AutoCloseable {
         startWithdrawal(first);
       }
     }
-    return null;
   }
 
-  /** Returns how many displaced blocks the feed has passed, as a measure of its progress. */
-  public long getReversedBlockCount() {
-    return reversedBlockCount;
-  }
-
-  @Override
-  public void close() {
-    isClosed = true;
-    closeStreams(0);
+  private LostBranchException createLostBranchException() {
+    return new LostBranchException(
+        selector.getTrustedBank(),
+        tracker.createLostBranchCursor(transport.getHistory().getEpoch()));
   }
 
   /** Throws {@code cause} unless this feed has the receipts of all events that are not final. */
   private void startWithdrawal(UnavailableException cause) {
-    List<Receipt> events =
-        nonFinalEvents.listEventsAbove(tracker.createRestartCursor(epoch).getHeight());
+    long height = tracker.createRestartCursor(transport.getHistory().getEpoch()).getHeight();
+    List<Receipt> events = nonFinalEvents.listEventsAbove(height);
     if (events == null) {
       throw cause;
     }
-    int bank = banks.contains(ownBank) ? ownBank : stream.getReplicaBank();
-    withdrawal = new EventWithdrawal(transport, bank, events, cause);
+    audit.close();
+    withdrawal = new EventWithdrawal(transport, selector.getTrustedBank(), events, cause);
   }
 
   private @Nullable Batch pollWithdrawal(EventWithdrawal current) throws InterruptedException {
-    // A failure ends the attempt.
-    withdrawal = null;
-    if (!current.pollReplica(POLL_MILLIS)) {
-      withdrawal = current;
-      return null;
-    }
-    // The answers can have brought the record that displaced the events.
-    Wire.EventCursor cursor = tracker.createRestartCursor(transport.getHistory().getEpoch());
-    tracker.restartFeed(cursor, current.getSurvivingHeight());
-    failures.clear();
-    moveStream(banks.getFirst(), 0);
-    Batch batch =
-        new Batch(
-            List.of(),
-            current.getReversals(),
-            tracker.createCursor(),
-            /* isStale= */ true,
-            current.getReplicaBank(),
-            cursor.getHeight(),
-            cursor.getHeight(),
-            /* hasMoreReversals= */ true,
-            /* mayRepeat= */ false,
-            null,
-            /* isFromOwnReceipts= */ true);
-    nonFinalEvents.recordBatch(batch);
-    return batch;
-  }
-
-  private @Nullable Batch pollStreams() throws InterruptedException {
-    followEpoch();
-    if (!isTrusted() && !isAuditOpen) {
-      probeFirstReplica();
-    }
-    boolean isAuditing = isAuditOpen && pollAudit();
-    FeedVerifier.VerifiedBatch batch = pollStream(stream, isAuditing ? 0 : POLL_MILLIS);
-    // A lagging replica can send batches without a pause. One that is dropped here comes again.
-    FailoverProbes.Result probe =
-        probes.pollProbes(stream, tracker.getDeliveredPosition(), confirmations.isPinned());
-    if (probe != null) {
-      return moveToProbe(probe);
-    }
-    return batch == null ? null : deliverBatch(batch);
-  }
-
-  /** Returns the probe's batch, unless the feed has advanced since the probe began. */
-  private @Nullable Batch moveToProbe(FailoverProbes.Result probe) {
-    confirmations.cancelPin();
-    if (stream.getReplicaBank() == banks.getFirst()) {
-      failoverReason =
-          "replica %d: %s"
-              .formatted(stream.getReplicaBank(), stream.isSilent() ? "it is silent" : "it lags");
-    }
-    if (!probe.position().equals(tracker.getDeliveredPosition())) {
-      probe.stream().close();
-      moveStream(probe.stream().getReplicaBank(), RETRY_INTERVAL_MILLIS);
-      return null;
-    }
-    closeStreams(RETRY_INTERVAL_MILLIS);
-    stream = probe.stream();
-    return deliverBatch(probe.batch());
-  }
-
-  /** Only a trusted replica can make the caller withdraw events without their reversals. */
-  private FeedVerifier.@Nullable VerifiedBatch pollStream(EventStream source, long timeoutMillis)
-      throws InterruptedException {
     try {
-      return source.pollBatch(timeoutMillis);
-    } catch (UnavailableException exception) {
-      if (!source.lacksReversals() || !isTrusted(source)) {
-        throw exception;
+      if (!current.pollReplica(POLL_MILLIS)) {
+        return null;
       }
-      throw new LostBranchException(
-          source.getReplicaBank(),
-          tracker.createLostBranchCursor(transport.getHistory().getEpoch()));
+    } catch (RuntimeException | Error failure) {
+      withdrawal = null;
+      throw failure;
     }
-  }
-
-  private Batch deliverBatch(FeedVerifier.VerifiedBatch verified) {
-    int replicaBank = stream.getReplicaBank();
-    tracker.detectRewind(verified, transport.getHistory());
-    boolean mayRepeat =
-        tracker.isRepeating(verified)
-            || tracker.overlapsOtherBranch(verified, transport.getHistory());
-    boolean isStalled = confirmations.isPinned() ? stream.hasTimedOut() : stream.isStalled();
-    hasStalled = isStalled || (hasStalled && !verified.isProgress());
-    reversedBlockCount += verified.reversedBlockCount();
-    tracker.recordBatch(verified, replicaBank, isTrusted());
-    confirmations.recordDelivery(tracker, transport.getTimeMillis());
-    if (!verified.isOnHistory()) {
-      // The audit would count the reversals of a late branch, which its target lacks.
-      waitingAudit = null;
-    } else if (isTrusted() && tracker.hasUnconfirmedEvents()) {
-      scheduleAudit();
-    }
-    Wire.EventCursor position = verified.position();
-    long deliveredHeight =
-        verified.isOnHistory() ? position.getHeight() : position.getFinalHeight();
-    Batch batch =
-        new Batch(
-            verified.transfers(),
-            verified.reversals(),
-            tracker.createCursor(),
-            verified.isStale() || hasStalled || tracker.hasUnconfirmedEvents(),
-            replicaBank,
-            tracker.computeCompleteHeight(deliveredHeight),
-            deliveredHeight,
-            verified.reversalState() != Wire.EventBatch.Reversals.REVERSALS_DELIVERED,
-            mayRepeat,
-            replicaBank == banks.getFirst() ? null : failoverReason,
-            /* isFromOwnReceipts= */ false);
-    if (mode == FeedMode.SAVED) {
-      nonFinalEvents.recordBatch(batch);
-    }
-    if (isStalled && banks.size() > 1) {
-      // A probe cannot tell that a replica which claims to be current will stall again.
-      failOver(
-          "replica %d: the feed stays at height %d".formatted(replicaBank, position.getHeight()),
-          verified.isStale() ? RETRY_INTERVAL_MILLIS : 4 * EventStream.STALL_TIMEOUT_MILLIS);
-    }
-    return batch;
+    withdrawal = null;
+    return commitBatch(() -> restartFeed(current));
   }
 
   /**
-   * An audit ends at the first position that the trusted replica holds. After a fork it reads
-   * millions of events again, so it waits while the feed has a backlog of new ones.
+   * The only way in which the feed advances. {@code createBatch} cannot be interrupted, and after
+   * any other exception the feed returns to the last batch that the caller got.
    */
-  private void scheduleAudit() {
-    long nowMillis = transport.getTimeMillis();
-    if (waitingAudit == null && isSecondStreamDue()) {
-      waitingAudit = new WaitingAudit(tracker.startAudit(), nowMillis + MAXIMUM_AUDIT_DELAY_MILLIS);
-    }
-    if (waitingAudit != null && (stream.isNearTip() || nowMillis >= waitingAudit.deadlineMillis)) {
-      openAudit(stream.getReplicaBank(), waitingAudit.position);
+  private Batch commitBatch(Supplier<Batch> createBatch) {
+    try {
+      Batch batch = createBatch.get();
+      if (mode == FeedMode.SAVED) {
+        nonFinalEvents.recordBatch(batch);
+      }
+      failures.clear();
+      audit.endDeferral();
+      returnedCursor = batch.cursor();
+      return batch;
+    } catch (RuntimeException | Error failure) {
+      // If this fails too, the position is unknown.
+      isClosed = true;
+      tracker.restoreCursor(returnedCursor);
+      nonFinalEvents = new NonFinalEvents(tracker.getMaximumHeight());
+      selector.resetStream();
+      audit.close();
+      isClosed = false;
+      throw failure;
     }
   }
 
-  /** A seat's key or address can change with the epoch, so the stream starts again. */
-  private void followEpoch() {
+  private Batch restartFeed(EventWithdrawal finished) {
+    // The answers can have brought the record that displaced the events.
+    Wire.EventCursor cursor = tracker.createRestartCursor(transport.getHistory().getEpoch());
+    tracker.restartFeed(cursor, finished.getSurvivingHeight());
+    selector.moveToFirstReplica();
+    isReplicaStale = true;
+    return new Batch(
+        List.of(),
+        finished.getReversals(),
+        tracker.createCursor(),
+        /* isStale= */ true,
+        finished.getReplicaBank(),
+        cursor.getHeight(),
+        cursor.getHeight(),
+        /* hasMoreReversals= */ true,
+        /* mayRepeat= */ false,
+        null,
+        /* isFromOwnReceipts= */ true);
+  }
+
+  /** Joins the batches that have arrived, so that a slow caller gets fewer and larger ones. */
+  private Batch takeBatches() {
+    EventStream stream = selector.getStream();
     EpochHistory history = transport.getHistory();
-    if (history.getEpoch() != epoch) {
-      epoch = history.getEpoch();
-      banks = listBanks.get();
-      tracker.distrustProvenReplicas(history);
-      confirmations.cancelPin();
-      moveStream(banks.getFirst(), 0);
-    }
-  }
-
-  private boolean isTrusted() {
-    return isTrusted(stream);
-  }
-
-  /** A bank without a seat, or a feed that is bound to one replica, has no better witness. */
-  private boolean isTrusted(EventStream source) {
-    return source.getReplicaBank() == ownBank || !banks.contains(ownBank);
-  }
-
-  private void failOver(String reason, long probeDelayMillis) {
-    confirmations.cancelPin();
-    if (stream.getReplicaBank() == ownBank && transport.getHistory().getEpoch() == epoch) {
-      // The distances were not known when the feed was opened.
-      banks = listBanks.get();
-    }
-    int index = banks.indexOf(stream.getReplicaBank());
-    failoverReason = index == 0 ? reason : failoverReason;
-    moveStream(
-        banks.get((index + 1) % banks.size()),
-        index == 0 ? probeDelayMillis : RETRY_INTERVAL_MILLIS);
-  }
-
-  private void probeFirstReplica() throws InterruptedException {
-    if (isSecondStreamDue()) {
-      secondStream = openStream(ownBank, tracker.getDeliveredPosition());
-    }
-    EventStream probe = secondStream;
-    FeedVerifier.VerifiedBatch batch = pollSecondStream();
-    if (probe == null || batch == null) {
-      return;
-    }
-    Wire.EventCursor position = tracker.getDeliveredPosition();
-    long nowMillis = transport.getTimeMillis();
-    if (confirmations.isReturnDue(nowMillis)) {
-      if (batch.isOnHistory() || batch.isProgress()) {
-        confirmations.pinFeed(position.getHeight());
-        moveStream(ownBank, 0);
-      } else if (probe.hasTimedOut()) {
-        closeSecondStream(RETRY_INTERVAL_MILLIS);
+    List<Receipt> transfers = new ArrayList<>();
+    List<ReversalProof> reversals = new ArrayList<>();
+    boolean mayRepeat = false;
+    boolean isProgress = false;
+    FeedVerifier.VerifiedBatch last;
+    do {
+      last = Objects.requireNonNull(stream.takeBatch());
+      tracker.detectRewind(last, history);
+      mayRepeat |= tracker.isRepeating(last) || tracker.overlapsOtherBranch(last, history);
+      tracker.recordBatch(last, selector.getBank(), selector.isTrusted());
+      transfers.addAll(last.transfers());
+      reversals.addAll(last.reversals());
+      isProgress |= last.isProgress();
+      reversedBlockCount += last.reversedBlockCount();
+    } while (canJoin(stream.peekBatch(), transfers.size(), reversals.size()));
+    if (isProgress) {
+      long nowMillis = transport.getTimeMillis();
+      if (!selector.isTrusted()) {
+        tracker.addUnconfirmedTime(nowMillis - progressMillis);
       }
-    } else if (!batch.isStale()
-        && !probe.isDegraded()
-        && FailoverProbes.isCurrent(probe, position)) {
-      moveStream(ownBank, 0);
-    } else {
-      closeSecondStream(RETRY_INTERVAL_MILLIS);
-      if (confirmations.isAuditDue(nowMillis) && stream.isOnHistory() && stream.isNearTip()) {
-        openAudit(ownBank, tracker.startAudit());
-      }
+      progressMillis = nowMillis;
     }
+    boolean isStalled = selector.isStalled();
+    hasStalled = isStalled || (hasStalled && !isProgress);
+    isReplicaStale = last.isStale() || hasStalled;
+    long deliveredHeight = tracker.computeDeliveredHeight(last.isOnHistory(), history);
+    Batch batch =
+        new Batch(
+            transfers,
+            reversals,
+            CursorCompaction.compactCursor(tracker.createCursor(), history),
+            isReplicaStale
+                || !last.isOnHistory()
+                || stream.hasBacklog()
+                || tracker.hasUnconfirmedEvents(),
+            selector.getBank(),
+            tracker.computeCompleteHeight(deliveredHeight, history),
+            deliveredHeight,
+            last.reversalState() != Wire.EventBatch.Reversals.REVERSALS_DELIVERED,
+            mayRepeat,
+            selector.getFailoverReason(),
+            /* isFromOwnReceipts= */ false);
+    if (isStalled) {
+      selector.leaveStalledReplica(last.isStale());
+    }
+    return batch;
   }
 
-  private void openAudit(int bank, Wire.EventCursor position) {
-    secondStream = openStream(bank, position);
-    isAuditOpen = true;
-    waitingAudit = null;
-  }
-
-  /** Returns whether the audit advanced, and so may have more at once. */
-  private boolean pollAudit() throws InterruptedException {
-    EventStream audit = secondStream;
-    FeedVerifier.VerifiedBatch batch = pollSecondStream();
-    if (audit == null || batch == null) {
+  /** A caller books the reversals first, so they are not joined with the transfers around them. */
+  private static boolean canJoin(
+      FeedVerifier.@Nullable VerifiedBatch next, int transferCount, int reversalCount) {
+    if (next == null) {
       return false;
     }
-    FeedTracker.AuditResult result = tracker.recordAuditBatch(batch);
-    if (result == FeedTracker.AuditResult.CONTINUING) {
-      if (!isTrusted() && audit.hasTimedOut()) {
-        closeSecondStream(RETRY_INTERVAL_MILLIS);
-      }
-      return batch.isProgress();
-    }
-    closeSecondStream(0);
-    boolean isEqual = result == FeedTracker.AuditResult.EQUAL;
-    if (isTrusted() && isEqual) {
-      tracker.confirmDeliveredEvents();
-    } else if (isTrusted()) {
-      tracker.rewindForOmission();
-      moveStream(stream.getReplicaBank(), 0);
-    } else if (isEqual) {
-      tracker.confirmAuditTarget(ownBank, batch.position().getFinalHeight());
-      confirmations.restartInterval();
-    } else {
-      // The delivered block can be on another branch, which only a cursor on it can withdraw.
-      confirmations.recordDifference();
-    }
-    return false;
-  }
-
-  private FeedVerifier.@Nullable VerifiedBatch pollSecondStream() throws InterruptedException {
-    try {
-      return secondStream == null ? null : pollStream(secondStream, 1);
-    } catch (LostBranchException exception) {
-      throw exception;
-    } catch (UnavailableException exception) {
-      closeSecondStream(RETRY_INTERVAL_MILLIS);
-      return null;
-    }
-  }
-
-  private boolean isSecondStreamDue() {
-    return secondStream == null && transport.getTimeMillis() >= secondStreamMillis;
-  }
-
-  private void moveStream(int bank, long secondStreamDelayMillis) {
-    closeStreams(secondStreamDelayMillis);
-    stream = openStream(bank, tracker.getDeliveredPosition());
-    stream.shortenFirstSilence();
-  }
-
-  private void closeStreams(long secondStreamDelayMillis) {
-    stream.close();
-    probes.close();
-    closeSecondStream(secondStreamDelayMillis);
-  }
-
-  private void closeSecondStream(long delayMillis) {
-    if (secondStream != null) {
-      secondStream.close();
-    }
-    secondStream = null;
-    isAuditOpen = false;
-    waitingAudit = null;
-    secondStreamMillis = transport.getTimeMillis() + delayMillis;
-  }
-
-  private EventStream openStream(int bank, Wire.EventCursor position) {
-    return new EventStream(transport, bank, position, mode);
+    int joinedTransferCount = transferCount + next.transfers().size();
+    int joinedReversalCount = reversalCount + next.reversals().size();
+    return Math.min(joinedTransferCount, joinedReversalCount) == 0
+        && Math.max(joinedTransferCount, joinedReversalCount) <= MAXIMUM_JOINED_EVENT_COUNT;
   }
 }

@@ -48,8 +48,19 @@ public final class EventTable {
           """,
           "CREATE INDEX zinnia_events_by_height ON zinnia_events (height)");
 
-  /** {@code batchCount} is the row's version, for optimistic locking. */
-  record Position(long batchCount, long completeHeight, Wire.EventCursor cursor) {}
+  /**
+   * The row's version, for optimistic locking. {@code batchCount} alone can recur with another
+   * cursor, after the database has lost commits.
+   */
+  record Position(long batchCount, long completeHeight, String cursorText) {
+    Position(long batchCount, long completeHeight, Wire.EventCursor cursor) {
+      this(batchCount, completeHeight, encodeCursor(cursor));
+    }
+
+    Wire.EventCursor getCursor() {
+      return decodeCursor(cursorText);
+    }
+  }
 
   private static final int FORMAT_VERSION = 1;
 
@@ -93,7 +104,7 @@ public final class EventTable {
     }
     // Omitted events that sum to zero leave no difference. A feed goes back for them, at most to
     // its oldest anchor.
-    Wire.EventCursor cursor = readPosition(connection).cursor();
+    Wire.EventCursor cursor = readPosition(connection).getCursor();
     long height = Math.min(cursor.getHeight(), reconciliation.point().getHeight());
     for (Wire.FeedState.Mark anchor : cursor.getFeedState().getAnchorsList()) {
       height = Math.min(height, anchor.getPosition().getHeight());
@@ -134,7 +145,7 @@ public final class EventTable {
               return new Position(
                   row.getLong("batch_count"),
                   row.getLong("complete_height"),
-                  decodeCursor(row.getString("event_cursor")));
+                  row.getString("event_cursor"));
             },
             "SELECT * FROM zinnia_feeds WHERE bank = ?",
             bank);
@@ -149,13 +160,13 @@ public final class EventTable {
     return Sql.updateSharedRow(
             connection,
             "UPDATE zinnia_feeds SET batch_count = ?, complete_height = ?, event_cursor = ?"
-                + " WHERE bank = ? AND batch_count = ? AND complete_height = ?",
+                + " WHERE bank = ? AND batch_count = ? AND event_cursor = ?",
             next.batchCount,
             next.completeHeight,
-            encodeCursor(next.cursor),
+            next.cursorText,
             bank,
             expected.batchCount,
-            expected.completeHeight)
+            expected.cursorText)
         == 1;
   }
 

@@ -156,7 +156,7 @@ public final class FeedRelay implements AutoCloseable {
       if (expected != null && expected.batchCount() != stored.batchCount()) {
         return TAKEOVER_MILLIS;
       }
-      feed = feedFactory.apply(stored.cursor());
+      feed = feedFactory.apply(stored.getCursor());
       return 0;
     }
     EventFeed.Batch batch = feed.pollBatch();
@@ -165,7 +165,7 @@ public final class FeedRelay implements AutoCloseable {
         || (batch.isStale()
             && batch.transfers().isEmpty()
             && batch.reversals().isEmpty()
-            && batch.cursor().equals(expected.cursor()))) {
+            && batch.cursor().equals(expected.getCursor()))) {
       return 0;
     }
     EventTable.Position next =

@@ -3,6 +3,7 @@ package org.zinnia.client;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.List;
 import java.util.Random;
 import org.junit.jupiter.api.BeforeEach;
@@ -10,7 +11,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.zinnia.client.feed.ConfirmationSchedule;
+import org.zinnia.client.feed.FeedAudit;
 import org.zinnia.client.feed.FeedMode;
 import org.zinnia.client.feed.FeedTracker;
 import org.zinnia.client.grpc.Wire;
@@ -20,13 +21,7 @@ import org.zinnia.client.grpc.Wire;
 class FeedFailoverTest {
   private final MockFeedTransport replicas = new MockFeedTransport();
   private final List<EventFeed.Batch> batches = new ArrayList<>();
-  private final EventFeed feed =
-      new EventFeed(
-          replicas,
-          () -> List.of(0, 1, 2, 3),
-          new FeedTracker(
-              Wire.EventCursor.getDefaultInstance(), replicas.getHistory(), 0, new Random(1)),
-          FeedMode.SAVED);
+  private EventFeed feed = openFeed(Wire.EventCursor.getDefaultInstance(), List.of(0, 1, 2, 3));
 
   @BeforeEach
   void readFirstEvent() throws Exception {
@@ -122,8 +117,7 @@ class FeedFailoverTest {
         .noneMatch(event -> event.blockProof().header().height() == 3)) {
       assertThat(batches.getLast().completeHeight()).isLessThan(3);
       assertThat(batches.getLast().isStale() || batches.getLast().mayRepeat()).isTrue();
-      assertThat(replicas.getTimeMillis())
-          .isLessThan(ConfirmationSchedule.AUDIT_INTERVAL_MILLIS + 15_000);
+      assertThat(replicas.getTimeMillis()).isLessThan(FeedAudit.AUDIT_INTERVAL_MILLIS + 15_000);
       replicas.addTransfers(1);
       pollFor(1_000);
     }
@@ -139,7 +133,7 @@ class FeedFailoverTest {
     pollFor(2_000);
     int firstIndex = batches.size();
 
-    while (replicas.getTimeMillis() < ConfirmationSchedule.RETURN_TIMEOUT_MILLIS + 30_000) {
+    while (replicas.getTimeMillis() < FeedTracker.RETURN_TIMEOUT_MILLIS + 30_000) {
       replicas.addTransfers(1);
       pollFor(3_000);
     }
@@ -160,7 +154,7 @@ class FeedFailoverTest {
     replicas.stoppedBanks.clear();
     replicas.edits.put(0, batch -> batch.setView(batch.getView().toBuilder().setStale(true)));
 
-    while (replicas.getTimeMillis() < ConfirmationSchedule.RETURN_TIMEOUT_MILLIS + 20_000) {
+    while (replicas.getTimeMillis() < FeedTracker.RETURN_TIMEOUT_MILLIS + 20_000) {
       replicas.addTransfers(1);
       pollFor(3_000);
     }
@@ -201,6 +195,111 @@ class FeedFailoverTest {
     assertThat(batches).allMatch(batch -> batch.replicaBank() == 0);
     assertThat(replicas.callCount).isBetween(2, 8);
     assertEachEventOnce(20);
+  }
+
+  @Test
+  void staysAtItsOwnReplicaAndKeepsUpWithASlowConsumer() throws Exception {
+    replicas.wallTimeMillis = Long.MAX_VALUE;
+    replicas.pollMillis = 0;
+    for (int round = 0; round < 15; round++) {
+      for (int count = 0; count < 4; count++) {
+        replicas.addTransfers(1);
+        replicas.queueBatches();
+        replicas.advanceTime(50);
+      }
+      batches.add(feed.readBatch());
+    }
+
+    assertThat(batches).allMatch(batch -> batch.replicaBank() == 0 && !batch.isStale());
+    assertThat(batches.getLast().completeHeight()).isEqualTo(61);
+    assertEachEventOnce(61);
+  }
+
+  @Test
+  void auditsWhileItMovesBetweenOtherReplicas() throws Exception {
+    replicas.edits.put(0, batch -> batch.setView(batch.getView().toBuilder().setDegraded(true)));
+    // A probe replaces a stream only if it has something new.
+    replicas.onCall = (_, _) -> replicas.addTransfers(1);
+    while (replicas.getTimeMillis() < FeedAudit.AUDIT_INTERVAL_MILLIS + 10_000) {
+      replicas.edits.keySet().retainAll(List.of(0));
+      replicas.edits.put(batches.getLast().replicaBank(), replicas.edits.get(0));
+      replicas.addTransfers(2);
+      pollFor(3_000);
+    }
+
+    assertThat(batches).map(EventFeed.Batch::replicaBank).contains(1, 2);
+    assertThat(batches.getLast().replicaBank()).isNotZero();
+    assertThat(batches.getLast().completeHeight()).isGreaterThan(10);
+    assertEachEventOnce((int) batches.getLast().deliveredHeight());
+  }
+
+  /** The chain has 2 blocks a second, and a slow link carries a batch with one every 0.8 s. */
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void leavesAReplicaWhoseBacklogGrowsOnlyForAFasterOne(boolean hasFasterReplica) throws Exception {
+    replicas.pollMillis = 0;
+    List.of(0, 1, 2, 3).forEach(bank -> replicas.batchIntervalsMillis.put(bank, 800L));
+    replicas.batchIntervalsMillis.put(2, hasFasterReplica ? 40L : 800L);
+    replicas.addTransfers(40);
+
+    for (int step = 0; step < 40; step++) {
+      replicas.addTransfers(1);
+      pollFor(500);
+    }
+
+    assertThat(batches.getLast().replicaBank()).isEqualTo(hasFasterReplica ? 2 : 0);
+    assertThat(batches).noneMatch(batch -> batch.replicaBank() % 2 == 1);
+    assertEachEventOnce(hasFasterReplica ? 81 : (int) batches.getLast().deliveredHeight());
+  }
+
+  @Test
+  void movesToTheNearestReplicaWithoutASeat() throws Exception {
+    feed = openFeed(batches.getLast().cursor(), List.of(1, 2, 3));
+    replicas.distanceOrder = Comparator.reverseOrder();
+    pollFor(6_000);
+    assertThat(batches.getLast().replicaBank()).isEqualTo(3);
+
+    replicas.stoppedBanks.add(3);
+    replicas.addTransfers(1);
+    pollFor(1_000);
+    assertThat(batches.getLast().replicaBank()).isEqualTo(2);
+    replicas.stoppedBanks.clear();
+    pollFor(6_000);
+
+    assertThat(batches.getLast().replicaBank()).isEqualTo(3);
+    assertEachEventOnce(2);
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void leavesASilentOwnReplicaAfterAnEpochChange(boolean isReopened) throws Exception {
+    replicas.silentBanks.add(0);
+    replicas.chain.closeEpoch();
+    replicas.addTransfers(1);
+    if (isReopened) {
+      feed = openFeed(batches.getLast().cursor(), List.of(0, 1, 2, 3));
+    }
+
+    pollFor(5_000);
+
+    assertEachEventOnce(2);
+  }
+
+  @Test
+  void keepsTheCompleteHeightOfSavedEventsInAFailover() throws Exception {
+    replicas.edits.put(0, batch -> batch.setCursor(batch.getCursorBuilder().clearFinalHeight()));
+    replicas.addTransfers(2);
+    pollFor(1_000);
+    replicas.stoppedBanks.add(0);
+    pollFor(1_000);
+
+    assertThat(batches.getLast().replicaBank()).isEqualTo(1);
+    assertThat(batches).map(EventFeed.Batch::completeHeight).isSorted().endsWith(3L);
+  }
+
+  private EventFeed openFeed(Wire.EventCursor cursor, List<Integer> banks) {
+    var tracker = new FeedTracker(cursor, replicas.getHistory(), 0, new Random(1));
+    return new EventFeed(replicas, () -> banks, tracker, FeedMode.SAVED);
   }
 
   private void setHeight(int bank, long height) {

@@ -128,6 +128,29 @@ class FeedRelayTest implements FeedRelay.Books {
     assertThat(database.listBookings()).containsExactly("1", "3", "2");
   }
 
+  /** The database loses the commit of the first relay, and the second stores its own first one. */
+  @Test
+  void skipsNoEventAfterALostCommitWhoseBatchCountRecurs() throws Exception {
+    replicas.stoppedBanks.add(0);
+    var initial = database.runTransaction(table::readPosition);
+    var paused = createRelay();
+    replicas.addTransfers(1);
+    pollFeed(paused, 3);
+    assertThat(database.listBookings()).containsExactly("1");
+    database.runTransaction(
+        connection -> {
+          Sql.executeUpdate(connection, "DELETE FROM bookings");
+          Sql.executeUpdate(connection, "DELETE FROM zinnia_events");
+          var emptyBatch = new EventTable.Position(1, 0, initial.getCursor());
+          return table.replacePosition(connection, table.readPosition(connection), emptyBatch);
+        });
+    replicas.addTransfers(1);
+
+    pollFeed(paused, 8);
+
+    assertThat(database.listBookings()).containsExactly("1", "2");
+  }
+
   @Test
   void booksABatchAgainWhoseTransactionFailed() throws Exception {
     var relay = createRelay();

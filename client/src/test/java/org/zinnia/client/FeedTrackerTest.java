@@ -22,10 +22,9 @@ class FeedTrackerTest {
     Receipt delivered = appendTransfer(winner, 1, 2);
     var tracker = openTracker(Wire.EventCursor.getDefaultInstance());
     tracker.recordBatch(createBatch(delivered), 3, /* isTrusted= */ false);
-    tracker.startAudit();
-    assertThat(tracker.recordAuditBatch(createBatch(omitted, delivered)))
-        .isEqualTo(FeedTracker.AuditResult.DIFFERENT);
-    tracker.rewindForOmission();
+    recordTrustedHeartbeat(tracker);
+    assertThat(tracker.recordAuditBatch(createBatch(omitted, delivered), 0))
+        .isEqualTo(FeedTracker.AuditResult.REWOUND);
 
     tracker.recordBatch(
         createBatch(appendTransfer(loser, 0, 3), appendTransfer(loser, 1, 4)),
@@ -50,13 +49,19 @@ class FeedTrackerTest {
     tracker.recordBatch(transfers, 3, /* isTrusted= */ false);
     assertThat(tracker.isRepeating(reversals)).isFalse();
     tracker.recordBatch(reversals, 3, /* isTrusted= */ false);
-    tracker.startAudit();
-    assertThat(tracker.recordAuditBatch(transfers)).isEqualTo(FeedTracker.AuditResult.DIFFERENT);
-    tracker.rewindForOmission();
+    recordTrustedHeartbeat(tracker);
+    assertThat(tracker.recordAuditBatch(transfers, 0)).isEqualTo(FeedTracker.AuditResult.REWOUND);
 
     tracker.recordBatch(transfers, 0, /* isTrusted= */ true);
 
     assertThat(openTracker(tracker.createCursor()).isRepeating(reversals)).isTrue();
+  }
+
+  private static void recordTrustedHeartbeat(FeedTracker tracker) {
+    tracker.recordBatch(
+        createBatch(List.of(), List.of(), tracker.getDeliveredPosition()),
+        0,
+        /* isTrusted= */ true);
   }
 
   private FeedTracker openTracker(Wire.EventCursor cursor) {

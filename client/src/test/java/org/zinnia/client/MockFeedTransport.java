@@ -1,9 +1,13 @@
 package org.zinnia.client;
 
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Queue;
 import java.util.Set;
 import java.util.function.BiConsumer;
 import java.util.function.UnaryOperator;
@@ -18,9 +22,7 @@ import org.zinnia.protocol.receipt.Receipt;
 import org.zinnia.protocol.receipt.ReversalProof;
 
 /** The feeds of four replicas of a {@link MockChain}, under a clock that each poll advances. */
-final class MockFeedTransport implements FeedTransport {
-  private static final long POLL_MILLIS = 100;
-
+class MockFeedTransport implements FeedTransport {
   final MockChain chain = new MockChain(MockChain.createGenesis(List.of(1, 2, 3, 4)));
   final Set<Integer> stoppedBanks = new HashSet<>();
 
@@ -36,6 +38,16 @@ final class MockFeedTransport implements FeedTransport {
   /** Their calls send nothing while they are in this set. */
   final Set<Integer> silentBanks = new HashSet<>();
 
+  /** The least time between two batches of a call to a bank's replica. */
+  final Map<Integer, Long> batchIntervalsMillis = new HashMap<>();
+
+  /** The order of {@link #sortByDistance}. */
+  Comparator<Integer> distanceOrder = (_, _) -> 0;
+
+  /** Runs at each read of the clock, which happens between most steps of a feed. */
+  Runnable onClockRead = () -> {};
+
+  long pollMillis = 100;
   long wallTimeMillis;
   int callCount;
   boolean answersReceipts;
@@ -47,6 +59,7 @@ final class MockFeedTransport implements FeedTransport {
   /** Gets the bank and the cursor of each call before it starts. */
   BiConsumer<Integer, Wire.EventCursor> onCall = (_, _) -> {};
 
+  private final List<MockCall> openCalls = new ArrayList<>();
   private long timeMillis;
 
   static Wire.BlockReceipts.Builder encodeReceipt(Receipt receipt) {
@@ -61,54 +74,100 @@ final class MockFeedTransport implements FeedTransport {
   public Call startCall(int bank, Wire.WatchEventsRequest request) {
     boolean isSilent = silentCallIndexes.contains(callCount++);
     onCall.accept(bank, request.getCursor());
-    return new Call() {
-      private Wire.EventCursor cursor =
-          forkHeight < 0
-              ? request.getCursor()
-              : request.getCursor().toBuilder().setHeight(forkHeight).build();
+    MockCall call = new MockCall(bank, request.getCursor(), isSilent);
+    openCalls.add(call);
+    return call;
+  }
 
-      @Override
-      public Wire.EventBatch pollBatch(long timeoutMillis) {
-        if (isSilent || silentBanks.contains(bank)) {
-          timeMillis += timeoutMillis;
-          return null;
-        }
-        timeMillis += POLL_MILLIS;
-        if (stoppedBanks.contains(bank)) {
-          throw new UnavailableException("connection refused");
-        }
-        var batch = Wire.EventBatch.newBuilder();
-        batch.getViewBuilder().setEpoch(getHistory().getEpoch());
-        // The block at each height has one transfer, whose number is one less.
-        MockChain branch = branches.getOrDefault(bank, chain);
-        batch.getViewBuilder().setHeight(branch.listExecutions().size());
-        Receipt receipt = branch.findReceipt(cursor.getHeight());
-        if (receipt != null) {
-          BlockProof proof = receipt.blockProof();
-          batch.addBlocks(encodeReceipt(receipt));
-          for (int height = 1; height < proof.header().height(); height++) {
-            batch.putAncestorPaths(
-                height,
-                WireCodec.encodePath(
-                    branch.buildHistory((int) proof.header().height()).getPath(height)));
-          }
-          cursor =
-              cursor.toBuilder()
-                  .setHeight(proof.header().height())
-                  .setFinalHeight(proof.header().height())
-                  .setBlockHash(WireCodec.encodeValue(proof.header().computeId().hash()))
-                  .setBlockProof(WireCodec.encodeValue(proof))
-                  .build();
-        }
-        return edits
-            .getOrDefault(bank, UnaryOperator.identity())
-            .apply(batch.setCursor(cursor))
-            .build();
+  /** Each replica sends a batch to each of its calls, which queues until the feed reads it. */
+  void queueBatches() {
+    openCalls.forEach(call -> call.queuedBatches.add(call.createBatch()));
+  }
+
+  void advanceTime(long durationMillis) {
+    timeMillis += durationMillis;
+  }
+
+  private final class MockCall implements Call {
+    private final int bank;
+    private final boolean isSilent;
+    private final Queue<Wire.EventBatch> queuedBatches = new ArrayDeque<>();
+    private Wire.EventCursor cursor;
+    private long nextBatchMillis;
+
+    MockCall(int bank, Wire.EventCursor start, boolean isSilent) {
+      this.bank = bank;
+      this.isSilent = isSilent;
+      cursor = forkHeight < 0 ? start : start.toBuilder().setHeight(forkHeight).build();
+    }
+
+    @Override
+    public void awaitBatch(long timeoutMillis) throws InterruptedException {
+      if (Thread.interrupted()) {
+        throw new InterruptedException();
       }
+      timeMillis += isWaiting() ? timeoutMillis : 0;
+    }
 
-      @Override
-      public void cancel() {}
-    };
+    @Override
+    public boolean hasQueuedBatch() {
+      return !queuedBatches.isEmpty();
+    }
+
+    @Override
+    public Wire.EventBatch pollBatch() {
+      if (isWaiting()) {
+        return null;
+      }
+      if (hasQueuedBatch()) {
+        return queuedBatches.remove();
+      }
+      timeMillis += pollMillis;
+      nextBatchMillis = timeMillis + batchIntervalsMillis.getOrDefault(bank, 0L);
+      if (stoppedBanks.contains(bank)) {
+        throw new UnavailableException("connection refused");
+      }
+      return createBatch();
+    }
+
+    @Override
+    public void cancel() {
+      openCalls.remove(this);
+    }
+
+    private boolean isWaiting() {
+      return isSilent || silentBanks.contains(bank) || timeMillis < nextBatchMillis;
+    }
+
+    private Wire.EventBatch createBatch() {
+      var batch = Wire.EventBatch.newBuilder();
+      batch.getViewBuilder().setEpoch(getHistory().getEpoch());
+      // The block at each height has one transfer, whose number is one less.
+      MockChain branch = branches.getOrDefault(bank, chain);
+      batch.getViewBuilder().setHeight(branch.listExecutions().size());
+      Receipt receipt = branch.findReceipt(cursor.getHeight());
+      if (receipt != null) {
+        BlockProof proof = receipt.blockProof();
+        batch.addBlocks(encodeReceipt(receipt));
+        for (int height = 1; height < proof.header().height(); height++) {
+          batch.putAncestorPaths(
+              height,
+              WireCodec.encodePath(
+                  branch.buildHistory((int) proof.header().height()).getPath(height)));
+        }
+        cursor =
+            cursor.toBuilder()
+                .setHeight(proof.header().height())
+                .setFinalHeight(proof.header().height())
+                .setBlockHash(WireCodec.encodeValue(proof.header().computeId().hash()))
+                .setBlockProof(WireCodec.encodeValue(proof))
+                .build();
+      }
+      return edits
+          .getOrDefault(bank, UnaryOperator.identity())
+          .apply(batch.setCursor(cursor))
+          .build();
+    }
   }
 
   /** A block that is not in {@link #chain} must be above the winner of the last recovery. */
@@ -136,12 +195,18 @@ final class MockFeedTransport implements FeedTransport {
   public void acceptView(int bank, Wire.ReplicaView view) {}
 
   @Override
+  public List<Integer> sortByDistance(List<Integer> banks) {
+    return banks.stream().sorted(distanceOrder).toList();
+  }
+
+  @Override
   public EpochHistory getHistory() {
     return chain.getHistory();
   }
 
   @Override
   public long getTimeMillis() {
+    onClockRead.run();
     return timeMillis;
   }
 

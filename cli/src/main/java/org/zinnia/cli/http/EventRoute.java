@@ -55,13 +55,18 @@ final class EventRoute {
             : CursorCodec.decodeCursor(cursorText, finality);
     request.memory().requireBytes(BATCH_BYTES);
     EventFeed idleFeed = idleFeeds.remove(cursorText);
-    EventFeed feed =
-        idleFeed == null
-            ? queries.watchEvents(cursor, finality == SubmissionResult.Finality.SAVED)
-            : idleFeed;
+    boolean includesSaved = finality == SubmissionResult.Finality.SAVED;
+    EventFeed feed = idleFeed == null ? queries.watchEvents(cursor, includesSaved) : idleFeed;
     boolean isKept = false;
     try {
-      EventFeed.Batch batch = awaitEvents(feed, request, wait);
+      EventFeed.Batch batch = awaitEvents(feed, request, wait.getTimeout().toNanos());
+      if (idleFeed != null && batch != null && !hasEvents(batch) && !batch.isStale()) {
+        // The caller takes this for the end. Only a new feed is confirmed to be current as of now.
+        feed.close();
+        cursor = batch.cursor();
+        feed = queries.watchEvents(cursor, includesSaved);
+        batch = awaitEvents(feed, request, 0);
+      }
       if (batch == null) {
         return createResponse(CursorCodec.encodeCursor(cursor, finality), null, null);
       }
@@ -81,20 +86,23 @@ final class EventRoute {
 
   /** Returns the first batch with events, or else the last one, or null if none has arrived. */
   private static EventFeed.@Nullable Batch awaitEvents(
-      EventFeed feed, Request request, WaitOptions wait) throws InterruptedException {
+      EventFeed feed, Request request, long timeoutNanos) throws InterruptedException {
     long startNanos = System.nanoTime();
-    long timeoutNanos = wait.getTimeout().toNanos();
     EventFeed.Batch last = null;
     while (!request.isAbandoned().getAsBoolean()
         && System.nanoTime() - startNanos
             < (last == null ? Math.max(timeoutNanos, FIRST_BATCH_NANOS) : timeoutNanos)) {
       EventFeed.Batch batch = feed.pollBatch();
       last = batch == null ? last : batch;
-      if (batch != null && !(batch.transfers().isEmpty() && batch.reversals().isEmpty())) {
+      if (batch != null && hasEvents(batch)) {
         break;
       }
     }
     return last;
+  }
+
+  private static boolean hasEvents(EventFeed.Batch batch) {
+    return !batch.transfers().isEmpty() || !batch.reversals().isEmpty();
   }
 
   private boolean keepFeed(String cursor, EventFeed feed) {

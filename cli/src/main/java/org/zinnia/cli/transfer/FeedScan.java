@@ -48,13 +48,18 @@ final class FeedScan implements AutoCloseable {
     blockCount = height + feed.getReversedBlockCount();
     long itemCount =
         blockCount - previousCount + batch.transfers().size() + batch.reversals().size();
-    if (!deadline.recordBatch(itemCount, elapsedMillis, batch.isStale())) {
+    if (!deadline.recordBatch(itemCount, elapsedMillis, isReplicaStale())) {
       throw new CommandException(
           ExitCodes.UNAVAILABLE,
           "replica %d does not deliver the events beyond height %d"
               .formatted(batch.replicaBank(), height));
     }
     return batch;
+  }
+
+  /** See {@link EventFeed#isReplicaStale}. */
+  boolean isReplicaStale() {
+    return feed.isReplicaStale();
   }
 
   @Override

@@ -76,7 +76,7 @@ record ReversalScan(
       EventFeed.Batch batch;
       do {
         batch = feed.readBatch();
-        if (batch.isStale()) {
+        if (feed.isReplicaStale()) {
           throw new CommandException(
               ExitCodes.UNAVAILABLE,
               "the replica has not finished its epoch change, or is cut off; repeat the command when it is ACTIVE");

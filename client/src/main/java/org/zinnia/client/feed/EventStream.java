@@ -1,5 +1,7 @@
 package org.zinnia.client.feed;
 
+import java.util.ArrayDeque;
+import java.util.Queue;
 import org.jspecify.annotations.Nullable;
 import org.zinnia.client.UnavailableException;
 import org.zinnia.client.UnknownOperationException;
@@ -10,7 +12,10 @@ import org.zinnia.protocol.codec.ByteReader;
 import org.zinnia.protocol.codec.InvalidDataException;
 import org.zinnia.protocol.epoch.EpochHistory;
 
-/** The verified events of one bank from one replica, and whether it keeps up. Not thread-safe. */
+/**
+ * The verified events of one bank from one replica, and whether it keeps up. That is judged by the
+ * newest batch that has arrived, so a slow reader is not taken for a slow replica. Not thread-safe.
+ */
 public final class EventStream implements AutoCloseable {
   /** A replica sends a batch at least every 2 s, and an idle chain has a block every 400 ms. */
   public static final long STALL_TIMEOUT_MILLIS = 15_000;
@@ -20,7 +25,10 @@ public final class EventStream implements AutoCloseable {
   /** Over two of a replica's heartbeat intervals. */
   private static final long SILENCE_MILLIS = 1_000;
 
-  /** The first batch waits for the connection, and up to 3 s for a quorum's confirmation. */
+  /**
+   * The first batch waits for the connection, and up to 3 s for a quorum's confirmation. A batch of
+   * reversals gets as long.
+   */
   private static final long FIRST_SILENCE_MILLIS = 4_000;
 
   /** After a move, the first batch needs a connection and a round trip between replicas. */
@@ -34,6 +42,9 @@ public final class EventStream implements AutoCloseable {
   /** A feed that is further behind its replica is catching up, or waits for finality. */
   private static final int TIP_BLOCK_COUNT = 32;
 
+  /** The time over which a backlog must shrink. */
+  private static final long BACKLOG_INTERVAL_MILLIS = 3_000;
+
   /** A caller's own pause is no stall, so the replica must also have sent this many batches. */
   private static final int STALL_BATCH_COUNT = 3;
 
@@ -43,22 +54,43 @@ public final class EventStream implements AutoCloseable {
   private final long lagMillis;
   private final FeedVerifier verifier;
   private final FeedTransport.Call call;
+  private final Queue<FeedVerifier.VerifiedBatch> batches = new ArrayDeque<>();
+
+  /** The batches and their bytes that were verified since {@link #batches} was empty. */
+  private int heldBatchCount;
+
+  private long heldBytes;
+
+  /** Thrown after the batches that preceded it. */
+  private @Nullable UnavailableException failure;
+
   private long progressMillis;
   private int idleBatchCount;
   private boolean isBehind;
   private boolean lacksReversals;
   private long replicaHeight;
 
-  /** How long the next batch may take. That of a recovery has no such bound. */
-  private long silenceMillis;
+  private long height;
+  private boolean hasMoreBlocks;
+
+  /** How long the next batch may take. */
+  private long silenceMillis = FIRST_SILENCE_MILLIS;
 
   private boolean isNearTip;
-  private boolean isOnHistory;
   private boolean isLagging;
   private boolean isDegraded;
 
-  /** The start of the first poll since the last batch. Only a poll requests the next batch. */
+  private boolean isFallingBehind;
+
+  /** The start of the current measurement of the backlog, or null without a backlog. */
+  private @Nullable BacklogSample backlogSample;
+
+  /** Since when the reader has waited for a batch, or null if it does not. */
   private @Nullable Long requestMillis;
+
+  private long totalWaitMillis;
+
+  private record BacklogSample(long timeMillis, long totalWaitMillis, long blockCount) {}
 
   public EventStream(
       FeedTransport transport, int replicaBank, Wire.EventCursor position, FeedMode mode) {
@@ -68,10 +100,7 @@ public final class EventStream implements AutoCloseable {
     lagMillis = mode == FeedMode.SAVED ? SAVED_LAG_MILLIS : FINAL_LAG_MILLIS;
     verifier = new FeedVerifier(position, mode);
     progressMillis = transport.getTimeMillis();
-    silenceMillis =
-        position.getBlockHash().isEmpty() || position.getEpoch() == epoch
-            ? FIRST_SILENCE_MILLIS
-            : Long.MAX_VALUE;
+    height = position.getHeight();
     call =
         transport.startCall(
             replicaBank,
@@ -117,14 +146,19 @@ public final class EventStream implements AutoCloseable {
     return isNearTip;
   }
 
-  /** Returns {@link FeedVerifier.VerifiedBatch#isOnHistory} of the last batch. */
-  public boolean isOnHistory() {
-    return isOnHistory;
+  /** Returns whether more follows at once after the batches that have been taken. */
+  public boolean hasBacklog() {
+    return hasMoreBlocks || !batches.isEmpty() || isHoldingLimit();
+  }
+
+  /** Returns whether the backlog does not shrink, although the reader mostly waits. */
+  boolean isFallingBehind() {
+    return isFallingBehind;
   }
 
   /** A wrong clock can cause this, so it only justifies a comparison with other replicas. */
   boolean isLagging() {
-    return isLagging;
+    return isLagging && !isHoldingLimit();
   }
 
   /** Returns whether the replica has claimed last that its machine is slower than most. */
@@ -138,7 +172,12 @@ public final class EventStream implements AutoCloseable {
 
   /** The feed has had batches until now, so the first one of this stream is due sooner. */
   public void shortenFirstSilence() {
-    silenceMillis = silenceMillis == FIRST_SILENCE_MILLIS ? MOVED_SILENCE_MILLIS : silenceMillis;
+    silenceMillis = MOVED_SILENCE_MILLIS;
+  }
+
+  /** Returns the height of the newest verified batch. */
+  long getHeight() {
+    return height;
   }
 
   /** Returns the committed height that the replica has claimed last. */
@@ -146,32 +185,120 @@ public final class EventStream implements AutoCloseable {
     return replicaHeight;
   }
 
-  /**
-   * Returns null after the timeout, and once a newer epoch is known, which needs a new stream.
-   * Closes the stream if it throws {@link UnavailableException}.
-   */
-  public FeedVerifier.@Nullable VerifiedBatch pollBatch(long timeoutMillis)
-      throws InterruptedException {
-    try {
-      long startMillis = requestMillis == null ? transport.getTimeMillis() : requestMillis;
-      Wire.EventBatch batch = call.pollBatch(timeoutMillis);
-      requestMillis = batch == null ? startMillis : null;
-      if (batch == null && transport.getTimeMillis() - startMillis >= STALL_TIMEOUT_MILLIS) {
-        throw new UnavailableException("no batch for " + STALL_TIMEOUT_MILLIS / 1000 + " s");
-      }
-      return batch == null ? null : verifyBatch(batch);
-    } catch (UnknownOperationException exception) {
-      close();
-      throw exception;
-    } catch (UnavailableException | InvalidDataException exception) {
-      close();
-      throw new UnavailableException("replica " + replicaBank + ": " + exception.getMessage());
+  /** Returns at once if {@link #pollBatches} has something to do. Consumes nothing. */
+  public void awaitBatch(long timeoutMillis) throws InterruptedException {
+    if (batches.isEmpty() && failure == null) {
+      startWaiting();
+      call.awaitBatch(timeoutMillis);
     }
+  }
+
+  /**
+   * Verifies the batches that have arrived, up to a limit, and does not block. Returns whether one
+   * can be taken. None can once a newer epoch is known, which needs a new stream.
+   *
+   * @throws UnavailableException once the batches before a failure have been taken
+   */
+  public boolean pollBatches() {
+    if (batches.isEmpty()) {
+      heldBatchCount = 0;
+      heldBytes = 0;
+    }
+    try {
+      while (failure == null
+          && !isHoldingLimit()
+          && (batches.isEmpty() || call.hasQueuedBatch())
+          && receiveBatch()) {
+        heldBatchCount++;
+      }
+    } catch (UnknownOperationException exception) {
+      failure = exception;
+    } catch (UnavailableException | InvalidDataException exception) {
+      failure = new UnavailableException("replica " + replicaBank + ": " + exception.getMessage());
+    }
+    if (failure != null && batches.isEmpty()) {
+      close();
+      throw failure;
+    }
+    return !batches.isEmpty() && transport.getHistory().getEpoch() == epoch;
+  }
+
+  /** Returns whether a batch that can be taken advances the feed, and is not marked stale. */
+  boolean isAdvancing() {
+    return batches.stream().anyMatch(batch -> batch.isProgress() && !batch.isStale());
+  }
+
+  /** Returns whether a batch that can be taken is {@link FeedVerifier.VerifiedBatch#isSettled}. */
+  boolean isSettled() {
+    return batches.stream().anyMatch(FeedVerifier.VerifiedBatch::isSettled);
+  }
+
+  void discardBatches() {
+    batches.clear();
+  }
+
+  public FeedVerifier.@Nullable VerifiedBatch peekBatch() {
+    return batches.peek();
+  }
+
+  /** Returns the oldest batch that {@link #pollBatches} has verified, or null. */
+  public FeedVerifier.@Nullable VerifiedBatch takeBatch() {
+    return batches.poll();
   }
 
   @Override
   public void close() {
     call.cancel();
+  }
+
+  private boolean isHoldingLimit() {
+    return heldBatchCount >= FeedTransport.Call.MAXIMUM_QUEUED_BATCH_COUNT
+        || heldBytes >= FeedTransport.Call.MAXIMUM_QUEUED_BYTES;
+  }
+
+  private long startWaiting() {
+    requestMillis = requestMillis == null ? transport.getTimeMillis() : requestMillis;
+    return requestMillis;
+  }
+
+  /** Returns whether a batch of the stream's epoch has arrived. */
+  private boolean receiveBatch() {
+    long startMillis = startWaiting();
+    Wire.EventBatch batch = call.pollBatch();
+    long waitMillis = transport.getTimeMillis() - startMillis;
+    if (batch == null) {
+      if (waitMillis >= STALL_TIMEOUT_MILLIS) {
+        throw new UnavailableException("no batch for " + STALL_TIMEOUT_MILLIS / 1000 + " s");
+      }
+      return false;
+    }
+    requestMillis = null;
+    totalWaitMillis += waitMillis;
+    FeedVerifier.VerifiedBatch verified = verifyBatch(batch);
+    if (verified == null) {
+      return false;
+    }
+    heldBytes += batch.getSerializedSize();
+    batches.add(verified);
+    return true;
+  }
+
+  private void measureBacklog(boolean isSettled) {
+    BacklogSample start = backlogSample;
+    BacklogSample end =
+        new BacklogSample(transport.getTimeMillis(), totalWaitMillis, replicaHeight - height);
+    if (!isSettled || isNearTip) {
+      backlogSample = null;
+      isFallingBehind = false;
+    } else if (start == null) {
+      backlogSample = end;
+    } else if (end.timeMillis - start.timeMillis >= BACKLOG_INTERVAL_MILLIS) {
+      backlogSample = end;
+      isFallingBehind =
+          end.blockCount >= start.blockCount
+              && 2 * (end.totalWaitMillis - start.totalWaitMillis)
+                  >= end.timeMillis - start.timeMillis;
+    }
   }
 
   private boolean isIdleFor(long durationMillis) {
@@ -196,10 +323,12 @@ public final class EventStream implements AutoCloseable {
     isBehind = verified.isBehind();
     replicaHeight = batch.getView().getHeight();
     isDegraded = batch.getView().getDegraded();
-    silenceMillis = verified.isSettled() ? SILENCE_MILLIS : Long.MAX_VALUE;
+    silenceMillis = verified.isSettled() ? SILENCE_MILLIS : FIRST_SILENCE_MILLIS;
     Wire.EventCursor position = verified.position();
-    isOnHistory = verified.isOnHistory();
-    isNearTip = position.getHeight() + TIP_BLOCK_COUNT >= replicaHeight;
+    height = position.getHeight();
+    hasMoreBlocks = batch.getHasMoreBlocks();
+    isNearTip = height + TIP_BLOCK_COUNT >= replicaHeight;
+    measureBacklog(verified.isSettled());
     isLagging =
         verified.isSettled()
             && !position.getBlockProof().isEmpty()

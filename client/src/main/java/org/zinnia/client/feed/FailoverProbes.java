@@ -8,22 +8,24 @@ import org.zinnia.client.UnavailableException;
 import org.zinnia.client.grpc.Wire;
 
 /**
- * Looks for a replica that is ahead of a feed's silent, lagging or degraded one. The feed stays
- * until one is found, so a delay of the whole chain does not move it. Not thread-safe.
+ * Looks for a replica that is better than a feed's silent, lagging, degraded or slow one. The feed
+ * stays until one is found, so a delay of the whole chain does not move it. Not thread-safe.
  */
-public final class FailoverProbes implements AutoCloseable {
+final class FailoverProbes implements AutoCloseable {
   private static final long PROBE_INTERVAL_MILLIS = 250;
   private static final long PROBE_TIMEOUT_MILLIS = 1_500;
+  private static final long RACE_TIMEOUT_MILLIS = 3_000;
   private static final long ROUND_INTERVAL_MILLIS = 2_000;
 
   /** Replicas that keep up differ by fewer blocks, also over a heartbeat interval. */
-  private static final int MINIMUM_LEAD_BLOCK_COUNT = 16;
+  static final int MINIMUM_LEAD_BLOCK_COUNT = 16;
 
-  /** A stream from {@code position} at a better replica, and its first batch. */
-  public record Result(
-      EventStream stream, Wire.EventCursor position, FeedVerifier.VerifiedBatch batch) {}
-
-  private record Probe(EventStream stream, Wire.EventCursor position) {}
+  /**
+   * A stream at another replica.
+   *
+   * @param position that of its next batch, or null if batches have been discarded
+   */
+  record Probe(EventStream stream, Wire.@Nullable EventCursor position) {}
 
   private final FeedTransport transport;
   private final Supplier<List<Integer>> listBanks;
@@ -37,49 +39,32 @@ public final class FailoverProbes implements AutoCloseable {
    */
   private int rank;
 
+  private boolean isLastProbe;
   private long nextStepMillis = Long.MIN_VALUE;
 
   /** {@code listBanks} gives the replicas, nearest first. */
-  public FailoverProbes(FeedTransport transport, Supplier<List<Integer>> listBanks, FeedMode mode) {
+  FailoverProbes(FeedTransport transport, Supplier<List<Integer>> listBanks, FeedMode mode) {
     this.transport = transport;
     this.listBanks = listBanks;
     this.mode = mode;
   }
 
   /**
-   * Does not wait. The caller closes the result's stream. A pinned feed leaves only a silent
-   * replica.
+   * Returns a better stream, which the caller closes, or null. Does not block. A pinned feed leaves
+   * only a silent replica.
    */
-  public @Nullable Result pollProbes(
-      EventStream current, Wire.EventCursor position, boolean isPinned)
-      throws InterruptedException {
-    if (!current.isSilent() && (isPinned || !(current.isLagging() || current.isDegraded()))) {
+  @Nullable Probe pollProbes(EventStream current, Wire.EventCursor position, boolean isPinned) {
+    boolean isSuspect = current.isLagging() || current.isDegraded() || current.isFallingBehind();
+    if (!current.isSilent() && (isPinned || !isSuspect)) {
       close();
       return null;
     }
-    if (transport.getTimeMillis() >= nextStepMillis) {
-      startProbe(current.getReplicaBank(), position);
+    // The probes are read first, because a slow caller can poll only after their timeout.
+    Probe better = findBetterProbe(current);
+    if (better == null && transport.getTimeMillis() >= nextStepMillis) {
+      startProbe(current, position);
     }
-    for (Probe probe : List.copyOf(probes)) {
-      try {
-        FeedVerifier.VerifiedBatch batch = probe.stream.pollBatch(0);
-        if (batch == null) {
-          continue;
-        }
-        if (batch.isSettled() && batch.isProgress() && isAhead(probe.stream, current)) {
-          probes.remove(probe);
-          close();
-          roundCount = 0;
-          nextStepMillis = transport.getTimeMillis();
-          return new Result(probe.stream, probe.position, batch);
-        }
-      } catch (UnavailableException exception) {
-        // The next probe goes to another replica.
-      }
-      probes.remove(probe);
-      probe.stream.close();
-    }
-    return null;
+    return better;
   }
 
   /** Ends the current round. A later call of {@link #pollProbes} starts another. */
@@ -88,31 +73,72 @@ public final class FailoverProbes implements AutoCloseable {
     probes.forEach(probe -> probe.stream.close());
     probes.clear();
     rank = 0;
+    isLastProbe = false;
   }
 
-  /** Returns whether the replica of {@code probe} can take over a feed at {@code position}. */
-  public static boolean isCurrent(EventStream probe, Wire.EventCursor position) {
-    return probe.getReplicaHeight() + MINIMUM_LEAD_BLOCK_COUNT / 2 >= position.getHeight();
+  private @Nullable Probe findBetterProbe(EventStream current) {
+    for (Probe probe : List.copyOf(probes)) {
+      try {
+        if (!probe.stream.pollBatches()) {
+          continue;
+        }
+      } catch (UnavailableException exception) {
+        // The next probe goes to another replica.
+        probes.remove(probe);
+        continue;
+      }
+      probes.remove(probe);
+      if (isBetter(probe.stream, current)) {
+        close();
+        roundCount = 0;
+        nextStepMillis = transport.getTimeMillis();
+        return probe;
+      }
+      if (current.isSilent() || current.isFallingBehind()) {
+        probe.stream.discardBatches();
+        probes.add(new Probe(probe.stream, null));
+      } else {
+        probe.stream.close();
+      }
+    }
+    return null;
   }
 
-  private static boolean isAhead(EventStream probe, EventStream current) {
+  /** A replica with a slow link claims the newest height, so only a race can show a faster one. */
+  private static boolean isBetter(EventStream probe, EventStream current) {
+    if (!probe.isAdvancing()) {
+      return false;
+    }
+    if (current.isSilent()) {
+      return true;
+    }
     int leadCount = current.isDegraded() && !probe.isDegraded() ? 0 : MINIMUM_LEAD_BLOCK_COUNT;
-    return current.isSilent() || probe.getReplicaHeight() >= current.getReplicaHeight() + leadCount;
+    boolean isRace = current.isFallingBehind() && leadCount > 0;
+    return probe.isSettled()
+        && (isRace
+            ? probe.getHeight() >= current.getHeight() + leadCount
+            : probe.getReplicaHeight() >= current.getReplicaHeight() + leadCount);
   }
 
-  private void startProbe(int currentBank, Wire.EventCursor position) {
-    List<Integer> banks = listBanks.get().stream().filter(bank -> bank != currentBank).toList();
-    rank = Math.max(1, 2 * rank);
-    if (rank > banks.size()) {
+  private void startProbe(EventStream current, Wire.EventCursor position) {
+    List<Integer> banks =
+        listBanks.get().stream().filter(bank -> bank != current.getReplicaBank()).toList();
+    if (isLastProbe || banks.isEmpty()) {
       close();
       roundCount++;
       nextStepMillis = transport.getTimeMillis() + ROUND_INTERVAL_MILLIS;
       return;
     }
+    rank = Math.max(1, 2 * rank);
     int bank = banks.get((rank - 1 + roundCount) % banks.size());
     probes.add(new Probe(new EventStream(transport, bank, position, mode), position));
+    // A probe in a race reads the backlog, so a round has only one.
+    boolean isRace = current.isFallingBehind() && !current.isSilent();
+    isLastProbe = isRace || 2 * rank > banks.size();
     nextStepMillis =
         transport.getTimeMillis()
-            + (2 * rank > banks.size() ? PROBE_TIMEOUT_MILLIS : PROBE_INTERVAL_MILLIS);
+            + (isRace
+                ? RACE_TIMEOUT_MILLIS
+                : isLastProbe ? PROBE_TIMEOUT_MILLIS : PROBE_INTERVAL_MILLIS);
   }
 }

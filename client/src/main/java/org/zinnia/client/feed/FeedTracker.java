@@ -1,10 +1,10 @@
 package org.zinnia.client.feed;
 
 import com.google.common.hash.HashFunction;
+import com.google.common.hash.Hasher;
 import com.google.common.hash.Hashing;
 import com.google.protobuf.ByteString;
 import java.util.List;
-import java.util.Objects;
 import java.util.Set;
 import java.util.random.RandomGenerator;
 import java.util.stream.Stream;
@@ -14,10 +14,12 @@ import org.zinnia.client.grpc.Wire;
 import org.zinnia.client.grpc.WireCodec;
 import org.zinnia.protocol.chain.BlockHeader;
 import org.zinnia.protocol.chain.BlockId;
+import org.zinnia.protocol.chain.BlockProof;
 import org.zinnia.protocol.codec.InvalidDataException;
 import org.zinnia.protocol.committee.BankSet;
 import org.zinnia.protocol.entry.Operation;
 import org.zinnia.protocol.entry.Outcome;
+import org.zinnia.protocol.epoch.BlockVerdict;
 import org.zinnia.protocol.epoch.Decision;
 import org.zinnia.protocol.epoch.DisplacedSegment;
 import org.zinnia.protocol.epoch.EpochHistory;
@@ -40,16 +42,18 @@ public final class FeedTracker {
   /** About 16 minutes at the peak. The older of two anchors is at least this far back. */
   static final long ANCHOR_INTERVAL_BLOCK_COUNT = 16_384;
 
+  /** If untrusted replicas supply a feed for this long without a confirmation, it is pinned. */
+  public static final long RETURN_TIMEOUT_MILLIS = 120_000;
+
   private static final byte EVENT = 0;
   private static final byte REVERSAL = 1;
-
-  /** The sum counts the transfers up to the height of {@code target}. */
-  private record Audit(Wire.FeedState.Mark target, long sum) {}
 
   private final Wire.FeedState.Builder state;
   private final HashFunction hash;
   private Wire.FeedState.Mark confirmed;
-  private @Nullable Audit audit;
+
+  /** The sum of its progress counts the transfers up to the height of its target. */
+  private final Wire.FeedState.Audit.Builder audit = Wire.FeedState.Audit.newBuilder();
 
   /** The last block with delivered events, once a reversal has shown that it is displaced. */
   private ByteString withdrawnBlock = ByteString.EMPTY;
@@ -78,21 +82,29 @@ public final class FeedTracker {
             .setHeight(Math.max(cursor.getHeight(), cursor.getStartHeight()))
             .build();
     state = cursor.getFeedState().toBuilder();
-    if (!cursor.hasFeedState()) {
-      state.setMayRepeatLegacyEvents(true);
-    }
     confirmed = createMark(position, state.getConfirmedSum());
     if (state.getAnchorsCount() == 0) {
       state.setKeyLow(random.nextLong()).setKeyHigh(random.nextLong()).addAnchors(confirmed);
       state.setCheckedEpoch(history.getEpoch());
     }
     hash = Hashing.sipHash24(state.getKeyLow(), state.getKeyHigh());
+    loadAudit();
+  }
+
+  /** Returns to {@code cursor}, a result of {@link #createCursor}. */
+  public void restoreCursor(Wire.EventCursor cursor) {
+    state.clear().mergeFrom(cursor.getFeedState());
+    confirmed = createMark(cursor.toBuilder().clearFeedState().build(), state.getConfirmedSum());
+    withdrawnBlock = ByteString.EMPTY;
+    loadAudit();
   }
 
   public Wire.EventCursor createCursor() {
-    return confirmed.getPosition().toBuilder()
-        .setFeedState(state.setConfirmedSum(confirmed.getSum()))
-        .build();
+    state.setConfirmedSum(confirmed.getSum()).clearAudit();
+    if (hasUnconfirmedEvents() || isPinned()) {
+      state.setAudit(audit.setMarksHash(hashMarks()));
+    }
+    return confirmed.getPosition().toBuilder().setFeedState(state).build();
   }
 
   public Wire.EventCursor getDeliveredPosition() {
@@ -120,10 +132,7 @@ public final class FeedTracker {
   /** The same for a caller that withdraws the events itself, and opens a new feed. */
   public Wire.EventCursor createLostBranchCursor(int epoch) {
     return createRestartCursor(epoch).toBuilder()
-        .setFeedState(
-            Wire.FeedState.newBuilder()
-                .setWithdrawalEpoch(epoch)
-                .setMayRepeatLegacyEvents(state.getMayRepeatLegacyEvents()))
+        .setFeedState(Wire.FeedState.newBuilder().setWithdrawalEpoch(epoch))
         .build();
   }
 
@@ -134,7 +143,7 @@ public final class FeedTracker {
    */
   public void restartFeed(Wire.EventCursor cursor, long repeatedHeight) {
     confirmed = createMark(cursor, 0);
-    audit = null;
+    audit.clear();
     state.clearDelivered().clearClosedEpochMarks().clearConfirmingBanks();
     state.setWithdrawalEpoch(cursor.getEpoch());
     state.clearAnchors().addAnchors(confirmed).setRepeatedHeight(Math.max(1, repeatedHeight));
@@ -155,7 +164,7 @@ public final class FeedTracker {
    */
   public boolean isRepeating(FeedVerifier.VerifiedBatch batch) {
     return state.getRepeatedHeight() > 0
-        || (state.getMayRepeatLegacyEvents() && hasLegacyEvent(batch))
+        || hasLegacyEvent(batch)
         || (!batch.transfers().isEmpty()
             && batch.transfers().getFirst().blockProof().header().height()
                 <= state.getOmissionHeight())
@@ -224,6 +233,7 @@ public final class FeedTracker {
         confirmed = state.getAnchors(0);
         state.clearAnchors().addAnchors(confirmed);
       }
+      cancelAudit();
       state.setCheckedEpoch(epoch + 1);
     }
   }
@@ -256,6 +266,31 @@ public final class FeedTracker {
       confirmMark(mark);
     } else {
       state.setDelivered(mark);
+      updateAuditTarget(batch, isTrusted);
+    }
+    releasePin();
+  }
+
+  /** Adds the time in which an untrusted replica has supplied the last batches. */
+  public void addUnconfirmedTime(long durationMillis) {
+    audit.setUnconfirmedMillis(audit.getUnconfirmedMillis() + durationMillis);
+    if (audit.getUnconfirmedMillis() >= RETURN_TIMEOUT_MILLIS && !isPinned()) {
+      pinFeed();
+    }
+  }
+
+  /**
+   * Returns whether the feed needs its own replica, however slow that is: after a difference, or
+   * without a confirmation for {@link #RETURN_TIMEOUT_MILLIS}.
+   */
+  public boolean isPinned() {
+    return audit.getPinnedHeight() > 0;
+  }
+
+  /** Ends a pin whose replica has failed. */
+  public void cancelPin() {
+    if (isPinned()) {
+      audit.clearPinnedHeight().clearUnconfirmedMillis();
     }
   }
 
@@ -263,70 +298,137 @@ public final class FeedTracker {
     return state.hasDelivered();
   }
 
-  /**
-   * Returns the height up to which a trusted replica has supplied or confirmed every event. The
-   * confirmed block itself can be displaced while another replica supplies the feed.
-   */
-  public long computeCompleteHeight(long deliveredHeight) {
-    Wire.EventCursor position = confirmed.getPosition();
+  /** Returns the height that the feed has reached with the last recorded batch. */
+  public long computeDeliveredHeight(boolean isOnHistory, EpochHistory history) {
+    Wire.EventCursor position = getDeliveredPosition();
+    return isOnHistory ? position.getHeight() : computeSurvivingHeight(position, history);
+  }
+
+  /** Returns the height up to which a trusted replica has supplied or confirmed every event. */
+  public long computeCompleteHeight(long deliveredHeight, EpochHistory history) {
     return hasUnconfirmedEvents()
-        ? Math.min(deliveredHeight, Math.max(position.getStartHeight(), position.getFinalHeight()))
+        ? Math.min(deliveredHeight, computeSurvivingHeight(confirmed.getPosition(), history))
         : deliveredHeight;
   }
 
-  /**
-   * Returns the position from which an audit of the delivered events reads. The last recorded batch
-   * must be on its replica's history. A new epoch needs a new audit.
-   */
-  public Wire.EventCursor startAudit() {
-    audit = new Audit(getDelivered(), confirmed.getSum());
-    return confirmed.getPosition();
+  /** Returns the position from which the audit continues, or null if none is possible now. */
+  public Wire.@Nullable EventCursor findAuditPosition() {
+    return audit.hasTarget() ? getAuditProgress().getPosition() : null;
   }
 
   public enum AuditResult {
     CONTINUING,
     EQUAL,
-    DIFFERENT
+    /** The feed is pinned. Its block can be on a branch that only a cursor on it can withdraw. */
+    DIFFERENT,
+    /** The delivered position has gone back for an omission. */
+    REWOUND
   }
 
-  public AuditResult recordAuditBatch(FeedVerifier.VerifiedBatch batch) {
-    Audit running = Objects.requireNonNull(audit, "no audit has started");
-    Wire.EventCursor target = running.target.getPosition();
-    long sum = running.sum + computeSum(batch, target.getHeight());
-    audit = new Audit(running.target, sum);
-    if (!batch.isOnHistory() || batch.position().getHeight() < target.getHeight()) {
+  /** Records a batch that continues from {@link #findAuditPosition} at a trusted replica. */
+  public AuditResult recordAuditBatch(FeedVerifier.VerifiedBatch batch, int replicaBank) {
+    Wire.FeedState.Mark target = audit.getTarget();
+    long targetHeight = target.getPosition().getHeight();
+    long sum = getAuditProgress().getSum() + computeSum(batch, targetHeight);
+    addConfirmingBank(replicaBank);
+    if (!batch.isOnHistory() || batch.position().getHeight() < targetHeight) {
+      audit.setProgress(createMark(batch.position(), sum));
       return AuditResult.CONTINUING;
     }
-    return sum == running.target.getSum() ? AuditResult.EQUAL : AuditResult.DIFFERENT;
-  }
-
-  /** Follows an equal audit, if the trusted replica has supplied every batch since its start. */
-  public void confirmDeliveredEvents() {
-    confirmMark(getDelivered());
-    state.clearDelivered().clearClosedEpochMarks();
+    boolean isTargetTrusted = audit.getIsTargetTrusted();
+    cancelAudit();
+    if (sum != target.getSum()) {
+      pinFeed();
+      if (!isTargetTrusted) {
+        return AuditResult.DIFFERENT;
+      }
+      rewindForOmission();
+      return AuditResult.REWOUND;
+    }
+    if (isTargetTrusted) {
+      confirmMark(getDelivered());
+      state.clearDelivered();
+      releasePin();
+    } else {
+      Wire.FeedState.Mark.Builder mark = target.toBuilder();
+      mark.getPositionBuilder()
+          .setFinalHeight(Math.min(batch.position().getFinalHeight(), targetHeight));
+      confirmMark(mark.build());
+      audit.clear();
+    }
+    state.clearClosedEpochMarks();
+    return AuditResult.EQUAL;
   }
 
   /**
-   * Follows an equal audit at {@code replicaBank}, while another replica supplies the feed.
-   *
-   * @param finalHeight that of the audit's last batch
+   * The target follows the feed until the audit starts, or until a trusted replica takes over. It
+   * stays then, so that every audit ends, however fast the feed advances.
    */
-  public void confirmAuditTarget(int replicaBank, long finalHeight) {
-    Wire.FeedState.Mark.Builder target =
-        Objects.requireNonNull(audit, "no audit has started").target.toBuilder();
-    target
-        .getPositionBuilder()
-        .setFinalHeight(Math.min(finalHeight, target.getPosition().getHeight()));
-    confirmMark(target.build());
-    state.clearClosedEpochMarks();
-    addConfirmingBank(replicaBank);
+  private void updateAuditTarget(FeedVerifier.VerifiedBatch batch, boolean isTrusted) {
+    if (!batch.reversals().isEmpty()) {
+      // The audit would count these, which its target lacks.
+      cancelAudit();
+    }
+    if (!isTrusted) {
+      audit.setIsTargetTrusted(false);
+    }
+    if (batch.isOnHistory() && !audit.hasProgress() && !audit.getIsTargetTrusted()) {
+      audit.setTarget(state.getDelivered()).setIsTargetTrusted(isTrusted);
+    }
+  }
+
+  private void cancelAudit() {
+    audit.clearTarget().clearIsTargetTrusted().clearProgress();
+  }
+
+  private Wire.FeedState.Mark getAuditProgress() {
+    return audit.hasProgress() ? audit.getProgress() : confirmed;
+  }
+
+  private void loadAudit() {
+    audit.clear();
+    if (state.getAudit().getMarksHash() == hashMarks()) {
+      audit.mergeFrom(state.getAudit());
+    }
+  }
+
+  private long hashMarks() {
+    Hasher hasher = hash.newHasher().putInt(state.getCheckedEpoch());
+    for (Wire.FeedState.Mark mark : List.of(confirmed, state.getDelivered())) {
+      hasher.putLong(mark.getPosition().getHeight()).putLong(mark.getSum());
+    }
+    return hasher.hash().asLong();
+  }
+
+  /** The pin ends at a confirmation of the present height, so it includes a second pass. */
+  private void pinFeed() {
+    audit.setPinnedHeight(
+        Math.max(Math.max(1, audit.getPinnedHeight()), getDeliveredPosition().getHeight()));
+  }
+
+  private void releasePin() {
+    if (!hasUnconfirmedEvents() && confirmed.getPosition().getHeight() >= audit.getPinnedHeight()) {
+      audit.clear();
+    }
+  }
+
+  /** A block of a closed epoch can be displaced although its position is of a later epoch. */
+  private static long computeSurvivingHeight(Wire.EventCursor position, EpochHistory history) {
+    boolean isSurviving =
+        !position.getBlockProof().isEmpty()
+            && position.getEpoch() <= history.getEpoch()
+            && history.classifyBlockProof(
+                    WireCodec.decodeValue(position.getBlockProof(), BlockProof::read))
+                != BlockVerdict.CERTIFIED_IN_CLOSED_EPOCH;
+    return Math.max(
+        position.getStartHeight(), isSurviving ? position.getHeight() : position.getFinalHeight());
   }
 
   /**
    * Returns to the mark of a closed epoch, or to the confirmed one, after an audit with another
    * sum. The trusted replica must have supplied the last batch, on its history.
    */
-  public void rewindForOmission() {
+  private void rewindForOmission() {
     Wire.FeedState.Mark delivered = getDelivered();
     state.clearDelivered();
     int lastIndex = state.getClosedEpochMarksCount() - 1;
@@ -360,7 +462,10 @@ public final class FeedTracker {
     return Math.max(height, delivered.getFinalHeight());
   }
 
-  /** The transfers ascend, and no legacy block follows a newer one. */
+  /**
+   * The cursors of version 0.1.0 did not show what it delivered during a failover, and later ones
+   * do not show whether they began as such a cursor. No legacy block follows a newer one.
+   */
   private static boolean hasLegacyEvent(FeedVerifier.VerifiedBatch batch) {
     return Stream.concat(
             batch.transfers().stream().limit(1),

@@ -1,5 +1,6 @@
 package org.zinnia.client.feed;
 
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 import org.zinnia.client.EventFeed;
 import org.zinnia.client.UnavailableException;
@@ -9,13 +10,23 @@ import org.zinnia.protocol.epoch.EpochHistory;
 
 /** The calls and the clock that an {@link EventFeed} uses. */
 public interface FeedTransport {
-  /** One WatchEvents call. */
+  /** One WatchEvents call. Only {@link #awaitBatch} blocks, and it consumes nothing. */
   interface Call {
+    /** A call receives ahead of its reader until it has queued this many batches or bytes. */
+    int MAXIMUM_QUEUED_BATCH_COUNT = 256;
+
+    int MAXIMUM_QUEUED_BYTES = 1 << 20;
+
+    /** Returns once a batch has arrived, the call has ended, or the timeout has passed. */
+    void awaitBatch(long timeoutMillis) throws InterruptedException;
+
     /**
-     * Returns the next batch, or null after the timeout. Throws {@link UnavailableException} once
+     * Returns the next batch, or null if none has arrived. Throws {@link UnavailableException} once
      * the call has ended.
      */
-    Wire.@Nullable EventBatch pollBatch(long timeoutMillis) throws InterruptedException;
+    Wire.@Nullable EventBatch pollBatch();
+
+    boolean hasQueuedBatch();
 
     void cancel();
   }
@@ -38,6 +49,9 @@ public interface FeedTransport {
    * InvalidDataException} if the replica follows another successor of some epoch.
    */
   void acceptView(int bank, Wire.ReplicaView view);
+
+  /** Returns {@code banks} with the nearest replicas first. Equally near ones keep their order. */
+  List<Integer> sortByDistance(List<Integer> banks);
 
   EpochHistory getHistory();
 

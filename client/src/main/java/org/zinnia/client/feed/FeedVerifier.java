@@ -218,7 +218,7 @@ public final class FeedVerifier {
       Wire.EventBatch batch, List<Receipt> transfers, EpochHistory history) {
     Wire.EventCursor claimed = batch.getCursor();
     Wire.EventCursor.Builder next = position.toBuilder().setEpoch(history.getEpoch());
-    copySegments(claimed, next, history);
+    copySegments(claimed, next, history, MAXIMUM_UNLISTED_SEGMENT_COUNT);
     long settledHeight = computeSettledHeight(history);
     BlockProof lastEvent = transfers.isEmpty() ? null : transfers.getLast().blockProof();
     BlockProof proof = lastEvent;
@@ -334,15 +334,17 @@ public final class FeedVerifier {
    * Nothing proves these, and an honest replica returns the invented ones of a faulty one. So of
    * those that no decision lists, only the last are kept. A dropped one can only repeat reversals.
    */
-  private static void copySegments(
-      Wire.EventCursor claimed, Wire.EventCursor.Builder next, EpochHistory history) {
+  static void copySegments(
+      Wire.EventCursor claimed,
+      Wire.EventCursor.Builder next,
+      EpochHistory history,
+      int maximumUnlistedCount) {
     Set<ByteString> listedTips = collectListedTips(history);
     List<Wire.EventCursor.SegmentPosition> kept = new ArrayList<>();
     int unlistedCount = 0;
     for (Wire.EventCursor.SegmentPosition segment : claimed.getSegmentsList().reversed()) {
       if (segment.getLeafIndex() >= 0
-          && (listedTips.remove(segment.getTipHash())
-              || unlistedCount++ < MAXIMUM_UNLISTED_SEGMENT_COUNT)) {
+          && (listedTips.remove(segment.getTipHash()) || unlistedCount++ < maximumUnlistedCount)) {
         kept.add(segment);
       }
     }

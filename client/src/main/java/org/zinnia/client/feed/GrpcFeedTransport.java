@@ -5,11 +5,12 @@ import io.grpc.Channel;
 import io.grpc.ClientCall;
 import io.grpc.Metadata;
 import io.grpc.Status;
+import java.util.ArrayDeque;
+import java.util.List;
 import java.util.Objects;
-import java.util.concurrent.BlockingQueue;
+import java.util.Queue;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.Future;
-import java.util.concurrent.LinkedBlockingQueue;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.TimeoutException;
 import org.jspecify.annotations.Nullable;
@@ -79,6 +80,11 @@ public record GrpcFeedTransport(RuntimeCore runtime, Caller caller) implements F
   }
 
   @Override
+  public List<Integer> sortByDistance(List<Integer> banks) {
+    return runtime.getDistances().sortByDistance(caller, banks);
+  }
+
+  @Override
   public EpochHistory getHistory() {
     return runtime.getHistory();
   }
@@ -94,17 +100,17 @@ public record GrpcFeedTransport(RuntimeCore runtime, Caller caller) implements F
   }
 
   /**
-   * Holds at most one parsed batch. gRPC's blocking call runs its callbacks only during a read, so
-   * after a cancel it never releases the direct buffers of an unread batch.
+   * Queues parsed batches. gRPC's blocking call runs its callbacks only during a read, so after a
+   * cancel it never releases the direct buffers of an unread batch.
    */
   private static final class QueuedCall extends ClientCall.Listener<Wire.EventBatch>
       implements Call {
-    private record Item(Wire.@Nullable EventBatch batch, Status status) {}
-
     private final ClientCall<?, Wire.EventBatch> call;
     private final Caller caller;
     private final int bank;
-    private final BlockingQueue<Item> items = new LinkedBlockingQueue<>();
+    private final Queue<Wire.EventBatch> batches = new ArrayDeque<>();
+    private long queuedBytes;
+    private @Nullable Status closeStatus;
 
     QueuedCall(ClientCall<?, Wire.EventBatch> call, Caller caller, int bank) {
       this.caller = caller;
@@ -114,38 +120,71 @@ public record GrpcFeedTransport(RuntimeCore runtime, Caller caller) implements F
 
     @Override
     public void onMessage(Wire.EventBatch batch) {
-      items.add(new Item(batch, Status.OK));
+      int byteCount = batch.getSerializedSize();
+      boolean hasCapacity;
+      synchronized (this) {
+        batches.add(batch);
+        queuedBytes += byteCount;
+        hasCapacity = !isFull();
+        notifyAll();
+      }
+      if (hasCapacity) {
+        call.request(1);
+      }
     }
 
     @Override
-    public void onClose(Status status, Metadata trailers) {
-      items.add(new Item(null, status));
+    public synchronized void onClose(Status status, Metadata trailers) {
+      closeStatus = status;
+      notifyAll();
     }
 
     @Override
-    public Wire.@Nullable EventBatch pollBatch(long timeoutMillis) throws InterruptedException {
-      Item item =
-          items.poll(caller.getLoop().isCurrentThread() ? 0 : timeoutMillis, TimeUnit.MILLISECONDS);
+    @SuppressWarnings("WaitNotInLoop") // The caller polls, so an early return is harmless.
+    public synchronized void awaitBatch(long timeoutMillis) throws InterruptedException {
+      if (batches.isEmpty() && closeStatus == null && !caller.getLoop().isCurrentThread()) {
+        TimeUnit.MILLISECONDS.timedWait(this, timeoutMillis);
+      }
+    }
+
+    @Override
+    public Wire.@Nullable EventBatch pollBatch() {
       if (caller.isLinkCut(bank)) {
         throw new UnavailableException(LINK_CUT);
       }
-      if (item == null) {
-        return null;
+      Wire.EventBatch batch;
+      boolean resumesCall;
+      synchronized (this) {
+        boolean wasFull = isFull();
+        batch = batches.poll();
+        if (batch == null && closeStatus != null) {
+          throw new UnavailableException(
+              closeStatus.isOk()
+                  ? "the feed ended"
+                  : Caller.describeFailure(closeStatus.asException()));
+        }
+        queuedBytes -= batch == null ? 0 : batch.getSerializedSize();
+        resumesCall = wasFull && !isFull();
       }
-      if (item.batch == null) {
-        items.add(item);
-        throw new UnavailableException(
-            item.status.isOk()
-                ? "the feed ended"
-                : Caller.describeFailure(item.status.asException()));
+      if (resumesCall) {
+        call.request(1);
       }
-      call.request(1);
-      return item.batch;
+      return batch;
+    }
+
+    @Override
+    public synchronized boolean hasQueuedBatch() {
+      return !batches.isEmpty();
     }
 
     @Override
     public void cancel() {
       call.cancel("the feed is closed", null);
+    }
+
+    /** One message is requested at any time unless the queue is full. */
+    private boolean isFull() {
+      return batches.size() >= MAXIMUM_QUEUED_BATCH_COUNT || queuedBytes >= MAXIMUM_QUEUED_BYTES;
     }
   }
 }

@@ -50,6 +50,7 @@ public final class FeedReader {
   private FeedCursor.Position position;
   private int epoch;
   private int presentedEpoch = -1;
+  private boolean hasMoreBlocks;
 
   public FeedReader(
       ChainSource chain, BranchRegistry branches, FeedFilter filter, FeedCursor cursor) {
@@ -79,6 +80,7 @@ public final class FeedReader {
    */
   public FeedBatch readBatch(ChainHead head) {
     reversals.clearPassedBlock();
+    hasMoreBlocks = false;
     if (head.history().getEpoch() < epoch) {
       throw new DataUnavailableException(
           "the replica is in epoch %d, and the caller in epoch %d"
@@ -102,6 +104,11 @@ public final class FeedReader {
     return batch.state() == FeedBatch.State.REVERSING
         ? batch
         : readTransfers(head, filter.includesSaved(), batch.state());
+  }
+
+  /** Returns whether the last batch ended below the newest deliverable block. */
+  public boolean hasMoreBlocks() {
+    return hasMoreBlocks;
   }
 
   /** Returns the displaced block of the last batch, or null if it had none or none is provable. */
@@ -217,10 +224,8 @@ public final class FeedReader {
   private FeedBatch readTransfers(ChainHead head, boolean readsSaved, FeedBatch.State state) {
     ChainReader reader = chain.createReader(head);
     long finalHeight = reader.getFinalHeight();
-    long endHeight =
-        Math.min(
-            position.height() + MAXIMUM_BATCH_BLOCK_COUNT,
-            readsSaved ? reader.getReadableHeight() : finalHeight);
+    long tipHeight = readsSaved ? reader.getReadableHeight() : finalHeight;
+    long endHeight = Math.min(position.height() + MAXIMUM_BATCH_BLOCK_COUNT, tipHeight);
     List<BlockEvents> blocks = new ArrayList<>();
     // A failed read leaves the position before the events that were not returned.
     FeedCursor.Position next = position;
@@ -269,6 +274,7 @@ public final class FeedReader {
               events.isEmpty() ? next.eventBlock() : id);
     }
     position = next;
+    hasMoreBlocks = next.height() < tipHeight;
     return new FeedBatch(blocks, null, false, state);
   }
 

@@ -56,6 +56,7 @@ public final class FeedSession {
   private long lastSendMillis;
   private FeedBatch.@Nullable State sentState;
   private boolean isSentConfirmed;
+  private boolean hasSentMoreBlocks;
 
   /**
    * Throws {@link InvalidDataException} for a cursor that is malformed or of another feed, and
@@ -131,16 +132,19 @@ public final class FeedSession {
         || batch.displaced() != null
         || batch.state() != sentState
         || isConfirmed != isSentConfirmed
+        || (hasSentMoreBlocks && !reader.hasMoreBlocks())
         || nowMillis - lastSendMillis >= HEARTBEAT_MILLIS) {
       Wire.ReplicaView.Builder view = source.views.createView(head, knownEpoch);
       view.setStale(view.getStale() || batch.state() == FeedBatch.State.BEHIND);
       knownEpoch += view.getEpochRecordsCount();
       sentState = batch.state();
       isSentConfirmed = isConfirmed;
+      hasSentMoreBlocks = reader.hasMoreBlocks();
       lastSendMillis = nowMillis;
       Wire.EventBatch.Builder message =
           codec
               .encodeBatch(batch, cursor)
+              .setHasMoreBlocks(hasSentMoreBlocks)
               .setView(isSentConfirmed ? view.build() : ReplicaViews.markUnconfirmed(view.build()));
       reader
           .findAncestorPaths(head, sentPosition, batch.blocks())
