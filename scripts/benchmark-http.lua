@@ -23,9 +23,10 @@ local function format_payment(key)
   local function draw(bits) return math.random(0, 2 ^ bits - 1) end
   return string.format(
     '{"key":"%s","debit_account":"0:%d","credit_account":"%d:%d","amount":"1","currency":"USD",'
-      .. '"reference":"%07x%07x%07x%07x%04x"}',
+      .. '"reference":"%07x%07x%07x%07x%04x","created_at":"%s"}',
     key, math.floor(ACCOUNT_COUNT * math.random() ^ 4), math.random(3),
-    math.random(0, ACCOUNT_COUNT - 1), draw(28), draw(28), draw(28), draw(28), draw(16))
+    math.random(0, ACCOUNT_COUNT - 1), draw(28), draw(28), draw(28), draw(28), draw(16),
+    os.date("!%Y-%m-%dT%H:%M:%SZ"))
 end
 
 function setup(thread)

@@ -1,5 +1,6 @@
 import java.nio.file.Path;
 import java.time.Duration;
+import java.time.Instant;
 import java.util.UUID;
 import org.zinnia.client.ClientRuntime;
 import org.zinnia.client.Credentials;
@@ -19,11 +20,13 @@ public final class SubmitTransfer {
     Operation transfer =
         new Operation.Transfer(
             Ids.createAccountId(1, 0), Ids.createAccountId(2, 4), 12_50, reference);
+    // An application stores this time with the order, and never takes it from the clock again.
+    Instant createdAt = Instant.parse("2025-03-03T09:30:00Z");
     try (ClientRuntime runtime = new ClientRuntime(Documents.readAnchor(Path.of("genesis.json")));
         GatewayClient client = GatewayClient.builder(runtime, credentials).open()) {
       // Any gateway of bank 1 can repeat this key, and gets the same receipt.
       SubmissionResult result =
-          client.submit("invoice-7731", transfer).awaitFinal(Duration.ofMinutes(2));
+          client.submit("invoice-7731", transfer, createdAt).awaitFinal(Duration.ofMinutes(2));
       System.out.println(result.getOutcome() + " " + result.getFinality());
     }
   }

@@ -11,6 +11,7 @@ import { after, before, test } from "node:test";
 import { setImmediate } from "node:timers/promises";
 import { fileURLToPath } from "node:url";
 
+const CREATED_AT = "--created-at=2025-03-03T09:30Z";
 const REPOSITORY = fileURLToPath(new URL("../../../", import.meta.url));
 const ZINNIA = `${REPOSITORY}bin/zinnia`;
 const OPENING_BALANCE = 1_000_000;
@@ -108,9 +109,9 @@ test("the example payment files settle", () => {
     "--status-report=report.xml",
   ];
   const original = "--from=1:1 --to=0:2 --amount=8000 --reference=3f2b8c1e5d474a96b0c37e19d6a4f825";
-  runAsGateway(1, "transfer", "submit", ...original.split(" "));
+  runAsGateway(1, "transfer", "submit", ...original.split(" "), "--idempotency-key=a", CREATED_AT);
   for (const file of ["payments.csv", "pacs.008.xml", "pacs.009.xml", "pacs.004.xml"]) {
-    const options = file.endsWith(".xml") ? messageOptions : [];
+    const options = file.endsWith(".xml") ? messageOptions : [CREATED_AT];
     runAsGateway(
       0,
       "transfer",
@@ -130,7 +131,7 @@ test("a payment file pays once if its first submission is killed half way", asyn
   const rows = Array.from({ length: rowCount }, (_, index) => `p${index},9,TESTZZZ0000,9,0.01,USD`);
   const header = "id,debit_index,credit_bic,credit_index,amount,currency";
   writeFileSync(join(directory, "large.csv"), [header, ...rows].join("\n"));
-  const command = ["transfer", "submit", "large.csv", "--timeout=120"];
+  const command = ["transfer", "submit", "large.csv", CREATED_AT, "--timeout=120"];
 
   const first = spawn(ZINNIA, [...command, ...listCallerOptions(3)], {
     cwd: directory,

@@ -11,6 +11,7 @@ import java.sql.ResultSet;
 import java.sql.SQLException;
 import java.sql.Statement;
 import java.time.Duration;
+import java.time.Instant;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.UUID;
@@ -47,7 +48,7 @@ import org.zinnia.protocol.receipt.ReversalProof;
 public final class CoreBankingService
     implements OrderRelay.Handler, FeedRelay.Books, AutoCloseable {
   private static final String USAGE =
-      "arguments: GENESIS GATEWAY KEY_FILE DIRECTORY JDBC_URL (init | serve | pay ID FROM TO AMOUNT | reconcile)";
+      "arguments: GENESIS GATEWAY KEY_FILE DIRECTORY JDBC_URL (init | serve | pay ID FROM TO AMOUNT CREATED_AT | reconcile)";
 
   private final int bank;
   private final DataSource database;
@@ -91,7 +92,8 @@ public final class CoreBankingService
                     IdParser.parseAccountId(arguments[7]),
                     IdParser.parseAccountId(arguments[8]),
                     Long.parseLong(arguments[9]),
-                    UUID.nameUUIDFromBytes(arguments[6].getBytes(StandardCharsets.UTF_8))));
+                    UUID.nameUUIDFromBytes(arguments[6].getBytes(StandardCharsets.UTF_8))),
+                Instant.parse(arguments[10]));
         case "reconcile" -> System.out.println("differences: " + service.reconcileBooks());
         default -> throw new IllegalArgumentException(USAGE);
       }
@@ -119,10 +121,10 @@ public final class CoreBankingService
   }
 
   /** A repeated {@code id} changes nothing. The pool rolls back a transaction that throws. */
-  void addPayment(String id, Transfer transfer) throws SQLException {
+  void addPayment(String id, Transfer transfer, Instant createdAt) throws SQLException {
     try (Connection connection = database.getConnection()) {
       connection.setAutoCommit(false);
-      if (orders.addOrder(connection, id, transfer)) {
+      if (orders.addOrder(connection, id, transfer, createdAt)) {
         executeUpdate(connection, "INSERT INTO payments VALUES (?, 'PENDING')", id);
       }
       connection.commit();

@@ -75,7 +75,8 @@ final class BankInstance {
     try {
       service.addPayment(
           bank + "-" + interval,
-          random.nextInt(3) == 0 ? transfer.withDeadline(deadline) : transfer);
+          random.nextInt(3) == 0 ? transfer.withDeadline(deadline) : transfer,
+          Instant.ofEpochMilli(interval * INTERVAL_MILLIS));
     } catch (SQLException exception) {
       System.out.println("the payment failed with SQL state " + exception.getSQLState());
     }

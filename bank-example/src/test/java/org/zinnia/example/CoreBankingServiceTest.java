@@ -103,13 +103,14 @@ class CoreBankingServiceTest {
     TestBank restarted = createInstance();
     startRelays(restarted);
     addPayments(restarted, 9, 15);
-    restarted.service.addPayment("overdraft", createTransfer(1_000));
+    restarted.service.addPayment("overdraft", createTransfer(1_000), Instant.EPOCH);
     waitUntil(() -> restarted.hasSavedOrders(0, 16));
     assertThat(restarted.countOrders("OPEN")).isEqualTo(8);
     stopNodes();
     startNodes(0, 1);
     startRelays(createInstance());
-    restarted.service.addPayment("late", createTransfer(16).withDeadline(Instant.ofEpochSecond(1)));
+    restarted.service.addPayment(
+        "late", createTransfer(16).withDeadline(Instant.ofEpochSecond(1)), Instant.EPOCH);
 
     assertThat(restarted.assertBooksEqualLedger()).isOne();
     assertThat(restarted.countOrders("CANCELLED")).isOne();
@@ -144,7 +145,7 @@ class CoreBankingServiceTest {
   private static void addPayments(TestBank instance, int firstAmount, int lastAmount)
       throws Exception {
     for (int amount = firstAmount; amount <= lastAmount; amount++) {
-      instance.service.addPayment("order-" + amount, createTransfer(amount));
+      instance.service.addPayment("order-" + amount, createTransfer(amount), Instant.EPOCH);
     }
   }
 

@@ -7,6 +7,7 @@ import java.io.StringWriter;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.UUID;
 import java.util.stream.Stream;
 import org.zinnia.cli.base.CommandRunner;
 import org.zinnia.protocol.document.Documents;
@@ -16,9 +17,13 @@ import tools.jackson.databind.JsonNode;
 record CommandRun(int exitCode, String output, String errorOutput) {
   /**
    * Splits {@code arguments} at spaces, and resolves each that starts with "@" in {@code
-   * directory}.
+   * directory}. Like an application, it gives an order the key and the creation time that it lacks.
    */
   static CommandRun execute(Path directory, String arguments) {
+    return executeVerbatim(directory, completeOrder(arguments));
+  }
+
+  static CommandRun executeVerbatim(Path directory, String arguments) {
     var output = new StringWriter();
     var errorOutput = new StringWriter();
     String[] words = splitArguments(directory, arguments).toArray(String[]::new);
@@ -58,8 +63,20 @@ record CommandRun(int exitCode, String output, String errorOutput) {
                 Stream.of(javaOptions),
                 Stream.of(
                     "-cp", System.getProperty("java.class.path"), ZinniaCommand.class.getName()),
-                splitArguments(directory, arguments))
+                splitArguments(directory, completeOrder(arguments)))
             .toList());
+  }
+
+  private static String completeOrder(String arguments) {
+    if (!arguments.matches("transfer (submit|cancel) .*")) {
+      return arguments;
+    }
+    boolean isMessage = arguments.matches(".*(?<!--status-report) \\S+\\.xml( .*)?");
+    return arguments
+        + (isMessage || arguments.contains("--created-at") ? "" : TestConsortium.CREATED_AT)
+        + (!arguments.contains("--amount") || arguments.contains("--idempotency-key")
+            ? ""
+            : " --idempotency-key " + UUID.randomUUID());
   }
 
   private static Stream<String> splitArguments(Path directory, String arguments) {

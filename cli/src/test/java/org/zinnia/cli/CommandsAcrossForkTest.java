@@ -205,7 +205,7 @@ class CommandsAcrossForkTest {
 
     assertThat(revocation.at("/entries/0/sequence").asString()).isEqualTo("2");
     assertThat(revocation.at("/entries/0/finality").asString()).isEqualTo("FINAL");
-    banks.assertError(1, "transfer submit --from 0:0 --to 2:0 --amount 1000" + CALLER, "revoked");
+    banks.assertError(3, "transfer submit --from 0:0 --to 2:0 --amount 1000" + CALLER, "revoked");
   }
 
   @Test

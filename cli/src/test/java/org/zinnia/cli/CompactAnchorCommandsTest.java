@@ -9,6 +9,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
 import java.time.Duration;
+import java.time.Instant;
 import java.util.List;
 import java.util.UUID;
 import java.util.concurrent.CopyOnWriteArrayList;
@@ -171,7 +172,7 @@ class CompactAnchorCommandsTest {
       runtime.persistEpochs(directory.resolve("payer.epochs"));
       assertThat(
               client
-                  .submit("library", transfer)
+                  .submit("library", transfer, Instant.EPOCH)
                   .awaitFinal(Duration.ofMinutes(2))
                   .receipt()
                   .outcome())

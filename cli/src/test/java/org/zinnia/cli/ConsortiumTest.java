@@ -63,7 +63,7 @@ class ConsortiumTest {
                 .output()
                 .contains("revoked  " + publicKey));
     banks.assertError(
-        1, "transfer submit --from 0:0 --to 0:1 --amount 1" + secondGateway, "revoked");
+        3, "transfer submit --from 0:0 --to 0:1 --amount 1" + secondGateway, "revoked");
   }
 
   @Test

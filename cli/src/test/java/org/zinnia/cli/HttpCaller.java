@@ -27,6 +27,8 @@ import tools.jackson.databind.node.ObjectNode;
 final class HttpCaller {
   static final String TOKEN = "test-token";
   static final String JSON = "application/json";
+  static final String TIME_FIELD = "\"created_at\":\"" + TestConsortium.CREATION_TIME + "\"";
+  static final String CANCEL_BODY = "{" + TIME_FIELD + "}";
   static final JsonNode API = readApi();
   private static final HttpClient CLIENT =
       HttpClient.newBuilder().version(HttpClient.Version.HTTP_1_1).build();
@@ -60,7 +62,11 @@ final class HttpCaller {
   /** Returns an order in EUR from account 0:0 to 1:0, with {@code furtherFields} at its end. */
   static String formatOrder(int amount, String furtherFields) {
     return "{\"debit_account\":\"0:0\",\"credit_account\":\"1:0\",\"amount\":\"%d\",\"currency\":\"EUR\"%s}"
-        .formatted(amount, furtherFields);
+        .formatted(
+            amount,
+            furtherFields.contains("created_at")
+                ? furtherFields
+                : "," + TIME_FIELD + furtherFields);
   }
 
   Reply call(String method, String path, String body) {

@@ -46,6 +46,7 @@ import tools.jackson.databind.JsonNode;
 @TestMethodOrder(MethodOrderer.OrderAnnotation.class)
 class HttpGatewayTest {
   private static final String WAIT = "?timeout=120";
+  private static final String TIME_PARAMETER = "created_at=" + TestConsortium.CREATION_TIME;
   private static final String BEARER = "Bearer " + TOKEN;
   private static final String CSV_HEADER =
       "id,debit_index,credit_bic,credit_index,amount,currency\n";
@@ -101,7 +102,8 @@ class HttpGatewayTest {
     assertThat(first.getField("finality")).isEqualTo("FINAL");
     assertThat(first.getField("key")).isEqualTo("a/b+\u00e9");
     assertThat(caller.call("PUT", path + WAIT, order)).isEqualTo(first);
-    assertThat(caller.call("POST", path + "/cancel" + WAIT, "")).isEqualTo(first);
+    assertThat(caller.call("POST", path + "/cancel" + WAIT, HttpCaller.CANCEL_BODY))
+        .isEqualTo(first);
     Reply conflict = caller.call("PUT", path + WAIT, formatOrder(8, ""));
     assertThat(conflict.statusCode()).isEqualTo(409);
     assertThat(conflict.parseBody().at("/existing/amount").asString()).isEqualTo("7");
@@ -126,7 +128,10 @@ class HttpGatewayTest {
   void cancelsAnUnusedKeyAndALateOrder() {
     assertUnused("cancelled");
 
-    assertResult(caller.call("POST", "/v1/payments/cancelled/cancel" + WAIT, ""), 200, "CANCELLED");
+    assertResult(
+        caller.call("POST", "/v1/payments/cancelled/cancel" + WAIT, HttpCaller.CANCEL_BODY),
+        200,
+        "CANCELLED");
 
     assertResult(
         caller.call("PUT", "/v1/payments/cancelled" + WAIT, formatOrder(1, "")), 200, "CANCELLED");
@@ -228,7 +233,12 @@ class HttpGatewayTest {
       String rows = CSV_HEADER + "row-1,0,BANKDEF1,0,0.05,EUR\nrow-2,0,BANKDEF1,0,99.00,EUR\n";
       assertThat(
               caller
-                  .call("POST", "/v1/payments" + WAIT, rows, "text/csv; charset=UTF-8", BEARER)
+                  .call(
+                      "POST",
+                      "/v1/payments" + WAIT + "&" + TIME_PARAMETER,
+                      rows,
+                      "text/csv; charset=UTF-8",
+                      BEARER)
                   .body())
           .contains("row-1,ACSC,", "row-2,RJCT,");
       assertThat(
@@ -250,6 +260,31 @@ class HttpGatewayTest {
     assertThat(readBalance()).isEqualTo(balance - 8);
   }
 
+  @Test
+  void sendsNoOrderThatARepeatWouldDateAnew() {
+    String undated = formatOrder(1, ",\"key\":\"undated\",\"created_at\":null");
+    String late = formatOrder(1, ",\"not_after\":\"2019-01-01T00:00Z\"");
+    String rows = "not_after," + CSV_HEADER + "2019-01-01T00:00Z,undated,0,BANKDEF1,0,0.05,EUR\n";
+    String missing = "created_at is missing";
+
+    assertProblem(caller.call("PUT", "/v1/payments/undated", undated), 400, missing);
+    assertProblem(caller.call("POST", "/v1/payments/undated/cancel", ""), 400, missing);
+    assertProblem(caller.call("POST", "/v1/payments", "[" + undated + "]"), 400, missing);
+    assertProblem(caller.call("POST", "/v1/payments", rows, "text/csv", BEARER), 400, missing);
+    assertProblem(caller.call("PUT", "/v1/payments/undated", late), 400, "after its deadline");
+    assertProblem(
+        caller.call("POST", "/v1/payments?" + TIME_PARAMETER, rows, "text/csv", BEARER),
+        400,
+        "after its deadline");
+
+    assertUnused("undated");
+    assertThat(
+            caller
+                .call("POST", "/v1/payments" + WAIT + "&" + TIME_PARAMETER, "[" + undated + "]")
+                .body())
+        .contains("APPLIED");
+  }
+
   static Stream<Arguments> listInvalidOrders() {
     String order = formatOrder(1, "");
     return Stream.of(
@@ -269,8 +304,8 @@ class HttpGatewayTest {
         arguments(order.replace("EUR", "JPY"), 400, "in JPY, but the account is in EUR"),
         arguments(order.replace("EUR", "EURO"), 400, "not an ISO 4217 code"),
         arguments(order.replace(",\"currency\":\"EUR\"", ""), 400, "currency is missing"),
-        arguments(order.replace("0:0", "1:1"), 400, "belongs to bank 0"),
-        arguments(order.replace("0:0", "0:77"), 400, "account 0:77"),
+        arguments(order.replace("\"0:0", "\"1:1"), 400, "belongs to bank 0"),
+        arguments(order.replace("\"0:0", "\"0:77"), 400, "account 0:77"),
         arguments(order + " ".repeat(1 << 20), 413, "exceeds the limit of 8192 bytes"));
   }
 
@@ -317,7 +352,12 @@ class HttpGatewayTest {
   void refusesAnInvalidFile(
       String contentType, String body, int expectedStatusCode, String expectedDetail) {
     assertProblem(
-        caller.call("POST", "/v1/payments", body, contentType, BEARER),
+        caller.call(
+            "POST",
+            contentType.equals("text/csv") ? "/v1/payments?" + TIME_PARAMETER : "/v1/payments",
+            body,
+            contentType,
+            BEARER),
         expectedStatusCode,
         expectedDetail);
   }
@@ -399,7 +439,10 @@ class HttpGatewayTest {
   @Test
   @Order(AFTER_OTHERS)
   void hasSentNoInvalidRequestAndServesEveryDocumentedOperation() {
-    assertResult(caller.call("POST", "/v1/payments/invalid/cancel" + WAIT, ""), 200, "CANCELLED");
+    assertResult(
+        caller.call("POST", "/v1/payments/invalid/cancel" + WAIT, HttpCaller.CANCEL_BODY),
+        200,
+        "CANCELLED");
     assertThat(caller.call("GET", "/v1/status", "").getField("gateway")).isEqualTo("0:1");
     List<String> bodies = new ArrayList<>();
     for (String path : List.of("/openapi.json", "/livez", "/readyz", "/metrics")) {

@@ -195,4 +195,33 @@ class IdempotencyKeyTest {
                 .asString())
         .isEqualTo("REJECTED_ALREADY_EXISTS");
   }
+
+  @Test
+  void sendsNoOrderThatARepeatWouldNameOrDateAnew() throws IOException {
+    String late = " --not-after 2020-01-01T00:00Z --created-at 2020-01-01T00:01Z";
+    bank.writeCsv("not_after," + HEADER + "2020-01-01T00:00Z,a,0,BANKDEF1,0,0.01,EUR\n");
+
+    assertRefusal(
+        2,
+        SUBMIT.replace(" --idempotency-key ", TestConsortium.CREATED_AT),
+        "--idempotency-key is missing");
+    for (String command :
+        List.of(SUBMIT + "a", CANCEL + "a", "transfer submit" + CSV, "transfer cancel" + CSV)) {
+      assertRefusal(2, command, "--created-at is missing");
+    }
+    assertRefusal(1, SUBMIT + "a" + late, "after its deadline");
+    assertRefusal(
+        1, "transfer submit" + CSV + " --created-at 2020-01-01T00:01Z", "after its deadline");
+
+    banks.assertError(
+        2, SUBMIT + "a --gateway 0:0 --key @bank0/admin.key" + GENESIS, "admin identity");
+    banks.runJson(3, GET + "a" + CALLER);
+    bank.assertBalance(1000);
+  }
+
+  private void assertRefusal(int expectedExitCode, String command, String expectedMessage) {
+    CommandRun run = CommandRun.executeVerbatim(directory, command + CALLER);
+    assertThat(run.exitCode()).as("%s: %s", command, run).isEqualTo(expectedExitCode);
+    assertThat(run.errorOutput()).contains(expectedMessage);
+  }
 }

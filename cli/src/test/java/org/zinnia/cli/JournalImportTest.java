@@ -148,7 +148,7 @@ class JournalImportTest {
     CommandRun run = submitReturn(message, BANK_1);
 
     assertThat(run.exitCode()).as(run.errorOutput()).isOne();
-    assertThat(run.errorOutput()).contains("was paid before the upgrade");
+    assertThat(run.errorOutput()).contains("was paid before the upgrade", "--created-at");
     assertThat(commands.runJson(0, "account get 1:0" + BANK_1).get("balance").asLong())
         .isEqualTo(balance);
     commands.runJson(

@@ -80,10 +80,14 @@ class MemberControlsTest {
     try (var runtime = new ClientRuntime(Documents.readGenesis(directory.resolve("genesis.json")));
         var client = GatewayClient.builder(runtime, credentials).open()) {
       for (int index = 0; index < Limits.MAXIMUM_REQUEST_ENTRY_COUNT; index++) {
-        client.submit(createTransfer(50));
+        client.submit(UUID.randomUUID().toString(), createTransfer(50), Instant.EPOCH);
       }
 
-      var result = client.submit(createTransfer(1)).getSaved().get(2, TimeUnit.MINUTES);
+      var result =
+          client
+              .submit(UUID.randomUUID().toString(), createTransfer(1), Instant.EPOCH)
+              .getSaved()
+              .get(2, TimeUnit.MINUTES);
 
       assertThat(result.getOutcome()).isEqualTo(SubmissionResult.Kind.APPLIED);
     }

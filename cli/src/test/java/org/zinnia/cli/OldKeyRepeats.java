@@ -8,6 +8,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.sql.Connection;
 import java.time.Duration;
+import java.time.Instant;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
@@ -85,14 +86,15 @@ final class OldKeyRepeats {
                 (_, order, receipt) -> receipts.put(order.idempotencyKey(), receipt))) {
       connection.setAutoCommit(false);
       for (OldResult row : rows) {
-        assertThat(table.addOrder(connection, row.key(), row.transfer())).isFalse();
+        assertThat(table.addOrder(connection, row.key(), row.transfer(), Instant.EPOCH)).isFalse();
       }
       var old = rows.getFirst().transfer();
       table.addOrder(
           connection,
           "new-row",
           new Operation.Transfer(
-              old.debitAccount(), old.creditAccount(), NEW_ROW_AMOUNT, new UUID(0, 0)));
+              old.debitAccount(), old.creditAccount(), NEW_ROW_AMOUNT, new UUID(0, 0)),
+          Instant.EPOCH);
       connection.commit();
       var _ =
           executor.submit(
@@ -117,12 +119,19 @@ final class OldKeyRepeats {
       Map<OldResult, Submission> submissions = new ConcurrentHashMap<>();
       orders.stream()
           .filter(order -> !order.result().equals("CONFLICT"))
-          .forEach(order -> submissions.put(order, client.submit(order.key(), order.transfer())));
+          .forEach(
+              order ->
+                  submissions.put(
+                      order, client.submit(order.key(), order.transfer(), Instant.EPOCH)));
       for (OldResult order : orders) {
         if (submissions.containsKey(order)) {
           assertResult(order, submissions.get(order).awaitFinal(TIMEOUT).receipt());
         } else {
-          assertThatThrownBy(() -> client.submit(order.key(), order.transfer()).awaitFinal(TIMEOUT))
+          assertThatThrownBy(
+                  () ->
+                      client
+                          .submit(order.key(), order.transfer(), Instant.EPOCH)
+                          .awaitFinal(TIMEOUT))
               .isInstanceOf(PaymentConflictException.class);
         }
       }

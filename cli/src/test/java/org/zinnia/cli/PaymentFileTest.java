@@ -430,7 +430,7 @@ class PaymentFileTest {
       class CancelCommand extends BaseCommand {
         @Override
         public Integer call() {
-          client.cancel("a");
+          client.cancel("a", Instant.EPOCH);
           return 0;
         }
       }

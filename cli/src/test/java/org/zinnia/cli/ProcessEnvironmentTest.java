@@ -17,7 +17,9 @@ import org.junit.jupiter.params.provider.ValueSource;
 @EnabledOnOs(OS.LINUX)
 class ProcessEnvironmentTest {
   private static final String SUBMIT =
-      "transfer submit --from 0:0 --to 1:0 --amount 1 --genesis absent --gateway 0:1 --key absent ";
+      "transfer submit --from 0:0 --to 1:0 --amount 1 --genesis absent --gateway 0:1 --key absent"
+          + TestConsortium.CREATED_AT
+          + " ";
 
   @TempDir Path directory;
 
@@ -27,7 +29,7 @@ class ProcessEnvironmentTest {
 
     CommandRun run = runInShell("C", "", arguments);
 
-    assertThat(run.errorOutput()).contains("argument 16", "LC_ALL=C.UTF-8");
+    assertThat(run.errorOutput()).contains("argument 18", "LC_ALL=C.UTF-8");
     assertThat(run.exitCode()).isEqualTo(2);
     assertThat(runInShell("C.UTF-8", "", arguments).errorOutput()).contains("no such file");
   }

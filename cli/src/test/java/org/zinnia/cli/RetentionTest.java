@@ -86,7 +86,6 @@ class RetentionTest {
         List.of(
             SUBMIT + unsentOrder,
             "transfer cancel" + unsentOrder + CALLER,
-            "transfer cancel --idempotency-key unsent" + CALLER,
             "transfer submit" + XML + CALLER,
             "transfer cancel" + XML + CALLER)) {
       CommandRun run = CommandRun.execute(directory, command);
@@ -134,13 +133,14 @@ class RetentionTest {
     banks.setClocks(paidAt);
     banks.createDraft(RETENTION);
     banks.startChainFromDraft();
-    String submit = SUBMIT + " --reference " + REFERENCE + " --idempotency-key ";
+    String submit = SUBMIT + " --reference " + REFERENCE + " --created-at %s --idempotency-key ";
     // The client accepts a duplicate without its payment only after the horizon has moved.
-    banks.runJson(0, submit + "first");
+    banks.runJson(0, submit.formatted(paidAt) + "first");
     forgetPayments(paidAt);
+    FallenBlockTimeTest.advanceClocks(banks, Instant.now());
     List<GatewayProxy> proxies = new ArrayList<>();
     try {
-      banks.runJson(0, submit + "second");
+      banks.runJson(0, submit.formatted(Instant.now()) + "second");
       for (int index = 0; index < TestConsortium.BANK_COUNT; index++) {
         proxies.add(banks.restartBehindProxy("bank" + index));
         banks.waitUntilSigning(0, TestConsortium.BANK_COUNT);
@@ -155,7 +155,8 @@ class RetentionTest {
                     : message;
       }
 
-      CommandRun run = CommandRun.execute(directory, submit + "third --json");
+      CommandRun run =
+          CommandRun.execute(directory, submit.formatted(Instant.now()) + "third --json");
 
       assertThat(run.exitCode()).as("%s", run).isOne();
       assertThat(run.parseOutput().get("paid_by").isNull()).isTrue();

@@ -6,6 +6,7 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.time.Instant;
 import java.util.UUID;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
@@ -77,7 +78,7 @@ class SigningKeyProviderTest {
         // First the access token cannot be signed, and then an entry on an open stream.
         for (int round = 0; round < 2; round++) {
           TestTokenProvider.FAILING_KEYS.add("bank0/gateway.key");
-          var submission = client.submit(transfer);
+          var submission = client.submit(UUID.randomUUID().toString(), transfer, Instant.EPOCH);
           TestConsortium.waitUntil(
               () -> client.getStatus().lastError().contains("token is offline"));
           TestTokenProvider.FAILING_KEYS.clear();

@@ -3,7 +3,6 @@ package org.zinnia.client;
 import io.netty.channel.EventLoop;
 import io.netty.channel.EventLoopGroup;
 import io.netty.util.concurrent.DefaultThreadFactory;
-import java.security.SecureRandom;
 import java.time.Duration;
 import java.time.InstantSource;
 import java.util.ArrayList;
@@ -12,8 +11,6 @@ import java.util.concurrent.Executor;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.TimeUnit;
-import java.util.function.Supplier;
-import java.util.random.RandomGenerator;
 import org.zinnia.client.transport.NettyLoop;
 import org.zinnia.client.transport.ReplicaChannels;
 import org.zinnia.io.NettyTransport;
@@ -24,7 +21,6 @@ import org.zinnia.io.NettyTransport;
  *
  * @param workers for bulk verification and signing, which must not stall a loop
  * @param clock the wall clock, for access tokens, deadlines and creation times
- * @param idRandom returns the calling thread's source of payment ids for orders without a key
  * @param shutdown releases all of these
  * @param isDeterministic for a simulator: the garbage collector empties no cache, so memory grows
  */
@@ -33,7 +29,6 @@ public record ClientEnvironment(
     ClientTransport transport,
     Executor workers,
     InstantSource clock,
-    Supplier<RandomGenerator> idRandom,
     Runnable shutdown,
     boolean isDeterministic) {
   /** Returns the environment of a real process, with {@code threadCount} event loops. */
@@ -55,7 +50,6 @@ public record ClientEnvironment(
         channels,
         workers,
         InstantSource.system(),
-        ThreadLocal.withInitial(SecureRandom::new)::get,
         () -> {
           NettyLoop.requireBlockingAllowed("ClientRuntime.close");
           channels.close();

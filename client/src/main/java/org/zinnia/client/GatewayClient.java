@@ -145,22 +145,15 @@ public final class GatewayClient implements AutoCloseable {
   }
 
   /**
-   * Like {@link #submit(String, Operation, Instant)}, for an order that is created now. A repeat
-   * after the ledger's retention, which is at least 24 hours by default, is then a new payment.
-   */
-  public Submission submit(String idempotencyKey, Operation operation) {
-    return submit(idempotencyKey, operation, runtime.getClock().instant());
-  }
-
-  /**
    * Executes {@code operation} at most once for {@code idempotencyKey}. If the bank has used the
    * key, the result is that first receipt, or a {@link PaymentConflictException} if it has another
    * operation.
    *
-   * @param createdAt when the order was created, before any attempt. An order that the ledger may
-   *     have forgotten is only looked up; see {@link OrderTooOldException}.
+   * @param createdAt when the order was created, before any attempt. Store it with the order, and
+   *     pass the same value in every repeat. An order that the ledger may have forgotten is only
+   *     looked up; see {@link OrderTooOldException}.
    * @throws IllegalArgumentException if the key is not 1 to 256 bytes, or {@code createdAt} is over
-   *     a minute in the future
+   *     a minute in the future or after the transfer's deadline
    * @throws IllegalStateException for an admin identity
    */
   public Submission submit(String idempotencyKey, Operation operation, Instant createdAt) {
@@ -174,14 +167,14 @@ public final class GatewayClient implements AutoCloseable {
   }
 
   /**
-   * Submits {@code operation} under a random id, or for an admin identity under its next unused
-   * sequence number. Repeating the call repeats the operation.
+   * Submits {@code operation} under the next unused sequence number of an admin identity. Repeating
+   * the call repeats the operation.
+   *
+   * @throws IllegalStateException for a gateway
    */
   public Submission submit(Operation operation) {
-    return isAdmin()
-        ? tracker.submitRequest(createRequest(null, null, operation, null, false))
-        : submit(
-            EntryId.createRandom(runtime.getIdRandom()), operation, runtime.getClock().instant());
+    requireAdmin();
+    return tracker.submitRequest(createRequest(null, null, operation, null, false));
   }
 
   /**
@@ -191,24 +184,12 @@ public final class GatewayClient implements AutoCloseable {
    * @throws IllegalStateException for a gateway
    */
   public Submission submitAdminEntry(long sequence, Operation operation) {
-    if (!isAdmin()) {
-      throw new IllegalStateException(
-          "gateway %s is no admin identity, and has no sequence numbers; submit under an idempotency key"
-              .formatted(Ids.formatGatewayId(gatewayId)));
-    }
+    requireAdmin();
     if (sequence < 0) {
       throw new IllegalArgumentException("sequence=" + sequence + " is negative");
     }
     return tracker.submitRequest(
         createRequest(null, EntryId.ofSequence(sequence), operation, null, false));
-  }
-
-  /**
-   * Like {@link #cancel(String, Instant)}. Once the ledger has begun to forget ids, it fails with
-   * {@link OrderTooOldException} unless the key is open in this client or has a receipt.
-   */
-  public Submission cancel(String idempotencyKey) {
-    return submitPayment(idempotencyKey, EntryId.fromKey(idempotencyKey), CANCEL, null, true);
   }
 
   /**
@@ -235,7 +216,7 @@ public final class GatewayClient implements AutoCloseable {
   }
 
   /** Like {@link #cancel(String, Instant)}, for the payment id itself. */
-  public Submission cancel(EntryId id, @Nullable Instant createdAt) {
+  public Submission cancel(EntryId id, Instant createdAt) {
     return submitPayment(null, id, CANCEL, createdAt, true);
   }
 
@@ -332,11 +313,7 @@ public final class GatewayClient implements AutoCloseable {
   }
 
   private Submission submitPayment(
-      @Nullable String key,
-      EntryId id,
-      Operation operation,
-      @Nullable Instant createdAt,
-      boolean isCancel) {
+      @Nullable String key, EntryId id, Operation operation, Instant createdAt, boolean isCancel) {
     if (isAdmin()) {
       throw new IllegalStateException(
           "%s is an admin identity, which has sequence numbers and no idempotency keys; call submitAdminEntry"
@@ -345,9 +322,7 @@ public final class GatewayClient implements AutoCloseable {
     if (id.isSequence()) {
       throw new IllegalArgumentException("id=" + id + " is a sequence number, not a payment id");
     }
-    if (createdAt != null) {
-      SubmissionRequest.checkCreationTime(createdAt, runtime.getClock().instant());
-    }
+    SubmissionRequest.checkCreationTime(operation, createdAt, runtime.getClock().instant());
     return tracker.submitRequest(createRequest(key, id, operation, createdAt, isCancel));
   }
 
@@ -359,6 +334,14 @@ public final class GatewayClient implements AutoCloseable {
       boolean isCancel) {
     return new SubmissionRequest(
         key, id, operation, createdAt, isCancel || operation instanceof Operation.Cancel);
+  }
+
+  private void requireAdmin() {
+    if (!isAdmin()) {
+      throw new IllegalStateException(
+          "gateway %s is no admin identity, and has no sequence numbers; call submit(idempotencyKey, operation, createdAt)"
+              .formatted(Ids.formatGatewayId(gatewayId)));
+    }
   }
 
   private boolean isAdmin() {

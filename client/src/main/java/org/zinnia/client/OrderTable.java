@@ -65,12 +65,6 @@ public final class OrderTable {
     rows.addGateway(connection);
   }
 
-  /** Like the other overload, for an order that is created now. */
-  public boolean addOrder(Connection connection, String idempotencyKey, Operation operation)
-      throws SQLException {
-    return addOrder(connection, idempotencyKey, operation, Instant.now());
-  }
-
   /**
    * Adds an order in the caller's transaction, which holds a lock on the gateway's row from then
    * on. PostgreSQL ends that transaction if it is idle for 5 s. Returns false if any gateway of the
@@ -78,8 +72,8 @@ public final class OrderTable {
    *
    * @param createdAt as in {@link GatewayClient#submit(String, Operation, Instant)}
    * @throws IllegalArgumentException if the key is not 1 to 256 bytes or names another operation,
-   *     if {@code createdAt} is over a minute in the future, or if {@code connection} is in
-   *     auto-commit mode
+   *     if {@code createdAt} is over a minute in the future or after the deadline, or if {@code
+   *     connection} is in auto-commit mode
    */
   public boolean addOrder(
       Connection connection, String idempotencyKey, Operation operation, Instant createdAt)
@@ -96,7 +90,7 @@ public final class OrderTable {
       throws SQLException {
     for (NewOrder order : orders) {
       EntryId.fromKey(order.idempotencyKey);
-      SubmissionRequest.checkCreationTime(order.createdAt, Instant.now());
+      SubmissionRequest.checkCreationTime(order.operation, order.createdAt, Instant.now());
     }
     requireTransaction(connection);
     OrderRows.requireCurrentSchema(connection);

@@ -2,6 +2,7 @@ package org.zinnia.client;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.time.Instant;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.extension.RegisterExtension;
 
@@ -16,7 +17,10 @@ class ClosedEpochReceiptClientTest {
     cluster.replicas.forEach(replica -> replica.forgedChain = forgedChain);
 
     try (var process = new SimulatedProcess(cluster, cluster.chain.getHistory())) {
-      var submission = process.openClient().submit(MockChain.createTransfer(1));
+      var submission =
+          process
+              .openClient()
+              .submit(MockChain.createIdempotencyKey(), MockChain.createTransfer(1), Instant.EPOCH);
       process.runFor(30_000);
       assertThat(forgedChain.listExecutions()).hasSizeGreaterThan(1);
       assertThat(submission.getSaved()).isNotDone();

@@ -6,6 +6,7 @@ import static org.zinnia.client.MockChain.createTransfer;
 import io.grpc.BindableService;
 import io.grpc.stub.StreamObserver;
 import java.nio.file.Path;
+import java.time.Instant;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.extension.RegisterExtension;
@@ -30,12 +31,12 @@ class DisplacedReceiptTest {
   void returnsTheFinalOutcomeForARepeatedKey() throws Exception {
     cluster.runtime.persistEpochs(directory.resolve("epochs"));
     var first = cluster.openClient();
-    var submission = first.submit("invoice-17", createTransfer(5));
+    var submission = first.submit("invoice-17", createTransfer(5), Instant.EPOCH);
     submission.getSaved().get();
     cluster.replicas.get(0).chain = createDisplacedBranch(Outcome.REJECTED_INSUFFICIENT_FUNDS);
     cluster.chain.recoverFromFork(1);
     // A checkpoint of the new epoch needs a block of that epoch.
-    first.submit(createTransfer(6));
+    first.submit(MockChain.createIdempotencyKey(), createTransfer(6), Instant.EPOCH);
     MockCluster.waitUntil(() -> cluster.chain.listExecutions().size() == 2);
     cluster.chain.certifyCheckpoint();
     assertThat(submission.getFinal().get().getOutcome()).isEqualTo(SubmissionResult.Kind.APPLIED);
@@ -44,7 +45,8 @@ class DisplacedReceiptTest {
     try (var runtime = new ClientRuntime(cluster.chain.getHistory().getGenesis())) {
       runtime.persistEpochs(directory.resolve("epochs"));
       try (var restarted = GatewayClient.builder(runtime, MockChain.createCredentials()).open()) {
-        var repeated = restarted.submit("invoice-17", createTransfer(5)).getSaved().get();
+        var repeated =
+            restarted.submit("invoice-17", createTransfer(5), Instant.EPOCH).getSaved().get();
 
         assertThat(repeated.getOutcome() + " " + repeated.getFinality()).isEqualTo("APPLIED FINAL");
       }

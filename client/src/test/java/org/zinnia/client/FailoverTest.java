@@ -3,6 +3,7 @@ package org.zinnia.client;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.zinnia.client.MockChain.createTransfer;
 
+import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.IntStream;
@@ -90,7 +91,8 @@ class FailoverTest {
     IntStream.range(0, 4)
         .forEach(bank -> setState(bank, Wire.ReplicaState.REPLICA_STATE_RECOVERING));
     process.runFor(500);
-    var submission = client.submit(createTransfer(1));
+    var submission =
+        client.submit(MockChain.createIdempotencyKey(), createTransfer(1), Instant.EPOCH);
     cluster.replicas.get(1).isAtCapacity = true;
 
     IntStream.range(1, 4).forEach(bank -> setState(bank, Wire.ReplicaState.REPLICA_STATE_ACTIVE));
@@ -109,7 +111,8 @@ class FailoverTest {
     setState(0, Wire.ReplicaState.REPLICA_STATE_EXCLUDED);
     process.runFor(30_000);
 
-    process.awaitSaved(client.submit(createTransfer(1)));
+    process.awaitSaved(
+        client.submit(MockChain.createIdempotencyKey(), createTransfer(1), Instant.EPOCH));
 
     assertThat(client.getStatus().bank()).isIn(1, 2);
     assertThat(cluster.replicas.get(3).streamCount).hasValue(0);
@@ -135,7 +138,8 @@ class FailoverTest {
 
     var submissions = new ArrayList<Submission>();
     for (int second = 0; second < 60; second++) {
-      submissions.add(client.submit(createTransfer(1)));
+      submissions.add(
+          client.submit(MockChain.createIdempotencyKey(), createTransfer(1), Instant.EPOCH));
       process.runFor(1_000);
     }
 
@@ -152,7 +156,8 @@ class FailoverTest {
     cluster.replicas.subList(1, 3).forEach(replica -> replica.omittedIndex = 0);
     setState(0, Wire.ReplicaState.REPLICA_STATE_EXCLUDED);
 
-    var submission = client.submit(createTransfer(1));
+    var submission =
+        client.submit(MockChain.createIdempotencyKey(), createTransfer(1), Instant.EPOCH);
     process.runFor(8_000);
 
     assertThat(submission.getSaved()).isDone();
@@ -218,7 +223,8 @@ class FailoverTest {
     cluster.replicas.getFirst().holdsEntries = true;
     setState(0, Wire.ReplicaState.REPLICA_STATE_RECOVERING);
 
-    var submission = client.submit(createTransfer(1));
+    var submission =
+        client.submit(MockChain.createIdempotencyKey(), createTransfer(1), Instant.EPOCH);
     process.runFor(2_500);
 
     assertThat(submission.getSaved()).isDone();
@@ -229,10 +235,10 @@ class FailoverTest {
   void leavesAReplicaThatOmitsOneEntryAndRestartsItsTimeoutByStateChanges() {
     var client = openClient();
     cluster.replicas.getFirst().omittedIndex = 0;
-    var omitted = client.submit(createTransfer(1));
+    var omitted = client.submit(MockChain.createIdempotencyKey(), createTransfer(1), Instant.EPOCH);
 
     for (int round = 0; round < 20 && !omitted.getSaved().isDone(); round++) {
-      client.submit(createTransfer(1));
+      client.submit(MockChain.createIdempotencyKey(), createTransfer(1), Instant.EPOCH);
       process.runFor(1_000);
       setState(0, Wire.ReplicaState.REPLICA_STATE_RECOVERING);
       setState(0, Wire.ReplicaState.REPLICA_STATE_ACTIVE);
@@ -265,7 +271,8 @@ class FailoverTest {
     cluster.replicas.forEach(replica -> replica.latencyMillis = 400);
     cluster.setBehavior(MockReplica.Behavior.SILENT, 0);
 
-    var submission = client.submit(createTransfer(1));
+    var submission =
+        client.submit(MockChain.createIdempotencyKey(), createTransfer(1), Instant.EPOCH);
     process.runFor(1_800);
 
     assertThat(submission.getSaved()).isDone();
@@ -306,7 +313,8 @@ class FailoverTest {
     var client = openClient();
     cluster.replicas.forEach(replica -> replica.isDegraded = true);
 
-    process.awaitSaved(client.submit(createTransfer(1)));
+    process.awaitSaved(
+        client.submit(MockChain.createIdempotencyKey(), createTransfer(1), Instant.EPOCH));
     process.runFor(30_000);
 
     assertThat(client.getStatus().bank()).isZero();
@@ -318,7 +326,7 @@ class FailoverTest {
     cluster.replicas.forEach(replica -> replica.latencyMillis = 400);
     delayMillis[0] = 1_200;
 
-    client.submit(createTransfer(1));
+    client.submit(MockChain.createIdempotencyKey(), createTransfer(1), Instant.EPOCH);
     process.runFor(3_000);
 
     assertThat(client.getStatus().bank()).isPositive();
@@ -332,7 +340,7 @@ class FailoverTest {
     cluster.replicas.get(2).latencyMillis = 1;
     cluster.setBehavior(MockReplica.Behavior.SILENT, 0, 1, 2, 3);
 
-    client.submit(createTransfer(1));
+    client.submit(MockChain.createIdempotencyKey(), createTransfer(1), Instant.EPOCH);
     process.runFor(2_900);
 
     assertThat(client.getStatus().bank()).isZero();
@@ -341,7 +349,8 @@ class FailoverTest {
   @Test
   void sendsItsBacklogBeforeItRepeatsDisplacedEntries() {
     var client = openClient();
-    process.awaitSaved(client.submit(createTransfer(2)));
+    process.awaitSaved(
+        client.submit(MockChain.createIdempotencyKey(), createTransfer(2), Instant.EPOCH));
     cluster.setBehavior(MockReplica.Behavior.SILENT, 0, 1, 2, 3);
     List<Operation> sent = new ArrayList<>();
     cluster.replicas.forEach(replica -> replica.onEntry = entry -> sent.add(entry.operation()));
@@ -367,7 +376,8 @@ class FailoverTest {
     int bank = client.getStatus().bank();
 
     for (int count = 0; count < 40; count++) {
-      var submission = client.submit(createTransfer(2));
+      var submission =
+          client.submit(MockChain.createIdempotencyKey(), createTransfer(2), Instant.EPOCH);
       process.runFor(250);
       assertThat(submission.isSavedResultDone()).isTrue();
     }
@@ -387,7 +397,7 @@ class FailoverTest {
 
     for (int round = 0; round < 32; round++) {
       for (int count = 0; count < 500; count++) {
-        client.submit(createTransfer(2));
+        client.submit(MockChain.createIdempotencyKey(), createTransfer(2), Instant.EPOCH);
       }
       process.runFor(250);
       assertThat(client.getStatus().pendingCount()).isZero();
@@ -401,7 +411,8 @@ class FailoverTest {
   @Test
   void auditsItsReceiptsOnlyAfterItsBacklogHasReceipts() {
     var client = openClient();
-    process.awaitSaved(client.submit(createTransfer(1)));
+    process.awaitSaved(
+        client.submit(MockChain.createIdempotencyKey(), createTransfer(1), Instant.EPOCH));
     cluster.setBehavior(MockReplica.Behavior.SILENT, 0, 1, 2, 3);
     var backlog = submitTransfers(client, 10);
     cluster.chain.recoverFromFork(0);
@@ -421,9 +432,10 @@ class FailoverTest {
   @Test
   void auditsItsReceiptsAlthoughReplicasKeepItsBacklogWaiting() {
     var client = openClient();
-    process.awaitSaved(client.submit(createTransfer(1)));
+    process.awaitSaved(
+        client.submit(MockChain.createIdempotencyKey(), createTransfer(1), Instant.EPOCH));
     cluster.replicas.forEach(replica -> replica.omittedIndex = 1);
-    var omitted = client.submit(createTransfer(1));
+    var omitted = client.submit(MockChain.createIdempotencyKey(), createTransfer(1), Instant.EPOCH);
     cluster.chain.recoverFromFork(0);
 
     for (int second = 0; second < 35; second++) {
@@ -456,6 +468,9 @@ class FailoverTest {
   }
 
   private static List<Submission> submitTransfers(GatewayClient client, int count) {
-    return IntStream.range(0, count).mapToObj(_ -> client.submit(createTransfer(1))).toList();
+    return IntStream.range(0, count)
+        .mapToObj(
+            _ -> client.submit(MockChain.createIdempotencyKey(), createTransfer(1), Instant.EPOCH))
+        .toList();
   }
 }

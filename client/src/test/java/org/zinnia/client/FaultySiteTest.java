@@ -2,6 +2,7 @@ package org.zinnia.client;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.time.Instant;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.extension.RegisterExtension;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -29,7 +30,7 @@ class FaultySiteTest {
       var client = process.openClient();
       process.runFor(2_000);
 
-      client.submit(MockChain.createTransfer(1));
+      client.submit(MockChain.createIdempotencyKey(), MockChain.createTransfer(1), Instant.EPOCH);
       process.runFor(deadlineMillis);
 
       assertThat(client.getStatus().bank()).isGreaterThanOrEqualTo(NEAR_COUNT);

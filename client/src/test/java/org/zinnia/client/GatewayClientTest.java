@@ -33,8 +33,8 @@ class GatewayClientTest {
   @Test
   void upgradesSavedReceiptsToFinalAndPresentsOneToAnotherBank() throws Exception {
     var client = cluster.openClient();
-    var applied = client.submit("first", createTransfer(1));
-    var rejected = client.submit("second", createTransfer(MockChain.BALANCE + 1));
+    var applied = client.submit("first", createTransfer(1), Instant.EPOCH);
+    var rejected = client.submit("second", createTransfer(MockChain.BALANCE + 1), Instant.EPOCH);
 
     assertThat(applied.getSaved().get().getOutcome()).isEqualTo(SubmissionResult.Kind.APPLIED);
     assertThat(rejected.getSaved().get().getOutcome()).isEqualTo(SubmissionResult.Kind.REJECTED);
@@ -68,7 +68,11 @@ class GatewayClientTest {
                     .setReceiptTimeout(Duration.ofMillis(500))
                     .setFailoverOrder(List.of(0, 1, 2, 3)));
 
-    var result = client.submit(createTransfer(1)).getSaved().get();
+    var result =
+        client
+            .submit(MockChain.createIdempotencyKey(), createTransfer(1), Instant.EPOCH)
+            .getSaved()
+            .get();
 
     assertThat(result.getOutcome()).isEqualTo(SubmissionResult.Kind.APPLIED);
     result.receipt().verify(cluster.chain.getHistory());
@@ -81,7 +85,8 @@ class GatewayClientTest {
   void takesAPushedFinalProofWhileNoReplicaResolvesItsBlock() throws Exception {
     cluster.replicas.forEach(replica -> replica.answersResolutions = false);
     var client = cluster.openClient();
-    var submission = client.submit(createTransfer(1));
+    var submission =
+        client.submit(MockChain.createIdempotencyKey(), createTransfer(1), Instant.EPOCH);
     BlockProof saved = submission.getSaved().get().receipt().blockProof();
     waitUntil(() -> client.getStatus().isFinalityDelayed());
     cluster.chain.certifyCheckpoint();
@@ -98,7 +103,8 @@ class GatewayClientTest {
   @Test
   void leavesAReplicaThatPushesASavedProofAsFinal() throws Exception {
     var client = cluster.openClient();
-    var submission = client.submit(createTransfer(1));
+    var submission =
+        client.submit(MockChain.createIdempotencyKey(), createTransfer(1), Instant.EPOCH);
     BlockProof saved = submission.getSaved().get().receipt().blockProof();
     waitUntil(() -> client.getStatus().bank() >= 0);
 
@@ -112,7 +118,10 @@ class GatewayClientTest {
   @EnumSource(names = {"FORGE_FINALITY", "FORGE_DISPLACEMENT"})
   void ignoresForgedResolutions(Behavior lie) throws Exception {
     cluster.setBehavior(lie, 0, 1, 2, 3);
-    var submission = cluster.openClient().submit(createTransfer(1));
+    var submission =
+        cluster
+            .openClient()
+            .submit(MockChain.createIdempotencyKey(), createTransfer(1), Instant.EPOCH);
     waitUntil(
         () -> cluster.replicas.stream().mapToInt(replica -> replica.queryCount.get()).sum() >= 3);
     assertThat(submission.getFinal()).isNotDone();
@@ -131,7 +140,10 @@ class GatewayClientTest {
     waitUntil(() -> client.getStatus().state() == Wire.ReplicaState.REPLICA_STATE_CONFLICT);
     var backlog =
         IntStream.rangeClosed(1, 300)
-            .mapToObj(amount -> client.submit(createTransfer(amount)))
+            .mapToObj(
+                amount ->
+                    client.submit(
+                        MockChain.createIdempotencyKey(), createTransfer(amount), Instant.EPOCH))
             .toList();
 
     assertThat(backlog.getFirst().awaitSaved(Duration.ofSeconds(2)))
@@ -149,7 +161,10 @@ class GatewayClientTest {
   @Test
   void reportsTheNewestStateOfAReplicaThatStaysUnwritable() throws Exception {
     var client = cluster.openClient();
-    client.submit(createTransfer(1)).getSaved().get();
+    client
+        .submit(MockChain.createIdempotencyKey(), createTransfer(1), Instant.EPOCH)
+        .getSaved()
+        .get();
     waitUntil(() -> client.getStatus().bank() >= 0);
     var replica = cluster.replicas.get(client.getStatus().bank());
     cluster.setBehavior(Behavior.CLAIM_CONFLICT, 0, 1, 2, 3);
@@ -165,7 +180,10 @@ class GatewayClientTest {
     cluster.shaper =
         (_, bank, _) -> bank == 0 ? LinkShaper.CUT : ThreadLocalRandom.current().nextInt(20);
     var client = cluster.openClient();
-    client.submit(createTransfer(1)).getSaved().get();
+    client
+        .submit(MockChain.createIdempotencyKey(), createTransfer(1), Instant.EPOCH)
+        .getSaved()
+        .get();
     assertThat(cluster.replicas.get(0).entryCount).hasValue(0);
 
     cluster.shaper = LinkShaper.NONE;
@@ -179,7 +197,8 @@ class GatewayClientTest {
     var client = cluster.openClient(builder -> builder.setReceiptTimeout(Duration.ofMinutes(1)));
     var submissions = new ArrayList<Submission>();
     for (int amount = 1; amount <= 50; amount++) {
-      submissions.add(client.submit(createTransfer(amount)));
+      submissions.add(
+          client.submit(MockChain.createIdempotencyKey(), createTransfer(amount), Instant.EPOCH));
       Thread.sleep(1);
     }
     submissions.forEach(submission -> submission.getSaved().join());
@@ -194,10 +213,11 @@ class GatewayClientTest {
   void cancelsAPendingTransferButNotAnExecutedOne() throws Exception {
     cluster.setBehavior(Behavior.WITHHOLD_RECEIPT, 0, 1, 2, 3);
     var client = cluster.openClient(builder -> builder.setReceiptTimeout(Duration.ofMillis(500)));
-    var executed = client.submit(createTransfer(1));
+    var executed =
+        client.submit(MockChain.createIdempotencyKey(), createTransfer(1), Instant.EPOCH);
     waitUntil(() -> !cluster.chain.listOperations().isEmpty());
     cluster.shaper = (_, _, _) -> LinkShaper.CUT;
-    var pending = client.submit(createTransfer(2));
+    var pending = client.submit(MockChain.createIdempotencyKey(), createTransfer(2), Instant.EPOCH);
     client.cancel(executed);
     client.cancel(pending);
     CompletableFuture.runAsync(() -> {}, client.getExecutor()).get();
@@ -214,11 +234,14 @@ class GatewayClientTest {
     var client = cluster.openClient(builder -> builder.setReceiptTimeout(Duration.ofMinutes(1)));
     var submissions =
         Stream.of(1L, 2L, 3L, 4L, MockChain.BALANCE + 1)
-            .map(amount -> client.submit(createTransfer(amount)))
+            .map(
+                amount ->
+                    client.submit(
+                        MockChain.createIdempotencyKey(), createTransfer(amount), Instant.EPOCH))
             .toList();
     submissions.forEach(submission -> submission.getSaved().join());
     cluster.setBehavior(Behavior.SILENT, 0, 1);
-    var pending = client.submit(createTransfer(6));
+    var pending = client.submit(MockChain.createIdempotencyKey(), createTransfer(6), Instant.EPOCH);
     waitUntil(() -> cluster.replicas.get(0).entryCount.get() == 6);
 
     // The first block survives, the next two are replayed, and the recovery misses the last two.
@@ -273,12 +296,14 @@ class GatewayClientTest {
   void failsOpenSubmissionsWhenClosed() {
     cluster.setBehavior(Behavior.SILENT, 0, 1, 2, 3);
     var client = cluster.openClient();
-    var submission = client.submit(createTransfer(1));
+    var submission =
+        client.submit(MockChain.createIdempotencyKey(), createTransfer(1), Instant.EPOCH);
 
     client.close();
 
     assertThatThrownBy(submission.getSaved()::join).hasMessageContaining("the outcome is unknown");
-    assertThatThrownBy(() -> client.submit(createTransfer(2)))
+    assertThatThrownBy(
+            () -> client.submit(MockChain.createIdempotencyKey(), createTransfer(2), Instant.EPOCH))
         .isInstanceOf(RejectedExecutionException.class);
   }
 
@@ -286,8 +311,18 @@ class GatewayClientTest {
   void cancelsALateTransferBehindAWindowOfSuspendedOnes() throws Exception {
     cluster.replicas.forEach(replica -> replica.isBankSuspended = true);
     var client = cluster.openClient();
-    var held = IntStream.range(0, 100).mapToObj(index -> client.submit(createTransfer(1))).toList();
-    var late = client.submit(createTransfer(2).withDeadline(Instant.now()));
+    var held =
+        IntStream.range(0, 100)
+            .mapToObj(
+                index ->
+                    client.submit(
+                        MockChain.createIdempotencyKey(), createTransfer(1), Instant.EPOCH))
+            .toList();
+    var late =
+        client.submit(
+            MockChain.createIdempotencyKey(),
+            createTransfer(2).withDeadline(Instant.now()),
+            Instant.EPOCH);
 
     assertThat(late.getSaved().get().getOutcome()).isEqualTo(SubmissionResult.Kind.CANCELLED);
     cluster.replicas.forEach(replica -> replica.isBankSuspended = false);

@@ -5,6 +5,7 @@ import static org.zinnia.client.MockChain.createTransfer;
 
 import java.io.IOException;
 import java.nio.file.Path;
+import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
@@ -48,7 +49,7 @@ class GatewayCrashTest {
   void learnsOfAReversalThatHappenedWhileTheGatewayWasDown() throws Exception {
     Receipt stored;
     try (var client = cluster.openClient()) {
-      stored = client.submit("key", createTransfer(1)).getSaved().get().receipt();
+      stored = client.submit("key", createTransfer(1), Instant.EPOCH).getSaved().get().receipt();
     }
     var entry = cluster.chain.listExecutions().getFirst().content();
     cluster.chain.recoverFromFork(0);

@@ -1,5 +1,6 @@
 package org.zinnia.client;
 
+import java.time.Instant;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
@@ -24,7 +25,8 @@ final class GatewayProcess {
     var submissions = new ArrayList<Submission>();
     for (int index = 0; index < TRANSFER_COUNT; index++) {
       int amount = 1 + (index + rotation) % TRANSFER_COUNT;
-      submissions.add(client.submit("payment-" + amount, MockChain.createTransfer(amount)));
+      submissions.add(
+          client.submit("payment-" + amount, MockChain.createTransfer(amount), Instant.EPOCH));
       submissions.getLast().getSaved().join();
     }
     return submissions;

@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.zinnia.client.MockChain.createContent;
 import static org.zinnia.client.MockChain.createTransfer;
 
+import java.time.Instant;
 import java.util.List;
 import java.util.UUID;
 import org.junit.jupiter.api.AfterEach;
@@ -43,8 +44,10 @@ class ImportedKeyTest {
 
     assertThat(
             List.of(
-                process.awaitFinal(client.submit("key", createTransfer(amount))).receipt(),
-                process.awaitFinal(client.cancel("key")).receipt(),
+                process
+                    .awaitFinal(client.submit("key", createTransfer(amount), Instant.EPOCH))
+                    .receipt(),
+                process.awaitFinal(client.cancel("key", Instant.EPOCH)).receipt(),
                 process.awaitFuture(client.findPayment("key")).receipt()))
         .allMatch(
             receipt ->
@@ -56,12 +59,14 @@ class ImportedKeyTest {
     importEntry(createTransfer(1, DERIVED));
     var client = process.openClient();
 
-    assertThat(process.awaitFinal(client.submit("key", createTransfer(1))).getOutcome())
+    assertThat(
+            process.awaitFinal(client.submit("key", createTransfer(1), Instant.EPOCH)).getOutcome())
         .isEqualTo(Kind.APPLIED);
     for (var changed : List.of(createTransfer(2), createTransfer(1, new UUID(7, 7)))) {
       assertThat(
               process
-                  .awaitFailure(client.submit("key", changed), PaymentConflictException.class)
+                  .awaitFailure(
+                      client.submit("key", changed, Instant.EPOCH), PaymentConflictException.class)
                   .getReceipt()
                   .content()
                   .sequence())
@@ -74,7 +79,9 @@ class ImportedKeyTest {
     importEntry(new Operation.Cancel());
 
     assertThat(
-            process.awaitFinal(process.openClient().submit("key", createTransfer(1))).getOutcome())
+            process
+                .awaitFinal(process.openClient().submit("key", createTransfer(1), Instant.EPOCH))
+                .getOutcome())
         .isEqualTo(Kind.CANCELLED);
   }
 
@@ -83,7 +90,9 @@ class ImportedKeyTest {
     cluster.chain.executeEntry(createContent("key", new Operation.Import(MockChain.GATEWAY_ID, 5)));
 
     assertThat(
-            process.awaitFinal(process.openClient().submit("key", createTransfer(1))).getOutcome())
+            process
+                .awaitFinal(process.openClient().submit("key", createTransfer(1), Instant.EPOCH))
+                .getOutcome())
         .isEqualTo(Kind.CANCELLED);
   }
 
@@ -91,7 +100,7 @@ class ImportedKeyTest {
   void reportsNothingWhileTheOldReceiptIsUnavailable() {
     importEntry(createTransfer(1));
     cluster.replicas.forEach(replica -> replica.withholdsReceipts = true);
-    var submission = process.openClient().submit("key", createTransfer(1));
+    var submission = process.openClient().submit("key", createTransfer(1), Instant.EPOCH);
     process.runFor(10_000);
     assertThat(submission.getSaved()).isNotDone();
 
@@ -107,10 +116,15 @@ class ImportedKeyTest {
     var client = process.openClient();
     var equal = new Operation.Import(MockChain.OTHER_GATEWAY_ID, 5);
 
-    assertThat(process.awaitFinal(client.submit("key", equal)).receipt().content().operation())
+    assertThat(
+            process
+                .awaitFinal(client.submit("key", equal, Instant.EPOCH))
+                .receipt()
+                .content()
+                .operation())
         .isEqualTo(equal);
     process.awaitFailure(
-        client.submit("key", new Operation.Import(MockChain.GATEWAY_ID, 5)),
+        client.submit("key", new Operation.Import(MockChain.GATEWAY_ID, 5), Instant.EPOCH),
         PaymentConflictException.class);
   }
 
@@ -119,8 +133,9 @@ class ImportedKeyTest {
   void failsOnlyTheEntriesOfTheOtherImportPhase(boolean isImporting) {
     cluster.replicas.forEach(replica -> replica.isImporting = isImporting);
     var client = process.openClient();
-    var transfer = client.submit("transfer", createTransfer(1));
-    var imported = client.submit("import", new Operation.Import(MockChain.GATEWAY_ID, 5));
+    var transfer = client.submit("transfer", createTransfer(1), Instant.EPOCH);
+    var imported =
+        client.submit("import", new Operation.Import(MockChain.GATEWAY_ID, 5), Instant.EPOCH);
 
     assertThat(
             process.awaitFailure(

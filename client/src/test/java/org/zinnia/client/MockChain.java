@@ -8,6 +8,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.UUID;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.stream.IntStream;
 import org.zinnia.client.grpc.Wire;
 import org.zinnia.client.grpc.WireCodec;
@@ -47,6 +48,7 @@ import org.zinnia.protocol.receipt.Receipt;
 /** A chain of four replicas with real signatures, in which each entry gets its own block. */
 final class MockChain {
   static final int SIZE = 4;
+  private static final AtomicLong KEY_COUNT = new AtomicLong();
   static final int GATEWAY_ID = Ids.createGatewayId(0, 1);
 
   static final int OTHER_GATEWAY_ID = Ids.createGatewayId(0, 9);
@@ -83,6 +85,11 @@ final class MockChain {
         _ ->
             SoftwareSigningKey.fromSeed(
                 Digest.compute(name.getBytes(StandardCharsets.UTF_8)).encode()));
+  }
+
+  /** Returns an idempotency key that no other order has. */
+  public static String createIdempotencyKey() {
+    return "unique-" + KEY_COUNT.incrementAndGet();
   }
 
   static Credentials createCredentials() {

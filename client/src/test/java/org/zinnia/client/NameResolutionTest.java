@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.common.util.concurrent.Uninterruptibles;
 import java.time.Duration;
+import java.time.Instant;
 import java.util.concurrent.CountDownLatch;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
@@ -26,7 +27,10 @@ class NameResolutionTest {
             .execute(() -> Uninterruptibles.awaitUninterruptibly(release));
       }
 
-      var submission = cluster.openClient().submit(MockChain.createTransfer(1));
+      var submission =
+          cluster
+              .openClient()
+              .submit(MockChain.createIdempotencyKey(), MockChain.createTransfer(1), Instant.EPOCH);
 
       assertThat(submission.awaitSaved(Duration.ofSeconds(30)).getOutcome())
           .isEqualTo(SubmissionResult.Kind.APPLIED);

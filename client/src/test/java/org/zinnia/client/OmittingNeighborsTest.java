@@ -2,6 +2,7 @@ package org.zinnia.client;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.time.Instant;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
@@ -33,9 +34,12 @@ class OmittingNeighborsTest {
       var client = process.openClient();
       process.runFor(3_000);
 
-      var omitted = client.submit(MockChain.createTransfer(1));
+      var omitted =
+          client.submit(
+              MockChain.createIdempotencyKey(), MockChain.createTransfer(1), Instant.EPOCH);
       for (int amount = 2; amount < 18; amount++) {
-        client.submit(MockChain.createTransfer(amount));
+        client.submit(
+            MockChain.createIdempotencyKey(), MockChain.createTransfer(amount), Instant.EPOCH);
         process.runFor(500);
       }
 
@@ -53,7 +57,9 @@ class OmittingNeighborsTest {
       var client = process.openClient();
       process.runFor(3_000);
 
-      var omitted = client.submit(MockChain.createTransfer(1));
+      var omitted =
+          client.submit(
+              MockChain.createIdempotencyKey(), MockChain.createTransfer(1), Instant.EPOCH);
       process.runFor(60_000);
 
       assertThat(omitted.getSaved()).isDone();
@@ -73,7 +79,9 @@ class OmittingNeighborsTest {
       var client = process.openClient();
       process.runFor(3_000);
 
-      var omitted = client.submit(MockChain.createTransfer(1));
+      var omitted =
+          client.submit(
+              MockChain.createIdempotencyKey(), MockChain.createTransfer(1), Instant.EPOCH);
       process.runFor(8_000);
 
       assertThat(omitted.getSaved()).as("receipt within 8 s").isDone();
@@ -101,7 +109,12 @@ class OmittingNeighborsTest {
 
       var submissions =
           LongStream.rangeClosed(1, 20)
-              .mapToObj(amount -> client.submit(MockChain.createTransfer(amount)))
+              .mapToObj(
+                  amount ->
+                      client.submit(
+                          MockChain.createIdempotencyKey(),
+                          MockChain.createTransfer(amount),
+                          Instant.EPOCH))
               .toList();
       process.runFor(8_000);
 
@@ -116,7 +129,9 @@ class OmittingNeighborsTest {
       var client = process.openClient();
       process.runFor(3_000);
 
-      var omitted = client.submit(MockChain.createTransfer(1));
+      var omitted =
+          client.submit(
+              MockChain.createIdempotencyKey(), MockChain.createTransfer(1), Instant.EPOCH);
       for (int number = 0; number < 20; number++) {
         cluster.chain.executeEntry(MockChain.createContent(number, new Operation.Cancel()));
         process.runFor(400);

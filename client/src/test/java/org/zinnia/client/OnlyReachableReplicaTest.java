@@ -3,6 +3,7 @@ package org.zinnia.client;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.zinnia.client.MockChain.createTransfer;
 
+import java.time.Instant;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.extension.RegisterExtension;
 
@@ -16,7 +17,9 @@ class OnlyReachableReplicaTest {
       var client = process.openClient();
       for (int pauseIndex = 0; pauseIndex < 4; pauseIndex++) {
         cluster.setBehavior(MockReplica.Behavior.SILENT, 0);
-        var submission = client.submit(createTransfer(1 + pauseIndex));
+        var submission =
+            client.submit(
+                MockChain.createIdempotencyKey(), createTransfer(1 + pauseIndex), Instant.EPOCH);
         process.runFor(5_000);
         cluster.setBehavior(MockReplica.Behavior.HONEST, 0);
 

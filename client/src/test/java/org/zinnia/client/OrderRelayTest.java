@@ -190,16 +190,18 @@ class OrderRelayTest {
   void sendsNoOrderWhoseTransactionRollsBack() throws Exception {
     var host = new Host();
     try (var connection = database.pool.getConnection()) {
-      assertThatThrownBy(() -> table.addOrder(connection, "1", createTransfer(1)))
+      assertThatThrownBy(() -> table.addOrder(connection, "1", createTransfer(1), Instant.EPOCH))
           .hasMessageContaining("autoCommit=true");
       connection.setAutoCommit(false);
-      table.addOrder(connection, "1", createTransfer(1));
+      table.addOrder(connection, "1", createTransfer(1), Instant.EPOCH);
       runHosts(1_000, host);
       connection.rollback();
     }
     addOrders(2);
     assertThatThrownBy(
-            () -> database.runTransaction(next -> table.addOrder(next, "2", createTransfer(3))))
+            () ->
+                database.runTransaction(
+                    next -> table.addOrder(next, "2", createTransfer(3), Instant.EPOCH)))
         .hasMessageContaining("different operation");
 
     finishOrders(host);
@@ -215,7 +217,9 @@ class OrderRelayTest {
             .filter(
                 index ->
                     database.runTransaction(
-                        next -> table.addOrder(next, "k" + index % 50, createTransfer(1))))
+                        next ->
+                            table.addOrder(
+                                next, "k" + index % 50, createTransfer(1), Instant.EPOCH)))
             .count();
 
     assertThat(addedCount).isEqualTo(50);
@@ -342,7 +346,7 @@ class OrderRelayTest {
     var host = new Host();
     try (var connection = database.pool.getConnection()) {
       connection.setAutoCommit(false);
-      table.addOrder(connection, "1", createTransfer(1));
+      table.addOrder(connection, "1", createTransfer(1), Instant.EPOCH);
       runHosts(2_000, host);
       connection.rollback();
     }
@@ -450,12 +454,13 @@ class OrderRelayTest {
 
     assertThatThrownBy(
             () ->
-                database.runTransaction(next -> otherChain.addOrder(next, "1", createTransfer(1))))
+                database.runTransaction(
+                    next -> otherChain.addOrder(next, "1", createTransfer(1), Instant.EPOCH)))
         .hasMessageContaining("the database is for chain");
     assertThatThrownBy(
             () ->
                 database.runTransaction(
-                    next -> otherGateway.addOrder(next, "1", createTransfer(1))))
+                    next -> otherGateway.addOrder(next, "1", createTransfer(1), Instant.EPOCH)))
         .hasMessageContaining("no row for gateway 0:2");
   }
 
@@ -578,6 +583,30 @@ class OrderRelayTest {
 
     assertThat(database.<Order>runTransaction(next -> table.findOrder(next, "second")).state())
         .isEqualTo(Order.State.TOO_OLD);
+  }
+
+  /** Release 0.4.0 dated a row by the host's clock, also when it was added after its deadline. */
+  @ParameterizedTest
+  @CsvSource({"false, CANCELLED", "true, TOO_OLD"})
+  void finishesAStoredOrderThatIsDatedAfterItsDeadline(
+      boolean isDeadlineExpired, Order.State expected) throws Exception {
+    var late = createTransfer(1).withDeadline(Instant.ofEpochSecond(1));
+    addOrder("late", late);
+    database.executeUpdate("UPDATE zinnia_orders SET created_millis = 5000");
+    cluster.chain.executeEntry(MockChain.createContent("filler", createTransfer(2)));
+    cluster.chain.moveHorizon(Instant.ofEpochSecond(isDeadlineExpired ? 2 : 0));
+    var host = new Host();
+    host.process.runFor(2_000);
+
+    finishOrders(host);
+
+    assertThat(database.<Order>runTransaction(next -> table.findOrder(next, "late")).state())
+        .isEqualTo(expected);
+    assertThatThrownBy(
+            () ->
+                database.runTransaction(
+                    next -> table.addOrder(next, "new", late, Instant.ofEpochSecond(5))))
+        .hasMessageContaining("after the deadline");
   }
 
   @Test

@@ -9,6 +9,7 @@ import java.lang.reflect.InvocationTargetException;
 import java.sql.Connection;
 import java.sql.SQLException;
 import java.time.Duration;
+import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.UUID;
@@ -85,7 +86,7 @@ class PostgresTransactionTest {
     try (var threads = Executors.newSingleThreadExecutor();
         Connection holder = database.pool.getConnection()) {
       holder.setAutoCommit(false);
-      table.addOrder(holder, "first", createTransfer(1));
+      table.addOrder(holder, "first", createTransfer(1), Instant.EPOCH);
       var lockTimeout =
           threads.submit(
               () ->
@@ -93,13 +94,14 @@ class PostgresTransactionTest {
                       connection -> {
                         TestDatabase.addBooking(connection, "before the order");
                         Connection pausing = pauseAtRollback(connection, pause, resumption);
-                        table.addOrder(pausing, "paused", createTransfer(2));
+                        table.addOrder(pausing, "paused", createTransfer(2), Instant.EPOCH);
                         return queryText(connection, "current_setting('lock_timeout')");
                       }));
       try {
         pause.get(60, TimeUnit.SECONDS);
         holder.commit();
-        database.runTransaction(next -> table.addOrder(next, "second", createTransfer(3)));
+        database.runTransaction(
+            next -> table.addOrder(next, "second", createTransfer(3), Instant.EPOCH));
       } finally {
         resumption.complete(null);
       }
@@ -128,7 +130,7 @@ class PostgresTransactionTest {
       connection.setAutoCommit(false);
       branch.getXAResource().start(xid, XAResource.TMNOFLAGS);
       table.addGateway(connection);
-      table.addOrder(connection, "first", createTransfer(1));
+      table.addOrder(connection, "first", createTransfer(1), Instant.EPOCH);
       branch.getXAResource().end(xid, XAResource.TMSUCCESS);
       branch.getXAResource().commit(xid, true);
     } finally {
@@ -157,11 +159,19 @@ class PostgresTransactionTest {
                   connection.setAutoCommit(false);
                   tables
                       .getFirst()
-                      .addOrder(connection, UUID.randomUUID().toString(), createTransfer(1));
+                      .addOrder(
+                          connection,
+                          UUID.randomUUID().toString(),
+                          createTransfer(1),
+                          Instant.EPOCH);
                   barrier.await();
                   tables
                       .getLast()
-                      .addOrder(connection, UUID.randomUUID().toString(), createTransfer(2));
+                      .addOrder(
+                          connection,
+                          UUID.randomUUID().toString(),
+                          createTransfer(2),
+                          Instant.EPOCH);
                   return "added";
                 } catch (SQLException exception) {
                   return exception.getSQLState();

@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.zinnia.client.MockChain.createContent;
 import static org.zinnia.client.MockChain.createTransfer;
 
+import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.SplittableRandom;
@@ -47,7 +48,7 @@ class RandomFailoverTest {
       int key = random.nextInt(KEY_COUNT);
       MockReplica replica = cluster.replicas.get(random.nextInt(MockChain.SIZE));
       switch (random.nextInt(12)) {
-        case 0 -> submissions.add(clients.get(host).cancel("key-" + key));
+        case 0 -> submissions.add(clients.get(host).cancel("key-" + key, Instant.EPOCH));
         case 1 -> {
           hosts.get(host).close();
           hosts.set(host, new SimulatedProcess(cluster, cluster.chain.getHistory()));
@@ -60,7 +61,9 @@ class RandomFailoverTest {
           cluster.chain.certifyCheckpoint();
           finalHeight = cluster.chain.listExecutions().size();
         }
-        default -> submissions.add(clients.get(host).submit("key-" + key, createOrder(key)));
+        default ->
+            submissions.add(
+                clients.get(host).submit("key-" + key, createOrder(key), Instant.EPOCH));
       }
       if (step == 50) {
         cluster.chain.recoverFromFork(finalHeight);

@@ -8,6 +8,7 @@ import static org.zinnia.client.MockChain.createTransfer;
 import com.google.common.util.concurrent.Uninterruptibles;
 import com.google.protobuf.ByteString;
 import java.time.Duration;
+import java.time.Instant;
 import java.util.List;
 import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.atomic.AtomicInteger;
@@ -133,7 +134,7 @@ class RecordDownloadTest {
 
   @Test
   void savesAPaymentWhileARepeatedKeyWaitsForTheRecords() throws Exception {
-    payWhileRecordsLoad(client -> client.submit("old", createTransfer(1)));
+    payWhileRecordsLoad(client -> client.submit("old", createTransfer(1), Instant.EPOCH));
   }
 
   private void payWhileRecordsLoad(Function<GatewayClient, Submission> followOldOrder)
@@ -153,7 +154,7 @@ class RecordDownloadTest {
         loadStart.await();
         assertThat(
                 client
-                    .submit("new", createTransfer(2))
+                    .submit("new", createTransfer(2), Instant.EPOCH)
                     .awaitSaved(Duration.ofMinutes(1))
                     .getOutcome())
             .as("payment while the records load")

@@ -73,7 +73,6 @@ class RefusedCallTest {
             transport,
             real.workers(),
             real.clock(),
-            real.idRandom(),
             real.shutdown(),
             /* isDeterministic= */ false);
 

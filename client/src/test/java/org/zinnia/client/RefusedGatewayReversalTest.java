@@ -3,6 +3,7 @@ package org.zinnia.client;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.zinnia.client.MockChain.createTransfer;
 
+import java.time.Instant;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.extension.RegisterExtension;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -20,7 +21,7 @@ class RefusedGatewayReversalTest {
   @CsvSource({"REJECTED_INSUFFICIENT_FUNDS, REVERTED", "APPLIED, REPLAYED"})
   void reportsTheOutcomeOfTheReplayToARevokedGateway(Outcome outcome, Disposition expected) {
     try (var process = new SimulatedProcess(cluster)) {
-      process.awaitSaved(process.openClient().submit("order", createTransfer(1)));
+      process.awaitSaved(process.openClient().submit("order", createTransfer(1), Instant.EPOCH));
       var entry = cluster.chain.listExecutions().getFirst().content();
 
       cluster.replicas.forEach(replica -> replica.isKeyRevoked = true);
@@ -40,7 +41,7 @@ class RefusedGatewayReversalTest {
   @Test
   void reportsASkippedTransferToASuspendedBankAndAgainWhenItExecutes() {
     try (var process = new SimulatedProcess(cluster)) {
-      var submission = process.openClient().submit("order", createTransfer(1));
+      var submission = process.openClient().submit("order", createTransfer(1), Instant.EPOCH);
       process.awaitSaved(submission);
 
       cluster.replicas.forEach(replica -> replica.isBankSuspended = true);

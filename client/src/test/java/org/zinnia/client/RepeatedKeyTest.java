@@ -43,10 +43,14 @@ class RepeatedKeyTest {
   @ParameterizedTest
   @ValueSource(longs = {1, MockChain.BALANCE + 1})
   void returnsTheFirstReceiptThroughAnotherGateway(long amount) {
-    var first = process.awaitFinal(process.openClient().submit("key", createTransfer(amount)));
+    var first =
+        process.awaitFinal(
+            process.openClient().submit("key", createTransfer(amount), Instant.EPOCH));
 
     var repeat =
-        process.openClient(MockChain.OTHER_GATEWAY_ID).submit("key", createTransfer(amount));
+        process
+            .openClient(MockChain.OTHER_GATEWAY_ID)
+            .submit("key", createTransfer(amount), Instant.EPOCH);
 
     assertThat(process.awaitFinal(repeat).receipt().content()).isEqualTo(first.receipt().content());
     assertThat(process.awaitFinal(repeat).getOutcome()).isEqualTo(first.getOutcome());
@@ -60,14 +64,15 @@ class RepeatedKeyTest {
             MockChain.OTHER_BANK_GATEWAY_ID, EntryId.fromKey("key"), createTransfer(1));
     cluster.replicas.getFirst().forgedReceipt = cluster.chain.executeEntry(foreign);
 
-    var result = process.awaitFinal(process.openClient().submit("key", createTransfer(1)));
+    var result =
+        process.awaitFinal(process.openClient().submit("key", createTransfer(1), Instant.EPOCH));
 
     assertThat(result.receipt().content().gatewayId()).isEqualTo(MockChain.GATEWAY_ID);
   }
 
   @Test
   void failsAChangedRepeatWithTheFirstReceipt() {
-    process.awaitFinal(process.openClient().submit("key", createTransfer(1)));
+    process.awaitFinal(process.openClient().submit("key", createTransfer(1), Instant.EPOCH));
     var client = process.openClient();
 
     for (var changed :
@@ -75,7 +80,7 @@ class RepeatedKeyTest {
             createTransfer(2),
             createTransfer(1, REFERENCE),
             createTransfer(1).withDeadline(Instant.ofEpochSecond(9_000)))) {
-      var submission = client.submit("key", changed);
+      var submission = client.submit("key", changed, Instant.EPOCH);
       var conflict = process.awaitFailure(submission, PaymentConflictException.class);
 
       assertThat(conflict).hasMessageContaining("\"key\" was used for a different operation");
@@ -91,10 +96,10 @@ class RepeatedKeyTest {
   @Test
   void joinsAnEqualRepeatOfAnOpenKeyAndFailsAChangedOne() {
     var client = process.openClient();
-    var first = client.submit("key", createTransfer(1));
-    var changed = client.submit("key", createTransfer(2));
+    var first = client.submit("key", createTransfer(1), Instant.EPOCH);
+    var changed = client.submit("key", createTransfer(2), Instant.EPOCH);
 
-    assertThat(client.submit("key", createTransfer(1))).isSameAs(first);
+    assertThat(client.submit("key", createTransfer(1), Instant.EPOCH)).isSameAs(first);
     assertThat(client.listOpenSubmissions()).containsExactly(first, changed);
     process.awaitFailure(changed, PaymentConflictException.class);
     assertThat(first.getCurrentResult().getOutcome()).isEqualTo(Kind.APPLIED);
@@ -104,9 +109,10 @@ class RepeatedKeyTest {
 
   @Test
   void paysNoKeyThatAnotherClientHasCancelled() {
-    var cancel = process.awaitFinal(process.openClient().cancel("key"));
+    var cancel = process.awaitFinal(process.openClient().cancel("key", Instant.EPOCH));
 
-    var repeat = process.awaitFinal(process.openClient().submit("key", createTransfer(1)));
+    var repeat =
+        process.awaitFinal(process.openClient().submit("key", createTransfer(1), Instant.EPOCH));
 
     assertThat(List.of(cancel, repeat))
         .map(SubmissionResult::getOutcome)
@@ -117,11 +123,11 @@ class RepeatedKeyTest {
   @Test
   void paysNoKeyWhoseTransferArrivesAfterItsCancel() {
     cluster.replicas.forEach(replica -> replica.isBankSuspended = true);
-    var transfer = process.openClient().submit("key", createTransfer(1));
+    var transfer = process.openClient().submit("key", createTransfer(1), Instant.EPOCH);
     process.runFor(1_000);
     List<Group> delayed = List.copyOf(cluster.replicas.getFirst().groups);
 
-    process.awaitFinal(process.openClient(MockChain.OTHER_GATEWAY_ID).cancel("key"));
+    process.awaitFinal(process.openClient(MockChain.OTHER_GATEWAY_ID).cancel("key", Instant.EPOCH));
     delayed.forEach(cluster.chain::executeGroup);
 
     assertThat(delayed).isNotEmpty();
@@ -131,21 +137,22 @@ class RepeatedKeyTest {
 
   @Test
   void answersTheCancelOfAPaidKeyWithThePayment() {
-    process.awaitFinal(process.openClient().submit("key", createTransfer(1)));
+    process.awaitFinal(process.openClient().submit("key", createTransfer(1), Instant.EPOCH));
     var client = process.openClient();
 
-    assertThat(process.awaitFinal(client.cancel("key")).getOutcome()).isEqualTo(Kind.APPLIED);
+    assertThat(process.awaitFinal(client.cancel("key", Instant.EPOCH)).getOutcome())
+        .isEqualTo(Kind.APPLIED);
     process.awaitFailure(
         client.cancel("key", createTransfer(2), process.getNow()), PaymentConflictException.class);
   }
 
   @Test
   void givesTheCancelOfAKeyTheConflictOfItsOpenSubmission() {
-    process.awaitFinal(process.openClient().submit("key", createTransfer(1)));
+    process.awaitFinal(process.openClient().submit("key", createTransfer(1), Instant.EPOCH));
     var client = process.openClient();
-    var changed = client.submit("key", createTransfer(2));
+    var changed = client.submit("key", createTransfer(2), Instant.EPOCH);
 
-    var cancel = client.cancel("key");
+    var cancel = client.cancel("key", Instant.EPOCH);
 
     assertThat(cancel).isSameAs(changed);
     assertThat(
@@ -160,11 +167,11 @@ class RepeatedKeyTest {
   @Test
   void signsNoTransferOfAKeyAfterItsCancelRequest() {
     var client = process.openClient();
-    var first = client.submit("key", createTransfer(1));
-    client.cancel("key");
-    var changed = client.submit("key", createTransfer(2));
-    client.cancel("other");
-    var later = client.submit("other", createTransfer(3));
+    var first = client.submit("key", createTransfer(1), Instant.EPOCH);
+    client.cancel("key", Instant.EPOCH);
+    var changed = client.submit("key", createTransfer(2), Instant.EPOCH);
+    client.cancel("other", Instant.EPOCH);
+    var later = client.submit("other", createTransfer(3), Instant.EPOCH);
 
     assertThat(List.of(first, changed, later))
         .map(process::awaitFinal)
@@ -184,10 +191,12 @@ class RepeatedKeyTest {
             EntryId.fromKey("foreign"),
             createTransfer(5, REFERENCE)));
     var client = process.openClient();
-    var first = client.submit("first", createTransfer(1, REFERENCE));
+    var first = client.submit("first", createTransfer(1, REFERENCE), Instant.EPOCH);
     var second =
         client.submit(
-            "second", createTransfer(1, REFERENCE).withDeadline(Instant.ofEpochSecond(9_000)));
+            "second",
+            createTransfer(1, REFERENCE).withDeadline(Instant.ofEpochSecond(9_000)),
+            Instant.EPOCH);
 
     var saved = process.awaitSaved(second);
     var result = process.awaitFinal(second);
@@ -202,9 +211,9 @@ class RepeatedKeyTest {
   @Test
   void failsADuplicateReferenceWithAnotherAmountAlthoughItsReplicaHidesThePayment() {
     var client = process.openClient();
-    client.submit("first", createTransfer(1, REFERENCE));
+    client.submit("first", createTransfer(1, REFERENCE), Instant.EPOCH);
     cluster.replicas.getFirst().withholdsReceipts = true;
-    var second = client.submit("second", createTransfer(2, REFERENCE));
+    var second = client.submit("second", createTransfer(2, REFERENCE), Instant.EPOCH);
     process.runFor(5_000);
     assertThat(second.getSaved()).isNotDone();
 
@@ -219,7 +228,7 @@ class RepeatedKeyTest {
   void believesNoNumberOfReplicasThatLackThePaymentOfADuplicateBeforeTheHorizonMoves() {
     cluster.chain.executeEntry(createContent("first", createTransfer(1, REFERENCE)));
     cluster.replicas.forEach(replica -> replica.withholdsReceipts = true);
-    var second = process.openClient().submit("second", createTransfer(2, REFERENCE));
+    var second = process.openClient().submit("second", createTransfer(2, REFERENCE), Instant.EPOCH);
     process.runFor(1_000);
     cluster.chain.certifyCheckpoint();
     process.runFor(10_000);
@@ -233,17 +242,20 @@ class RepeatedKeyTest {
   @Test
   void paysAFailedOrderAgainUnderANewKeyWithItsReference() {
     var client = process.openClient();
-    process.awaitFinal(client.submit("first", createTransfer(MockChain.BALANCE + 1, REFERENCE)));
+    process.awaitFinal(
+        client.submit("first", createTransfer(MockChain.BALANCE + 1, REFERENCE), Instant.EPOCH));
 
     assertThat(
-            process.awaitFinal(client.submit("second", createTransfer(1, REFERENCE))).getOutcome())
+            process
+                .awaitFinal(client.submit("second", createTransfer(1, REFERENCE), Instant.EPOCH))
+                .getOutcome())
         .isEqualTo(Kind.APPLIED);
   }
 
   @Test
   void paysADuplicateOnceARecoveryHasDroppedThePaymentOfItsReference() {
     cluster.chain.executeEntry(createContent("first", createTransfer(1, REFERENCE)));
-    var second = process.openClient().submit("second", createTransfer(1, REFERENCE));
+    var second = process.openClient().submit("second", createTransfer(1, REFERENCE), Instant.EPOCH);
     assertThat(process.awaitSaved(second).getOutcome()).isEqualTo(Kind.REJECTED);
 
     cluster.chain.recoverFromFork(0);
@@ -259,16 +271,22 @@ class RepeatedKeyTest {
     cluster.replicas.forEach(replica -> replica.isReadOnly = true);
     var client = process.openClient();
     var submissions =
-        IntStream.range(0, 500).mapToObj(_ -> client.submit(createTransfer(1))).toList();
+        IntStream.range(0, 500)
+            .mapToObj(
+                _ ->
+                    client.submit(
+                        MockChain.createIdempotencyKey(), createTransfer(1), Instant.EPOCH))
+            .toList();
     process.runFor(1_000);
 
     assertThat(submissions).allMatch(Submission::isFinalResultDone);
-    for (var submission : List.of(submissions.getLast(), client.cancel("key"))) {
+    for (var submission : List.of(submissions.getLast(), client.cancel("key", Instant.EPOCH))) {
       assertThat(process.awaitFailure(submission, SubmissionRefusedException.class))
           .hasMessageContaining("gateway 0:1 has the role READ_ONLY");
     }
     cluster.replicas.forEach(replica -> replica.isReadOnly = false);
-    assertThat(process.awaitFinal(client.submit("key", createTransfer(1))).getOutcome())
+    assertThat(
+            process.awaitFinal(client.submit("key", createTransfer(1), Instant.EPOCH)).getOutcome())
         .isEqualTo(Kind.APPLIED);
   }
 
@@ -276,7 +294,13 @@ class RepeatedKeyTest {
   void paysAlthoughOneReplicaCallsTheGatewayReadOnly() {
     cluster.replicas.getFirst().isReadOnly = true;
 
-    assertThat(process.awaitFinal(process.openClient().submit(createTransfer(1))).getOutcome())
+    assertThat(
+            process
+                .awaitFinal(
+                    process
+                        .openClient()
+                        .submit(MockChain.createIdempotencyKey(), createTransfer(1), Instant.EPOCH))
+                .getOutcome())
         .isEqualTo(Kind.APPLIED);
   }
 
@@ -285,7 +309,7 @@ class RepeatedKeyTest {
     var client = process.openClient();
 
     for (String key : List.of("", "\ud800", "k".repeat(257))) {
-      assertThatThrownBy(() -> client.submit(key, createTransfer(1)))
+      assertThatThrownBy(() -> client.submit(key, createTransfer(1), Instant.EPOCH))
           .hasMessageContaining("valid UTF-8");
     }
     assertThatThrownBy(

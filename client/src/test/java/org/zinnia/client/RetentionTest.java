@@ -1,6 +1,9 @@
 package org.zinnia.client;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatIllegalArgumentException;
+import static org.assertj.core.api.Assertions.assertThatIllegalStateException;
+import static org.assertj.core.api.Assertions.assertThatNullPointerException;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.zinnia.client.MockChain.createContent;
 import static org.zinnia.client.MockChain.createTransfer;
@@ -19,6 +22,7 @@ import org.zinnia.client.SubmissionResult.Kind;
 import org.zinnia.protocol.chain.BlockProof;
 import org.zinnia.protocol.committee.BankSet;
 import org.zinnia.protocol.entry.Disposition;
+import org.zinnia.protocol.entry.EntryId;
 import org.zinnia.protocol.receipt.ReversalProof;
 
 /** No order is sent or cancelled once the ledger may have forgotten its id. */
@@ -49,7 +53,7 @@ class RetentionTest {
     cluster.chain.moveHorizon(EXPIRY);
     cluster.chain.moveHorizon(EXPIRY);
 
-    assertThat(process.awaitFinal(client.submit("second", createTransfer(3))).getOutcome())
+    assertThat(process.awaitFinal(client.submit("second", createTransfer(3), RECENT)).getOutcome())
         .isEqualTo(Kind.APPLIED);
     assertThat(listSignedHorizons()).containsExactly(2L, 2L, 5L);
   }
@@ -93,7 +97,8 @@ class RetentionTest {
 
     assertThat(process.awaitFinal(client.submit("old", createTransfer(1), EXPIRY)).getOutcome())
         .isEqualTo(Kind.APPLIED);
-    assertThat(process.awaitFinal(client.cancel("old")).getOutcome()).isEqualTo(Kind.APPLIED);
+    assertThat(process.awaitFinal(client.cancel("old", EXPIRY)).getOutcome())
+        .isEqualTo(Kind.APPLIED);
     process.awaitFailure(
         client.submit("old", createTransfer(2), EXPIRY), PaymentConflictException.class);
     assertThat(listSignedHorizons()).isEmpty();
@@ -113,31 +118,36 @@ class RetentionTest {
   }
 
   @Test
-  void needsTheCreationTimeForACancelOnceTheHorizonHasMoved() {
+  void cancelsOnlyRecentOrdersOnceTheHorizonHasMoved() {
     payAndMoveHorizon(2);
     var client = process.openClient();
 
-    assertThat(process.awaitFailure(client.cancel("old"), OrderTooOldException.class))
-        .hasMessageContaining("needs the order's creation time");
+    assertThat(process.awaitFailure(client.cancel("old", EXPIRY), OrderTooOldException.class))
+        .hasMessageContaining("too old to decide");
     assertThat(listSignedHorizons()).isEmpty();
     assertThat(process.awaitFinal(client.cancel("new", RECENT)).getOutcome())
         .isEqualTo(Kind.CANCELLED);
-    client.submit("open", createTransfer(2));
-    assertThat(process.awaitFinal(client.cancel("open")).getOutcome()).isEqualTo(Kind.CANCELLED);
+    client.submit("open", createTransfer(2), RECENT);
+    assertThat(process.awaitFinal(client.cancel("open", RECENT)).getOutcome())
+        .isEqualTo(Kind.CANCELLED);
   }
 
+  /** Each would date a repeat anew, and so could pay or cancel a forgotten order. */
   @Test
-  void sendsACancelThatGetsItsCreationTimeDuringItsLookup() {
-    payAndMoveHorizon(2);
-    cluster.replicas.subList(1, 4).forEach(replica -> replica.isSyncing = true);
+  void refusesAnOrderWithoutAKeyOrACreationTimeBeforeItsDeadline() {
     var client = process.openClient();
-    client.cancel("new");
-    process.runFor(2_000);
+    var late = createTransfer(1).withDeadline(EXPIRY);
 
-    var cancel = client.cancel("new", RECENT);
-    cluster.replicas.forEach(replica -> replica.isSyncing = false);
-
-    assertThat(process.awaitFinal(cancel).getOutcome()).isEqualTo(Kind.CANCELLED);
+    assertThatIllegalStateException()
+        .isThrownBy(() -> client.submit(late))
+        .withMessageContaining("submit(idempotencyKey, operation, createdAt)");
+    assertThatNullPointerException()
+        .isThrownBy(() -> client.cancel(EntryId.fromKey("old"), null))
+        .withMessageContaining("stored creation time");
+    assertThatIllegalArgumentException()
+        .isThrownBy(() -> client.submit("old", late, RECENT))
+        .withMessageContaining("after the deadline");
+    assertThat(client.listOpenSubmissions()).isEmpty();
   }
 
   @Test
@@ -146,7 +156,7 @@ class RetentionTest {
     var client = process.openClient();
     var submission = client.submit("old", createTransfer(1), EXPIRY);
 
-    assertThat(client.submit("old", createTransfer(1)).getCreatedAt()).isEqualTo(EXPIRY);
+    assertThat(client.submit("old", createTransfer(1), RECENT).getCreatedAt()).isEqualTo(EXPIRY);
     process.awaitFailure(submission, OrderTooOldException.class);
   }
 
@@ -164,7 +174,7 @@ class RetentionTest {
 
     process.awaitFailure(
         client.submit("old", createTransfer(1), EXPIRY), OrderTooOldException.class);
-    process.awaitFinal(client.submit("new", createTransfer(3)));
+    process.awaitFinal(client.submit("new", createTransfer(3), RECENT));
 
     assertThat(listSignedHorizons()).as("the horizon of the epoch's start").containsOnly(1L);
   }
@@ -178,7 +188,13 @@ class RetentionTest {
     cluster.replicas.getFirst().forgedHorizonProof =
         new BlockProof(proof.header(), null, proof.certificate().retainSigners(BankSet.of(0, 1)));
 
-    assertThat(process.awaitFinal(process.openClient().submit(createTransfer(2))).getOutcome())
+    assertThat(
+            process
+                .awaitFinal(
+                    process
+                        .openClient()
+                        .submit(MockChain.createIdempotencyKey(), createTransfer(2), RECENT))
+                .getOutcome())
         .isEqualTo(Kind.APPLIED);
     assertThat(cluster.replicas.getFirst().groups).isEmpty();
   }
@@ -191,7 +207,7 @@ class RetentionTest {
     cluster.chain.executeEntry(createContent("second", transfer));
     cluster.chain.moveHorizon(EXPIRY);
 
-    var result = process.awaitFinal(process.openClient().submit("second", transfer));
+    var result = process.awaitFinal(process.openClient().submit("second", transfer, RECENT));
 
     assertThat(result.getReason()).isEqualTo("DUPLICATE_REPAYMENT");
     assertThat(result.payingReceipt()).isNull();

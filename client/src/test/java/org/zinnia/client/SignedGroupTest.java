@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.zinnia.client.MockChain.createContent;
 import static org.zinnia.client.MockChain.createTransfer;
 
+import java.time.Instant;
 import java.util.Collections;
 import java.util.List;
 import java.util.stream.LongStream;
@@ -35,7 +36,7 @@ class SignedGroupTest {
   @Test
   void signsWhatIsWaitingAsOneGroupAndDelaysNothing() {
     var client = process.openClient();
-    var alone = client.submit(createTransfer(1));
+    var alone = client.submit(MockChain.createIdempotencyKey(), createTransfer(1), Instant.EPOCH);
     long startMillis = process.getNowMillis();
     process.awaitSaved(alone);
     assertThat(process.getNowMillis() - startMillis).as("one simulated round trip").isEqualTo(40);
@@ -98,7 +99,7 @@ class SignedGroupTest {
         .map(submission -> submission.getId().getSequence())
         .containsExactly(1L, 2L);
     assertThat(listGroupSizes()).containsExactly(1, 1);
-    assertThatThrownBy(() -> admin.submit("key", createTransfer(1)))
+    assertThatThrownBy(() -> admin.submit("key", createTransfer(1), Instant.EPOCH))
         .hasMessageContaining("admin identity");
   }
 
@@ -120,7 +121,7 @@ class SignedGroupTest {
 
   private static List<Submission> submitKeys(GatewayClient client, int count) {
     return LongStream.rangeClosed(1, count)
-        .mapToObj(amount -> client.submit("key-" + amount, createTransfer(amount)))
+        .mapToObj(amount -> client.submit("key-" + amount, createTransfer(amount), Instant.EPOCH))
         .toList();
   }
 

@@ -67,13 +67,7 @@ final class SimulatedProcess implements ClientLoop, ClientTransport, AutoCloseab
         new ClientRuntime(
             anchor,
             new ClientEnvironment(
-                List.of(this),
-                this,
-                this,
-                clock,
-                () -> random,
-                tasks::clear,
-                /* isDeterministic= */ true),
+                List.of(this), this, this, clock, tasks::clear, /* isDeterministic= */ true),
             cluster.shaper);
   }
 

@@ -2,6 +2,7 @@ package org.zinnia.client;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.time.Instant;
 import java.util.ArrayList;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
@@ -26,7 +27,7 @@ class SlowClusterTest {
     try (var process = new SimulatedProcess(cluster)) {
       var client = process.openClient();
 
-      client.submit(MockChain.createTransfer(1));
+      client.submit(MockChain.createIdempotencyKey(), MockChain.createTransfer(1), Instant.EPOCH);
       process.runFor(2_000);
 
       assertThat(client.getStatus().bank() != 0).isEqualTo(expectsFailover);
@@ -39,7 +40,7 @@ class SlowClusterTest {
       var client = process.openClient();
       cluster.replicas.forEach(replica -> replica.omittedIndex = 0);
 
-      client.submit(MockChain.createTransfer(1));
+      client.submit(MockChain.createIdempotencyKey(), MockChain.createTransfer(1), Instant.EPOCH);
       process.runFor(8_000);
 
       assertThat(cluster.replicas.stream().mapToInt(replica -> replica.entryCount.get()).sum())
@@ -59,7 +60,9 @@ class SlowClusterTest {
       var submissions = new ArrayList<Submission>();
 
       for (int second = 0; second < 60; second++) {
-        submissions.add(client.submit(MockChain.createTransfer(1)));
+        submissions.add(
+            client.submit(
+                MockChain.createIdempotencyKey(), MockChain.createTransfer(1), Instant.EPOCH));
         process.runFor(1_000);
       }
 
@@ -89,7 +92,10 @@ class SlowClusterTest {
                           .open())
               .toList();
 
-      clients.forEach(client -> client.submit(MockChain.createTransfer(1)));
+      clients.forEach(
+          client ->
+              client.submit(
+                  MockChain.createIdempotencyKey(), MockChain.createTransfer(1), Instant.EPOCH));
       process.runFor(8_000);
 
       assertThat(clients.stream().filter(client -> client.getStatus().bank() >= 5).count())

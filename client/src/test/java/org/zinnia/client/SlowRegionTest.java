@@ -2,6 +2,7 @@ package org.zinnia.client;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.time.Instant;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.extension.RegisterExtension;
@@ -22,7 +23,7 @@ class SlowRegionTest {
     try (var process = new SimulatedProcess(cluster)) {
       var client = process.openClient();
 
-      client.submit(MockChain.createTransfer(1));
+      client.submit(MockChain.createIdempotencyKey(), MockChain.createTransfer(1), Instant.EPOCH);
       process.runFor(2_000);
 
       assertThat(client.getStatus().bank()).isEqualTo(5);

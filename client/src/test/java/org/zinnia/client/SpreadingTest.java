@@ -3,6 +3,7 @@ package org.zinnia.client;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.zinnia.client.MockChain.createTransfer;
 
+import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.IntStream;
@@ -112,7 +113,7 @@ class SpreadingTest {
     submitTransfers(1_500, 1, 1);
     process.runFor(2_000);
 
-    var censored = client.cancel("key");
+    var censored = client.cancel("key", Instant.EPOCH);
     submitTransfers(1, 10, 7_000);
 
     assertThat(censored.getSaved()).isDone();
@@ -165,7 +166,8 @@ class SpreadingTest {
   void takesTheReceiptOfAReplicaThatItHasLeft() {
     cluster.setBehavior(MockReplica.Behavior.SILENT, 1, 2, 3, 4, 5, 6);
     delayMillis[0] = 1_000;
-    var submission = client.submit(createTransfer(1));
+    var submission =
+        client.submit(MockChain.createIdempotencyKey(), createTransfer(1), Instant.EPOCH);
 
     process.runFor(1_900);
     assertThat(client.getStatus().bank()).isPositive();
@@ -257,7 +259,11 @@ class SpreadingTest {
           startMillis + offsetMillis,
           () -> {
             for (int index = 0; index < count; index++) {
-              submissions.add(client.submit(createTransfer(1 + submissions.size() % 1_000)));
+              submissions.add(
+                  client.submit(
+                      MockChain.createIdempotencyKey(),
+                      createTransfer(1 + submissions.size() % 1_000),
+                      Instant.EPOCH));
             }
           });
     }

@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.zinnia.client.MockChain.createTransfer;
 
+import java.time.Instant;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.TimeoutException;
@@ -26,7 +27,8 @@ class SubmissionProgressTest {
       var client = process.openClient();
       var backlog =
           LongStream.rangeClosed(2, 102)
-              .mapToObj(amount -> client.submit("order-" + amount, createTransfer(amount)))
+              .mapToObj(
+                  amount -> client.submit("order-" + amount, createTransfer(amount), Instant.EPOCH))
               .toList();
       process.runFor(10_000);
       assertThat(process.awaitFinal(client.cancel(backlog.get(99))).getOutcome())
@@ -48,7 +50,8 @@ class SubmissionProgressTest {
       var client = process.openClient();
       var backlog =
           LongStream.rangeClosed(1, 100)
-              .mapToObj(amount -> client.submit("order-" + amount, createTransfer(amount)))
+              .mapToObj(
+                  amount -> client.submit("order-" + amount, createTransfer(amount), Instant.EPOCH))
               .toList();
       process.runFor(1_000);
 
@@ -80,8 +83,9 @@ class SubmissionProgressTest {
     try (var process = new SimulatedProcess(cluster)) {
       var client = process.openClient();
       LongStream.range(3, 3 + Limits.MAXIMUM_REQUEST_ENTRY_COUNT)
-          .forEach(amount -> client.submit("order-" + amount, createTransfer(amount)));
-      client.submit("order-2", createTransfer(2));
+          .forEach(
+              amount -> client.submit("order-" + amount, createTransfer(amount), Instant.EPOCH));
+      client.submit("order-2", createTransfer(2), Instant.EPOCH);
       process.runFor(10_000);
       assertThat(cluster.chain.listPayments()).isEmpty();
 
@@ -104,7 +108,12 @@ class SubmissionProgressTest {
     try (var process = new SimulatedProcess(cluster)) {
       var client = process.openClient(builder -> builder.setListener(listener));
       var submissions =
-          LongStream.of(1, 2).mapToObj(amount -> client.submit(createTransfer(amount))).toList();
+          LongStream.of(1, 2)
+              .mapToObj(
+                  amount ->
+                      client.submit(
+                          MockChain.createIdempotencyKey(), createTransfer(amount), Instant.EPOCH))
+              .toList();
       submissions.forEach(process::awaitSaved);
 
       assertThat(submissions)
@@ -118,11 +127,11 @@ class SubmissionProgressTest {
   void answersARepeatedKeyAfterACallerHasFailedItsOwnFutures() {
     try (var process = new SimulatedProcess(cluster)) {
       var client = process.openClient();
-      var submission = client.submit("order", createTransfer(1));
+      var submission = client.submit("order", createTransfer(1), Instant.EPOCH);
       submission.getSaved().cancel(false);
       submission.getFinal().completeExceptionally(new TimeoutException());
 
-      var repeated = client.submit("order", createTransfer(1));
+      var repeated = client.submit("order", createTransfer(1), Instant.EPOCH);
 
       assertThat(process.awaitSaved(repeated).getOutcome()).isEqualTo(Kind.APPLIED);
       assertThat(process.awaitFinal(repeated).getOutcome()).isEqualTo(Kind.APPLIED);
@@ -149,11 +158,13 @@ class SubmissionProgressTest {
     try (var process = new SimulatedProcess(cluster)) {
       var client = process.openClient();
       LongStream.range(21, 21 + deferredCount)
-          .forEach(amount -> client.submit("order-" + amount, createTransfer(amount)));
+          .forEach(
+              amount -> client.submit("order-" + amount, createTransfer(amount), Instant.EPOCH));
       process.runFor(1_000);
       var permitted = LongStream.rangeClosed(1, 20).mapToObj(MockChain::createTransfer).toList();
 
-      permitted.forEach(transfer -> client.submit("order-" + transfer.amount(), transfer));
+      permitted.forEach(
+          transfer -> client.submit("order-" + transfer.amount(), transfer, Instant.EPOCH));
       process.runFor(5_000);
 
       assertThat(cluster.chain.listPayments())

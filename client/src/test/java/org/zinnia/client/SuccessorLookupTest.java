@@ -3,6 +3,7 @@ package org.zinnia.client;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.zinnia.client.MockChain.createTransfer;
 
+import java.time.Instant;
 import java.util.List;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
@@ -50,7 +51,8 @@ class SuccessorLookupTest {
       cluster.replicas.forEach(replica -> replica.omitsLookups = replica == omitting);
 
       for (int second = 0; second < 55 && process.reversals.isEmpty(); second++) {
-        process.awaitSaved(client.submit(createTransfer(1)));
+        process.awaitSaved(
+            client.submit(MockChain.createIdempotencyKey(), createTransfer(1), Instant.EPOCH));
         process.runFor(1_000);
       }
 
@@ -86,7 +88,7 @@ class SuccessorLookupTest {
         replica.isCensored = _ -> true;
         replica.censorReason = Wire.Refusal.Reason.REASON_EXPIRED;
       }
-      var submission = process.openClient().submit("order", createTransfer(1));
+      var submission = process.openClient().submit("order", createTransfer(1), Instant.EPOCH);
       cluster.chain.executeEntry(submission.getContent());
       process.runFor(120_000);
       assertThat(submission.isSavedResultDone()).isFalse();
@@ -105,7 +107,9 @@ class SuccessorLookupTest {
       cluster.chain.appendBlock(
           MockChain.createContent("order", createTransfer(1)), Outcome.REJECTED_RESERVED_31);
 
-      var result = process.awaitFinal(process.openClient().submit("order", createTransfer(1)));
+      var result =
+          process.awaitFinal(
+              process.openClient().submit("order", createTransfer(1), Instant.EPOCH));
 
       assertThat(result.getOutcome()).isEqualTo(SubmissionResult.Kind.REJECTED);
       assertThat(result.getReason()).isEqualTo("RESERVED_31");
@@ -119,7 +123,12 @@ class SuccessorLookupTest {
   private List<EntryContent> displacePayments(
       SimulatedProcess process, GatewayClient client, int replayedCount) {
     var submissions =
-        IntStream.range(0, PAYMENT_COUNT).mapToObj(_ -> client.submit(createTransfer(1))).toList();
+        IntStream.range(0, PAYMENT_COUNT)
+            .mapToObj(
+                _ ->
+                    client.submit(
+                        MockChain.createIdempotencyKey(), createTransfer(1), Instant.EPOCH))
+            .toList();
     submissions.forEach(process::awaitSaved);
     cluster.chain.recoverFromFork(0);
     var contents = submissions.stream().map(Submission::getContent).toList();

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.zinnia.client.MockChain.createTransfer;
 
 import java.nio.file.Path;
+import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
 import org.junit.jupiter.api.Test;
@@ -25,7 +26,7 @@ class SurvivingOutcomeTest {
   void withdrawsASavedResultWhenItsEpochCloses() {
     try (var process = new SimulatedProcess(cluster)) {
       var client = process.openClient(directory);
-      var submission = client.submit("order", createTransfer(1));
+      var submission = client.submit("order", createTransfer(1), Instant.EPOCH);
       assertThat(process.awaitSaved(submission).getOutcome())
           .isEqualTo(SubmissionResult.Kind.APPLIED);
 
@@ -35,7 +36,10 @@ class SurvivingOutcomeTest {
       assertThat(submission.getCurrentResult()).isEqualTo(SubmissionResult.UNKNOWN);
 
       cluster.setBehavior(MockReplica.Behavior.HONEST, 2, 3);
-      assertThat(process.awaitSaved(client.submit("order", createTransfer(1))).getOutcome())
+      assertThat(
+              process
+                  .awaitSaved(client.submit("order", createTransfer(1), Instant.EPOCH))
+                  .getOutcome())
           .isEqualTo(SubmissionResult.Kind.REJECTED);
     }
   }
@@ -45,7 +49,9 @@ class SurvivingOutcomeTest {
     Receipt stored;
     try (var process = new SimulatedProcess(cluster)) {
       stored =
-          process.awaitSaved(process.openClient().submit("order", createTransfer(1))).receipt();
+          process
+              .awaitSaved(process.openClient().submit("order", createTransfer(1), Instant.EPOCH))
+              .receipt();
     }
     cluster.replicas.get(0).chain = cluster.chain.copyBranch();
     cluster.replicas.get(1).chain = cluster.chain.copyBranch();
@@ -63,7 +69,7 @@ class SurvivingOutcomeTest {
   @Test
   void reportsAConflictIfAnotherOperationTakesTheIdOfADisplacedOrder() {
     try (var process = new SimulatedProcess(cluster)) {
-      var submission = process.openClient().submit("order", createTransfer(1));
+      var submission = process.openClient().submit("order", createTransfer(1), Instant.EPOCH);
       process.awaitSaved(submission);
       cluster.chain.recoverFromFork(0);
       cluster.chain.executeEntry(MockChain.createContent("order", createTransfer(2)));
@@ -82,8 +88,8 @@ class SurvivingOutcomeTest {
   @Test
   void takesNoDispositionFromTheDisplacedReceiptOfAnotherEntry() {
     try (var process = new SimulatedProcess(cluster)) {
-      process.awaitSaved(process.openClient().submit("order", createTransfer(1)));
-      var submission = process.openClient().submit("order", createTransfer(2));
+      process.awaitSaved(process.openClient().submit("order", createTransfer(1), Instant.EPOCH));
+      var submission = process.openClient().submit("order", createTransfer(2), Instant.EPOCH);
       process.runFor(10_000);
 
       cluster.chain.recoverFromFork(0);
@@ -111,11 +117,11 @@ class SurvivingOutcomeTest {
           }
         };
     try (var process = new SimulatedProcess(cluster)) {
-      process.awaitFinal(process.openClient().submit("order", createTransfer(1)));
+      process.awaitFinal(process.openClient().submit("order", createTransfer(1), Instant.EPOCH));
       var submission =
           process
               .openClient(builder -> builder.setListener(listener))
-              .submit("order", createTransfer(2));
+              .submit("order", createTransfer(2), Instant.EPOCH);
 
       assertThatThrownBy(() -> process.awaitFinal(submission))
           .hasCauseInstanceOf(PaymentConflictException.class);
@@ -126,8 +132,8 @@ class SurvivingOutcomeTest {
   @Test
   void reportsNoConflictThatARecoveryUndoes() {
     try (var process = new SimulatedProcess(cluster)) {
-      process.awaitSaved(process.openClient().submit("order", createTransfer(1)));
-      var submission = process.openClient().submit("order", createTransfer(2));
+      process.awaitSaved(process.openClient().submit("order", createTransfer(1), Instant.EPOCH));
+      var submission = process.openClient().submit("order", createTransfer(2), Instant.EPOCH);
       process.runFor(10_000);
       assertThat(submission.getSaved()).isNotDone();
 
@@ -143,7 +149,7 @@ class SurvivingOutcomeTest {
   void provesTheReversalOfAFinalReceipt() {
     try (var process = new SimulatedProcess(cluster)) {
       var client = process.openClient(directory);
-      var submission = client.submit("order", createTransfer(1));
+      var submission = client.submit("order", createTransfer(1), Instant.EPOCH);
       process.awaitSaved(submission);
       process.awaitFinal(submission);
       cluster.replicas.forEach(replica -> replica.presentedReceipts.clear());
@@ -156,7 +162,7 @@ class SurvivingOutcomeTest {
           .noneMatch(receipt -> receipt.blockProof().isFinal());
 
       revertFirstTransfer();
-      client.submit("next", createTransfer(2));
+      client.submit("next", createTransfer(2), Instant.EPOCH);
       process.runUntil(() -> !process.reversals.isEmpty());
 
       assertThat(process.reversals.getFirst().verify(cluster.chain.getHistory()))
@@ -171,7 +177,7 @@ class SurvivingOutcomeTest {
   void provesTheReversalOfAFinalReceiptOnceAfterARestart() {
     Receipt stored;
     try (var process = new SimulatedProcess(cluster)) {
-      var submission = process.openClient().submit("order", createTransfer(1));
+      var submission = process.openClient().submit("order", createTransfer(1), Instant.EPOCH);
       process.awaitSaved(submission);
       stored = process.awaitFinal(submission).receipt();
     }
@@ -195,7 +201,7 @@ class SurvivingOutcomeTest {
       var submission = submitWithFinalReceipt(process, client, 1);
 
       revertFirstTransfer();
-      client.submit("next", createTransfer(2));
+      client.submit("next", createTransfer(2), Instant.EPOCH);
       process.runUntil(() -> !process.reversals.isEmpty());
 
       var reversal = process.reversals.getFirst();
@@ -210,14 +216,14 @@ class SurvivingOutcomeTest {
   void presentsTheCommitCertificateBelowADisplacedReceiptThatWasNeverSaved() {
     try (var process = new SimulatedProcess(cluster)) {
       var client = process.openClient(directory);
-      var first = client.submit("first", createTransfer(1));
+      var first = client.submit("first", createTransfer(1), Instant.EPOCH);
       process.awaitSaved(first);
       process.awaitFinal(first);
       submitWithFinalReceipt(process, client, 2);
 
       revertFirstTransfer();
       cluster.replicas.forEach(replica -> replica.presentedReceipts.clear());
-      client.submit("next", createTransfer(3));
+      client.submit("next", createTransfer(3), Instant.EPOCH);
       process.runUntil(() -> process.reversals.size() == 2);
 
       assertThat(cluster.replicas.subList(2, 4))
@@ -234,7 +240,7 @@ class SurvivingOutcomeTest {
     try (var process = new SimulatedProcess(cluster)) {
       var client = process.openClient(directory);
       cluster.setBehavior(MockReplica.Behavior.SILENT, 0, 1, 2, 3);
-      var submission = client.submit("order", createTransfer(1));
+      var submission = client.submit("order", createTransfer(1), Instant.EPOCH);
       process.runFor(1_000);
       client.cancel(submission);
       cluster.setBehavior(MockReplica.Behavior.HONEST, 0, 1, 2, 3);
@@ -243,7 +249,7 @@ class SurvivingOutcomeTest {
 
       cluster.chain.recoverFromFork(0);
       cluster.chain.appendBlock(submission.getContent(), Outcome.APPLIED);
-      client.submit("next", createTransfer(2));
+      client.submit("next", createTransfer(2), Instant.EPOCH);
       process.runUntil(() -> !process.reversals.isEmpty());
 
       assertThat(process.awaitFinal(submission).getOutcome())
@@ -256,12 +262,14 @@ class SurvivingOutcomeTest {
     MockChain closedBranch = cluster.chain.copyBranch();
     cluster.chain.recoverFromFork(0);
     try (var process = new SimulatedProcess(cluster)) {
-      process.awaitFinal(process.openClient(directory).submit("first", createTransfer(1)));
+      process.awaitFinal(
+          process.openClient(directory).submit("first", createTransfer(1), Instant.EPOCH));
     }
     cluster.replicas.forEach(replica -> replica.chain = closedBranch);
 
     try (var process = new SimulatedProcess(cluster)) {
-      var submission = process.openClient(directory).submit("second", createTransfer(2));
+      var submission =
+          process.openClient(directory).submit("second", createTransfer(2), Instant.EPOCH);
       process.runFor(30_000);
 
       assertThat(process.runtime.getHistory().getEpoch()).isEqualTo(1);
@@ -273,7 +281,10 @@ class SurvivingOutcomeTest {
   void stopsAtTwoSuccessorsUntilAnAnchorClosesTheEpoch() {
     MockChain conflicting = cluster.chain;
     try (var process = new SimulatedProcess(cluster)) {
-      process.awaitSaved(process.openClient().submit(createTransfer(1)));
+      process.awaitSaved(
+          process
+              .openClient()
+              .submit(MockChain.createIdempotencyKey(), createTransfer(1), Instant.EPOCH));
     }
     cluster.resetChain();
     cluster.chain.recoverFromFork(0);
@@ -281,7 +292,7 @@ class SurvivingOutcomeTest {
 
     try (var process = new SimulatedProcess(cluster)) {
       var client = process.openClient(directory);
-      var submission = client.submit("order", createTransfer(2));
+      var submission = client.submit("order", createTransfer(2), Instant.EPOCH);
       process.awaitSaved(submission);
       cluster.replicas.get(5 - client.getStatus().bank()).chain = conflicting;
       process.runUntil(() -> submission.getFinal().isDone());
@@ -296,7 +307,8 @@ class SurvivingOutcomeTest {
     }
     try (var process = new SimulatedProcess(cluster, cluster.chain.getHistory())) {
       var result =
-          process.awaitFinal(process.openClient(directory).submit("order", createTransfer(2)));
+          process.awaitFinal(
+              process.openClient(directory).submit("order", createTransfer(2), Instant.EPOCH));
       assertThat(result.getOutcome()).isEqualTo(SubmissionResult.Kind.APPLIED);
     }
   }
@@ -310,7 +322,8 @@ class SurvivingOutcomeTest {
           cluster.chain.executeEntry(entry);
           cluster.chain.certifyCheckpoint();
         };
-    var submission = client.submit(createTransfer(amount));
+    var submission =
+        client.submit(MockChain.createIdempotencyKey(), createTransfer(amount), Instant.EPOCH);
     assertThat(process.awaitSaved(submission).receipt().blockProof().isFinal()).isTrue();
     replica.onEntry = _ -> {};
     return submission;

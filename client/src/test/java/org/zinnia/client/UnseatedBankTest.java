@@ -2,6 +2,7 @@ package org.zinnia.client;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.time.Instant;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.extension.RegisterExtension;
 import org.zinnia.client.grpc.Wire;
@@ -19,7 +20,9 @@ class UnseatedBankTest {
     cluster.setBehavior(MockReplica.Behavior.SILENT, 0, 1, 2, 3);
     try (var process = new SimulatedProcess(cluster)) {
       var client = process.openClient(_ -> GatewayClient.builder(process.runtime, CREDENTIALS));
-      var submission = client.submit(MockChain.createTransfer(1));
+      var submission =
+          client.submit(
+              MockChain.createIdempotencyKey(), MockChain.createTransfer(1), Instant.EPOCH);
       process.runFor(15_000);
       assertThat(cluster.replicas)
           .filteredOn(replica -> replica.streamCount.get() > 0)
@@ -39,7 +42,7 @@ class UnseatedBankTest {
       cluster.replicas.forEach(MockReplica::closeSubmitStreams);
       cluster.replicas.forEach(replica -> replica.state = Wire.ReplicaState.REPLICA_STATE_SYNCING);
       process.runUntil(() -> client.getStatus().bank() < 0);
-      var submission = client.submit("order", MockChain.createTransfer(1));
+      var submission = client.submit("order", MockChain.createTransfer(1), Instant.EPOCH);
       process.runFor(1_000);
 
       cluster.replicas.forEach(replica -> replica.state = Wire.ReplicaState.REPLICA_STATE_ACTIVE);

@@ -9,9 +9,9 @@ import java.io.Writer;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Path;
 import java.time.Instant;
+import java.util.Collections;
 import java.util.List;
 import java.util.Map;
-import java.util.Objects;
 import java.util.concurrent.RejectedExecutionException;
 import org.jspecify.annotations.Nullable;
 import org.zinnia.cli.option.WaitOptions;
@@ -53,14 +53,14 @@ record BulkRoute(LogAccess log, @Nullable Path settlementAccountsFile) {
   /**
    * The payments of a request.
    *
-   * @param creationTimes by key, for the payments that have their own
-   * @param createdAt for all others
+   * @param creationTimes by key, for the payments of a JSON array
+   * @param createdAt for all others; in an array, the earliest
    */
   private record Content(
       String mediaType,
       List<Payment> payments,
       Map<String, Instant> creationTimes,
-      @Nullable Instant createdAt,
+      Instant createdAt,
       @Nullable PacsMessage message) {}
 
   /** Blocks. */
@@ -89,7 +89,6 @@ record BulkRoute(LogAccess log, @Nullable Path settlementAccountsFile) {
           wait,
           exception);
     }
-    Instant defaultTime = Objects.requireNonNullElseGet(content.createdAt, Instant::now);
     RejectedExecutionException failure = null;
     try {
       run.settlePayments(
@@ -97,7 +96,7 @@ record BulkRoute(LogAccess log, @Nullable Path settlementAccountsFile) {
               run.submitPayment(
                   log.client(),
                   payment,
-                  content.creationTimes.getOrDefault(payment.idempotencyKey(), defaultTime)),
+                  content.creationTimes.getOrDefault(payment.idempotencyKey(), content.createdAt)),
           wait,
           _ -> {});
     } catch (RejectedExecutionException exception) {
@@ -114,15 +113,22 @@ record BulkRoute(LogAccess log, @Nullable Path settlementAccountsFile) {
     ByteSource body = ByteSource.wrap(request.body());
     return switch (request.mediaType()) {
       case Response.JSON_TYPE -> {
-        JsonPaymentReader.Orders orders = JsonPaymentReader.readOrders(request.body());
+        JsonPaymentReader.Orders orders = JsonPaymentReader.readOrders(request.body(), createdAt);
         yield new Content(
-            Response.JSON_TYPE, orders.payments(), orders.creationTimes(), createdAt, null);
+            Response.JSON_TYPE,
+            orders.payments(),
+            orders.creationTimes(),
+            Collections.min(orders.creationTimes().values()),
+            null);
       }
       case CSV_TYPE -> {
+        Instant fileTime = JsonPaymentReader.requireCreationTime("parameter", createdAt);
         CsvPaymentReader reader =
             new CsvPaymentReader(listBanks(), log.getBank(), null, hasDecimalComma);
-        yield new Content(
-            CSV_TYPE, reader.readPayments(BODY_NAME, body), Map.of(), createdAt, null);
+        List<Payment> payments = reader.readPayments(BODY_NAME, body);
+        payments.forEach(
+            payment -> Payment.checkDeadline(payment.id(), payment.transfer(), fileTime));
+        yield new Content(CSV_TYPE, payments, Map.of(), fileTime, null);
       }
       case XML_TYPE, "text/xml" -> {
         BankDirectory banks = listBanks();
@@ -157,11 +163,9 @@ record BulkRoute(LogAccess log, @Nullable Path settlementAccountsFile) {
       throws InterruptedException {
     log.accounts().checkPayments(content.payments, log.getBank());
     PaymentLookups lookups = new PaymentLookups(log.paymentQueries(), wait.getTimeout(), _ -> {});
-    // Any creation time makes the replicas search beyond the retention.
-    Instant createdAt = content.creationTimes.values().stream().findAny().orElse(content.createdAt);
     PaymentRun run;
     try {
-      run = PaymentRun.lookUpPayments(content.payments, createdAt, lookups);
+      run = PaymentRun.lookUpPayments(content.payments, content.createdAt, lookups);
     } catch (KeyConflictException conflict) {
       String detail = String.valueOf(conflict.getMessage());
       throw conflict.getReceipt().blockProof().isFinal()

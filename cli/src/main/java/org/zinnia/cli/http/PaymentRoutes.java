@@ -46,7 +46,6 @@ record PaymentRoutes(LogAccess log, Executor readExecutor) {
     Reply reply = new Reply(key, request.getWaitOptions(), request.getFlag("receipt"));
     JsonPaymentReader.Order order = JsonPaymentReader.readOrder(key, request.body());
     Payment payment = order.payment();
-    Instant createdAt = Objects.requireNonNullElseGet(order.createdAt(), Instant::now);
     log.requireCapacity(1);
     return CompletableFuture.runAsync(
             () -> log.accounts().checkPayments(List.of(payment), log.getBank()),
@@ -54,7 +53,9 @@ record PaymentRoutes(LogAccess log, Executor readExecutor) {
         .thenCompose(
             _ ->
                 awaitSubmission(
-                    request, reply, log.client().submit(key, payment.transfer(), createdAt)))
+                    request,
+                    reply,
+                    log.client().submit(key, payment.transfer(), order.createdAt())))
         .exceptionally(failure -> reportUnavailability(reply, failure));
   }
 

@@ -15,7 +15,7 @@ enum UnknownReason {
   NOT_FOUND(
       "The log has no such payment, but one may still execute. Repeat the payment, or cancel it."),
   TOO_OLD(
-      "The ledger may have forgotten the order, which may be paid. Look in an account statement. A cancel needs the order's created_at.");
+      "The ledger may have forgotten the order, which may be paid. Look in an account statement.");
 
   final String advice;
 

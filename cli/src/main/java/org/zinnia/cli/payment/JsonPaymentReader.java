@@ -36,12 +36,12 @@ public final class JsonPaymentReader {
   /**
    * Payments with distinct keys.
    *
-   * @param creationTimes by idempotency key, for the payments that state one
+   * @param creationTimes by idempotency key
    */
   public record Orders(List<Payment> payments, Map<String, Instant> creationTimes) {}
 
-  /** A payment, and its creation time if it states one. */
-  public record Order(Payment payment, @Nullable Instant createdAt) {}
+  /** A payment and its creation time. */
+  public record Order(Payment payment, Instant createdAt) {}
 
   private JsonPaymentReader() {}
 
@@ -50,21 +50,31 @@ public final class JsonPaymentReader {
     Map<String, String> fields = readDocument(body, parser -> readFields(parser, ORDER_FIELDS));
     InvalidDataException.require(
         fields.getOrDefault("key", key).equals(key), "the field key differs from the path's key");
-    return parseOrder(key, fields);
+    return parseOrder(key, fields, null);
   }
 
-  /** Reads an array of objects that each have a key. */
-  public static Orders readOrders(byte[] body) {
-    return readDocument(body, JsonPaymentReader::readArray);
+  /** Reads an array of objects that each have a key. {@code sharedTime} is for undated ones. */
+  public static Orders readOrders(byte[] body, @Nullable Instant sharedTime) {
+    return readDocument(body, parser -> readArray(parser, sharedTime));
   }
 
-  /** Reads the body of a cancel, which is empty or an object with at most created_at. */
-  public static @Nullable Instant readCreationTime(byte[] body) {
-    return body.length == 0
-        ? null
-        : parseCreationTime(
-            readDocument(body, parser -> readFields(parser, List.of("created_at")))
-                .get("created_at"));
+  /** Reads the body of a cancel, which is an object with only created_at. */
+  public static Instant readCreationTime(byte[] body) {
+    Map<String, String> fields =
+        body.length == 0
+            ? Map.of()
+            : readDocument(body, parser -> readFields(parser, List.of("created_at")));
+    return requireCreationTime("field", parseCreationTime(fields.get("created_at")));
+  }
+
+  /** {@code location} is "field" or "parameter". */
+  public static Instant requireCreationTime(String location, @Nullable Instant time) {
+    if (time == null) {
+      throw new InvalidDataException(
+          location
+              + " created_at is missing; state when the order was created, such as 2027-01-07T17:00:00Z, and keep that time in every repeat and cancel");
+    }
+    return time;
   }
 
   public static @Nullable Instant parseCreationTime(@Nullable String text) {
@@ -107,7 +117,7 @@ public final class JsonPaymentReader {
     }
   }
 
-  private static Orders readArray(JsonParser parser) {
+  private static Orders readArray(JsonParser parser, @Nullable Instant sharedTime) {
     InvalidDataException.require(
         parser.hasToken(JsonToken.START_ARRAY), "expected a JSON array of payments");
     PaymentList payments = new PaymentList();
@@ -116,11 +126,9 @@ public final class JsonPaymentReader {
       int index = payments.getCount();
       try {
         Map<String, String> fields = readFields(parser, ORDER_FIELDS);
-        Order order = parseOrder(parseKey(getField(fields, "key")), fields);
+        Order order = parseOrder(parseKey(getField(fields, "key")), fields, sharedTime);
         payments.addPaymentWithUniqueReference(order.payment);
-        if (order.createdAt != null) {
-          creationTimes.put(order.payment.idempotencyKey(), order.createdAt);
-        }
+        creationTimes.put(order.payment.idempotencyKey(), order.createdAt);
       } catch (InvalidDataException exception) {
         throw new InvalidDataException("payment at index " + index + ": " + exception.getMessage());
       }
@@ -148,7 +156,8 @@ public final class JsonPaymentReader {
     return fields;
   }
 
-  private static Order parseOrder(String key, Map<String, String> fields) {
+  private static Order parseOrder(
+      String key, Map<String, String> fields, @Nullable Instant sharedTime) {
     String reference = fields.get("reference");
     Operation.Transfer transfer =
         new Operation.Transfer(
@@ -160,15 +169,18 @@ public final class JsonPaymentReader {
                 : Payment.requireReference(
                     "reference", Inputs.parseReference("reference", reference)));
     String notAfter = fields.get("not_after");
-    return new Order(
+    Payment payment =
         new Payment(
             key,
             key,
             notAfter == null ? transfer : Payment.addDeadline(transfer, "not_after", notAfter),
             Amounts.parseCurrency(getField(fields, "currency")),
             null,
-            null),
-        parseCreationTime(fields.get("created_at")));
+            null);
+    Instant ownTime = parseCreationTime(fields.get("created_at"));
+    Instant createdAt = requireCreationTime("field", ownTime == null ? sharedTime : ownTime);
+    Payment.checkDeadline(key, payment.transfer(), createdAt);
+    return new Order(payment, createdAt);
   }
 
   private static long parseAmount(String text) {

@@ -8,6 +8,7 @@ import java.util.UUID;
 import org.jspecify.annotations.Nullable;
 import org.zinnia.cli.base.Inputs;
 import org.zinnia.client.GatewayClient;
+import org.zinnia.client.submit.SubmissionRequest;
 import org.zinnia.protocol.codec.InvalidDataException;
 import org.zinnia.protocol.entry.EntryContent;
 import org.zinnia.protocol.entry.Operation;
@@ -49,6 +50,17 @@ public record Payment(
    */
   public record ReturnDetails(
       @Nullable UUID originalUetr, List<String> originalKeys, @Nullable String formerKey) {}
+
+  /** A creation time after the deadline is that of a repeat, which could cancel a paid order. */
+  public static void checkDeadline(String id, Operation.Transfer transfer, Instant createdAt) {
+    Instant limit = SubmissionRequest.limitToDeadline(transfer, createdAt);
+    InvalidDataException.require(
+        limit.equals(createdAt),
+        "the creation time %s of \"%s\" is after its deadline %s; state the time at which the order was first created",
+        createdAt,
+        id,
+        limit);
+  }
 
   @Nullable String getFormerKey() {
     return returnDetails == null ? null : returnDetails.formerKey;

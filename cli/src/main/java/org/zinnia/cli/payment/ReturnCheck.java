@@ -109,14 +109,15 @@ public record ReturnCheck(PaymentLookups lookups, AccountCheck accounts) {
           || Ids.getGatewayBank(earlierReturn.content().gatewayId())
               != Ids.getAccountBank(transfer.debitAccount())) {
         throw new InvalidDataException(
-            "the original of return \"%s\" was paid before the upgrade to version 0.4.0, and the log cannot show whether an earlier version has returned it without OrgnlUETR; nothing was sent. If 'zinnia account statement' shows no return of it, pay it with 'zinnia transfer submit --from %s --to %s --amount %d --reference %s --idempotency-key %s' and submit the file again; otherwise remove it from the file"
+            "the original of return \"%s\" was paid before the upgrade to version 0.4.0, and the log cannot show whether an earlier version has returned it without OrgnlUETR; nothing was sent. If 'zinnia account statement' shows no return of it, pay it with 'zinnia transfer submit --from %s --to %s --amount %d --reference %s --idempotency-key %s --created-at %s' and submit the file again; otherwise remove it from the file"
                 .formatted(
                     payment.id(),
                     Ids.formatAccountId(transfer.debitAccount()),
                     Ids.formatAccountId(transfer.creditAccount()),
                     transfer.amount(),
                     transfer.reference(),
-                    payment.idempotencyKey()));
+                    payment.idempotencyKey(),
+                    originalTimes.get(payment.idempotencyKey())));
       }
       // Those versions could pay a return before its original.
       originalTimes.merge(payment.idempotencyKey(), getBlockTime(earlierReturn), Comparators::min);

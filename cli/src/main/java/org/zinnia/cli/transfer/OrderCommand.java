@@ -82,7 +82,7 @@ abstract class OrderCommand extends ResultCommand {
         "Do not pay it another way. Repeat the command with the same keys, or run 'zinnia transfer cancel'.";
     return switch (failure) {
       case OrderTooOldException expiry ->
-          "Nothing was sent for an order that is too old to decide (%s). A cancel needs the order's --created-at. Beyond the retention, search for it with 'zinnia transfer find --from' or 'zinnia account statement' before you pay again."
+          "Nothing was sent for an order that is too old to decide (%s). Beyond the retention, search for it with 'zinnia transfer find --from' or 'zinnia account statement' before you pay again."
               .formatted(expiry.getMessage());
       case SubmissionRefusedException refusal ->
           "The outcome is unknown, because %s. %s".formatted(refusal.getMessage(), advice);
@@ -94,15 +94,10 @@ abstract class OrderCommand extends ResultCommand {
     };
   }
 
-  /**
-   * Opens a client if a replica is reachable and accepts the caller.
-   *
-   * @param refusalExitCode for refused credentials, which say nothing of an earlier attempt
-   */
-  final GatewayClient openClient(ClientRuntime runtime, String key, int refusalExitCode)
-      throws IOException {
+  /** Opens a client if a replica is reachable and accepts the caller. */
+  final GatewayClient openClient(ClientRuntime runtime, String key) throws IOException {
     requireGateway();
-    checkCredentials(caller.withAllReplicas().createQueryClient(runtime), key, refusalExitCode);
+    checkCredentials(caller.withAllReplicas().createQueryClient(runtime), key);
     return caller.createClientBuilder(runtime).open();
   }
 

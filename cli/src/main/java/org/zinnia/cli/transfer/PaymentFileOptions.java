@@ -36,14 +36,8 @@ final class PaymentFileOptions {
    * The transfers of a file.
    *
    * @param message null for a CSV file
-   * @param createdAt null for a CSV file without --created-at
    */
-  record Content(
-      List<Payment> payments, @Nullable PacsMessage message, @Nullable Instant createdAt) {
-    Instant getSubmissionTime() {
-      return createdAt == null ? Instant.now() : createdAt;
-    }
-  }
+  record Content(List<Payment> payments, @Nullable PacsMessage message, Instant createdAt) {}
 
   /** 'transfer cancel' of version 0.3.0 took sequence numbers in this position. */
   static final class FileConverter implements ITypeConverter<Path> {
@@ -110,10 +104,14 @@ final class PaymentFileOptions {
             ExitCodes.USAGE,
             "--settlement-accounts and --status-report need a FILE that ends in .xml");
       }
-      return new Content(
-          new CsvPaymentReader(banks, bank, delimiter, hasDecimalComma).readPayments(file),
-          null,
-          statedTime);
+      if (statedTime == null) {
+        throw CreationTimeOption.createMissingTimeException();
+      }
+      List<Payment> payments =
+          new CsvPaymentReader(banks, bank, delimiter, hasDecimalComma).readPayments(file);
+      payments.forEach(
+          payment -> Payment.checkDeadline(payment.id(), payment.transfer(), statedTime));
+      return new Content(payments, null, statedTime);
     }
     if (settlementAccountsFile != null) {
       banks.readSettlementAccounts(settlementAccountsFile, delimiter);

@@ -56,8 +56,7 @@ record PaymentFileRun(
     }
     PaymentRun.checkHeapSize(content.payments().size());
     if (isOnline) {
-      ResultCommand.checkCredentials(
-          queries, content.payments().getFirst().idempotencyKey(), ExitCodes.UNAVAILABLE);
+      ResultCommand.checkCredentials(queries, content.payments().getFirst().idempotencyKey());
     }
     accounts.checkPayments(content.payments(), Ids.getGatewayBank(caller.getGatewayId()));
     if (!isOnline) {
@@ -114,13 +113,12 @@ record PaymentFileRun(
 
   private int sendPayments(PaymentFileOptions.Content content, PaymentRun run, ObjectNode summary)
       throws IOException, InterruptedException {
-    Instant submissionTime = content.getSubmissionTime();
     try (GatewayClient client = caller.createClientBuilder(runtime).open()) {
       List<Submission> submissions =
           run.settlePayments(
               payment ->
                   switch (action) {
-                    case SUBMIT -> run.submitPayment(client, payment, submissionTime);
+                    case SUBMIT -> run.submitPayment(client, payment, content.createdAt());
                     case CANCEL ->
                         client.cancel(
                             EntryId.fromKey(payment.idempotencyKey()), content.createdAt());

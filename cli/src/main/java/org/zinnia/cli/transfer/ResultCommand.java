@@ -7,6 +7,7 @@ import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 import org.zinnia.cli.base.BaseCommand;
 import org.zinnia.cli.base.CommandException;
+import org.zinnia.cli.base.ExitCodes;
 import org.zinnia.cli.base.FieldTable;
 import org.zinnia.cli.base.Inputs;
 import org.zinnia.cli.option.CallerOptions;
@@ -71,11 +72,11 @@ abstract class ResultCommand extends BaseCommand {
    *
    * @param key any idempotency key
    */
-  static void checkCredentials(QueryClient queries, String key, int refusalExitCode) {
+  static void checkCredentials(QueryClient queries, String key) {
     try {
       queries.findPayment(key);
     } catch (InvalidDataException exception) {
-      throw describeRefusal(refusalExitCode, exception);
+      throw describeRefusal(ExitCodes.UNAVAILABLE, exception);
     } catch (UnavailableException exception) {
       // An outage can end within the command's timeout.
       queries.getStatus();

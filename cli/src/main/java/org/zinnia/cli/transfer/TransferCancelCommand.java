@@ -23,17 +23,20 @@ import tools.jackson.databind.node.ObjectNode;
     description = {
       "Make sure that idempotency keys, or the transfers of a payment file, are never paid, unless they have executed.",
       "Any gateway of the bank can cancel them, also before they are submitted.",
-      "Exit code 0: all are cancelled, and that is final. 1: a transfer executed first. 3: an outcome is unknown or not final."
+      "Exit code 0: all are cancelled, and that is final. 1: the input is invalid, or a transfer executed first. 3: an outcome is unknown or not final."
     },
     footer = {
-      "  zinnia transfer cancel --idempotency-key invoice-17 --genesis genesis.json --gateway 0:1 --key gateway.key",
-      "  zinnia transfer cancel payments.csv --genesis genesis.json --gateway 0:1 --key gateway.key"
+      "  zinnia transfer cancel --idempotency-key invoice-17 --created-at 2027-01-07T09:30Z \\",
+      "    --genesis genesis.json --gateway 0:1 --key gateway.key",
+      "  zinnia transfer cancel payments.csv --created-at 2027-01-07T09:30Z \\",
+      "    --genesis genesis.json --gateway 0:1 --key gateway.key"
     })
 final class TransferCancelCommand extends OrderCommand {
   @Option(
       names = "--idempotency-key",
       paramLabel = "TEXT",
-      description = "Cancel the transfer with this key. Repeatable.",
+      description =
+          "Cancel the transfer with this key. Repeatable; --created-at is then that of the oldest order.",
       showDefaultValue = Visibility.NEVER)
   private List<String> idempotencyKeys = new ArrayList<>();
 
@@ -48,9 +51,9 @@ final class TransferCancelCommand extends OrderCommand {
       return runFile(fileOptions, PaymentFileRun.Action.CANCEL);
     }
     List<String> keys = idempotencyKeys.stream().map(ResultCommand::parseKey).distinct().toList();
-    Instant createdAt = creationTime.parseTime();
+    Instant createdAt = creationTime.requireTime();
     try (ClientRuntime runtime = caller.createRuntime();
-        GatewayClient client = openClient(runtime, keys.getFirst(), ExitCodes.UNAVAILABLE)) {
+        GatewayClient client = openClient(runtime, keys.getFirst())) {
       List<Submission> submissions =
           keys.stream().map(key -> client.cancel(EntryId.fromKey(key), createdAt)).toList();
       return idempotencyKeys.size() == 1

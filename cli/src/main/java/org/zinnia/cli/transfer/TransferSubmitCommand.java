@@ -2,8 +2,6 @@ package org.zinnia.cli.transfer;
 
 import java.io.IOException;
 import java.time.Instant;
-import java.util.Objects;
-import java.util.UUID;
 import org.jspecify.annotations.Nullable;
 import org.zinnia.cli.base.CommandException;
 import org.zinnia.cli.base.ExitCodes;
@@ -28,8 +26,9 @@ import picocli.CommandLine.Option;
     },
     footer = {
       "  zinnia transfer submit --from 0:7 --to 2:4 --amount 1250 --idempotency-key invoice-17 \\",
-      "    --genesis genesis.json --gateway 0:1 --key gateway.key --receipt receipt.json",
-      "  zinnia transfer submit payments.csv --genesis genesis.json --gateway 0:1 --key gateway.key"
+      "    --created-at 2027-01-07T09:30Z --genesis genesis.json --gateway 0:1 --key gateway.key --receipt receipt.json",
+      "  zinnia transfer submit payments.csv --created-at 2027-01-07T09:30Z \\",
+      "    --genesis genesis.json --gateway 0:1 --key gateway.key"
     })
 final class TransferSubmitCommand extends OrderCommand {
   @ArgGroup(exclusive = false, heading = "One transfer:%n")
@@ -61,7 +60,7 @@ final class TransferSubmitCommand extends OrderCommand {
         names = "--idempotency-key",
         paramLabel = "TEXT",
         description =
-            "The bank pays each key once, through whichever gateway. Default: a random one.")
+            "Required. Your name for the order. The bank pays each key once, through whichever gateway.")
     private @Nullable String idempotencyKey;
 
     @Option(
@@ -93,10 +92,12 @@ final class TransferSubmitCommand extends OrderCommand {
 
   private int submitTransfer(TransferOptions options) throws IOException, InterruptedException {
     InvalidDataException.require(options.amount > 0, "--amount %d is not positive", options.amount);
-    String key =
-        options.idempotencyKey == null
-            ? UUID.randomUUID().toString()
-            : parseKey(options.idempotencyKey);
+    if (options.idempotencyKey == null) {
+      throw new CommandException(
+          ExitCodes.USAGE,
+          "--idempotency-key is missing; give the order a unique name and its --created-at, and keep both in every repeat so that it is paid once");
+    }
+    String key = parseKey(options.idempotencyKey);
     Operation.Transfer transfer =
         new Operation.Transfer(
             IdParser.parseAccountId(options.debitAccount),
@@ -109,14 +110,10 @@ final class TransferSubmitCommand extends OrderCommand {
     if (options.notAfter != null) {
       transfer = Payment.addDeadline(transfer, "--not-after", options.notAfter);
     }
-    if (options.idempotencyKey == null) {
-      printProgress("To retry safely, add --idempotency-key " + key);
-    }
-    Instant createdAt = Objects.requireNonNullElseGet(creationTime.parseTime(), Instant::now);
-    int refusalExitCode =
-        options.idempotencyKey == null ? ExitCodes.INVALID : ExitCodes.UNAVAILABLE;
+    Instant createdAt = creationTime.requireTime();
+    Payment.checkDeadline(key, transfer, createdAt);
     try (ClientRuntime runtime = caller.createRuntime();
-        GatewayClient client = openClient(runtime, key, refusalExitCode)) {
+        GatewayClient client = openClient(runtime, key)) {
       return awaitResult(
           runtime,
           client,

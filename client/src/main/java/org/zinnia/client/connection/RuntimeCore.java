@@ -5,7 +5,6 @@ import java.util.List;
 import java.util.concurrent.Executor;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.AtomicLong;
-import java.util.random.RandomGenerator;
 import org.jspecify.annotations.Nullable;
 import org.zinnia.client.ClientEnvironment;
 import org.zinnia.client.ClientLoop;
@@ -144,10 +143,6 @@ public final class RuntimeCore {
 
   public Executor getWorkers() {
     return environment.workers();
-  }
-
-  public RandomGenerator getIdRandom() {
-    return environment.idRandom().get();
   }
 
   public ClientTransport getTransport() {

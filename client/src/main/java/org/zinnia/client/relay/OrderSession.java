@@ -157,10 +157,12 @@ public final class OrderSession implements AutoCloseable {
           .addKeyValue("created_at", order.createdAt())
           .log("an order waits, because its creation time is over a minute in the future");
     } else {
+      // Releases up to 0.4.0 have stored orders that are dated after their deadline.
+      Instant createdAt = SubmissionRequest.limitToDeadline(order.operation(), order.createdAt());
       Submission submission =
           isCancel
-              ? client.cancel(key, order.operation(), order.createdAt())
-              : client.submit(key, order.operation(), order.createdAt());
+              ? client.cancel(key, order.operation(), createdAt)
+              : client.submit(key, order.operation(), createdAt);
       sentOrders.put(key, new SentOrder(row.number(), order, submission));
     }
   }

@@ -25,7 +25,7 @@ final class ReceiptLookups {
 
     void onFailure(TrackedSubmission submission, RuntimeException failure);
 
-    /** A repeat has given a recent creation time to a cancel that had none. */
+    /** The expiry time has fallen below the creation time, as after false clocks. */
     void onUnexpired(TrackedSubmission submission);
 
     /** {@code linked} is null only if the ledger has forgotten the payment of a final duplicate. */
@@ -117,11 +117,8 @@ final class ReceiptLookups {
   private OrderTooOldException createTooOldException(TrackedSubmission submission, long height) {
     Instant expiry = Instant.ofEpochMilli(horizon.getHorizon().expiryMillis());
     return new OrderTooOldException(
-        submission.getCreatedAt() == null
-            ? "%s was not cancelled, and may be paid: the ledger forgets the orders created until %s, so a cancel needs the order's creation time"
-                .formatted(submission, expiry)
-            : "%s is too old to decide, and may be paid: it was created at %s, the ledger forgets the orders created until %s, and no replica has found it up to height %d; look for it in an account statement"
-                .formatted(submission, submission.getCreatedAt(), expiry, height));
+        "%s is too old to decide, and may be paid: it was created at %s, the ledger forgets the orders created until %s, and no replica has found it up to height %d; look for it in an account statement"
+            .formatted(submission, submission.getCreatedAt(), expiry, height));
   }
 
   private boolean acceptOldEntry(TrackedSubmission submission, ReplicaSearch.Answer answer) {

@@ -2,6 +2,7 @@ package org.zinnia.client.submit;
 
 import java.time.Duration;
 import java.time.Instant;
+import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 import org.zinnia.protocol.entry.EntryId;
 import org.zinnia.protocol.entry.Operation;
@@ -11,6 +12,7 @@ import org.zinnia.protocol.entry.Operation;
  *
  * @param id null for an admin entry that takes the next unused sequence number
  * @param operation a cancel if the caller names no operation
+ * @param createdAt null for an admin entry
  * @param isCancel whether a cancel is sent in place of {@code operation}
  */
 public record SubmissionRequest(
@@ -26,14 +28,31 @@ public record SubmissionRequest(
     return createdAt.isAfter(now.plus(MAXIMUM_CLOCK_LEAD));
   }
 
+  /** Returns {@code createdAt}, or the deadline of {@code operation} if that is earlier. */
+  public static Instant limitToDeadline(Operation operation, Instant createdAt) {
+    return operation instanceof Operation.Transfer transfer
+            && transfer.notAfterMillis() != null
+            && transfer.notAfterMillis() < createdAt.toEpochMilli()
+        ? Instant.ofEpochMilli(transfer.notAfterMillis())
+        : createdAt;
+  }
+
   /**
-   * Throws {@link IllegalArgumentException} if {@code createdAt} is in the future or before 1970.
+   * Throws {@link IllegalArgumentException} if {@code createdAt} is in the future, before 1970 or
+   * after the deadline. The last is the time of a repeat, which could cancel a forgotten payment.
    */
-  public static void checkCreationTime(Instant createdAt, Instant now) {
+  public static void checkCreationTime(Operation operation, Instant createdAt, Instant now) {
+    Objects.requireNonNull(createdAt, "createdAt is null; pass the order's stored creation time");
     if (isInFuture(createdAt, now) || createdAt.isBefore(Instant.EPOCH)) {
       throw new IllegalArgumentException(
           "createdAt=%s is before 1970, or over a minute after this host's time %s"
               .formatted(createdAt, now));
+    }
+    Instant limit = limitToDeadline(operation, createdAt);
+    if (!limit.equals(createdAt)) {
+      throw new IllegalArgumentException(
+          "createdAt=%s is after the deadline %s; pass the time at which the order was first created"
+              .formatted(createdAt, limit));
     }
   }
 }

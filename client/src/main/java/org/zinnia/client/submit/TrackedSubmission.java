@@ -22,7 +22,7 @@ import org.zinnia.protocol.receipt.ReversalProof;
  * the client's loop unless they say otherwise.
  */
 final class TrackedSubmission implements Submission {
-  /** The creation time of a cancel that states none. Every horizon has expired it. */
+  /** The creation time of an admin entry or a watch. */
   static final long UNKNOWN_TIME = Long.MIN_VALUE;
 
   static final long NOT_SENT = -1;
@@ -237,12 +237,10 @@ final class TrackedSubmission implements Submission {
     return createdMillis;
   }
 
-  /** Applies a repeat, under the registry's lock. A stated time replaces an unknown one. */
+  /** Applies a repeat, under the registry's lock. The earliest creation time counts. */
   void mergeRequest(SubmissionRequest request) {
-    long millis = convertTime(request.createdAt());
-    if (millis != UNKNOWN_TIME && (createdMillis == UNKNOWN_TIME || millis < createdMillis)) {
-      createdMillis = millis;
-    }
+    long previousMillis = createdMillis;
+    createdMillis = Math.min(previousMillis, convertTime(request.createdAt()));
   }
 
   /** Any thread. No operation is signed for this submission afterwards. */

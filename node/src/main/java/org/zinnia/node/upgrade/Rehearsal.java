@@ -6,6 +6,7 @@ import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -196,7 +197,11 @@ final class Rehearsal implements AutoCloseable {
               Ids.createAccountId((bank + 1) % BANK_COUNT, random.nextInt(ACCOUNT_COUNT)),
               1,
               UUID.randomUUID());
-      results.add(clients.get(bank).submit(transfer).getSaved());
+      results.add(
+          clients
+              .get(bank)
+              .submit(UUID.randomUUID().toString(), transfer, Instant.now())
+              .getSaved());
     }
     try {
       CompletableFuture.allOf(results.toArray(CompletableFuture<?>[]::new))

@@ -6,8 +6,10 @@ import static org.zinnia.node.TestNetwork.waitUntil;
 import static org.zinnia.node.gateway.Gateways.createTransfer;
 
 import java.nio.file.Path;
+import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.UUID;
 import java.util.function.Predicate;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
@@ -57,7 +59,8 @@ class GatewayRecoveryTest {
       try (var payer = GatewayClient.builder(runtime, gateways.getGateway(0)).open()) {
         var submissions = new ArrayList<Submission>();
         for (long amount : List.of(REPLAYED_AMOUNT, REVERTED_AMOUNT, KEPT_AMOUNT)) {
-          submissions.add(payer.submit("order-" + amount, createTransfer(0, 1, amount)));
+          submissions.add(
+              payer.submit("order-" + amount, createTransfer(0, 1, amount), Instant.EPOCH));
           submissions.getLast().getSaved().get();
         }
         Receipt reverted = submissions.get(1).getSaved().get().receipt();
@@ -104,10 +107,11 @@ class GatewayRecoveryTest {
                 .open()) {
       var submissions =
           List.of(
-              client.submit("order-" + REVERTED_AMOUNT, createTransfer(0, 2, 9)),
-              client.submit("order-" + KEPT_AMOUNT, createTransfer(0, 1, KEPT_AMOUNT)),
-              client.submit("undisplaced", createTransfer(0, 2, 10)),
-              client.submit(createTransfer(0, 2, 11)));
+              client.submit("order-" + REVERTED_AMOUNT, createTransfer(0, 2, 9), Instant.EPOCH),
+              client.submit(
+                  "order-" + KEPT_AMOUNT, createTransfer(0, 1, KEPT_AMOUNT), Instant.EPOCH),
+              client.submit("undisplaced", createTransfer(0, 2, 10), Instant.EPOCH),
+              client.submit(UUID.randomUUID().toString(), createTransfer(0, 2, 11), Instant.EPOCH));
       submissions.forEach(submission -> submission.getSaved().join());
     }
     waitUntil("the second branch", () -> cluster.getHost(1).getStatus().entryCount() == 4);

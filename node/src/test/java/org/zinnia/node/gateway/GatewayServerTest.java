@@ -11,6 +11,7 @@ import com.google.protobuf.ByteString;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Instant;
 import java.util.Collections;
 import java.util.List;
 import java.util.Map;
@@ -85,7 +86,12 @@ class GatewayServerTest {
                 .watchEvents(Wire.EventCursor.getDefaultInstance(), true)) {
       feed.readBatch();
       cluster.stopNode(1);
-      var receipt = client.submit(createTransfer(0, 1, 7)).getSaved().get().receipt();
+      var receipt =
+          client
+              .submit(UUID.randomUUID().toString(), createTransfer(0, 1, 7), Instant.EPOCH)
+              .getSaved()
+              .get()
+              .receipt();
       long height = receipt.blockProof().header().height();
 
       var supplied = readNextTransfer(feed);
@@ -138,7 +144,9 @@ class GatewayServerTest {
     try (var client = openClient(gateways.getGateway(0))) {
       var submissions =
           IntStream.rangeClosed(1, 500)
-              .mapToObj(amount -> client.submit("order-" + amount, createTransfer(0, 1, amount)))
+              .mapToObj(
+                  amount ->
+                      client.submit("order-" + amount, createTransfer(0, 1, amount), Instant.EPOCH))
               .toList();
       for (var submission : submissions) {
         assertThat(submission.getFinal().get().getOutcome())
@@ -198,8 +206,10 @@ class GatewayServerTest {
           .isEqualTo(Wire.RejectionReason.REJECTION_REASON_INSUFFICIENT_FUNDS);
       funder
           .submit(
+              UUID.randomUUID().toString(),
               new Operation.Transfer(
-                  Ids.createAccountId(1, 0), Ids.createAccountId(0, 0), 1, new UUID(0, 0)))
+                  Ids.createAccountId(1, 0), Ids.createAccountId(0, 0), 1, new UUID(0, 0)),
+              Instant.EPOCH)
           .getFinal()
           .get();
 
@@ -219,7 +229,7 @@ class GatewayServerTest {
     var transfer = createTransfer(0, 1, 7);
     EntryId id = EntryId.fromKey("order");
     try (var client = openClient(gateways.getGateway(0))) {
-      client.submit("order", transfer).getFinal().get();
+      client.submit("order", transfer, Instant.EPOCH).getFinal().get();
     }
     int gatewayId = gateways.getGateway(0).gatewayId();
     var queries = new QueryClient(runtime, gateways.getGateway(0)).atBank(0);
@@ -457,11 +467,17 @@ class GatewayServerTest {
           .getFinal()
           .get();
       try (var client = openClient(credentials)) {
-        assertThat(client.submit(createTransfer(0, 1, 1)).getSaved().get().getOutcome())
+        assertThat(
+                client
+                    .submit(UUID.randomUUID().toString(), createTransfer(0, 1, 1), Instant.EPOCH)
+                    .getSaved()
+                    .get()
+                    .getOutcome())
             .isEqualTo(SubmissionResult.Kind.APPLIED);
         admin.submit(new Operation.RevokeGateway(credentials.gatewayId())).getFinal().get();
 
-        var refused = client.submit(createTransfer(0, 1, 2));
+        var refused =
+            client.submit(UUID.randomUUID().toString(), createTransfer(0, 1, 2), Instant.EPOCH);
         waitUntil("the cause", () -> client.getStatus().lastError().contains("unknown or revoked"));
         assertThat(refused.getSaved()).isNotDone();
       }
@@ -471,12 +487,21 @@ class GatewayServerTest {
   @Test
   void failsOverWhenTheHomeReplicaStops() throws Exception {
     try (var client = openClient(gateways.getGateway(0))) {
-      client.submit(createTransfer(0, 1, 1)).getSaved().get();
-      var inFlight = client.submit(createTransfer(0, 1, 2));
+      client
+          .submit(UUID.randomUUID().toString(), createTransfer(0, 1, 1), Instant.EPOCH)
+          .getSaved()
+          .get();
+      var inFlight =
+          client.submit(UUID.randomUUID().toString(), createTransfer(0, 1, 2), Instant.EPOCH);
       cluster.stopNode(0);
 
       assertThat(inFlight.getSaved().get().getOutcome()).isEqualTo(SubmissionResult.Kind.APPLIED);
-      assertThat(client.submit(createTransfer(0, 1, 4)).getSaved().get().getOutcome())
+      assertThat(
+              client
+                  .submit(UUID.randomUUID().toString(), createTransfer(0, 1, 4), Instant.EPOCH)
+                  .getSaved()
+                  .get()
+                  .getOutcome())
           .isEqualTo(SubmissionResult.Kind.APPLIED);
     }
     cluster.waitForBalance(1, Ids.createAccountId(1, 1), OPENING_BALANCE + 7);
@@ -486,16 +511,17 @@ class GatewayServerTest {
   void resumesAnEventFeedAtAnotherReplica() throws Exception {
     var payee = new QueryClient(runtime, gateways.getGateway(1));
     try (var client = openClient(gateways.getGateway(0))) {
-      client.submit(createTransfer(0, 2, 1));
-      client.submit(createTransfer(0, 1, OPENING_BALANCE + 1));
-      client.submit(createTransfer(0, 1, 2));
+      client.submit(UUID.randomUUID().toString(), createTransfer(0, 2, 1), Instant.EPOCH);
+      client.submit(
+          UUID.randomUUID().toString(), createTransfer(0, 1, OPENING_BALANCE + 1), Instant.EPOCH);
+      client.submit(UUID.randomUUID().toString(), createTransfer(0, 1, 2), Instant.EPOCH);
       var first =
           Gateways.readBatches(
               payee.watchEvents(Wire.EventCursor.getDefaultInstance(), false),
               read -> !Gateways.listAmounts(read).isEmpty());
       assertThat(Gateways.listAmounts(first)).containsExactly(2L);
 
-      client.submit(createTransfer(0, 1, 3));
+      client.submit(UUID.randomUUID().toString(), createTransfer(0, 1, 3), Instant.EPOCH);
       var second =
           Gateways.readBatches(
               payee.atBank(3).watchEvents(first.getLast().cursor(), true),

@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.zinnia.node.gateway.Gateways.createTransfer;
 
 import java.nio.file.Path;
+import java.time.Instant;
 import java.util.List;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
@@ -56,7 +57,7 @@ class RepeatedOrdersTest {
 
   private static List<Submission> submitOrders(GatewayClient client, int stride) {
     return IntStream.iterate(0, index -> index < ORDER_COUNT, index -> index + stride)
-        .mapToObj(index -> client.submit("order-" + index, createTransfer(0, 1, 1)))
+        .mapToObj(index -> client.submit("order-" + index, createTransfer(0, 1, 1), Instant.EPOCH))
         .toList();
   }
 }

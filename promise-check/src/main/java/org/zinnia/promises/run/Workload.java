@@ -178,8 +178,9 @@ final class Workload {
   private Order addNewOrder(int bank, long nowMillis) {
     Long deadlineMillis =
         random.nextInt(12) == 0 ? nowMillis + select(List.of(-500, 60, 300, 2000, 8000)) : null;
+    // An order is not created after its deadline.
     return addOrder(
-        nowMillis,
+        nowMillis - 500,
         new Transfer(
             selectAccount(bank),
             selectAccount(select(hosts.banks)),

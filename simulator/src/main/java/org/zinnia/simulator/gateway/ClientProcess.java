@@ -45,13 +45,7 @@ final class ClientProcess implements ClientLoop, ClientTransport {
         new ClientRuntime(
             network.getCluster().getGenesisHistory(),
             new ClientEnvironment(
-                List.of(this),
-                this,
-                this,
-                clock,
-                this::getRandom,
-                () -> {},
-                /* isDeterministic= */ true),
+                List.of(this), this, this, clock, () -> {}, /* isDeterministic= */ true),
             LinkShaper.NONE);
   }
 

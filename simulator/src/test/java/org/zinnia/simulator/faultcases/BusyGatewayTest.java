@@ -2,6 +2,7 @@ package org.zinnia.simulator.faultcases;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.time.Instant;
 import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
@@ -77,7 +78,7 @@ class BusyGatewayTest {
   private void submitTransfers(long durationMillis) {
     for (long offsetMillis = 0; offsetMillis < durationMillis; offsetMillis += 2) {
       for (int count = 0; count < 3; count++) {
-        submissions.add(client.submit("key-" + submissions.size(), TRANSFER));
+        submissions.add(client.submit("key-" + submissions.size(), TRANSFER, Instant.EPOCH));
       }
       script.simulation.runFor(2);
     }

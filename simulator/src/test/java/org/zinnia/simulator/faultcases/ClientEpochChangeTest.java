@@ -2,6 +2,7 @@ package org.zinnia.simulator.faultcases;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.time.Instant;
 import org.junit.jupiter.api.Test;
 import org.zinnia.client.GatewayClient;
 import org.zinnia.client.Submission;
@@ -46,7 +47,7 @@ class ClientEpochChangeTest {
     GatewayNetwork network = new GatewayNetwork(script.cluster);
     network.endFaults();
     GatewayClient client = LibraryClients.openClient(network, 0);
-    Submission duplicate = client.submit("b", paid.operation());
+    Submission duplicate = client.submit("b", paid.operation(), Instant.EPOCH);
     script.runUntil(duplicate::isSavedResultDone);
     setIndexesLost(true);
     script.healNetwork();

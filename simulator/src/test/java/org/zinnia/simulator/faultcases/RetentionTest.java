@@ -178,8 +178,7 @@ class RetentionTest {
     List<Function<GatewayClient, Submission>> calls =
         List.of(
             client -> client.submit("a", PAYMENT.operation(), createdAt),
-            client -> client.cancel("a", createdAt),
-            client -> client.cancel("a"));
+            client -> client.cancel("a", createdAt));
     for (var call : calls) {
       var result = call.apply(LibraryClients.openClient(network, 0)).getFinal();
       script.runUntil(result::isDone);

@@ -10,6 +10,7 @@ import static org.zinnia.simulator.faultcases.Payments.createPayment;
 import static org.zinnia.simulator.faultcases.Payments.executeEntry;
 import static org.zinnia.simulator.faultcases.Payments.listReplayOutcomes;
 
+import java.time.Instant;
 import java.util.List;
 import java.util.Set;
 import java.util.stream.Stream;
@@ -125,7 +126,9 @@ class UpgradeTest {
     GatewayNetwork network = new GatewayNetwork(script.cluster);
 
     var result =
-        LibraryClients.openClient(network, 0).submit("paid", OLD_PAYMENT.operation()).getFinal();
+        LibraryClients.openClient(network, 0)
+            .submit("paid", OLD_PAYMENT.operation(), Instant.EPOCH)
+            .getFinal();
     script.runUntil(result::isDone);
 
     assertThat(result.join().receipt().content()).isEqualTo(OLD_PAYMENT);

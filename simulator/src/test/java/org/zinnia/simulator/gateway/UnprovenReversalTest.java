@@ -2,6 +2,7 @@ package org.zinnia.simulator.gateway;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.time.Instant;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
@@ -157,14 +158,15 @@ class UnprovenReversalTest {
                 ClientProcess.createCredentials(SimulatedConsortium.getLibraryGatewayId(2, 0)))
             .setListener(listener)
             .open();
-    simulation.runUntil(client.submit(TRANSFER).getFinal()::isDone, TIMEOUT_MILLIS);
+    simulation.runUntil(
+        client.submit("first", TRANSFER, Instant.EPOCH).getFinal()::isDone, TIMEOUT_MILLIS);
     simulation.runFor(2 * ClusterOptions.DEFAULT_CONFIG.checkpointIntervalMillis());
     var cluster = simulation.getCluster();
     simulation
         .getNetwork()
         .partitionHosts(cluster.getHosts(INTACT), cluster.getHosts(DESTROYED), false);
     simulation.runFor(10_000);
-    Submission submission = client.submit(TRANSFER);
+    Submission submission = client.submit("order", TRANSFER, Instant.EPOCH);
     simulation.runUntil(submission.getSaved()::isDone, TIMEOUT_MILLIS);
     return submission;
   }

@@ -68,7 +68,7 @@ class OldOrderTableTest {
 
         OldOrderTable.convertTables(connection, CREATION_TIME);
 
-        assertThat(table.addOrder(connection, "new", LATE_TRANSFER)).isTrue();
+        assertThat(table.addOrder(connection, "new", LATE_TRANSFER, Instant.EPOCH)).isTrue();
         assertThat(OldOrderTable.readOrders(connection, chainId, 0))
             .containsExactlyInAnyOrderElementsOf(expected);
         assertThat(table.findOrder(connection, "late"))
