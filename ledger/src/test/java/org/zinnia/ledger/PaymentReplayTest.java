@@ -21,16 +21,16 @@ import static org.zinnia.protocol.entry.Outcome.CANCELLED;
 import static org.zinnia.protocol.entry.Outcome.REJECTED_DUPLICATE_REPAYMENT;
 import static org.zinnia.protocol.entry.Outcome.SKIPPED_DEFERRED;
 import static org.zinnia.protocol.entry.Outcome.SKIPPED_ID_USED;
-import static org.zinnia.protocol.entry.Outcome.SKIPPED_NOT_AUTHORIZED;
 import static org.zinnia.protocol.entry.Outcome.SKIPPED_REFERENCE_UNPAID;
 
-import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.zinnia.ledger.api.RuleVersion;
 import org.zinnia.protocol.entry.GatewayLimits;
 import org.zinnia.protocol.entry.Operation;
+import org.zinnia.protocol.entry.Outcome;
 import org.zinnia.protocol.entry.Retention;
 
 /** Ids, references and roles in a replay. */
@@ -92,43 +92,59 @@ class PaymentReplayTest {
   }
 
   @ParameterizedTest
-  @CsvSource({"true, true, false", "true, false, true", "false, false, false"})
+  @CsvSource({
+    "VERSION_5, true, true, CANCELLED, REJECTED_NOT_AUTHORIZED, REJECTED_INVALID_AMOUNT",
+    "VERSION_5, true, false, CANCELLED, APPLIED, REJECTED_INVALID_AMOUNT",
+    "VERSION_5, false, false, CANCELLED, REJECTED_NOT_AUTHORIZED, REJECTED_INVALID_AMOUNT",
+    "VERSION_4, true, true, SKIPPED_NOT_AUTHORIZED, SKIPPED_NOT_AUTHORIZED, SKIPPED_NOT_AUTHORIZED",
+    "VERSION_4, true, false, CANCELLED, APPLIED, REJECTED_INVALID_AMOUNT",
+    "VERSION_4, false, false, SKIPPED_NOT_AUTHORIZED, SKIPPED_NOT_AUTHORIZED, SKIPPED_NOT_AUTHORIZED"
+  })
   void appliesTheReadOnlyRoleLikeAnyLimit(
-      boolean isCommitted, boolean isAttested, boolean isReplayed) {
+      RuleVersion rules,
+      boolean isCommitted,
+      boolean isAttested,
+      Outcome cancelOutcome,
+      Outcome transferOutcome,
+      Outcome rejectionOutcome) {
+    chain.rules = rules;
     var displaced =
         chain.displaceEntries(
-            createKeyedEntry(GATEWAY, 1, CANCEL), createKeyedPayment(GATEWAY, 2, 10, 0));
+            createKeyedEntry(GATEWAY, 1, CANCEL),
+            createKeyedPayment(GATEWAY, 2, 10, 0),
+            createKeyedPayment(GATEWAY, 3, 0, 0));
     chain.executeOnWinner(isAttested, READ_ONLY_ROLE);
 
     assertThat(chain.replaySegments(isCommitted ? displaced : withholdCommit(displaced)))
-        .isEqualTo(
-            isReplayed
-                ? List.of(CANCELLED, APPLIED)
-                : List.of(SKIPPED_NOT_AUTHORIZED, SKIPPED_NOT_AUTHORIZED));
+        .containsExactly(cancelOutcome, transferOutcome, rejectionOutcome);
   }
 
-  @Test
-  void skipsACancelUnderAnAttestedRoleThatALaterOneReplaced() {
-    var displaced = chain.displaceEntries(createKeyedEntry(GATEWAY, 1, CANCEL));
+  @ParameterizedTest
+  @CsvSource({"VERSION_4, SKIPPED_NOT_AUTHORIZED", "VERSION_5, REJECTED_NOT_AUTHORIZED"})
+  void paysNothingUnderAnAttestedRoleThatALaterOneReplaced(RuleVersion rules, Outcome expected) {
+    chain.rules = rules;
+    var displaced = chain.displaceEntries(createKeyedPayment(GATEWAY, 1, 10, 0));
     chain.executeEntries(READ_ONLY_ROLE);
     chain.executeOnWinner(
         /* isAttested= */ false, createRoleChange(2, GATEWAY, GatewayLimits.Role.PAYING));
 
-    assertThat(chain.replaySegments(displaced)).containsExactly(SKIPPED_NOT_AUTHORIZED);
+    assertThat(chain.replaySegments(displaced)).containsExactly(expected);
   }
 
-  @Test
-  void skipsACancelUnderARoleThatAStolenAdminKeyGranted() {
+  @ParameterizedTest
+  @CsvSource({"VERSION_4, SKIPPED_NOT_AUTHORIZED", "VERSION_5, REJECTED_NOT_AUTHORIZED"})
+  void paysNothingUnderARoleThatAStolenAdminKeyGranted(RuleVersion rules, Outcome expected) {
+    chain.rules = rules;
     chain.executeEntries(READ_ONLY_ROLE);
     var displaced =
         chain.displaceEntries(
             createRoleChange(2, GATEWAY, GatewayLimits.Role.PAYING),
-            createKeyedEntry(GATEWAY, 1, CANCEL));
+            createKeyedPayment(GATEWAY, 1, 10, 0));
     chain.executeOnWinner(
         /* isAttested= */ true,
         createEntry(ADMIN, 0, new Operation.RotateAdminKey(FakeVerifier.createKey("new"))));
 
-    assertThat(chain.replaySegments(displaced)).containsExactly(APPLIED, SKIPPED_NOT_AUTHORIZED);
+    assertThat(chain.replaySegments(displaced)).containsExactly(APPLIED, expected);
   }
 
   @Test

@@ -38,7 +38,9 @@ import org.junit.jupiter.api.Test;
 import org.zinnia.ledger.api.RuleVersion;
 import org.zinnia.protocol.codec.InvalidDataException;
 import org.zinnia.protocol.entry.Claims;
+import org.zinnia.protocol.entry.GatewayLimits;
 import org.zinnia.protocol.entry.Operation;
+import org.zinnia.protocol.entry.Outcome;
 import org.zinnia.protocol.entry.Retention;
 import org.zinnia.protocol.epoch.BankChanges;
 
@@ -187,7 +189,7 @@ class UpgradeTest {
     chain.executeEntries();
     chain.rules = RuleVersion.VERSION_3;
     chain.beginEpoch(old);
-    chain.rules = RuleVersion.VERSION_4;
+    chain.rules = RuleVersion.CURRENT;
     assertThat(chain.finishReplay()).containsExactly(APPLIED, APPLIED);
     chain.executeEntries(
         Stream.of(createImport(1, GATEWAY, 0), COMPLETION, createKeyedPayment(GATEWAY, 2, 10, 7))
@@ -198,7 +200,7 @@ class UpgradeTest {
 
     assertThat(chain.ledger.getReplayRules()).isEqualTo(RuleVersion.VERSION_3);
     assertThat(chain.replayBlock()).containsExactly(APPLIED, APPLIED);
-    assertThat(chain.ledger.getReplayRules()).isEqualTo(RuleVersion.VERSION_4);
+    assertThat(chain.ledger.getReplayRules()).isEqualTo(RuleVersion.CURRENT);
     assertThat(chain.finishReplay())
         .containsExactly(APPLIED, APPLIED, REJECTED_DUPLICATE_REPAYMENT);
     assertThat(chain.getBalance(PAYEE)).isEqualTo(110);
@@ -243,6 +245,17 @@ class UpgradeTest {
   }
 
   @Test
+  void skipsTheImportOfAReadOnlyGatewayInsteadOfRejectingIt() {
+    upgradeAfter(createPayment(0, 10));
+    var displaced = chain.displaceEntries(createImport(1, GATEWAY, 0));
+    chain.executeOnWinner(
+        /* isAttested= */ true,
+        Fixtures.createRoleChange(1, SECOND_GATEWAY, GatewayLimits.Role.READ_ONLY));
+
+    assertThat(chain.replaySegments(displaced)).containsExactly(Outcome.SKIPPED_NOT_AUTHORIZED);
+  }
+
+  @Test
   void replaysNoCompletionOfAnAdminKeyWhoseReplacementIsAttested() {
     upgradeAfter(createPayment(0, 10));
     var displaced = chain.displaceEntries(COMPLETION, createKeyedPayment(GATEWAY, 1, 10, 0));
@@ -257,7 +270,7 @@ class UpgradeTest {
   private void executeVersion3(TestEntry... entries) {
     chain.rules = RuleVersion.VERSION_3;
     chain.executeEntries(entries);
-    chain.rules = RuleVersion.VERSION_4;
+    chain.rules = RuleVersion.CURRENT;
   }
 
   private void upgradeAfter(TestEntry... oldEntries) {

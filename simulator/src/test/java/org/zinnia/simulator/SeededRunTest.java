@@ -11,7 +11,6 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.zinnia.protocol.committee.Thresholds;
 import org.zinnia.simulator.world.Trace;
-import org.zinnia.testing.ExpectedFailure;
 
 class SeededRunTest {
   @ParameterizedTest(name = "{0} replicas, {1} malicious")
@@ -89,7 +88,8 @@ class SeededRunTest {
     "5161, 7, 3",
     "2297, 7, 4",
     "3340, 7, 4",
-    "413940, 31, 20"
+    "413940, 31, 20",
+    "9144367, 7, 3"
   })
   void keepsEveryPromiseInARunThatOnceFailed(
       long seed, Integer replicaCount, Integer maliciousCount) {
@@ -99,12 +99,6 @@ class SeededRunTest {
   @Test
   void completesAFeedWhoseOwnReplicaKeepsLosingItsQuorum() {
     executePassingRun(407_784, 4, 2);
-  }
-
-  @Test
-  @ExpectedFailure("has no current entry for the receipt")
-  void findsASavedEntryOfAGatewayThatTheWinnerMadeReadOnly() {
-    executePassingRun(9_144_367, 7, 3);
   }
 
   @Test

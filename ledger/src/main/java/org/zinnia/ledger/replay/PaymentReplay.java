@@ -1,6 +1,7 @@
 package org.zinnia.ledger.replay;
 
 import org.jspecify.annotations.Nullable;
+import org.zinnia.ledger.api.RuleVersion;
 import org.zinnia.ledger.execution.BlockExecutor;
 import org.zinnia.ledger.execution.BlockVerdicts;
 import org.zinnia.ledger.execution.PaymentExecutor;
@@ -14,8 +15,8 @@ import org.zinnia.protocol.entry.Ids;
 import org.zinnia.protocol.entry.Outcome;
 
 /**
- * A replay of version 4. Its blocks have every displaced result of that version, so their entries
- * depend on the recorded outcomes and not on the payment index.
+ * A replay of version 4 or 5. Its blocks have every displaced result of those versions, so their
+ * entries depend on the recorded outcomes and not on the payment index.
  */
 final class PaymentReplay extends Replay {
   private final LedgerState state;
@@ -97,11 +98,12 @@ final class PaymentReplay extends Replay {
     }
     // A deferred transfer preceded the roles and revocations that the first pass replayed after it.
     boolean isFirstPass = isFirstPass();
+    boolean isReadOnly = isFirstPass && authority.isReadOnly(gateway, address);
     Outcome skipReason =
         PaymentExecutor.checkPayment(
             batch,
             index,
-            isFirstPass && authority.isReadOnly(gateway, address),
+            isReadOnly && !getBlocks().getRules().isAtLeast(RuleVersion.VERSION_5),
             verdicts.isIdUsed(batch, index, position),
             state.getPayments().isImporting(Ids.getGatewayBank(gateway.getId())));
     if (skipReason != null) {
@@ -123,6 +125,11 @@ final class PaymentReplay extends Replay {
       return batch.isTransfer(index)
           ? Outcome.REJECTED_GATEWAY_REVOKED
           : Outcome.SKIPPED_UNKNOWN_KEY;
+    }
+    if (isReadOnly) {
+      return batch.isTransfer(index)
+          ? Outcome.REJECTED_NOT_AUTHORIZED
+          : Outcome.SKIPPED_NOT_AUTHORIZED;
     }
     Outcome refusal = authority.checkTransfer(gateway, batch, index, address, isFirstPass);
     return deferIfUnfunded(

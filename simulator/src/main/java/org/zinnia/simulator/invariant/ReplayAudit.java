@@ -192,12 +192,6 @@ final class ReplayAudit implements BlockSource {
               case Operation.RotateAdminKey _ -> true;
               default ->
                   !lacksAuthority(saved, current)
-                      || (current == null
-                          && !saved.header.isLegacy()
-                          && isMadeReadOnly(
-                              saved.content.gatewayId(),
-                              segment.forkHeight(),
-                              decision.findAttestedHeight()))
                       || hasWithdrawal(
                           saved.content.gatewayId(),
                           current,
@@ -261,20 +255,6 @@ final class ReplayAudit implements BlockSource {
                       && Ids.getGatewayIndex(gatewayId) != 0;
               default -> false;
             });
-  }
-
-  /**
-   * A replay of version 4 skips a gateway's entries if this is true. An older replay rejects them.
-   */
-  private boolean isMadeReadOnly(int gatewayId, long forkHeight, long attestedHeight) {
-    return streamApplied(forkHeight, attestedHeight)
-        .map(EntryContent::operation)
-        .filter(Operation.LimitGateway.class::isInstance)
-        .map(Operation.LimitGateway.class::cast)
-        .filter(limit -> limit.gatewayId() == gatewayId)
-        .reduce((_, later) -> later)
-        .filter(limit -> limit.limits().role() == GatewayLimits.Role.READ_ONLY)
-        .isPresent();
   }
 
   private boolean hasApplied(long startHeight, long endHeight, Predicate<EntryContent> condition) {
