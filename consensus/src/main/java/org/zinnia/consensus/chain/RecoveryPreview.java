@@ -334,8 +334,9 @@ final class RecoveryPreview {
     runStep(() -> ids.stream().allMatch(id -> tryUndoBlock(copy.ledger, id)));
   }
 
+  /** Returns false if the block is unreadable, or the undo log has discarded its actions. */
   private boolean tryUndoBlock(Ledger ledger, BlockId id) {
-    FullBlock block = store.getBlock(id);
+    FullBlock block = id.height() > ledger.getUndoLimit() ? store.getBlock(id) : null;
     if (block != null) {
       ledger.undo(block.batches(), block.getOutcomes());
     }

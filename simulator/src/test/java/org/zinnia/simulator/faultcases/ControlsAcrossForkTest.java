@@ -2,15 +2,21 @@ package org.zinnia.simulator.faultcases;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.google.common.collect.Lists;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.UUID;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
+import org.zinnia.consensus.message.OrderingMessage;
 import org.zinnia.ledger.api.LedgerLimits;
 import org.zinnia.ledger.state.UndoLog;
 import org.zinnia.protocol.chain.BlockHeader;
+import org.zinnia.protocol.chain.BlockId;
 import org.zinnia.protocol.committee.BankSet;
+import org.zinnia.protocol.entry.Batch;
 import org.zinnia.protocol.entry.EntryContent;
+import org.zinnia.protocol.entry.EntryId;
 import org.zinnia.protocol.entry.GatewayLimits;
 import org.zinnia.protocol.entry.Group;
 import org.zinnia.protocol.entry.Ids;
@@ -22,7 +28,9 @@ import org.zinnia.simulator.Simulation;
 import org.zinnia.simulator.adversary.AdversaryCommand;
 import org.zinnia.simulator.adversary.ForkMode;
 import org.zinnia.simulator.world.ClusterOptions;
+import org.zinnia.simulator.world.GroupSigner;
 import org.zinnia.simulator.world.Host;
+import org.zinnia.simulator.world.MessageFilter;
 import org.zinnia.simulator.world.SimulatedConsortium;
 
 /**
@@ -64,6 +72,82 @@ class ControlsAcrossForkTest {
   @Test
   void leavesABranchThatHasOverflowedTheUndoLog() {
     startFork();
+    int roundCount = overflowUndoLog();
+    // Two reports suffice, so a decision could omit the long branch while it is being fetched.
+    simulation.getHost(1).pauseReplica(3_000);
+
+    assertThat(simulation.finishRun()).isNotNull();
+    assertThat(
+            loser.getReplica().getHead().history().getRecords().getFirst().decision().displaced())
+        .anyMatch(segment -> segment.tip().height() - segment.forkHeight() >= roundCount);
+  }
+
+  /** Replica 0 has the branch with more entries, and its report arrives last. */
+  @Test
+  void changesTheExpectedWinnerAfterItsBranchHasOverflowedTheUndoLog() {
+    startFork();
+    Host lagging = simulation.getHost(1);
+    Host leading = simulation.getHost(0);
+    saveCancels(lagging, 0, 1);
+    dropMessages((sender, receiver, _) -> sender.equals(lagging) || receiver.equals(lagging));
+    overflowUndoLog();
+    for (int round = 1; getEntryCount(leading) <= getEntryCount(loser) + 10_000; round++) {
+      saveCancels(leading, round, 8);
+    }
+    BlockId expectedBlock = simulation.getStatus(0).committedTip();
+    simulation.getCluster().getHosts(MALICIOUS).forEach(Host::crashReplica);
+
+    simulation.healNetwork();
+    dropMessages((sender, receiver, _) -> sender.equals(leading) || receiver.equals(leading));
+    dropMessages((_, _, message) -> message instanceof OrderingMessage.Proposal);
+    simulation.runFor(20_000);
+    simulation.getNetwork().removeFilters();
+    dropMessages((_, _, message) -> message instanceof OrderingMessage.Proposal);
+    simulation.runFor(20_000);
+
+    assertThat(simulation.finishRun()).isNotNull();
+    assertThat(loser.getDisk().getCommittedId(expectedBlock.height())).isEqualTo(expectedBlock);
+  }
+
+  @Test
+  void givesAResultToEachSavedEntryOfAGatewayThatTheWinnerMadeReadOnly() {
+    startFork();
+    List<EntryContent> contents =
+        List.of(
+            Entries.createTransfer(GATEWAY, 1_000, 1, 1),
+            Entries.createTransfer(GATEWAY, 1_001, 1, Long.MAX_VALUE),
+            Entries.createContent(GATEWAY, 1_002, new Operation.Cancel()));
+    Entries.submitEntries(
+        loser, contents.stream().map(content -> Entries.signEntry(loser, 0, content)).toList());
+    simulation.runUntil(() -> Entries.findHeight(loser, contents.getLast()) >= 0, TIMEOUT_MILLIS);
+    Host winner = simulation.getHost(0);
+    var limit = createLimit(0, 0, GatewayLimits.Role.READ_ONLY);
+    Entries.submitEntries(winner, List.of(Entries.signEntry(winner, 0, limit)));
+    simulation.runUntil(() -> Entries.findHeight(winner, limit) >= 0, TIMEOUT_MILLIS);
+    long limitHeight = Entries.findHeight(winner, limit);
+    simulation.runUntil(
+        () -> simulation.getStatus(0).checkpointHeight() >= limitHeight, TIMEOUT_MILLIS);
+
+    simulation.healNetwork();
+    simulation.runUntil(
+        () -> simulation.getStatus(0).epoch() == 1 && simulation.getStatus(0).isWritable(),
+        TIMEOUT_MILLIS);
+    // The final audit needs every gateway to pay again.
+    Entries.submitEntries(
+        winner,
+        List.of(Entries.signEntry(winner, 1, createLimit(0, 1, GatewayLimits.Role.FUNDING))));
+
+    assertThat(simulation.finishRun()).isNotNull();
+    assertThat(contents)
+        .map(content -> Entries.findReceipt(winner, content).outcome())
+        .containsExactly(
+            Outcome.REJECTED_NOT_AUTHORIZED,
+            Outcome.REJECTED_INSUFFICIENT_FUNDS,
+            Outcome.CANCELLED);
+  }
+
+  /** Returns the number of batches that the loser has committed. */
+  private int overflowUndoLog() {
     int entriesPerBank = LedgerLimits.MAXIMUM_CONTROL_ENTRIES_PER_BANK_AND_BLOCK;
     int roundCount =
         Math.max(
@@ -78,23 +162,8 @@ class ControlsAcrossForkTest {
         for (int sequence = round * entriesPerBank;
             sequence < (round + 1) * entriesPerBank;
             sequence++) {
-          var limits =
-              new GatewayLimits(
-                  sequence + 1,
-                  GatewayLimits.Role.FUNDING,
-                  0,
-                  -1,
-                  GatewayLimits.NO_LIMIT,
-                  GatewayLimits.NO_LIMIT,
-                  0);
           entries.add(
-              Entries.signEntry(
-                  loser,
-                  0,
-                  new EntryContent(
-                      Ids.createAdminId(bank),
-                      sequence,
-                      new Operation.LimitGateway(Ids.createGatewayId(bank, 1), limits))));
+              Entries.signEntry(loser, 0, createLimit(bank, sequence, GatewayLimits.Role.FUNDING)));
         }
       }
       Entries.submitEntries(loser, entries);
@@ -104,13 +173,48 @@ class ControlsAcrossForkTest {
           TIMEOUT_MILLIS);
     }
 
-    // Two reports suffice, so a decision could omit the long branch while it is being fetched.
-    simulation.getHost(1).pauseReplica(3_000);
+    return roundCount;
+  }
 
-    assertThat(simulation.finishRun()).isNotNull();
-    assertThat(
-            loser.getReplica().getHead().history().getRecords().getFirst().decision().displaced())
-        .anyMatch(segment -> segment.tip().height() - segment.forkHeight() >= roundCount);
+  private static EntryContent createLimit(int bank, int sequence, GatewayLimits.Role role) {
+    var limits =
+        new GatewayLimits(
+            sequence + 1, role, 0, -1, GatewayLimits.NO_LIMIT, GatewayLimits.NO_LIMIT, 0);
+    return new EntryContent(
+        Ids.createAdminId(bank),
+        sequence,
+        new Operation.LimitGateway(Ids.createGatewayId(bank, 1), limits));
+  }
+
+  /** Commits {@code groupCount} full groups, with ids that depend on {@code round}. */
+  private void saveCancels(Host host, int round, int groupCount) {
+    List<Group.Item> items =
+        IntStream.range(0, groupCount * Group.MAXIMUM_ITEM_COUNT)
+            .mapToObj(
+                index -> new Group.Item(new EntryId(round + 1, index), new Operation.Cancel()))
+            .toList();
+    Batch batch =
+        Entries.submitEntries(
+            host,
+            Lists.partition(items, Group.MAXIMUM_ITEM_COUNT).stream()
+                .map(part -> GroupSigner.signGroup(host, GATEWAY, part))
+                .toList());
+    simulation.runUntil(
+        () -> host.getReplica().isBatchRecentlyCommitted(batch.getDigest()), TIMEOUT_MILLIS);
+  }
+
+  private static long getEntryCount(Host host) {
+    return host.getDisk().getHeader(host.getReplica().getStatus().committedTip()).entryCount();
+  }
+
+  private void dropMessages(ScriptedCluster.MessageMatcher matcher) {
+    simulation
+        .getNetwork()
+        .addFilter(
+            (sender, receiver, message) ->
+                matcher.matches(sender, receiver, message)
+                    ? MessageFilter.Verdict.DROP
+                    : MessageFilter.Verdict.DELIVER);
   }
 
   private void startFork() {
