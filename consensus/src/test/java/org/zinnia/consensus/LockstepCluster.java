@@ -263,6 +263,9 @@ final class LockstepCluster {
 
     final List<Certificate> displacedCommits = new ArrayList<>();
 
+    /** The message types of the peer data that this host has rejected. */
+    final List<String> rejectedTypes = new ArrayList<>();
+
     /** The incoming messages that this host loses. */
     Predicate<Message> lossFilter = _ -> false;
 
@@ -414,6 +417,11 @@ final class LockstepCluster {
       } else {
         runInBackground(work, onResult);
       }
+    }
+
+    @Override
+    public void onMessageRejected(PublicKey peer, String messageType, String reason) {
+      rejectedTypes.add(messageType);
     }
 
     @Override

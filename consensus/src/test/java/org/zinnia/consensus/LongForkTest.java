@@ -103,6 +103,38 @@ class LongForkTest {
     assertThat(rowCount).isEqualTo(areReferencesForged ? 6 + 16 : 6);
   }
 
+  /** The branches are over 1.5 s apart, so no request has an offer. */
+  @Test
+  void rejectsCorruptContentWithAReferenceThatWasNotOffered() {
+    commitOrders(losingSide, createOrders(1));
+    cluster.connectOnly(List.of(loser));
+    cluster.runFor(5_000);
+    commitOrders(winningSide, createOrders(1));
+    List<SyncMessage.ContentResponse> forged = new ArrayList<>();
+    cluster.setMessageMapper(
+        message -> {
+          if (message instanceof SyncMessage.ContentRequest request) {
+            assertThat(request.fingerprints()).isEmpty();
+          }
+          if (!forged.isEmpty() || !(message instanceof SyncMessage.ContentResponse response)) {
+            return message;
+          }
+          long height = response.firstId().height();
+          forged.add(
+              new SyncMessage.ContentResponse(
+                  response.firstId(),
+                  response.blocks(),
+                  List.of(new BatchReference(height, 0, 0, new byte[1]))));
+          return forged.getFirst();
+        });
+
+    cluster.connectOnly(honestHosts);
+    waitForRecovery();
+
+    assertThat(honestHosts.stream().flatMap(host -> host.rejectedTypes.stream()))
+        .containsExactly("BlockResponse");
+  }
+
   private static Message forgeReferences(SyncMessage.ContentResponse response) {
     return new SyncMessage.ContentResponse(
         response.firstId(),

@@ -1,12 +1,10 @@
 package org.zinnia.consensus.sync;
 
 import java.util.ArrayList;
-import java.util.Arrays;
 import java.util.Comparator;
 import java.util.List;
 import java.util.NavigableSet;
 import java.util.TreeSet;
-import java.util.stream.IntStream;
 import org.zinnia.consensus.message.BatchReference;
 import org.zinnia.protocol.block.FullBlock;
 import org.zinnia.protocol.chain.BlockHeader;
@@ -31,6 +29,11 @@ final class BatchOffers {
   private static final int SUSPENDED_BLOCK_COUNT = 64;
 
   record Location(BlockId blockId, int batchIndex) {}
+
+  /** The fingerprints that one request has, and the location of each. */
+  record Offer(List<Long> fingerprints, List<Location> locations) {
+    static final Offer EMPTY = new Offer(List.of(), List.of());
+  }
 
   @SuppressWarnings("ArrayRecordComponent")
   private record OwnBlock(long timeMillis, BlockId id, long[] fingerprints) {}
@@ -71,28 +74,26 @@ final class BatchOffers {
   }
 
   /** Returns the offer of a request for the blocks from {@code first} to {@code last}. */
-  List<Long> listFingerprints(BlockHeader first, BlockHeader last) {
-    return first.height() <= suspendedHeight
-        ? List.of()
-        : getOfferedBlocks(first).stream()
-            .takeWhile(block -> block.timeMillis - MARGIN_MILLIS <= last.timestampMillis())
-            .flatMapToLong(block -> Arrays.stream(block.fingerprints))
-            .limit(BatchReference.MAXIMUM_COUNT)
-            .boxed()
-            .toList();
-  }
-
-  /** Returns where at least the first {@code count} batches of that offer are, if they exist. */
-  List<Location> listLocations(BlockHeader first, int count) {
+  Offer createOffer(BlockHeader first, BlockHeader last) {
+    if (first.height() <= suspendedHeight) {
+      return Offer.EMPTY;
+    }
+    long startMillis = first.timestampMillis() - MARGIN_MILLIS;
+    List<Long> fingerprints = new ArrayList<>();
     List<Location> locations = new ArrayList<>();
-    for (OwnBlock block : getOfferedBlocks(first)) {
-      if (locations.size() >= count) {
+    for (OwnBlock block :
+        blocks.tailSet(new OwnBlock(startMillis, new BlockId(0, Digest.ZERO), new long[0]), true)) {
+      int count =
+          Math.min(block.fingerprints.length, BatchReference.MAXIMUM_COUNT - locations.size());
+      if (count == 0 || block.timeMillis - MARGIN_MILLIS > last.timestampMillis()) {
         break;
       }
-      IntStream.range(0, block.fingerprints.length)
-          .forEach(index -> locations.add(new Location(block.id, index)));
+      for (int index = 0; index < count; index++) {
+        fingerprints.add(block.fingerprints[index]);
+        locations.add(new Location(block.id, index));
+      }
     }
-    return locations;
+    return new Offer(fingerprints, locations);
   }
 
   /** Returns how many entries take about as many bytes as {@code rowCount} rows, at most twice. */
@@ -110,12 +111,5 @@ final class BatchOffers {
   /** Takes note that the references of a response up to {@code height} were of no use. */
   void recordFailure(long height) {
     suspendedHeight = Math.max(suspendedHeight, height + SUSPENDED_BLOCK_COUNT);
-  }
-
-  /** The start depends only on the first block, so a late response needs no stored request. */
-  private NavigableSet<OwnBlock> getOfferedBlocks(BlockHeader first) {
-    long startMillis = first.timestampMillis() - MARGIN_MILLIS;
-    return blocks.tailSet(
-        new OwnBlock(startMillis, new BlockId(0, Digest.ZERO), new long[0]), true);
   }
 }

@@ -57,6 +57,11 @@ final class BlockTransfers {
   /** The blocks of one request, which end before {@code endIndex} of the caller's list. */
   private record Group(List<BlockId> ids, int endIndex, RequestTable.Size size) {}
 
+  /** What an answer is checked against. */
+  private record Request(List<BlockId> ids, List<BatchOffers.Location> offered) {
+    static final Request NONE = new Request(List.of(), List.of());
+  }
+
   /** A verified block, and the form in which to store it unless that is with its batches. */
   private record Content(FullBlock block, @Nullable CompactBlock encoded) {}
 
@@ -66,7 +71,7 @@ final class BlockTransfers {
   private final ChainStore store;
   private final BlockFetcher fetcher;
   private final SourceSelector selector;
-  private final RequestTable<BlockId, List<BlockId>> requests;
+  private final RequestTable<BlockId, Request> requests;
   private final Set<BlockId> requestedIds = new HashSet<>();
   private final Set<BlockId> unverifiedIds = new HashSet<>();
   private int unverifiedResponseCount;
@@ -90,7 +95,7 @@ final class BlockTransfers {
   }
 
   void runTimers() {
-    requests.expireRequests(ids -> ids.forEach(requestedIds::remove));
+    requests.expireRequests(request -> request.ids.forEach(requestedIds::remove));
     repeatSlowRequests();
   }
 
@@ -164,7 +169,9 @@ final class BlockTransfers {
 
   private boolean requestWholeGroup(Group group, BankSet holders) {
     Message request = new SyncMessage.BlockRequest(Instance.MAIN, group.ids);
-    boolean isSent = requests.send(group.ids.getFirst(), group.ids, group.size, holders, request);
+    boolean isSent =
+        requests.send(
+            group.ids.getFirst(), new Request(group.ids, List.of()), group.size, holders, request);
     return recordRequest(isSent, group);
   }
 
@@ -181,20 +188,26 @@ final class BlockTransfers {
     if (group.ids.isEmpty()) {
       return false;
     }
+    BatchOffers.Offer offer = createOffer(group.ids);
     Message request =
-        new SyncMessage.ContentRequest(group.ids, fetcher.getWholeEpoch(), createOffer(group.ids));
+        new SyncMessage.ContentRequest(group.ids, fetcher.getWholeEpoch(), offer.fingerprints());
     boolean isSent =
         requests.send(
-            group.ids.getFirst(), group.ids, group.size, holders, assignment.peer(), request);
+            group.ids.getFirst(),
+            new Request(group.ids, offer.locations()),
+            group.size,
+            holders,
+            assignment.peer(),
+            request);
     return recordRequest(isSent, group);
   }
 
-  private List<Long> createOffer(List<BlockId> ids) {
+  private BatchOffers.Offer createOffer(List<BlockId> ids) {
     BlockHeader first = fetcher.getHeader(ids.getFirst());
     BlockHeader last = fetcher.getHeader(ids.getLast());
     return first == null || last == null || first.epoch() >= fetcher.getWholeEpoch()
-        ? List.of()
-        : fetcher.offers.listFingerprints(first, last);
+        ? BatchOffers.Offer.EMPTY
+        : fetcher.offers.createOffer(first, last);
   }
 
   private boolean recordRequest(boolean isSent, Group group) {
@@ -206,7 +219,7 @@ final class BlockTransfers {
 
   private void repeatSlowRequests() {
     if (fetcher.isRecovering() || requests.isTimeoutRaised()) {
-      requests.repeatSlowRequests(ids -> !ids.stream().allMatch(this::isArriving));
+      requests.repeatSlowRequests(request -> !request.ids.stream().allMatch(this::isArriving));
     }
   }
 
@@ -238,12 +251,13 @@ final class BlockTransfers {
         !deliveries.isEmpty()
             && isUseful(firstId, deliveries.getFirst().block)
             && !(fetcher.isRecovering() && isArriving(firstId));
-    List<BlockId> askedIds =
+    Request request =
         Objects.requireNonNullElse(
             deliveries.isEmpty()
                 ? requests.acceptRefusal(firstId, peer)
                 : requests.acceptAnswer(firstId, peer, hasMissingBlock),
-            List.of());
+            Request.NONE);
+    List<BlockId> askedIds = request.ids;
     Map<BlockId, Delivery> accepted = new LinkedHashMap<>();
 
     long entryCount = 0;
@@ -284,19 +298,18 @@ final class BlockTransfers {
     // Before new requests take the capacity that this answer has freed.
     repeatSlowRequests();
     EpochHistory history = context.getHistory();
-    SharedBatchDecoder decoder = createDecoder(firstId, references);
+    SharedBatchDecoder decoder = new SharedBatchDecoder(store, request.offered, references);
+    // The answer can also belong to an expired request for the same blocks.
+    boolean usesOffer =
+        !references.isEmpty()
+            && (!request.offered.isEmpty()
+                || requests.hasOverdueRequest(
+                    firstId, peer, overdue -> !overdue.offered.isEmpty()));
     context
         .getEnvironment()
         .runInBackground(
             () -> verifyBlocks(history, List.copyOf(accepted.values()), decoder),
-            verdict -> storeBlocks(peer, accepted, verdict, !references.isEmpty()));
-  }
-
-  private SharedBatchDecoder createDecoder(BlockId firstId, List<BatchReference> references) {
-    int count = references.stream().mapToInt(BatchReference::offerIndex).max().orElse(-1) + 1;
-    BlockHeader first = count == 0 ? null : fetcher.getHeader(firstId);
-    return new SharedBatchDecoder(
-        store, first == null ? List.of() : fetcher.offers.listLocations(first, count), references);
+            verdict -> storeBlocks(peer, accepted, verdict, usesOffer));
   }
 
   /** Nothing authenticates the entry epochs of such a block, and execution reads them. */
@@ -347,13 +360,13 @@ final class BlockTransfers {
   }
 
   private void storeBlocks(
-      Peer peer, Map<BlockId, Delivery> deliveries, Verdict verdict, boolean hasReferences) {
+      Peer peer, Map<BlockId, Delivery> deliveries, Verdict verdict, boolean usesOffer) {
     deliveries.keySet().forEach(unverifiedIds::remove);
     unverifiedResponseCount--;
     fetcher.recordChange();
     if (verdict.defect != null) {
       selector.recordFailure(peer);
-      if (hasReferences) {
+      if (usesOffer) {
         // The cause can be an own block, or a collision. A response without an offer shows it.
         deliveries.keySet().forEach(id -> fetcher.offers.recordFailure(id.height()));
       } else {

@@ -300,6 +300,16 @@ final class RequestTable<K, V> {
     return peer.equals(findPeer(key)) || (repeat != null && repeat.peer.equals(peer));
   }
 
+  /** Returns whether {@code peer} can still answer an expired request with a matching value. */
+  boolean hasOverdueRequest(K key, Peer peer, Predicate<V> condition) {
+    return overdueRequests.stream()
+        .anyMatch(
+            entry ->
+                entry.getKey().equals(key)
+                    && entry.getValue().peer.equals(peer)
+                    && condition.test(entry.getValue().value));
+  }
+
   /**
    * Removes the outstanding request for {@code key} if it went to {@code peer}, and returns its
    * value.
