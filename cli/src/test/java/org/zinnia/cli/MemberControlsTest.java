@@ -23,9 +23,9 @@ import org.zinnia.client.SubmissionResult;
 import org.zinnia.client.grpc.Limits;
 import org.zinnia.protocol.document.Documents;
 import org.zinnia.protocol.document.KeyFiles;
+import org.zinnia.protocol.entry.GatewayLimits;
 import org.zinnia.protocol.entry.Ids;
 import org.zinnia.protocol.entry.Operation;
-import org.zinnia.testing.ExpectedFailure;
 
 /**
  * Gateway limits, deadlines and the consortium's decisions on a bank, on real sockets and files.
@@ -34,6 +34,7 @@ class MemberControlsTest {
   private static final String ADMIN = GENESIS + " --admin-key @bank0/admin.key";
   private static final String GATEWAY = GENESIS + " --gateway 0:1 --key @bank0/gateway.key";
   private static final String PAY = "transfer submit --from 0:0 --to 1:0 --amount ";
+  private static final String LIMIT = "gateway limit 0:1" + ADMIN + " ";
 
   @TempDir Path directory;
   private TestConsortium banks;
@@ -50,10 +51,23 @@ class MemberControlsTest {
     banks.close();
   }
 
-  /** Three of four replicas certify no checkpoint, so the first change stays unproven. */
+  /** The command searches only consecutive numbers for changes that no checkpoint has. */
   @Test
-  void reportsThatASecondLimitBeforeACheckpointChangesNothing() {
-    CommandRun run = limitTwiceWithoutACheckpoint();
+  void reportsThatAnEarlierChangeUnderARandomNumberIsInForce() throws Exception {
+    stopCheckpoints();
+    var credentials =
+        new Credentials(Ids.createAdminId(0), KeyFiles.read(directory.resolve("bank0/admin.key")));
+    var limits =
+        new GatewayLimits(2, GatewayLimits.Role.PAYING, 0, -1, 800, GatewayLimits.NO_LIMIT, 0);
+    try (var runtime = new ClientRuntime(Documents.readGenesis(directory.resolve("genesis.json")));
+        var client = GatewayClient.builder(runtime, credentials).open()) {
+      client
+          .submitAdminEntry(1L << 40, new Operation.LimitGateway(Ids.createGatewayId(0, 1), limits))
+          .getSaved()
+          .get(2, TimeUnit.MINUTES);
+    }
+
+    CommandRun run = runUntilOutcome("--transfer-limit 5");
 
     assertThat(run.output()).contains("REJECTED_ALREADY_EXISTS");
     assertThat(run.exitCode()).isEqualTo(3);
@@ -63,9 +77,16 @@ class MemberControlsTest {
   }
 
   @Test
-  @ExpectedFailure("REJECTED_ALREADY_EXISTS")
   void changesALimitTwiceWithoutACheckpoint() {
-    assertThat(limitTwiceWithoutACheckpoint().output()).contains("APPLIED");
+    stopCheckpoints();
+    String wait = " --wait saved --timeout 120";
+    banks.runJson(0, LIMIT + "--transfer-limit 800" + wait);
+
+    var entry = banks.runJson(0, LIMIT + "--period-limit 5000" + wait).get("entries").get(0);
+
+    assertThat(entry.get("outcome").asString()).isEqualTo("APPLIED");
+    assertThat(entry.at("/operation/limits/transfer_limit").asString()).isEqualTo("800");
+    assertThat(entry.at("/operation/limits/period_limit").asString()).isEqualTo("5000");
   }
 
   /** Three of four replicas make no block final, so the limit defers the larger transfers. */
@@ -98,21 +119,22 @@ class MemberControlsTest {
         Ids.createAccountId(0, 0), Ids.createAccountId(1, 0), amount, UUID.randomUUID());
   }
 
-  /** Returns the first run of the second change that prints an outcome. */
-  private CommandRun limitTwiceWithoutACheckpoint() {
+  /** Sets limits of version 1. Three of four replicas then certify no checkpoint. */
+  private void stopCheckpoints() {
     TestConsortium.waitUntil(() -> banks.getHost("bank0").getStatus().checkpointHeight() > 0);
-    String limit = "gateway limit 0:1" + ADMIN + " --transfer-limit ";
-    banks.runJson(0, limit + 987_654_321);
+    banks.runJson(0, LIMIT + "--transfer-limit 987654321");
     TestConsortium.waitUntil(
         () ->
             CommandRun.execute(directory, "gateway list" + GATEWAY).output().contains("987654321"));
     banks.stopNode("bank3");
-    banks.runJson(0, limit + "800 --wait saved --timeout 120");
+  }
 
+  /** Returns the first run of a change that prints an outcome. */
+  private CommandRun runUntilOutcome(String options) {
     var lastRun = new AtomicReference<CommandRun>();
     TestConsortium.waitUntil(
         () -> {
-          lastRun.set(CommandRun.execute(directory, limit + "5 --timeout 2"));
+          lastRun.set(CommandRun.execute(directory, LIMIT + options + " --timeout 2"));
           return lastRun.get().output().matches("(?s).*(APPLIED|REJECTED_ALREADY_EXISTS).*");
         });
     return lastRun.get();

@@ -117,7 +117,7 @@ final class AdminSession {
         && receipt != null
         && receipt.outcome() == Outcome.REJECTED_ALREADY_EXISTS) {
       progress.accept(
-          "This command did not set the limits of gateway %s: those of an earlier change are in force, and the last checkpoint lacks them. Repeat it after the next checkpoint. 'gateway revoke' needs no checkpoint."
+          "This command did not set the limits of gateway %s: those of an earlier change are in force, which it did not find. Repeat it, if necessary after the next checkpoint. 'gateway revoke' needs no checkpoint."
               .formatted(Ids.formatGatewayId(limit.gatewayId())));
     }
   }

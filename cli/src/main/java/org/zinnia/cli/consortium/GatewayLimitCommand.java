@@ -12,10 +12,13 @@ import org.jspecify.annotations.Nullable;
 import org.zinnia.cli.base.CommandException;
 import org.zinnia.cli.base.ExitCodes;
 import org.zinnia.cli.base.Inputs;
+import org.zinnia.client.QueryClient;
+import org.zinnia.client.UnavailableException;
 import org.zinnia.protocol.codec.InvalidDataException;
 import org.zinnia.protocol.entry.GatewayLimits;
 import org.zinnia.protocol.entry.Ids;
 import org.zinnia.protocol.entry.Operation;
+import org.zinnia.protocol.entry.Outcome;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Option;
 import picocli.CommandLine.Parameters;
@@ -89,8 +92,35 @@ final class GatewayLimitCommand extends AdminEntryCommand {
             throw new InvalidDataException(
                 "gateway %s is not in the last checkpoint; nothing was sent".formatted(gateway));
           }
-          return List.of(new Operation.LimitGateway(gatewayId, applyOptions(current)));
+          GatewayLimits saved = findSavedLimits(queries, gatewayId, current);
+          return List.of(new Operation.LimitGateway(gatewayId, applyOptions(saved)));
         });
+  }
+
+  /**
+   * Returns the newest limits among {@code proven} and the receipts of the admin's last entries,
+   * which no checkpoint has yet. If it misses a change, the ledger rejects the next version.
+   */
+  private static GatewayLimits findSavedLimits(
+      QueryClient queries, int gatewayId, GatewayLimits proven) {
+    int adminId = Ids.createAdminId(Ids.getGatewayBank(gatewayId));
+    try {
+      for (long sequence = queries.findNextSequence(adminId) - 1; sequence >= 0; sequence--) {
+        QueryClient.TransferReading reading = queries.getTransfer(adminId, sequence);
+        if (reading == null || reading.receipt().blockProof().isFinal()) {
+          break;
+        }
+        if (reading.receipt().outcome() == Outcome.APPLIED
+            && reading.receipt().content().operation() instanceof Operation.LimitGateway limit
+            && limit.gatewayId() == gatewayId
+            && limit.limits().version() > proven.version()) {
+          return limit.limits();
+        }
+      }
+    } catch (UnavailableException _) {
+      // The survey of numbers fails beside a concurrent command, and the session handles that.
+    }
+    return proven;
   }
 
   /** Returns the limits in the terms of this command's options. */
