@@ -9,13 +9,8 @@ import static org.zinnia.node.gateway.SubmitMessages.listRefusals;
 import com.google.common.io.MoreFiles;
 import com.google.protobuf.ByteString;
 import io.grpc.StatusException;
-import java.io.IOException;
-import java.nio.channels.FileChannel;
-import java.nio.file.Files;
 import java.nio.file.Path;
-import java.nio.file.StandardOpenOption;
 import java.util.ArrayList;
-import java.util.Arrays;
 import java.util.List;
 import java.util.UUID;
 import java.util.stream.IntStream;
@@ -31,16 +26,11 @@ import org.zinnia.client.grpc.Wire;
 import org.zinnia.client.grpc.WireCodec;
 import org.zinnia.history.audit.LogVerifier;
 import org.zinnia.history.audit.StoredChain;
-import org.zinnia.node.FixtureArchives;
 import org.zinnia.node.TestCluster;
 import org.zinnia.node.TestNetwork;
 import org.zinnia.node.runner.NodeLayout;
 import org.zinnia.protocol.chain.BlockId;
 import org.zinnia.protocol.codec.ByteWriter;
-import org.zinnia.protocol.committee.Genesis;
-import org.zinnia.protocol.committee.ReplicaIdentity;
-import org.zinnia.protocol.crypto.SoftwareSigningKey;
-import org.zinnia.protocol.document.Documents;
 import org.zinnia.protocol.entry.EntryContent;
 import org.zinnia.protocol.entry.EntryId;
 import org.zinnia.protocol.entry.EntryKey;
@@ -64,12 +54,8 @@ class UpgradeTest {
   @ParameterizedTest(name = "version={0}")
   @ValueSource(ints = {1, 2, 3})
   void passesTheUpgradeBlockImportsAndPays(int version) throws Exception {
-    // The genesis fixes the addresses, so concurrent builds on one machine take turns.
-    Path lockFile = Path.of(System.getProperty("java.io.tmpdir"), "zinnia-upgrade-test.lock");
-    try (var channel =
-            FileChannel.open(lockFile, StandardOpenOption.CREATE, StandardOpenOption.WRITE);
-        var _ = channel.lock();
-        var cluster = restoreCluster(version)) {
+    try (var _ = FixtureClusters.lockAddresses();
+        var cluster = FixtureClusters.restoreCluster("format-" + version, directory, 4)) {
       cluster.startAllNodes();
       var gateways = new Gateways(cluster.network);
       Credentials payer = gateways.getGateway(0);
@@ -210,38 +196,5 @@ class UpgradeTest {
   private static Operation createPayment(long reference, long amount) {
     return new Operation.Transfer(
         Ids.createAccountId(0, 0), Ids.createAccountId(1, 1), amount, new UUID(0, reference));
-  }
-
-  private TestCluster restoreCluster(int version) throws IOException {
-    Path fixture = directory.resolve("fixture");
-    FixtureArchives.extractArchive("format-" + version + "-cluster", fixture);
-    Genesis genesis = Documents.readGenesis(fixture.resolve("genesis.json"));
-    List<TestNetwork.Bank> banks = new ArrayList<>();
-    for (int bank = 0; bank < 4; bank++) {
-      ReplicaIdentity identity = genesis.members().get(bank).replica();
-      banks.add(
-          new TestNetwork.Bank(
-              createKey(bank, 0),
-              createKey(bank, 1),
-              createKey(bank, 2),
-              createKey(bank, 3),
-              identity.peerAddress(),
-              identity.gatewayAddress()));
-    }
-    var cluster = new TestCluster(directory, new TestNetwork(banks, genesis));
-    for (int index = 0; index < 4; index++) {
-      for (String name : List.of("data", "signer")) {
-        Path path = Path.of("node" + index, name);
-        MoreFiles.deleteRecursively(directory.resolve(path));
-        Files.move(fixture.resolve(path), directory.resolve(path));
-      }
-    }
-    return cluster;
-  }
-
-  private static SoftwareSigningKey createKey(int bank, int role) {
-    byte[] seed = new byte[SoftwareSigningKey.SEED_LENGTH];
-    Arrays.fill(seed, (byte) (4 * bank + role));
-    return SoftwareSigningKey.fromSeed(seed);
   }
 }
