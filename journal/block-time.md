@@ -33,5 +33,7 @@ The manual summarizes these rules of 0.4.0.
 An epoch's first block is earlier than its parent only if the parent is 20 s ahead of the clocks. The leader then takes the `f + 1`-th latest clock, and a voter waits unless the parent is 20 s after
 the `f + 1`-th earliest and the block at most 20 s before it. Once `f + 1` leaders have failed there, a voter also accepts any later time up to the parent's, so that clocks that disagree stop no commit.
 
+Since 0.5.0, a fall of over an hour also needs the voter's own clock or the `f + 1`-th latest, and after twice `f + 1` failed leaders a leader keeps its parent's time. [The reason](order-creation-times.md) is the retention.
+
 After a fall, the log passes some times twice. A search for such a time, as for a statement, takes the block that is nearest in time to its parent, and `f + 1` replicas must name it.
 So blocks that were dated in the future belong to the time at which that began.

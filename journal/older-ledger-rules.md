@@ -1,7 +1,15 @@
-# The ledger's rules in versions 1 to 3
+# The ledger's rules in versions 1 to 4
 
-No replica proposes a block of versions 1 to 3, but stored ones must give the same outcomes and state roots. Each section lists how a version differs from the next,
-starting from [version 4](../docs/ledger.md). The code is in the packages `org.zinnia.ledger.legacy` and `org.zinnia.ledger.state.legacy`.
+A replica proposes a block of these versions only to finish a replay, but stored ones must give the same outcomes and state roots. Each section lists how a version differs from the next,
+starting from [version 5](../docs/ledger.md). The code of versions 1 to 3 is in the packages `org.zinnia.ledger.legacy` and `org.zinnia.ledger.state.legacy`.
+
+## The rules of version 4
+
+Version 0.4.0 set no header flag 64.
+
+- A group's expiry time has no upper limit.
+- When block time falls, the marks fall to it, and the expiry time to it plus the margin. An epoch change adds no mark.
+- The first pass of a replay skips every entry of a gateway to which `READ_ONLY` applies, as `SKIPPED_NOT_AUTHORIZED`, before it looks at the id.
 
 ## The rules of version 3
 

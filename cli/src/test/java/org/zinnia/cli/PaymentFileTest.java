@@ -255,7 +255,8 @@ class PaymentFileTest {
     FallenBlockTimeTest.restartWithClocks(banks, earlierTime.minus(Duration.ofHours(1)));
     banks.runJson(0, "proposal submit @change.json --force --timeout 120" + GENESIS);
     FallenBlockTimeTest.waitForFinalTime(banks, earlierTime::isAfter);
-    banks.runJson(0, SUBMIT_REFERENCE + " --amount 100");
+    banks.runJson(
+        0, SUBMIT_REFERENCE + " --amount 100 --created-at " + earlierTime.minusSeconds(3_600));
     FallenBlockTimeTest.advanceClocks(banks, Instant.now());
     bank.writeMessage(
         PayingBank.createMessageWithOneUetr("FIRST")

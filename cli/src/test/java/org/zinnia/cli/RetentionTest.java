@@ -106,8 +106,9 @@ class RetentionTest {
     try (GatewayProxy proxy = banks.restartBehindProxy("bank0")) {
       banks.runJson(
           0,
-          "transfer submit --from 1:0 --to 0:1 --amount 300 --timeout 120 --reference %s%s%s"
-              .formatted(ReturnTest.UETR, GENESIS, " --gateway 1:1 --key @bank1/gateway.key"));
+          "transfer submit --from 1:0 --to 0:1 --amount 300 --timeout 120 --idempotency-key original --created-at %s --reference %s%s%s"
+              .formatted(
+                  paidAt, ReturnTest.UETR, GENESIS, " --gateway 1:1 --key @bank1/gateway.key"));
       writeReturn("FIRST", paidAt);
       banks.runJson(0, "transfer submit" + XML + CALLER);
       forgetPayments(paidAt);

@@ -234,6 +234,15 @@ final class MockChain {
         Outcome.CANCELLED);
   }
 
+  /** Adds a block that keeps the horizon's height, as the first one after false clocks does. */
+  synchronized void lowerExpiry(Instant expiry) {
+    horizon = new Horizon(horizon.height(), expiry.toEpochMilli());
+    appendBlock(
+        new EntryContent(
+            OTHER_BANK_GATEWAY_ID, new EntryId(2, executions.size()), new Operation.Cancel()),
+        Outcome.CANCELLED);
+  }
+
   /** Returns the proof of the newest block if that has a horizon and is of this epoch, or null. */
   synchronized BlockProof findHorizonProof() {
     BlockHeader tip = getHeader(executions.size());

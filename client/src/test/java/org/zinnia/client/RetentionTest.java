@@ -8,10 +8,14 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.zinnia.client.MockChain.createContent;
 import static org.zinnia.client.MockChain.createTransfer;
 
+import java.time.Duration;
 import java.time.Instant;
+import java.time.temporal.ChronoUnit;
+import java.util.Collections;
 import java.util.List;
 import java.util.UUID;
 import java.util.stream.IntStream;
+import java.util.stream.LongStream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -234,6 +238,40 @@ class RetentionTest {
     assertThat(process.reversals)
         .map(ReversalProof::getDisposition)
         .containsExactly(isExecutedAgain ? Disposition.REPLAYED : Disposition.REVERTED);
+  }
+
+  @Test
+  void sendsNewOrdersOnceALaterBlockLowersAFalseExpiryTime() {
+    cluster.chain.executeEntry(createContent("old", createTransfer(1)));
+    cluster.chain.moveHorizon(process.getNow().plus(Duration.ofDays(365)));
+    cluster.chain.recoverFromFork(2);
+    cluster.chain.lowerExpiry(EXPIRY);
+
+    var result = process.awaitFinal(process.openClient().submit("new", createTransfer(2), RECENT));
+
+    assertThat(result.getOutcome()).isEqualTo(Kind.APPLIED);
+  }
+
+  @Test
+  void signsTheMinuteOfEachCreationTime() {
+    var client = process.openClient();
+    process.runFor(60_000);
+    Instant start = process.getNow().truncatedTo(ChronoUnit.MINUTES);
+    List<Submission> submissions =
+        LongStream.of(1, 60_000, 60_001)
+            .mapToObj(
+                offsetMillis ->
+                    client.submit(
+                        "key-" + offsetMillis, createTransfer(1), start.plusMillis(offsetMillis)))
+            .toList();
+    submissions.forEach(process::awaitFinal);
+
+    assertThat(cluster.replicas.stream().flatMap(replica -> replica.groups.stream()))
+        .flatMap(
+            group ->
+                Collections.nCopies(
+                    group.items().size(), group.horizon().expiryMillis() - start.toEpochMilli()))
+        .containsExactly(0L, 0L, 60_000L);
   }
 
   @Test

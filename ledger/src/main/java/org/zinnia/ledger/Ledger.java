@@ -282,7 +282,7 @@ public final class Ledger {
                 lookups,
                 isReplaying() ? replayQueue.getNextBlock(epoch).getWinnerHits() : WinnerHits.NONE,
                 getForgottenHeight()),
-            (batch, index, _) -> state.getPayments().isValidHorizon(batch.getHorizon(index)));
+            (batch, index, _) -> isValidHorizon(batch.getHorizon(index), timeMillis, rules));
     return executeBlock(batches, timeMillis, rules, verdicts);
   }
 
@@ -336,7 +336,7 @@ public final class Ledger {
       long timeMillis = timesMillis.applyAsLong(++height);
       executor.beginBlock(new BlockContext(height, timeMillis, RuleVersion.CURRENT, false));
       payments.addToEntryCount(entryCounts.applyAsLong(height) - payments.getEntryCount());
-      payments.advanceHorizon(height, timeMillis);
+      payments.advanceHorizon(height, timeMillis, RuleVersion.CURRENT);
     }
     state.getUndoLog().clear();
     paymentHistory.getRecentKeys().skipBlocks(height);
@@ -417,6 +417,9 @@ public final class Ledger {
     if (!plan.bankChanges().equals(BankChanges.NONE)) {
       state.applyBankChanges(plan.bankChanges(), height);
       moveGatewayKeys(keys);
+    }
+    if (plan.rules().isAtLeast(RuleVersion.VERSION_5)) {
+      state.getPayments().markWinner(height, index.getBlocks().getLatestTimeMillis());
     }
     state.getUndoLog().clear();
     epoch++;
@@ -605,6 +608,12 @@ public final class Ledger {
     }
     evictKeys();
     return outcomes;
+  }
+
+  /** A block that is dated before an order would be forgotten before that order expires. */
+  private boolean isValidHorizon(Horizon signed, long timeMillis, RuleVersion rules) {
+    return state.getPayments().isValidHorizon(signed)
+        && !(rules.isAtLeast(RuleVersion.VERSION_5) && signed.isAheadOf(timeMillis));
   }
 
   private void evictKeys() {

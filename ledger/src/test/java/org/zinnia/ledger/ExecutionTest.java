@@ -129,7 +129,7 @@ class ExecutionTest {
             signForEpoch(1, createPayment(0, 1)),
             createEntry(NEW_GATEWAY, 0, CANCEL),
             createEntry(-1, 0, CANCEL),
-            createPayment(0, 1).withHorizon(1),
+            createPayment(0, 1).withHorizon(1, chain.timeMillis),
             createKeyedEntry(ADMIN, 0, CANCEL),
             createEntry(ADMIN, Long.MAX_VALUE, CANCEL),
             signEntry(getDefaultKey(ADMIN), GATEWAY, 0, CANCEL));

@@ -24,11 +24,14 @@ import java.util.List;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 import org.zinnia.ledger.api.ReplayPlan;
+import org.zinnia.ledger.api.RuleVersion;
 import org.zinnia.protocol.block.FullBlock;
 import org.zinnia.protocol.entry.Horizon;
 import org.zinnia.protocol.entry.Operation;
+import org.zinnia.protocol.entry.Outcome;
 import org.zinnia.protocol.entry.Retention;
 
 /** The retention is 24 hours and 4 entries, so each block with a result can get a mark. */
@@ -76,7 +79,11 @@ class HorizonTest {
   void refusesASignatureBeforeItForgetsTheIdThatItRepeats() {
     chain.executeEntries(PAYMENT);
     executeCancels(2 * DAY, 4);
-    assertThat(chain.executeEntries(PAYMENT, PAYMENT.withHorizon(1), PAYMENT.withHorizon(2)))
+    assertThat(
+            chain.executeEntries(
+                PAYMENT,
+                PAYMENT.withHorizon(1, chain.timeMillis),
+                PAYMENT.withHorizon(2, chain.timeMillis)))
         .containsExactly(SKIPPED_ID_USED, SKIPPED_ID_USED, SKIPPED_WRONG_HORIZON);
     executeCancels(4 * DAY, 4);
 
@@ -84,7 +91,9 @@ class HorizonTest {
     assertThat(chain.checkAdmission(PAYMENT)).containsExactly(SKIPPED_WRONG_HORIZON);
     assertThat(chain.executeEntries(PAYMENT, createEntry(ADMIN, 0, CANCEL)))
         .containsExactly(SKIPPED_WRONG_HORIZON, CANCELLED);
-    assertThat(chain.executeEntries(PAYMENT.withHorizon(1), PAYMENT.withHorizon(2)))
+    assertThat(
+            chain.executeEntries(
+                PAYMENT.withHorizon(1, chain.timeMillis), PAYMENT.withHorizon(2, chain.timeMillis)))
         .as("a new signature beyond the retention")
         .containsExactly(APPLIED, SKIPPED_ID_USED);
   }
@@ -137,8 +146,11 @@ class HorizonTest {
     assertThat(follower.takeSnapshot().getStateRoot()).isEqualTo(chain.getStateRoot());
   }
 
-  @Test
-  void lowersTheMarksAndTheExpiryTimeOfFalseClocks() {
+  /** Version 5 leaves a mark up to one retention ahead. */
+  @ParameterizedTest
+  @CsvSource({"VERSION_4, 1", "VERSION_5, 2"})
+  void lowersTheMarksAndTheExpiryTimeOfFalseClocks(RuleVersion rules, long markDay) {
+    chain.rules = rules;
     executeCancels(1_000 * DAY, 1);
     executeCancels(1_002 * DAY, 4);
     assertThat(chain.ledger.getHorizon()).isEqualTo(new Horizon(1, 1_000 * DAY + HOUR));
@@ -146,8 +158,61 @@ class HorizonTest {
 
     executeCancels(DAY, 0);
     assertThat(chain.ledger.getHorizon()).isEqualTo(new Horizon(1, DAY + HOUR));
-    executeCancels(2 * DAY + 1, 4);
-    assertThat(chain.ledger.getHorizon()).isEqualTo(new Horizon(2, DAY + HOUR));
+    executeCancels((markDay + 1) * DAY + 1, 4);
+    assertThat(chain.ledger.getHorizon()).isEqualTo(new Horizon(2, markDay * DAY + HOUR));
+  }
+
+  /** The cause can be a fast gateway clock, slow replica clocks, or a copy to another branch. */
+  @ParameterizedTest
+  @CsvSource({
+    "VERSION_5, 60000, APPLIED",
+    "VERSION_5, 120000, APPLIED",
+    "VERSION_5, 120001, SKIPPED_WRONG_HORIZON",
+    "VERSION_4, 86400000, APPLIED"
+  })
+  void executesNoOrderThatIsDatedOverTheLeastMarginAfterItsBlock(
+      RuleVersion rules, long leadMillis, Outcome expected) {
+    chain.rules = rules;
+    chain.timeMillis = DAY;
+
+    assertThat(chain.executeEntries(signOrder(chain, DAY + leadMillis))).containsExactly(expected);
+  }
+
+  /** The order is in a block that has no mark, and the clocks are corrected by 20 hours. */
+  @ParameterizedTest
+  @ValueSource(longs = {300_000, 86_400_000})
+  void forgetsNoUnexpiredOrderAfterBlockTimeFalls(long retentionMillis) {
+    TestChain target = new TestChain(createTwoGatewayGenesis(new Retention(retentionMillis, 512)));
+    target.timeMillis = 21 * HOUR;
+    assertThat(target.executeEntries(signOrder(target, 21 * HOUR))).containsExactly(APPLIED);
+    target.beginEpoch();
+
+    assertExpiresBeforeItIsForgotten(target, 21 * HOUR, HOUR);
+  }
+
+  @Test
+  void keepsAnExpiryTimeThatIsUpToAnHourAheadOfAFallenBlockTime() {
+    TestChain target = new TestChain(createTwoGatewayGenesis(new Retention(300_000, 4)));
+    executeCancels(target, 2 * HOUR, 1);
+    executeCancels(target, 3 * HOUR, 4);
+    Horizon expected = target.ledger.getHorizon();
+    target.beginEpoch();
+
+    executeCancels(target, expected.expiryMillis() - HOUR, 0);
+
+    assertThat(target.ledger.getHorizon()).isEqualTo(expected);
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {0, 1})
+  void forgetsNoUnexpiredOrderThatIsReplayedOnAnEarlierDatedBranch(int winnerHeight) {
+    IntStream.range(0, winnerHeight).forEach(_ -> executeCancels(HOUR, 0));
+    chain.timeMillis = 21 * HOUR;
+    var displaced = chain.displaceEntries(signOrder(chain, 21 * HOUR));
+    chain.timeMillis = HOUR;
+    assertThat(chain.replaySegments(displaced)).containsExactly(APPLIED);
+
+    assertExpiresBeforeItIsForgotten(chain, 21 * HOUR, HOUR);
   }
 
   @Test
@@ -164,7 +229,7 @@ class HorizonTest {
 
     assertThat(chain.ledger.getHorizon())
         .as("the replay has the winner's time, which its orders can exceed")
-        .isEqualTo(new Horizon(1, HOUR));
+        .isEqualTo(new Horizon(2, 2 * DAY + HOUR));
   }
 
   @ParameterizedTest
@@ -237,6 +302,28 @@ class HorizonTest {
 
     assertThat(skipping.takeSnapshot().getStateRoot()).isEqualTo(chain.getStateRoot());
     assertThat(skipping.canDecideIds()).isFalse();
+  }
+
+  /** Signs {@link #PAYMENT} as a client does. */
+  private static TestEntry signOrder(TestChain target, long createdMillis) {
+    return signForEpoch(target.ledger.getEpoch(), PAYMENT)
+        .withHorizon(target.ledger.getHorizon().raiseToCreationTime(createdMillis));
+  }
+
+  /** Executes a block each hour, until the ledger has forgotten the order in the present tip. */
+  private void assertExpiresBeforeItIsForgotten(
+      TestChain target, long createdMillis, long startMillis) {
+    long orderHeight = target.ledger.getHeight();
+    for (long timeMillis = startMillis;
+        target.ledger.getForgottenHeight() < orderHeight;
+        timeMillis += HOUR) {
+      assertThat(timeMillis).isLessThan(3 * DAY);
+      executeCancels(target, timeMillis, 512);
+      Horizon horizon = target.ledger.getHorizon();
+      if (horizon.height() >= orderHeight) {
+        assertThat(horizon.expiryMillis()).isGreaterThanOrEqualTo(createdMillis);
+      }
+    }
   }
 
   private void executeCancels(long timeMillis, int count) {

@@ -24,7 +24,9 @@ import org.zinnia.protocol.entry.Retention;
  * results. Its transfers move funds between PAYER and another account of the bank.
  */
 final class PaymentModel {
-  record Result(TestEntry entry, Outcome outcome, long height) {}
+  private static final long MARGIN_MILLIS = 120_000;
+
+  record Result(TestEntry entry, Outcome outcome, long height, long timeMillis) {}
 
   private record Mark(long height, int entryCount, long timeMillis) {}
 
@@ -35,11 +37,17 @@ final class PaymentModel {
 
   private final Retention retention;
   private final List<Mark> marks = new ArrayList<>();
+  private long expiryMillis;
+  private long forgottenExpiryMillis;
+  private long blockMillis;
   private long moveMillis;
   private int markedCount;
   private int epoch;
 
-  /** {@code retention} must be so small that each block with a result gets a mark. */
+  /**
+   * {@code retention} must be so small that each block with a result can get a mark. Block time
+   * must fall by less than a day.
+   */
   PaymentModel(Retention retention) {
     this.retention = retention;
   }
@@ -51,6 +59,8 @@ final class PaymentModel {
     copy.horizonHeight = horizonHeight;
     copy.forgottenHeight = forgottenHeight;
     copy.marks.addAll(marks);
+    copy.expiryMillis = expiryMillis;
+    copy.forgottenExpiryMillis = forgottenExpiryMillis;
     copy.moveMillis = moveMillis;
     copy.markedCount = markedCount;
     copy.epoch = epoch;
@@ -59,33 +69,46 @@ final class PaymentModel {
 
   List<Outcome> executeBlock(List<TestEntry> entries, long timeMillis) {
     height++;
+    blockMillis = timeMillis;
     var outcomes = entries.stream().map(entry -> recordResult(entry, executeEntry(entry))).toList();
-    marks.replaceAll(
-        mark -> new Mark(mark.height, mark.entryCount, Math.min(mark.timeMillis, timeMillis)));
+    if (expiryMillis > timeMillis + 3_600_000) {
+      expiryMillis = timeMillis + MARGIN_MILLIS;
+      forgottenExpiryMillis = Math.min(forgottenExpiryMillis, expiryMillis);
+    }
     moveMillis = Math.min(moveMillis, timeMillis);
-    long eligibleHeight =
+    Mark eligible =
         marks.stream()
             .filter(mark -> timeMillis - mark.timeMillis > retention.minimumMillis())
             .filter(mark -> results.size() - mark.entryCount >= retention.minimumEntryCount())
-            .mapToLong(Mark::height)
-            .max()
-            .orElse(0);
-    if (eligibleHeight > horizonHeight
+            .reduce(new Mark(0, 0, 0), (_, later) -> later);
+    if (eligible.height > horizonHeight
         && (horizonHeight == 0 || timeMillis - moveMillis >= 60_000)) {
       forgottenHeight = horizonHeight;
-      horizonHeight = eligibleHeight;
+      forgottenExpiryMillis = expiryMillis;
+      horizonHeight = eligible.height;
+      expiryMillis = Math.max(expiryMillis, eligible.timeMillis + MARGIN_MILLIS);
       moveMillis = timeMillis;
+      marks.removeIf(mark -> mark.height <= horizonHeight);
     }
-    if (results.size() > markedCount) {
-      marks.add(new Mark(height, results.size(), timeMillis));
-      markedCount = results.size();
+    if (results.size() > markedCount && timeMillis >= getLastMarkMillis()) {
+      addMark(timeMillis);
     }
     return outcomes;
   }
 
-  /** Starts the next epoch. Each pass is one block. */
-  List<Outcome> replayResults(List<Result> displaced) {
+  /**
+   * Starts the next epoch. Each pass is one block.
+   *
+   * @param winnerMillis the time of the last block
+   */
+  List<Outcome> replayResults(List<Result> displaced, long winnerMillis) {
     epoch++;
+    long latestMillis =
+        displaced.stream()
+            .mapToLong(Result::timeMillis)
+            .reduce(Math.max(winnerMillis, getLastMarkMillis()), Math::max);
+    marks.removeIf(mark -> mark.height == height);
+    addMark(latestMillis);
     var outcomes = new ArrayList<Outcome>();
     List<Result> queue = displaced;
     boolean isFinalPass = false;
@@ -117,11 +140,22 @@ final class PaymentModel {
             .sum();
   }
 
+  private void addMark(long timeMillis) {
+    marks.add(new Mark(height, results.size(), timeMillis));
+    markedCount = results.size();
+  }
+
+  private long getLastMarkMillis() {
+    return marks.isEmpty() ? 0 : marks.getLast().timeMillis;
+  }
+
   private Outcome executeEntry(TestEntry entry) {
     if (entry.epoch() != epoch) {
       return SKIPPED_WRONG_EPOCH;
     } else if (entry.horizon().height() < forgottenHeight
-        || entry.horizon().height() > horizonHeight) {
+        || entry.horizon().height() > horizonHeight
+        || entry.horizon().expiryMillis() < forgottenExpiryMillis
+        || entry.horizon().expiryMillis() > blockMillis + 60_000) {
       return SKIPPED_WRONG_HORIZON;
     }
     return isIdUsed(entry) ? SKIPPED_ID_USED : applyOperation(entry);
@@ -172,7 +206,7 @@ final class PaymentModel {
 
   private Outcome recordResult(TestEntry entry, Outcome outcome) {
     if (!outcome.isSkipped()) {
-      results.add(new Result(entry, outcome, height));
+      results.add(new Result(entry, outcome, height, blockMillis));
     }
     return outcome;
   }

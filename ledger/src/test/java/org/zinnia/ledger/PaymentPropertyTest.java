@@ -89,7 +89,9 @@ class PaymentPropertyTest {
 
       assertThat(chain.finishReplay())
           .isEqualTo(
-              model.replayResults(branches.values().stream().flatMap(List::stream).toList()));
+              model.replayResults(
+                  branches.values().stream().flatMap(List::stream).toList(),
+                  plan.winner().timestampMillis()));
       assertThat(chain.getBalance(PAYER)).isEqualTo(model.computeBalance(PAYER));
       followChain(follower);
       assertThat(follower.takeSnapshot().getStateRoot()).isEqualTo(chain.getStateRoot());
@@ -162,7 +164,8 @@ class PaymentPropertyTest {
           createKeyedEntry(
               random.nextBoolean() ? GATEWAY : SECOND_GATEWAY, random.nextInt(40), operation);
       signedEntries.add(
-          signForEpoch(chain.ledger.getEpoch(), entry).withHorizon(model.horizonHeight));
+          signForEpoch(chain.ledger.getEpoch(), entry)
+              .withHorizon(model.horizonHeight, chain.timeMillis));
       return signedEntries.getLast();
     }
 

@@ -55,7 +55,9 @@ class ReplayTest {
   void replaysWithoutSignatureChecksAndRecordsUsedIdsAsSkips() {
     var displaced =
         chain.displaceEntries(
-            createPayment(0, 10), createPayment(2, 1).withHorizon(1), createPayment(1, 20));
+            createPayment(0, 10),
+            createPayment(2, 1).withHorizon(1, chain.timeMillis),
+            createPayment(1, 20));
     chain.executeEntries(createPayment(0, 10));
     chain.verifier.signatureCount = 0;
     assertThat(chain.replaySegments(displaced)).containsExactly(SKIPPED_ID_USED, APPLIED);
@@ -66,7 +68,7 @@ class ReplayTest {
 
   @Test
   void needsNoReplayForBlocksWithoutResults() {
-    chain.beginEpoch(chain.displaceEntries(createPayment(0, 1).withHorizon(1)));
+    chain.beginEpoch(chain.displaceEntries(createPayment(0, 1).withHorizon(1, chain.timeMillis)));
     assertThat(chain.ledger.isReplaying()).isFalse();
     assertThat(chain.ledger.getEpoch()).isEqualTo(1);
   }

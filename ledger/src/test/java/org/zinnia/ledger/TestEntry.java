@@ -18,9 +18,9 @@ record TestEntry(int epoch, PublicKey key, EntryContent content, Horizon horizon
     return new TestEntry(epoch, key, content, signed);
   }
 
-  /** Uses an expiry time that every ledger accepts, so that only the height decides. */
-  TestEntry withHorizon(long height) {
-    return withHorizon(new Horizon(height, Long.MAX_VALUE));
+  /** Uses the latest expiry time that a block accepts, so that only the height decides. */
+  TestEntry withHorizon(long height, long blockTimeMillis) {
+    return withHorizon(new Horizon(height, blockTimeMillis + Horizon.MAXIMUM_LEAD_MILLIS));
   }
 
   Entry toLegacyEntry() {

@@ -24,40 +24,42 @@ record GroupSigner(Credentials credentials, Executor workers) {
 
   private static final int TASK_GROUP_COUNT = 32;
 
+  /** The content of a group that is not signed yet. */
+  record UnsignedGroup(Horizon horizon, List<Group.Item> items) {}
+
   /** Throws {@link KeyUnavailableException} while the key's device fails. */
-  ByteString signGroups(EpochHistory history, Horizon horizon, List<List<Group.Item>> groups) {
+  ByteString signGroups(EpochHistory history, List<UnsignedGroup> groups) {
     if (groups.size() < PARALLEL_GROUP_COUNT) {
-      return signSerially(history, horizon, groups);
+      return signSerially(history, groups);
     }
     List<FutureTask<ByteString>> tasks =
         Lists.partition(groups, TASK_GROUP_COUNT).stream()
-            .map(part -> new FutureTask<>(() -> signSerially(history, horizon, part)))
+            .map(part -> new FutureTask<>(() -> signSerially(history, part)))
             .toList();
     try {
       tasks.subList(1, tasks.size()).reversed().forEach(workers::execute);
     } catch (RejectedExecutionException exception) {
-      return signSerially(history, horizon, groups);
+      return signSerially(history, groups);
     }
     // This does nothing for a task that a worker has begun.
     tasks.forEach(FutureTask::run);
     return ByteString.copyFrom(tasks.stream().map(GroupSigner::awaitTask).toList());
   }
 
-  private ByteString signSerially(
-      EpochHistory history, Horizon horizon, List<List<Group.Item>> groups) {
+  private ByteString signSerially(EpochHistory history, List<UnsignedGroup> groups) {
     int byteCount = 0;
-    for (List<Group.Item> items : groups) {
-      byteCount += Group.HEADER_LENGTH + Signature.LENGTH + items.size() * Group.Item.LENGTH;
+    for (UnsignedGroup group : groups) {
+      byteCount += Group.HEADER_LENGTH + Signature.LENGTH + group.items.size() * Group.Item.LENGTH;
     }
     ByteWriter writer = new ByteWriter(byteCount);
-    for (List<Group.Item> items : groups) {
+    for (UnsignedGroup group : groups) {
       writer.write(
           Group.sign(
               history.getChainId(),
               history.getEpoch(),
               credentials.gatewayId(),
-              items.getFirst().id().isSequence() ? Horizon.ZERO : horizon,
-              items,
+              group.horizon,
+              group.items,
               credentials.key()));
     }
     return UnsafeByteOperations.unsafeWrap(writer.toBuffer());

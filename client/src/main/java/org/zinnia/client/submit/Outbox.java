@@ -412,7 +412,7 @@ final class Outbox {
     private final Horizon signed;
     private final SubmitStream stream;
     private final long nowMillis;
-    private final List<List<Group.Item>> groups = new ArrayList<>();
+    private final List<GroupSigner.UnsignedGroup> groups = new ArrayList<>();
     private final List<EntryId> lookupIds = new ArrayList<>();
     private int entryCount;
 
@@ -437,19 +437,21 @@ final class Outbox {
           handler.onExpired(next);
           continue;
         }
+        Horizon groupHorizon = SigningHorizon.selectGroupHorizon(next, signed);
         // A replica refuses new ids in a group with used ones. The ids of an earlier group are
         // usually all used, or none.
         if (group == null
-            || groups.getLast().size() == groupLimit
+            || groups.getLast().items().size() == groupLimit
+            || !groups.getLast().horizon().equals(groupHorizon)
             || next.getId().isSequence()
             || (next.sendCount > 0) != hasRepeats
             || next.group != previousGroup) {
-          groups.add(new ArrayList<>(1));
+          groups.add(new GroupSigner.UnsignedGroup(groupHorizon, new ArrayList<>(1)));
           group = stream.groups.startGroup(queue.kind, stream.round, nowMillis);
         }
         hasRepeats = next.sendCount > 0;
         previousGroup = next.group;
-        groups.getLast().add(new Group.Item(next.getId(), next.getOutgoingOperation()));
+        groups.getLast().items().add(new Group.Item(next.getId(), next.getOutgoingOperation()));
         next.sendCount++;
         markInFlight(next, queue, group);
         entryCount++;
@@ -485,7 +487,7 @@ final class Outbox {
       return Wire.SubmitRequest.newBuilder()
           .setKnownEpoch(history.getEpoch())
           .setRound(stream.isOrdered() ? stream.round : 0)
-          .setGroups(signer.signGroups(history, signed, groups))
+          .setGroups(signer.signGroups(history, groups))
           .setHasBacklog(getUnsentCount() > Group.MAXIMUM_ITEM_COUNT)
           .setLookupIds(WireCodec.encodeIds(lookupIds))
           .build();

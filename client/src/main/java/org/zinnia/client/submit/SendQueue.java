@@ -18,7 +18,10 @@ final class SendQueue {
     ENTRIES,
     /** Payments whose receipts a recovery has displaced. Only their ids are sent. */
     DISPLACED,
-    /** Transfers that a replica reports beyond a gateway limit that is not final; unverified. */
+    /**
+     * Entries that a replica reports beyond a gateway limit that is not final, or dated after the
+     * block time; unverified.
+     */
     DEFERRED
   }
 

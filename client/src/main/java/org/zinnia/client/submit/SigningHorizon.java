@@ -4,6 +4,7 @@ import org.jspecify.annotations.Nullable;
 import org.zinnia.client.connection.RuntimeCore;
 import org.zinnia.client.grpc.Wire;
 import org.zinnia.client.grpc.WireCodec;
+import org.zinnia.protocol.chain.BlockHeader;
 import org.zinnia.protocol.chain.BlockProof;
 import org.zinnia.protocol.codec.InvalidDataException;
 import org.zinnia.protocol.entry.Horizon;
@@ -19,6 +20,9 @@ final class SigningHorizon {
   private final RuntimeCore runtime;
   private Horizon newest = Horizon.ZERO;
 
+  /** The height of the header that has {@link #newest}, or 0 for the epoch's start. */
+  private long headerHeight;
+
   /** The epoch of {@link #newest}, or -1 until a replica has responded. */
   private int epoch = -1;
 
@@ -33,6 +37,13 @@ final class SigningHorizon {
         && !submission.getId().isSequence();
   }
 
+  /** Returns what the group of the unexpired {@code submission} signs. */
+  static Horizon selectGroupHorizon(TrackedSubmission submission, Horizon horizon) {
+    return submission.getId().isSequence()
+        ? Horizon.ZERO
+        : horizon.raiseToCreationTime(submission.getCreatedMillis());
+  }
+
   /** Throws {@link InvalidDataException} if the response has an invalid horizon proof. */
   void acceptResponse(Wire.SubmitResponse response) {
     EpochHistory history = runtime.getHistory();
@@ -41,12 +52,15 @@ final class SigningHorizon {
             ? null
             : WireCodec.decodeValue(response.getHorizonProof(), BlockProof::read);
     Horizon horizon = selectHorizon(history);
+    long height = epoch == history.getEpoch() ? headerHeight : 0;
     if (proof != null
         && proof.certificate().statement().epoch() == history.getEpoch()
-        && proof.header().getHorizon().height() > horizon.height()) {
+        && replacesHorizon(proof.header(), horizon, height)) {
       runtime.getBlocks().verifyBlock(proof, history);
       horizon = proof.header().getHorizon();
+      height = proof.header().height();
     }
+    headerHeight = height;
     newest = horizon;
     epoch = history.getEpoch();
   }
@@ -67,6 +81,14 @@ final class SigningHorizon {
     return horizon.height() > 0
         && displaced.blockProof().header().timestampMillis() <= horizon.expiryMillis()
         && !displaced.content().id().isSequence();
+  }
+
+  /** After false clocks, a later block lowers the expiry time and keeps the horizon's height. */
+  private static boolean replacesHorizon(BlockHeader header, Horizon held, long heldHeaderHeight) {
+    Horizon offered = header.getHorizon();
+    return offered.height() == held.height()
+        ? header.height() > heldHeaderHeight && !offered.equals(held)
+        : offered.height() > held.height();
   }
 
   private Horizon selectHorizon(EpochHistory history) {

@@ -78,7 +78,11 @@ class GroupSignerTest {
   private static ByteString signGroups(
       SigningKey key, Executor workers, List<List<Group.Item>> groups) {
     return new GroupSigner(new Credentials(1, key), workers)
-        .signGroups(HISTORY, Horizon.ZERO, groups);
+        .signGroups(
+            HISTORY,
+            groups.stream()
+                .map(items -> new GroupSigner.UnsignedGroup(Horizon.ZERO, items))
+                .toList());
   }
 
   private static SigningKey createKey(int number) {

@@ -265,8 +265,7 @@ public final class MainChain implements InstanceChain {
         || !executor.prepareNextBlock()) {
       return null;
     }
-    BlockSlot slot =
-        BlockTimeRule.raiseTime(proposedSlot, executor.getHeadHeader(), context.getClock());
+    BlockSlot slot = BlockTimeRule.raiseTime(proposedSlot, executor.getHeadHeader(), context);
     boolean isOverLimit = isOverUncommittedLimit();
     if (isOverLimit && !isNeededForCommit(slot)) {
       return null;

@@ -14,7 +14,7 @@ import org.zinnia.protocol.entry.Ids;
 import org.zinnia.protocol.entry.Operation;
 import org.zinnia.protocol.entry.Outcome;
 
-/** The rules of version 4 outside a replay. */
+/** The rules of versions 4 and 5 outside a replay. */
 public final class PaymentExecutor {
   private final LedgerState state;
   private final PaymentState payments;
@@ -41,12 +41,13 @@ public final class PaymentExecutor {
                 isUpgradeBlock
                     ? Outcome.SKIPPED_DEFERRED
                     : executeEntry(batch, index, position, epoch, verdicts));
-    payments.advanceHorizon(block.height(), block.timeMillis());
+    payments.advanceHorizon(block.height(), block.timeMillis(), block.rules());
     return outcomes;
   }
 
   /**
-   * Returns why a block with only this entry would skip it, or null. It ignores a deadline.
+   * Returns why a block with only this entry would skip it, or null. It ignores what depends on the
+   * time of that block.
    *
    * @param isImporting the import phase of the sender's bank in that block
    */

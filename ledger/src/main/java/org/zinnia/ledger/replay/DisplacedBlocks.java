@@ -134,6 +134,13 @@ public final class DisplacedBlocks {
     return references.get(blockIndex).timeMillis;
   }
 
+  /** Returns the latest time of these blocks and the winner. */
+  public long getLatestTimeMillis() {
+    return references.stream()
+        .mapToLong(Reference::timeMillis)
+        .reduce(plan.winner().timestampMillis(), Math::max);
+  }
+
   public long getLowestForkHeight() {
     return references.stream()
         .mapToLong(reference -> reference.segment.forkHeight)

@@ -1,8 +1,10 @@
 package org.zinnia.ledger.state;
 
+import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.Stream;
 import org.zinnia.ledger.api.LedgerLimits;
+import org.zinnia.ledger.api.RuleVersion;
 import org.zinnia.protocol.codec.ByteReader;
 import org.zinnia.protocol.codec.ByteWriter;
 import org.zinnia.protocol.codec.Encodable;
@@ -29,8 +31,9 @@ public record HorizonState(
   /** The expiry time is later than the horizon's by the retention's time divided by this. */
   private static final int CLOCK_MARGIN_DIVISOR = 24;
 
-  /** An order can be dated a minute ahead, and a leader can hold block time back by less. */
-  private static final long MINIMUM_MARGIN_MILLIS = 120_000;
+  /** The most by which an order's creation time can be after the block that executes it. */
+  private static final long MINIMUM_MARGIN_MILLIS =
+      Horizon.MAXIMUM_LEAD_MILLIS + Horizon.CREATION_WINDOW_MILLIS;
 
   /** A block, with {@link PaymentState#getEntryCount} after it. */
   public record Mark(long height, long entryCount, long timeMillis) implements Encodable {
@@ -76,24 +79,52 @@ public record HorizonState(
   }
 
   /** Returns the state after {@code block}, which is no replay block. Usually that is this one. */
-  HorizonState advance(Mark block, Retention retention) {
-    return clampTimes(block.timeMillis, retention)
+  HorizonState advance(Mark block, Retention retention, RuleVersion rules) {
+    return clampTimes(block.timeMillis, retention, rules)
         .moveHorizon(block, retention)
         .addMark(block, retention);
   }
 
   /**
-   * Block time falls if a closed epoch had false clocks. A mark from then would stall the horizon,
-   * and an expiry time from then would make clients refuse every order.
+   * Returns the state with a mark for the winner of an epoch change. No later mark is dated before
+   * it, although the next epoch's blocks can be.
+   *
+   * @param winner has the latest time of the winner and of the blocks that the replay reads
    */
-  private HorizonState clampTimes(long timeMillis, Retention retention) {
-    long expiryMillis =
-        horizon.height() == 0
-            ? 0
-            : Math.min(horizon.expiryMillis(), computeExpiry(timeMillis, retention));
+  HorizonState markWinner(Mark winner) {
+    List<Mark> nextMarks = new ArrayList<>(marks);
+    long timeMillis = winner.timeMillis;
+    if (!marks.isEmpty()) {
+      timeMillis = Math.max(timeMillis, marks.getLast().timeMillis);
+      if (marks.getLast().height == winner.height
+          || marks.size() == LedgerLimits.MAXIMUM_MARK_COUNT) {
+        nextMarks.removeLast();
+      }
+    }
+    nextMarks.add(new Mark(winner.height, winner.entryCount, timeMillis));
+    return new HorizonState(
+        horizon, horizonEntryCount, forgotten, moveMillis, List.copyOf(nextMarks));
+  }
+
+  /**
+   * Block time falls if a closed epoch had false clocks. A mark from then would stall the horizon,
+   * and an expiry time from then would make clients refuse every order. But the orders of that
+   * epoch can have false times too, so version 5 lowers only what is further ahead than the
+   * retention, or than the default retention if that is longer.
+   */
+  private HorizonState clampTimes(long timeMillis, Retention retention, RuleVersion rules) {
+    long leadMillis =
+        rules.isAtLeast(RuleVersion.VERSION_5)
+            ? Math.max(retention.minimumMillis(), Retention.DEFAULT.minimumMillis())
+            : 0;
+    long markLimitMillis = timeMillis + leadMillis;
+    long expiryMillis = horizon.height() == 0 ? 0 : horizon.expiryMillis();
+    if (horizon.height() > 0 && expiryMillis > timeMillis + leadMillis / CLOCK_MARGIN_DIVISOR) {
+      expiryMillis = Math.min(expiryMillis, computeExpiry(timeMillis, retention));
+    }
     if (expiryMillis == horizon.expiryMillis()
         && moveMillis <= timeMillis
-        && (marks.isEmpty() || marks.getLast().timeMillis <= timeMillis)) {
+        && (marks.isEmpty() || marks.getLast().timeMillis <= markLimitMillis)) {
       return this;
     }
     return new HorizonState(
@@ -104,7 +135,8 @@ public record HorizonState(
         marks.stream()
             .map(
                 mark ->
-                    new Mark(mark.height, mark.entryCount, Math.min(mark.timeMillis, timeMillis)))
+                    new Mark(
+                        mark.height, mark.entryCount, Math.min(mark.timeMillis, markLimitMillis)))
             .toList());
   }
 
@@ -117,7 +149,8 @@ public record HorizonState(
     while (count < marks.size() && isEligible(marks.get(count), block, retention)) {
       count++;
     }
-    if (count == 0) {
+    // The winner of an epoch change can be the genesis block.
+    if (count == 0 || marks.get(count - 1).height == 0) {
       return this;
     }
     Mark target = marks.get(count - 1);

@@ -2,6 +2,7 @@ package org.zinnia.ledger.state;
 
 import java.util.List;
 import java.util.stream.IntStream;
+import org.zinnia.ledger.api.RuleVersion;
 import org.zinnia.protocol.committee.BankSet;
 import org.zinnia.protocol.entry.Horizon;
 import org.zinnia.protocol.entry.Operation.ApproveAccountLimit;
@@ -130,10 +131,16 @@ public final class PaymentState {
     return horizon.acceptsHorizon(signed);
   }
 
-  /** Call this after the entries of each block of version 4 outside a replay. */
-  public void advanceHorizon(long height, long timeMillis) {
+  /** Call this at the start of an epoch, which cannot be undone. */
+  public void markWinner(long height, long latestMillis) {
+    horizon = horizon.markWinner(new HorizonState.Mark(height, entryCount, latestMillis));
+  }
+
+  /** Call this after the entries of each block with payment ids outside a replay. */
+  public void advanceHorizon(long height, long timeMillis, RuleVersion rules) {
     HorizonState previous = horizon;
-    horizon = previous.advance(new HorizonState.Mark(height, entryCount, timeMillis), retention);
+    horizon =
+        previous.advance(new HorizonState.Mark(height, entryCount, timeMillis), retention, rules);
     if (!horizon.equals(previous)) {
       undoLog.addAction(() -> horizon = previous);
     }

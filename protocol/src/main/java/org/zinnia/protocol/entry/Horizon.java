@@ -13,8 +13,31 @@ import org.zinnia.protocol.codec.Encodable;
 public record Horizon(long height, long expiryMillis) implements Encodable {
   public static final Horizon ZERO = new Horizon(0, 0);
 
+  /** The orders of a group are created at most this long after the expiry time that it signs. */
+  public static final long CREATION_WINDOW_MILLIS = 60_000;
+
+  /** From version 5 on, a block skips a group whose expiry time is further after its own time. */
+  public static final long MAXIMUM_LEAD_MILLIS = 60_000;
+
   public static Horizon read(ByteReader reader) {
     return new Horizon(reader.readCounter("horizon height"), reader.readLong());
+  }
+
+  /**
+   * Returns the horizon to sign for an unexpired order of {@code createdMillis}. Its expiry time is
+   * at least the start of the order's minute, so that no block long before that time executes it.
+   */
+  public Horizon raiseToCreationTime(long createdMillis) {
+    if (createdMillis <= expiryMillis) {
+      return this;
+    }
+    long startMillis = createdMillis - 1 - Math.floorMod(createdMillis - 1, CREATION_WINDOW_MILLIS);
+    return startMillis <= expiryMillis ? this : new Horizon(height, startMillis);
+  }
+
+  /** Returns whether a group that signs this horizon is too new for a block of that time. */
+  public boolean isAheadOf(long blockTimeMillis) {
+    return expiryMillis > blockTimeMillis + MAXIMUM_LEAD_MILLIS;
   }
 
   @Override

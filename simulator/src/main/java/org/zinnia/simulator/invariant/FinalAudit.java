@@ -26,6 +26,7 @@ import org.zinnia.protocol.committee.Thresholds;
 import org.zinnia.protocol.entry.Disposition;
 import org.zinnia.protocol.entry.EntryContent;
 import org.zinnia.protocol.entry.EntryKey;
+import org.zinnia.protocol.epoch.EpochRecord;
 import org.zinnia.protocol.evidence.Proof;
 import org.zinnia.protocol.receipt.Receipt;
 import org.zinnia.protocol.receipt.ReversalProof;
@@ -213,9 +214,19 @@ public final class FinalAudit {
     return counts;
   }
 
+  private BlockHeader findHeader(BlockId id) {
+    return cluster.getHosts().stream()
+        .map(host -> host.getDisk().getHeader(id))
+        .filter(Objects::nonNull)
+        .findFirst()
+        .orElseThrow(() -> new IllegalStateException("no host has the header of " + id));
+  }
+
   private void checkLedger(Host reference) {
     Set<EntryKey> orderKeys = new HashSet<>();
     LedgerModel model = new LedgerModel(options, cluster.getGenesisHistory().getGenesis());
+    List<EpochRecord> records = reference.getReplica().getHead().history().getRecords();
+    int epoch = 0;
     for (long height = 0; height <= getHeight(reference); height++) {
       FullBlock block = reference.getDisk().getCommittedBlock(height);
       if (block == null) {
@@ -227,6 +238,9 @@ public final class FinalAudit {
           options,
           !SafetyMonitor.hasUnsignedResult(block),
           () -> reference + " has committed an unsigned entry");
+      while (epoch < block.getHeader().epoch()) {
+        model.beginEpoch(records.get(epoch++), this::findHeader);
+      }
       model.applyBlock(block);
       block.visitResults(
           (batch, index, _, _) -> checkOrderIsNew(batch.getContent(index), orderKeys));

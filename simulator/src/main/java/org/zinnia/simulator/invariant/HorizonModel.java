@@ -16,7 +16,15 @@ final class HorizonModel {
   private static final int MARK_COUNT = 128;
   private static final int MARGIN_DIVISOR = 24;
 
-  /** A block outside a replay. {@code timeMillis} is the lowest block time since. */
+  private static final long LEAD_MILLIS = 60_000;
+  private static final long DAY_MILLIS = 86_400_000;
+
+  /**
+   * A block outside a replay, or the winner of an epoch change.
+   *
+   * @param timeMillis the latest time at which an entry up to the block has executed on any branch,
+   *     but at most a retention or a day after each later block
+   */
   private record Candidate(long entryCount, long timeMillis) {}
 
   private final ClusterOptions options;
@@ -41,10 +49,20 @@ final class HorizonModel {
     return forgotten.height();
   }
 
-  boolean isValidHorizon(Horizon signed) {
-    return forgotten.height() <= signed.height()
+  boolean isValidHorizon(Horizon signed, long timeMillis) {
+    return signed.expiryMillis() <= timeMillis + LEAD_MILLIS
+        && forgotten.height() <= signed.height()
         && signed.height() <= horizon.height()
         && forgotten.expiryMillis() <= signed.expiryMillis();
+  }
+
+  /** {@code latestMillis} is the latest time of {@code winner} and of the replayed blocks. */
+  void beginEpoch(BlockHeader winner, long latestMillis) {
+    addCandidate(winner, latestMillis);
+    lastTimeMillis = Math.max(lastTimeMillis, latestMillis);
+    if (winner.height() == 0) {
+      horizonBlock = candidates.firstEntry().getValue();
+    }
   }
 
   void applyBlock(BlockHeader header) {
@@ -58,8 +76,9 @@ final class HorizonModel {
     }
     long timeMillis = header.timestampMillis();
     if (timeMillis < lastTimeMillis) {
+      long limitMillis = timeMillis + Math.max(retention.minimumMillis(), DAY_MILLIS);
       candidates.replaceAll(
-          (_, block) -> new Candidate(block.entryCount, Math.min(block.timeMillis, timeMillis)));
+          (_, block) -> new Candidate(block.entryCount, Math.min(block.timeMillis, limitMillis)));
       moveMillis = Math.min(moveMillis, timeMillis);
     }
     lastTimeMillis = timeMillis;
@@ -69,13 +88,25 @@ final class HorizonModel {
       checkRule(header, next.expiryMillis() <= horizon.expiryMillis(), "only a move adds time");
       checkRule(
           header,
+          next.equals(horizon)
+              || horizon.expiryMillis()
+                  > timeMillis + Math.max(retention.minimumMillis(), DAY_MILLIS) / MARGIN_DIVISOR,
+          "only an expiry time that is far ahead falls");
+      checkRule(
+          header,
           timeMillis - moveMillis <= MOVE_INTERVAL_MILLIS || !hasEligibleMark(header),
           "the horizon moves to an eligible mark");
     }
     horizon = next;
     forgotten =
         new Horizon(forgotten.height(), Math.min(forgotten.expiryMillis(), next.expiryMillis()));
-    candidates.put(header.height(), new Candidate(header.entryCount(), timeMillis));
+    addCandidate(header, timeMillis);
+  }
+
+  private void addCandidate(BlockHeader header, long timeMillis) {
+    long previousMillis = candidates.isEmpty() ? 0 : candidates.lastEntry().getValue().timeMillis;
+    candidates.put(
+        header.height(), new Candidate(header.entryCount(), Math.max(previousMillis, timeMillis)));
   }
 
   private void applyMove(BlockHeader header) {

@@ -6,11 +6,13 @@ import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.UUID;
+import java.util.function.Function;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 import org.zinnia.ledger.api.Account;
 import org.zinnia.protocol.block.FullBlock;
 import org.zinnia.protocol.chain.BlockHeader;
+import org.zinnia.protocol.chain.BlockId;
 import org.zinnia.protocol.committee.Genesis;
 import org.zinnia.protocol.entry.Batch;
 import org.zinnia.protocol.entry.EntryContent;
@@ -20,6 +22,8 @@ import org.zinnia.protocol.entry.Horizon;
 import org.zinnia.protocol.entry.Ids;
 import org.zinnia.protocol.entry.Operation;
 import org.zinnia.protocol.entry.Outcome;
+import org.zinnia.protocol.epoch.DisplacedSegment;
+import org.zinnia.protocol.epoch.EpochRecord;
 import org.zinnia.simulator.world.ClusterOptions;
 import org.zinnia.simulator.world.Host;
 
@@ -56,6 +60,27 @@ final class LedgerModel {
     }
   }
 
+  /** {@code headers} gives the header of a displaced block. */
+  void beginEpoch(EpochRecord record, Function<BlockId, BlockHeader> headers) {
+    if (record.blockProof().header().isLegacy()) {
+      return;
+    }
+    BlockHeader winner = record.decision().winner();
+    long latestMillis = winner.timestampMillis();
+    for (DisplacedSegment segment : record.decision().displaced()) {
+      BlockId id = segment.tip();
+      while (segment.forkHeight() >= horizon.getForgottenHeight()
+          && id.height() > segment.parentHeight()) {
+        BlockHeader header = headers.apply(id);
+        if (header.resultCount() > 0) {
+          latestMillis = Math.max(latestMillis, header.timestampMillis());
+        }
+        id = header.getParentId();
+      }
+    }
+    horizon.beginEpoch(winner, latestMillis);
+  }
+
   void applyBlock(FullBlock block) {
     BlockHeader header = block.getHeader();
     if (header.height() == 1 && header.isLegacy()) {
@@ -73,7 +98,7 @@ final class LedgerModel {
         boolean isSigned = !header.hasFlag(BlockHeader.REPLAY) && !block.isContentOnly();
         String error =
             isSigned && !content.id().isSequence()
-                ? findHorizonError(batch.getHorizon(index), outcome)
+                ? findHorizonError(header, batch.getHorizon(index), outcome)
                 : null;
         checkEntry(header, content, outcome, error);
         checkEntry(
@@ -118,8 +143,8 @@ final class LedgerModel {
                     balances));
   }
 
-  private @Nullable String findHorizonError(Horizon signed, Outcome outcome) {
-    boolean isValid = horizon.isValidHorizon(signed);
+  private @Nullable String findHorizonError(BlockHeader header, Horizon signed, Outcome outcome) {
+    boolean isValid = horizon.isValidHorizon(signed, header.timestampMillis());
     return (isValid ? outcome == Outcome.SKIPPED_WRONG_HORIZON : !outcome.isSkipped())
         ? "its group has horizonHeight=%d and expiryMillis=%d"
             .formatted(signed.height(), signed.expiryMillis())

@@ -16,6 +16,7 @@ import org.zinnia.protocol.chain.BlockHeader;
 import org.zinnia.protocol.chain.Certificate;
 import org.zinnia.protocol.chain.Statement;
 import org.zinnia.protocol.chain.StatementKind;
+import org.zinnia.protocol.chain.Vote;
 import org.zinnia.protocol.committee.BankSet;
 import org.zinnia.simulator.BlockForger;
 import org.zinnia.simulator.world.Host;
@@ -205,6 +206,45 @@ class BlockTimeTest {
 
     assertThat(attack.listHonestVotes(Statement.forBlock(StatementKind.PREPARE, header)::equals))
         .isEmpty();
+  }
+
+  /** Three slow clocks of seven exceed the fault bound. Their leader proposes their time. */
+  @Test
+  void votesForNoLargeFallThatOnlyTheClocksOfOthersPermit() {
+    int[] leaders = ScriptedCluster.listLeaders(7, 1);
+    var attack = new ScriptedCluster(7, BankSet.of(leaders[0]));
+    attack.cluster.getHosts().forEach(host -> host.setWallClockOffsetMillis(TRUE_OFFSET_MILLIS));
+    attack.hideDistances();
+    attack.runUnderLoad(3);
+    attack
+        .cluster
+        .getHosts(BankSet.of(leaders[0], leaders[5], leaders[6]))
+        .forEach(host -> host.setWallClockOffsetMillis(DAY_MILLIS));
+    List<Block> withheld = new ArrayList<>();
+    attack.dropMessages(
+        (sender, _, message) ->
+            sender.getBank() == leaders[0]
+                && message instanceof OrderingMessage.Proposal proposal
+                && proposal.block().header().epoch() == 1
+                && withheld.add(proposal.block()));
+    attack.freezeEpoch();
+    attack.runUntil(() -> !withheld.isEmpty());
+    Block real = withheld.getFirst();
+    BlockHeader header =
+        Records.replaceComponent(
+            real.header(), "timestampMillis", DAY_MILLIS + attack.simulation.getTimeMillis());
+
+    attack.injectMessage(
+        leaders[0],
+        attack.getBanks(),
+        attack.simulation.signProposal(
+            leaders[0], new Block(header, real.payload(), real.justify())));
+    attack.runUntilWritable(attack.getBanks(), 1);
+    attack.simulation.runUntilCommitted(2);
+
+    assertThat(attack.listHonestVotes(Statement.forBlock(StatementKind.PREPARE, header)::equals))
+        .map(Vote::bank)
+        .containsExactlyInAnyOrder(leaders[5], leaders[6]);
   }
 
   @Test

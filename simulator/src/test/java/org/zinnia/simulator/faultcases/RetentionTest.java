@@ -132,6 +132,9 @@ class RetentionTest {
     setClockErrors(0);
     script.freezeEpoch();
     script.runUntilWritable(script.cluster.getHonestBanks(), 1);
+    script.simulation.runUntilCommitted(2);
+    // The ledger leaves their marks up to a day ahead.
+    advanceClocks(Duration.ofDays(1).toMillis());
 
     moveHorizon();
 

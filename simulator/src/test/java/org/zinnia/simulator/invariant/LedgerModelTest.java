@@ -42,6 +42,7 @@ class LedgerModelTest {
   private long height;
   private long timeMillis;
   private long groupHorizonHeight;
+  private long groupLeadMillis;
   private Horizon horizon = Horizon.ZERO;
 
   @ParameterizedTest
@@ -66,6 +67,14 @@ class LedgerModelTest {
 
     assertThatThrownBy(() -> applyTransfer(1, 1, Outcome.APPLIED))
         .hasMessageContaining("horizonHeight=1");
+  }
+
+  @Test
+  void refusesAnExecutedGroupThatIsDatedAfterItsBlock() {
+    groupLeadMillis = 60_001;
+
+    assertThatThrownBy(() -> applyTransfer(1, 1, Outcome.APPLIED))
+        .hasMessageContaining("expiryMillis=60001");
   }
 
   @ParameterizedTest
@@ -97,7 +106,7 @@ class LedgerModelTest {
         new Group(
             0,
             Ids.createGatewayId(0, 1),
-            new Horizon(groupHorizonHeight, Long.MAX_VALUE),
+            new Horizon(groupHorizonHeight, timeMillis + groupLeadMillis),
             List.of(item),
             Signature.of(new byte[Signature.LENGTH]));
     Batch batch = Batch.of(0, 0, List.of(group));

@@ -46,7 +46,7 @@ final class BlockAnswers {
         Outcome outcome = Outcome.fromCode(outcomes[position++]);
         PendingEntry entry = outcome.isSkipped() ? findBatchedEntry(batch, index) : null;
         if (entry != null) {
-          answerSkippedEntry(entry, outcome, batch, index);
+          answerSkippedEntry(entry, outcome, batch, index, block.getHeader().timestampMillis());
         }
       }
     }
@@ -81,11 +81,14 @@ final class BlockAnswers {
    * A skipped entry would hold its slot until it expires. A late transfer only loses its slot: a
    * gateway whose clock is behind would back off and resend it after each refusal.
    */
-  private void answerSkippedEntry(PendingEntry entry, Outcome outcome, Batch batch, int index) {
+  private void answerSkippedEntry(
+      PendingEntry entry, Outcome outcome, Batch batch, int index, long timeMillis) {
     if (Admission.isUsed(outcome)) {
       repeats.resolveUsedEntry(entry, batch, index);
     } else if (outcome != Outcome.SKIPPED_DEADLINE_PASSED || !pending.markLate(entry)) {
-      if (outcome == Outcome.SKIPPED_DEFERRED && batch.isTransfer(index)) {
+      boolean isEarly =
+          outcome == Outcome.SKIPPED_WRONG_HORIZON && batch.getHorizon(index).isAheadOf(timeMillis);
+      if (isEarly || (outcome == Outcome.SKIPPED_DEFERRED && batch.isTransfer(index))) {
         sessions.beginResponse(entry.group.session).getRefusals().addDeferredEntry(entry);
       }
       responder.refuseEntry(entry, Wire.Refusal.Reason.REASON_EXPIRED);
