@@ -21,7 +21,9 @@ import org.zinnia.cli.payment.Payment;
 import org.zinnia.cli.transfer.TimeOverlap.HeightRange;
 import org.zinnia.client.ClientRuntime;
 import org.zinnia.client.QueryClient;
+import org.zinnia.client.UnavailableException;
 import org.zinnia.node.report.ChangedPayment;
+import org.zinnia.protocol.chain.BlockHeader;
 import org.zinnia.protocol.codec.InvalidDataException;
 import org.zinnia.protocol.document.Document;
 import org.zinnia.protocol.document.Documents;
@@ -46,8 +48,8 @@ import tools.jackson.databind.node.ObjectNode;
     name = "find",
     description = {
       "Find the transfers with a reference that the caller's bank has paid or received. Each result is verified.",
-      "With --from or --to it reads the blocks of that time instead of the index, and also finds the bank's rejected and reverted attempts.",
-      "Exit code 0: one is applied and final. 1: the range has only failed attempts. 3: none is found or final."
+      "With --from or --to it reads the blocks of that time, and also finds the bank's rejected and reverted attempts.",
+      "Exit code 0: one is applied and final. 1: the range has only failed attempts. 3: none is found or final, or the replicas cannot tell."
     },
     footer =
         "  zinnia transfer find eb6305c9-1f7f-49de-aed0-16487c27b42d --genesis genesis.json --gateway 0:1 --key gateway.key")
@@ -57,9 +59,15 @@ final class TransferFindCommand extends BaseCommand {
   /** The payer chooses the reference, and can repeat it. */
   private static final int MAXIMUM_MATCH_COUNT = 10_000;
 
-  /** {@code isComplete} is false if some reverted attempts may be missing. */
+  /**
+   * @param isComplete false if some reverted attempts may be missing
+   * @param indexFailure why a payment that is saved and not final may be missing, or null
+   */
   private record Matches(
-      List<Receipt> receipts, List<ReversalProof> reversals, boolean isComplete) {}
+      List<Receipt> receipts,
+      List<ReversalProof> reversals,
+      boolean isComplete,
+      @Nullable String indexFailure) {}
 
   @Parameters(
       paramLabel = "REFERENCE",
@@ -90,11 +98,19 @@ final class TransferFindCommand extends BaseCommand {
     range.checkOrder();
     try (ClientRuntime runtime = caller.createRuntime()) {
       QueryClient client = caller.createQueryClient(runtime);
-      Matches matches =
-          range.from == null && range.to == null
-              ? new Matches(
-                  client.findPaymentByReference(expectedReference).receipts(), List.of(), true)
-              : scanRange(runtime, client, expectedReference);
+      Matches matches;
+      try {
+        matches =
+            range.from == null && range.to == null
+                ? new Matches(
+                    client.findPaymentByReference(expectedReference).receipts(),
+                    List.of(),
+                    true,
+                    null)
+                : scanRange(runtime, client, expectedReference);
+      } catch (InvalidDataException refusal) {
+        throw ResultCommand.describeRefusal(ExitCodes.UNAVAILABLE, refusal);
+      }
       if (matches.receipts.isEmpty() && matches.reversals.isEmpty()) {
         throw new CommandException(
             ExitCodes.UNAVAILABLE,
@@ -152,14 +168,38 @@ final class TransferFindCommand extends BaseCommand {
                 .visitReversals(
                     () -> proof -> isMatch.test(proof.displacedReceipt()),
                     proof -> addMatch(reversals, proof));
-    return new Matches(receipts, reversals, isComplete);
+    // The scan ends at the final height, and the index also has the saved payments.
+    String indexFailure = null;
+    try {
+      for (Receipt paid : client.findPaymentByReference(expectedReference).receipts()) {
+        BlockHeader header = paid.blockProof().header();
+        if (!isMatch.test(paid)) {
+          printProgress(
+              "Bank %d has paid the reference outside the range, at %s."
+                  .formatted(
+                      paid.content().getKey().getBank(),
+                      Instant.ofEpochMilli(header.timestampMillis())));
+        } else if (receipts.stream()
+            .noneMatch(
+                scanned ->
+                    scanned.leafIndex() == paid.leafIndex()
+                        && scanned.blockProof().header().equals(header))) {
+          addMatch(receipts, paid);
+        }
+      }
+    } catch (UnavailableException exception) {
+      indexFailure = exception.getMessage();
+    }
+    return new Matches(receipts, reversals, isComplete, indexFailure);
   }
 
   private static <T> void addMatch(List<T> matches, T match) {
-    InvalidDataException.require(
-        matches.size() < MAXIMUM_MATCH_COUNT,
-        "more than %d transfers have the reference; narrow --from and --to",
-        MAXIMUM_MATCH_COUNT);
+    if (matches.size() >= MAXIMUM_MATCH_COUNT) {
+      throw new CommandException(
+          ExitCodes.UNAVAILABLE,
+          "more than %d transfers have the reference; narrow --from and --to"
+              .formatted(MAXIMUM_MATCH_COUNT));
+    }
     matches.add(match);
   }
 
@@ -202,6 +242,12 @@ final class TransferFindCommand extends BaseCommand {
         matches.receipts.stream().filter(receipt -> receipt.outcome() == Outcome.APPLIED).toList();
     if (payments.stream().anyMatch(receipt -> receipt.blockProof().isFinal())) {
       return ExitCodes.SUCCESS;
+    }
+    if (payments.isEmpty() && matches.indexFailure != null) {
+      printProgress(
+          "A block that is not final can have paid the reference, and the replicas cannot tell: "
+              + matches.indexFailure);
+      return ExitCodes.UNAVAILABLE;
     }
     printProgress(
         payments.isEmpty()
