@@ -12,6 +12,7 @@ import org.jspecify.annotations.Nullable;
 import org.zinnia.client.grpc.Wire;
 import org.zinnia.client.grpc.WireCodec;
 import org.zinnia.client.read.AccountReading;
+import org.zinnia.client.read.Staleness;
 import org.zinnia.protocol.chain.Certificate;
 import org.zinnia.protocol.chain.Statement;
 import org.zinnia.protocol.codec.InvalidDataException;
@@ -123,7 +124,7 @@ public final class AccountListing {
     }
     pages.addAll(added);
     checkpoint = certificate;
-    isStale |= response.getView().getStale() || statement.epoch() < history.getEpoch();
+    isStale |= Staleness.isCheckpointStale(response.getView(), statement, history);
     hasMore = response.getHasMore();
     return this;
   }

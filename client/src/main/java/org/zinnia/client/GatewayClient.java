@@ -239,8 +239,8 @@ public final class GatewayClient implements AutoCloseable {
 
   /**
    * Looks the key up among the ids that the ledger retains. The future completes on the event loop.
-   * It fails with {@link UnavailableException} if no replica has a current answer, and with {@link
-   * InvalidDataException} if the replicas refuse the credentials.
+   * It fails with {@link UnavailableException} if too few replicas have a current answer, and with
+   * {@link InvalidDataException} if a quorum refuses the credentials.
    */
   public CompletableFuture<PaymentLookup> findPayment(String idempotencyKey) {
     return findPayment(EntryId.fromKey(idempotencyKey));

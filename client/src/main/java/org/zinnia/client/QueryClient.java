@@ -46,9 +46,9 @@ import org.zinnia.protocol.release.UpgradeApproval;
  * others, and verifies whatever has a proof; a method that returns a {@link Wire} message returns
  * one replica's claim. Thread-safe; do not call it from a listener.
  *
- * <p>A method throws {@link InvalidDataException} if most replicas that answer refuse the request
- * or the credentials, and {@link UnavailableException} if none gives a valid answer for another
- * reason.
+ * <p>A method throws {@link InvalidDataException} if more replicas than may be faulty refuse the
+ * request, or a quorum the credentials, and {@link UnavailableException} if the answers do not
+ * suffice for another reason.
  */
 public final class QueryClient {
 
@@ -90,7 +90,7 @@ public final class QueryClient {
     headers = new HeaderReader(router);
     finalHeights = new FinalHeightSearch(router, headers);
     staleness = new Staleness(router, finalHeights);
-    entries = new EntryReader(router, caller);
+    entries = new EntryReader(router, caller, staleness);
     registry = new RegistryReader(router, headers, staleness);
     accounts = new AccountReader(router, staleness);
     evidence = new EvidenceExchange(router);
@@ -110,7 +110,8 @@ public final class QueryClient {
    * Returns the highest final height that the caller's own replica or any of a quorum reports. It
    * counts with a proof, or if more replicas report it than may be faulty.
    *
-   * @throws UnavailableException if no replica is current, and too few others have caught up
+   * @throws UnavailableException if no replica is current, and too few others have caught up. After
+   *     {@link #atBank}, if that replica cannot confirm a read and is behind the others.
    */
   public long findFinalHeight() {
     return finalHeights.findFinalHeight();
@@ -138,7 +139,12 @@ public final class QueryClient {
     return evidence.listProofs();
   }
 
-  /** Looks the key up among the ids of the caller's bank that the ledger retains. */
+  /**
+   * Looks the key up among the ids of the caller's bank that the ledger retains. It finds nothing
+   * only if more current replicas than may be faulty do. Every lookup of payments continues while
+   * the replicas answer some of its keys, and an interrupt ends it with {@link
+   * UnavailableException}.
+   */
   public PaymentLookup findPayment(String idempotencyKey) {
     return findPayment(EntryId.fromKey(idempotencyKey));
   }
@@ -178,7 +184,18 @@ public final class QueryClient {
     return awaitLookup(finder -> finder.findReceivedPayments(payingBank, ids));
   }
 
-  /** Finds the applied transfers with {@code reference} that the bank has sent or received. */
+  /**
+   * Like {@link #findPaymentsByReference(List)}, for the transfers of {@code payingBank} only. A
+   * bank pays a reference once, so one replica's receipt answers it, which is much less work.
+   */
+  public List<PaymentLookup> findPaymentsByReference(int payingBank, List<UUID> references) {
+    return awaitLookup(finder -> finder.findPaymentsByReference(payingBank, references));
+  }
+
+  /**
+   * Finds the applied transfers with {@code reference} that the bank has sent or received. It
+   * merges the answers of more current replicas than may be faulty.
+   */
   public PaymentLookup findPaymentByReference(UUID reference) {
     return findPaymentsByReference(List.of(reference)).getFirst();
   }
@@ -190,7 +207,8 @@ public final class QueryClient {
 
   /**
    * Returns the verified receipt, or null if no replica has one, which leaves the outcome unknown.
-   * The disposition and previous outcome are in {@code response}, unverified.
+   * Null takes more current replicas than may be faulty. The disposition and previous outcome are
+   * in {@code response}, unverified.
    */
   public @Nullable TransferReading getTransfer(int gatewayId, EntryId id) {
     return entries.getTransfer(gatewayId, id);
@@ -239,16 +257,16 @@ public final class QueryClient {
   }
 
   /**
-   * Returns one replica's claim about a gateway, or null if no replica knows it. It is unavailable
-   * if only stale replicas lack the gateway.
+   * Returns one replica's claim about a gateway, or null if no replica knows it. Null takes more
+   * current replicas than may be faulty.
    */
   public Wire.@Nullable Gateway findGateway(int gatewayId) {
     return registry.findGateway(gatewayId);
   }
 
   /**
-   * Returns whether the gateway is revoked, by the claim of the first replica whose response is not
-   * stale. It is unavailable if all are stale, because those can precede a revocation.
+   * Returns whether the gateway is revoked, by the claims of more current replicas than may be
+   * faulty. It is unavailable without those, because a stale state can precede a revocation.
    */
   public boolean isGatewayRevoked(int gatewayId) {
     return registry.isGatewayRevoked(gatewayId);
@@ -272,8 +290,9 @@ public final class QueryClient {
   }
 
   /**
-   * Returns null if no replica has the account in its last checkpoint, and is unavailable if all of
-   * those are stale. If the first replica is behind, the result is the highest checkpoint of any.
+   * Returns null if no replica has the account in its last checkpoint, and is unavailable if too
+   * many of those are stale. If the first replica is behind, the result is the highest checkpoint
+   * of any.
    */
   public @Nullable ProvenAccount getProvenAccount(long accountId) {
     return accounts.getProvenAccount(accountId);

@@ -22,6 +22,7 @@ import org.zinnia.protocol.committee.Committee;
  * <p>A quorum has locked each saved block. So any quorum that answers afterwards has a correct seat
  * whose lock is that block or a descendant, or that has frozen the epoch and does not answer. An
  * answer counts once the chain has reached its height, so a false height only excludes its sender.
+ * Each epoch starts without locks, and its starting block covers what the earlier ones have saved.
  */
 final class ReadIndex {
   /** The reads that arrive within this time share one round. */
@@ -131,15 +132,19 @@ final class ReadIndex {
     completed.forEach(round -> round.callbacks.forEach(callback -> callback.accept(isConfirmed)));
   }
 
-  /** Receipts end at the commit certificate, which in a catch-up is below the committed tip. */
+  /**
+   * Receipts end at the commit certificate. In a catch-up, and at the start of an epoch, that is
+   * below the committed tip.
+   */
   private boolean isConfirmed(Round round) {
     Certificate committed = committer.getCertificate();
     long height = committed == null ? 0 : committed.getRank().height();
     Committee committee = context.getCommittee();
-    return committee.isSufficient(
-        committee
-            .getBanks()
-            .filter(bank -> round.lockHeights.getOrDefault(bank, Long.MAX_VALUE) <= height));
+    return height >= context.getHistory().getStartHeader(context.getEpoch()).height()
+        && committee.isSufficient(
+            committee
+                .getBanks()
+                .filter(bank -> round.lockHeights.getOrDefault(bank, Long.MAX_VALUE) <= height));
   }
 
   /** False after a freeze, and while the signer state is lost or may be old. */

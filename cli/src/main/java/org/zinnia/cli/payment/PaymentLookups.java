@@ -1,17 +1,24 @@
 package org.zinnia.cli.payment;
 
+import com.google.common.base.Stopwatch;
 import com.google.common.base.Throwables;
 import com.google.common.collect.Lists;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.Iterator;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
 import java.util.UUID;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.Future;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.TimeoutException;
+import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
@@ -23,9 +30,13 @@ import org.zinnia.protocol.entry.EntryId;
 
 /**
  * Looks up the keys or references of a whole file. Each method returns one result for each
- * argument, and throws {@link UnavailableException} after {@code timeout} without progress.
+ * argument. A lookup lasts as long as the replicas answer parts of it. After a failure it is
+ * repeated for {@code timeout}, and then throws {@link UnavailableException}.
+ *
+ * @param isAbandoned ends the lookups with {@link UnavailableException}
  */
-public record PaymentLookups(QueryClient queries, Duration timeout, Consumer<String> progress) {
+public record PaymentLookups(
+    QueryClient queries, Duration timeout, Consumer<String> progress, BooleanSupplier isAbandoned) {
   private static final int CHUNK_SIZE = 4096;
 
   /** A chunk waits for several round trips between replicas. */
@@ -33,21 +44,27 @@ public record PaymentLookups(QueryClient queries, Duration timeout, Consumer<Str
 
   private static final long RETRY_MILLIS = 250;
 
+  public PaymentLookups(QueryClient queries, Duration timeout, Consumer<String> progress) {
+    this(queries, timeout, progress, () -> false);
+  }
+
   /** With {@code createdAt}, replicas also search for keys that the ledger has forgotten. */
-  List<PaymentLookup> findOwnPayments(List<String> keys, @Nullable Instant createdAt)
+  public List<PaymentLookup> findOwnPayments(List<String> keys, @Nullable Instant createdAt)
       throws InterruptedException {
-    return lookUpChunks(keys, chunk -> queries.findPayments(chunk, createdAt));
+    return lookUpChunks(
+        keys, /* requiresFinal= */ false, chunk -> queries.findPayments(chunk, createdAt));
   }
 
   /** Like {@link #findOwnPayments}, but waits until each result is final. */
   List<PaymentLookup> findFinalOwnPayments(List<String> keys, @Nullable Instant createdAt)
       throws InterruptedException {
-    return lookUpChunks(keys, chunk -> requireFinal(queries.findPayments(chunk, createdAt)));
+    return lookUpChunks(
+        keys, /* requiresFinal= */ true, chunk -> queries.findPayments(chunk, createdAt));
   }
 
   /** Returns the final transfers that the bank has sent or received with each reference. */
   List<PaymentLookup> findFinalReferences(List<UUID> references) throws InterruptedException {
-    return lookUpChunks(references, chunk -> requireFinal(queries.findPaymentsByReference(chunk)));
+    return lookUpChunks(references, /* requiresFinal= */ true, queries::findPaymentsByReference);
   }
 
   /** Returns the final transfer, if any, that {@code payingBank} has paid to this bank. */
@@ -55,21 +72,12 @@ public record PaymentLookups(QueryClient queries, Duration timeout, Consumer<Str
       throws InterruptedException {
     return lookUpChunks(
         Lists.transform(keys, EntryId::fromKey),
-        ids -> requireFinal(queries.findReceivedPayments(payingBank, ids)));
-  }
-
-  private static List<PaymentLookup> requireFinal(List<PaymentLookup> lookups) {
-    if (!lookups.stream()
-        .flatMap(lookup -> lookup.receipts().stream())
-        .allMatch(receipt -> receipt.blockProof().isFinal())) {
-      throw new UnavailableException(
-          "the original of a return, or an earlier return, is not final");
-    }
-    return lookups;
+        /* requiresFinal= */ true,
+        ids -> queries.findReceivedPayments(payingBank, ids));
   }
 
   private <K> List<PaymentLookup> lookUpChunks(
-      List<K> arguments, Function<List<K>, List<PaymentLookup>> lookUp)
+      List<K> arguments, boolean requiresFinal, Function<List<K>, List<PaymentLookup>> lookUp)
       throws InterruptedException {
     ThrottledProgress throttled = new ThrottledProgress(progress);
     List<PaymentLookup> results = new ArrayList<>(arguments.size());
@@ -79,33 +87,73 @@ public record PaymentLookups(QueryClient queries, Duration timeout, Consumer<Str
     try {
       List<Future<List<PaymentLookup>>> chunks = new ArrayList<>();
       for (List<K> chunk : Lists.partition(arguments, CHUNK_SIZE)) {
-        chunks.add(threads.submit(() -> lookUpChunk(chunk, lookUp)));
+        chunks.add(threads.submit(() -> lookUpChunk(chunk, requiresFinal, lookUp)));
       }
       for (Future<List<PaymentLookup>> chunk : chunks) {
-        results.addAll(chunk.get());
+        results.addAll(awaitChunk(chunk));
         throttled.accept("%d of %d looked up".formatted(results.size(), arguments.size()));
       }
     } catch (ExecutionException exception) {
       Throwables.throwIfUnchecked(Objects.requireNonNull(exception.getCause()));
       throw new IllegalStateException(exception);
     } finally {
+      // The interrupt ends the lookups that still run.
       threads.shutdownNow();
     }
     return results;
   }
 
-  private <K> List<PaymentLookup> lookUpChunk(
-      List<K> chunk, Function<List<K>, List<PaymentLookup>> lookUp) throws InterruptedException {
-    long deadlineNanos = System.nanoTime() + timeout.toNanos();
+  private List<PaymentLookup> awaitChunk(Future<List<PaymentLookup>> chunk)
+      throws ExecutionException, InterruptedException {
     while (true) {
       try {
-        return lookUp.apply(chunk);
-      } catch (UnavailableException exception) {
-        if (System.nanoTime() - deadlineNanos >= 0) {
-          throw exception;
+        return chunk.get(RETRY_MILLIS, TimeUnit.MILLISECONDS);
+      } catch (TimeoutException exception) {
+        if (isAbandoned.getAsBoolean()) {
+          throw new UnavailableException("the request has ended before its lookups");
         }
+      }
+    }
+  }
+
+  /** Repeats only the lookups that have no result yet. */
+  private <K> List<PaymentLookup> lookUpChunk(
+      List<K> chunk, boolean requiresFinal, Function<List<K>, List<PaymentLookup>> lookUp)
+      throws InterruptedException {
+    Map<K, PaymentLookup> results = new HashMap<>();
+    Stopwatch sinceFailure = Stopwatch.createUnstarted();
+    while (true) {
+      List<K> open = chunk.stream().filter(argument -> !results.containsKey(argument)).toList();
+      UnavailableException failure;
+      try {
+        Iterator<PaymentLookup> lookups = lookUp.apply(open).iterator();
+        for (K argument : open) {
+          PaymentLookup lookup = lookups.next();
+          if (!requiresFinal || isFinal(lookup)) {
+            results.put(argument, lookup);
+            sinceFailure.reset();
+          }
+        }
+        if (open.stream().allMatch(results::containsKey)) {
+          return chunk.stream().map(results::get).toList();
+        }
+        failure =
+            new UnavailableException(
+                "the original of a return, or an earlier return, is not final");
+      } catch (UnavailableException exception) {
+        failure = exception;
+      }
+      if (!sinceFailure.isRunning()) {
+        sinceFailure.start();
+      }
+      if (sinceFailure.elapsed().compareTo(timeout) >= 0) {
+        throw failure;
       }
       Thread.sleep(RETRY_MILLIS);
     }
+  }
+
+  private static boolean isFinal(PaymentLookup lookup) {
+    return lookup.receipts().stream().allMatch(receipt -> receipt.blockProof().isFinal());
   }
 }

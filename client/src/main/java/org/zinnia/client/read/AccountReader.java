@@ -30,8 +30,10 @@ public final class AccountReader {
   }
 
   public Wire.GetAccountResponse getAccount(long accountId) {
-    return Objects.requireNonNull(
-        router.createAccountFanOut(accountId, false).findAnswer(response -> response));
+    Wire.GetAccountResponse response =
+        Objects.requireNonNull(
+            router.createAccountFanOut(accountId, false).findAnswer(answer -> answer));
+    return response.toBuilder().setView(staleness.markTip(response.getView())).build();
   }
 
   public @Nullable ProvenAccount getProvenAccount(long accountId) {

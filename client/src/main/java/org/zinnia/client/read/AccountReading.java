@@ -73,6 +73,6 @@ public record AccountReading(AccountProof proof, Certificate checkpoint, Wire.Re
 
   public QueryClient.ProvenAccount toProvenAccount(EpochHistory history) {
     return new QueryClient.ProvenAccount(
-        proof, checkpoint, view.getStale() || isOfClosedEpoch(history));
+        proof, checkpoint, Staleness.isCheckpointStale(view, checkpoint.statement(), history));
   }
 }

@@ -1,12 +1,11 @@
 package org.zinnia.client.read;
 
-import com.google.common.util.concurrent.Uninterruptibles;
 import java.util.ArrayList;
+import java.util.Collections;
+import java.util.Comparator;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.ExecutionException;
-import java.util.concurrent.TimeUnit;
-import java.util.concurrent.TimeoutException;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 import org.zinnia.client.PaymentLookup;
@@ -16,7 +15,6 @@ import org.zinnia.client.connection.Caller;
 import org.zinnia.client.connection.RuntimeCore;
 import org.zinnia.client.grpc.GatewayServiceGrpc;
 import org.zinnia.client.grpc.Wire;
-import org.zinnia.client.transport.NettyLoop;
 import org.zinnia.protocol.entry.EntryId;
 import org.zinnia.protocol.entry.EntryKey;
 import org.zinnia.protocol.entry.Ids;
@@ -27,13 +25,13 @@ public final class EntryReader {
   private final RuntimeCore runtime;
   private final QueryRouter router;
   private final Caller caller;
-  private final PaymentFinder finder;
+  private final Staleness staleness;
 
-  public EntryReader(QueryRouter router, Caller caller) {
+  public EntryReader(QueryRouter router, Caller caller, Staleness staleness) {
     runtime = router.getRuntime();
     this.router = router;
     this.caller = caller;
-    finder = new PaymentFinder(caller, router::listNearBanks, router.isPinned());
+    this.staleness = staleness;
   }
 
   public @Nullable TransferReading getTransfer(int gatewayId, EntryId id) {
@@ -41,7 +39,8 @@ public final class EntryReader {
     EntryKey key = EntryKey.of(gatewayId, id);
     Wire.GetTransferRequest request = PaymentFinder.createTransferRequest(runtime, key).build();
     List<TransferReading> readings = new ArrayList<>();
-    // A replica that knows the disposition is preferred.
+    List<Wire.ReplicaView> denials = new ArrayList<>();
+    // A replica that is current and knows the disposition is preferred.
     TransferReading complete =
         router
             .createFanOut(
@@ -51,13 +50,28 @@ public final class EntryReader {
             .findAnswer(
                 response -> {
                   Receipt receipt = PaymentFinder.verifyTransfer(runtime, response, key);
+                  Wire.ReplicaView view = staleness.markTip(response.getView());
                   if (receipt == null) {
+                    denials.add(view);
                     return null;
                   }
-                  readings.add(new TransferReading(receipt, response));
-                  return response.getDispositionUnknown() ? null : readings.getLast();
+                  readings.add(
+                      new TransferReading(
+                          receipt,
+                          view.getStale() ? response.toBuilder().setView(view).build() : response));
+                  return response.getDispositionUnknown()
+                          || (view.getStale() && !runtime.isFinalInHistory(receipt.blockProof()))
+                      ? null
+                      : readings.getLast();
                 });
-    return complete != null || readings.isEmpty() ? complete : readings.getFirst();
+    if (readings.isEmpty()) {
+      staleness.requireCurrentDenials(denials, "entry " + key);
+      return null;
+    }
+    return complete != null
+        ? complete
+        : Collections.min(
+            readings, Comparator.comparing(reading -> reading.response().getView().getStale()));
   }
 
   public List<Receipt> requireFinalReceipts(List<EntryKey> keys) {
@@ -79,34 +93,28 @@ public final class EntryReader {
           "adminId=%s is a gateway, which has payment ids and no sequence numbers"
               .formatted(Ids.formatGatewayId(adminId)));
     }
-    NettyLoop.requireBlockingAllowed("a QueryClient call");
-    return awaitResult(
-        CompletableFuture.completedFuture(adminId)
-            .thenComposeAsync(
-                id -> AdminSequenceSearch.findNextSequence(caller, id), caller.getLoop()));
+    return router.awaitResult(
+        () ->
+            CompletableFuture.completedFuture(adminId)
+                .thenComposeAsync(
+                    id -> AdminSequenceSearch.findNextSequence(caller, id), caller.getLoop()));
   }
 
+  /** A lookup can last for minutes, so an interrupt ends it. The thread stays interrupted. */
   public List<PaymentLookup> awaitLookup(
       Function<PaymentFinder, CompletableFuture<List<PaymentLookup>>> lookup) {
-    NettyLoop.requireBlockingAllowed("a QueryClient call");
-    router.refreshEpochs();
-    return awaitResult(lookup.apply(finder));
-  }
-
-  /** Each call of {@code future} has a timeout, but a closed runtime completes none. */
-  private <T> T awaitResult(CompletableFuture<T> future) {
-    while (true) {
-      try {
-        return Uninterruptibles.getUninterruptibly(future, 1, TimeUnit.SECONDS);
-      } catch (TimeoutException exception) {
-        if (caller.getLoop().isClosed()) {
-          throw new UnavailableException("the client runtime is closed");
-        }
-      } catch (ExecutionException exception) {
-        throw exception.getCause() instanceof RuntimeException failure
-            ? failure
-            : new UnavailableException(Caller.describeFailure(exception));
-      }
+    AtomicBoolean isEnded = new AtomicBoolean();
+    PaymentFinder finder =
+        new PaymentFinder(
+            caller,
+            router::listNearBanks,
+            router.isPinned(),
+            router.getEpochRefresh(),
+            isEnded::get);
+    try {
+      return router.awaitResult(() -> lookup.apply(finder), Thread.currentThread()::isInterrupted);
+    } finally {
+      isEnded.set(true);
     }
   }
 }

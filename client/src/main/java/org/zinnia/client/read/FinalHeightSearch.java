@@ -11,6 +11,7 @@ import org.zinnia.client.connection.RuntimeCore;
 import org.zinnia.client.grpc.GatewayServiceGrpc;
 import org.zinnia.client.grpc.Wire;
 import org.zinnia.protocol.codec.InvalidDataException;
+import org.zinnia.protocol.epoch.EpochHistory;
 
 /**
  * Derives the final height from the statuses of replicas, of which the faulty ones can claim any.
@@ -43,6 +44,17 @@ public final class FinalHeightSearch {
 
   public long findFinalHeight() {
     FinalHeight result = fetchFinalHeight();
+    if (router.isPinned() && !result.isCurrent) {
+      QueryRouter allReplicas = router.createUnpinnedRouter();
+      long height =
+          new FinalHeightSearch(allReplicas, new HeaderReader(allReplicas)).findFinalHeight();
+      if (result.height < height) {
+        throw new UnavailableException(
+            "the selected replica is behind: its final height is %d, and that of the others %d"
+                .formatted(result.height, height));
+      }
+      return result.height;
+    }
     if (!result.isCurrent && result.supporterCount <= router.getCommitteeFaultBound()) {
       throw new UnavailableException(
           "the final height is unknown: no reachable replica is current, and %d that are not syncing report at most height %d"
@@ -52,12 +64,11 @@ public final class FinalHeightSearch {
   }
 
   FinalHeight fetchFinalHeight() {
+    if (router.isPinned()) {
+      return fetchPinnedHeight();
+    }
     Wire.GetStatusResponse first = getStatus();
     long firstClaim = first.getFinalHeight();
-    if (router.isPinned()) {
-      return new FinalHeight(
-          firstClaim, Math.max(firstClaim, first.getView().getHeight()), true, 1, true);
-    }
     List<Wire.GetStatusResponse> statuses = collectStatuses();
     List<Long> claims =
         statuses.stream()
@@ -80,7 +91,7 @@ public final class FinalHeightSearch {
     long height = finalHeight;
     return new FinalHeight(
         height,
-        findUpperBound(statuses, height),
+        Math.max(findUpperBound(statuses, height), getStartHeight()),
         Stream.concat(Stream.of(first), statuses.stream())
             .anyMatch(status -> status.getFinalHeight() <= height && isActive(status.getView())),
         statuses.stream()
@@ -92,6 +103,25 @@ public final class FinalHeightSearch {
             >= runtime.getHistory().getCommittee().getQuorum());
   }
 
+  /** A status is not confirmed, so it counts only after a read that is. */
+  private FinalHeight fetchPinnedHeight() {
+    boolean isConfirmed = isReadConfirmed();
+    Wire.GetStatusResponse status = getStatus();
+    long claim = status.getFinalHeight();
+    return new FinalHeight(
+        claim,
+        Math.max(Math.max(claim, status.getView().getHeight()), getStartHeight()),
+        isConfirmed && isActive(status.getView()),
+        1,
+        true);
+  }
+
+  /** The epoch's record makes its starting block final. */
+  private long getStartHeight() {
+    EpochHistory history = runtime.getHistory();
+    return history.getStartHeader(history.getEpoch()).height();
+  }
+
   List<Wire.GetStatusResponse> collectStatuses() {
     return createStatusFanOut()
         .collectAnswers(response -> response, runtime.getHistory().getCommittee().getQuorum());
@@ -99,15 +129,14 @@ public final class FinalHeightSearch {
 
   boolean isActive(Wire.ReplicaView view) {
     return view.getState() == Wire.ReplicaState.REPLICA_STATE_ACTIVE
-        && !view.getStale()
-        && view.getEpoch() >= router.getEpoch();
+        && !Staleness.isReplicaStale(view, runtime.getHistory());
   }
 
-  boolean isReadConfirmed(long height) {
+  /** No block has height 0 in this call, so the replica reads nothing. */
+  boolean isReadConfirmed() {
     try {
       return router
-              .createBlockFanOut(
-                  Wire.GetBlockProofRequest.newBuilder().setHeight(Math.max(height, 1)))
+              .createBlockFanOut(Wire.GetBlockProofRequest.newBuilder().setHeight(0))
               .findAnswer(response -> isActive(response.getView()) ? response : null)
           != null;
     } catch (UnavailableException | InvalidDataException exception) {

@@ -5,12 +5,16 @@ import com.google.protobuf.ByteString;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.Comparator;
+import java.util.HashMap;
+import java.util.HashSet;
 import java.util.Iterator;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BiFunction;
+import java.util.function.BooleanSupplier;
 import java.util.function.Function;
 import java.util.function.Predicate;
 import java.util.function.Supplier;
@@ -37,23 +41,37 @@ import org.zinnia.protocol.receipt.Receipt;
 
 /**
  * Finds the receipts of the caller's bank by id and by reference. The methods that return a {@link
- * PaymentLookup} are thread-safe, and the others run on the caller's loop.
+ * PaymentLookup} are thread-safe, and first ask for newer epochs. The others run on the caller's
+ * loop, and return an answer for each argument.
  */
 public final class PaymentFinder {
   /** Each old entry takes a call of its own, and a connection has 128. */
-  public static final int IMPORT_BATCH_SIZE = 64;
+  private static final int CONCURRENT_ENTRY_COUNT = 64;
 
   private final Caller caller;
   private final RuntimeCore runtime;
   private final Supplier<List<Integer>> bankLister;
   private final boolean isPinned;
+  private final EpochRefresh epochRefresh;
+  private final BooleanSupplier isCancelled;
 
   /**
    * @param bankLister returns the banks to ask, best first
    * @param isPinned whether the application has chosen the one bank, and so trusts its replica
    */
   public PaymentFinder(Caller caller, Supplier<List<Integer>> bankLister, boolean isPinned) {
+    this(caller, bankLister, isPinned, new EpochRefresh(caller), () -> false);
+  }
+
+  PaymentFinder(
+      Caller caller,
+      Supplier<List<Integer>> bankLister,
+      boolean isPinned,
+      EpochRefresh epochRefresh,
+      BooleanSupplier isCancelled) {
     this.caller = caller;
+    this.epochRefresh = epochRefresh;
+    this.isCancelled = isCancelled;
     runtime = caller.getRuntime();
     this.bankLister = bankLister;
     this.isPinned = isPinned;
@@ -82,8 +100,7 @@ public final class PaymentFinder {
   public CompletableFuture<List<PaymentLookup>> findPayments(
       List<EntryId> ids, boolean includesForgotten) {
     requirePaymentIds(ids);
-    return findInBatches(
-            ids, Limits.MAXIMUM_REQUEST_ENTRY_COUNT, batch -> findIds(batch, includesForgotten))
+    return findInBatches(ids, batch -> findIds(batch, includesForgotten))
         .thenCompose(this::replaceImports);
   }
 
@@ -98,7 +115,6 @@ public final class PaymentFinder {
                 && isReceived(receipt);
     return findInBatches(
             ids,
-            Limits.MAXIMUM_REQUEST_ENTRY_COUNT,
             batch ->
                 searchIds(
                     batch,
@@ -109,18 +125,29 @@ public final class PaymentFinder {
 
   /** Returns the transfers with each reference that the bank has paid or received. */
   public CompletableFuture<List<PaymentLookup>> findPaymentsByReference(List<UUID> references) {
-    if (references.contains(new UUID(0, 0))) {
-      throw new IllegalArgumentException("a reference is the nil UUID, which means none");
-    }
+    requireReferences(references);
     return findInBatches(
             references,
-            Limits.MAXIMUM_REQUEST_ENTRY_COUNT,
-            batch -> findReferences(batch, receipt -> isOwn(receipt) || isReceived(receipt)))
+            batch ->
+                findReferences(
+                    batch, getListOrder(), receipt -> isOwn(receipt) || isReceived(receipt)))
+        .thenApply(PaymentFinder::createLookups);
+  }
+
+  /** Like the other overload, for the one transfer that {@code payingBank} has paid. */
+  public CompletableFuture<List<PaymentLookup>> findPaymentsByReference(
+      int payingBank, List<UUID> references) {
+    requireReferences(references);
+    Predicate<Receipt> filter =
+        receipt ->
+            receipt.content().getKey().getBank() == payingBank
+                && (isOwn(receipt) || isReceived(receipt));
+    return findInBatches(references, batch -> findReferences(batch, null, filter))
         .thenApply(PaymentFinder::createLookups);
   }
 
   /** Finds the entry that has used each id; at most as many as one request holds. */
-  public CompletableFuture<List<ReplicaSearch.Answer>> findIds(
+  public List<CompletableFuture<ReplicaSearch.Answer>> findIds(
       List<EntryId> ids, boolean includesForgotten) {
     return searchIds(
         ids,
@@ -129,10 +156,11 @@ public final class PaymentFinder {
   }
 
   /** Finds the bank's own payment of each reference; at most as many as one request holds. */
-  public CompletableFuture<List<ReplicaSearch.Answer>> findPayingReceipts(
+  public List<CompletableFuture<ReplicaSearch.Answer>> findPayingReceipts(
       List<UUID> references, boolean requiresFinal) {
     return findReferences(
         references,
+        null,
         receipt -> {
           InvalidDataException.require(
               !requiresFinal || !isOwn(receipt) || runtime.isFinalInHistory(receipt.blockProof()),
@@ -142,27 +170,18 @@ public final class PaymentFinder {
         });
   }
 
-  /** Finds the final receipt that each import names; at most {@link #IMPORT_BATCH_SIZE}. */
-  public CompletableFuture<List<ReplicaSearch.Answer>> findOldEntries(List<Receipt> imports) {
+  /** Finds the final receipt that each import names. */
+  public List<CompletableFuture<ReplicaSearch.Answer>> findOldEntries(List<Receipt> imports) {
     return findSequences(imports.stream().map(PaymentFinder::getOldKey).toList());
   }
 
   /** Returns the final receipt of each of {@code keys}, which have sequence numbers. */
   public CompletableFuture<List<PaymentLookup>> findFinalEntries(List<EntryKey> keys) {
-    return findInBatches(keys, IMPORT_BATCH_SIZE, this::findSequences)
-        .thenApply(PaymentFinder::createLookups);
+    return findInBatches(keys, this::findSequences).thenApply(PaymentFinder::createLookups);
   }
 
-  private CompletableFuture<List<ReplicaSearch.Answer>> findSequences(List<EntryKey> oldKeys) {
-    List<CompletableFuture<List<ReplicaSearch.Answer>>> searches =
-        oldKeys.stream()
-            .map(
-                key ->
-                    searchReplicas(
-                        List.of(key), (bank, keys) -> requestOldEntry(bank, keys.getFirst())))
-            .toList();
-    return CompletableFuture.allOf(searches.toArray(CompletableFuture<?>[]::new))
-        .thenApply(unused -> searches.stream().map(search -> search.join().getFirst()).toList());
+  private List<CompletableFuture<ReplicaSearch.Answer>> findSequences(List<EntryKey> oldKeys) {
+    return searchReplicas(oldKeys, CONCURRENT_ENTRY_COUNT, null, this::requestOldEntries);
   }
 
   private CompletableFuture<List<PaymentLookup>> replaceImports(
@@ -172,7 +191,7 @@ public final class PaymentFinder {
             .flatMap(answer -> answer.receipts().stream().limit(1))
             .filter(PaymentFinder::isAppliedImport)
             .toList();
-    return findInBatches(imports, IMPORT_BATCH_SIZE, this::findOldEntries)
+    return findInBatches(imports, this::findOldEntries)
         .thenApply(
             oldEntries -> {
               Iterator<ReplicaSearch.Answer> remaining = oldEntries.iterator();
@@ -197,17 +216,33 @@ public final class PaymentFinder {
 
   /** Starts each batch on the loop, when the previous one has ended. */
   private <T> CompletableFuture<List<ReplicaSearch.Answer>> findInBatches(
-      List<T> keys,
-      int batchSize,
-      Function<List<T>, CompletableFuture<List<ReplicaSearch.Answer>>> batchFinder) {
+      List<T> keys, Function<List<T>, List<CompletableFuture<ReplicaSearch.Answer>>> batchFinder) {
     List<ReplicaSearch.Answer> answers = new ArrayList<>(keys.size());
-    CompletableFuture<?> previous = CompletableFuture.completedFuture(answers);
-    for (List<T> batch : Lists.partition(keys, batchSize)) {
+    CompletableFuture<?> previous =
+        isPinned || keys.isEmpty()
+            ? CompletableFuture.completedFuture(true)
+            : epochRefresh.refreshIfDue();
+    for (List<T> batch : Lists.partition(keys, Limits.MAXIMUM_REQUEST_ENTRY_COUNT)) {
       previous =
           previous.thenComposeAsync(
-              unused -> batchFinder.apply(batch).thenAccept(answers::addAll), caller.getLoop());
+              unused -> joinResults(batchFinder.apply(batch)).thenAccept(answers::addAll),
+              caller.getLoop());
     }
-    return previous.thenApply(unused -> answers);
+    // A failed refresh completes on any thread.
+    return previous
+        .whenCompleteAsync((unused, failure) -> {}, caller.getLoop())
+        .thenApply(unused -> answers);
+  }
+
+  private static <T> CompletableFuture<List<T>> joinResults(List<CompletableFuture<T>> futures) {
+    return CompletableFuture.allOf(futures.toArray(CompletableFuture<?>[]::new))
+        .thenApply(unused -> futures.stream().map(CompletableFuture::join).toList());
+  }
+
+  private static void requireReferences(List<UUID> references) {
+    if (references.contains(new UUID(0, 0))) {
+      throw new IllegalArgumentException("a reference is the nil UUID, which means none");
+    }
   }
 
   private static void requirePaymentIds(List<EntryId> ids) {
@@ -224,22 +259,28 @@ public final class PaymentFinder {
         .toList();
   }
 
-  private CompletableFuture<List<ReplicaSearch.Answer>> searchIds(
+  private List<CompletableFuture<ReplicaSearch.Answer>> searchIds(
       List<EntryId> ids, Wire.FindPaymentsRequest options, Predicate<Receipt> filter) {
     return searchReplicas(
         ids,
+        Limits.MAXIMUM_REQUEST_ENTRY_COUNT,
+        null,
         (bank, openIds) ->
             requestPayments(
                 bank,
+                openIds,
                 options.toBuilder().setIds(WireCodec.encodeIds(openIds)),
                 filter,
                 receipt -> receipt.content().id()));
   }
 
-  private CompletableFuture<List<ReplicaSearch.Answer>> findReferences(
-      List<UUID> references, Predicate<Receipt> filter) {
+  /** {@code listOrder} is null if {@code filter} accepts the payments of only one bank. */
+  private List<CompletableFuture<ReplicaSearch.Answer>> findReferences(
+      List<UUID> references, @Nullable Comparator<Receipt> listOrder, Predicate<Receipt> filter) {
     return searchReplicas(
         references,
+        Limits.MAXIMUM_REQUEST_ENTRY_COUNT,
+        listOrder,
         (bank, openReferences) -> {
           ByteBuffer bytes = ByteBuffer.allocate(openReferences.size() * 2 * Long.BYTES);
           for (UUID reference : openReferences) {
@@ -248,6 +289,7 @@ public final class PaymentFinder {
           }
           return requestPayments(
               bank,
+              openReferences,
               Wire.FindPaymentsRequest.newBuilder()
                   .setReferences(ByteString.copyFrom(bytes.flip())),
               receipt -> isPayment(receipt) && filter.test(receipt),
@@ -255,23 +297,31 @@ public final class PaymentFinder {
         });
   }
 
-  private <K> CompletableFuture<List<ReplicaSearch.Answer>> searchReplicas(
-      List<K> keys, BiFunction<Integer, List<K>, CompletableFuture<ReplicaSearch.Reply<K>>> call) {
+  private <K> List<CompletableFuture<ReplicaSearch.Answer>> searchReplicas(
+      List<K> keys,
+      int maximumCallKeyCount,
+      @Nullable Comparator<Receipt> listOrder,
+      BiFunction<Integer, List<K>, CompletableFuture<ReplicaSearch.Reply<K>>> call) {
     int faultBound =
         isPinned ? 0 : Thresholds.getFaultBound(runtime.getHistory().getCommittee().getSize());
-    return new ReplicaSearch<>(caller, bankLister.get(), faultBound, keys, call).start();
+    ReplicaSearch.Scope scope =
+        new ReplicaSearch.Scope(caller, bankLister.get(), faultBound, isCancelled);
+    return new ReplicaSearch<>(
+            scope, new ReplicaSearch.Query<>(maximumCallKeyCount, listOrder, call))
+        .start(keys);
   }
 
+  /** {@code keys} are the ids or the references of {@code request}. */
   private <K> CompletableFuture<ReplicaSearch.Reply<K>> requestPayments(
       int bank,
+      List<K> keys,
       Wire.FindPaymentsRequest.Builder request,
       Predicate<Receipt> filter,
       Function<Receipt, K> keyGetter) {
-    request.setKnownEpoch(runtime.getHistory().getEpoch()).setWithPackedResults(true);
-    Comparator<Receipt> order =
-        Comparator.comparing(this::isOwn)
-            .thenComparingLong(receipt -> receipt.blockProof().header().height())
-            .reversed();
+    request
+        .setKnownEpoch(runtime.getHistory().getEpoch())
+        .setWithPackedResults(true)
+        .setAcceptsPartialAnswer(true);
     return caller
         .callReplica(
             bank,
@@ -287,10 +337,26 @@ public final class PaymentFinder {
                   response.getBlocksList().stream()
                       .flatMap(block -> verifyReceipts(block).stream())
                       .filter(filter)
-                      .sorted(order)
-                      .collect(Collectors.groupingBy(keyGetter)));
+                      .sorted(getListOrder())
+                      .collect(Collectors.groupingBy(keyGetter)),
+                  selectUnansweredKeys(keys, response.getUnansweredIndexesList()));
             },
             runtime.getWorkers());
+  }
+
+  /** The bank's own payment comes first, and then the newest. */
+  private Comparator<Receipt> getListOrder() {
+    return Comparator.comparing(this::isOwn)
+        .thenComparingLong(receipt -> receipt.blockProof().header().height())
+        .reversed();
+  }
+
+  private static <K> Set<K> selectUnansweredKeys(List<K> keys, List<Integer> indexes) {
+    InvalidDataException.require(
+        indexes.stream().allMatch(index -> index > 0 && index < keys.size()),
+        "unanswered_indexes has a value that is not in 1..%d",
+        keys.size() - 1);
+    return indexes.stream().map(keys::get).collect(Collectors.toSet());
   }
 
   private List<Receipt> verifyReceipts(Wire.BlockReceipts block) {
@@ -300,6 +366,31 @@ public final class PaymentFinder {
         "the block at height %d is certified only in a closed epoch",
         proof.header().height());
     return PackedResults.verifyReceipts(block, proof, unused -> true);
+  }
+
+  /**
+   * Fails only if the call for the first key does. The keys of other failed calls stay unanswered.
+   * The replies have final receipts only, so the view of the first stands for all.
+   */
+  private CompletableFuture<ReplicaSearch.Reply<EntryKey>> requestOldEntries(
+      int bank, List<EntryKey> keys) {
+    List<CompletableFuture<ReplicaSearch.Reply<EntryKey>>> calls =
+        keys.stream().map(key -> requestOldEntry(bank, key)).toList();
+    return joinResults(calls)
+        .handle(
+            (unused, failure) -> {
+              Map<EntryKey, List<Receipt>> receipts = new HashMap<>();
+              Set<EntryKey> unansweredKeys = new HashSet<>();
+              for (int index = 0; index < keys.size(); index++) {
+                if (calls.get(index).isCompletedExceptionally()) {
+                  unansweredKeys.add(keys.get(index));
+                } else {
+                  receipts.putAll(calls.get(index).join().receipts());
+                }
+              }
+              return new ReplicaSearch.Reply<>(
+                  calls.getFirst().join().view(), receipts, unansweredKeys);
+            });
   }
 
   private CompletableFuture<ReplicaSearch.Reply<EntryKey>> requestOldEntry(int bank, EntryKey key) {
@@ -313,7 +404,9 @@ public final class PaymentFinder {
                   "the receipt of entry %s is not final",
                   key);
               return new ReplicaSearch.Reply<>(
-                  response.getView(), receipt == null ? Map.of() : Map.of(key, List.of(receipt)));
+                  response.getView(),
+                  receipt == null ? Map.of() : Map.of(key, List.of(receipt)),
+                  Set.of());
             },
             runtime.getWorkers());
   }
@@ -352,10 +445,7 @@ public final class PaymentFinder {
 
   private void acceptView(int bank, Wire.ReplicaView view) {
     caller.acceptView(bank, view);
-    // Its state can be of a displaced branch.
-    if (!isPinned && view.getState() == Wire.ReplicaState.REPLICA_STATE_EXCLUDED) {
-      throw new UnavailableException("the replica is EXCLUDED");
-    }
+    QueryRouter.requireSeat(view, isPinned);
   }
 
   private boolean isOwn(Receipt receipt) {

@@ -1,10 +1,16 @@
 package org.zinnia.client.read;
 
+import com.google.common.util.concurrent.Uninterruptibles;
 import io.grpc.MethodDescriptor;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ExecutionException;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.TimeoutException;
+import java.util.function.BooleanSupplier;
 import java.util.function.Function;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import org.zinnia.client.Credentials;
 import org.zinnia.client.QueryClient;
@@ -15,6 +21,7 @@ import org.zinnia.client.connection.ReplicaSelector;
 import org.zinnia.client.connection.RuntimeCore;
 import org.zinnia.client.grpc.GatewayServiceGrpc;
 import org.zinnia.client.grpc.Wire;
+import org.zinnia.client.transport.NettyLoop;
 import org.zinnia.protocol.codec.InvalidDataException;
 import org.zinnia.protocol.committee.Thresholds;
 import org.zinnia.protocol.entry.Ids;
@@ -22,13 +29,11 @@ import org.zinnia.protocol.epoch.EpochHistory;
 
 /** Builds the calls of a {@link QueryClient}, and chooses their replicas and order. Thread-safe. */
 public final class QueryRouter {
-  /** A call that fails after this time counts as timed out, also if its connection did. */
-  private static final long MINIMUM_TIMEOUT_MILLIS = 1_000;
-
   private final RuntimeCore runtime;
   private final Caller caller;
   private final @Nullable Credentials credentials;
   private final @Nullable Integer onlyBank;
+  private final EpochRefresh epochRefresh;
 
   /** Unless {@code onlyBank} is null, every call goes to that bank's replica alone. */
   public QueryRouter(Caller caller, @Nullable Credentials credentials, @Nullable Integer onlyBank) {
@@ -36,6 +41,7 @@ public final class QueryRouter {
     this.caller = caller;
     this.credentials = credentials;
     this.onlyBank = onlyBank;
+    epochRefresh = new EpochRefresh(caller, this::listBanks);
   }
 
   /** Returns how many of the asked replicas may lie. A caller that selects one trusts it. */
@@ -57,6 +63,10 @@ public final class QueryRouter {
     return new QueryRouter(new Caller(runtime, credentials), credentials, null);
   }
 
+  EpochRefresh getEpochRefresh() {
+    return epochRefresh;
+  }
+
   public RuntimeCore getRuntime() {
     return runtime;
   }
@@ -66,13 +76,7 @@ public final class QueryRouter {
   }
 
   private EpochHistory listEpochs(List<Integer> backgroundBanks) {
-    int knownEpoch;
-    do {
-      knownEpoch = getEpoch();
-      // A quorum has an honest member even if the faulty replicas of a past fork answer first.
-      createEpochsFanOut(backgroundBanks)
-          .collectAnswers(response -> response, runtime.getHistory().getCommittee().getQuorum());
-    } while (getEpoch() > knownEpoch);
+    awaitResult(() -> epochRefresh.fetchEpochs(backgroundBanks));
     return runtime.getHistory();
   }
 
@@ -111,41 +115,8 @@ public final class QueryRouter {
   }
 
   public FanOut<Wire.ListEpochsResponse> createEpochsFanOut() {
-    return createEpochsFanOut(List.of());
-  }
-
-  /** Does not wait for {@code backgroundBanks}, whose records are accepted when they arrive. */
-  private FanOut<Wire.ListEpochsResponse> createEpochsFanOut(List<Integer> backgroundBanks) {
-    Wire.ListEpochsRequest request =
-        Wire.ListEpochsRequest.newBuilder().setKnownEpoch(getEpoch()).build();
-    return new FanOut<>(
-        listBanks(),
-        bank -> {
-          CompletableFuture<Wire.ListEpochsResponse> call = startEpochsCall(bank, request);
-          return backgroundBanks.contains(bank)
-              ? CompletableFuture.failedFuture(
-                  new UnavailableException("the previous call timed out"))
-              : call;
-        });
-  }
-
-  private CompletableFuture<Wire.ListEpochsResponse> startEpochsCall(
-      int bank, Wire.ListEpochsRequest request) {
-    long startMillis = runtime.getNowMillis();
-    return startCall(
-            bank,
-            GatewayServiceGrpc.getListEpochsMethod(),
-            request,
-            Wire.ListEpochsResponse::getView)
-        .whenComplete(
-            (response, failure) -> {
-              long nowMillis = runtime.getNowMillis();
-              if (failure == null) {
-                runtime.getEpochs().recordResponse(bank);
-              } else if (nowMillis - startMillis >= MINIMUM_TIMEOUT_MILLIS) {
-                runtime.getEpochs().recordTimeout(bank, nowMillis);
-              }
-            });
+    int knownEpoch = getEpoch();
+    return new FanOut<>(listBanks(), bank -> epochRefresh.startCall(bank, knownEpoch));
   }
 
   public FanOut<Wire.GetGatewayResponse> createGatewayFanOut(@Nullable Integer gatewayId) {
@@ -189,23 +160,66 @@ public final class QueryRouter {
       MethodDescriptor<RequestT, ResponseT> method,
       RequestT request,
       Function<ResponseT, Wire.ReplicaView> viewGetter) {
+    return callReplica(caller, bank, method, request, viewGetter)
+        .thenApply(
+            response -> {
+              requireSeat(viewGetter.apply(response), isPinned());
+              return response;
+            });
+  }
+
+  /** Makes one call, and accepts the epoch records of its response. Any thread. */
+  static <RequestT, ResponseT> CompletableFuture<ResponseT> callReplica(
+      Caller caller,
+      int bank,
+      MethodDescriptor<RequestT, ResponseT> method,
+      RequestT request,
+      Function<ResponseT, Wire.ReplicaView> viewGetter) {
     return CompletableFuture.completedFuture(bank)
         .thenComposeAsync(
             unused -> caller.callReplica(bank, method, request, true, Caller.CALL_TIMEOUT_MILLIS),
             caller.getLoop())
         .thenApplyAsync(
             response -> {
-              Wire.ReplicaView view = viewGetter.apply(response);
-              caller.acceptView(bank, view);
-              // Its state can be of a displaced branch. Its epoch records are verified.
-              if (onlyBank == null
-                  && view.getState() == Wire.ReplicaState.REPLICA_STATE_EXCLUDED
-                  && !(response instanceof Wire.ListEpochsResponse)) {
-                throw new UnavailableException("the replica is EXCLUDED");
-              }
+              caller.acceptView(bank, viewGetter.apply(response));
               return response;
             },
-            runtime.getWorkers());
+            caller.getRuntime().getWorkers());
+  }
+
+  /** The state of an excluded replica can be of a displaced branch. */
+  static void requireSeat(Wire.ReplicaView view, boolean isPinned) {
+    if (!isPinned && view.getState() == Wire.ReplicaState.REPLICA_STATE_EXCLUDED) {
+      throw new UnavailableException("the replica is EXCLUDED");
+    }
+  }
+
+  /** Starts an asynchronous operation and waits for it. An interrupt does not end the wait. */
+  <T> T awaitResult(Supplier<CompletableFuture<T>> operation) {
+    return awaitResult(operation, () -> false);
+  }
+
+  /** Throws {@link UnavailableException} soon after {@code isCancelled} has become true. */
+  <T> T awaitResult(Supplier<CompletableFuture<T>> operation, BooleanSupplier isCancelled) {
+    NettyLoop.requireBlockingAllowed("a QueryClient call");
+    CompletableFuture<T> future = operation.get();
+    while (true) {
+      try {
+        return Uninterruptibles.getUninterruptibly(future, 100, TimeUnit.MILLISECONDS);
+      } catch (TimeoutException exception) {
+        // A closed runtime completes no call.
+        if (caller.getLoop().isClosed()) {
+          throw new UnavailableException("the client runtime is closed");
+        }
+        if (isCancelled.getAsBoolean()) {
+          throw new UnavailableException("the lookup is cancelled");
+        }
+      } catch (ExecutionException exception) {
+        throw exception.getCause() instanceof RuntimeException failure
+            ? failure
+            : new UnavailableException(Caller.describeFailure(exception));
+      }
+    }
   }
 
   /**
@@ -239,9 +253,8 @@ public final class QueryRouter {
 
   /** The replica that answers a read may be an excluded one, which hides the newer epoch. */
   public void refreshEpochs() {
-    if (onlyBank == null && !runtime.getEpochs().isRefreshed(runtime.getNowMillis())) {
-      listEpochs();
-      runtime.getEpochs().recordRefresh(runtime.getNowMillis());
+    if (onlyBank == null) {
+      awaitResult(epochRefresh::refreshIfDue);
     }
   }
 

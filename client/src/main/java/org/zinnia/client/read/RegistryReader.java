@@ -1,5 +1,7 @@
 package org.zinnia.client.read;
 
+import com.google.common.collect.HashMultiset;
+import com.google.common.collect.Multiset;
 import java.util.Comparator;
 import java.util.List;
 import java.util.concurrent.atomic.AtomicBoolean;
@@ -98,20 +100,28 @@ public final class RegistryReader {
   }
 
   public boolean isGatewayRevoked(int gatewayId) {
-    Wire.GetGatewayResponse current =
+    Multiset<Boolean> claims = HashMultiset.create();
+    List<Boolean> agreed =
         router
             .createGatewayFanOut(gatewayId)
-            .findAnswer(
-                response ->
-                    staleness.isStale(response.getView(), response.getView().getHeight())
-                        ? null
-                        : response);
-    if (current == null) {
+            .collectAnswers(
+                response -> {
+                  if (staleness.isStale(response.getView(), response.getView().getHeight())) {
+                    return null;
+                  }
+                  boolean isRevoked =
+                      response.getGatewaysList().stream().anyMatch(Wire.Gateway::getRevoked);
+                  claims.add(isRevoked);
+                  return claims.count(isRevoked) > router.getFaultBound() ? isRevoked : null;
+                },
+                1);
+    if (agreed.isEmpty()) {
       throw new UnavailableException(
-          "every response is stale, and gateway %s may be revoked"
-              .formatted(Ids.formatGatewayId(gatewayId)));
+          "gateway %s may be revoked: %d responses are not stale, and %d must agree"
+              .formatted(
+                  Ids.formatGatewayId(gatewayId), claims.size(), router.getFaultBound() + 1));
     }
-    return current.getGatewaysList().stream().anyMatch(Wire.Gateway::getRevoked);
+    return agreed.getFirst();
   }
 
   public Wire.GetGatewayResponse readGateways(@Nullable Integer gatewayId) {

@@ -1,129 +1,303 @@
 package org.zinnia.client.read;
 
-import java.util.HashMap;
-import java.util.LinkedHashSet;
+import io.grpc.Status;
+import java.util.ArrayList;
+import java.util.BitSet;
+import java.util.Collections;
+import java.util.Comparator;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BiFunction;
+import java.util.function.BooleanSupplier;
 import org.jspecify.annotations.Nullable;
 import org.zinnia.client.ClientLoop;
 import org.zinnia.client.UnavailableException;
 import org.zinnia.client.connection.Caller;
+import org.zinnia.client.connection.RuntimeCore;
 import org.zinnia.client.grpc.Wire;
 import org.zinnia.protocol.receipt.Receipt;
 
 /**
- * Searches the replicas for the receipts of some keys. One verified receipt answers a key. Nothing
- * proves an absence, so that takes one more current replica than may be faulty, or all that answer.
- * Runs on the caller's loop.
+ * Searches the replicas for the receipts of some keys, and answers each key as soon as it can. One
+ * verified receipt answers a key that can have no other. Nothing proves an absence, so an answer
+ * without a receipt, or a list that must be complete, takes one more current replica than may be
+ * faulty. A replica can answer a part of a call, and is then asked for the rest. Runs on the
+ * caller's loop.
  *
  * @param <K> an id, a reference or the key of an old entry
  */
 public final class ReplicaSearch<K> {
-  /** After this time the search asks every replica, because those that it has asked may hang. */
+  /**
+   * After this time the search asks every replica, because those that it has asked may hang or have
+   * many blocks to read.
+   */
   private static final long FAN_OUT_DELAY_MILLIS = 1_000;
 
+  /** While other replicas answer keys, one that has failed is asked again after this time. */
+  private static final long RETRY_DELAY_MILLIS = 1_000;
+
+  /** The longest time without an answered key. A faulty replica can send parts for hours. */
+  private static final long STALL_TIMEOUT_MILLIS = 4 * Caller.CALL_TIMEOUT_MILLIS;
+
+  /** For a slow link, and for a replica of release 0.4.0, which never answers in parts. */
+  private static final int TIMEOUT_DIVISOR = 16;
+
   /**
-   * The answer for one key.
+   * The answer for one key. Without receipts, an honest and current replica has found none.
    *
-   * @param bank whose replica gave the receipts, or the last one that found none
-   * @param height what that replica, or the lowest of those that found none, has searched
-   * @param isAbsenceConfirmed whether an honest replica has found no receipt
+   * @param bank whose replica has answered last
+   * @param height the lowest height that the deciding replicas have searched
    */
-  public record Answer(List<Receipt> receipts, int bank, long height, boolean isAbsenceConfirmed) {}
+  public record Answer(List<Receipt> receipts, int bank, long height) {}
 
-  /** One replica's response, with receipts that are verified and in the history. */
-  record Reply<K>(Wire.ReplicaView view, Map<K, List<Receipt>> receipts) {}
+  /**
+   * One replica's response, with receipts that are verified and in the history.
+   *
+   * @param unansweredKeys the keys of the call that the replica has not searched completely
+   */
+  record Reply<K>(Wire.ReplicaView view, Map<K, List<Receipt>> receipts, Set<K> unansweredKeys) {}
 
-  private final Caller caller;
-  private final List<Integer> banks;
-  private final int faultBound;
-  private final List<K> keys;
-  private final BiFunction<Integer, List<K>, CompletableFuture<Reply<K>>> callStarter;
-  private final Set<K> openKeys;
-  private final Map<K, Answer> answers = new HashMap<>();
+  /**
+   * @param banks the banks to ask, best first
+   * @param faultBound how many of them may lie
+   * @param isCancelled is tested after each call
+   */
+  record Scope(Caller caller, List<Integer> banks, int faultBound, BooleanSupplier isCancelled) {}
+
+  /**
+   * @param listOrder sorts the receipts of a key that can have several; null if it has at most one
+   */
+  record Query<K>(
+      int maximumCallKeyCount,
+      @Nullable Comparator<Receipt> listOrder,
+      BiFunction<Integer, List<K>, CompletableFuture<Reply<K>>> callStarter) {}
+
+  private record Position(long height, int leafIndex) {
+    static Position of(Receipt receipt) {
+      return new Position(receipt.blockProof().header().height(), receipt.leafIndex());
+    }
+  }
+
+  private static final class OpenKey {
+    final CompletableFuture<Answer> answer = new CompletableFuture<>();
+
+    /** What the replicas have found so far. */
+    final Map<Position, Receipt> receipts = new LinkedHashMap<>();
+
+    /** The banks whose current replicas have found no other receipt. */
+    final BitSet denyingBanks = new BitSet();
+
+    /** Also has the banks whose stale replicas have answered. */
+    final BitSet answeringBanks = new BitSet();
+
+    long height = Long.MAX_VALUE;
+  }
+
+  /** The calls to one replica, of which one runs at a time. */
+  private static final class Session {
+    final int bank;
+    final int index;
+    int callKeyCount;
+    boolean isRunning = true;
+    long endMillis;
+
+    Session(int bank, int index, int callKeyCount) {
+      this.bank = bank;
+      this.index = index;
+      this.callKeyCount = callKeyCount;
+    }
+  }
+
+  private final Scope scope;
+  private final RuntimeCore runtime;
+  private final ClientLoop loop;
+  private final Query<K> query;
+  private final Map<K, OpenKey> openKeys = new LinkedHashMap<>();
+  private final List<Session> sessions = new ArrayList<>();
   private final FailureTally failures = new FailureTally();
-  private final CompletableFuture<List<Answer>> result = new CompletableFuture<>();
-  private int startedCount;
-  private int finishedCount;
-  private int denialCount;
-  private @Nullable Answer denial;
+  private long progressMillis;
 
-  ReplicaSearch(
-      Caller caller,
-      List<Integer> banks,
-      int faultBound,
-      List<K> keys,
-      BiFunction<Integer, List<K>, CompletableFuture<Reply<K>>> callStarter) {
-    this.caller = caller;
-    this.banks = banks;
-    this.faultBound = faultBound;
-    this.keys = keys;
-    this.callStarter = callStarter;
-    openKeys = new LinkedHashSet<>(keys);
+  ReplicaSearch(Scope scope, Query<K> query) {
+    this.scope = scope;
+    runtime = scope.caller.getRuntime();
+    loop = scope.caller.getLoop();
+    this.query = query;
   }
 
-  /** Completes with an answer for each key, or fails as {@link FailureTally} decides. */
-  CompletableFuture<List<Answer>> start() {
-    ClientLoop loop = caller.getLoop();
-    loop.scheduleAt(loop.getNowMillis() + FAN_OUT_DELAY_MILLIS, () -> startCalls(banks.size()));
-    startCalls(1);
-    return result;
+  /** Returns the answer for each of {@code keys}, which fails as {@link FailureTally} decides. */
+  List<CompletableFuture<Answer>> start(List<K> keys) {
+    List<CompletableFuture<Answer>> answers =
+        keys.stream()
+            .map(key -> openKeys.computeIfAbsent(key, unused -> new OpenKey()).answer)
+            .toList();
+    progressMillis = loop.getNowMillis();
+    loop.scheduleAt(progressMillis + FAN_OUT_DELAY_MILLIS, () -> startSessions(scope.banks.size()));
+    startSessions(query.listOrder == null ? 1 : scope.faultBound + 1);
+    return answers;
   }
 
-  private void startCalls(int totalCount) {
-    while (!result.isDone() && startedCount < Math.min(totalCount, banks.size())) {
-      int bank = banks.get(startedCount++);
-      callStarter
-          .apply(bank, List.copyOf(openKeys))
-          .whenCompleteAsync(
-              (reply, failure) -> finishCall(bank, reply, failure), caller.getLoop());
+  private void startSessions(long totalCount) {
+    while (!openKeys.isEmpty() && sessions.size() < Math.min(totalCount, scope.banks.size())) {
+      int index = sessions.size();
+      sessions.add(new Session(scope.banks.get(index), index, query.maximumCallKeyCount));
+      startCall(sessions.get(index));
     }
   }
 
-  private void finishCall(int bank, @Nullable Reply<K> reply, @Nullable Throwable failure) {
-    finishedCount++;
+  /**
+   * A replica answers the first keys of a call. Each starts at another offset, so that the replicas
+   * share the blocks to read, but first come the keys that need only further denials.
+   */
+  private void startCall(Session session) {
+    List<Map.Entry<K, OpenKey>> candidates = new ArrayList<>(openKeys.entrySet());
+    Collections.rotate(candidates, -session.index * candidates.size() / scope.banks.size());
+    List<K> keys =
+        candidates.stream()
+            .filter(entry -> !entry.getValue().answeringBanks.get(session.bank))
+            .sorted(Comparator.comparing(entry -> entry.getValue().denyingBanks.isEmpty()))
+            .limit(session.callKeyCount)
+            .map(Map.Entry::getKey)
+            .toList();
+    if (keys.isEmpty()) {
+      endSession(session);
+      return;
+    }
+    query
+        .callStarter
+        .apply(session.bank, keys)
+        .whenCompleteAsync((reply, failure) -> finishCall(session, keys, reply, failure), loop);
+  }
+
+  private void finishCall(
+      Session session, List<K> keys, @Nullable Reply<K> reply, @Nullable Throwable failure) {
+    int openCount = openKeys.size();
+    boolean continues;
     if (reply == null) {
-      failures.addFailure(bank, Objects.requireNonNull(failure));
-    } else {
-      acceptReply(bank, reply);
-    }
-    if (openKeys.isEmpty() || denialCount > faultBound || finishedCount == banks.size()) {
-      if (openKeys.isEmpty() || denial != null) {
-        result.complete(
-            keys.stream()
-                .map(key -> Objects.requireNonNull(answers.getOrDefault(key, denial)))
-                .toList());
-      } else {
-        // The replicas also refuse a token that the key's device could not sign, which is
-        // temporary.
-        String keyError = caller.getKeyError();
-        result.completeExceptionally(
-            keyError == null
-                ? failures.createException(banks.size())
-                : new UnavailableException(keyError));
+      failures.addFailure(session.bank, Objects.requireNonNull(failure));
+      continues =
+          keys.size() > 1
+              && Status.fromThrowable(failure).getCode() == Status.Code.DEADLINE_EXCEEDED;
+      if (continues) {
+        session.callKeyCount = Math.ceilDiv(keys.size(), TIMEOUT_DIVISOR);
       }
     } else {
-      startCalls(finishedCount + faultBound + 1 - denialCount);
+      acceptReply(session.bank, keys, reply);
+      session.callKeyCount =
+          Math.min(query.maximumCallKeyCount, session.callKeyCount + 1 + session.callKeyCount / 4);
+      continues = true;
+    }
+    boolean hasProgress = openKeys.size() < openCount;
+    progressMillis = hasProgress ? loop.getNowMillis() : progressMillis;
+    if (scope.isCancelled.getAsBoolean()) {
+      failOpenKeys(new UnavailableException("the lookup is cancelled"));
+    } else if (loop.getNowMillis() - progressMillis > STALL_TIMEOUT_MILLIS) {
+      failOpenKeys(createException());
+    }
+    if (hasProgress) {
+      restartSessions();
+    }
+    if (continues) {
+      startCall(session);
+    } else {
+      endSession(session);
     }
   }
 
-  private void acceptReply(int bank, Reply<K> reply) {
+  private void restartSessions() {
+    for (Session session : List.copyOf(sessions)) {
+      if (!session.isRunning && loop.getNowMillis() - session.endMillis >= RETRY_DELAY_MILLIS) {
+        for (OpenKey open : openKeys.values()) {
+          open.answeringBanks.set(session.bank, open.denyingBanks.get(session.bank));
+        }
+        session.isRunning = true;
+        startCall(session);
+      }
+    }
+  }
+
+  /** Keeps as many sessions running as an open key can need denials. */
+  private void endSession(Session ended) {
+    ended.isRunning = false;
+    ended.endMillis = loop.getNowMillis();
+    if (openKeys.isEmpty()) {
+      return;
+    }
+    long endedCount = sessions.stream().filter(session -> !session.isRunning).count();
+    if (endedCount == scope.banks.size()) {
+      failOpenKeys(createException());
+    } else {
+      int denialCount =
+          openKeys.values().stream()
+              .mapToInt(open -> open.denyingBanks.cardinality())
+              .min()
+              .orElseThrow();
+      startSessions(endedCount + scope.faultBound + 1 - denialCount);
+    }
+  }
+
+  private void acceptReply(int bank, List<K> keys, Reply<K> reply) {
     Wire.ReplicaView view = reply.view;
-    reply.receipts.forEach(
-        (key, receipts) -> {
-          if (openKeys.remove(key)) {
-            answers.put(key, new Answer(receipts, bank, view.getHeight(), false));
-          }
-        });
-    if (view.getStale() || view.getEpoch() < caller.getRuntime().getHistory().getEpoch()) {
+    boolean isStale = Staleness.isTipStale(view, runtime.getHistory());
+    if (isStale) {
       failures.addUnusableResponse(bank, "its answer is stale in " + view.getState());
     } else {
-      long height = denial == null ? view.getHeight() : Math.min(denial.height, view.getHeight());
-      denial = new Answer(List.of(), bank, height, ++denialCount > faultBound);
+      failures.addValidResponse(bank);
     }
+    for (K key : keys) {
+      OpenKey open = openKeys.get(key);
+      if (open == null || reply.unansweredKeys.contains(key)) {
+        continue;
+      }
+      open.answeringBanks.set(bank);
+      for (Receipt receipt : reply.receipts.getOrDefault(key, List.of())) {
+        // A stale replica can be on a branch that a recovery has displaced.
+        if (!isStale || isFinal(receipt)) {
+          open.receipts.merge(
+              Position.of(receipt), receipt, (known, next) -> isFinal(known) ? known : next);
+        }
+      }
+      if (query.listOrder == null && !open.receipts.isEmpty()) {
+        answerKey(key, bank, view.getHeight());
+      } else if (!isStale) {
+        open.denyingBanks.set(bank);
+        open.height = Math.min(open.height, view.getHeight());
+        if (open.denyingBanks.cardinality() > scope.faultBound) {
+          answerKey(key, bank, open.height);
+        }
+      }
+    }
+  }
+
+  private void answerKey(K key, int bank, long height) {
+    OpenKey open = Objects.requireNonNull(openKeys.remove(key));
+    List<Receipt> receipts = new ArrayList<>(open.receipts.values());
+    if (query.listOrder != null) {
+      // A later reply can have closed the epoch of an earlier one.
+      receipts.removeIf(receipt -> !runtime.isInHistory(receipt.blockProof()));
+      receipts.sort(query.listOrder);
+    }
+    open.answer.complete(new Answer(receipts, bank, height));
+  }
+
+  private boolean isFinal(Receipt receipt) {
+    return runtime.isFinalInHistory(receipt.blockProof());
+  }
+
+  /** The replicas also refuse a token that the key's device could not sign, which is temporary. */
+  private RuntimeException createException() {
+    String keyError = scope.caller.getKeyError();
+    return keyError == null
+        ? failures.createException(scope.banks.size())
+        : new UnavailableException(keyError);
+  }
+
+  private void failOpenKeys(RuntimeException failure) {
+    List<OpenKey> failed = List.copyOf(openKeys.values());
+    openKeys.clear();
+    failed.forEach(open -> open.answer.completeExceptionally(failure));
   }
 }

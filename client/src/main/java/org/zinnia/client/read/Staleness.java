@@ -15,9 +15,14 @@ import org.zinnia.client.connection.RuntimeCore;
 import org.zinnia.client.grpc.Wire;
 import org.zinnia.client.grpc.WireCodec;
 import org.zinnia.client.read.FinalHeightSearch.FinalHeight;
+import org.zinnia.protocol.chain.Statement;
 import org.zinnia.protocol.epoch.EpochHistory;
 
-/** Decides which answers are stale, by the height that the caller has waited for. Thread-safe. */
+/**
+ * Decides which answers are stale. A read of a replica's committed tip is current if the replica
+ * has confirmed it in the newest epoch. A read of a checkpoint must also reach the height that the
+ * caller has waited for. Thread-safe.
+ */
 public final class Staleness {
   public static final Duration CHECKPOINT_POLL_INTERVAL = Duration.ofMillis(200);
   private static final long CHECKPOINT_TIMEOUT_MILLIS = 10_000;
@@ -40,13 +45,53 @@ public final class Staleness {
     this.finalHeights = finalHeights;
   }
 
+  /** A replica that has missed an epoch change does not know that it is stale. */
+  static boolean isReplicaStale(Wire.ReplicaView view, EpochHistory history) {
+    return view.getStale() || view.getEpoch() < history.getEpoch();
+  }
+
+  /**
+   * For a read of the committed tip. A replica of release 0.4.0 confirms one that ends below the
+   * epoch's starting block.
+   */
+  static boolean isTipStale(Wire.ReplicaView view, EpochHistory history) {
+    return isReplicaStale(view, history)
+        || view.getHeight() < history.getStartHeader(history.getEpoch()).height();
+  }
+
+  /** For a proven read, before the comparison with the required height. */
+  public static boolean isCheckpointStale(
+      Wire.ReplicaView view, Statement checkpoint, EpochHistory history) {
+    return view.getStale() || checkpoint.epoch() < history.getEpoch();
+  }
+
+  /** Returns {@code view}, which is of a read of the committed tip, with this client's verdict. */
+  Wire.ReplicaView markTip(Wire.ReplicaView view) {
+    return view.toBuilder().setStale(isTipStale(view, runtime.getHistory())).build();
+  }
+
+  /**
+   * An absence has no proof and cannot carry a stale mark, so it takes one more current replica
+   * than may be faulty. Throws {@link UnavailableException} otherwise.
+   *
+   * @param denials the view of each replica that lacks {@code subject}
+   */
+  void requireCurrentDenials(List<Wire.ReplicaView> denials, String subject) {
+    long currentCount =
+        denials.stream().filter(view -> !isReplicaStale(view, runtime.getHistory())).count();
+    if (currentCount <= router.getFaultBound()) {
+      throw new UnavailableException(
+          "%s may exist: %d of the %d replicas that lack it are not stale, and %d must be"
+              .formatted(subject, currentCount, denials.size(), router.getFaultBound() + 1));
+    }
+  }
+
   public void awaitCheckpoint() {
     FinalHeight finalHeight = updateRequiredHeight();
     // A replica stays active for a moment after a partition, but cannot confirm a read then.
     if (!finalHeight.isCurrent()
         || !(finalHeight.hasQuorum()
-            || (finalHeights.isReadConfirmed(finalHeight.height())
-                && updateRequiredHeight().isCurrent()))) {
+            || (finalHeights.isReadConfirmed() && updateRequiredHeight().isCurrent()))) {
       unresolvedWaitCount.incrementAndGet();
     }
     long deadlineMillis = runtime.getNowMillis() + CHECKPOINT_TIMEOUT_MILLIS;
@@ -85,8 +130,8 @@ public final class Staleness {
   }
 
   /**
-   * Returns the first answer, or null if no replica has one. Null cannot carry a stale mark, so it
-   * needs a response that is not stale.
+   * Returns the first answer, or null if no replica has one. Null needs {@link
+   * #requireCurrentDenials}, and a response at the required height.
    */
   <ResponseT, T> @Nullable T findAnswerOrAbsence(
       FanOut<ResponseT> fanOut,
@@ -101,11 +146,15 @@ public final class Staleness {
               views.add(viewGetter.apply(response));
               return verified;
             });
-    if (answer == null && views.stream().allMatch(view -> isStale(view, view.getHeight()))) {
+    if (answer != null) {
+      return answer;
+    }
+    if (views.stream().allMatch(view -> isStale(view, view.getHeight()))) {
       throw new UnavailableException(
           "every response is stale, and none has %s, which may exist".formatted(subject));
     }
-    return answer;
+    requireCurrentDenials(views, subject);
+    return null;
   }
 
   /** Returns false if another replica may have a better answer. */
@@ -113,9 +162,9 @@ public final class Staleness {
     return router.isPinned() || (!WireCodec.isBehind(view) && height >= getRequiredHeight());
   }
 
-  /** A replica that has missed an epoch change does not know that it is stale. */
+  /** For a read of the state at {@code height}, which can be that of a checkpoint. */
   boolean isStale(Wire.ReplicaView view, long height) {
-    return view.getStale() || view.getEpoch() < router.getEpoch() || isBelowRequiredHeight(height);
+    return isReplicaStale(view, runtime.getHistory()) || isBelowRequiredHeight(height);
   }
 
   /** The first replica's status suffices unless that replica is behind. */

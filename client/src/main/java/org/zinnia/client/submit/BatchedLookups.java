@@ -4,7 +4,7 @@ import java.util.ArrayList;
 import java.util.Iterator;
 import java.util.LinkedHashSet;
 import java.util.List;
-import java.util.Set;
+import java.util.SequencedSet;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BiPredicate;
 import java.util.function.Function;
@@ -17,35 +17,35 @@ import org.zinnia.client.connection.Caller;
 
 /**
  * Looks something up for many submissions, one batch at a time, and repeats that until the caller
- * accepts each answer. Runs on the client's loop.
+ * accepts each answer. It passes each answer on as it arrives. Runs on the client's loop.
  *
  * @param <T> the answer for one submission
  */
 final class BatchedLookups<T> {
   private static final Logger LOGGER = LoggerFactory.getLogger(BatchedLookups.class);
+  private static final int BATCH_SIZE = 1_024;
   private static final long RETRY_MILLIS = 500;
 
   private final ClientLoop loop;
-  private final int batchSize;
   private final Predicate<TrackedSubmission> isWaiting;
-  private final Function<List<TrackedSubmission>, CompletableFuture<List<T>>> lookup;
+  private final Function<List<TrackedSubmission>, List<CompletableFuture<T>>> lookup;
   private final BiPredicate<TrackedSubmission, T> acceptor;
-  private final Set<TrackedSubmission> queue = new LinkedHashSet<>();
+  private final SequencedSet<TrackedSubmission> queue = new LinkedHashSet<>();
   private boolean isRunning;
+  private int awaitedCount;
+  private boolean needsRetry;
 
   /**
    * @param isWaiting whether a submission still needs an answer
-   * @param lookup completes on the loop, with one answer for each submission
+   * @param lookup returns one answer for each submission
    * @param acceptor returns false if the lookup must be repeated
    */
   BatchedLookups(
       ClientLoop loop,
-      int batchSize,
       Predicate<TrackedSubmission> isWaiting,
-      Function<List<TrackedSubmission>, CompletableFuture<List<T>>> lookup,
+      Function<List<TrackedSubmission>, List<CompletableFuture<T>>> lookup,
       BiPredicate<TrackedSubmission, T> acceptor) {
     this.loop = loop;
-    this.batchSize = batchSize;
     this.isWaiting = isWaiting;
     this.lookup = lookup;
     this.acceptor = acceptor;
@@ -59,42 +59,46 @@ final class BatchedLookups<T> {
     }
   }
 
+  /** The newest submissions get a part of each batch, so that they do not wait for a large file. */
   private void startBatch() {
     List<TrackedSubmission> batch = new ArrayList<>();
-    for (Iterator<TrackedSubmission> iterator = queue.iterator();
-        iterator.hasNext() && batch.size() < batchSize; ) {
-      TrackedSubmission next = iterator.next();
-      iterator.remove();
+    while (!queue.isEmpty() && batch.size() < BATCH_SIZE) {
+      TrackedSubmission next =
+          batch.size() < BATCH_SIZE - BATCH_SIZE / 8 ? queue.removeFirst() : queue.removeLast();
       if (isWaiting.test(next)) {
         batch.add(next);
       }
     }
     isRunning = !batch.isEmpty();
     if (isRunning) {
-      lookup
-          .apply(batch)
-          .whenCompleteAsync((answers, failure) -> finishBatch(batch, answers, failure), loop);
+      awaitedCount = batch.size();
+      needsRetry = false;
+      Iterator<CompletableFuture<T>> answers = lookup.apply(batch).iterator();
+      for (TrackedSubmission submission : batch) {
+        answers
+            .next()
+            .whenCompleteAsync(
+                (answer, failure) -> finishLookup(submission, answer, failure), loop);
+      }
     }
   }
 
-  private void finishBatch(
-      List<TrackedSubmission> batch, @Nullable List<T> answers, @Nullable Throwable failure) {
-    if (failure != null) {
-      LOGGER.debug("a lookup of {} failed: {}", batch.getFirst(), Caller.describeFailure(failure));
-    }
-    boolean isComplete = true;
-    for (int index = 0; index < batch.size(); index++) {
-      TrackedSubmission submission = batch.get(index);
-      if (isWaiting.test(submission)
-          && (answers == null || !acceptor.test(submission, answers.get(index)))) {
-        queue.add(submission);
-        isComplete = false;
+  private void finishLookup(
+      TrackedSubmission submission, @Nullable T answer, @Nullable Throwable failure) {
+    if (isWaiting.test(submission) && (answer == null || !acceptor.test(submission, answer))) {
+      if (failure != null && !needsRetry) {
+        LOGGER.debug("a lookup of {} failed: {}", submission, Caller.describeFailure(failure));
       }
+      queue.add(submission);
+      needsRetry = true;
     }
-    if (isComplete) {
-      startBatch();
-    } else {
+    if (--awaitedCount > 0) {
+      return;
+    }
+    if (needsRetry) {
       loop.scheduleAt(loop.getNowMillis() + RETRY_MILLIS, this::startBatch);
+    } else {
+      startBatch();
     }
   }
 }

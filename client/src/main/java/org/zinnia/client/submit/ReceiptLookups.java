@@ -18,8 +18,6 @@ import org.zinnia.protocol.receipt.Receipt;
  * linked ones of {@link ReceiptMatcher#needsLink}. Runs on the client's loop.
  */
 final class ReceiptLookups {
-  private static final int BATCH_SIZE = 1_024;
-
   interface Handler {
     void onReceipt(TrackedSubmission submission, Delivery delivery);
 
@@ -50,14 +48,12 @@ final class ReceiptLookups {
     expiredOrders =
         new BatchedLookups<>(
             loop,
-            BATCH_SIZE,
             submission -> submission.getState() == State.EXPIRED,
             this::findExpiredOrders,
             this::acceptExpiredOrder);
     imports =
         new BatchedLookups<>(
             loop,
-            PaymentFinder.IMPORT_BATCH_SIZE,
             submission ->
                 isLinking(submission) && PaymentFinder.isAppliedImport(getReceipt(submission)),
             batch -> finder.findOldEntries(batch.stream().map(ReceiptLookups::getReceipt).toList()),
@@ -85,7 +81,6 @@ final class ReceiptLookups {
       ClientLoop loop, State state) {
     return new BatchedLookups<>(
         loop,
-        BATCH_SIZE,
         submission ->
             submission.getState() == state && ReceiptMatcher.isDuplicate(getReceipt(submission)),
         batch ->
@@ -95,7 +90,7 @@ final class ReceiptLookups {
         this::acceptPayingReceipt);
   }
 
-  private CompletableFuture<List<ReplicaSearch.Answer>> findExpiredOrders(
+  private List<CompletableFuture<ReplicaSearch.Answer>> findExpiredOrders(
       List<TrackedSubmission> batch) {
     return finder.findIds(
         batch.stream().map(TrackedSubmission::getId).toList(), /* includesForgotten= */ true);
@@ -108,7 +103,7 @@ final class ReceiptLookups {
           Delivery.ofVerifiedReceipt(runtime, answer.receipts().getFirst(), answer.bank()));
     } else if (!SigningHorizon.isExpired(submission, horizon.getHorizon())) {
       handler.onUnexpired(submission);
-    } else if (answer.isAbsenceConfirmed()) {
+    } else {
       handler.onFailure(submission, createTooOldException(submission, answer.height()));
     }
     return submission.getState() != State.EXPIRED;
@@ -144,9 +139,7 @@ final class ReceiptLookups {
     Receipt paying = answer.receipts().isEmpty() ? null : answer.receipts().getFirst();
     boolean isAnswered =
         paying == null
-            ? submission.getState() == State.LINKING
-                && answer.isAbsenceConfirmed()
-                && horizon.getHorizon().height() > 0
+            ? submission.getState() == State.LINKING && horizon.getHorizon().height() > 0
             : runtime.isInHistory(paying.blockProof())
                 && PaymentFinder.getReference(paying)
                     .equals(PaymentFinder.getReference(getReceipt(submission)));

@@ -20,6 +20,7 @@ import org.zinnia.protocol.chain.BlockHeader;
 import org.zinnia.protocol.chain.BlockId;
 import org.zinnia.protocol.chain.Certificate;
 import org.zinnia.protocol.chain.Statement;
+import org.zinnia.protocol.chain.StatementKind;
 import org.zinnia.protocol.chain.VerifiedCertificate;
 import org.zinnia.protocol.chain.Vote;
 import org.zinnia.protocol.hash.Digest;
@@ -144,7 +145,7 @@ public final class Finalizer {
     return oldest == null ? 0 : context.getTimeMillis() - oldest.getValue();
   }
 
-  /** What the closed epoch certifies from now on is only evidence. */
+  /** What the closed epoch certifies beyond its winner is only evidence. */
   public void beginEpoch() {
     unattestedIds.clear();
     unreachedCertificates.clear();
@@ -171,6 +172,28 @@ public final class Finalizer {
   /** Takes an unverified ATTEST or CONFIRM certificate without a state root. */
   public void onCertificate(Certificate unverified) {
     rounds.onCertificate(unverified);
+    if (isMissedConfirmation(unverified)) {
+      raiseCertificate(context.verifyCertificate(unverified).certificate());
+    }
+  }
+
+  /**
+   * A replica that catches up across an epoch change has missed the closed epoch's certificates,
+   * and the new epoch may confirm no block for a long time. The decision has made each block up to
+   * its winner final, so the closed epoch's keys cannot mislead by confirming one of those.
+   */
+  private boolean isMissedConfirmation(Certificate unverified) {
+    Statement statement = unverified.statement();
+    return statement.epoch() < context.getEpoch()
+        && statement.equals(
+            Statement.forAttestation(statement.epoch(), statement.getBlockId(), Digest.ZERO)
+                .withKind(StatementKind.CONFIRM))
+        && statement.getHeight() > getFinalHeight()
+        && statement.getHeight()
+            <= context.getHistory().getStartHeader(statement.epoch() + 1).height()
+        && committer.isReconciled()
+        && !executor.isReplaying()
+        && isCommitted(unverified);
   }
 
   /** Call this after blocks were committed or removed. */

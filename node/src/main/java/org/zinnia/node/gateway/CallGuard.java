@@ -31,6 +31,15 @@ import org.zinnia.node.host.ReplicaHost;
 final class CallGuard extends ServerStreamTracer.Factory implements ServerInterceptor {
   private static final Context.Key<BufferTracer> TRACER = Context.key("buffer tracer");
 
+  /** The heap that a handler holds for one call's incomplete response. */
+  interface HeapAccount {
+    /**
+     * Replaces the charge, and then runs {@code continuation} on the I/O thread, unless the call
+     * has ended or is evicted. Any thread.
+     */
+    void chargeBytes(long byteCount, Runnable continuation);
+  }
+
   private final ReplicaHost host;
   private final Executor ioThread;
   private final ConnectionLimiter connectionLimiter;
@@ -47,6 +56,11 @@ final class CallGuard extends ServerStreamTracer.Factory implements ServerInterc
     this.ioThread = ioThread;
     this.connectionLimiter = connectionLimiter;
     this.limiter = limiter;
+  }
+
+  /** Returns the account of the call whose handler is running. */
+  static HeapAccount getHeapAccount() {
+    return Objects.requireNonNull(TRACER.get());
   }
 
   void addConnection(Channel channel) {
@@ -104,7 +118,7 @@ final class CallGuard extends ServerStreamTracer.Factory implements ServerInterc
   }
 
   /** Only a tracer sees the bytes of an incomplete message. */
-  private final class BufferTracer extends ServerStreamTracer {
+  private final class BufferTracer extends ServerStreamTracer implements HeapAccount {
     volatile @Nullable GuardedCall<?, ?> call;
     private long requestBytes;
 
@@ -136,13 +150,22 @@ final class CallGuard extends ServerStreamTracer.Factory implements ServerInterc
     public void outboundMessageSent(int index, long wireBytes, long uncompressedBytes) {
       GuardedCall<?, ?> current = call;
       if (current != null && current.getMethodDescriptor().getType().serverSendsOneMessage()) {
-        ioThread.execute(
-            () -> {
-              if (isOpen(current)) {
-                limiter.setResponseBytes(current, wireBytes);
-              }
-            });
+        chargeBytes(wireBytes, () -> {});
       }
+    }
+
+    @Override
+    public void chargeBytes(long byteCount, Runnable continuation) {
+      GuardedCall<?, ?> current = Objects.requireNonNull(call);
+      ioThread.execute(
+          () -> {
+            if (isOpen(current)) {
+              limiter.setResponseBytes(current, byteCount);
+            }
+            if (isOpen(current)) {
+              continuation.run();
+            }
+          });
     }
 
     private boolean isOpen(GuardedCall<?, ?> current) {

@@ -5,8 +5,8 @@ import com.google.common.collect.SetMultimap;
 import org.zinnia.node.gateway.common.FairPool;
 
 /**
- * Limits the open calls of each party, and the bytes that gRPC buffers for all. A call counts from
- * its headers until its response is written. I/O thread only.
+ * Limits the open calls of each party, and the bytes that gRPC and the handlers hold for all. A
+ * call counts from its headers until its response is written. I/O thread only.
  */
 final class CallLimiter {
   /** For each party and method. The number of submit streams has its own limit. */
@@ -61,7 +61,7 @@ final class CallLimiter {
   void setResponseBytes(GuardedCall<?, ?> call, long byteCount) {
     responseBytes
         .putHolder(call, call.caller.getOwner(), byteCount)
-        .forEach(evicted -> evicted.evictCall("unread response bytes"));
+        .forEach(evicted -> evicted.evictCall("incomplete or unread response bytes"));
   }
 
   void removeCall(GuardedCall<?, ?> call) {

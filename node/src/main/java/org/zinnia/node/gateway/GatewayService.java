@@ -1,7 +1,6 @@
 package org.zinnia.node.gateway;
 
 import com.google.common.base.Suppliers;
-import com.google.protobuf.Descriptors.FieldDescriptor;
 import com.google.protobuf.Message;
 import io.grpc.stub.ServerCallStreamObserver;
 import io.grpc.stub.StreamObserver;
@@ -9,6 +8,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ScheduledThreadPoolExecutor;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Function;
+import java.util.function.LongSupplier;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import org.zinnia.client.grpc.GatewayServiceGrpc;
@@ -22,6 +22,7 @@ import org.zinnia.node.gateway.common.ChainAccess;
 import org.zinnia.node.gateway.common.FairQueue;
 import org.zinnia.node.gateway.common.GatewayThreads;
 import org.zinnia.node.gateway.common.Principal;
+import org.zinnia.node.gateway.common.ReadConfirmation;
 import org.zinnia.node.gateway.common.ReplicaViews;
 import org.zinnia.node.gateway.feed.EventStreams;
 import org.zinnia.node.gateway.query.PaymentFinder;
@@ -130,8 +131,17 @@ final class GatewayService extends GatewayServiceGrpc.GatewayServiceImplBase
       Wire.FindPaymentsRequest request, StreamObserver<Wire.FindPaymentsResponse> responses) {
     CallerIdentity caller = CallerIdentity.getCurrent();
     Supplier<PaymentFinder> search =
-        Suppliers.memoize(() -> paymentQueries.startSearch(request, caller.requirePrincipal()));
-    queueRead(responses, _ -> search.get().runStep());
+        Suppliers.memoize(
+            () ->
+                paymentQueries.startSearch(
+                    request,
+                    caller.requirePrincipal(),
+                    () -> TimeUnit.NANOSECONDS.toMillis(System.nanoTime())));
+    queueRead(
+        responses,
+        /* needsConfirmation= */ true,
+        _ -> search.get().runStep(),
+        () -> search.get().estimateHeapBytes());
   }
 
   @Override
@@ -227,47 +237,57 @@ final class GatewayService extends GatewayServiceGrpc.GatewayServiceImplBase
     queueRead(responses, /* needsConfirmation= */ true, read);
   }
 
-  /** A read occupies no query thread while it waits for its confirmation. */
   private <T extends Message> void queueRead(
       StreamObserver<T> responses,
       boolean needsConfirmation,
       Function<Principal, @Nullable T> read) {
-    CompletableFuture<Boolean> confirmation =
-        needsConfirmation && CallerIdentity.getCurrent().principal() != null
-            ? host.confirmRead()
-                .completeOnTimeout(
-                    false, ReplicaHost.CONFIRMATION_TIMEOUT_MILLIS, TimeUnit.MILLISECONDS)
-            : CompletableFuture.completedFuture(true);
+    queueRead(responses, needsConfirmation, read, () -> 0);
+  }
+
+  /** A read occupies no query thread while it waits for its confirmation. */
+  private <T extends Message> void queueRead(
+      StreamObserver<T> responses,
+      boolean needsConfirmation,
+      Function<Principal, @Nullable T> read,
+      LongSupplier heapBytes) {
+    if (!needsConfirmation || CallerIdentity.getCurrent().principal() == null) {
+      queueQuery(
+          responses,
+          CompletableFuture.completedFuture(true),
+          caller -> read.apply(caller.requirePrincipal()),
+          heapBytes);
+      return;
+    }
+    CompletableFuture<ReadConfirmation> confirmation = ReadConfirmation.confirmWithinTimeout(host);
     queueQuery(
         responses,
         confirmation,
         caller -> {
           T response = read.apply(caller.requirePrincipal());
-          return response == null || confirmation.join() ? response : markUnconfirmed(response);
-        });
-  }
-
-  @SuppressWarnings("unchecked") // The builder of a message builds a message of the same type.
-  private static <T extends Message> T markUnconfirmed(T response) {
-    FieldDescriptor field = response.getDescriptorForType().findFieldByName("view");
-    Wire.ReplicaView view = (Wire.ReplicaView) response.getField(field);
-    return (T) response.toBuilder().setField(field, ReplicaViews.markUnconfirmed(view)).build();
+          return response == null ? null : confirmation.join().markResponse(response);
+        },
+        heapBytes);
   }
 
   private <T> void queueQuery(
       StreamObserver<T> responses, Function<CallerIdentity, @Nullable T> query) {
-    queueQuery(responses, CompletableFuture.completedFuture(true), query);
+    queueQuery(responses, CompletableFuture.completedFuture(true), query, () -> 0);
   }
 
   /**
    * Queues {@code query} once {@code precondition} has completed, and again for as long as it
    * returns null, unless the call is cancelled.
+   *
+   * @param heapBytes what {@code query} holds after it has returned null. That is charged to the
+   *     call before the next step.
    */
   private <T> void queueQuery(
       StreamObserver<T> responses,
-      CompletableFuture<Boolean> precondition,
-      Function<CallerIdentity, @Nullable T> query) {
+      CompletableFuture<?> precondition,
+      Function<CallerIdentity, @Nullable T> query,
+      LongSupplier heapBytes) {
     CallerIdentity caller = CallerIdentity.getCurrent();
+    CallGuard.HeapAccount heapAccount = CallGuard.getHeapAccount();
     FairQueue queue = caller.principal() == null ? anonymousQueries : authenticatedQueries;
     ServerCallStreamObserver<T> call = (ServerCallStreamObserver<T>) responses;
     Supplier<@Nullable T> step =
@@ -282,8 +302,9 @@ final class GatewayService extends GatewayServiceGrpc.GatewayServiceImplBase
         new Runnable() {
           @Override
           public void run() {
-            if (!answerQuery(responses, step) && !call.isCancelled()) {
-              queue.addTask(caller.getParty(), this);
+            if (!answerQuery(responses, step)) {
+              heapAccount.chargeBytes(
+                  heapBytes.getAsLong(), () -> queue.addTask(caller.getParty(), this));
             }
           }
         };

@@ -11,13 +11,13 @@ import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 import org.zinnia.consensus.api.ChainHead;
-import org.zinnia.consensus.api.ReplicaState;
 import org.zinnia.consensus.api.ReplicaStatus;
 import org.zinnia.history.receipt.ChainReader;
 import org.zinnia.history.receipt.ResultReader;
 import org.zinnia.ledger.api.Account;
 import org.zinnia.ledger.api.DataUnavailableException;
 import org.zinnia.node.gateway.common.ChainAccess;
+import org.zinnia.node.gateway.common.ReadConfirmation;
 import org.zinnia.node.host.ReplicaHost;
 import org.zinnia.node.report.CamtWriter;
 import org.zinnia.protocol.chain.BlockHeader;
@@ -86,9 +86,12 @@ final class PaymentSearch {
     if (bank == null) {
       return Response.ofError(404, "this node has no seat, and so no bank");
     }
-    if (status.isStale() || !status.isReadable() || status.state() == ReplicaState.EXCLUDED) {
+    ReadConfirmation confirmation = ReadConfirmation.confirmWithinTimeout(host).join();
+    ChainHead head = host.getHead();
+    if (head.isStale() || head.history().getEpoch() != confirmation.epoch()) {
       throw new DataUnavailableException(
-          "the replica has no current log in the state " + status.state());
+          "the replica has no current log: it is %s, and no quorum has confirmed the read"
+              .formatted(host.getStatus().state()));
     }
     return Response.ofJson(200, new PaymentSearch(host, access, bank).findPayments(query));
   }

@@ -92,6 +92,7 @@ class ConfirmedReadTest {
                         .findPayments(Wire.FindPaymentsRequest.getDefaultInstance())
                         .getView()
                         .getStale(),
+                () -> cluster.sendRequest(0, "/v1/payments?query=key", null).statusCode() == 503,
                 () -> feed.readBatch().isStale());
         for (var isStale : threads.invokeAll(reads)) {
           assertThat(isStale.get()).isTrue();

@@ -10,20 +10,31 @@ import java.io.IOException;
 import java.nio.file.Path;
 import java.util.Collections;
 import java.util.List;
+import java.util.Objects;
 import java.util.UUID;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 import org.zinnia.client.Credentials;
 import org.zinnia.client.grpc.GatewayServiceGrpc;
 import org.zinnia.client.grpc.Limits;
 import org.zinnia.client.grpc.Wire;
 import org.zinnia.client.grpc.WireCodec;
+import org.zinnia.history.branch.BranchRegistry;
+import org.zinnia.io.TlsIdentity;
 import org.zinnia.node.TestCluster;
 import org.zinnia.node.TestNetwork;
+import org.zinnia.node.gateway.common.ChainAccess;
+import org.zinnia.node.gateway.common.Principal;
+import org.zinnia.node.gateway.common.ReplicaViews;
+import org.zinnia.node.gateway.query.PaymentQueries;
 import org.zinnia.protocol.codec.ByteWriter;
 import org.zinnia.protocol.entry.EntryContent;
 import org.zinnia.protocol.entry.EntryId;
@@ -103,6 +114,62 @@ class FindPaymentsTest {
         .doesNotHaveDuplicates();
   }
 
+  /** Ids 0 to 2 are in three blocks, and the time of a part ends at the given clock reading. */
+  @ParameterizedTest
+  @ValueSource(ints = {1, 2, 3, 5, 8, 9, 10})
+  void namesEachKeyThatAPartialAnswerHasNotSearched(int timelyReadingCount) {
+    var request = createIdRequest(4).setAcceptsPartialAnswer(true).build();
+
+    var response = runSlowSearch(request, timelyReadingCount);
+
+    List<EntryContent> payments = List.of(FIRST_LEG, UNFUNDED, DUPLICATE);
+    assertThat(response.getUnansweredIndexesList()).doesNotContain(0);
+    assertThat(listReceipts(response.getBlocksList()))
+        .map(Receipt::content)
+        .containsExactlyElementsOf(
+            IntStream.range(0, payments.size())
+                .filter(index -> !response.getUnansweredIndexesList().contains(index))
+                .mapToObj(payments::get)
+                .toList());
+  }
+
+  @Test
+  void answersInPartsOnlyACallerThatAcceptsThem() {
+    var request = createIdRequest(4).setReferences(encodeReferences(FORWARDED));
+
+    var whole = runSlowSearch(request.build(), 1);
+    var part = runSlowSearch(request.setAcceptsPartialAnswer(true).build(), 1);
+
+    assertThat(whole.getUnansweredIndexesList()).isEmpty();
+    assertThat(listReceipts(whole.getBlocksList())).hasSize(3);
+    assertThat(part.getUnansweredIndexesList()).containsExactly(1, 2, 3, 4);
+  }
+
+  /** The response would be empty, and the decoded ids alone exceed a quarter of the memory. */
+  @Test
+  void chargesAnIncompleteSearchToItsCall() throws Exception {
+    var request = createIdRequest(Limits.MAXIMUM_REQUEST_ENTRY_COUNT).build();
+    try (var server = GatewayServer.start(cluster.getHost(0), "127.0.0.1:0", 32, 640 << 10)) {
+      var channel =
+          RawStream.createChannel(
+              cluster.network.banks().getFirst(),
+              TlsIdentity.SERVER_NAME,
+              "127.0.0.1:" + server.getPort());
+      try {
+        var stub = RawStream.createStub(channel, cluster.network, 0, gateways.getGateway(2));
+
+        assertThatThrownBy(() -> stub.findPayments(request))
+            .hasMessageContaining("RESOURCE_EXHAUSTED: bank 2 has too many incomplete");
+        // Each of these needs a third of the limit, which the end of its call frees.
+        for (int count = 0; count < 10; count++) {
+          assertThat(stub.findPayments(createIdRequest(1_100).build()).getBlocksList()).isEmpty();
+        }
+      } finally {
+        channel.shutdownNow();
+      }
+    }
+  }
+
   @Test
   void readsATransferByAnIdOfTheCallersBank() throws Exception {
     var request =
@@ -156,6 +223,22 @@ class FindPaymentsTest {
       receipts.forEach(receipt -> receipt.verify(cluster.getHost(0).getHead().history()));
       return receipts.stream().map(Receipt::content).toList();
     }
+  }
+
+  /** The clock jumps by an hour after {@code timelyReadingCount} readings. */
+  private static Wire.FindPaymentsResponse runSlowSearch(
+      Wire.FindPaymentsRequest request, int timelyReadingCount) {
+    var host = cluster.getHost(0);
+    var chain = new ChainAccess(host);
+    var caller = gateways.getGateway(0);
+    var readingCount = new AtomicInteger();
+    var search =
+        new PaymentQueries(host, new ReplicaViews(host), chain, new BranchRegistry(chain))
+            .startSearch(
+                request,
+                new Principal(caller.gatewayId(), host.getGatewayKeys().getKey(caller.gatewayId())),
+                () -> readingCount.incrementAndGet() > timelyReadingCount ? 3_600_000 : 0);
+    return Stream.generate(search::runStep).filter(Objects::nonNull).findFirst().orElseThrow();
   }
 
   private static Wire.FindPaymentsRequest.Builder createIdRequest(int idCount) {

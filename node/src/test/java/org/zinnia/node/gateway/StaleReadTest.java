@@ -63,7 +63,9 @@ class StaleReadTest {
       assertThat(gateway.getGateways(0).getUsedSequencesList()).isEmpty();
       assertThat(queries.getAccount(accountId).getAccount().getBalance())
           .isEqualTo(TestNetwork.OPENING_BALANCE);
-      assertThat(queries.atBank(0).getTransfer(gatewayId, 0)).isNull();
+      assertThatThrownBy(() -> queries.atBank(0).getTransfer(gatewayId, 0))
+          .isInstanceOf(UnavailableException.class)
+          .hasMessageContaining("0 of the 1 replicas that lack it are not stale");
       assertThatThrownBy(() -> queries.atBank(0).findPayment(TestNetwork.createPaymentId(0)))
           .isInstanceOf(UnavailableException.class);
     }

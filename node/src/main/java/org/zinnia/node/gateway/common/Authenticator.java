@@ -53,25 +53,30 @@ public final class Authenticator implements ServerInterceptor {
           null, describeFailure("the call has no authorization header"), address);
     }
     try {
-      return new CallerIdentity(
-          verifyToken(AccessToken.parseHeader(authorization)), Status.OK, address);
+      AccessToken token = AccessToken.parseHeader(authorization);
+      PublicKey key = host.getGatewayKeys().getKey(token.gatewayId());
+      if (key == null) {
+        return new CallerIdentity(null, describeMissingKey(token.gatewayId()), address);
+      }
+      token.verify(
+          host.getHead().history().getVerifier(),
+          host.getTransportKey().getPublicKey(),
+          key,
+          Instant.now());
+      return new CallerIdentity(new Principal(token.gatewayId(), key), Status.OK, address);
     } catch (InvalidDataException exception) {
       return new CallerIdentity(null, describeFailure(exception.getMessage()), address);
     }
   }
 
-  private Principal verifyToken(AccessToken token) {
-    PublicKey key = host.getGatewayKeys().getKey(token.gatewayId());
-    if (key == null) {
-      throw new InvalidDataException(
-          "gateway " + Ids.formatGatewayId(token.gatewayId()) + " is unknown or revoked");
-    }
-    token.verify(
-        host.getHead().history().getVerifier(),
-        host.getTransportKey().getPublicKey(),
-        key,
-        Instant.now());
-    return new Principal(token.gatewayId(), key);
+  /** A stale replica can have missed the registration, or have yet to replay it. */
+  private Status describeMissingKey(int gatewayId) {
+    String reason = "gateway " + Ids.formatGatewayId(gatewayId) + " is unknown or revoked";
+    ReplicaState state = host.getStatus().state();
+    return ReplicaViews.isStale(host.getHead(), state)
+        ? Status.FAILED_PRECONDITION.withDescription(
+            reason + " in the stale state of a replica that is " + state)
+        : describeFailure(reason);
   }
 
   private Status describeFailure(@Nullable String reason) {

@@ -62,6 +62,11 @@ public final class ReplicaViews {
         || state == ReplicaState.RECONFIGURING;
   }
 
+  /** Returns whether the replica knows that the others can have a newer state. */
+  static boolean isStale(ChainHead head, ReplicaState state) {
+    return head.isStale() || isCutOff(state) || isChangingEpoch(state);
+  }
+
   /** Marks the view of a read for which {@link ReplicaHost#confirmRead} has failed. */
   public static Wire.ReplicaView markUnconfirmed(Wire.ReplicaView view) {
     return view.getStale()
@@ -172,7 +177,7 @@ public final class ReplicaViews {
         .setState(encodeState(state))
         .setEpoch(head.history().getEpoch())
         .setHeight(new ChainReader(host.getStore(), head).getReadableHeight())
-        .setStale(head.isStale() || isCutOff(state) || isChangingEpoch(state))
+        .setStale(isStale(head, state))
         .setFinalityDelayed(status.finality().isDelayed())
         .setDegraded(isDegraded || isStopping)
         .setUplinkBusy(isUplinkBusy)

@@ -1,15 +1,15 @@
 package org.zinnia.node.gateway.query;
 
-import com.google.common.collect.Iterators;
 import com.google.protobuf.ByteString;
 import java.util.ArrayList;
-import java.util.Iterator;
+import java.util.BitSet;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.NavigableMap;
-import java.util.TreeMap;
+import java.util.SequencedMap;
 import java.util.UUID;
 import java.util.function.Function;
+import java.util.function.LongSupplier;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 import org.zinnia.client.grpc.Limits;
@@ -38,12 +38,23 @@ import org.zinnia.protocol.receipt.Receipt;
 
 /**
  * One FindPayments call. It can need thousands of blocks, so it runs in short steps, between which
- * other banks' queries get their turn. It reads each block once. Not thread-safe.
+ * other banks' queries get their turn. It locates the keys in the index, and then reads each block
+ * once, starting with those of the first key. Not thread-safe.
  */
 public final class PaymentFinder {
+  /** With the read's confirmation, this is below the 5 s timeout of a client's call. */
+  private static final long PARTIAL_ANSWER_MILLIS = 1_000;
+
+  private static final int PARTIAL_ANSWER_BYTES = 1 << 20;
   private static final int STEP_LOOKUP_COUNT = 256;
 
-  private record Hit(PaymentKey key, int leafIndex) {}
+  /** The heap for a decoded id or reference, and for a hit with its share of the block's list. */
+  private static final int VALUE_BYTES = 48;
+
+  private static final int HIT_BYTES = 192;
+
+  /** {@code requestIndex} counts the ids of the request, and then its references. */
+  private record Hit(int requestIndex, PaymentKey key, int leafIndex) {}
 
   private final ReplicaHost host;
   private final ChainAccess chain;
@@ -53,9 +64,20 @@ public final class PaymentFinder {
   private final int callerBank;
   private final boolean packsResults;
   private final long minimumHeight;
-  private final Iterator<PaymentKey> keys;
-  private final NavigableMap<Long, List<Hit>> hitsByHeight = new TreeMap<>();
+  private final boolean acceptsPartialAnswer;
+  private final LongSupplier clockMillis;
+  private final long startMillis;
+  private final int bankCount;
+  private final int payingBank;
+  private final List<EntryId> ids;
+  private final List<UUID> references;
+
+  /** The unread blocks, in the order of their first hits. */
+  private final SequencedMap<Long, List<Hit>> hitsByHeight = new LinkedHashMap<>();
+
   private final Wire.FindPaymentsResponse.Builder response;
+  private int locatedCount;
+  private int hitCount;
   private long responseBytes;
 
   PaymentFinder(
@@ -63,15 +85,33 @@ public final class PaymentFinder {
       ReplicaViews views,
       ChainAccess chain,
       Wire.FindPaymentsRequest request,
-      int callerBank) {
+      int callerBank,
+      LongSupplier clockMillis) {
     this.host = host;
     this.chain = chain;
     this.callerBank = callerBank;
+    this.clockMillis = clockMillis;
+    startMillis = clockMillis.getAsLong();
     packsResults = request.getWithPackedResults();
+    acceptsPartialAnswer = request.getAcceptsPartialAnswer();
     head = views.getReadableHead();
     reader = chain.createReader(head);
 
-    keys = decodeKeys(request, callerBank, head.history().getCommittee().getAdminKeys().size());
+    bankCount = head.history().getCommittee().getAdminKeys().size();
+    payingBank = request.hasPayingBank() ? request.getPayingBank() : callerBank;
+    InvalidDataException.require(
+        payingBank >= 0 && payingBank < bankCount,
+        "paying_bank is %s, expected less than %d",
+        Integer.toUnsignedString(payingBank),
+        bankCount);
+    ids =
+        decodeValues(
+            "ids", request.getIds(), input -> PaymentQueries.requirePaymentId(EntryId.read(input)));
+    references =
+        decodeValues(
+            "references",
+            request.getReferences(),
+            input -> new UUID(input.readLong(), input.readLong()));
     long retainedHeight = head.payments().forgottenHeight() + 1;
     minimumHeight =
         request.getWithForgotten()
@@ -89,14 +129,17 @@ public final class PaymentFinder {
    * the response would omit a payment.
    */
   public Wire.@Nullable FindPaymentsResponse runStep() {
-    for (int count = 0; count < STEP_LOOKUP_COUNT && keys.hasNext(); count++) {
-      locateKey(keys.next());
+    for (int count = 0; count < STEP_LOOKUP_COUNT && isLocating(); ) {
+      count += locateNextValue();
     }
-    if (!keys.hasNext() && !hitsByHeight.isEmpty()) {
+    if (isLocating()) {
+      return null;
+    }
+    if (!hitsByHeight.isEmpty()) {
       Map.Entry<Long, List<Hit>> block = hitsByHeight.pollFirstEntry();
       addReceipts(block.getKey(), block.getValue());
     }
-    if (keys.hasNext() || !hitsByHeight.isEmpty()) {
+    if (!hitsByHeight.isEmpty() && !isPartialAnswerDue()) {
       return null;
     }
     // A recovery takes blocks out of the index, and its replay adds their entries again.
@@ -105,35 +148,52 @@ public final class PaymentFinder {
         || lastHead.isStale() != head.isStale()) {
       throw new DataUnavailableException("the epoch has changed during the search");
     }
+    BitSet unanswered = new BitSet();
+    unanswered.set(locatedCount, getValueCount());
+    hitsByHeight.values().forEach(hits -> hits.forEach(hit -> unanswered.set(hit.requestIndex)));
+    unanswered.stream().forEach(response::addUnansweredIndexes);
     return response.build();
   }
 
-  /** A payee does not know who has paid a reference, so that is looked up under every bank. */
-  private static Iterator<PaymentKey> decodeKeys(
-      Wire.FindPaymentsRequest request, int callerBank, int bankCount) {
-    int payingBank = request.hasPayingBank() ? request.getPayingBank() : callerBank;
-    InvalidDataException.require(
-        payingBank >= 0 && payingBank < bankCount,
-        "paying_bank is %s, expected less than %d",
-        Integer.toUnsignedString(payingBank),
-        bankCount);
-    List<PaymentKey> keys = new ArrayList<>();
-    for (EntryId id : decodeValues("ids", request.getIds(), EntryId::read)) {
-      keys.add(PaymentKey.ofId(payingBank, PaymentQueries.requirePaymentId(id)));
+  /** Estimates the heap that the search holds between two steps, with its incomplete response. */
+  public long estimateHeapBytes() {
+    return (long) VALUE_BYTES * getValueCount() + (long) HIT_BYTES * hitCount + 2 * responseBytes;
+  }
+
+  private int getValueCount() {
+    return ids.size() + references.size();
+  }
+
+  /** A partial answer leaves half of its time for the blocks. */
+  private boolean isLocating() {
+    return locatedCount < getValueCount()
+        && !(acceptsPartialAnswer
+            && locatedCount > 0
+            && clockMillis.getAsLong() - startMillis >= PARTIAL_ANSWER_MILLIS / 2);
+  }
+
+  /** Every answer includes the first id or reference. */
+  private boolean isPartialAnswerDue() {
+    return acceptsPartialAnswer
+        && hitsByHeight.firstEntry().getValue().getFirst().requestIndex > 0
+        && (responseBytes >= PARTIAL_ANSWER_BYTES
+            || clockMillis.getAsLong() - startMillis >= PARTIAL_ANSWER_MILLIS);
+  }
+
+  /**
+   * Returns the number of index lookups. A payee does not know who has paid a reference, so that is
+   * looked up under every bank.
+   */
+  private int locateNextValue() {
+    int index = locatedCount++;
+    if (index < ids.size()) {
+      locateKey(index, PaymentKey.ofId(payingBank, ids.get(index)));
+      return 1;
     }
-    List<UUID> references =
-        decodeValues(
-            "references",
-            request.getReferences(),
-            input -> new UUID(input.readLong(), input.readLong()));
-    // The keys of the references are created on demand, because they are many.
-    return Iterators.concat(
-        keys.iterator(),
-        IntStream.range(0, references.size() * bankCount)
-            .mapToObj(
-                index ->
-                    PaymentKey.ofReference(index % bankCount, references.get(index / bankCount)))
-            .iterator());
+    for (int bank = 0; bank < bankCount; bank++) {
+      locateKey(index, PaymentKey.ofReference(bank, references.get(index - ids.size())));
+    }
+    return bankCount;
   }
 
   private static <T> List<T> decodeValues(
@@ -149,7 +209,7 @@ public final class PaymentFinder {
     return WireCodec.decodeValue(bytes, input -> input.readElements(count, decoder));
   }
 
-  private void locateKey(PaymentKey key) {
+  private void locateKey(int requestIndex, PaymentKey key) {
     LogPosition position =
         chain
             .getStore()
@@ -159,7 +219,8 @@ public final class PaymentFinder {
     if (position != null) {
       hitsByHeight
           .computeIfAbsent(position.height(), _ -> new ArrayList<>())
-          .add(new Hit(key, position.leafIndex()));
+          .add(new Hit(requestIndex, key, position.leafIndex()));
+      hitCount++;
     }
   }
 

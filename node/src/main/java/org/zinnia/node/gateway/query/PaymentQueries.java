@@ -1,5 +1,6 @@
 package org.zinnia.node.gateway.query;
 
+import java.util.function.LongSupplier;
 import org.zinnia.client.grpc.Wire;
 import org.zinnia.client.grpc.WireCodec;
 import org.zinnia.consensus.api.ChainHead;
@@ -55,14 +56,16 @@ public record PaymentQueries(
         .build();
   }
 
-  public PaymentFinder startSearch(Wire.FindPaymentsRequest request, Principal principal) {
-    return new PaymentFinder(host, views, chain, request, principal.getBank());
+  /** {@code clockMillis} is a monotonic clock, which limits the work for a partial answer. */
+  public PaymentFinder startSearch(
+      Wire.FindPaymentsRequest request, Principal principal, LongSupplier clockMillis) {
+    return new PaymentFinder(host, views, chain, request, principal.getBank(), clockMillis);
   }
 
-  /** Runs a whole {@link PaymentFinder}. */
+  /** Runs a whole {@link PaymentFinder}, without a time limit. */
   public Wire.FindPaymentsResponse findPayments(
       Wire.FindPaymentsRequest request, Principal principal) {
-    PaymentFinder search = startSearch(request, principal);
+    PaymentFinder search = startSearch(request, principal, () -> 0);
     Wire.FindPaymentsResponse response;
     do {
       response = search.runStep();
