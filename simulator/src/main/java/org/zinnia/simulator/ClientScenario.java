@@ -4,6 +4,7 @@ import java.util.List;
 import java.util.stream.IntStream;
 import org.zinnia.simulator.gateway.FeedConsumer;
 import org.zinnia.simulator.gateway.GatewayNetwork;
+import org.zinnia.simulator.gateway.LookupProbe;
 import org.zinnia.simulator.gateway.Payer;
 import org.zinnia.simulator.invariant.ClientAudit;
 import org.zinnia.simulator.invariant.FinalAudit;
@@ -12,7 +13,7 @@ import org.zinnia.simulator.world.Cluster;
 import org.zinnia.simulator.world.ClusterOptions;
 import org.zinnia.simulator.world.SimulatedConsortium;
 
-/** The payer and the feed consumer of one run, and their audit. */
+/** The payer, the lookups and the feed consumer of one run, and their audit. */
 final class ClientScenario implements AutoCloseable {
   private static final long AUDIT_INTERVAL_MILLIS = 1_000;
   private static final long COMPLETION_MILLIS = 240_000;
@@ -20,6 +21,7 @@ final class ClientScenario implements AutoCloseable {
   private final Simulation simulation;
   private final GatewayNetwork network;
   private final Payer payer;
+  private final LookupProbe probe;
 
   /** One for each honest trading bank. A feed cannot detect the omissions of its own replica. */
   private final List<FeedConsumer> feedConsumers;
@@ -29,6 +31,7 @@ final class ClientScenario implements AutoCloseable {
     Cluster cluster = simulation.getCluster();
     network = new GatewayNetwork(cluster);
     payer = new Payer(network);
+    probe = new LookupProbe(network);
     feedConsumers =
         IntStream.range(0, SimulatedConsortium.TRADING_BANK_COUNT)
             .filter(cluster.getHonestBanks()::contains)
@@ -44,6 +47,7 @@ final class ClientScenario implements AutoCloseable {
 
   /** The honest replicas must have converged. */
   void auditClients() {
+    probe.stop();
     boolean hasFinality =
         new FinalAudit(simulation.getCluster(), simulation.getMonitor()).isFinalityRequired();
     ClusterOptions options = simulation.getCluster().getOptions();
@@ -57,6 +61,7 @@ final class ClientScenario implements AutoCloseable {
     ClientAudit audit = createAudit();
     audit.checkOrders(payer);
     audit.checkReads(payer);
+    audit.checkProbe(probe);
     if (isCompletionPromised) {
       feedConsumers.forEach(feedConsumer -> audit.checkBooks(feedConsumer, hasFinality));
     }

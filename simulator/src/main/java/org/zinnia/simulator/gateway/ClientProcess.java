@@ -61,6 +61,10 @@ final class ClientProcess implements ClientLoop, ClientTransport {
     return sideIndex.getAsInt();
   }
 
+  boolean isInBlockingCall() {
+    return isInBlockingCall;
+  }
+
   /** Drops all later events. */
   void terminate() {
     isTerminated = true;

@@ -109,14 +109,14 @@ public final class Payer implements AutoCloseable {
     return Collections.unmodifiableList(wrongAnswers);
   }
 
-  /** Asks as a new process that knows only the genesis, like a command. */
-  public @Nullable Receipt findReceipt(Function<QueryClient, PaymentLookup> query) {
+  /** Asks as a new process that knows only the genesis, like a command. Null if it fails. */
+  public @Nullable PaymentLookup lookUpPayment(Function<QueryClient, PaymentLookup> query) {
     ClientProcess command = new ClientProcess(network, () -> 0);
     QueryClient queries =
         new QueryClient(command.getRuntime(), ClientProcess.createCredentials(getGatewayId(1)));
     PaymentLookup lookup = command.callBlocking(() -> query.apply(queries));
     command.terminate();
-    return lookup == null ? null : lookup.receipt();
+    return lookup;
   }
 
   @Override

@@ -1,6 +1,7 @@
 package org.zinnia.simulator.gateway;
 
 import io.grpc.Status;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import org.zinnia.client.grpc.Wire;
 import org.zinnia.client.tls.AccessToken;
@@ -9,6 +10,7 @@ import org.zinnia.history.branch.BranchRegistry;
 import org.zinnia.node.gateway.common.CallerIdentity;
 import org.zinnia.node.gateway.common.ChainAccess;
 import org.zinnia.node.gateway.common.Principal;
+import org.zinnia.node.gateway.common.ReadConfirmation;
 import org.zinnia.node.gateway.common.ReplicaViews;
 import org.zinnia.node.gateway.feed.FeedSession;
 import org.zinnia.node.gateway.query.PaymentQueries;
@@ -17,6 +19,7 @@ import org.zinnia.node.gateway.query.StateQueries;
 import org.zinnia.node.host.ReplicaHost;
 import org.zinnia.protocol.crypto.PublicKey;
 import org.zinnia.simulator.world.Host;
+import org.zinnia.simulator.world.Scheduler;
 
 /** The node's own query and feed logic on one replica process. */
 final class ReplicaApi {
@@ -24,12 +27,14 @@ final class ReplicaApi {
   final ReplicaHost host;
   final ReplicaViews views;
   final ChainAccess chain;
+  private final Host simulatedHost;
   private final StateQueries queries;
   private final PaymentQueries payments;
   private final ReceiptAccounting accounting;
   private final FeedSession.Source feeds;
 
   ReplicaApi(Host simulatedHost) {
+    this.simulatedHost = simulatedHost;
     replica = simulatedHost.getReplica();
     host = new SimulatedReplicaHost(simulatedHost);
     views = new ReplicaViews(host);
@@ -66,6 +71,23 @@ final class ReplicaApi {
           throw new UnsupportedOperationException(
               "query=" + query.getClass().getSimpleName() + " is not simulated");
     };
+  }
+
+  /**
+   * Confirms a read as the node does, and then runs it in an event of its own, unless the process
+   * ends or pauses first.
+   */
+  void confirmRead(Scheduler scheduler, Consumer<ReadConfirmation> read) {
+    ReadConfirmation.confirmRead(host)
+        .thenAccept(
+            confirmation ->
+                scheduler.scheduleAfter(
+                    0,
+                    () -> {
+                      if (simulatedHost.isResponsive() && simulatedHost.getReplica() == replica) {
+                        read.accept(confirmation);
+                      }
+                    }));
   }
 
   FeedSession openFeed(Wire.WatchEventsRequest request, CallerIdentity caller, long nowMillis) {

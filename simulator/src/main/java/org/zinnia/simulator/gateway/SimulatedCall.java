@@ -1,5 +1,6 @@
 package org.zinnia.simulator.gateway;
 
+import com.google.protobuf.Message;
 import io.grpc.ClientCall;
 import io.grpc.Metadata;
 import io.grpc.Status;
@@ -129,6 +130,18 @@ final class SimulatedCall<RequestT, ResponseT> extends ClientCall<RequestT, Resp
                 feed.sendBatch(
                     process.getNowMillis(), () -> {}, batch -> sendResponse(current, batch)));
       }
+      // A blocking call takes no time, in which the replica could confirm it.
+      case Wire.FindPaymentsRequest _ when !process.isInBlockingCall() ->
+          current.api.confirmRead(
+              network.getCluster().getScheduler(),
+              confirmation ->
+                  runAtReplica(
+                      _ -> {
+                        Message response =
+                            (Message) current.api.answerQuery(request, current.caller);
+                        sendResponse(current, confirmation.markResponse(response));
+                        closeCall(Status.OK);
+                      }));
       default -> {
         sendResponse(current, current.api.answerQuery(request, current.caller));
         closeCall(Status.OK);

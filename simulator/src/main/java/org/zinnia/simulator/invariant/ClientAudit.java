@@ -10,6 +10,7 @@ import java.util.function.Predicate;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 import org.zinnia.client.EventId;
+import org.zinnia.client.PaymentLookup;
 import org.zinnia.protocol.block.FullBlock;
 import org.zinnia.protocol.chain.BlockId;
 import org.zinnia.protocol.entry.EntryContent;
@@ -20,6 +21,7 @@ import org.zinnia.protocol.entry.Operation;
 import org.zinnia.protocol.entry.Outcome;
 import org.zinnia.protocol.receipt.Receipt;
 import org.zinnia.simulator.gateway.FeedConsumer;
+import org.zinnia.simulator.gateway.LookupProbe;
 import org.zinnia.simulator.gateway.Payer;
 import org.zinnia.simulator.gateway.PaymentOrder;
 import org.zinnia.simulator.world.Cluster;
@@ -36,11 +38,13 @@ public final class ClientAudit {
   }
 
   private final ClusterOptions options;
+  private final long horizonHeight;
   private final List<Execution> executions = new ArrayList<>();
 
   /** Reads the longest honest history. */
   public ClientAudit(Cluster cluster) {
     options = cluster.getOptions();
+    horizonHeight = cluster.getHighestHorizon().height();
     Host reference = FinalAudit.findLongestHistory(cluster.getHonestHosts());
     for (long height = 1; height <= FinalAudit.getHeight(reference); height++) {
       FullBlock block = reference.getDisk().getCommittedBlock(height);
@@ -76,20 +80,26 @@ public final class ClientAudit {
   public void checkReads(Payer payer) {
     for (PaymentOrder order : payer.getOrders()) {
       String key = order.getKeys().getLast();
+      EntryKey entryKey = new EntryKey(payer.getBank(), EntryId.fromKey(key));
       checkLookup(
           order,
-          payer.findReceipt(queries -> queries.findPayment(key)),
-          receipt -> receipt.content().id().equals(EntryId.fromKey(key)));
+          payer.lookUpPayment(queries -> queries.findPayment(key)),
+          execution -> execution.content.getKey().equals(entryKey));
       UUID reference = order.getTransfer().reference();
       if (reference.getMostSignificantBits() != 0) {
         checkLookup(
             order,
-            payer.findReceipt(queries -> queries.findPaymentByReference(reference)),
-            receipt ->
-                receipt.outcome() == Outcome.APPLIED
-                    && receipt.content().operation().equals(order.getTransfer()));
+            payer.lookUpPayment(queries -> queries.findPaymentByReference(reference)),
+            execution ->
+                execution.outcome == Outcome.APPLIED
+                    && execution.content.operation().equals(order.getTransfer()));
       }
     }
+  }
+
+  public void checkProbe(LookupProbe probe) {
+    Invariant.LOOKUP_FINDS_SAVED_PAYMENT.check(
+        options, probe.getMissedPayments().isEmpty(), () -> probe.getMissedPayments().getFirst());
   }
 
   /** Call this after a time in which the log was writable and reached finality. */
@@ -189,11 +199,35 @@ public final class ClientAudit {
     }
   }
 
+  /** An absence must hold up to the lookup's height, and for each result that the payer has. */
   private void checkLookup(
-      PaymentOrder order, @Nullable Receipt receipt, Predicate<Receipt> isMatch) {
-    Invariant.PAYER_GETS_THE_SURVIVING_OUTCOME.check(
+      PaymentOrder order, @Nullable PaymentLookup lookup, Predicate<Execution> isMatch) {
+    if (lookup == null) {
+      return;
+    }
+    Receipt receipt = lookup.receipt();
+    if (receipt != null) {
+      Invariant.PAYER_GETS_THE_SURVIVING_OUTCOME.check(
+          options,
+          isMatch.test(Execution.of(receipt)) && executions.contains(Execution.of(receipt)),
+          () -> "a lookup of %s gave %s".formatted(order, receipt));
+      return;
+    }
+    List<Execution> missed =
+        executions.stream()
+            .filter(isMatch)
+            .filter(execution -> execution.block.height() > horizonHeight)
+            .filter(
+                execution ->
+                    execution.block.height() <= lookup.height()
+                        || order.getAnswers().stream()
+                            .anyMatch(answer -> Execution.of(answer.receipt()).equals(execution)))
+            .toList();
+    Invariant.LOOKUP_FINDS_SAVED_PAYMENT.check(
         options,
-        receipt == null || (isMatch.test(receipt) && executions.contains(Execution.of(receipt))),
-        () -> "a lookup of %s gave %s".formatted(order, receipt));
+        missed.isEmpty(),
+        () ->
+            "a lookup of %s found nothing up to height %d, but the history has %s"
+                .formatted(order, lookup.height(), missed));
   }
 }

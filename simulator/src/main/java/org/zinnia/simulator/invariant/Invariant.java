@@ -95,6 +95,9 @@ public enum Invariant {
    */
   PAYER_GETS_THE_SURVIVING_OUTCOME(Invariant::getSupermajorityBound),
 
+  /** A lookup that is not stale finds each retained payment that was saved before the call. */
+  LOOKUP_FINDS_SAVED_PAYMENT(Thresholds::getFaultBound),
+
   /**
    * The events of an honest bank's feed, less its reversals, become its applied transfers. None
    * repeats without {@code mayRepeat}, or first arrives below an earlier {@code completeHeight}.
