@@ -7,6 +7,7 @@ import org.zinnia.client.QueryClient;
 import org.zinnia.node.LibraryPreloader;
 import org.zinnia.protocol.document.AnchorFile;
 import org.zinnia.protocol.document.Documents;
+import org.zinnia.protocol.document.RecordFile;
 import org.zinnia.protocol.epoch.EpochHistory;
 import org.zinnia.protocol.epoch.MissingRecordsException;
 import org.zinnia.protocol.epoch.RecordSource;
@@ -50,8 +51,11 @@ public final class GenesisOption {
 
   /** Like {@link #connectRuntime()}, but neither continues from stored epochs nor stores any. */
   public static ClientRuntime connectRuntime(EpochHistory history) {
-    RecordSource source = history.getRecordSource();
-    return fetchEpochs(openRuntime(history.withRecordSource(source::loadHistory)));
+    EpochHistory detached =
+        history.getRecordSource() instanceof AnchorFile(Path anchorFile)
+            ? history.withRecordSource(RecordFile.ofAnchor(anchorFile))
+            : history;
+    return fetchEpochs(openRuntime(detached));
   }
 
   private EpochHistory fetchOmittedRecords(EpochHistory anchor, int recordCount) {
