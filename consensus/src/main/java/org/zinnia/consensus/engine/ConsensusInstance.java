@@ -119,6 +119,11 @@ public final class ConsensusInstance {
     return highestPrepare;
   }
 
+  /** Returns the seats that have timed the current view out. */
+  public BankSet getTimeoutSenders() {
+    return votes.getSenders(Statement.forTimeout(epoch, instance, getView()));
+  }
+
   public boolean isChainReady() {
     return chain.isReady();
   }

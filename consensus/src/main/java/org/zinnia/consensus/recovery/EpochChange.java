@@ -146,11 +146,19 @@ public final class EpochChange {
 
   public ReplicaStatus.Recovery getProgress() {
     BankSet signers = collectSigners();
+    BankSet presentSeats = signers;
+    if (rule.isSufficient(signers)) {
+      BankSet voters =
+          shortage == null
+              ? signers.filter(context.getPeers()::isReachable)
+              : shortage.usableSeats();
+      presentSeats = rule.isSufficient(voters) ? signers : voters;
+    }
     return new ReplicaStatus.Recovery(
         getPhase(),
         signers,
         rule.committee().getSupermajority(),
-        InstanceRules.forEpochChange(rule).activeSeats().subtract(signers),
+        InstanceRules.forEpochChange(rule).activeSeats().subtract(presentSeats),
         reports.countRemainingBlocks());
   }
 
@@ -260,12 +268,19 @@ public final class EpochChange {
               .subtract(reporters)
               .union(ReportPool.collectBanks(reports.pollUsableReports(rule.provenSeats())));
     }
+    BankSet unusable = reporters.subtract(usable).subtract(rule.provenSeats());
+    boolean isDeciding = rule.isSufficient(usable);
+    if (isDeciding) {
+      usable = findVoters(usable);
+      unusable = BankSet.EMPTY;
+    }
     if (!committer.isReconciled() || rule.isSufficient(usable)) {
       reportProgress = List.of();
       shortage = null;
       return;
     }
-    List<Object> progress = List.of(usable, reports.countRemainingBlocks());
+    List<Object> progress =
+        List.of(usable, reports.countRemainingBlocks(), isDeciding ? consensus.getView() : 0);
     if (!progress.equals(reportProgress)) {
       reportProgress = progress;
       reportProgressMillis = context.getTimeMillis();
@@ -276,8 +291,19 @@ public final class EpochChange {
             : new ReportShortage(
                 rule,
                 usable,
-                reporters.subtract(usable).subtract(rule.provenSeats()),
-                rule.committee().getBanks().filter(bank -> !context.getPeers().isReachable(bank)));
+                unusable,
+                rule.committee().getBanks().filter(bank -> !context.getPeers().isReachable(bank)),
+                isDeciding);
+  }
+
+  /**
+   * The decision needs votes as well as reports. A view without them ends in timeouts, which show
+   * the seats that still sign.
+   */
+  private BankSet findVoters(BankSet reporters) {
+    BankSet timeoutSenders = consensus.getTimeoutSenders();
+    return (timeoutSenders.contains(context.getPeers().getOwnBank()) ? timeoutSenders : reporters)
+        .filter(context.getPeers()::isReachable);
   }
 
   private void signReport() {

@@ -12,16 +12,21 @@ import org.zinnia.protocol.epoch.ClosingRule;
 import org.zinnia.protocol.epoch.SeatChange;
 
 /**
- * An epoch change has had too few usable reports for a long time. No decision may omit a branch
- * that its reports cite, because one false claim of a loss would let an accomplice drop saved
- * transfers. So if the other seats or the missing blocks do not return, only the banks can end
- * this.
+ * An epoch change has had too few usable reports, or too few voters, for a long time. No decision
+ * may omit a branch that its reports cite, because one false claim of a loss would let an
+ * accomplice drop saved transfers. So if the other seats or the missing blocks do not return, only
+ * the banks can end this.
  *
- * @param usableSeats the seats with a usable report or, before anyone reports, the frozen ones
+ * @param usableSeats the seats with a usable report or, before anyone reports, the frozen ones. If
+ *     {@code isDeciding}, the seats that still vote.
  * @param unusableSeats the seats whose report cites a block or a proof that no peer supplies
  */
 public record ReportShortage(
-    ClosingRule rule, BankSet usableSeats, BankSet unusableSeats, BankSet unreachableSeats) {
+    ClosingRule rule,
+    BankSet usableSeats,
+    BankSet unusableSeats,
+    BankSet unreachableSeats,
+    boolean isDeciding) {
   public String describeNextAction() {
     BankSet awaited =
         rule.committee().getBanks().subtract(getCountedSeats()).subtract(unusableSeats);
@@ -33,8 +38,9 @@ public record ReportShortage(
     }
     if (!awaited.isEmpty()) {
       sentences.add(
-          "Recovery is automatic once %d seats have reported or are proven. Still awaited: banks %s. Call them."
-              .formatted(rule.committee().getSupermajority(), awaited));
+          "Recovery is automatic once %d seats have %s or are proven. Still awaited: banks %s. Call them."
+              .formatted(
+                  rule.committee().getSupermajority(), isDeciding ? "voted" : "reported", awaited));
     }
     sentences.add(describeNextAction(awaited));
     return String.join(" ", sentences);

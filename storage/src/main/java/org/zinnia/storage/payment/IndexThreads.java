@@ -2,6 +2,9 @@ package org.zinnia.storage.payment;
 
 import java.io.IOException;
 import java.io.UncheckedIOException;
+import java.nio.file.Files;
+import java.nio.file.NoSuchFileException;
+import java.nio.file.Path;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
@@ -114,9 +117,16 @@ final class IndexThreads {
     spareTable.set(table.recycleArrays());
   }
 
-  /** The index stays correct without this work, so an I/O failure only postpones it. */
-  private void runBuilder() {
+  /**
+   * The index stays correct without this work, so an I/O failure only postpones it. A lost
+   * directory fails the store, whose next start creates and locks it again.
+   */
+  private void runBuilder() throws IOException {
     isRunQueued.set(false);
+    Path directory = builder.files().getDirectory();
+    if (!state.isClosing() && Files.notExists(directory)) {
+      throw new NoSuchFileException(directory.toString());
+    }
     try {
       while (!state.isClosing() && builder.runStep()) {
         failures.requireNoFailure();

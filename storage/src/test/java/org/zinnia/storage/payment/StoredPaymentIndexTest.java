@@ -169,6 +169,27 @@ class StoredPaymentIndexTest {
   }
 
   @Test
+  void failsTheStoreIfItsDirectoryIsLostAndIsRebuiltAtTheNextStart() throws IOException {
+    try (var store = openStore(data)) {
+      commitBlocks(store, 0, BLOCK_COUNT);
+      store.sync();
+      store.getPayments().awaitIdle();
+      Files.move(data.resolve("payments"), directory.resolve("lost"));
+
+      assertThat(findPayment(store, PaymentKey.Kind.REFERENCE, 0))
+          .isInstanceOf(StoreRead.Unavailable.class);
+      store.getPayments().awaitIdle();
+
+      assertThatThrownBy(store::sync).hasMessageContaining("must be reopened");
+    }
+    try (var store = openStore(data)) {
+      store.getPaymentIndex().forgetPayments(0);
+      store.getPayments().awaitIdle();
+      assertPayments(store, BLOCK_COUNT);
+    }
+  }
+
+  @Test
   void isBuiltForADirectoryOfAnEarlierRelease() throws IOException {
     try (var store = openStore(data)) {
       commitBlocks(store, 0, LEGACY_BLOCK_COUNT);
