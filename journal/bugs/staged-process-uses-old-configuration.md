@@ -8,6 +8,6 @@
 
 **Fix.** The staged process compares the modification times of those files every second and at the handover, and reads them again after a change. If they are invalid it exits, so the node reports no staged release and `proposal submit` refuses. The check is in the child, because the parent of the next upgrade is release 0.4.0.
 
-The parent used to launch a failed child again every 10 s, which would have locked a token with an outdated PIN. After exit code 2 it now waits until one of the files changes, or `node stage` runs.
+The parent used to launch a failed child again every 10 s, which would have locked a token with an outdated PIN. After exit code 2 at its start, it now waits until one of the files changes, or `node stage` runs. The first version also waited after a later exit, and so never recovered when a moved key file was moved back.
 
 **Test.** `stagesBesideAJmxPortAndSwitchesWithTheConfigurationOfThatMoment` in the `StagedUpgradeTest` of `cli`.

@@ -17,6 +17,7 @@ import java.util.List;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.Assertions;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
@@ -25,6 +26,9 @@ import org.junit.jupiter.api.condition.OS;
 import org.junit.jupiter.api.io.TempDir;
 import org.zinnia.cli.base.FileTrees;
 import org.zinnia.node.config.NodeConfig;
+import org.zinnia.node.upgrade.InstalledRelease;
+import org.zinnia.node.upgrade.UpgradeFiles;
+import org.zinnia.protocol.document.RecordMapper;
 import org.zinnia.protocol.file.DurableFiles;
 import org.zinnia.protocol.release.Release;
 import org.zinnia.storage.signer.FileSignerStore;
@@ -187,6 +191,44 @@ class StagedUpgradeTest {
 
     waitForField("seat", "/running_release/name", "next");
     pay("after");
+  }
+
+  @Test
+  void refusesToStartItselfInTheDirectoryOfALaterRelease() throws Exception {
+    Path activeFile = directory.resolve("seat/signer/upgrade/active.json");
+    Files.createDirectories(activeFile.getParent());
+    var replaced =
+        new InstalledRelease(
+            new Release("next", NEXT_VERSION), directory.resolve("old").toString());
+    Files.writeString(activeFile, RecordMapper.toJson(replaced).toString());
+
+    Process node = startNode("old", "seat");
+    waitUntil(
+        () ->
+            !node.isAlive()
+                || node.descendants()
+                    .anyMatch(child -> child.info().command().orElse("").endsWith("/java")));
+
+    assertThat(node.isAlive()).isFalse();
+    assertThat(node.exitValue()).isEqualTo(2);
+    assertThat(directory.resolve("seat.log")).content().contains("which is no longer in");
+  }
+
+  @Test
+  void replacesADamagedRecordOfTheActiveRelease() throws Exception {
+    Path activeFile = directory.resolve("observer/signer/upgrade/active.json");
+    Files.createDirectories(activeFile.getParent());
+    Files.write(activeFile, new byte[100]);
+    startNode("old", "seat");
+    waitForField("seat", "/writable", "true");
+
+    assertThat(startNode("next", "observer").waitFor()).isEqualTo(2);
+    assertThat(directory.resolve("observer.log")).content().contains("active.json is damaged");
+    startNode("old", "observer");
+
+    waitForField("observer", "/running_release/name", "old");
+    UpgradeFiles files = new UpgradeFiles(NodeConfig.read(directory.resolve("observer/node.toml")));
+    waitUntil(() -> Assertions.assertDoesNotThrow(files::readActive) != null);
   }
 
   private JsonNode pay(String key) {

@@ -77,6 +77,11 @@ public final class NodeSupervisor implements AutoCloseable {
    */
   public synchronized void startNode() throws IOException {
     InstalledRelease active = files.readActive();
+    if (active == null && Files.exists(files.getActiveFile()) && !program.hasSwitchedSeats()) {
+      throw new ReleaseMismatchException(
+          "%s is damaged, and the node reaches at most a third of the seats under release %s. Delete that file if the node last ran this protocol version"
+              .formatted(files.getActiveFile(), own.release()));
+    }
     if (active != null && isLater(active)) {
       startSuccessor(active, launchActiveRelease(active));
       return;
@@ -193,12 +198,14 @@ public final class NodeSupervisor implements AutoCloseable {
   }
 
   private ChildProcess launchActiveRelease(InstalledRelease active) throws IOException {
-    if (!Files.isDirectory(Path.of(active.directory()))) {
+    Path directory = Path.of(active.directory());
+    // This release can have replaced the later one, and would then start itself without end.
+    if (!Files.isDirectory(directory) || Files.isSameFile(directory, Path.of(own.directory()))) {
       throw new ReleaseMismatchException(
           "this is release %s, but the node has switched to release %s, which is no longer in %s. Start a release of that protocol version"
               .formatted(own.release(), active.release(), active.directory()));
     }
-    return ChildProcess.launchProcess(program.createChildCommand(Path.of(active.directory())));
+    return ChildProcess.launchProcess(program.createChildCommand(directory));
   }
 
   private void startSuccessor(InstalledRelease release, ChildProcess child) {

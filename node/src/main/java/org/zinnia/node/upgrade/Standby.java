@@ -30,8 +30,8 @@ final class Standby implements AutoCloseable {
   private @Nullable FileStamps launchStamps;
 
   /**
-   * The files that the last process has refused. Another attempt with a wrong PIN could lock a
-   * token.
+   * The files that the last process has refused at its start. Another attempt with a wrong PIN
+   * could lock a token.
    */
   private @Nullable FileStamps refusedStamps;
 
@@ -56,7 +56,8 @@ final class Standby implements AutoCloseable {
     try {
       return pollProcess(expected) ? expected : null;
     } catch (IOException | CompletionException exception) {
-      boolean isRefused = process != null && process.hasUsageError();
+      boolean isRefused =
+          process != null && readiness.isCompletedExceptionally() && process.hasUsageError();
       refusedStamps = isRefused ? launchStamps : null;
       LOG.atError()
           .addKeyValue("directory", expected.directory())

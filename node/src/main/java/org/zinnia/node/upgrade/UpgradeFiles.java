@@ -6,6 +6,7 @@ import java.nio.file.Files;
 import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
 import org.jspecify.annotations.Nullable;
+import org.zinnia.io.ThrottledLog;
 import org.zinnia.node.config.NodeConfig;
 import org.zinnia.node.runner.NodeLayout;
 import org.zinnia.protocol.codec.InvalidDataException;
@@ -15,7 +16,7 @@ import org.zinnia.protocol.file.DurableFiles;
 
 /**
  * The files in {@code upgrade} below the signer directory. Each is replaced atomically. Releases of
- * all protocol versions share them, so their format never changes.
+ * all protocol versions share them, so their format never changes. A damaged file reads as null.
  */
 public final class UpgradeFiles {
   /** The release that waits for an approval. */
@@ -27,6 +28,8 @@ public final class UpgradeFiles {
   /** The protocol version for which the node has stopped signing. */
   private static final String APPROVED_FILE_NAME = "approved.json";
 
+  private static final ThrottledLog LOG = new ThrottledLog(UpgradeFiles.class);
+
   private record Approved(int protocolVersion) {}
 
   private final Path signerDirectory;
@@ -35,6 +38,10 @@ public final class UpgradeFiles {
   public UpgradeFiles(NodeConfig config) {
     signerDirectory = config.signerDirectory();
     directory = signerDirectory.resolve("upgrade");
+  }
+
+  Path getActiveFile() {
+    return directory.resolve(ACTIVE_FILE_NAME);
   }
 
   Path getStagedFile() {
@@ -75,7 +82,11 @@ public final class UpgradeFiles {
     } catch (NoSuchFileException _) {
       return null;
     } catch (InvalidDataException exception) {
-      throw new InvalidDataException(file + ": " + exception.getMessage());
+      LOG.atWarn()
+          .addKeyValue("file", file)
+          .addKeyValue("reason", exception.getMessage())
+          .log("ignoring a damaged file");
+      return null;
     }
   }
 
