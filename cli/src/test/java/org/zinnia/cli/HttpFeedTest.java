@@ -6,7 +6,6 @@ import java.io.ByteArrayInputStream;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.Path;
-import java.time.Instant;
 import java.util.ArrayList;
 import java.util.Base64;
 import java.util.HashMap;
@@ -28,7 +27,6 @@ class HttpFeedTest {
   @TempDir Path directory;
   private final List<GatewayInstance> instances = new ArrayList<>();
   private final List<GatewayProxy> proxies = new ArrayList<>();
-  private final Instant creationTime = Instant.now();
   private final Map<String, JsonNode> books = new HashMap<>();
   private TestConsortium banks;
   private String cursor = "";
@@ -101,7 +99,7 @@ class HttpFeedTest {
   /** Returns the height of the saved payment. */
   private long payOrder() {
     String path = "/v1/payments/order-" + orderCount++ + "?wait=saved&timeout=100";
-    String body = HttpCaller.formatOrder(1, ",\"created_at\":\"" + creationTime + "\"");
+    String body = HttpCaller.formatOrder(1, "");
     Reply reply = new HttpCaller(instances.getFirst().awaitUrl()).call("PUT", path, body);
     assertThat(reply.getField("outcome")).as(reply.body()).isEqualTo("APPLIED");
     return getHeight(reply.parseBody());

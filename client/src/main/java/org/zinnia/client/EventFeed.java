@@ -1,8 +1,10 @@
 package org.zinnia.client;
 
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Objects;
+import java.util.Set;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import org.zinnia.client.feed.CursorCompaction;
@@ -17,6 +19,7 @@ import org.zinnia.client.feed.NonFinalEvents;
 import org.zinnia.client.feed.StreamSelector;
 import org.zinnia.client.grpc.Wire;
 import org.zinnia.client.transport.NettyLoop;
+import org.zinnia.protocol.committee.Thresholds;
 import org.zinnia.protocol.epoch.EpochHistory;
 import org.zinnia.protocol.epoch.MissingRecordsException;
 import org.zinnia.protocol.receipt.Receipt;
@@ -89,6 +92,9 @@ public final class EventFeed implements AutoCloseable {
   /** Those since the last batch. */
   private final List<UnavailableException> failures = new ArrayList<>();
 
+  /** The replicas that have reported a lost branch since the feed has last advanced. */
+  private final Set<Integer> lostBranchBanks = new HashSet<>();
+
   /** A replica has stalled, and no other has advanced the feed since. */
   private boolean hasStalled;
 
@@ -141,6 +147,7 @@ public final class EventFeed implements AutoCloseable {
       }
       if (selector.followEpoch()) {
         audit.close();
+        lostBranchBanks.clear();
       }
       tracker.distrustProvenReplicas(transport.getHistory());
       return pollStreams() ? commitBatch(this::takeBatches) : null;
@@ -177,7 +184,7 @@ public final class EventFeed implements AutoCloseable {
     try {
       Objects.requireNonNullElse(audit.findAwaitedStream(), stream).awaitBatch(POLL_MILLIS);
       if (!audit.pollAudit()) {
-        throw createLostBranchException();
+        throw createLostBranchException(selector.getTrustedBank());
       }
       hasBatch = selector.pollStream();
     } catch (UnavailableException exception) {
@@ -201,13 +208,12 @@ public final class EventFeed implements AutoCloseable {
     }
     if (exception instanceof LostBranchException) {
       startWithdrawal(exception);
-    } else if (stream.lacksReversals() && selector.isTrusted()) {
-      // Only a trusted replica can make the caller withdraw events without their reversals.
-      startWithdrawal(createLostBranchException());
+    } else if (stream.lacksReversals() && recordLostBranch()) {
+      startWithdrawal(createLostBranchException(selector.getBank()));
     } else {
       selector.leaveFailedReplica(Objects.requireNonNull(exception.getMessage()));
       failures.add(exception);
-      if (failures.size() >= selector.getBankCount()) {
+      if (failures.size() >= selector.listBanks().size()) {
         UnavailableException first = failures.getFirst();
         failures.clear();
         if (!stream.isDisplaceable()) {
@@ -218,10 +224,21 @@ public final class EventFeed implements AutoCloseable {
     }
   }
 
-  private LostBranchException createLostBranchException() {
+  /**
+   * Returns whether the caller must withdraw events without their reversals. That needs the report
+   * of a trusted replica, or of several and more than may be faulty.
+   */
+  private boolean recordLostBranch() {
+    lostBranchBanks.add(selector.getBank());
+    return selector.isTrusted()
+        || lostBranchBanks.size()
+            > Math.max(
+                1, Thresholds.getFaultBound(transport.getHistory().getCommittee().getSize()));
+  }
+
+  private LostBranchException createLostBranchException(int replicaBank) {
     return new LostBranchException(
-        selector.getTrustedBank(),
-        tracker.createLostBranchCursor(transport.getHistory().getEpoch()));
+        replicaBank, tracker.createLostBranchCursor(transport.getHistory().getEpoch()));
   }
 
   /** Throws {@code cause} unless this feed has the receipts of all events that are not final. */
@@ -232,7 +249,7 @@ public final class EventFeed implements AutoCloseable {
       throw cause;
     }
     audit.close();
-    withdrawal = new EventWithdrawal(transport, selector.getTrustedBank(), events, cause);
+    withdrawal = new EventWithdrawal(transport, selector.listBanks(), events, cause);
   }
 
   private @Nullable Batch pollWithdrawal(EventWithdrawal current) throws InterruptedException {
@@ -279,6 +296,7 @@ public final class EventFeed implements AutoCloseable {
     Wire.EventCursor cursor = tracker.createRestartCursor(transport.getHistory().getEpoch());
     tracker.restartFeed(cursor, finished.getSurvivingHeight());
     selector.moveToFirstReplica();
+    lostBranchBanks.clear();
     isReplicaStale = true;
     return new Batch(
         List.of(),
@@ -307,7 +325,7 @@ public final class EventFeed implements AutoCloseable {
       last = Objects.requireNonNull(stream.takeBatch());
       tracker.detectRewind(last, history);
       mayRepeat |= tracker.isRepeating(last) || tracker.overlapsOtherBranch(last, history);
-      tracker.recordBatch(last, selector.getBank(), selector.isTrusted());
+      tracker.recordBatch(last, selector.getBank(), selector.isTrusted(), history);
       transfers.addAll(last.transfers());
       reversals.addAll(last.reversals());
       isProgress |= last.isProgress();
@@ -319,6 +337,7 @@ public final class EventFeed implements AutoCloseable {
         tracker.addUnconfirmedTime(nowMillis - progressMillis);
       }
       progressMillis = nowMillis;
+      lostBranchBanks.clear();
     }
     boolean isStalled = selector.isStalled();
     hasStalled = isStalled || (hasStalled && !isProgress);

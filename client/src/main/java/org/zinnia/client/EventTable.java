@@ -170,6 +170,13 @@ public final class EventTable {
         == 1;
   }
 
+  /** Makes the next update of every other relay fail, and returns the new position. */
+  Position claimPosition(Connection connection) throws SQLException {
+    Sql.updateSharedRow(
+        connection, "UPDATE zinnia_feeds SET batch_count = batch_count + 1 WHERE bank = ?", bank);
+    return readPosition(connection);
+  }
+
   /** Adds the rows of {@code transfers}, which ascend, and returns those that had none. */
   List<Receipt> addEvents(Connection connection, List<Receipt> transfers) throws SQLException {
     if (transfers.isEmpty()) {

@@ -26,11 +26,15 @@ import org.zinnia.protocol.receipt.ReversalProof;
 /**
  * Books each final debit and credit of a bank once, in the database of an {@link EventTable}. Run
  * one on every host. A batch commits only if the stored cursor has not moved, so a relay that loses
- * that race books nothing, and waits until the other one stops.
+ * that race books nothing. It waits until the other one stops, or gets no confirmations from the
+ * bank's replica.
  */
 public final class FeedRelay implements AutoCloseable {
   /** An active relay stores a batch at least every 2 s. */
   private static final long TAKEOVER_MILLIS = 3_000;
+
+  /** About 30 s, which is more than the interval between two confirmations of a feed. */
+  private static final int MAXIMUM_UNCONFIRMED_POLL_COUNT = 10;
 
   private static final long RECONCILIATION_POLL_MILLIS = 100;
   private static final long LISTING_RETRY_MILLIS = 1_000;
@@ -69,11 +73,15 @@ public final class FeedRelay implements AutoCloseable {
   private final DataSource database;
   private final Books books;
   private final EventTable table;
+  private final int bank;
   private final RelayLoop loop = new RelayLoop();
   private @Nullable EventFeed feed;
 
   /** What this relay has last read or stored. */
   private EventTable.@Nullable Position position;
+
+  /** For how many polls another relay has stored batches without a new complete height. */
+  private int unconfirmedPollCount;
 
   /**
    * @param epochsFile this host's file for {@link ClientRuntime#persistEpochs}
@@ -90,9 +98,8 @@ public final class FeedRelay implements AutoCloseable {
     this.database = database;
     this.books = books;
     queries = new QueryClient(runtime, credentials);
-    table =
-        new EventTable(
-            runtime.getHistory().getChainId(), Ids.getGatewayBank(credentials.gatewayId()));
+    bank = Ids.getGatewayBank(credentials.gatewayId());
+    table = new EventTable(runtime.getHistory().getChainId(), bank);
     runtime.persistEpochs(epochsFile);
   }
 
@@ -154,7 +161,11 @@ public final class FeedRelay implements AutoCloseable {
       EventTable.Position stored = Sql.runTransaction(database, table::readPosition);
       position = stored;
       if (expected != null && expected.batchCount() != stored.batchCount()) {
-        return TAKEOVER_MILLIS;
+        unconfirmedPollCount =
+            expected.completeHeight() == stored.completeHeight() ? unconfirmedPollCount + 1 : 0;
+        if (unconfirmedPollCount < MAXIMUM_UNCONFIRMED_POLL_COUNT) {
+          return TAKEOVER_MILLIS;
+        }
       }
       feed = feedFactory.apply(stored.getCursor());
       return 0;
@@ -174,7 +185,12 @@ public final class FeedRelay implements AutoCloseable {
       position = next;
     } else {
       closeFeed();
+      if (unconfirmedPollCount >= MAXIMUM_UNCONFIRMED_POLL_COUNT && batch.replicaBank() == bank) {
+        // This host reaches the bank's replica, but would lose every race with the active one.
+        position = Sql.runTransaction(database, table::claimPosition);
+      }
     }
+    unconfirmedPollCount = 0;
     return 0;
   }
 

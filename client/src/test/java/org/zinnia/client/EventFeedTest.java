@@ -231,6 +231,116 @@ class EventFeedTest {
     assertThat(last.cursor().getFeedState().getClosedEpochMarksList()).isEmpty();
   }
 
+  /** An honest replica would take the segment for delivered reversals after a recovery. */
+  @Test
+  void acceptsNoSegmentOnABranchThatIsNotProvenDisplaced() throws Exception {
+    replicas.stoppedBanks.add(2);
+    feed = openFeedOfBankTwo(Wire.EventCursor.getDefaultInstance());
+    replicas.edits.put(
+        3,
+        batch -> {
+          var cursor = batch.getCursorBuilder();
+          cursor.addSegmentsBuilder().setTipHash(cursor.getBlockHash()).setHeight(1);
+          return batch;
+        });
+    creditBankTwo(7);
+
+    var cursor = readUntil(batch -> batch.deliveredHeight() == 1).cursor();
+
+    assertThat(cursor.getFeedState().getDelivered().getPosition().getSegmentsList()).isEmpty();
+  }
+
+  /** Replica 3 proves a late branch displaced, and claims more progress on it than it has shown. */
+  @Test
+  void confirmsOnlyTheSegmentsThatItsOwnReplicaHasPassed() throws Exception {
+    creditBankTwo(7);
+    BlockProof tip = replicas.chain.findReceipt(0).blockProof();
+    replicas.chain.recoverFromFork(0);
+    creditBankTwo(8);
+    replicas.stoppedBanks.add(2);
+    feed = openFeedOfBankTwo(Wire.EventCursor.getDefaultInstance());
+    replicas.edits.put(
+        3,
+        batch -> {
+          var tipHash = WireCodec.encodeValue(tip.header().computeId().hash());
+          batch.getPassedBlockBuilder().setBlockProof(WireCodec.encodeValue(tip));
+          batch.getCursorBuilder().addSegmentsBuilder().setTipHash(tipHash).setHeight(1);
+          return batch;
+        });
+    var supplied = readUntil(batch -> batch.deliveredHeight() == 1).cursor();
+    assertThat(supplied.getFeedState().getDelivered().getPosition().getSegmentsList()).hasSize(1);
+
+    replicas.stoppedBanks.clear();
+    readUntil(batch -> !batch.isStale());
+
+    assertThat(feed.readBatch().cursor().getSegmentsList()).isEmpty();
+  }
+
+  /** The own replica begins the new epoch, and another one then leaves the branch. */
+  @Test
+  void keepsAMarkOnABranchThatAnotherBanksReplicaLeavesLater() throws Exception {
+    replicas.stoppedBanks.add(2);
+    feed = openFeedOfBankTwo(Wire.EventCursor.getDefaultInstance());
+    creditBankTwo(7);
+    var cursor = readUntil(batch -> batch.deliveredHeight() == 1).cursor();
+    var displacedHash = cursor.getFeedState().getDelivered().getPosition().getBlockHash();
+    replicas.chain.recoverFromFork(0);
+    replicas.stoppedBanks.clear();
+    replicas.edits.put(
+        2, batch -> batch.setReversals(Wire.EventBatch.Reversals.REVERSALS_REMAINING));
+    feed = openFeedOfBankTwo(cursor);
+    assertThat(feed.readBatch().replicaBank()).isEqualTo(2);
+    replicas.stoppedBanks.add(2);
+    replicas.forkHeight = 0;
+    creditBankTwo(8);
+
+    cursor = readUntil(batch -> !batch.transfers().isEmpty()).cursor();
+
+    assertThat(cursor.getFeedState().getClosedEpochMarksList())
+        .map(mark -> mark.getPosition().getBlockHash())
+        .containsExactly(displacedHash);
+  }
+
+  @Test
+  void joinsTheReversalsOfSeveralBlocks() throws Exception {
+    creditBankTwo(7);
+    creditBankTwo(8);
+    var displaced = List.of(replicas.chain.findReceipt(0), replicas.chain.findReceipt(1));
+    replicas.chain.recoverFromFork(0);
+    feed = openFeedOfBankTwo(Wire.EventCursor.getDefaultInstance());
+    for (Receipt receipt : displaced) {
+      replicas.edits.put(2, batch -> batch.setDisplaced(createWithdrawal(receipt)));
+      replicas.queueBatches();
+    }
+
+    assertThat(feed.readBatch().reversals()).hasSize(2);
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void withdrawsALostBranchWhileItsOwnReplicaIsDown(boolean hasReceipts) throws Exception {
+    var delivering = openFeed(Wire.EventCursor.getDefaultInstance(), List.of(2, 3, 1));
+    replicas.answersReceipts = true;
+    replicas.edits.put(2, batch -> batch.setCursor(batch.getCursorBuilder().clearFinalHeight()));
+    creditBankTwo(7);
+    var delivered = delivering.readBatch();
+    replicas.chain.recoverFromFork(0);
+    replicas.hasCulprits = false;
+    replicas.stoppedBanks.add(2);
+    replicas.banksWithoutReceipts.add(2);
+    List.of(1, 3)
+        .forEach(bank -> replicas.edits.put(bank, batch -> batch.setWithdrawAboveHeight(0)));
+
+    if (hasReceipts) {
+      assertThat(delivering.readBatch().reversals())
+          .map(EventId::of)
+          .containsExactly(EventId.of(delivered.transfers().getFirst()));
+    } else {
+      assertThatThrownBy(openFeed(delivered.cursor(), List.of(2, 3, 1))::readBatch)
+          .isInstanceOf(LostBranchException.class);
+    }
+  }
+
   /** The other branch starts below the cursor, or within the batch. */
   @ParameterizedTest
   @ValueSource(booleans = {false, true})
@@ -593,9 +703,13 @@ class EventFeedTest {
 
   /** Bank 2 keeps its seat in a recovery. */
   private EventFeed openFeedOfBankTwo(Wire.EventCursor cursor) {
+    return openFeed(cursor, List.of(2, 3));
+  }
+
+  private EventFeed openFeed(Wire.EventCursor cursor, List<Integer> banks) {
     return new EventFeed(
         replicas,
-        () -> List.of(2, 3),
+        () -> banks,
         new FeedTracker(cursor, replicas.getHistory(), 2, new Random(1)),
         FeedMode.SAVED);
   }

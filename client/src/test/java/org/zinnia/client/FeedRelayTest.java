@@ -151,6 +151,33 @@ class FeedRelayTest implements FeedRelay.Books {
     assertThat(database.listBookings()).containsExactly("1", "2");
   }
 
+  /** The active relay stores a batch between any two steps of the other, until it has to wait. */
+  @Test
+  void takesOverFromARelayThatCannotReachTheBanksReplica() throws Exception {
+    var cutOff = createRelay();
+    var connected = createRelay();
+    pollFeed(connected, 1);
+    replicas.stoppedBanks.add(0);
+    pollFeed(cutOff, 2);
+
+    for (int round = 0; round == 0 || pollFeed(cutOff, 1) == 0; round++) {
+      assertThat(round).isLessThan(30);
+      replicas.addTransfers(1);
+      assertThat(database.runTransaction(table::readPosition).completeHeight()).isZero();
+      if (round > 0) {
+        replicas.stoppedBanks.clear();
+        pollFeed(connected, 1);
+        replicas.stoppedBanks.add(0);
+      }
+    }
+    replicas.stoppedBanks.clear();
+    pollFeed(connected, 40);
+
+    int eventCount = replicas.chain.listExecutions().size();
+    assertThat(database.runTransaction(table::readPosition).completeHeight()).isEqualTo(eventCount);
+    assertThat(database.listBookings()).hasSize(eventCount).doesNotHaveDuplicates();
+  }
+
   @Test
   void booksABatchAgainWhoseTransactionFailed() throws Exception {
     var relay = createRelay();

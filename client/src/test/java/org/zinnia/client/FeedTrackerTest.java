@@ -21,7 +21,7 @@ class FeedTrackerTest {
     Receipt omitted = appendTransfer(winner, 0, 1);
     Receipt delivered = appendTransfer(winner, 1, 2);
     var tracker = openTracker(Wire.EventCursor.getDefaultInstance());
-    tracker.recordBatch(createBatch(delivered), 3, /* isTrusted= */ false);
+    tracker.recordBatch(createBatch(delivered), 3, /* isTrusted= */ false, winner.getHistory());
     recordTrustedHeartbeat(tracker);
     assertThat(tracker.recordAuditBatch(createBatch(omitted, delivered), 0))
         .isEqualTo(FeedTracker.AuditResult.REWOUND);
@@ -29,7 +29,8 @@ class FeedTrackerTest {
     tracker.recordBatch(
         createBatch(appendTransfer(loser, 0, 3), appendTransfer(loser, 1, 4)),
         3,
-        /* isTrusted= */ false);
+        /* isTrusted= */ false,
+        winner.getHistory());
     var restarted = openTracker(tracker.createCursor());
 
     assertThat(restarted.isRepeating(createBatch(omitted, delivered))).isTrue();
@@ -46,22 +47,23 @@ class FeedTrackerTest {
         createBatch(
             List.of(), List.of(new ReversalProof(displaced, null, List.of(), null)), position);
     var tracker = openTracker(Wire.EventCursor.getDefaultInstance());
-    tracker.recordBatch(transfers, 3, /* isTrusted= */ false);
+    tracker.recordBatch(transfers, 3, /* isTrusted= */ false, winner.getHistory());
     assertThat(tracker.isRepeating(reversals)).isFalse();
-    tracker.recordBatch(reversals, 3, /* isTrusted= */ false);
+    tracker.recordBatch(reversals, 3, /* isTrusted= */ false, winner.getHistory());
     recordTrustedHeartbeat(tracker);
     assertThat(tracker.recordAuditBatch(transfers, 0)).isEqualTo(FeedTracker.AuditResult.REWOUND);
 
-    tracker.recordBatch(transfers, 0, /* isTrusted= */ true);
+    tracker.recordBatch(transfers, 0, /* isTrusted= */ true, winner.getHistory());
 
     assertThat(openTracker(tracker.createCursor()).isRepeating(reversals)).isTrue();
   }
 
-  private static void recordTrustedHeartbeat(FeedTracker tracker) {
+  private void recordTrustedHeartbeat(FeedTracker tracker) {
     tracker.recordBatch(
         createBatch(List.of(), List.of(), tracker.getDeliveredPosition()),
         0,
-        /* isTrusted= */ true);
+        /* isTrusted= */ true,
+        winner.getHistory());
   }
 
   private FeedTracker openTracker(Wire.EventCursor cursor) {

@@ -47,6 +47,7 @@ class MockFeedTransport implements FeedTransport {
   /** Runs at each read of the clock, which happens between most steps of a feed. */
   Runnable onClockRead = () -> {};
 
+  final Set<Integer> banksWithoutReceipts = new HashSet<>();
   long pollMillis = 100;
   long wallTimeMillis;
   int callCount;
@@ -174,7 +175,7 @@ class MockFeedTransport implements FeedTransport {
   @Override
   public ReceiptCall submitReceipt(int bank, Wire.SubmitReceiptRequest request) {
     return _ -> {
-      if (!answersReceipts) {
+      if (!answersReceipts || banksWithoutReceipts.contains(bank)) {
         throw new UnavailableException("connection refused");
       }
       Receipt receipt = WireCodec.decodeValue(request.getReceipt(), Receipt::read);

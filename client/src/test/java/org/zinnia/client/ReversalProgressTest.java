@@ -53,7 +53,8 @@ class ReversalProgressTest {
   @Test
   void staysAtAReplicaThatAdvancesThroughAnUnlistedBranch() throws InterruptedException {
     try (EventFeed feed = openFeed(seconds -> 3 + 2 * seconds)) {
-      assertThat(readBatches(feed)).allMatch(batch -> !batch.isStale() && batch.replicaBank() == 2);
+      assertThat(readBatches(feed)).allMatch(batch -> batch.replicaBank() == 2);
+      assertThat(feed.isReplicaStale()).isFalse();
       assertThat(feed.getReversedBlockCount()).isEqualTo(61);
     }
   }

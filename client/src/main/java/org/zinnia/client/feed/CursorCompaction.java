@@ -7,8 +7,8 @@ import org.zinnia.protocol.epoch.EpochHistory;
 
 /**
  * Keeps a cursor within an HTTP request line of 32 KiB. With 31 seats, each of its positions has a
- * proof of up to 4.5 kB. An outage adds a position for each epoch, and a faulty replica can add
- * invented segments to all of them. What this removes can cause repeats, but no omission.
+ * proof of up to 4.5 kB. An outage adds a position for each epoch, and faulty replicas can add
+ * segments to all of them. What this removes can cause repeats, but no omission.
  */
 public final class CursorCompaction {
   /** Base64 adds a third. */
@@ -67,7 +67,8 @@ public final class CursorCompaction {
       // After a restart, the records that list its segments can be unknown.
       if (position.getEpoch() <= history.getEpoch()) {
         Wire.EventCursor original = position.build();
-        FeedVerifier.copySegments(original, position, history, MAXIMUM_UNLISTED_SEGMENT_COUNT);
+        FeedVerifier.copySegments(
+            original.getSegmentsList(), position, history, MAXIMUM_UNLISTED_SEGMENT_COUNT);
         if (position.getSegmentsCount() < original.getSegmentsCount()) {
           // The reversals of a removed segment come again.
           state.setWithdrawalEpoch(Math.max(state.getWithdrawalEpoch(), position.getEpoch()));

@@ -16,18 +16,19 @@ import org.zinnia.protocol.receipt.Receipt;
 import org.zinnia.protocol.receipt.ReversalProof;
 
 /**
- * Presents a feed's events to a replica that cannot list their reversals, until each is proven
- * final or displaced. Not thread-safe.
+ * Presents a feed's events to replicas that cannot list their reversals, until each is proven final
+ * or displaced. Every answer is verified, so any replica can give it. Not thread-safe.
  */
 public final class EventWithdrawal {
   private static final int MAXIMUM_CALL_COUNT = 16;
 
   private final FeedTransport transport;
-  private final int replicaBank;
+  private final List<Integer> banks;
   private final List<Receipt> events;
   private final UnavailableException cause;
   private final Queue<FeedTransport.ReceiptCall> calls = new ArrayDeque<>();
   private final List<ReversalProof> reversals = new ArrayList<>();
+  private int bankIndex;
   private int resolvedCount;
   private long survivingHeight;
 
@@ -36,15 +37,18 @@ public final class EventWithdrawal {
    *     replica has had its time to find culprits, and a reversal needs none.
    */
   public EventWithdrawal(
-      FeedTransport transport, int replicaBank, List<Receipt> events, UnavailableException cause) {
+      FeedTransport transport,
+      List<Integer> banks,
+      List<Receipt> events,
+      UnavailableException cause) {
     this.transport = transport;
-    this.replicaBank = replicaBank;
+    this.banks = banks;
     this.events = events;
     this.cause = cause;
   }
 
   public int getReplicaBank() {
-    return replicaBank;
+    return banks.get(bankIndex);
   }
 
   public List<ReversalProof> getReversals() {
@@ -56,7 +60,7 @@ public final class EventWithdrawal {
     return survivingHeight;
   }
 
-  /** Returns whether every event is resolved. Throws the cause if one cannot be. */
+  /** Returns whether every event is resolved. Throws the cause if no replica resolves one. */
   public boolean pollReplica(long timeoutMillis) throws InterruptedException {
     try {
       while (resolvedCount < events.size()) {
@@ -68,10 +72,15 @@ public final class EventWithdrawal {
           return false;
         }
         calls.remove();
-        resolveEvent(events.get(resolvedCount++), response);
+        resolveEvent(events.get(resolvedCount), response);
+        resolvedCount++;
       }
     } catch (UnavailableException | InvalidDataException exception) {
       cause.addSuppressed(exception);
+      calls.clear();
+      if (++bankIndex < banks.size()) {
+        return false;
+      }
       throw cause;
     }
     if (reversals.isEmpty() && !(cause instanceof LostBranchException)) {
@@ -82,7 +91,7 @@ public final class EventWithdrawal {
 
   private FeedTransport.ReceiptCall startCall(Receipt event) {
     return transport.submitReceipt(
-        replicaBank,
+        getReplicaBank(),
         Wire.SubmitReceiptRequest.newBuilder()
             .setKnownEpoch(transport.getHistory().getEpoch())
             .setReceipt(WireCodec.encodeValue(event))
@@ -91,7 +100,7 @@ public final class EventWithdrawal {
   }
 
   private void resolveEvent(Receipt event, Wire.SubmitReceiptResponse response) {
-    transport.acceptView(replicaBank, response.getView());
+    transport.acceptView(getReplicaBank(), response.getView());
     EpochHistory history = transport.getHistory();
     if (!response.hasReversalProof()) {
       // The feed goes back below this block, so it would miss a later displacement.

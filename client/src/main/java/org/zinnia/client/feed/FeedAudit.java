@@ -117,8 +117,9 @@ public final class FeedAudit implements AutoCloseable {
     for (FeedVerifier.VerifiedBatch batch = current.takeBatch();
         batch != null;
         batch = current.takeBatch()) {
+      Wire.EventCursor delivered = tracker.getDeliveredPosition();
       FeedTracker.AuditResult result = tracker.recordAuditBatch(batch, current.getReplicaBank());
-      if (result == FeedTracker.AuditResult.REWOUND) {
+      if (!delivered.equals(tracker.getDeliveredPosition())) {
         selector.resetStream();
       }
       if (result != FeedTracker.AuditResult.CONTINUING) {

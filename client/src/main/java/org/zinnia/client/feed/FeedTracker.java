@@ -239,7 +239,8 @@ public final class FeedTracker {
   }
 
   /** Records the delivery of {@code batch}, which must continue from the delivered position. */
-  public void recordBatch(FeedVerifier.VerifiedBatch batch, int replicaBank, boolean isTrusted) {
+  public void recordBatch(
+      FeedVerifier.VerifiedBatch batch, int replicaBank, boolean isTrusted, EpochHistory history) {
     Wire.EventCursor position = batch.position();
     Wire.EventCursor previous = getDeliveredPosition();
     // The events of a lost branch are withdrawn down to the final height, which is only a claim.
@@ -254,9 +255,7 @@ public final class FeedTracker {
     if (batch.isSettled() && batch.position().getHeight() >= state.getRepeatedHeight()) {
       state.clearRepeatedHeight();
     }
-    if (!isTrusted
-        && state.hasDelivered()
-        && batch.position().getEpoch() > getDeliveredPosition().getEpoch()) {
+    if (!isTrusted && isLastMarkOfBranch(previous, history)) {
       state.addClosedEpochMarks(state.getDelivered());
     }
     if (isTrusted) {
@@ -345,12 +344,14 @@ public final class FeedTracker {
       rewindForOmission();
       return AuditResult.REWOUND;
     }
+    // An untrusted replica can have claimed to pass a branch that the trusted one gets later.
+    Wire.FeedState.Mark.Builder mark = (isTargetTrusted ? getDelivered() : target).toBuilder();
+    mark.getPositionBuilder().clearSegments().addAllSegments(batch.position().getSegmentsList());
     if (isTargetTrusted) {
-      confirmMark(getDelivered());
+      confirmMark(mark.build());
       state.clearDelivered();
       releasePin();
     } else {
-      Wire.FeedState.Mark.Builder mark = target.toBuilder();
       mark.getPositionBuilder()
           .setFinalHeight(Math.min(batch.position().getFinalHeight(), targetHeight));
       confirmMark(mark.build());
@@ -375,6 +376,19 @@ public final class FeedTracker {
     if (batch.isOnHistory() && !audit.hasProgress() && !audit.getIsTargetTrusted()) {
       audit.setTarget(state.getDelivered()).setIsTargetTrusted(isTrusted);
     }
+  }
+
+  /**
+   * Returns whether {@code position} can be displaced, and no other mark has its block. Only such a
+   * mark can get the reversals that an untrusted replica omits when it leaves the branch.
+   */
+  private boolean isLastMarkOfBranch(Wire.EventCursor position, EpochHistory history) {
+    return state.hasDelivered()
+        && Stream.concat(Stream.of(confirmed), state.getClosedEpochMarksList().stream())
+            .noneMatch(mark -> mark.getPosition().getBlockHash().equals(position.getBlockHash()))
+        && position.getEpoch() <= history.getEpoch()
+        && !position.getBlockHash().isEmpty()
+        && !isSurviving(position, history);
   }
 
   private void cancelAudit() {
@@ -412,16 +426,19 @@ public final class FeedTracker {
     }
   }
 
-  /** A block of a closed epoch can be displaced although its position is of a later epoch. */
   private static long computeSurvivingHeight(Wire.EventCursor position, EpochHistory history) {
-    boolean isSurviving =
-        !position.getBlockProof().isEmpty()
-            && position.getEpoch() <= history.getEpoch()
-            && history.classifyBlockProof(
-                    WireCodec.decodeValue(position.getBlockProof(), BlockProof::read))
-                != BlockVerdict.CERTIFIED_IN_CLOSED_EPOCH;
     return Math.max(
-        position.getStartHeight(), isSurviving ? position.getHeight() : position.getFinalHeight());
+        position.getStartHeight(),
+        isSurviving(position, history) ? position.getHeight() : position.getFinalHeight());
+  }
+
+  /** A block of a closed epoch can be displaced although its position is of a later epoch. */
+  private static boolean isSurviving(Wire.EventCursor position, EpochHistory history) {
+    return !position.getBlockProof().isEmpty()
+        && position.getEpoch() <= history.getEpoch()
+        && history.classifyBlockProof(
+                WireCodec.decodeValue(position.getBlockProof(), BlockProof::read))
+            != BlockVerdict.CERTIFIED_IN_CLOSED_EPOCH;
   }
 
   /**

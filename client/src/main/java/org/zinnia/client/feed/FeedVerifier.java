@@ -72,6 +72,10 @@ public final class FeedVerifier {
   private final FeedMode mode;
   private final Map<ReversedBlock, Integer> reversedLeafIndexes = new HashMap<>();
   private final ReversalProgress reversalProgress = new ReversalProgress();
+
+  /** The hashes of the tips of the branches that this call has proven displaced. */
+  private final Set<ByteString> provenTips = new HashSet<>();
+
   private Wire.EventCursor position;
 
   /** {@code position} must name the caller's bank. */
@@ -103,6 +107,13 @@ public final class FeedVerifier {
     List<Receipt> transfers = verifyTransfers(batch.getBlocksList(), history);
     List<ReversalProof> reversals =
         batch.hasDisplaced() ? verifyReversals(batch.getDisplaced(), history) : List.of();
+    if (!reversals.isEmpty()) {
+      addProvenTip(reversals.getFirst().displacedReceipt().blockProof());
+    }
+    if (batch.hasPassedBlock()) {
+      // The call ends below unless this proof is valid.
+      addProvenTip(WireCodec.decodeValue(batch.getPassedBlock().getBlockProof(), BlockProof::read));
+    }
     Wire.EventCursor previous = position;
     position = computePosition(batch, transfers, history);
     long reversedBlockCount = reversalProgress.recordBatch(batch, position, history);
@@ -218,7 +229,8 @@ public final class FeedVerifier {
       Wire.EventBatch batch, List<Receipt> transfers, EpochHistory history) {
     Wire.EventCursor claimed = batch.getCursor();
     Wire.EventCursor.Builder next = position.toBuilder().setEpoch(history.getEpoch());
-    copySegments(claimed, next, history, MAXIMUM_UNLISTED_SEGMENT_COUNT);
+    copySegments(
+        selectProvenSegments(claimed, history), next, history, MAXIMUM_UNLISTED_SEGMENT_COUNT);
     long settledHeight = computeSettledHeight(history);
     BlockProof lastEvent = transfers.isEmpty() ? null : transfers.getLast().blockProof();
     BlockProof proof = lastEvent;
@@ -330,19 +342,45 @@ public final class FeedVerifier {
             || Ids.getAccountBank(transfer.creditAccount()) == position.getBank());
   }
 
+  private void addProvenTip(BlockProof displaced) {
+    provenTips.add(WireCodec.encodeValue(displaced.certificate().getBlockId().hash()));
+  }
+
   /**
-   * Nothing proves these, and an honest replica returns the invented ones of a faulty one. So of
-   * those that no decision lists, only the last are kept. A dropped one can only repeat reversals.
+   * A segment can begin or advance only on a branch that is proven displaced. One on the feed's
+   * present branch would make an honest replica skip its reversals after a later recovery.
+   */
+  private List<Wire.EventCursor.SegmentPosition> selectProvenSegments(
+      Wire.EventCursor claimed, EpochHistory history) {
+    Set<ByteString> listedTips = collectListedTips(history);
+    Map<ByteString, Wire.EventCursor.SegmentPosition> previousByTip = new HashMap<>();
+    position.getSegmentsList().forEach(segment -> previousByTip.put(segment.getTipHash(), segment));
+    List<Wire.EventCursor.SegmentPosition> segments = new ArrayList<>();
+    for (Wire.EventCursor.SegmentPosition segment : claimed.getSegmentsList()) {
+      ByteString tip = segment.getTipHash();
+      Wire.EventCursor.SegmentPosition previous = previousByTip.remove(tip);
+      if (listedTips.contains(tip) || provenTips.contains(tip)) {
+        segments.add(segment);
+      } else if (previous != null) {
+        segments.add(previous);
+      }
+    }
+    return segments;
+  }
+
+  /**
+   * Of the segments that no decision lists, only the last are kept, because faulty replicas can
+   * certify any number of them. A dropped one can only repeat reversals.
    */
   static void copySegments(
-      Wire.EventCursor claimed,
+      List<Wire.EventCursor.SegmentPosition> segments,
       Wire.EventCursor.Builder next,
       EpochHistory history,
       int maximumUnlistedCount) {
     Set<ByteString> listedTips = collectListedTips(history);
     List<Wire.EventCursor.SegmentPosition> kept = new ArrayList<>();
     int unlistedCount = 0;
-    for (Wire.EventCursor.SegmentPosition segment : claimed.getSegmentsList().reversed()) {
+    for (Wire.EventCursor.SegmentPosition segment : segments.reversed()) {
       if (segment.getLeafIndex() >= 0
           && (listedTips.remove(segment.getTipHash()) || unlistedCount++ < maximumUnlistedCount)) {
         kept.add(segment);

@@ -60,8 +60,9 @@ public final class StreamSelector implements AutoCloseable {
     return bank;
   }
 
-  public int getBankCount() {
-    return banks.size();
+  /** Returns the replicas in the order of preference. */
+  public List<Integer> listBanks() {
+    return List.copyOf(banks);
   }
 
   /** A bank without a seat, or a feed that is bound to one replica, has no better witness. */
