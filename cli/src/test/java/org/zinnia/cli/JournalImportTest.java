@@ -95,6 +95,59 @@ class JournalImportTest {
     assertThat(readJournalFiles()).isEqualTo(journalFiles);
     commands.runJson(0, COMPLETE);
     OldKeyRepeats.assertRepeats(bank);
+
+    assertThat(listFindings(commands.runJson(0, formatImport())))
+        .contains("PAID open-0", "CANCELLED open-2")
+        .noneMatch(finding -> finding.startsWith("UNPAID") || finding.contains("row-"));
+  }
+
+  @Test
+  void cancelsTheOpenOrdersOfNoGatewayThatIsRevokedAfterTheUpgrade() throws Exception {
+    upgradeBank(3);
+    commands.runJson(0, "gateway revoke 0:7 --admin-key @keys/admin-0.key" + GENESIS);
+
+    assertThat(listFindings(commands.runJson(0, formatImport()))).contains("UNPAID row-7");
+  }
+
+  @Test
+  void refusesATransactionWithTheUetrOfAnOldFailedOrder() throws Exception {
+    upgradeBank(3);
+    OldBankFixture.OldResult failed =
+        bank.readResults().stream()
+            .filter(order -> order.key().equals("cancelled"))
+            .findAny()
+            .get();
+    Path file = directory.resolve("pacs.008.xml");
+    Files.writeString(
+        file,
+        Files.readString(file)
+            .replaceFirst("<UETR>[^<]*", "<UETR>" + failed.transfer().reference()));
+
+    commands.runJson(
+        1, "transfer submit @pacs.008.xml --settlement-accounts @settlement-accounts.csv" + CALLER);
+
+    assertThat(directory.resolve("pacs.008.xml.results.csv"))
+        .content()
+        .contains("INSTRUCTION-1,RJCT,CANCELLED", "TRANSACTION-2,ACSC");
+  }
+
+  @Test
+  void paysNoOrderOfTheOldCommandsAgainIfTheirJournalIsLost() throws Exception {
+    restoreBank(3);
+    startNodes(0, 1, 2, 3);
+    commands.runJson(0, formatImport().replace(" @commands", "") + " --first-sequence 0:8=100");
+    commands.runJson(0, COMPLETE);
+    String caller = CALLER.replace("0:5", "0:8");
+    String earlier = caller + " --created-at 2025-01-01T00:00Z";
+    JsonNode balance = commands.runJson(0, "account get 0:0" + caller).get("balance");
+
+    assertThat(commands.runJson(0, REPEAT.replace(CALLER, earlier)).get("outcome").asString())
+        .isEqualTo("APPLIED");
+    commands.assertError(1, REPEAT.replace(CALLER, earlier).replace("18", "19"), "different");
+    commands.runJson(1, "transfer submit @payments.csv" + earlier);
+
+    assertThat(directory.resolve("payments.csv.results.csv")).content().contains("invoice-17,ACSC");
+    assertThat(commands.runJson(0, "account get 0:0" + caller).get("balance")).isEqualTo(balance);
   }
 
   /** Only version 0.2.0, which wrote format 2, left MsgId out of the key. */

@@ -165,7 +165,8 @@ record BulkRoute(LogAccess log, @Nullable Path settlementAccountsFile) {
     PaymentLookups lookups = new PaymentLookups(log.paymentQueries(), wait.getTimeout(), _ -> {});
     PaymentRun run;
     try {
-      run = PaymentRun.lookUpPayments(content.payments, content.createdAt, lookups);
+      run =
+          PaymentRun.lookUpPayments(content.payments, content.createdAt, log.gatewayId(), lookups);
     } catch (KeyConflictException conflict) {
       String detail = String.valueOf(conflict.getMessage());
       throw conflict.getReceipt().blockProof().isFinal()

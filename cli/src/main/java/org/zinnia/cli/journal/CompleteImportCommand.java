@@ -7,6 +7,7 @@ import java.util.stream.Collectors;
 import org.zinnia.cli.base.CommandException;
 import org.zinnia.cli.base.ExitCodes;
 import org.zinnia.cli.consortium.AdminEntryCommand;
+import org.zinnia.cli.payment.ImportMarkers;
 import org.zinnia.client.QueryClient;
 import org.zinnia.protocol.entry.Ids;
 import org.zinnia.protocol.entry.Operation;
@@ -49,12 +50,12 @@ final class CompleteImportCommand extends AdminEntryCommand {
   }
 
   private void requireFinishedImport(QueryClient queries) {
-    Set<Integer> gatewayIds = new OldLog(queries, this::printProgress).listGatewayIds();
+    Set<Integer> gatewayIds = new OldLog(queries, bank, this::printProgress).listGatewayIds();
     if (gatewayIds.isEmpty()) {
       return;
     }
     // The marker was sent after all else was final, so it need not be final itself.
-    Receipt marker = queries.findPayment(ImportSender.MARKER_KEY).receipt();
+    Receipt marker = queries.findPayment(ImportMarkers.FINISHED_KEY).receipt();
     if (marker == null) {
       throw new CommandException(
           ExitCodes.INVALID,

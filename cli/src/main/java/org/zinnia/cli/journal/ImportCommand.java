@@ -72,10 +72,10 @@ final class ImportCommand extends BaseCommand {
 
   @Override
   public Integer call() throws IOException, InterruptedException {
-    if (directories == null && databaseFiles == null) {
+    if (directories == null && databaseFiles == null && firstSequences == null) {
       throw new CommandException(
           ExitCodes.USAGE,
-          "expected a DIRECTORY or --database; a bank without keys needs only 'zinnia journal complete-import'");
+          "expected a DIRECTORY, --database or --first-sequence; a bank without keys needs only 'zinnia journal complete-import'");
     }
     int bank = Ids.getGatewayBank(caller.getGatewayId());
     if (caller.getGatewayId() == Ids.createAdminId(bank)) {
@@ -86,8 +86,8 @@ final class ImportCommand extends BaseCommand {
     try (ClientRuntime runtime = caller.createRuntime()) {
       List<OldOrder> orders = readOrders(runtime.getHistory().getChainId(), bank);
       QueryClient queries = caller.withAllReplicas().createQueryClient(runtime);
-      OldLog log = new OldLog(queries, progress);
-      ImportPlan plan = new ImportPlan(orders, log::readEntries, log::findPayments);
+      OldLog log = new OldLog(queries, bank, progress);
+      ImportPlan plan = new ImportPlan(orders, log);
       requireAllOrders(log, plan);
       if (isDryRun) {
         return reportImport(plan, List.of(), "Nothing was sent.");
@@ -110,7 +110,7 @@ final class ImportCommand extends BaseCommand {
             plan,
             sender.getFindings(),
             isComplete
-                ? "The bank has completed its import before, so it may have paid the unpaid orders since."
+                ? "All of it is final. The bank has completed its import before, so it can pay the unpaid orders at any time."
                 : "All of it is final. Next, the bank's admin runs 'zinnia journal complete-import %d'."
                     .formatted(bank));
       }
@@ -170,14 +170,20 @@ final class ImportCommand extends BaseCommand {
     long paidCount = plan.getImports().values().stream().filter(OldLog.Entry::isApplied).count();
     long failedCount = plan.getImports().size() - paidCount;
     long unpaidCount =
-        findings.stream().filter(finding -> finding.kind() == Finding.Kind.UNPAID).count();
+        findings.stream()
+            .filter(
+                finding ->
+                    finding.kind() == Finding.Kind.UNPAID
+                        || finding.kind() == Finding.Kind.REFERENCE_SHARED)
+            .count();
     ObjectNode json =
         createObject()
             .put("finished", !isDryRun)
             .put("applied_count", paidCount)
             .put("failed_count", failedCount)
             .put("cancelled_count", plan.getCancels().size())
-            .put("unpaid_count", unpaidCount);
+            .put("unpaid_count", unpaidCount)
+            .put("failed_reference_count", plan.getFailedReferences().size());
     ArrayNode array = json.putArray("findings");
     List<String> lines = new ArrayList<>();
     for (Finding finding : findings) {
@@ -192,8 +198,15 @@ final class ImportCommand extends BaseCommand {
     lines.add(
         "Keys in the log: %d applied, %d rejected or cancelled. Other orders: %d cancelled, %d unpaid."
             .formatted(paidCount, failedCount, plan.getCancels().size(), unpaidCount));
+    if (!plan.getFailedReferences().isEmpty()) {
+      lines.add(
+          "References of failed orders, which no message can use as a UETR: %d."
+              .formatted(plan.getFailedReferences().size()));
+    }
     lines.add(lastLine);
     printResult(json, lines);
-    return ledgerFindings.isEmpty() ? ExitCodes.SUCCESS : ExitCodes.INVALID;
+    return findings.stream().anyMatch(finding -> finding.kind() == Finding.Kind.ALREADY_USED)
+        ? ExitCodes.INVALID
+        : ExitCodes.SUCCESS;
   }
 }

@@ -11,6 +11,7 @@ import java.util.function.Function;
 import org.zinnia.cli.base.CommandException;
 import org.zinnia.cli.base.ExitCodes;
 import org.zinnia.cli.option.WaitOptions;
+import org.zinnia.cli.payment.ImportMarkers;
 import org.zinnia.cli.payment.PaymentRun;
 import org.zinnia.client.GatewayClient;
 import org.zinnia.client.PaymentConflictException;
@@ -22,9 +23,6 @@ import org.zinnia.protocol.receipt.Receipt;
 
 /** Sends the entries of an import. Each method returns once they are final, or throws. */
 final class ImportSender {
-  /** A finished import cancels this key last. The bank's admin looks it up. */
-  static final String MARKER_KEY = "zinnia:journal-import-finished";
-
   private static final int CHUNK_SIZE = 32_768;
 
   private final GatewayClient client;
@@ -60,10 +58,16 @@ final class ImportSender {
           return new Operation.Import(entry.key().owner(), entry.key().id().getSequence());
         });
     sendEntries("cancels", plan.getCancels(), _ -> cancel);
+    sendEntries(
+        "failed references",
+        plan.getFailedReferences().stream()
+            .map(reference -> EntryId.fromKey(ImportMarkers.createFailedUetrKey(reference)))
+            .toList(),
+        _ -> cancel);
   }
 
   void sendMarker() throws InterruptedException {
-    sendEntries("markers", List.of(EntryId.fromKey(MARKER_KEY)), _ -> cancel);
+    sendEntries("markers", List.of(EntryId.fromKey(ImportMarkers.FINISHED_KEY)), _ -> cancel);
   }
 
   /** Returns the keys for which the ledger had another result. */
@@ -113,9 +117,12 @@ final class ImportSender {
           plan.createFinding(
               Finding.Kind.ALREADY_USED,
               submission.getId(),
-              "%s. Expected: %s"
+              "%s. %s. Expected: %s"
                   .formatted(
                       PaymentRun.describeEntry(receipt),
+                      receipt.outcome() == Outcome.APPLIED || (entry != null && entry.isApplied())
+                          ? "It is paid"
+                          : "It is not paid",
                       entry == null ? "a cancel" : Finding.describeEntry(entry))));
     }
   }

@@ -1,9 +1,5 @@
 package org.zinnia.cli.journal;
 
-import com.google.common.collect.ContiguousSet;
-import com.google.common.collect.DiscreteDomain;
-import com.google.common.collect.FluentIterable;
-import com.google.common.collect.Iterables;
 import com.google.common.collect.Range;
 import com.google.common.collect.RangeSet;
 import java.util.Comparator;
@@ -13,7 +9,6 @@ import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
-import org.zinnia.protocol.entry.EntryId;
 import org.zinnia.protocol.entry.EntryKey;
 import org.zinnia.protocol.entry.Operation;
 
@@ -22,8 +17,6 @@ import org.zinnia.protocol.entry.Operation;
  * forgotten journal, an outdated copy, a restored database or expired keys.
  */
 final class MissingOrders {
-  private static final int CHUNK_SIZE = 256;
-
   /**
    * {@code entry} is the newest missing order. {@code lowerCount} numbers below are unexplained.
    */
@@ -71,12 +64,7 @@ final class MissingOrders {
   /** Passes over aborts, reservations and account openings, which pay nothing. */
   private static OldLog.@Nullable Entry findNewestOrder(
       OldLog log, int gatewayId, RangeSet<Long> sequences) {
-    Iterable<EntryKey> newestFirst =
-        FluentIterable.from(sequences.asDescendingSetOfRanges())
-            .transformAndConcat(
-                range -> ContiguousSet.create(range, DiscreteDomain.longs()).descendingSet())
-            .transform(sequence -> EntryKey.of(gatewayId, EntryId.ofSequence(sequence)));
-    for (List<EntryKey> chunk : Iterables.partition(newestFirst, CHUNK_SIZE)) {
+    for (List<EntryKey> chunk : OldLog.listNewestFirst(gatewayId, sequences)) {
       OldLog.Entry newest =
           log.readEntries(chunk).values().stream()
               .filter(

@@ -3,6 +3,7 @@ package org.zinnia.cli.payment;
 import com.google.common.base.Suppliers;
 import com.google.common.collect.Comparators;
 import com.google.common.collect.Iterators;
+import com.google.common.collect.Lists;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.ArrayList;
@@ -87,12 +88,9 @@ public final class PaymentRun {
 
   /** Throws {@link KeyConflictException} if the log has one of the keys with other values. */
   public static PaymentRun lookUpPayments(
-      List<Payment> payments, @Nullable Instant createdAt, PaymentLookups lookups)
+      List<Payment> payments, @Nullable Instant createdAt, int gatewayId, PaymentLookups lookups)
       throws InterruptedException {
-    Iterator<PaymentLookup> results =
-        lookups
-            .findOwnPayments(payments.stream().map(Payment::idempotencyKey).toList(), createdAt)
-            .iterator();
+    Map<String, Receipt> receipts = findReceipts(payments, createdAt, gatewayId, lookups);
     Iterator<PaymentLookup> formerResults =
         lookups
             .findFinalOwnPayments(
@@ -102,7 +100,7 @@ public final class PaymentRun {
     Supplier<Boolean> isUpgradedChain = Suppliers.memoize(() -> isUpgradedChain(lookups.queries()));
     List<Row> rows = new ArrayList<>(payments.size());
     for (Payment payment : payments) {
-      Receipt receipt = results.next().receipt();
+      Receipt receipt = receipts.get(payment.idempotencyKey());
       Receipt formerReceipt =
           payment.getFormerKey() == null ? null : formerResults.next().receipt();
       if (formerReceipt != null && !isOfFormerRelease(formerReceipt, isUpgradedChain)) {
@@ -126,6 +124,25 @@ public final class PaymentRun {
     }
     compareDuplicates(rows, lookups);
     return new PaymentRun(rows);
+  }
+
+  /** Returns the results of {@code payments} by idempotency key. */
+  private static Map<String, Receipt> findReceipts(
+      List<Payment> payments, @Nullable Instant createdAt, int gatewayId, PaymentLookups lookups)
+      throws InterruptedException {
+    List<String> keys = new ArrayList<>(Lists.transform(payments, Payment::idempotencyKey));
+    keys.add(ImportMarkers.FINISHED_KEY);
+    Iterator<PaymentLookup> results = lookups.findOwnPayments(keys, createdAt).iterator();
+    Map<String, Receipt> receipts = new HashMap<>();
+    keys.forEach(key -> results.next().receipts().forEach(receipt -> receipts.put(key, receipt)));
+    if (receipts.containsKey(ImportMarkers.FINISHED_KEY)) {
+      List<Payment> unknown =
+          payments.stream()
+              .filter(payment -> !receipts.containsKey(payment.idempotencyKey()))
+              .toList();
+      receipts.putAll(new OldResults(lookups, gatewayId).findResults(unknown, createdAt));
+    }
+    return receipts;
   }
 
   /**
@@ -180,9 +197,14 @@ public final class PaymentRun {
     if (payment.idempotencyKey().equals(payment.getFormerKey())) {
       return true;
     }
-    Instant paidAt = Instant.ofEpochMilli(formerReceipt.blockProof().header().timestampMillis());
     return (receipt == null || receipt.outcome() != Outcome.APPLIED)
-        && (createdAt == null || !createdAt.isAfter(paidAt.plus(CLOCK_TOLERANCE)));
+        && canBePaymentOfOrder(formerReceipt, createdAt);
+  }
+
+  /** Returns false if {@code payment} precedes the order. */
+  static boolean canBePaymentOfOrder(Receipt payment, @Nullable Instant createdAt) {
+    Instant paidAt = Instant.ofEpochMilli(payment.blockProof().header().timestampMillis());
+    return createdAt == null || !createdAt.isAfter(paidAt.plus(CLOCK_TOLERANCE));
   }
 
   /** Returns one message for each result with {@link PaymentResult.Failure#AMBIGUOUS_RETURN}. */

@@ -16,6 +16,7 @@ import org.zinnia.client.SubmissionRefusedException;
 import org.zinnia.client.SubmissionResult;
 import org.zinnia.protocol.codec.InvalidDataException;
 import org.zinnia.protocol.entry.Ids;
+import org.zinnia.protocol.receipt.Receipt;
 import picocli.CommandLine.ArgGroup;
 import tools.jackson.databind.node.ObjectNode;
 
@@ -53,9 +54,7 @@ abstract class OrderCommand extends ResultCommand {
     wait.awaitSubmissions(List.of(submission), this::printProgress);
     if (PaymentRun.findFailure(submission) instanceof PaymentConflictException conflict
         && !conflict.isReferenceConflict()) {
-      throw new InvalidDataException(
-          "the idempotency key \"%s\" was used for a different operation: %s"
-              .formatted(key, PaymentRun.describeEntry(conflict.getReceipt())));
+      throw createKeyConflict(key, conflict.getReceipt());
     }
     SubmissionResult result = PaymentRun.getResult(submission);
     ObjectNode json = formatResult(submission.getId(), key, result);
@@ -68,6 +67,12 @@ abstract class OrderCommand extends ResultCommand {
               : NOT_FINAL_ADVICE);
     }
     return exitCode;
+  }
+
+  static InvalidDataException createKeyConflict(String key, Receipt receipt) {
+    return new InvalidDataException(
+        "the idempotency key \"%s\" was used for a different operation: %s"
+            .formatted(key, PaymentRun.describeEntry(receipt)));
   }
 
   /** Says why {@code submissions} lack final receipts, and what to do. */

@@ -65,7 +65,9 @@ record PaymentFileRun(
     PaymentRun run;
     try {
       PaymentLookups lookups = new PaymentLookups(queries, waitOptions.getTimeout(), progress);
-      run = PaymentRun.lookUpPayments(content.payments(), content.createdAt(), lookups);
+      run =
+          PaymentRun.lookUpPayments(
+              content.payments(), content.createdAt(), caller.getGatewayId(), lookups);
       if (content.message() != null && statedTime == null) {
         run.checkMessageTime(content.message().creationTime(), queries, "--created-at");
       }

@@ -6,13 +6,16 @@ import org.jspecify.annotations.Nullable;
 import org.zinnia.cli.base.CommandException;
 import org.zinnia.cli.base.ExitCodes;
 import org.zinnia.cli.base.Inputs;
+import org.zinnia.cli.payment.OldResults;
 import org.zinnia.cli.payment.Payment;
+import org.zinnia.cli.payment.PaymentLookups;
 import org.zinnia.client.ClientRuntime;
 import org.zinnia.client.GatewayClient;
 import org.zinnia.client.SubmissionResult;
 import org.zinnia.protocol.codec.InvalidDataException;
 import org.zinnia.protocol.document.IdParser;
 import org.zinnia.protocol.entry.Operation;
+import org.zinnia.protocol.receipt.Receipt;
 import picocli.CommandLine.ArgGroup;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Option;
@@ -114,12 +117,29 @@ final class TransferSubmitCommand extends OrderCommand {
     Payment.checkDeadline(key, transfer, createdAt);
     try (ClientRuntime runtime = caller.createRuntime();
         GatewayClient client = openClient(runtime, key)) {
+      Receipt oldPayment =
+          options.reference == null ? findOldPayment(runtime, key, transfer, createdAt) : null;
       return awaitResult(
           runtime,
           client,
           key,
-          client.submit(key, transfer, createdAt),
+          oldPayment == null
+              ? client.submit(key, transfer, createdAt)
+              : client.watchReceipt(oldPayment),
           SubmissionResult.Kind.APPLIED);
     }
+  }
+
+  private @Nullable Receipt findOldPayment(
+      ClientRuntime runtime, String key, Operation.Transfer transfer, Instant createdAt)
+      throws IOException, InterruptedException {
+    var lookups =
+        new PaymentLookups(
+            caller.withAllReplicas().createQueryClient(runtime), wait.getTimeout(), _ -> {});
+    Receipt payment = new OldResults(lookups, caller.getGatewayId()).findPayment(key, createdAt);
+    if (payment != null && !OldResults.hasValues(payment, transfer)) {
+      throw createKeyConflict(key, payment);
+    }
+    return payment;
   }
 }

@@ -14,6 +14,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.UUID;
 import org.jspecify.annotations.Nullable;
 import org.zinnia.protocol.codec.ByteReader;
 import org.zinnia.protocol.codec.ByteWriter;
@@ -52,6 +53,8 @@ public final class JournalReader {
 
   private final Map<Attempt, OldOrder> abortedOrders = new LinkedHashMap<>();
 
+  private final Map<Attempt, OldOrder> reservations = new LinkedHashMap<>();
+
   /** 0 until the header is read. */
   private int formatVersion;
 
@@ -62,7 +65,7 @@ public final class JournalReader {
   }
 
   /**
-   * Returns the orders of the journal, and the failed keys of others that it has seen.
+   * Returns the orders of the journal, and the failed keys and the reserved UETRs that it has seen.
    *
    * @throws IOException if it is missing, unreadable, or locked by a client
    * @throws InvalidDataException if it is damaged, or is not of {@code bank} on this chain
@@ -160,8 +163,26 @@ public final class JournalReader {
       return;
     }
     addAbort(entry);
+    addReservation(entry);
     if (isOrder(entry, id)) {
       finishedOrders.put(new Attempt(id, entry.sequence()), entry.createOrder(id));
+    }
+  }
+
+  private void addReservation(JournalEntry entry) {
+    if (entry.operation() instanceof Operation.Reservation(_, UUID keyHash, long attempt)
+        && attempt == Operation.Reservation.ONLY_ATTEMPT) {
+      var id = new EntryId(keyHash.getMostSignificantBits(), keyHash.getLeastSignificantBits());
+      reservations.put(
+          new Attempt(id, entry.sequence()),
+          new OldOrder(
+              id,
+              null,
+              entry.gatewayId(),
+              entry.sequence(),
+              entry.operation(),
+              entry.state(),
+              false));
     }
   }
 
@@ -205,7 +226,9 @@ public final class JournalReader {
       if (isOrder(entry, id)) {
         orders.add(entry.createOrder(id));
       }
+      addReservation(entry);
     }
+    orders.addAll(reservations.values());
     return orders;
   }
 

@@ -14,6 +14,7 @@ import org.zinnia.protocol.entry.Outcome;
  * @param id the hash of the idempotency key; null for an order without a key
  * @param key null if there is none, or if the journal has kept only its hash
  * @param sequence negative if no number was assigned
+ * @param operation the order's own, or the reservation of its UETR, which precedes the transfer
  */
 public record OldOrder(
     @Nullable EntryId id,
@@ -29,6 +30,8 @@ public record OldOrder(
     OPEN,
     /** The application has a final result. In format 1, that can be a sequence conflict. */
     FINISHED,
+    /** A row of a converted order table has its result, from an old entry or from a later one. */
+    FINISHED_SINCE_UPGRADE,
     /** An abort says that the entry with this number is the key's failure, with any values. */
     ABORTED,
     /** Another order has used the number. */
@@ -37,6 +40,15 @@ public record OldOrder(
 
   public EntryKey getEntryKey() {
     return EntryKey.of(gatewayId, EntryId.ofSequence(sequence));
+  }
+
+  /** Returns the nil UUID if the order has no reference. */
+  public UUID getReference() {
+    return switch (operation) {
+      case Operation.Transfer transfer -> transfer.reference();
+      case Operation.Reservation reservation -> reservation.reference();
+      default -> new UUID(0, 0);
+    };
   }
 
   /** Returns whether the log's entry with this order's number is its own operation or cancel. */

@@ -8,7 +8,9 @@ import java.sql.SQLException;
 import java.time.Instant;
 import java.util.HexFormat;
 import java.util.List;
+import java.util.Objects;
 import java.util.Set;
+import org.jspecify.annotations.Nullable;
 import org.zinnia.client.relay.Sql;
 import org.zinnia.protocol.codec.ByteReader;
 import org.zinnia.protocol.codec.InvalidDataException;
@@ -19,8 +21,9 @@ import org.zinnia.protocol.hash.Digest;
 
 /**
  * The order table of release 0.2.0 or 0.3.0. It is converted in place, so that grants and foreign
- * keys stay. The column {@code old_sequence} keeps its old rows readable, so an import can be
- * repeated, or follow for another bank of the database.
+ * keys stay. The columns {@code old_sequence}, {@code old_gateway_id} and {@code old_state} keep
+ * its old rows readable, so an import can be repeated, or follow for another bank of the database.
+ * A table that release 0.4.0 has converted has only the first.
  */
 public final class OldOrderTable {
   private static final String ORDERS = "zinnia_orders";
@@ -55,7 +58,7 @@ public final class OldOrderTable {
     return Sql.queryRows(
         connection,
         0,
-        row -> readOrder(row, column),
+        row -> readOrder(row, columns),
         "SELECT o.* FROM zinnia_orders o JOIN zinnia_gateways g ON g.gateway_id = o.gateway_id WHERE %s AND o.%s IS NOT NULL"
             .formatted(condition, column),
         chainId.toHex(),
@@ -76,9 +79,15 @@ public final class OldOrderTable {
     }
     // From here on an application of an old release can add no order.
     dropColumn(connection, ORDERS, "nonce");
-    addColumn(connection, "old_sequence", "");
-    addColumn(connection, "created_millis", "DEFAULT " + createdAt.toEpochMilli() + " NOT NULL");
-    addColumn(connection, "not_after_millis", "DEFAULT " + Long.MAX_VALUE + " NOT NULL");
+    addColumn(connection, "old_sequence", "BIGINT");
+    addColumn(connection, "old_gateway_id", "BIGINT");
+    addColumn(connection, "old_state", "VARCHAR(16)");
+    addColumn(
+        connection, "created_millis", "BIGINT DEFAULT " + createdAt.toEpochMilli() + " NOT NULL");
+    addColumn(connection, "not_after_millis", "BIGINT DEFAULT " + Long.MAX_VALUE + " NOT NULL");
+    Sql.executeUpdate(
+        connection,
+        "UPDATE zinnia_orders SET old_gateway_id = gateway_id, old_state = state WHERE old_state IS NULL");
     if (Sql.listColumns(connection, ORDERS).contains("sequence_number")) {
       Sql.executeUpdate(connection, "UPDATE zinnia_orders SET old_sequence = sequence_number");
       Sql.executeUpdate(
@@ -95,6 +104,7 @@ public final class OldOrderTable {
   }
 
   private static void storeDeadlines(Connection connection) throws SQLException {
+    Set<String> columns = Sql.listColumns(connection, ORDERS);
     try (PreparedStatement update =
         connection.prepareStatement(
             "UPDATE zinnia_orders SET not_after_millis = ? WHERE idempotency_key = ?")) {
@@ -102,7 +112,7 @@ public final class OldOrderTable {
           Sql.queryRows(
               connection,
               0,
-              row -> readOrder(row, "old_sequence"),
+              row -> readOrder(row, columns),
               "SELECT * FROM zinnia_orders WHERE state = 'OPEN'")) {
         if (order.operation() instanceof Operation.Transfer transfer
             && transfer.notAfterMillis() != null) {
@@ -115,11 +125,11 @@ public final class OldOrderTable {
     }
   }
 
-  private static void addColumn(Connection connection, String column, String options)
+  private static void addColumn(Connection connection, String column, String definition)
       throws SQLException {
     if (!Sql.listColumns(connection, ORDERS).contains(column)) {
       Sql.executeUpdate(
-          connection, "ALTER TABLE %s ADD %s BIGINT %s".formatted(ORDERS, column, options));
+          connection, "ALTER TABLE %s ADD %s %s".formatted(ORDERS, column, definition));
     }
   }
 
@@ -130,20 +140,32 @@ public final class OldOrderTable {
     }
   }
 
-  private static OldOrder readOrder(ResultSet row, String sequenceColumn) throws SQLException {
+  private static OldOrder readOrder(ResultSet row, Set<String> columns) throws SQLException {
     String key = row.getString("idempotency_key");
+    String state = row.getString("state");
+    boolean isConverted = !columns.contains("sequence_number");
+    String oldState =
+        !isConverted ? state : columns.contains("old_state") ? row.getString("old_state") : null;
     return new OldOrder(
         EntryId.fromKey(key),
         key,
-        row.getInt("gateway_id"),
-        row.getLong(sequenceColumn),
+        row.getInt(isConverted && oldState != null ? "old_gateway_id" : "gateway_id"),
+        row.getLong(isConverted ? "old_sequence" : "sequence_number"),
         ByteReader.decode(
             ByteBuffer.wrap(HexFormat.of().parseHex(row.getString("operation"))), Operation::read),
-        switch (row.getString("state")) {
-          case "OPEN" -> OldOrder.State.OPEN;
-          case "SUPERSEDED", "CONFLICT" -> OldOrder.State.SUPERSEDED;
-          default -> OldOrder.State.FINISHED;
-        },
+        decodeState(state, oldState),
         row.getInt("is_cancel_requested") != 0);
+  }
+
+  /** {@code oldState} is the state at the conversion, or null if that was not stored. */
+  private static OldOrder.State decodeState(String state, @Nullable String oldState) {
+    if (state.equals("OPEN")) {
+      return OldOrder.State.OPEN;
+    }
+    return switch (Objects.requireNonNullElse(oldState, state)) {
+      case "SUPERSEDED", "CONFLICT" -> OldOrder.State.SUPERSEDED;
+      case "OPEN" -> OldOrder.State.FINISHED_SINCE_UPGRADE;
+      default -> oldState == null ? OldOrder.State.FINISHED_SINCE_UPGRADE : OldOrder.State.FINISHED;
+    };
   }
 }

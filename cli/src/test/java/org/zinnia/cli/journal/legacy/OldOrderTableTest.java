@@ -86,6 +86,38 @@ class OldOrderTableTest {
   }
 
   @Test
+  void readsARowThatWasAdoptedAndPaidSinceTheConversion() throws SQLException {
+    try (Connection connection = bank.getDatabase().getConnection()) {
+      connection.setAutoCommit(false);
+      OldOrder open = readOrder(connection, "row-7");
+      OldOrderTable.convertTables(connection, CREATION_TIME);
+      var adopter = new OrderTable(chainId, 9);
+      adopter.addGateway(connection);
+      adopter.adoptOrders(connection, open.gatewayId());
+      Sql.executeUpdate(connection, "UPDATE zinnia_orders SET state = 'APPLIED'");
+
+      assertThat(readOrder(connection, "row-7"))
+          .extracting(OldOrder::getEntryKey, OldOrder::state)
+          .containsExactly(open.getEntryKey(), OldOrder.State.FINISHED_SINCE_UPGRADE);
+
+      // Release 0.4.0 converted a table without these columns.
+      Sql.executeUpdate(connection, "ALTER TABLE zinnia_orders DROP COLUMN old_state");
+      Sql.executeUpdate(connection, "ALTER TABLE zinnia_orders DROP COLUMN old_gateway_id");
+      OldOrderTable.convertTables(connection, CREATION_TIME);
+      assertThat(readOrder(connection, "row-7").state())
+          .isEqualTo(OldOrder.State.FINISHED_SINCE_UPGRADE);
+      assertThat(adopter.findOrder(connection, "row-7").state()).isEqualTo(Order.State.APPLIED);
+    }
+  }
+
+  private OldOrder readOrder(Connection connection, String key) throws SQLException {
+    return OldOrderTable.readOrders(connection, chainId, 0).stream()
+        .filter(order -> key.equals(order.key()))
+        .findFirst()
+        .orElseThrow();
+  }
+
+  @Test
   void refusesTheTableOfAnotherBankOrChain() throws SQLException {
     try (Connection connection = bank.getDatabase().getConnection()) {
       assertThatThrownBy(() -> OldOrderTable.readOrders(connection, chainId, 1))
