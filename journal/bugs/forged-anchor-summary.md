@@ -23,4 +23,4 @@
 
 **Cost.** Without a fingerprint, each process with a compact anchor verifies all records at its start, which took about 6 ms each in [an earlier measurement](../omitted-epoch-records.md). A gateway without local records needs one reachable replica to start. An offline audit with the anchor alone now needs `--fingerprint`.
 
-**Related.** The verifiers disagreed about the default records file: Java cut it at the document's epoch, and TypeScript used all of it if a rule needed any. "If a rule needs it" depends on the order of the checks, so both now read the whole file whenever it exists. With a compact anchor alone, a case and the `evidence` commands exited with 3. The page said that a real proof "proves nothing" if the genesis file was the wrong one.
+**Related.** The verifiers disagreed about the default records file: Java cut it at the document's epoch, and TypeScript used all of it if a rule needed any. "If a rule needs it" depends on the order of the checks, so both now read the whole file whenever it exists. With a compact anchor alone, a case and the `evidence` commands exited with 3. The page said that a real proof "proves nothing" if the genesis file was the wrong one. `proposal sign` accepted a retention that was edited to 1 ms; it and `genesis sign` now refuse less than five minutes (`EditedRetentionTest`).

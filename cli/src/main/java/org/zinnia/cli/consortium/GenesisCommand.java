@@ -195,6 +195,7 @@ public final class GenesisCommand extends BaseCommand {
 
     private int signFile() throws IOException {
       GenesisDocument document = readValidGenesis(file);
+      RetentionOptions.requireMinimumTime(document.genesis().getRetention());
       SigningKey key = adminKey.readKey();
       int bank = document.findBank(key.getPublicKey());
       InvalidDataException.require(

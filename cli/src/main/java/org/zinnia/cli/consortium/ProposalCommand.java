@@ -90,6 +90,10 @@ public final class ProposalCommand extends BaseCommand {
         proposal.requireSeat(seatFile);
       }
       requirePresentDate(proposal.document().proposal());
+      if (proposal.document().proposal()
+          instanceof Proposal.Decide(_, Operation.ApproveRetention change)) {
+        RetentionOptions.requireMinimumTime(change.retention());
+      }
       VerifiedProposal signed = proposal.addApproval(adminKey.file, bank);
       return printProposal(copy.writeCopy(file, signed.document()), signed);
     }

@@ -36,11 +36,16 @@ final class RetentionOptions {
         time,
         entryCount,
         Retention.MAXIMUM_VALUE);
+    requireMinimumTime(retention);
+    return retention;
+  }
+
+  /** A signer checks this too, because a file can be edited before its first signature. */
+  static void requireMinimumTime(Retention retention) {
     InvalidDataException.require(
         retention.minimumMillis() >= MINIMUM_TIME.toMillis(),
-        "--retention-time %s is below %d minutes, so gateways would refuse new orders as too old",
-        time,
+        "the retention time of %d ms is below %d minutes, so gateways would refuse new orders as too old",
+        retention.minimumMillis(),
         MINIMUM_TIME.toMinutes());
-    return retention;
   }
 }

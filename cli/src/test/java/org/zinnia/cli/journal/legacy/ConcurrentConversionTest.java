@@ -20,7 +20,8 @@ class ConcurrentConversionTest {
         Connection second = openConnection(server)) {
       Sql.executeUpdate(
           first, "CREATE TABLE zinnia_gateways (next_sequence BIGINT, format_version INT)");
-      Sql.executeUpdate(first, "CREATE TABLE zinnia_orders (gateway_id INT, sequence_number BIGINT, state TEXT)");
+      Sql.executeUpdate(
+          first, "CREATE TABLE zinnia_orders (gateway_id INT, sequence_number BIGINT, state TEXT)");
       var secondConversion = new FutureTask<>(() -> convertTables(second));
       var queryCount = new AtomicInteger();
 
