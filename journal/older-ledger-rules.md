@@ -10,6 +10,7 @@ Version 0.4.0 set no header flag 64.
 - A group's expiry time has no upper limit.
 - When block time falls, the marks fall to it, and the expiry time to it plus the margin. An epoch change adds no mark.
 - The first pass of a replay skips every entry of a gateway to which `READ_ONLY` applies, as `SKIPPED_NOT_AUTHORIZED`, before it looks at the id.
+- A replay keeps every rejection of an admin entry.
 
 ## The rules of version 3
 

@@ -28,6 +28,7 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 import org.zinnia.ledger.api.RuleVersion;
+import org.zinnia.protocol.entry.Currency;
 import org.zinnia.protocol.entry.GatewayLimits;
 import org.zinnia.protocol.entry.Operation;
 import org.zinnia.protocol.entry.Outcome;
@@ -145,6 +146,37 @@ class PaymentReplayTest {
         createEntry(ADMIN, 0, new Operation.RotateAdminKey(FakeVerifier.createKey("new"))));
 
     assertThat(chain.replaySegments(displaced)).containsExactly(APPLIED, expected);
+  }
+
+  /** The winner has used the numbers of the first attempts. */
+  @ParameterizedTest
+  @CsvSource({
+    "VERSION_4, REJECTED_UNKNOWN_GATEWAY, REJECTED_ALREADY_EXISTS",
+    "VERSION_5, APPLIED, APPLIED"
+  })
+  void executesARepeatedAdminEntryWhoseFirstAttemptIsSkipped(
+      RuleVersion rules, Outcome revocationOutcome, Outcome openingOutcome) {
+    chain.rules = rules;
+    var revocation = new Operation.RevokeGateway(GATEWAY);
+    var opening = new Operation.OpenAccount(Fixtures.PAYER + 200, Currency.parseCode("EUR"));
+    var displaced =
+        chain.displaceEntries(
+            createEntry(ADMIN, 0, revocation),
+            createEntry(ADMIN, 1, opening),
+            createEntry(ADMIN, 2, revocation),
+            createEntry(ADMIN, 3, opening),
+            createEntry(ADMIN, 4, revocation));
+    chain.executeEntries(createEntry(ADMIN, 0, CANCEL), createEntry(ADMIN, 1, CANCEL));
+
+    assertThat(chain.replaySegments(displaced))
+        .containsExactly(
+            Outcome.SKIPPED_SEQUENCE_USED,
+            Outcome.SKIPPED_SEQUENCE_USED,
+            revocationOutcome,
+            openingOutcome,
+            Outcome.REJECTED_UNKNOWN_GATEWAY);
+    assertThat(chain.ledger.getGatewayKeys().getKey(GATEWAY) == null)
+        .isEqualTo(revocationOutcome == APPLIED);
   }
 
   @Test

@@ -12,6 +12,7 @@ import org.zinnia.ledger.state.SequenceSet;
 import org.zinnia.protocol.block.FullBlock;
 import org.zinnia.protocol.entry.Batch;
 import org.zinnia.protocol.entry.Ids;
+import org.zinnia.protocol.entry.Operation;
 import org.zinnia.protocol.entry.Outcome;
 
 /**
@@ -75,7 +76,7 @@ final class PaymentReplay extends Replay {
       return Outcome.SKIPPED_INVALID_SIGNATURE;
     }
     Outcome outcome = block.getOriginalOutcome(position);
-    if (outcome == Outcome.APPLIED) {
+    if (outcome == Outcome.APPLIED || isRejectedAsDone(batch, index, outcome)) {
       outcome = executor.applyOperation(admin, batch, index);
       authority.restrictGrant(admin, batch, index, outcome, address);
     }
@@ -83,6 +84,17 @@ final class PaymentReplay extends Replay {
       admin.consumeSequence(sequence);
     }
     return outcome;
+  }
+
+  /**
+   * Such a rejection tells the admin that the change is in force, which the replay may have undone.
+   * A rejected rotation has not proven its key.
+   */
+  private boolean isRejectedAsDone(Batch batch, int index, Outcome original) {
+    return getBlocks().getRules().isAtLeast(RuleVersion.VERSION_5)
+        && (original == Outcome.REJECTED_ALREADY_EXISTS
+            || original == Outcome.REJECTED_UNKNOWN_GATEWAY)
+        && batch.getOperationKind(index) != Operation.ROTATE_ADMIN_KEY;
   }
 
   private Outcome replayPayment(

@@ -64,7 +64,9 @@ public enum Invariant {
   LEDGER_IS_CORRECT(size -> Thresholds.getQuorum(size) - 1),
   /** The horizon passes only blocks beyond both bounds of the retention, and does not stall. */
   RETENTION_HOLDS(size -> Thresholds.getQuorum(size) - 1),
-  /** A replay applies only what a displaced block applied. */
+  /**
+   * A replay applies only what a displaced block applied, or an admin change that it found done.
+   */
   DISPLACED_FAILURE_IS_NOT_PAID(Invariant::getSupermajorityBound),
   /** A decision's proven seat is in the next committee only with a fresh machine. */
   PROVEN_SEAT_IS_EXCLUDED(size -> size),

@@ -346,7 +346,7 @@ final class ReplayAudit implements BlockSource {
         records.stream()
             .flatMap(record -> record.decision().displaced().stream())
             .flatMap(segment -> listResults(segment).stream())
-            .filter(result -> result.outcome == Outcome.APPLIED)
+            .filter(result -> result.outcome == Outcome.APPLIED || isRejectedAsDone(result))
             .map(Result::content)
             .collect(Collectors.toSet());
     for (Result result : results) {
@@ -359,6 +359,13 @@ final class ReplayAudit implements BlockSource {
               "%s is applied by the replay at height %d, but by no displaced block"
                   .formatted(result.content, result.header.height()));
     }
+  }
+
+  private static boolean isRejectedAsDone(Result result) {
+    return Ids.getGatewayIndex(result.content.gatewayId()) == 0
+        && !(result.content.operation() instanceof Operation.RotateAdminKey)
+        && (result.outcome == Outcome.REJECTED_ALREADY_EXISTS
+            || result.outcome == Outcome.REJECTED_UNKNOWN_GATEWAY);
   }
 
   /** Returns the results of {@code segment} that are presumed saved, and that its replay has. */
