@@ -6,6 +6,7 @@ import static org.zinnia.cli.TestConsortium.GENESIS;
 
 import com.google.common.util.concurrent.Futures;
 import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
@@ -17,8 +18,16 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
+import org.zinnia.client.ClientRuntime;
+import org.zinnia.client.Credentials;
+import org.zinnia.client.GatewayClient;
 import org.zinnia.client.grpc.Wire;
+import org.zinnia.protocol.document.Documents;
+import org.zinnia.protocol.document.KeyFiles;
+import org.zinnia.protocol.entry.Currency;
+import org.zinnia.protocol.entry.Ids;
 import org.zinnia.protocol.entry.KeyPossession;
+import org.zinnia.protocol.entry.Operation;
 import tools.jackson.databind.JsonNode;
 
 /** Bank 0 runs commands on the branch that loses, because it has fewer entries. */
@@ -198,14 +207,31 @@ class CommandsAcrossForkTest {
   @Test
   void signsARevocationAgainIfTheWinnerUsedItsNumber() throws IOException {
     var fork = new ForkedConsortium(banks, directory);
-    fork.runBranch(
-        1, () -> banks.runJson(0, "account create 0:10 --currency EUR --count 2" + ADMIN + SAVED));
+    fork.runBranch(1, () -> openAccountsUnderLowestNumbers(2));
 
     JsonNode revocation = runThroughRecovery(fork, "gateway revoke 0:1" + ADMIN);
 
     assertThat(revocation.at("/entries/0/sequence").asString()).isEqualTo("2");
     assertThat(revocation.at("/entries/0/finality").asString()).isEqualTo("FINAL");
     banks.assertError(3, "transfer submit --from 0:0 --to 2:0 --amount 1000" + CALLER, "revoked");
+  }
+
+  @Test
+  void keepsATransferIntoAnAccountThatWasOpenedBesideAnotherAdminEntryOfTheWinner()
+      throws IOException {
+    var fork = new ForkedConsortium(banks, directory);
+    fork.runBranch(
+        0,
+        () -> {
+          banks.runJson(0, "account create 0:200 --currency EUR" + ADMIN + SAVED);
+          banks.runJson(0, "transfer submit --from 0:0 --to 0:200 --amount 7" + SAVED + CALLER);
+        });
+    fork.runBranch(1, () -> openAccountsUnderLowestNumbers(3));
+
+    fork.recoverFromFork();
+
+    assertThat(banks.runJson(0, "account get 0:200" + CALLER).get("balance").asString())
+        .isEqualTo("7");
   }
 
   @Test
@@ -246,7 +272,7 @@ class CommandsAcrossForkTest {
         1,
         () -> {
           // The replay skips the limit unless its sequence number is unused on the winner.
-          banks.runJson(0, "account create 0:10 --currency EUR --count 5" + ADMIN + SAVED);
+          openAccountsUnderLowestNumbers(5);
           banks.runJson(0, limit + 900 + ADMIN + SAVED);
         });
     fork.runBranch(
@@ -281,6 +307,25 @@ class CommandsAcrossForkTest {
       return edited.build();
     }
     return message;
+  }
+
+  private void openAccountsUnderLowestNumbers(int accountCount) {
+    try (var runtime = new ClientRuntime(Documents.readGenesis(directory.resolve("genesis.json")));
+        var client =
+            GatewayClient.builder(
+                    runtime,
+                    new Credentials(
+                        Ids.createAdminId(0), KeyFiles.read(directory.resolve("bank0/admin.key"))))
+                .open()) {
+      for (int sequence = 0; sequence < accountCount; sequence++) {
+        var opening =
+            new Operation.OpenAccount(
+                Ids.createAccountId(0, 10 + sequence), Currency.parseCode("EUR"));
+        Futures.getUnchecked(client.submitAdminEntry(sequence, opening).getSaved());
+      }
+    } catch (IOException exception) {
+      throw new UncheckedIOException(exception);
+    }
   }
 
   private void waitForCheckpoints() {

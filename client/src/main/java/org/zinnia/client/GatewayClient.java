@@ -167,8 +167,8 @@ public final class GatewayClient implements AutoCloseable {
   }
 
   /**
-   * Submits {@code operation} under the next unused sequence number of an admin identity. Repeating
-   * the call repeats the operation.
+   * Submits {@code operation} under an unused sequence number of an admin identity. Repeating the
+   * call repeats the operation.
    *
    * @throws IllegalStateException for a gateway
    */

@@ -9,6 +9,7 @@ import java.time.Instant;
 import java.util.Collections;
 import java.util.List;
 import java.util.stream.LongStream;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -101,6 +102,24 @@ class SignedGroupTest {
     assertThat(listGroupSizes()).containsExactly(1, 1);
     assertThatThrownBy(() -> admin.submit("key", createTransfer(1), Instant.EPOCH))
         .hasMessageContaining("admin identity");
+  }
+
+  @Test
+  void numbersTheAdminEntriesThatEnableTransfersFromARandomStart() {
+    var admin = process.openClient(MockChain.ADMIN_ID);
+
+    List<Long> sequences =
+        Stream.of(
+                new Operation.OpenAccount(7, 1),
+                new Operation.Cancel(),
+                new Operation.OpenAccount(8, 1))
+            .map(
+                operation ->
+                    process.awaitFinal(admin.submit(operation)).receipt().content().sequence())
+            .toList();
+
+    assertThat(sequences.getFirst()).isGreaterThanOrEqualTo(1L << 40);
+    assertThat(sequences).containsExactly(sequences.getFirst(), 0L, sequences.getFirst() + 1);
   }
 
   @Test

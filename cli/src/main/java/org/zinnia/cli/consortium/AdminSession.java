@@ -12,6 +12,7 @@ import java.util.function.Consumer;
 import org.zinnia.cli.base.CommandException;
 import org.zinnia.cli.base.ExitCodes;
 import org.zinnia.cli.option.WaitOptions;
+import org.zinnia.client.AdminSequences;
 import org.zinnia.client.ClientRuntime;
 import org.zinnia.client.Credentials;
 import org.zinnia.client.GatewayClient;
@@ -61,7 +62,7 @@ final class AdminSession {
   }
 
   List<Result> executeOperations(List<? extends Operation> operations) throws InterruptedException {
-    long firstSequence = findUnusedSequence();
+    long firstSequence = selectFirstSequence(operations);
     operations.forEach(this::requireKnownTarget);
     List<Result> results = new ArrayList<>();
     try (GatewayClient client = GatewayClient.builder(runtime, credentials).open()) {
@@ -122,6 +123,19 @@ final class AdminSession {
     }
   }
 
+  /** The survey also shows that the replicas accept the key, and that their reads are current. */
+  private long selectFirstSequence(List<? extends Operation> operations) {
+    long unusedSequence = findUnusedSequence();
+    return operations.stream().anyMatch(AdminSequences::enablesTransfers) && hasFreeIntervals()
+        ? createRandomSequence()
+        : unusedSequence;
+  }
+
+  private boolean hasFreeIntervals() {
+    return queries.getGateway(credentials.gatewayId()).getGatewaysList().stream()
+        .allMatch(admin -> admin.getUsedSequencesCount() < AdminSequences.MAXIMUM_INTERVAL_COUNT);
+  }
+
   /** A survey also fails if the newest numbers of a concurrent command do not commit in time. */
   private long findUnusedSequence() {
     try {
@@ -135,7 +149,7 @@ final class AdminSession {
   }
 
   private static long createRandomSequence() {
-    return new SecureRandom().nextLong(1L << 40, 1L << 52);
+    return AdminSequences.createRandomSequence(new SecureRandom());
   }
 
   private boolean isLogWritable() {

@@ -25,7 +25,12 @@ import org.zinnia.protocol.entry.Ids;
 public final class AdminSequenceSearch {
   private static final long RETRY_INTERVAL_MILLIS = 100;
 
-  private record Claim(int bank, long nextSequence) {}
+  /**
+   * @param intervalCount the median of the replicas' claims about the intervals of used numbers
+   */
+  public record Survey(long nextSequence, int intervalCount) {}
+
+  private record Claim(int bank, long nextSequence, int intervalCount) {}
 
   private final Caller caller;
   private final int adminId;
@@ -33,11 +38,11 @@ public final class AdminSequenceSearch {
   private final long deadlineMillis;
   private final List<Claim> claims = new ArrayList<>();
   private final FailureTally failures = new FailureTally();
-  private final CompletableFuture<Long> result;
+  private final CompletableFuture<Survey> result;
   private int replyCount;
   private boolean isCollecting = true;
 
-  private AdminSequenceSearch(Caller caller, int adminId, CompletableFuture<Long> result) {
+  private AdminSequenceSearch(Caller caller, int adminId, CompletableFuture<Survey> result) {
     this.caller = caller;
     this.adminId = adminId;
     this.result = result;
@@ -49,8 +54,8 @@ public final class AdminSequenceSearch {
    * Fails with {@link InvalidDataException} if the replicas refuse the credentials, and with {@link
    * UnavailableException} if too few have a current answer for another reason.
    */
-  public static CompletableFuture<Long> findNextSequence(Caller caller, int adminId) {
-    CompletableFuture<Long> result = new CompletableFuture<>();
+  public static CompletableFuture<Survey> surveySequences(Caller caller, int adminId) {
+    CompletableFuture<Survey> result = new CompletableFuture<>();
     new AdminSequenceSearch(caller, adminId, result).start();
     return result;
   }
@@ -85,12 +90,14 @@ public final class AdminSequenceSearch {
       return;
     }
     long nextSequence = 0;
+    int intervalCount = 0;
     for (Wire.Gateway gateway : response.getGatewaysList()) {
+      intervalCount += gateway.getUsedSequencesCount();
       for (Wire.Gateway.Interval used : gateway.getUsedSequencesList()) {
         nextSequence = used.getStart() == nextSequence ? used.getEnd() : nextSequence;
       }
     }
-    claims.add(new Claim(bank, Math.max(0, nextSequence)));
+    claims.add(new Claim(bank, Math.max(0, nextSequence), intervalCount));
   }
 
   /** A quorum has an honest member even if the faulty replicas of a past fork answer first. */
@@ -127,7 +134,7 @@ public final class AdminSequenceSearch {
           .whenCompleteAsync(
               (isProven, failure) -> {
                 if (failure == null && isProven) {
-                  result.complete(sorted.get(index).nextSequence);
+                  result.complete(new Survey(sorted.get(index).nextSequence, getIntervalCount()));
                 } else {
                   proveClaims(sorted, index + 1);
                 }
@@ -141,6 +148,11 @@ public final class AdminSequenceSearch {
               "replicas say that %s has used sequence number %d, and none has its receipt"
                   .formatted(Ids.formatGatewayId(adminId), agreed - 1)));
     }
+  }
+
+  private int getIntervalCount() {
+    int[] counts = claims.stream().mapToInt(Claim::intervalCount).sorted().toArray();
+    return counts[counts.length / 2];
   }
 
   private CompletableFuture<Boolean> proveClaim(Claim claim) {

@@ -93,11 +93,13 @@ public final class EntryReader {
           "adminId=%s is a gateway, which has payment ids and no sequence numbers"
               .formatted(Ids.formatGatewayId(adminId)));
     }
-    return router.awaitResult(
-        () ->
-            CompletableFuture.completedFuture(adminId)
-                .thenComposeAsync(
-                    id -> AdminSequenceSearch.findNextSequence(caller, id), caller.getLoop()));
+    return router
+        .awaitResult(
+            () ->
+                CompletableFuture.completedFuture(adminId)
+                    .thenComposeAsync(
+                        id -> AdminSequenceSearch.surveySequences(caller, id), caller.getLoop()))
+        .nextSequence();
   }
 
   /** A lookup can last for minutes, so an interrupt ends it. The thread stays interrupted. */

@@ -2,13 +2,15 @@ package org.zinnia.client.submit;
 
 import java.util.ArrayList;
 import java.util.List;
+import org.zinnia.client.AdminSequences;
 import org.zinnia.client.ClientLoop;
 import org.zinnia.client.connection.Caller;
 import org.zinnia.client.read.AdminSequenceSearch;
 
 /**
  * Gives consecutive sequence numbers to an admin identity's submissions, from its lowest unused one
- * on. Runs on the client's loop.
+ * on. Those that {@link AdminSequences#enablesTransfers enable transfers} count from a random
+ * number. Runs on the client's loop.
  */
 final class AdminNumbering {
   private static final long UNKNOWN = -1;
@@ -19,6 +21,10 @@ final class AdminNumbering {
   private final SubmissionRegistry registry;
   private final List<TrackedSubmission> waiting = new ArrayList<>();
   private long nextSequence = UNKNOWN;
+
+  /** It stays unknown if the admin identity has too many intervals. */
+  private long nextRandomSequence = UNKNOWN;
+
   private boolean isClosed;
   private String lastError = "";
 
@@ -30,7 +36,11 @@ final class AdminNumbering {
 
   /** The registry reports {@code submission} as changed once it has its number. */
   void addSubmission(TrackedSubmission submission) {
-    if (nextSequence != UNKNOWN) {
+    if (nextRandomSequence != UNKNOWN
+        && AdminSequences.enablesTransfers(submission.getOperation())) {
+      registry.assignSequence(submission, nextRandomSequence);
+      nextRandomSequence = submission.getId().getSequence() + 1;
+    } else if (nextSequence != UNKNOWN) {
       registry.assignSequence(submission, nextSequence);
       nextSequence = submission.getId().getSequence() + 1;
     } else {
@@ -44,6 +54,7 @@ final class AdminNumbering {
   /** Another sender has used one of the numbers. */
   void forgetNextSequence() {
     nextSequence = UNKNOWN;
+    nextRandomSequence = UNKNOWN;
   }
 
   /** Returns why submissions wait for their numbers, or an empty string. */
@@ -58,15 +69,18 @@ final class AdminNumbering {
   private void findNextSequence() {
     if (!isClosed) {
       ClientLoop loop = caller.getLoop();
-      AdminSequenceSearch.findNextSequence(caller, adminId)
+      AdminSequenceSearch.surveySequences(caller, adminId)
           .whenCompleteAsync(
-              (sequence, failure) -> {
+              (survey, failure) -> {
                 if (failure != null) {
                   lastError = Caller.describeFailure(failure);
                   loop.scheduleAt(loop.getNowMillis() + RETRY_MILLIS, this::findNextSequence);
                 } else if (!isClosed) {
                   lastError = "";
-                  nextSequence = sequence;
+                  nextSequence = survey.nextSequence();
+                  if (survey.intervalCount() < AdminSequences.MAXIMUM_INTERVAL_COUNT) {
+                    nextRandomSequence = AdminSequences.createRandomSequence(loop.getRandom());
+                  }
                   waiting.forEach(this::addSubmission);
                   waiting.clear();
                 }
