@@ -43,6 +43,7 @@ import org.zinnia.protocol.entry.Operation;
 import org.zinnia.protocol.entry.Outcome;
 import org.zinnia.protocol.entry.Retention;
 import org.zinnia.protocol.epoch.BankChanges;
+import org.zinnia.testing.ExpectedFailure;
 
 /** From version 3 to version 4. */
 class UpgradeTest {
@@ -216,6 +217,18 @@ class UpgradeTest {
 
     assertThat(chain.replaySegments(hidden)).isEmpty();
     assertThat(chain.getBalance(PAYEE)).isEqualTo(100);
+  }
+
+  /** No import has declared the old entry unpaid, so a replay of it could not pay twice. */
+  @Test
+  @ExpectedFailure("the hidden transfer")
+  void replaysAnOlderTransferOfABankThatHasImportedNothing() {
+    executeVersion3();
+    executeVersion3(createPayment(0, 10));
+    var hidden = chain.rollBackTo(1);
+    chain.executeEntries();
+
+    assertThat(chain.replaySegments(hidden)).as("the hidden transfer").containsExactly(APPLIED);
   }
 
   @Test
