@@ -31,6 +31,8 @@ final class EntrySender implements ReplicaSelector.Handler, RequestScheduler.Han
   private static final Logger LOGGER = LoggerFactory.getLogger(EntrySender.class);
 
   private static final int MAXIMUM_INTERRUPTION_COUNT = 2;
+  private static final String DEFERRAL_HINT =
+      "; a gateway limit is not final yet, or the creation time is after the replicas' time";
 
   /** A quiet client that lives for a shorter time has no use for the replicas' distances. */
   private static final long SURVEY_DELAY_MILLIS = 1_000;
@@ -400,7 +402,7 @@ final class EntrySender implements ReplicaSelector.Handler, RequestScheduler.Han
   /**
    * Only a refusal of something in flight slows the client down.
    *
-   * @param isDeferral whether the response names transfers beyond a limit that is not final
+   * @param isDeferral whether the response has {@code deferred_ids}
    */
   private void handleRefusal(
       SubmitStream stream, Wire.Refusal refusal, boolean isDeferral, long nowMillis) {
@@ -410,7 +412,8 @@ final class EntrySender implements ReplicaSelector.Handler, RequestScheduler.Han
     }
     Wire.Refusal.Reason reason = refusal.getReason();
     List<EntryId> ids = WireCodec.decodeIds(refusal.getIds());
-    String cause = "refused: " + reason + " in " + refusal.getState();
+    String cause =
+        "refused: " + reason + " in " + refusal.getState() + (isDeferral ? DEFERRAL_HINT : "");
     isGatewayRefused |=
         reason == Wire.Refusal.Reason.REASON_UNKNOWN_KEY
             || reason == Wire.Refusal.Reason.REASON_BANK_SUSPENDED;
