@@ -26,6 +26,8 @@ public final class AdminSequenceSearch {
   private static final long RETRY_INTERVAL_MILLIS = 100;
 
   /**
+   * The lowest unused number.
+   *
    * @param intervalCount the median of the replicas' claims about the intervals of used numbers
    */
   public record Survey(long nextSequence, int intervalCount) {}
