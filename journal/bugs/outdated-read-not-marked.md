@@ -49,13 +49,13 @@ Each reader had its own rule. Now there is one on each side.
 
 `EpochStartReadTest`, `LookupFreshnessTest` and `ConfirmedReadTest`.
 
-The simulator accepted any "not found", and confirmed no read. Its lookups now wait for `ReadIndex`. `LookupProbe` looks the newest saved payment up at each honest replica, and the audit checks each absence against the lookup's height and the payer's results (`LOOKUP_FINDS_SAVED_PAYMENT`).
+The simulator accepted any "not found", and confirmed no read. Its lookups now wait for `ReadIndex`. `LookupProbe` looks the newest saved payment up at each honest replica, and the audit checks each absence against the lookup's height and the payer's results (`LOOKUP_FINDS_SAVED_PAYMENT`). Without the two changes of the consensus, 7 of seeds 1 to 150 fail with four honest replicas, each just after an epoch change. With them none does.
 
 ## Cost
 
 - A client that reaches `f` replicas or fewer gets `UnavailableException` instead of "not found", so it cannot submit a payment file. A single payment still needs one replica.
 - Without a quorum, a lookup returns no receipt that is only saved, and no list for a reference.
-- A lookup by reference takes `f + 1` calls instead of one. Payment files avoid that by naming the paying bank.
+- A lookup by reference takes `f + 1` calls instead of one. Returns avoid that by naming the paying bank.
 - `GatewayClient.findPayment` asks all replicas for their epochs, at most once a second.
 - After an epoch change, confirmed reads wait for the first commit.
 

@@ -67,6 +67,18 @@ public record PaymentLookups(
     return lookUpChunks(references, /* requiresFinal= */ true, queries::findPaymentsByReference);
   }
 
+  /**
+   * Returns the final transfer, if any, that {@code payingBank} has paid with each reference. This
+   * bank must be its payer or its payee.
+   */
+  List<PaymentLookup> findFinalReferences(int payingBank, List<UUID> references)
+      throws InterruptedException {
+    return lookUpChunks(
+        references,
+        /* requiresFinal= */ true,
+        chunk -> queries.findPaymentsByReference(payingBank, chunk));
+  }
+
   /** Returns the final transfer, if any, that {@code payingBank} has paid to this bank. */
   List<PaymentLookup> findFinalCredits(int payingBank, List<String> keys)
       throws InterruptedException {

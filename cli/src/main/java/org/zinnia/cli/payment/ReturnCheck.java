@@ -33,18 +33,21 @@ public record ReturnCheck(PaymentLookups lookups, AccountCheck accounts) {
    *     forgotten together with the reference of its first return.
    */
   public Map<String, Instant> checkReturns(List<Payment> payments) throws InterruptedException {
-    List<UUID> uetrs = new ArrayList<>();
+    ListMultimap<Integer, UUID> uetrsByBank = ArrayListMultimap.create();
     ListMultimap<Integer, String> keysByBank = ArrayListMultimap.create();
     for (Payment payment : payments) {
       Payment.ReturnDetails details = payment.returnDetails();
       if (details != null && details.originalUetr() != null) {
-        uetrs.add(details.originalUetr());
+        uetrsByBank.put(getPayingBank(payment), details.originalUetr());
       } else if (details != null) {
         keysByBank.putAll(getPayingBank(payment), details.originalKeys());
       }
     }
-    ListMultimap<UUID, Receipt> receiptsByUetr =
-        indexReceipts(uetrs, lookups.findFinalReferences(uetrs));
+    ListMultimap<UUID, Receipt> receiptsByUetr = ArrayListMultimap.create();
+    for (int bank : uetrsByBank.keySet()) {
+      List<UUID> uetrs = uetrsByBank.get(bank);
+      receiptsByUetr.putAll(indexReceipts(uetrs, lookups.findFinalReferences(bank, uetrs)));
+    }
     Map<Integer, ListMultimap<String, Receipt>> receiptsByKey = new HashMap<>();
     for (int bank : keysByBank.keySet()) {
       List<String> keys = keysByBank.get(bank);
@@ -97,17 +100,19 @@ public record ReturnCheck(PaymentLookups lookups, AccountCheck accounts) {
    */
   private void checkLegacyReturns(List<Payment> payments, Map<String, Instant> originalTimes)
       throws InterruptedException {
+    if (payments.isEmpty()) {
+      return;
+    }
     Iterator<PaymentLookup> results =
         lookups
             .findFinalReferences(
+                Ids.getAccountBank(payments.getFirst().transfer().debitAccount()),
                 payments.stream().map(payment -> payment.transfer().reference()).toList())
             .iterator();
     for (Payment payment : payments) {
       Operation.Transfer transfer = payment.transfer();
       Receipt earlierReturn = results.next().receipt();
-      if (earlierReturn == null
-          || Ids.getGatewayBank(earlierReturn.content().gatewayId())
-              != Ids.getAccountBank(transfer.debitAccount())) {
+      if (earlierReturn == null) {
         throw new InvalidDataException(
             "the original of return \"%s\" was paid before the upgrade to version 0.4.0, and the log cannot show whether an earlier version has returned it without OrgnlUETR; nothing was sent. If 'zinnia account statement' shows no return of it, pay it with 'zinnia transfer submit --from %s --to %s --amount %d --reference %s --idempotency-key %s --created-at %s' and submit the file again; otherwise remove it from the file"
                 .formatted(
