@@ -72,7 +72,7 @@ While the replicas restarted, clients of 0.1.0 read their feeds from another ban
 
 A feed that starts without a `FeedState` records that in its cursor, and marks each batch with an event of an old block. A new feed cannot be told from an old one with an empty cursor, so it gets the mark too. That costs a lookup by `EventId`, and only for old blocks.
 
-**Not covered.** A cursor of 0.1.0 that 0.2.0 or 0.3.0 has already resumed has a `FeedState`. Its repeats happened under that version, unless it stopped within them.
+**Not covered at first.** A cursor of 0.1.0 that 0.2.0 or 0.3.0 has already resumed has a `FeedState`. Since 0.5.0, every feed marks the events of old blocks.
 
 ## A restarted feed threw the wrong exception in an outage
 

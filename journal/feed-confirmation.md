@@ -43,13 +43,13 @@ The 120 s before a pin are a sum in the cursor, of the time for which feeds were
 | A race during reversals | Not built. After a large fork, all 31 feeds would start one at the time of the highest load. |
 | Keep more feeds open in the HTTP gateway | Rejected. It does not help a second instance. |
 
-Only the second, third and last were considered at length; none of these was built or timed.
+None of these was built or timed.
 
 ## Cursors
 
 The audit is a new field, so every stored cursor is valid and starts an audit. Version 0.4.0 copies a field that it does not know while it advances the feed. The copy could claim that only the own replica has supplied the feed since the target, which would confirm an omission. So the field has a hash of the marks that it belongs to, and is void otherwise.
 
-A cursor now has up to six positions, and one more for each epoch change during an outage. With 31 seats a position has up to 4.5 kB of proof, and a faulty replica can add 5.8 kB of segments. Above 23,000 bytes, `CursorCompaction` removes the proof of the audit's progress, all but four unlisted segments, and the proofs of closed epochs. The last can turn a displaced branch into a lost one, which the caller then rolls back.
+A cursor now has up to six positions, and one more for each epoch change during an outage. With 31 seats a position has up to 4.5 kB of proof, and faulty replicas can add 5.8 kB of segments. Above 23,000 bytes, `CursorCompaction` removes the proof of the audit's progress, all but four unlisted segments, and the proofs of closed epochs. The last can turn a displaced branch into a lost one, which the caller then rolls back.
 
 ## On real processes
 

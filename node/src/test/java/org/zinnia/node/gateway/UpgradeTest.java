@@ -135,6 +135,9 @@ class UpgradeTest {
 
     assertThat(Gateways.listAmounts(batches)).containsExactly(7L);
     assertThat(batches.getLast().mayRepeat()).isTrue();
+    // Versions 0.2.0 and 0.3.0 added a feed state to such a cursor.
+    var resumed = oldCursor.toBuilder().setFeedState(Wire.FeedState.getDefaultInstance()).build();
+    assertThat(readFeed(cluster, gateways, resumed, 7).getLast().mayRepeat()).isTrue();
     return batches.getLast().cursor();
   }
 
