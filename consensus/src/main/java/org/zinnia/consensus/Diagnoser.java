@@ -2,7 +2,10 @@ package org.zinnia.consensus;
 
 import static org.zinnia.consensus.api.ReplicaStatus.NO_ACTION;
 
+import java.util.HashSet;
 import java.util.Objects;
+import java.util.Set;
+import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 import org.zinnia.consensus.api.ReplicaState;
 import org.zinnia.consensus.api.ReplicaStatus;
@@ -13,6 +16,8 @@ import org.zinnia.protocol.chain.Certificate;
 import org.zinnia.protocol.chain.StatementKind;
 import org.zinnia.protocol.committee.BankSet;
 import org.zinnia.protocol.committee.Committee;
+import org.zinnia.protocol.crypto.PublicKey;
+import org.zinnia.protocol.crypto.SigningKey;
 import org.zinnia.protocol.epoch.Decision;
 import org.zinnia.protocol.epoch.TrustState;
 
@@ -95,9 +100,7 @@ final class Diagnoser {
 
   private Diagnosis createDiagnosis(
       BankSet unreachable, ReplicaStatus.@Nullable Recovery recovery) {
-    if (!parts.keys.isEmpty()
-        && parts.keys.stream()
-            .allMatch(key -> parts.proofs.getProvenKeys().contains(key.getPublicKey()))) {
+    if (isExcluded()) {
       return new Diagnosis(
           ReplicaState.EXCLUDED,
           "This replica's key signed two contradictory statements.",
@@ -149,6 +152,16 @@ final class Diagnoser {
           NO_ACTION);
     }
     return diagnoseProgress(unreachable);
+  }
+
+  /** During a key change the node has two keys, and only a seated one excuses a proven one. */
+  private boolean isExcluded() {
+    Set<PublicKey> unprovenKeys =
+        parts.keys.stream()
+            .map(SigningKey::getPublicKey)
+            .collect(Collectors.toCollection(HashSet::new));
+    return unprovenKeys.removeAll(parts.proofs.getProvenKeys())
+        && context.getCommittee().findBanks(unprovenKeys).isEmpty();
   }
 
   private Diagnosis diagnoseFreeze(ReplicaStatus.Recovery recovery) {

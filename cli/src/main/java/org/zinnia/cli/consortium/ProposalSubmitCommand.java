@@ -113,9 +113,7 @@ final class ProposalSubmitCommand extends BaseCommand {
       throws InterruptedException {
     SeatStatuses statuses = SeatStatuses.surveySeats(runtime);
     if (statuses.getEpoch() == change.epoch()) {
-      // Writes have stopped already if the epoch is frozen, so the change cannot make that worse.
-      checkPrecondition(
-          statuses, () -> statuses.findUnmetPrecondition(change), statuses.isFrozen());
+      checkPrecondition(statuses, () -> statuses.findUnmetPrecondition(change));
       sendDocument(runtime, change.epoch(), client -> client.submitCommitteeChange(change));
     }
     CommitteeChange decided = waitForRecord(runtime, change.epoch()).decision().change();
@@ -132,7 +130,7 @@ final class ProposalSubmitCommand extends BaseCommand {
   private String submitWaiver(ClientRuntime runtime, Waiver waiver) throws InterruptedException {
     SeatStatuses statuses = SeatStatuses.surveySeats(runtime);
     if (statuses.getEpoch() == waiver.epoch()) {
-      checkPrecondition(statuses, () -> statuses.findUnmetPrecondition(waiver), false);
+      checkPrecondition(statuses, () -> statuses.findUnmetPrecondition(waiver));
       sendDocument(runtime, waiver.epoch(), client -> client.submitWaiver(waiver));
     }
     waitForRecord(runtime, waiver.epoch());
@@ -148,8 +146,7 @@ final class ProposalSubmitCommand extends BaseCommand {
       reportPrecondition(
           SeatStatuses.surveySeats(runtime).isFrozen()
               ? "the epoch is changing"
-              : releases.findUnmetPrecondition(version, approval.omittedSeats()),
-          false);
+              : releases.findUnmetPrecondition(version, approval.omittedSeats()));
       int acceptedCount = new QueryClient(runtime, null).submitUpgrade(approval);
       printProgress(acceptedCount + " replicas accepted it. Waiting for the new release.");
     } else if (!approval.isRevoked(runtime.getHistory())) {
@@ -186,23 +183,20 @@ final class ProposalSubmitCommand extends BaseCommand {
 
   /** A healthy replica can be some blocks behind the others, so it gets time to reach them. */
   private void checkPrecondition(
-      SeatStatuses statuses, Supplier<@Nullable String> findUnmetPrecondition, boolean isHarmless)
+      SeatStatuses statuses, Supplier<@Nullable String> findUnmetPrecondition)
       throws InterruptedException {
     long deadlineNanos = System.nanoTime() + CATCH_UP_TIMEOUT.toNanos();
     String unmetPrecondition = findUnmetPrecondition.get();
-    while (unmetPrecondition != null
-        && !isForced
-        && !isHarmless
-        && System.nanoTime() - deadlineNanos < 0) {
+    while (unmetPrecondition != null && !isForced && System.nanoTime() - deadlineNanos < 0) {
       Thread.sleep(POLL_MILLIS);
       statuses.refreshStatuses();
       unmetPrecondition = findUnmetPrecondition.get();
     }
-    reportPrecondition(unmetPrecondition, isHarmless);
+    reportPrecondition(unmetPrecondition);
   }
 
-  private void reportPrecondition(@Nullable String unmetPrecondition, boolean isHarmless) {
-    if (unmetPrecondition != null && !isForced && !isHarmless) {
+  private void reportPrecondition(@Nullable String unmetPrecondition) {
+    if (unmetPrecondition != null && !isForced) {
       throw new CommandException(
           ExitCodes.UNAVAILABLE,
           "nothing was sent: " + unmetPrecondition + " (--force sends it anyway)");

@@ -112,7 +112,7 @@ public final class SeatStatuses {
                     && !isMajorityClaim(status -> status.getUnreachableBanksList().contains(bank)));
   }
 
-  /** Returns why {@code change} would stop writes without finishing, or null. */
+  /** Returns why {@code change} would stop writes, now or in the next epoch, or null. */
   public @Nullable String findUnmetPrecondition(CommitteeChange change) {
     if (!provenSeats.isEmpty() && !change.seats().stream().allMatch(SeatChange::hasFreshOccupant)) {
       return "banks %s are proven faulty, so the epoch would close without this change, whose seats are not all fresh"
@@ -160,14 +160,13 @@ public final class SeatStatuses {
             .union(
                 fresh.filter(bank -> Objects.requireNonNull(answers.get(bank)).getCanCloseEpoch()));
     BankSet counted = available.union(provenSeats).intersect(committee.getBanks());
-    if (counted.size() < committee.getSupermajority()) {
-      return "%d seats are available or proven faulty, but closing the epoch needs %d; banks %s are unavailable"
-          .formatted(
-              counted.size(), committee.getSupermajority(), committee.getBanks().subtract(counted));
+    String closingObstacle = isFrozen() ? null : findClosingObstacle(counted, fresh);
+    if (closingObstacle != null) {
+      return closingObstacle;
     }
-    String brokenLinks = describeBrokenLinks(counted, fresh, committee.getSupermajority());
-    if (brokenLinks != null) {
-      return brokenLinks;
+    // Writes have stopped already, and only a retired seat can make the next committee weaker.
+    if (isFrozen() && change.seats().stream().allMatch(seat -> seat.occupant() != null)) {
+      return null;
     }
     Committee next = new Committee(getEpoch() + 1, change.applyTo(committee), List.of());
     int nextSize = next.getBanks().subtract(provenSeats.subtract(changed)).size();
@@ -176,6 +175,16 @@ public final class SeatStatuses {
         ? null
         : "%d seats of the next committee are available, but it needs %d to commit"
             .formatted(availableCount, Thresholds.getQuorum(nextSize));
+  }
+
+  private @Nullable String findClosingObstacle(BankSet counted, BankSet freshSeats) {
+    return counted.size() < committee.getSupermajority()
+        ? "%d seats are available or proven faulty, but closing the epoch needs %d; banks %s are unavailable"
+            .formatted(
+                counted.size(),
+                committee.getSupermajority(),
+                committee.getBanks().subtract(counted))
+        : describeBrokenLinks(counted, freshSeats, committee.getSupermajority());
   }
 
   /** Returns why {@code waiver} would not finish an epoch change now, or null. */

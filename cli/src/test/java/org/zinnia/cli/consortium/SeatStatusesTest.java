@@ -69,6 +69,22 @@ class SeatStatusesTest {
         .isNull();
   }
 
+  @Test
+  void checksTheNewMachinesAndTheNextCommitteeDuringAnEpochChange() {
+    machines.remove(seats.get(2));
+    machines
+        .values()
+        .forEach(
+            status ->
+                status.getViewBuilder().setState(Wire.ReplicaState.REPLICA_STATE_RECONFIGURING));
+    ReplicaIdentity machine = addMachine("new", createKey("transport"), 900);
+    assertThat(findUnmetPrecondition(createSeat(machine, true))).isNull();
+    machines.remove(machine);
+
+    assertThat(findUnmetPrecondition(createSeat(machine, true))).contains("do not answer");
+    assertThat(findUnmetPrecondition(new SeatChange(3, null))).contains("the next committee");
+  }
+
   private String findUnmetPrecondition(SeatChange... changes) {
     return new SeatStatuses(
             new Committee(0, seats, List.of()),
