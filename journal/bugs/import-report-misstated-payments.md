@@ -10,6 +10,8 @@
 
 The new columns alone were not enough: a journal has no state after the upgrade, and tables that 0.4.0 has converted lack them. In those, a finished row without an old entry can only have finished since the upgrade.
 
+`transfer find` showed only the newest of several old payments with one reference, because the index keeps one for each bank. Listing all needs a scan of the whole history or another index format. So it now marks such an answer as possibly incomplete, and `--from` lists them.
+
 **Tests.** `ImportPlanTest`, `OldOrderTableTest.readsARowThatWasAdoptedAndPaidSinceTheConversion`, and the repeated import in `JournalImportTest`.
 
 **Cost.** Two more columns in a converted table. If two open orders have paid under one key, one still ends as a conflict, and only the report shows that it is paid.

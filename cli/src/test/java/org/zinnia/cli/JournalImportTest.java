@@ -110,6 +110,16 @@ class JournalImportTest {
   }
 
   @Test
+  void marksALookupOfAnOldReferenceAsPossiblyIncomplete() throws Exception {
+    upgradeBank(3);
+    String find = "transfer find " + bank.readResults().getFirst().transfer().reference() + CALLER;
+
+    assertThat(commands.runJson(0, find).has("may_omit_earlier_payments")).isTrue();
+    assertThat(commands.runJson(0, find + " --from 2020-01-01").has("may_omit_earlier_payments"))
+        .isFalse();
+  }
+
+  @Test
   void refusesATransactionWithTheUetrOfAnOldFailedOrder() throws Exception {
     upgradeBank(3);
     OldBankFixture.OldResult failed =

@@ -75,7 +75,7 @@ final class ImportCommand extends BaseCommand {
     if (directories == null && databaseFiles == null && firstSequences == null) {
       throw new CommandException(
           ExitCodes.USAGE,
-          "expected a DIRECTORY, --database or --first-sequence; a bank without keys needs only 'zinnia journal complete-import'");
+          "expected a DIRECTORY or --database, or --first-sequence if all journals are lost; a bank without keys needs only 'zinnia journal complete-import'");
     }
     int bank = Ids.getGatewayBank(caller.getGatewayId());
     if (caller.getGatewayId() == Ids.createAdminId(bank)) {

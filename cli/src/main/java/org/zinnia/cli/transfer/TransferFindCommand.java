@@ -233,6 +233,13 @@ final class TransferFindCommand extends BaseCommand {
       lines.addAll(FieldTable.formatFields(transfer));
       lines.add("");
     }
+    if (range.from == null
+        && range.to == null
+        && matches.receipts.stream().anyMatch(receipt -> receipt.content().id().isSequence())) {
+      json.put("may_omit_earlier_payments", true);
+      lines.add(
+          "Releases up to 0.3.0 could pay a reference several times, and this lists only each bank's newest payment. --from lists all of them.");
+    }
     printResult(json, lines);
     if (!matches.isComplete) {
       printProgress(
