@@ -1,5 +1,6 @@
 package org.zinnia.cli;
 
+import static org.assertj.core.api.Assertions.assertThat;
 import static org.zinnia.cli.TestConsortium.GENESIS;
 
 import java.io.IOException;
@@ -11,6 +12,7 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
+import org.zinnia.testing.ExpectedFailure;
 
 @Timeout(300)
 class ChangePreconditionTest {
@@ -65,6 +67,24 @@ class ChangePreconditionTest {
     banks.signProposal("waiver.json", 0, 1, 2);
 
     banks.runJson(0, "proposal submit @waiver.json --timeout 120" + GENESIS);
+  }
+
+  @Test
+  @ExpectedFailure("replaced admin keys have closed the epoch")
+  void refusesAChangeWhoseQuorumNeedsReplacedAdminKeys() throws IOException {
+    for (int bank = 0; bank < 2; bank++) {
+      banks.generateKey("new" + bank + ".key");
+      banks.runJson(
+          0,
+          "member rotate-admin-key %d --timeout 120 --admin-key @bank%d/admin.key --new-key @new%d.key"
+                  .formatted(bank, bank, bank)
+              + GENESIS);
+    }
+
+    CommandRun run =
+        CommandRun.execute(directory, "proposal submit @change.json --timeout 120" + GENESIS);
+
+    assertThat(run.exitCode()).as("replaced admin keys have closed the epoch").isNotZero();
   }
 
   @Test
