@@ -24,6 +24,8 @@ class ReusedIdReversalTest {
     Receipt stored = chain.executeEntry(createContent("payroll", createTransfer(900)));
     chain.recoverFromFork(3);
     MockChain withoutReplay = chain.copyBranch();
+    // A checkpoint of the new epoch makes the earlier receipt final.
+    withoutReplay.executeEntry(createContent("other", createTransfer(1)));
     withoutReplay.certifyCheckpoint();
     cluster.replicas.get(3).chain = withoutReplay;
     chain.executeEntry(stored.content());
