@@ -55,7 +55,7 @@ The simulator accepted any "not found", and confirmed no read. Its lookups now w
 
 - A client that reaches `f` replicas or fewer gets `UnavailableException` instead of "not found", so it cannot submit a payment file. A single payment still needs one replica.
 - Without a quorum, a lookup returns no receipt that is only saved, and no list for a reference.
-- A lookup by reference takes `f + 1` calls instead of one. Returns avoid that by naming the paying bank.
+- A lookup by reference takes `f + 1` calls instead of one. Payment files avoid that by naming the paying bank.
 - `GatewayClient.findPayment` asks all replicas for their epochs, at most once a second.
 - After an epoch change, confirmed reads wait for the first commit.
 

@@ -80,7 +80,7 @@ record BulkRoute(LogAccess log, @Nullable Path settlementAccountsFile) {
     log.requireCapacity(count);
     PaymentRun run;
     try {
-      run = compareWithLog(content, request.findParameter("created_at") != null, wait);
+      run = compareWithLog(content, request, wait);
     } catch (UnavailableException exception) {
       return reportResults(
           content,
@@ -159,10 +159,12 @@ record BulkRoute(LogAccess log, @Nullable Path settlementAccountsFile) {
     return new BankDirectory(LogAccess.readReplicas(log.paymentQueries()::listEpochs).getMembers());
   }
 
-  private PaymentRun compareWithLog(Content content, boolean hasStatedTime, WaitOptions wait)
+  private PaymentRun compareWithLog(Content content, Request request, WaitOptions wait)
       throws InterruptedException {
+    boolean hasStatedTime = request.findParameter("created_at") != null;
     log.accounts().checkPayments(content.payments, log.getBank());
-    PaymentLookups lookups = new PaymentLookups(log.paymentQueries(), wait.getTimeout(), _ -> {});
+    PaymentLookups lookups =
+        new PaymentLookups(log.paymentQueries(), wait.getTimeout(), _ -> {}, request.isAbandoned());
     PaymentRun run;
     try {
       run =

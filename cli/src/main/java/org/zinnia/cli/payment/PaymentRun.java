@@ -175,7 +175,11 @@ public final class PaymentRun {
         references.add(reference);
       }
     }
-    Iterator<PaymentLookup> results = lookups.findFinalReferences(references).iterator();
+    if (duplicates.isEmpty()) {
+      return;
+    }
+    int bank = Ids.getAccountBank(duplicates.getFirst().payment.transfer().debitAccount());
+    Iterator<PaymentLookup> results = lookups.findFinalReferences(bank, references).iterator();
     for (Row row : duplicates) {
       row.earlierResult = DuplicatePayments.attachPayment(row.earlierResult, results.next());
     }
