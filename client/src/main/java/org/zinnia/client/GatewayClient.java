@@ -32,10 +32,11 @@ import org.zinnia.protocol.receipt.Receipt;
  * any gateway of that bank can repeat a call. Thread-safe; no method waits for the network.
  *
  * <p>The methods that return a {@link Submission} throw {@link RejectedExecutionException} if the
- * client is closed or has 1,048,576 open submissions.
+ * client is closed or at a limit of {@link Builder#setOpenLimits}.
  */
 public final class GatewayClient implements AutoCloseable {
   private static final Operation CANCEL = new Operation.Cancel();
+  private static final int DEFAULT_OPEN_LIMIT = 1 << 20;
 
   private final RuntimeCore runtime;
   private final ClientLoop loop;
@@ -51,6 +52,8 @@ public final class GatewayClient implements AutoCloseable {
     private GatewayListener listener = GatewayListener.NONE;
     private Duration receiptTimeout = Duration.ofSeconds(3);
     private int groupLimit = Group.MAXIMUM_ITEM_COUNT;
+    private int submissionLimit = DEFAULT_OPEN_LIMIT;
+    private int watchLimit = DEFAULT_OPEN_LIMIT;
 
     private Builder(RuntimeCore runtime, Credentials credentials) {
       this.runtime = runtime;
@@ -86,6 +89,23 @@ public final class GatewayClient implements AutoCloseable {
             "groupLimit=%d is not in 1..%d".formatted(groupLimit, Group.MAXIMUM_ITEM_COUNT));
       }
       this.groupLimit = groupLimit;
+      return this;
+    }
+
+    /**
+     * Bounds the memory while finality is delayed: at most {@code submissionLimit} submissions are
+     * not final, of which at most {@code watchLimit} watch a receipt. Both are 1,048,576 by
+     * default. A repeat or a cancel of an open submission always passes, and other cancels can
+     * exceed {@code submissionLimit} by an eighth.
+     */
+    public Builder setOpenLimits(int submissionLimit, int watchLimit) {
+      if (submissionLimit < 1 || watchLimit < 0) {
+        throw new IllegalArgumentException(
+            "submissionLimit=%d is below 1, or watchLimit=%d is negative"
+                .formatted(submissionLimit, watchLimit));
+      }
+      this.submissionLimit = submissionLimit;
+      this.watchLimit = watchLimit;
       return this;
     }
 
@@ -127,7 +147,9 @@ public final class GatewayClient implements AutoCloseable {
                 order,
                 Math.max(1, Set.copyOf(options.failoverOrder).size()),
                 options.receiptTimeout.toMillis(),
-                options.groupLimit));
+                options.groupLimit,
+                options.submissionLimit,
+                options.watchLimit));
     runtime.addClientCount(1);
     tracker.start();
   }
@@ -231,7 +253,7 @@ public final class GatewayClient implements AutoCloseable {
    * sends no entry. If a recovery has dropped the entry, the result has the disposition REVERTED
    * and no receipt; repeat or cancel its key then. The futures fail with {@link
    * InvalidDataException} if the receipt is invalid, and with {@link PaymentConflictException} if
-   * another operation has its id after the recovery.
+   * another operation has its id after the recovery. Equal receipts share one submission.
    */
   public Submission watchReceipt(Receipt receipt) {
     return tracker.watchReceipt(receipt);

@@ -14,6 +14,8 @@ import org.zinnia.protocol.entry.Operation;
  * <p>The futures complete on the client's event loop, and never by a timeout. They fail with {@link
  * PaymentConflictException}, {@link OrderTooOldException} or {@link SubmissionRefusedException}; or
  * with {@link UnavailableException} if the client stops first, which leaves the outcome unknown.
+ * The submission holds each future until that is complete, so end one that you stop waiting for,
+ * with {@code orTimeout} or {@code cancel}. The methods that await or poll a result hold nothing.
  */
 public interface Submission {
   @Nullable String getIdempotencyKey();

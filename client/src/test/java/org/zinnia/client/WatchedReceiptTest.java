@@ -12,6 +12,7 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.extension.RegisterExtension;
 import org.zinnia.client.SubmissionResult.Kind;
+import org.zinnia.client.grpc.WireCodec;
 import org.zinnia.protocol.codec.InvalidDataException;
 import org.zinnia.protocol.committee.BankSet;
 import org.zinnia.protocol.entry.Disposition;
@@ -49,6 +50,20 @@ class WatchedReceiptTest {
         .contains(CONTENT);
     assertThat(watch.getCurrentResult().getFinality()).isEqualTo(SubmissionResult.Finality.SAVED);
     assertThat(process.awaitFinal(watch).getFinality()).isEqualTo(SubmissionResult.Finality.FINAL);
+  }
+
+  @Test
+  void sharesOneWatchBetweenEqualReceiptsUntilItIsFinal() {
+    Receipt stored = cluster.chain.executeEntry(CONTENT);
+    Receipt copy = WireCodec.decodeValue(WireCodec.encodeValue(stored), Receipt::read);
+    GatewayClient client = process.openClient();
+
+    Submission watch = client.watchReceipt(stored);
+
+    assertThat(client.watchReceipt(copy)).isSameAs(watch);
+    assertThat(client.listOpenSubmissions()).containsExactly(watch);
+    process.awaitFinal(watch);
+    assertThat(client.watchReceipt(copy)).isNotSameAs(watch);
   }
 
   @Test

@@ -33,6 +33,9 @@ final class ResultSlot {
 
   private @Nullable Waiter newestWaiter;
 
+  /** How many futures can be created before the complete ones are unlinked again. */
+  private int remainingCreationCount;
+
   boolean isDone() {
     return value != null;
   }
@@ -48,9 +51,8 @@ final class ResultSlot {
       waiter.completeWith(current);
       return waiter;
     }
-    // A caller that polls with a timeout must not lengthen the list.
-    while (newestWaiter != null && newestWaiter.isDone()) {
-      newestWaiter = newestWaiter.next;
+    if (--remainingCreationCount < 0) {
+      remainingCreationCount = unlinkCompleteWaiters();
     }
     waiter.next = newestWaiter;
     newestWaiter = waiter;
@@ -93,6 +95,26 @@ final class ResultSlot {
     value = null;
   }
 
+  /**
+   * Returns how many waiters remain. Callers time out in any order, so it visits all of them. The
+   * list stays within about twice that number, at a constant cost for each future.
+   */
+  private int unlinkCompleteWaiters() {
+    int waiterCount = 0;
+    Waiter previous = null;
+    for (Waiter waiter = newestWaiter; waiter != null; waiter = waiter.next) {
+      if (!waiter.isDone()) {
+        previous = waiter;
+        waiterCount++;
+      } else if (previous == null) {
+        newestWaiter = waiter.next;
+      } else {
+        previous.next = waiter.next;
+      }
+    }
+    return waiterCount;
+  }
+
   /** The callbacks run outside the lock. */
   private void setValue(Object newValue) {
     Waiter waiter;
@@ -100,6 +122,7 @@ final class ResultSlot {
       value = newValue;
       waiter = newestWaiter;
       newestWaiter = null;
+      remainingCreationCount = 0;
     }
     while (waiter != null) {
       Waiter next = waiter.next;

@@ -20,14 +20,19 @@ import org.zinnia.protocol.receipt.Receipt;
  * Thread-safe.
  */
 final class SubmissionRegistry {
-  static final int MAXIMUM_SUBMISSION_COUNT = 1 << 20;
+  /** Cancels can exceed the limit by this fraction of it. */
+  private static final int CANCEL_RESERVE_DIVISOR = 8;
 
   private final int gatewayId;
+  private final int submissionLimit;
+  private final int watchLimit;
   private final Runnable onChange;
   private final Map<EntryId, TrackedSubmission> firstById = new HashMap<>();
 
   /** Watches, and admin entries without a number. */
   private final Set<TrackedSubmission> unindexed = new HashSet<>();
+
+  private final Map<Receipt, TrackedSubmission> watchesByReceipt = new HashMap<>();
 
   /** Those that have become the first of their id, or are cancelled, and the loop has not seen. */
   private List<TrackedSubmission> changes = new ArrayList<>();
@@ -37,7 +42,9 @@ final class SubmissionRegistry {
   private @Nullable String closeCause;
 
   /** {@code onChange} runs under the lock, when {@link #takeChanges} stops being empty. */
-  SubmissionRegistry(int gatewayId, Runnable onChange) {
+  SubmissionRegistry(int gatewayId, int submissionLimit, int watchLimit, Runnable onChange) {
+    this.submissionLimit = submissionLimit;
+    this.watchLimit = watchLimit;
     this.gatewayId = gatewayId;
     this.onChange = onChange;
   }
@@ -53,7 +60,7 @@ final class SubmissionRegistry {
       submission = submission.nextWithId;
     }
     if (submission == null) {
-      requireCapacity();
+      requireCapacity(request.isCancel() ? submissionLimit / CANCEL_RESERVE_DIVISOR : 0);
       submission = new TrackedSubmission(nextNumber++, gatewayId, request);
       addSubmission(submission);
     } else {
@@ -65,11 +72,19 @@ final class SubmissionRegistry {
     return submission;
   }
 
+  /** Returns the open watch of an equal receipt, or else a new one. */
   synchronized TrackedSubmission registerWatch(Receipt receipt) {
     requireOpen();
-    requireCapacity();
-    TrackedSubmission submission = new TrackedSubmission(nextNumber++, receipt);
-    addSubmission(submission);
+    TrackedSubmission submission = watchesByReceipt.get(receipt);
+    if (submission == null) {
+      requireCapacity(0);
+      if (watchesByReceipt.size() >= watchLimit) {
+        throw createRejection(watchesByReceipt.size() + " watched receipts are not final");
+      }
+      submission = new TrackedSubmission(nextNumber++, receipt);
+      watchesByReceipt.put(receipt, submission);
+      addSubmission(submission);
+    }
     return submission;
   }
 
@@ -124,6 +139,9 @@ final class SubmissionRegistry {
     submission.nextWithId = null;
     if (!isIndexed(submission)) {
       unindexed.remove(submission);
+      if (submission.isWatch()) {
+        watchesByReceipt.remove(submission.getWatchedReceipt(), submission);
+      }
     } else if (next == null) {
       firstById.remove(submission.getId());
     } else {
@@ -183,9 +201,11 @@ final class SubmissionRegistry {
     }
   }
 
-  private void requireCapacity() {
-    if (submissionCount >= MAXIMUM_SUBMISSION_COUNT) {
-      throw createRejection(submissionCount + " submissions are not final");
+  private void requireCapacity(int reserveCount) {
+    if (submissionCount - reserveCount >= submissionLimit) {
+      throw createRejection(
+          "%d submissions are not final, and the limit is %d"
+              .formatted(submissionCount, submissionLimit));
     }
   }
 

@@ -47,7 +47,9 @@ public final class SubmissionTracker {
       List<Integer> order,
       int preferredCount,
       long timeoutMillis,
-      int groupLimit) {}
+      int groupLimit,
+      int submissionLimit,
+      int watchLimit) {}
 
   private final Caller caller;
   private final RuntimeCore runtime;
@@ -81,7 +83,11 @@ public final class SubmissionTracker {
     runtime = caller.getRuntime();
     listener = new GuardedListener(options.listener);
     registry =
-        new SubmissionRegistry(gatewayId, () -> caller.getLoop().execute(this::applyChanges));
+        new SubmissionRegistry(
+            gatewayId,
+            options.submissionLimit,
+            options.watchLimit,
+            () -> caller.getLoop().execute(this::applyChanges));
     numbering = new AdminNumbering(caller, gatewayId, registry);
     outbox = new Outbox(runtime, options.credentials, options.groupLimit, events);
     sender =
