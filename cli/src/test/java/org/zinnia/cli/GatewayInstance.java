@@ -15,6 +15,10 @@ final class GatewayInstance implements AutoCloseable {
   private final Path outputFile;
 
   GatewayInstance(Path directory, String furtherArguments) {
+    this(directory, furtherArguments, 512);
+  }
+
+  GatewayInstance(Path directory, String furtherArguments, int heapMebibytes) {
     try {
       outputFile = Files.createTempFile(directory, "gateway", ".out");
       Path tokenFile =
@@ -22,7 +26,7 @@ final class GatewayInstance implements AutoCloseable {
       process =
           CommandRun.createProcessBuilder(
                   directory,
-                  512,
+                  heapMebibytes,
                   "gateway serve --listen 127.0.0.1:0 --gateway 0:1 --key @bank0/gateway.key --token-file @"
                       + tokenFile.getFileName()
                       + TestConsortium.GENESIS

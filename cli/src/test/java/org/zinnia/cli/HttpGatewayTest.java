@@ -396,7 +396,9 @@ class HttpGatewayTest {
     "--listen 0.0.0.0:0 --token-file @short-token --gateway 0:1 --tls-certificate @a --tls-key @b, 2, at least 16",
     "--listen 127.0.0.1:0 --token-file @empty-token --gateway 0:1, 2, one token on each line",
     "--listen 127.0.0.1:0 --token-file @short-token --gateway 0:0, 2, admin identity",
-    "--listen 127.0.0.1:0 --token-file @short-token --gateway 1:1, 1, token"
+    "--listen 127.0.0.1:0 --token-file @short-token --gateway 1:1, 2, token",
+    "--listen 127.0.0.1:0 --token-file @short-token --gateway 0:1 --tls-certificate @a --tls-key @b, 2, no such file",
+    "--listen 127.0.0.1:0 --token-file @short-token --gateway 0:1 --tls-certificate @short-token --tls-key @short-token, 2, cannot use --tls-certificate"
   })
   void refusesToStart(String options, int expectedExitCode, String expectedMessage)
       throws IOException {
@@ -426,6 +428,48 @@ class HttpGatewayTest {
         2,
         "gateway serve --gateway 0:0 --key @bank0/gateway.key " + options + GENESIS,
         "expected the key of the first certificate");
+  }
+
+  @Test
+  @SuppressWarnings("deprecation") // SelfSignedCertificate
+  void acceptsATlsKeyOfP521() throws IOException, CertificateException {
+    Files.writeString(directory.resolve("short-token"), "short\n");
+    SelfSignedCertificate pair = new SelfSignedCertificate("localhost", "EC", 521);
+
+    banks.assertError(
+        2,
+        "gateway serve --gateway 0:0 --key @bank0/gateway.key --listen 127.0.0.1:0 --token-file @short-token --tls-certificate %s --tls-key %s"
+                .formatted(pair.certificate(), pair.privateKey())
+            + GENESIS,
+        "admin identity");
+  }
+
+  @ParameterizedTest
+  @CsvSource({
+    "--key @short-token --genesis @genesis.json",
+    "--key @bank0/gateway.key --genesis @short-token"
+  })
+  void exitsWithAUsageErrorForAnInvalidKeyOrGenesis(String options) throws IOException {
+    Files.writeString(directory.resolve("short-token"), "short\n");
+
+    banks.assertError(
+        2,
+        "gateway serve --gateway 0:1 --listen 127.0.0.1:0 --token-file @short-token " + options,
+        "short-token");
+  }
+
+  @Test
+  void decidesARepeatOfAFinalPaymentWithATimeoutOfZero() {
+    String path = "/v1/payments/zero-timeout";
+    Reply first = caller.call("PUT", path + WAIT, formatOrder(1, ""));
+    assertResult(first, 200, "APPLIED");
+
+    TestConsortium.waitUntil(
+        () -> caller.call("PUT", path + "?timeout=0", formatOrder(1, "")).equals(first));
+    TestConsortium.waitUntil(
+        () ->
+            caller.call("POST", path + "/cancel?timeout=0", HttpCaller.CANCEL_BODY).equals(first));
+    TestConsortium.waitUntil(() -> caller.call("GET", path + "?timeout=0", "").statusCode() == 200);
   }
 
   @ParameterizedTest

@@ -10,9 +10,11 @@ import java.nio.charset.StandardCharsets;
 import java.nio.file.Path;
 import java.time.Instant;
 import java.util.Collections;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.RejectedExecutionException;
+import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 import org.zinnia.cli.option.WaitOptions;
 import org.zinnia.cli.payment.BankDirectory;
@@ -28,6 +30,7 @@ import org.zinnia.cli.payment.PaymentRun;
 import org.zinnia.cli.payment.ResultsCsv;
 import org.zinnia.cli.payment.ReturnCheck;
 import org.zinnia.cli.payment.StatusReport;
+import org.zinnia.client.Submission;
 import org.zinnia.client.UnavailableException;
 import org.zinnia.protocol.codec.InvalidDataException;
 import org.zinnia.protocol.receipt.Receipt;
@@ -77,7 +80,6 @@ record BulkRoute(LogAccess log, @Nullable Path settlementAccountsFile) {
           "the body has %d payments, and the gateway's limit is %d; split it"
               .formatted(count, log.maximumOpenCount()));
     }
-    log.requireCapacity(count);
     PaymentRun run;
     try {
       run = compareWithLog(content, request, wait);
@@ -87,24 +89,49 @@ record BulkRoute(LogAccess log, @Nullable Path settlementAccountsFile) {
           content.payments.stream().map(PaymentResult::createUnknown).toList(),
           Map.of(),
           wait,
-          exception);
+          _ -> exception);
     }
-    RejectedExecutionException failure = null;
-    try {
-      run.settlePayments(
-          payment ->
-              run.submitPayment(
-                  log.client(),
-                  payment,
-                  content.creationTimes.getOrDefault(payment.idempotencyKey(), content.createdAt)),
-          wait,
-          _ -> {});
-    } catch (RejectedExecutionException exception) {
-      failure = exception;
-    }
+    // A repeat of saved payments needs no capacity.
+    log.requireCapacity(
+        run.listResults().stream().filter(row -> row.result().receipt() == null).count());
+    Map<String, Submission> submissions = new HashMap<>();
+    Throwable failure = sendPayments(run, content, request, submissions);
     // Conflicts are read last, so that they cover each result that has one.
     List<PaymentResult> results = run.listResults();
-    return reportResults(content, results, run.findConflicts(), wait, failure);
+    return reportResults(
+        content,
+        results,
+        run.findConflicts(),
+        wait,
+        row -> {
+          Submission submission = submissions.get(row.payment().idempotencyKey());
+          return log.findCause(
+              row.result(), submission == null ? failure : PaymentRun.findFailure(submission));
+        });
+  }
+
+  /**
+   * Adds each submission by its key, and waits. Returns why some payments were not sent, or null.
+   */
+  private @Nullable Throwable sendPayments(
+      PaymentRun run, Content content, Request request, Map<String, Submission> submissions)
+      throws InterruptedException {
+    try {
+      run.settlePayments(
+          payment -> {
+            String key = payment.idempotencyKey();
+            Instant createdAt = content.creationTimes.getOrDefault(key, content.createdAt);
+            Submission submission = run.submitPayment(log.client(), payment, createdAt);
+            submissions.put(key, submission);
+            return submission;
+          },
+          request.getWaitOptions(),
+          _ -> {},
+          request.disconnection()::isDone);
+      return null;
+    } catch (RejectedExecutionException exception) {
+      return exception;
+    }
   }
 
   private Content readContent(Request request) throws IOException {
@@ -185,13 +212,13 @@ record BulkRoute(LogAccess log, @Nullable Path settlementAccountsFile) {
     return run;
   }
 
-  /** {@code failure} is why some payments were not sent. */
+  /** {@code failures} returns why a row was not sent or has failed, or null. */
   private Response reportResults(
       Content content,
       List<PaymentResult> results,
       Map<String, Receipt> conflicts,
       WaitOptions wait,
-      @Nullable Throwable failure)
+      Function<PaymentResult, @Nullable Throwable> failures)
       throws IOException {
     int statusCode =
         results.stream().allMatch(row -> row.isFinal() || wait.isSettled(row.result())) ? 200 : 202;
@@ -204,7 +231,11 @@ record BulkRoute(LogAccess log, @Nullable Path settlementAccountsFile) {
             results.forEach(
                 row ->
                     writeRow(
-                        json, row, conflicts.get(row.payment().idempotencyKey()), wait, failure));
+                        json,
+                        row,
+                        conflicts.get(row.payment().idempotencyKey()),
+                        wait,
+                        failures.apply(row)));
             json.writeEndArray();
           });
     }

@@ -11,8 +11,10 @@ import io.netty.handler.codec.http.FullHttpResponse;
 import io.netty.handler.codec.http.HttpContent;
 import io.netty.handler.codec.http.HttpHeaderNames;
 import io.netty.handler.codec.http.HttpHeaderValues;
+import io.netty.handler.codec.http.HttpMethod;
 import io.netty.handler.codec.http.HttpObject;
 import io.netty.handler.codec.http.HttpRequest;
+import io.netty.handler.codec.http.HttpResponseEncoder;
 import io.netty.handler.codec.http.HttpResponseStatus;
 import io.netty.handler.codec.http.HttpUtil;
 import io.netty.handler.codec.http.HttpVersion;
@@ -20,10 +22,8 @@ import io.netty.handler.codec.http.LastHttpContent;
 import io.netty.util.ReferenceCountUtil;
 import java.io.ByteArrayOutputStream;
 import java.time.Duration;
-import java.util.ArrayDeque;
 import java.util.Locale;
 import java.util.Objects;
-import java.util.Queue;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 
@@ -55,8 +55,7 @@ final class HttpConnection extends ChannelInboundHandlerAdapter {
   private final HttpMetrics metrics;
   private final MemoryBudget.Reservation memory;
 
-  /** The pipelined messages of one socket read. The socket is not read while there are any. */
-  private final Queue<HttpObject> backlog = new ArrayDeque<>();
+  private final RequestDecoder decoder = new RequestDecoder();
 
   private volatile State state = State.IDLE;
   private volatile long stateStartNanos = System.nanoTime();
@@ -65,6 +64,8 @@ final class HttpConnection extends ChannelInboundHandlerAdapter {
   private String mediaType = "";
   private @Nullable String charset;
   private boolean isKeepAlive;
+  private boolean isHeadRequest;
+  private @Nullable CompletableFuture<Void> disconnection;
   private long requestStartNanos;
   private ByteArrayOutputStream body = new ByteArrayOutputStream(0);
 
@@ -75,9 +76,24 @@ final class HttpConnection extends ChannelInboundHandlerAdapter {
     memory = budget.createReservation();
   }
 
+  void addHandlers() {
+    channel.pipeline().addLast(decoder, new HttpResponseEncoder(), this);
+  }
+
   /** Returns whether only the caller's sending or reading keeps it open. Any thread. */
   boolean isWaitingForCaller() {
     return state != State.HANDLING;
+  }
+
+  /** Returns whether a request is being received, handled or answered. Any thread. */
+  boolean hasRequest() {
+    State current = state;
+    return current != State.IDLE && current != State.DISCARDING;
+  }
+
+  /** Returns the value of System.nanoTime at its last change of state. Any thread. */
+  long getStateStartNanos() {
+    return stateStartNanos;
   }
 
   /** Any thread. */
@@ -100,15 +116,22 @@ final class HttpConnection extends ChannelInboundHandlerAdapter {
 
   @Override
   public void channelRead(ChannelHandlerContext context, Object message) {
-    backlog.add((HttpObject) message);
-    processBacklog();
+    try {
+      if (state == State.IDLE || state == State.RECEIVING) {
+        processMessage((HttpObject) message);
+      }
+    } catch (RuntimeException failure) {
+      refuseRequest(failure);
+    } finally {
+      ReferenceCountUtil.release(message);
+    }
   }
 
   @Override
   public void channelInactive(ChannelHandlerContext context) {
-    backlog.forEach(ReferenceCountUtil::release);
-    backlog.clear();
-    if (state != State.HANDLING) {
+    if (disconnection != null) {
+      disconnection.complete(null);
+    } else {
       enterState(State.DISCARDING);
       memory.setBytes(0);
     }
@@ -119,24 +142,9 @@ final class HttpConnection extends ChannelInboundHandlerAdapter {
     closeConnection();
   }
 
-  private void processBacklog() {
-    while (state != State.HANDLING && state != State.WRITING && !backlog.isEmpty()) {
-      HttpObject message = backlog.remove();
-      try {
-        if (state != State.DISCARDING) {
-          processMessage(message);
-        }
-      } catch (RuntimeException failure) {
-        refuseRequest(failure);
-      } finally {
-        ReferenceCountUtil.release(message);
-      }
-    }
-    channel.config().setAutoRead(backlog.isEmpty());
-  }
-
   private void processMessage(HttpObject message) {
-    if (message instanceof HttpRequest) {
+    if (message instanceof HttpRequest header) {
+      isHeadRequest = header.method().equals(HttpMethod.HEAD);
       match = null;
       requestStartNanos = System.nanoTime();
     }
@@ -184,6 +192,7 @@ final class HttpConnection extends ChannelInboundHandlerAdapter {
 
   private void dispatchRequest() {
     Router.Match accepted = Objects.requireNonNull(match);
+    disconnection = new CompletableFuture<>();
     Request request =
         new Request(
             accepted.pathParameter(),
@@ -193,9 +202,11 @@ final class HttpConnection extends ChannelInboundHandlerAdapter {
             body.toByteArray(),
             memory,
             channel.eventLoop(),
+            disconnection,
             () -> isStopping || !channel.isActive());
     body = new ByteArrayOutputStream(0);
     enterState(State.HANDLING);
+    decoder.pauseDecoding();
     CompletableFuture<Response> result;
     try {
       result = accepted.route().handler().handleRequest(request);
@@ -209,6 +220,7 @@ final class HttpConnection extends ChannelInboundHandlerAdapter {
   }
 
   private void finishRequest(Response response) {
+    disconnection = null;
     boolean staysOpen = isKeepAlive && !isStopping;
     memory.setBytes(response.body().length > Route.SMALL_BODY_LENGTH ? response.body().length : 0);
     enterState(State.WRITING);
@@ -219,7 +231,7 @@ final class HttpConnection extends ChannelInboundHandlerAdapter {
               memory.setBytes(0);
               if (write.isSuccess() && staysOpen && !isStopping) {
                 enterState(State.IDLE);
-                processBacklog();
+                decoder.resumeDecoding(channel);
               } else {
                 closeConnection();
               }
@@ -245,7 +257,7 @@ final class HttpConnection extends ChannelInboundHandlerAdapter {
         new DefaultFullHttpResponse(
             HttpVersion.HTTP_1_1,
             HttpResponseStatus.valueOf(response.statusCode()),
-            Unpooled.wrappedBuffer(response.body()));
+            isHeadRequest ? Unpooled.EMPTY_BUFFER : Unpooled.wrappedBuffer(response.body()));
     encoded
         .headers()
         .set(HttpHeaderNames.CONTENT_TYPE, response.contentType())

@@ -30,12 +30,14 @@ final class HttpGateway implements AutoCloseable {
    * @param budgetBytes for bulk requests and feeds; see {@link MemoryBudget}
    * @param openCount see {@link LogAccess#maximumOpenCount}
    */
-  record Limits(long budgetBytes, long openCount, int connectionCount) {
+  record Limits(long budgetBytes, int openCount, int connectionCount) {
     /** A submission and its receipt. */
     private static final int SUBMISSION_BYTES = 2 << 10;
 
-    /** Half of the client's limit, because its count is up to 250 ms old. */
     private static final int MAXIMUM_OPEN_COUNT = 1 << 19;
+
+    /** A watched receipt has its own block proof, so it is larger than a payment. */
+    private static final int WATCH_DIVISOR = 16;
 
     private static final int MAXIMUM_CONNECTION_COUNT = 50_000;
 
@@ -43,8 +45,13 @@ final class HttpGateway implements AutoCloseable {
     static Limits ofHeap(long heapBytes) {
       return new Limits(
           heapBytes / 3,
-          Math.min(heapBytes / 4 / SUBMISSION_BYTES, MAXIMUM_OPEN_COUNT),
+          Math.clamp(heapBytes / 4 / SUBMISSION_BYTES, 1, MAXIMUM_OPEN_COUNT),
           Math.clamp(heapBytes / 2 / HttpServer.CONNECTION_BYTES, 1, MAXIMUM_CONNECTION_COUNT));
+    }
+
+    /** Returns the part of {@link #openCount} that lookups can take from payments. */
+    int getWatchCount() {
+      return openCount / WATCH_DIVISOR;
     }
   }
 

@@ -6,12 +6,11 @@ import io.netty.channel.Channel;
 import io.netty.channel.ChannelFuture;
 import io.netty.channel.ChannelInitializer;
 import io.netty.channel.EventLoopGroup;
-import io.netty.handler.codec.http.HttpDecoderConfig;
-import io.netty.handler.codec.http.HttpServerCodec;
 import io.netty.handler.ssl.SslContext;
 import java.io.IOException;
 import java.net.InetSocketAddress;
 import java.time.Duration;
+import java.util.Comparator;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Set;
@@ -21,11 +20,6 @@ import org.zinnia.io.NettyTransport;
 
 /** Accepts HTTP/1.1 connections, and bounds their number and their idle time. */
 final class HttpServer implements AutoCloseable {
-  /** The request line can have a feed's cursor. */
-  private static final int MAXIMUM_LINE_LENGTH = 32 << 10;
-
-  private static final int MAXIMUM_HEADER_LENGTH = 16 << 10;
-
   /** An upper bound for the header, the small body and the TLS buffers of one connection. */
   static final int CONNECTION_BYTES = 128 << 10;
 
@@ -108,27 +102,30 @@ final class HttpServer implements AutoCloseable {
     }
   }
 
-  /** At the limit the oldest stalled connection closes, so stalled ones cannot block the others. */
+  /**
+   * Returns the connection that has been idle longest. Without one it is the oldest that waits for
+   * its caller, so that stalled ones cannot block the others. The caller holds the lock.
+   */
+  private HttpConnection selectEvictedConnection(HttpConnection newest) {
+    long nowNanos = System.nanoTime();
+    return connections.stream()
+        .filter(connection -> connection != newest && !connection.hasRequest())
+        .max(Comparator.comparingLong(connection -> nowNanos - connection.getStateStartNanos()))
+        .or(() -> connections.stream().filter(HttpConnection::isWaitingForCaller).findFirst())
+        .orElse(newest);
+  }
+
   private void acceptConnection(Channel channel, @Nullable SslContext tls) {
     HttpConnection connection = new HttpConnection(channel, router, metrics, budget);
     if (tls != null) {
       channel.pipeline().addLast(tls.newHandler(channel.alloc()));
     }
-    HttpDecoderConfig limits =
-        new HttpDecoderConfig()
-            .setMaxInitialLineLength(MAXIMUM_LINE_LENGTH)
-            .setMaxHeaderSize(MAXIMUM_HEADER_LENGTH);
-    channel.pipeline().addLast(new HttpServerCodec(limits), connection);
+    connection.addHandlers();
     HttpConnection evicted = null;
     synchronized (connections) {
       connections.add(connection);
       if (connections.size() > maximumConnectionCount) {
-        // The new connection is the last candidate.
-        evicted =
-            connections.stream()
-                .filter(HttpConnection::isWaitingForCaller)
-                .findFirst()
-                .orElseThrow();
+        evicted = selectEvictedConnection(connection);
         connections.remove(evicted);
       }
     }

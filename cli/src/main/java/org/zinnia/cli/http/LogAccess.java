@@ -7,6 +7,7 @@ import org.zinnia.client.ClientRuntime;
 import org.zinnia.client.ClientStatus;
 import org.zinnia.client.GatewayClient;
 import org.zinnia.client.QueryClient;
+import org.zinnia.client.SubmissionResult;
 import org.zinnia.client.UnavailableException;
 import org.zinnia.protocol.codec.InvalidDataException;
 import org.zinnia.protocol.entry.Ids;
@@ -25,20 +26,33 @@ record LogAccess(
     QueryClient queries,
     QueryClient paymentQueries,
     AccountCheck accounts,
-    long maximumOpenCount) {
+    AccessMonitor monitor,
+    int maximumOpenCount) {
   int getBank() {
     return Ids.getGatewayBank(gatewayId);
   }
 
-  /** Throws 503 if {@code count} further submissions would exceed the limit. */
-  void requireCapacity(int count) {
+  /**
+   * Throws 503 if {@code count} further submissions would exceed the limit, which the client
+   * enforces.
+   */
+  void requireCapacity(long count) {
     ClientStatus status = client.getStatus();
     long openCount = (long) status.pendingCount() + status.nonFinalCount();
-    if (openCount + count > maximumOpenCount) {
+    if (count > 0 && openCount + count > maximumOpenCount) {
       throw ProblemException.ofUnavailability(
           "%d payments of this gateway are not final, and its limit is %d"
               .formatted(openCount, maximumOpenCount));
     }
+  }
+
+  /**
+   * Returns {@code failure}, or without one the replicas' refusal of this gateway. A client keeps
+   * sending with a revoked key, so its submissions do not fail.
+   */
+  @Nullable Throwable findCause(SubmissionResult result, @Nullable Throwable failure) {
+    String refusal = failure == null && result.receipt() == null ? monitor.findRefusal() : null;
+    return refusal == null ? failure : new GatewayRefusedException(refusal);
   }
 
   /** Returns why a result is unknown, such as a conflict in the log, or an empty string. */
@@ -62,6 +76,6 @@ record LogAccess(
   }
 
   static UnavailableException convertRefusal(InvalidDataException refusal) {
-    return new UnavailableException("the replicas refuse the gateway: " + refusal.getMessage());
+    return new GatewayRefusedException(String.valueOf(refusal.getMessage()));
   }
 }

@@ -7,7 +7,7 @@ import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
 import java.util.concurrent.Executor;
-import java.util.concurrent.Future;
+import java.util.concurrent.RejectedExecutionException;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
@@ -46,7 +46,6 @@ record PaymentRoutes(LogAccess log, Executor readExecutor) {
     Reply reply = new Reply(key, request.getWaitOptions(), request.getFlag("receipt"));
     JsonPaymentReader.Order order = JsonPaymentReader.readOrder(key, request.body());
     Payment payment = order.payment();
-    log.requireCapacity(1);
     return CompletableFuture.runAsync(
             () -> log.accounts().checkPayments(List.of(payment), log.getBank()),
             log.accounts().isCheckLocal(payment) ? Runnable::run : readExecutor)
@@ -63,7 +62,6 @@ record PaymentRoutes(LogAccess log, Executor readExecutor) {
     String key = JsonPaymentReader.parseKey(request.pathParameter());
     Reply reply = new Reply(key, request.getWaitOptions(), request.getFlag("receipt"));
     Instant createdAt = JsonPaymentReader.readCreationTime(request.body());
-    log.requireCapacity(1);
     Submission submission = log.client().cancel(EntryId.fromKey(key), createdAt);
     return awaitSettlement(request, reply, submission)
         .thenApplyAsync(_ -> reportKeyResult(reply, submission), request.loop());
@@ -131,8 +129,14 @@ record PaymentRoutes(LogAccess log, Executor readExecutor) {
     if (reply.waitOptions.isSettled(lookup.getResult())) {
       return reportLookupResult(reply, lookup.getResult(), null);
     }
-    log.requireCapacity(1);
-    Submission watch = log.client().watchReceipt(receipt);
+    Submission watch;
+    try {
+      watch = log.client().watchReceipt(receipt);
+    } catch (RejectedExecutionException limit) {
+      return CompletableFuture.completedFuture(
+          reportUnknown(
+              reply, UnknownReason.NOT_FINAL, "the gateway cannot wait for further receipts"));
+    }
     return awaitSettlement(request, reply, watch)
         .thenComposeAsync(
             _ ->
@@ -180,37 +184,9 @@ record PaymentRoutes(LogAccess log, Executor readExecutor) {
             request.loop());
   }
 
-  /** Completes with the value of System.nanoTime when it settles, fails or times out. */
-  private static CompletableFuture<Long> awaitSettlement(
+  private CompletableFuture<Long> awaitSettlement(
       Request request, Reply reply, Submission submission) {
-    CompletableFuture<Long> settlement = new CompletableFuture<>();
-    CompletableFuture<SubmissionResult> finalResult = submission.getFinal();
-    finalResult.whenComplete((_, _) -> settlement.complete(System.nanoTime()));
-    CompletableFuture<SubmissionResult> savedResult =
-        reply.waitOptions.getFinality() == SubmissionResult.Finality.SAVED
-            ? submission.getSaved()
-            : finalResult;
-    if (savedResult != finalResult) {
-      savedResult.thenAccept(
-          result -> {
-            if (reply.waitOptions.isSettled(result)) {
-              settlement.complete(System.nanoTime());
-            }
-          });
-    }
-    // A submission drops its completed futures, so repeats during an outage hold no memory.
-    Future<?> timeout =
-        request
-            .loop()
-            .schedule(
-                () -> {
-                  finalResult.complete(SubmissionResult.UNKNOWN);
-                  savedResult.complete(SubmissionResult.UNKNOWN);
-                },
-                reply.waitOptions.getTimeout().toNanos(),
-                TimeUnit.NANOSECONDS);
-    settlement.thenRun(() -> timeout.cancel(false));
-    return settlement;
+    return SettlementWait.startWait(request, reply.waitOptions, submission, log.monitor());
   }
 
   /** A request that names only a key gets the key's result, whichever operation has used it. */
@@ -223,8 +199,9 @@ record PaymentRoutes(LogAccess log, Executor readExecutor) {
     if (reply.waitOptions.isSettled(result)) {
       return reportDecided(reply, result, _ -> {});
     }
+    Throwable cause = log.findCause(result, failure);
     return reportUnknown(
-        reply, UnknownReason.classifyResult(result, failure), log.describeCause(failure));
+        reply, UnknownReason.classifyResult(result, cause), log.describeCause(cause));
   }
 
   private Response reportDecided(
@@ -247,10 +224,10 @@ record PaymentRoutes(LogAccess log, Executor readExecutor) {
   }
 
   /** Rethrows any failure but {@link UnavailableException}. */
-  private static Response reportUnavailability(Reply reply, Throwable failure) {
+  private Response reportUnavailability(Reply reply, Throwable failure) {
     Throwable cause = failure instanceof CompletionException ? failure.getCause() : failure;
     if (cause instanceof UnavailableException) {
-      return reportUnknown(reply, UnknownReason.UNAVAILABLE, String.valueOf(cause.getMessage()));
+      return reportResult(reply, SubmissionResult.UNKNOWN, cause);
     }
     throw ProblemException.classifyFailure(failure);
   }

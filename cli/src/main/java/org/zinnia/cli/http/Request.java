@@ -3,6 +3,7 @@ package org.zinnia.cli.http;
 import io.netty.util.concurrent.EventExecutor;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.CompletableFuture;
 import java.util.function.BooleanSupplier;
 import org.jspecify.annotations.Nullable;
 import org.zinnia.cli.option.WaitOptions;
@@ -16,6 +17,7 @@ import org.zinnia.protocol.codec.InvalidDataException;
  * @param mediaType in lower case and without parameters; empty without a Content-Type
  * @param charset the parameter of the Content-Type, without quotes
  * @param loop the connection's event loop
+ * @param disconnection completes on {@code loop} if the caller disconnects before the response
  * @param isAbandoned whether the caller has disconnected or the gateway is stopping
  */
 record Request(
@@ -26,6 +28,7 @@ record Request(
     byte[] body,
     MemoryBudget.Reservation memory,
     EventExecutor loop,
+    CompletableFuture<Void> disconnection,
     BooleanSupplier isAbandoned) {
   /** Below the usual timeouts of load balancers. */
   private static final int DEFAULT_TIMEOUT_SECONDS = 20;

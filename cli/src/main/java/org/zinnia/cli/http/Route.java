@@ -45,6 +45,11 @@ record Route(
     };
   }
 
+  /** HEAD gets the header of the response to GET. */
+  List<String> listMethods() {
+    return method.equals("GET") ? List.of(method, "HEAD") : List.of(method);
+  }
+
   /** Probes, metrics and the API's description name no payment or account. */
   boolean requiresToken() {
     return path.startsWith("/v1/");

@@ -9,6 +9,7 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 import org.zinnia.protocol.codec.InvalidDataException;
 
@@ -17,6 +18,9 @@ final class Router {
   private static final Splitter PATH_SPLITTER = Splitter.on('/');
   private static final CharMatcher URI_CHARACTERS =
       CharMatcher.inRange('!', '~').and(CharMatcher.isNot('#'));
+
+  /** The start of a target in absolute form, by RFC 9112, 3.2.2. */
+  private static final Pattern SCHEME_AND_AUTHORITY = Pattern.compile("^(?i)https?://[^/?]*");
 
   record Match(Route route, String pathParameter, Map<String, String> query) {}
 
@@ -59,18 +63,18 @@ final class Router {
         QueryStringDecoder.builder()
             .semicolonIsNormalChar(true)
             .htmlQueryDecoding(false)
-            .build(request.uri());
+            .build(SCHEME_AND_AUTHORITY.matcher(request.uri()).replaceFirst(""));
     List<String> segments = PATH_SPLITTER.splitToList(uri.rawPath());
     List<String> allowedMethods = new ArrayList<>();
     for (Entry entry : entries) {
       String parameter = entry.matchPath(segments);
-      if (parameter != null && entry.route.method().equals(request.method().name())) {
+      if (parameter != null && entry.route.listMethods().contains(request.method().name())) {
         if (entry.route.requiresToken()) {
           tokens.checkHeader(request.headers().get(HttpHeaderNames.AUTHORIZATION));
         }
         return decodeParameters(entry.route, parameter, uri);
       } else if (parameter != null) {
-        allowedMethods.add(entry.route.method());
+        allowedMethods.addAll(entry.route.listMethods());
       }
     }
     throw allowedMethods.isEmpty()

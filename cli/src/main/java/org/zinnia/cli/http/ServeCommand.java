@@ -10,6 +10,7 @@ import org.jspecify.annotations.Nullable;
 import org.zinnia.cli.base.BaseCommand;
 import org.zinnia.cli.base.CommandException;
 import org.zinnia.cli.base.ExitCodes;
+import org.zinnia.cli.base.ServiceStart;
 import org.zinnia.cli.option.CallerOptions;
 import org.zinnia.cli.payment.AccountCheck;
 import org.zinnia.cli.payment.BankDirectory;
@@ -84,6 +85,11 @@ public final class ServeCommand extends BaseCommand {
   /** Serves until the JVM shuts down or the thread is interrupted. */
   @Override
   public Integer call() throws IOException {
+    return ServiceStart.runStart(this::serveRequests);
+  }
+
+  /** Only its start throws, because each request reports its own failure. */
+  private int serveRequests() throws IOException {
     InetSocketAddress address = resolveListenAddress();
     BearerTokens tokens =
         BearerTokens.readFile(
@@ -145,10 +151,14 @@ public final class ServeCommand extends BaseCommand {
     return new LogAccess(
         runtime,
         caller.getGatewayId(),
-        caller.createClientBuilder(runtime).open(),
+        caller
+            .createClientBuilder(runtime)
+            .setOpenLimits(limits.openCount(), limits.getWatchCount())
+            .open(),
         caller.createQueryClient(runtime),
         paymentQueries,
         new AccountCheck(runtime.getHistory().getGenesis(), paymentQueries),
+        new AccessMonitor(runtime, paymentQueries, caller.getGatewayId()),
         limits.openCount());
   }
 }

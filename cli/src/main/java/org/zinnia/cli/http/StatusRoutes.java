@@ -66,13 +66,13 @@ record StatusRoutes(LogAccess log) {
   }
 
   /** An instance stays ready during a recovery, because it holds payments until that ends. */
-  Response checkReadiness() {
+  Response checkReadiness() throws InterruptedException {
     String conflict = log.runtime().findEpochConflict();
     if (conflict != null) {
       throw ProblemException.ofUnavailability(conflict);
     }
     log.requireCapacity(1);
-    LogAccess.readReplicas(log.paymentQueries()::getStatus);
+    log.monitor().requireAccess();
     return OK;
   }
 }

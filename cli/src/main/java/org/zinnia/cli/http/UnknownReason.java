@@ -28,7 +28,7 @@ enum UnknownReason {
     return switch (failure) {
       case null -> result.receipt() == null ? PENDING : NOT_FINAL;
       case OrderTooOldException _ -> TOO_OLD;
-      case SubmissionRefusedException _ -> REFUSED;
+      case SubmissionRefusedException _, GatewayRefusedException _ -> REFUSED;
       default -> UNAVAILABLE;
     };
   }

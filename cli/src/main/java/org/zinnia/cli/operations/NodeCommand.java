@@ -2,7 +2,6 @@ package org.zinnia.cli.operations;
 
 import java.io.IOException;
 import java.nio.charset.StandardCharsets;
-import java.nio.file.AccessDeniedException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.HashMap;
@@ -13,6 +12,7 @@ import org.jspecify.annotations.Nullable;
 import org.zinnia.cli.base.BaseCommand;
 import org.zinnia.cli.base.CommandException;
 import org.zinnia.cli.base.ExitCodes;
+import org.zinnia.cli.base.ServiceStart;
 import org.zinnia.cli.consortium.GenesisCommand;
 import org.zinnia.cli.option.ConfigOption;
 import org.zinnia.cli.option.GenesisOption;
@@ -23,7 +23,6 @@ import org.zinnia.node.upgrade.FileStamps;
 import org.zinnia.node.upgrade.NodeSupervisor;
 import org.zinnia.node.upgrade.ParentConnection;
 import org.zinnia.node.upgrade.ReleaseMismatchException;
-import org.zinnia.protocol.codec.InvalidDataException;
 import org.zinnia.protocol.document.TrustAnchorDocument;
 import org.zinnia.protocol.file.DurableFiles;
 import picocli.CommandLine.Command;
@@ -278,23 +277,16 @@ public final class NodeCommand extends BaseCommand {
       return validConfig;
     }
 
-    /**
-     * Reports an invalid configuration, genesis or key file as a usage error, after which a
-     * supervisor does not restart the node.
-     */
     private NodeConfig readValidConfig() throws IOException {
-      try {
-        NodeConfig config =
-            NodeConfig.read(
-                node.file, isObserver ? Map.of("replica_key_files", List.of()) : Map.of());
-        GenesisCommand.requireApprovals(config.genesisFile());
-        NodeKeys.read(config);
-        return config;
-      } catch (InvalidDataException | IllegalArgumentException exception) {
-        throw new CommandException(ExitCodes.USAGE, String.valueOf(exception.getMessage()));
-      } catch (AccessDeniedException exception) {
-        throw new CommandException(ExitCodes.USAGE, exception.getMessage() + ": permission denied");
-      }
+      return ServiceStart.runStart(
+          () -> {
+            NodeConfig config =
+                NodeConfig.read(
+                    node.file, isObserver ? Map.of("replica_key_files", List.of()) : Map.of());
+            GenesisCommand.requireApprovals(config.genesisFile());
+            NodeKeys.read(config);
+            return config;
+          });
     }
   }
 

@@ -14,6 +14,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.UUID;
 import java.util.concurrent.Future;
+import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.function.Supplier;
@@ -306,6 +307,16 @@ public final class PaymentRun {
   public List<Submission> settlePayments(
       Function<Payment, Submission> sender, WaitOptions wait, Consumer<String> progress)
       throws InterruptedException {
+    return settlePayments(sender, wait, progress, () -> false);
+  }
+
+  /** Also returns once {@code isAbandoned}, which is polled, is true. */
+  public List<Submission> settlePayments(
+      Function<Payment, Submission> sender,
+      WaitOptions wait,
+      Consumer<String> progress,
+      BooleanSupplier isAbandoned)
+      throws InterruptedException {
     List<Row> openRows = rows.stream().filter(row -> !row.isClosed).toList();
     Iterator<Submission> source =
         Iterators.transform(
@@ -315,7 +326,7 @@ public final class PaymentRun {
               row.submission = submission;
               return submission;
             });
-    wait.awaitSubmissions(source, openRows.size(), progress, () -> false);
+    wait.awaitSubmissions(source, openRows.size(), progress, isAbandoned);
     return openRows.stream().map(row -> row.submission).filter(Objects::nonNull).toList();
   }
 
@@ -344,6 +355,10 @@ public final class PaymentRun {
 
   /** Returns null unless {@code submission} has ended without a result. */
   public static @Nullable Throwable findFailure(Submission submission) {
+    // An open submission would hold the future until it is final.
+    if (!submission.isFinalResultDone()) {
+      return null;
+    }
     Future<SubmissionResult> result = submission.getFinal();
     return result.state() == Future.State.FAILED ? result.exceptionNow() : null;
   }

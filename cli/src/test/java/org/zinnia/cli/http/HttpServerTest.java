@@ -13,6 +13,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.Callable;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.FutureTask;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -145,21 +146,74 @@ class HttpServerTest {
 
   @Test
   void answersPipelinedRequestsInOrder() throws IOException {
-    Socket socket =
-        sendText(
-            "GET /v1/held"
-                + HEADERS
-                + "\r\n"
-                + ("POST /v1/echo/a" + HEADERS + "\r\n").repeat(100)
-                + "POST /v1/echo/z"
-                + HEADERS
-                + CLOSE);
+    Socket socket = sendText("GET /v1/held" + HEADERS + "\r\n");
+    sendInBackground(
+        socket,
+        ("POST /v1/echo/a" + HEADERS + "\r\n").repeat(5_000) + "POST /v1/echo/z" + HEADERS + CLOSE);
     heldRequest.join();
 
     heldResponse.complete(StatusRoutes.OK);
 
     assertThat(readAll(socket).replaceAll("(?s)HTTP/1.1 200.*?\r\n\r\n", ""))
-        .isEqualTo("ok\n" + "<a>".repeat(100) + "<z>");
+        .isEqualTo("ok\n" + "<a>".repeat(5_000) + "<z>");
+  }
+
+  @Test
+  void closesTheLongestIdleConnectionInsteadOfAnUpload() throws IOException {
+    Socket upload =
+        sendText(
+            "POST /v1/echo/upload"
+                + HEADERS
+                + "Content-Length: 20001\r\n"
+                + CLOSE
+                + " ".repeat(20_000));
+    waitUntil(() -> budget.getUsedBytes() > 0);
+    Socket longestIdle = sendText("");
+    waitUntil(() -> server.getConnectionCount() == 2);
+    for (int index = 1; index < CONNECTION_LIMIT; index++) {
+      sendText("");
+    }
+
+    assertThat(readAll(longestIdle)).isEmpty();
+    upload.getOutputStream().write(' ');
+    assertThat(readAll(upload)).endsWith("<upload>");
+  }
+
+  @Test
+  void answersHeadWithoutABodyAndAcceptsAnAbsoluteTarget() throws IOException {
+    heldResponse.complete(StatusRoutes.OK);
+
+    assertThat(
+            callServer(
+                "HEAD /v1/held" + HEADERS + "\r\nPOST http://host:80/v1/echo/a" + HEADERS + CLOSE))
+        .matches("(?s)HTTP/1.1 200.*content-length: 3\r\n[^<]*?\r\n\r\nHTTP/1.1 200.*<a>")
+        .doesNotContain("ok\n");
+    assertThat(callServer("HEAD /v1/echo/a" + HEADERS + CLOSE))
+        .startsWith("HTTP/1.1 405")
+        .endsWith("\r\n\r\n");
+  }
+
+  @Test
+  void refusesTwoContradictoryBodyLengths() throws IOException {
+    assertThat(
+            callServer(
+                "POST /v1/echo/a"
+                    + HEADERS
+                    + "Content-Length: 3\r\nTransfer-Encoding: chunked\r\n"
+                    + CLOSE
+                    + "0\r\n\r\n"))
+        .startsWith("HTTP/1.1 400");
+  }
+
+  @Test
+  void tellsTheHandlerThatItsCallerHasDisconnected() throws IOException {
+    Socket socket = sendText("GET /v1/held" + HEADERS + "\r\n");
+    Request request = heldRequest.join();
+    assertThat(request.disconnection()).isNotDone();
+
+    socket.close();
+
+    waitUntil(request.disconnection()::isDone);
   }
 
   @Test
@@ -197,6 +251,16 @@ class HttpServerTest {
     socket.setSoTimeout(100_000);
     socket.getOutputStream().write(text.getBytes(StandardCharsets.UTF_8));
     return socket;
+  }
+
+  /** The server does not read {@code text} before it has answered the earlier requests. */
+  private static void sendInBackground(Socket socket, String text) {
+    Thread.startVirtualThread(
+        new FutureTask<>(
+            () -> {
+              socket.getOutputStream().write(text.getBytes(StandardCharsets.UTF_8));
+              return null;
+            }));
   }
 
   private String callServer(String request) throws IOException {
