@@ -184,25 +184,8 @@ class BlockTimeTest {
             host -> host.setWallClockOffsetMillis(host.isMalicious() ? 0 : TRUE_OFFSET_MILLIS));
     attack.hideDistances();
     attack.runUnderLoad(3);
-    List<Block> withheld = new ArrayList<>();
-    attack.dropMessages(
-        (sender, _, message) ->
-            sender.getBank() == leaders[0]
-                && message instanceof OrderingMessage.Proposal proposal
-                && proposal.block().header().epoch() == 1
-                && withheld.add(proposal.block()));
-    attack.freezeEpoch();
-    attack.runUntil(() -> !withheld.isEmpty());
-    Block real = withheld.getFirst();
-    BlockHeader header = Records.replaceComponent(real.header(), "timestampMillis", DAY_MILLIS);
 
-    attack.injectMessage(
-        leaders[0],
-        attack.getBanks(),
-        attack.simulation.signProposal(
-            leaders[0], new Block(header, real.payload(), real.justify())));
-    attack.runUntilWritable(attack.getBanks(), 1);
-    attack.simulation.runUntilCommitted(2);
+    BlockHeader header = proposeBackdatedFirstBlock(attack, leaders[0]);
 
     assertThat(attack.listHonestVotes(Statement.forBlock(StatementKind.PREPARE, header)::equals))
         .isEmpty();
@@ -220,27 +203,8 @@ class BlockTimeTest {
         .cluster
         .getHosts(BankSet.of(leaders[0], leaders[5], leaders[6]))
         .forEach(host -> host.setWallClockOffsetMillis(DAY_MILLIS));
-    List<Block> withheld = new ArrayList<>();
-    attack.dropMessages(
-        (sender, _, message) ->
-            sender.getBank() == leaders[0]
-                && message instanceof OrderingMessage.Proposal proposal
-                && proposal.block().header().epoch() == 1
-                && withheld.add(proposal.block()));
-    attack.freezeEpoch();
-    attack.runUntil(() -> !withheld.isEmpty());
-    Block real = withheld.getFirst();
-    BlockHeader header =
-        Records.replaceComponent(
-            real.header(), "timestampMillis", DAY_MILLIS + attack.simulation.getTimeMillis());
 
-    attack.injectMessage(
-        leaders[0],
-        attack.getBanks(),
-        attack.simulation.signProposal(
-            leaders[0], new Block(header, real.payload(), real.justify())));
-    attack.runUntilWritable(attack.getBanks(), 1);
-    attack.simulation.runUntilCommitted(2);
+    BlockHeader header = proposeBackdatedFirstBlock(attack, leaders[0]);
 
     assertThat(attack.listHonestVotes(Statement.forBlock(StatementKind.PREPARE, header)::equals))
         .map(Vote::bank)
@@ -273,6 +237,31 @@ class BlockTimeTest {
     script.simulation.runFor(30_000);
 
     assertThat(script.getHeight(LEADERS[0])).isGreaterThan(height + 10);
+  }
+
+  /** Starts epoch 1, and returns the header that {@code leader} has dated by a clock of 1970. */
+  private static BlockHeader proposeBackdatedFirstBlock(ScriptedCluster attack, int leader) {
+    List<Block> withheld = new ArrayList<>();
+    attack.dropMessages(
+        (sender, _, message) ->
+            sender.getBank() == leader
+                && message instanceof OrderingMessage.Proposal proposal
+                && proposal.block().header().epoch() == 1
+                && withheld.add(proposal.block()));
+    attack.freezeEpoch();
+    attack.runUntil(() -> !withheld.isEmpty());
+    Block real = withheld.getFirst();
+    BlockHeader header =
+        Records.replaceComponent(
+            real.header(), "timestampMillis", DAY_MILLIS + attack.simulation.getTimeMillis());
+
+    attack.injectMessage(
+        leader,
+        attack.getBanks(),
+        attack.simulation.signProposal(leader, new Block(header, real.payload(), real.justify())));
+    attack.runUntilWritable(attack.getBanks(), 1);
+    attack.simulation.runUntilCommitted(2);
+    return header;
   }
 
   private long getTrueTimeMillis() {

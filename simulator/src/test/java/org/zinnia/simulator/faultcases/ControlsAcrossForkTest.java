@@ -13,6 +13,7 @@ import org.zinnia.ledger.api.LedgerLimits;
 import org.zinnia.ledger.state.UndoLog;
 import org.zinnia.protocol.chain.BlockHeader;
 import org.zinnia.protocol.chain.BlockId;
+import org.zinnia.protocol.chain.StatementKind;
 import org.zinnia.protocol.committee.BankSet;
 import org.zinnia.protocol.entry.Batch;
 import org.zinnia.protocol.entry.EntryContent;
@@ -85,6 +86,11 @@ class ControlsAcrossForkTest {
   /** Replica 0 has the branch with more entries, and its report arrives last. */
   @Test
   void changesTheExpectedWinnerAfterItsBranchHasOverflowedTheUndoLog() {
+    // An attested block would select its branch from the first report on.
+    dropMessages(
+        (_, _, message) ->
+            ScriptedCluster.hasVote(message, vote -> vote.kind() == StatementKind.ATTEST)
+                && simulation.getStatus(2).checkpointHeight() > 0);
     startFork();
     Host lagging = simulation.getHost(1);
     Host leading = simulation.getHost(0);
