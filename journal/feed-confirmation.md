@@ -67,6 +67,14 @@ No event repeated without `may_repeat`, and none first arrived below a `complete
 
 ## Cost
 
+A new final feed read 200,000 events from four replicas of 0.4.0, all on four shared cores. These are the milliseconds of the fourth pass in a process, in three alternating pairs. The machine was busy, most of all in the first pairs, so they show only that catching up is not slower:
+
+| Library | Runs |
+|---|---|
+| 0.4.0 | 775, 575, 344 |
+| New | 473, 460, 240 |
+
+
 - An audit that has ended with the feed at another replica needs a second one for the blocks since its target. Each block is still read twice at most.
 - A new feed with unconfirmed events delivers its first batch up to a second later.
 - A stream holds up to 2 MiB more. A race doubles a feed's traffic for 3 s in 5.
