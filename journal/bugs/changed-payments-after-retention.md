@@ -8,9 +8,11 @@
 
 **Fix.** If the horizon has expired the displaced block's time, an entry without a result is `UNCERTAIN`, and has no booking. So is one whose result executed after that expiry, because that can be another order. The command takes the horizon from a verified final header, and its list is incomplete without one.
 
+The reverse also happened: a later order with the same id and values counted as the replay, so the list omitted the reverted one. A feed's reversal now has no receipt in that case.
+
 **Rejected.** Searching the gap reads up to a whole retention of log for each list. A statement does that on request.
 
-**Test.** `ChangedPaymentsTest.booksNoReversalIfTheLedgerMayHaveForgottenALaterResult` and `takesNoResultOfALaterUseOfTheIdForThatOfTheOrder`.
+**Test.** `ChangedPaymentsTest.booksNoReversalIfTheLedgerMayHaveForgottenALaterResult` and `takesNoResultOfALaterUseOfTheIdForThatOfTheOrder`, and `SurvivingResultsTest.takesNoLaterOrderWithTheSameIdForTheDisplacedOne`.
 
 **Cost.** A list that is made that late also lacks the booking of an order that was never paid again.
 

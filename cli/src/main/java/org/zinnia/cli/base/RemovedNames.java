@@ -11,7 +11,7 @@ final class RemovedNames {
           "pending",
           "no host stores transfers; repeat 'transfer submit' with the same file or --idempotency-key, or ask 'transfer get --idempotency-key KEY'",
           "prove-unused",
-          "'transfer cancel --idempotency-key KEY --receipt FILE' writes the proof that a key has paid nothing",
+          "'transfer cancel --idempotency-key KEY --created-at TIME --receipt FILE' writes the proof that a key has paid nothing",
           "--all",
           "name the transfers by their payment file or by --idempotency-key",
           "--journal",

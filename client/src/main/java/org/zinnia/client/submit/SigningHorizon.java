@@ -32,9 +32,7 @@ final class SigningHorizon {
 
   /** Returns whether the ledger may have forgotten the id of {@code submission}. */
   static boolean isExpired(TrackedSubmission submission, Horizon horizon) {
-    return horizon.height() > 0
-        && submission.getCreatedMillis() <= horizon.expiryMillis()
-        && !submission.getId().isSequence();
+    return horizon.isExpired(submission.getCreatedMillis()) && !submission.getId().isSequence();
   }
 
   /** Returns what the group of the unexpired {@code submission} signs. */
@@ -77,9 +75,7 @@ final class SigningHorizon {
 
   /** Returns whether the ledger may have forgotten an execution of a displaced receipt's id. */
   boolean mayHaveForgotten(Receipt displaced) {
-    Horizon horizon = getHorizon();
-    return horizon.height() > 0
-        && displaced.blockProof().header().timestampMillis() <= horizon.expiryMillis()
+    return getHorizon().isExpired(displaced.blockProof().header().timestampMillis())
         && !displaced.content().id().isSequence();
   }
 

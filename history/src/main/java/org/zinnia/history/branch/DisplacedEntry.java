@@ -70,7 +70,7 @@ public record DisplacedEntry(
               new DisplacedEntry(
                   epoch,
                   new ResultReader.Result(block, leafIndex),
-                  surviving.findResult(batch.getKey(index))))) {
+                  surviving.findOrderResult(batch.getKey(index), block.getBlock().getHeader())))) {
         return leafIndex + 1;
       }
     }

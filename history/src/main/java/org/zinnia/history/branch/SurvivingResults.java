@@ -26,6 +26,7 @@ public final class SurvivingResults {
   private final ResultReader reader;
   private final int epoch;
   private final long forkHeight;
+  private final boolean isBounded;
   private final Function<EntryKey, ResultReader.@Nullable Result> lookup;
 
   /**
@@ -37,10 +38,12 @@ public final class SurvivingResults {
   private SurvivingResults(
       ResultReader reader,
       DisplacedBranch branch,
+      boolean isBounded,
       Function<EntryKey, ResultReader.@Nullable Result> lookup) {
     this.reader = reader;
     epoch = branch.getEpoch();
     forkHeight = branch.getForkHeight();
+    this.isBounded = isBounded;
     this.lookup = lookup;
   }
 
@@ -51,6 +54,7 @@ public final class SurvivingResults {
     return new SurvivingResults(
         reader,
         branch,
+        /* isBounded= */ false,
         key -> reader.requireSurvivingResult(key, branch.getEpoch(), forkHeight, forgottenHeight));
   }
 
@@ -63,6 +67,7 @@ public final class SurvivingResults {
     return new SurvivingResults(
         reader,
         branch,
+        /* isBounded= */ true,
         key ->
             key.id().isSequence() || reader.getLocator().getLowestPaymentHeight() <= forkHeight + 1
                 ? reader.requireFirstResult(key, forkHeight, endHeight)
@@ -71,6 +76,21 @@ public final class SurvivingResults {
 
   ResultReader getReader() {
     return reader;
+  }
+
+  /**
+   * Like {@link #findResult}, but a present result is null if it executed after the recovery and
+   * after the orders of {@code displaced} had expired. That is another order with the same id.
+   */
+  ResultReader.@Nullable Result findOrderResult(EntryKey key, BlockHeader displaced) {
+    ResultReader.Result result = findResult(key);
+    return result == null
+            || isBounded
+            || key.id().isSequence()
+            || result.getHeader().epoch() <= epoch
+            || !result.getHeader().isAfterExpiry(displaced.timestampMillis())
+        ? result
+        : null;
   }
 
   /** Returns null only if the key is unused. Throws {@link DataUnavailableException}. */

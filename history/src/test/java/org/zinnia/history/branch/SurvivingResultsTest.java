@@ -60,6 +60,21 @@ class SurvivingResultsTest {
         .containsExactly(7L, 4L, -1L, -1L, 5L);
   }
 
+  /** All blocks have the time 0, which every horizon above height 0 has expired. */
+  @Test
+  void takesNoLaterOrderWithTheSameIdForTheDisplacedOne() {
+    SurvivingResults results = SurvivingResults.createCurrent(reader, branch, 0);
+    BlockHeader displaced = store.getHeader(branch.getTip());
+
+    assertThat(results.findOrderResult(createPayment(0, "late").getKey(), displaced)).isNull();
+    assertThat(
+            results
+                .findOrderResult(createPayment(0, "reused").getKey(), displaced)
+                .getHeader()
+                .height())
+        .isEqualTo(4);
+  }
+
   @Test
   void readsTheReplayOnceTheIndexHasDroppedIt() {
     chain.paymentIndex.forgetPayments(END_HEIGHT);

@@ -83,8 +83,9 @@ public record ChangedPayment(
     // A result from after the order's expiry can be that of another order with the same id.
     boolean isUncertain =
         proof.current() == null
-            ? !previous.content().id().isSequence() && isExpired(previousHeader, horizon)
-            : isLaterUse(previousHeader, proof.current());
+            ? !previous.content().id().isSequence()
+                && horizon.isExpired(previousHeader.timestampMillis())
+            : isLaterUse(previousHeader.timestampMillis(), proof.current());
     Receipt current = isUncertain ? null : proof.current();
     EntryContent content =
         current == null
@@ -108,16 +109,12 @@ public record ChangedPayment(
             : displacedQualifier);
   }
 
-  /** Returns whether {@code later} executed after the orders of {@code earlier} had expired. */
-  static boolean isLaterUse(BlockHeader earlier, Receipt later) {
-    BlockHeader header = later.blockProof().header();
+  /**
+   * Returns whether {@code later} executed after the orders of {@code earlierMillis} had expired.
+   */
+  static boolean isLaterUse(long earlierMillis, Receipt later) {
     return !later.content().id().isSequence()
-        && !header.hasFlag(BlockHeader.REPLAY)
-        && isExpired(earlier, header.getHorizon());
-  }
-
-  private static boolean isExpired(BlockHeader header, Horizon horizon) {
-    return horizon.height() > 0 && header.timestampMillis() <= horizon.expiryMillis();
+        && later.blockProof().header().isAfterExpiry(earlierMillis);
   }
 
   ChangedPayment withCurrency(int newCurrency) {

@@ -38,7 +38,7 @@ public final class ChangedPayments {
   public static final String REVERSAL_NOTE =
       "A reversal undoes one booking. A NOT_EXECUTED order can still be paid, or be paid already. Neither refund an order nor pay it again before its own idempotency key has a final rejection or cancel, and never after DUPLICATE_REPAYMENT.";
 
-  /** Accompanies a list with the kind UNCERTAIN. */
+  /** Accompanies a list with the kind UNCERTAIN. Both notes together have that limit too. */
   public static final String UNCERTAIN_NOTE =
       "The ledger may have forgotten a later result of each UNCERTAIN order, so it has no booking. Look for its id in 'zinnia account statement' before you correct your books.";
 
@@ -60,8 +60,11 @@ public final class ChangedPayments {
    */
   private record Change(EntryContent content, int direction, long useQualifier) {}
 
-  /** The first displaced block of one order, and the qualifier of its reversal's reference. */
-  private record RevertedUse(BlockHeader header, long qualifier) {}
+  /**
+   * The block time of the first reverted receipt of one order, and the qualifier of its reversal's
+   * reference.
+   */
+  private record RevertedUse(long timeMillis, long qualifier) {}
 
   /** {@code tip} is the certified block, so all blocks under it are of one branch. */
   private record DisplacedAccount(BlockId tip, long accountId) {}
@@ -153,9 +156,10 @@ public final class ChangedPayments {
     Receipt displaced = proof.displacedReceipt();
     EntryContent content = Reversal.omitGateway(displaced.content());
     RevertedUse use = lastUses.get(content);
-    if (use == null || ChangedPayment.isLaterUse(use.header, displaced)) {
+    if (use == null || ChangedPayment.isLaterUse(use.timeMillis, displaced)) {
       BlockHeader header = displaced.blockProof().header();
-      use = new RevertedUse(header, use == null ? 0 : header.getHorizon().height());
+      use =
+          new RevertedUse(header.timestampMillis(), use == null ? 0 : header.getHorizon().height());
       lastUses.put(content, use);
     }
     return use.qualifier;
@@ -215,7 +219,14 @@ public final class ChangedPayments {
 
   /** Writes one notification for each account and change. Requires {@link #hasBookings}. */
   public void writeNotification(Writer output) throws IOException {
-    CamtWriter writer = new CamtWriter(output, CamtWriter.MessageType.NOTIFICATION, REVERSAL_NOTE);
+    boolean hasUncertainty =
+        payments.values().stream()
+            .anyMatch(payment -> payment.kind() == ChangedPayment.Kind.UNCERTAIN);
+    CamtWriter writer =
+        new CamtWriter(
+            output,
+            CamtWriter.MessageType.NOTIFICATION,
+            hasUncertainty ? REVERSAL_NOTE + " " + UNCERTAIN_NOTE : REVERSAL_NOTE);
     for (ChangedPayment payment : listPayments()) {
       if (payment.kind().hasBooking()) {
         Operation.Transfer transfer = (Operation.Transfer) payment.content().operation();

@@ -220,6 +220,20 @@ class ChangedPaymentsTest {
   }
 
   @Test
+  void notesInTheNotificationThatItOmitsUncertainOrders() throws Exception {
+    ChangedPayments list = createPayments(new Horizon(30, 1000));
+    list.addProof(createPaymentProof(createHeader(0, 5, VERSION_5, 1000, Horizon.ZERO)));
+    list.addProof(createProof(0, 6, 0, createTransfer(7)));
+    StringWriter output = new StringWriter();
+
+    list.writeNotification(output);
+
+    assertThat(CamtMessages.listValues(output.toString(), "AddtlInf").getFirst())
+        .contains("UNCERTAIN")
+        .hasSizeLessThanOrEqualTo(500);
+  }
+
+  @Test
   void takesNoResultOfALaterUseOfTheIdForThatOfTheOrder() {
     Receipt displaced =
         createReceipt(

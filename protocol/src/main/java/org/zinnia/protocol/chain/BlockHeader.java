@@ -183,6 +183,11 @@ public record BlockHeader(
     return horizon == null ? Horizon.ZERO : horizon;
   }
 
+  /** Returns whether the block's entries are too recent to be orders of {@code createdMillis}. */
+  public boolean isAfterExpiry(long createdMillis) {
+    return !hasFlag(REPLAY) && getHorizon().isExpired(createdMillis);
+  }
+
   /** Returns whether the block is of versions 1 to 3, and so has legacy batches. */
   public boolean isLegacy() {
     return horizon == null;

@@ -35,6 +35,11 @@ public record Horizon(long height, long expiryMillis) implements Encodable {
     return startMillis <= expiryMillis ? this : new Horizon(height, startMillis);
   }
 
+  /** Returns whether the ledger may have forgotten an order of {@code createdMillis}. */
+  public boolean isExpired(long createdMillis) {
+    return height > 0 && createdMillis <= expiryMillis;
+  }
+
   /** Returns whether a group that signs this horizon is too new for a block of that time. */
   public boolean isAheadOf(long blockTimeMillis) {
     return expiryMillis > blockTimeMillis + MAXIMUM_LEAD_MILLIS;
