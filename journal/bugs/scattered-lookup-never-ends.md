@@ -26,6 +26,16 @@
 | `ListAccounts`, `ListPastAccounts` | At most 256 pages. A statement falls back to the proven balances. |
 | Admin entries | At most 256. They are not answered in parts, because one request submits them in one batch. |
 
+**Measured.** One run each, with four replicas on four cores of a busy machine. The originals are in 600 blocks of the peak's size, in an object store that answers in 30 ms.
+
+| File | Replicas | Time |
+|---|---|---|
+| 600 duplicates, one from each block | 0.5.0 | 10 s |
+| The same | 0.4.0 | 25 s |
+| 100,000 duplicates in random order | 0.5.0 | 674 s, with the default timeout |
+
+The large file is slow because each batch of 1,024 needs most of the blocks again. A file of 100,000 returns was not run; the 4,000 returns settled in 16 s.
+
 **Test.** `PartialLookupTest`, `FindPaymentsTest` and `PaymentLookupsTest`.
 
 **Cost.** Two fields in the gateway API. If no replica answers, a lookup of many keys takes up to 20 s to fail, instead of 5 s.
