@@ -114,6 +114,7 @@ public final class FeedRelay implements AutoCloseable {
     loop.runSteps(
         "the feed relay",
         runtime.getCore(),
+        database,
         () -> pollFeed(cursor -> queries.watchEvents(cursor, false)),
         this::closeFeed);
   }

@@ -79,7 +79,7 @@ public final class OrderRelay implements AutoCloseable {
    * @throws UnavailableException if an epoch has two successors
    */
   public void run() throws InterruptedException {
-    loop.runSteps("the order relay", runtime.getCore(), this::pollDatabase, this::closeSession);
+    loop.runSteps("the order relay", runtime.getCore(), database, this::pollDatabase, this::closeSession);
   }
 
   /** Makes {@link #run} return. Entries that were sent may still execute. Any thread. */

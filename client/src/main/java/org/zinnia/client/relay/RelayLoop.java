@@ -3,6 +3,7 @@ package org.zinnia.client.relay;
 import java.sql.SQLException;
 import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.TimeUnit;
+import javax.sql.DataSource;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 import org.zinnia.client.UnavailableException;
@@ -27,9 +28,11 @@ public final class RelayLoop {
    *
    * @param reset releases the relay's state, after each failure and at the end
    */
-  public void runSteps(String name, RuntimeCore runtime, Step step, Runnable reset)
+  public void runSteps(String name, RuntimeCore runtime, DataSource database, Step step, Runnable reset)
       throws InterruptedException {
     NettyLoop.requireBlockingAllowed(name);
+    CountDownLatch endSignal = new CountDownLatch(1);
+    StalledSessions.startWatchdog(database, endSignal);
     try {
       for (long delayMillis = 0; !stopSignal.await(delayMillis, TimeUnit.MILLISECONDS); ) {
         String conflict = runtime.findEpochConflict();
@@ -45,6 +48,7 @@ public final class RelayLoop {
         }
       }
     } finally {
+      endSignal.countDown();
       reset.run();
     }
   }

@@ -134,6 +134,13 @@ public final class Sql {
         }
         executeUpdate(connection, "ROLLBACK TO SAVEPOINT zinnia_lock");
       }
+      // Waiters can hold all of the pool's connections, so that the watchdog gets none.
+      try {
+        StalledSessions.terminateSessions(connection, /* awaitsGateway= */ true);
+      } catch (SQLException refusal) {
+        // The role may lack the privilege, and then keeps waiting.
+        executeUpdate(connection, "ROLLBACK TO SAVEPOINT zinnia_lock");
+      }
     }
     executeUpdate(connection, "RELEASE SAVEPOINT zinnia_lock");
     executeUpdate(connection, "SET LOCAL lock_timeout = 0");
@@ -243,7 +250,7 @@ public final class Sql {
         chainId.toHex());
   }
 
-  private static boolean isPostgres(Connection connection) throws SQLException {
+  static boolean isPostgres(Connection connection) throws SQLException {
     return connection.getMetaData().getDatabaseProductName().equals("PostgreSQL");
   }
 
