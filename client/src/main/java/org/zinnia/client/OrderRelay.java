@@ -79,7 +79,8 @@ public final class OrderRelay implements AutoCloseable {
    * @throws UnavailableException if an epoch has two successors
    */
   public void run() throws InterruptedException {
-    loop.runSteps("the order relay", runtime.getCore(), database, this::pollDatabase, this::closeSession);
+    loop.runSteps(
+        "the order relay", runtime.getCore(), database, this::pollDatabase, this::closeSession);
   }
 
   /** Makes {@link #run} return. Entries that were sent may still execute. Any thread. */
@@ -94,7 +95,9 @@ public final class OrderRelay implements AutoCloseable {
       GatewayClient client = GatewayClient.builder(runtime, credentials).open();
       session = new OrderSession(runtime.getCore(), rows, client, database, this::storeResult);
     }
-    session.pollDatabase();
+    if (!session.pollDatabase()) {
+      closeSession();
+    }
     return POLL_MILLIS;
   }
 

@@ -106,12 +106,19 @@ public final class OrderTable {
       if (previous == null) {
         newOrders.add(order);
       } else if (!previous.equals(order.operation)) {
-        throw new IllegalArgumentException(
-            "idempotencyKey \"%s\" was used for a different operation"
-                .formatted(order.idempotencyKey));
+        throw createConflictException(order);
       }
     }
-    rows.insertOrders(connection, firstNumber, newOrders);
+    // The transactions of other gateways do not share the lock.
+    Map<String, Order> concurrentOrders = rows.insertOrders(connection, firstNumber, newOrders);
+    for (NewOrder order : newOrders) {
+      Order previous = concurrentOrders.get(order.idempotencyKey);
+      if (previous != null && !previous.operation().equals(order.operation)) {
+        rows.deleteOrders(connection, firstNumber);
+        throw createConflictException(order);
+      }
+    }
+    newOrders.removeIf(order -> concurrentOrders.containsKey(order.idempotencyKey));
     return newOrders;
   }
 
@@ -147,6 +154,11 @@ public final class OrderTable {
     requireTransaction(connection);
     OrderRows.requireCurrentSchema(connection);
     return rows.adoptOrders(connection, otherGatewayId);
+  }
+
+  private static IllegalArgumentException createConflictException(NewOrder order) {
+    return new IllegalArgumentException(
+        "idempotencyKey \"%s\" was used for a different operation".formatted(order.idempotencyKey));
   }
 
   private static void requireTransaction(Connection connection) throws SQLException {

@@ -649,6 +649,40 @@ class OrderRelayTest {
   }
 
   @Test
+  void keepsTheOrderOfOpenOrdersThroughManyMutualAdoptions() {
+    addOrders(2, 1);
+    int[] gatewayIds = {MockChain.GATEWAY_ID, MockChain.OTHER_GATEWAY_ID};
+    OrderTable[] tables = {table, addGateway(gatewayIds[1])};
+
+    for (int count = 1; count <= 200; count++) {
+      table = tables[count % 2];
+      int otherGatewayId = gatewayIds[1 - count % 2];
+      assertThat(database.<Integer>runTransaction(next -> table.adoptOrders(next, otherGatewayId)))
+          .isEqualTo(2);
+    }
+    addOrders(3);
+
+    assertThat(database.listOpenKeys()).containsExactly("2", "1", "3");
+  }
+
+  @Test
+  void dropsTheOrdersThatAnotherHostHasStoredWhileItGetsNoResults() throws Exception {
+    cluster.replicas.forEach(replica -> replica.isBankSuspended = true);
+    addOrders(LongStream.rangeClosed(1, 10_000).toArray());
+    var host = new Host();
+    runHosts(1_000, host);
+
+    database.executeUpdate("UPDATE zinnia_orders SET state = 'APPLIED' WHERE order_number > 0");
+    runHosts(5_000, host);
+    cluster.replicas.forEach(replica -> replica.isBankSuspended = false);
+    finishOrders(host);
+
+    // The mock replicas execute whatever the host still holds.
+    assertThat(cluster.chain.listOperations().size()).isOne();
+    assertThat(database.listBookings()).containsExactly("1 APPLIED");
+  }
+
+  @Test
   void keepsItsOrdersOpenUntilTheBankHasCompletedItsImport() throws Exception {
     cluster.replicas.forEach(replica -> replica.isImporting = true);
     addOrders(1);

@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.awaitility.Awaitility.await;
 
+import java.io.ByteArrayInputStream;
 import java.io.IOException;
 import java.io.InputStream;
 import java.sql.Connection;
@@ -98,16 +99,14 @@ class StalledSessionTest {
   /** The second parameter exceeds the driver's buffer, so the first statement is sent before it. */
   private FutureTask<?> pauseInBatch(String update) throws Exception {
     InputStream pausingStream =
-        new InputStream() {
-          private int readCount;
-
+        new ByteArrayInputStream(new byte[1 << 20]) {
           @Override
-          public int read() {
-            if (readCount++ == 1 << 19) {
+          public synchronized int read(byte[] bytes, int offset, int length) {
+            if (pos >= count / 2) {
               pause.complete(null);
               resumption.join();
             }
-            return 0;
+            return super.read(bytes, offset, length);
           }
         };
     FutureTask<?> task =

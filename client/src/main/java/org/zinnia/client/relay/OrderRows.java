@@ -5,14 +5,17 @@ import java.nio.ByteBuffer;
 import java.sql.Connection;
 import java.sql.ResultSet;
 import java.sql.SQLException;
+import java.sql.SQLIntegrityConstraintViolationException;
 import java.time.Instant;
-import java.util.ArrayList;
 import java.util.Collections;
 import java.util.HashMap;
 import java.util.HexFormat;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.SortedMap;
+import java.util.TreeMap;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 import org.zinnia.client.Order;
 import org.zinnia.client.OrderTable;
@@ -40,6 +43,8 @@ public final class OrderRows {
 
   /** {@code number} ascends in the order in which the gateway's orders were committed. */
   record Row(long number, Order order) {}
+
+  private record NumberRange(long first, long last) {}
 
   private final Digest chainId;
   private final int gatewayId;
@@ -102,13 +107,19 @@ public final class OrderRows {
     return numbers.getFirst();
   }
 
-  /** The orders get consecutive numbers from {@code firstNumber}. */
-  public void insertOrders(
+  /**
+   * Inserts {@code orders} with consecutive numbers from {@code firstNumber}, except those that a
+   * concurrent transaction has added through another gateway. Returns the stored orders of those,
+   * by key. The caller must have locked the gateway's row, and found none of the keys since.
+   */
+  public Map<String, Order> insertOrders(
       Connection connection, long firstNumber, List<OrderTable.NewOrder> orders)
       throws SQLException {
-    List<Object[]> rows = new ArrayList<>();
+    // Two gateways insert in the order of the keys, so they do not deadlock on them.
+    SortedMap<String, Object[]> rows = new TreeMap<>();
     for (OrderTable.NewOrder order : orders) {
-      rows.add(
+      rows.put(
+          order.idempotencyKey(),
           new Object[] {
             order.idempotencyKey(),
             gatewayId,
@@ -120,23 +131,59 @@ public final class OrderRows {
                 : Long.MAX_VALUE
           });
     }
-    Sql.executeUpdates(
+    int[] rowCounts =
+        Sql.insertAbsentRows(
+            connection,
+            "INSERT INTO zinnia_orders (idempotency_key, gateway_id, order_number, operation, created_millis, not_after_millis, is_cancel_requested, state) VALUES (?, ?, ?, ?, ?, ?, 0, 'OPEN')",
+            List.copyOf(rows.values()));
+    List<String> keys = List.copyOf(rows.keySet());
+    List<String> unconfirmedKeys =
+        IntStream.range(0, keys.size())
+            .filter(index -> rowCounts[index] != 1)
+            .mapToObj(keys::get)
+            .toList();
+    Map<String, Order> stored = findOrders(connection, unconfirmedKeys);
+    for (String key : unconfirmedKeys) {
+      if (!stored.containsKey(key)) {
+        throw new SQLIntegrityConstraintViolationException(
+            "idempotencyKey \"%s\" conflicts with a row that this transaction cannot read"
+                .formatted(key),
+            Sql.UNIQUE_VIOLATION);
+      }
+    }
+    stored.values().removeIf(order -> order.gatewayId() == gatewayId);
+    return stored;
+  }
+
+  /** Undoes {@link #insertOrders} within its transaction. */
+  public void deleteOrders(Connection connection, long firstNumber) throws SQLException {
+    Sql.executeUpdate(
         connection,
-        "INSERT INTO zinnia_orders (idempotency_key, gateway_id, order_number, operation, created_millis, not_after_millis, is_cancel_requested, state) VALUES (?, ?, ?, ?, ?, ?, 0, 'OPEN')",
-        rows);
+        "DELETE FROM zinnia_orders WHERE gateway_id = ? AND state = 'OPEN' AND order_number >= ?",
+        gatewayId,
+        firstNumber);
   }
 
   /** Gives the open orders of {@code otherGatewayId} to this gateway, and returns their count. */
   public int adoptOrders(Connection connection, int otherGatewayId) throws SQLException {
     OrderRows other = new OrderRows(chainId, otherGatewayId);
     other.reserveNumbers(connection, 0);
-    long count = other.readNextNumber(connection);
-    reserveNumbers(connection, count);
+    other.readNextNumber(connection);
+    // The other gateway's whole counter would make both grow exponentially with mutual adoptions.
+    NumberRange range =
+        Sql.queryRows(
+                connection,
+                1,
+                row -> new NumberRange(row.getLong(1), row.getLong(2)),
+                "SELECT MIN(order_number), MAX(order_number) FROM zinnia_orders WHERE gateway_id = ? AND state = 'OPEN'",
+                otherGatewayId)
+            .getFirst();
+    reserveNumbers(connection, range.last - range.first + 1);
     return Sql.executeUpdate(
         connection,
         "UPDATE zinnia_orders SET gateway_id = ?, order_number = order_number + ? WHERE gateway_id = ? AND state = 'OPEN'",
         gatewayId,
-        readNextNumber(connection) - count,
+        readNextNumber(connection) - 1 - range.last,
         otherGatewayId);
   }
 

@@ -1,6 +1,7 @@
 package org.zinnia.client.relay;
 
 import com.google.common.collect.Lists;
+import com.google.common.collect.Sets;
 import java.sql.Connection;
 import java.sql.SQLException;
 import java.time.Instant;
@@ -8,7 +9,9 @@ import java.util.Comparator;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.SequencedMap;
+import java.util.Set;
 import java.util.concurrent.Future;
+import java.util.stream.Collectors;
 import javax.sql.DataSource;
 import org.jspecify.annotations.Nullable;
 import org.zinnia.client.GatewayClient;
@@ -34,6 +37,17 @@ import org.zinnia.protocol.receipt.Receipt;
 public final class OrderSession implements AutoCloseable {
   private static final ThrottledLog LOG = new ThrottledLog(OrderSession.class);
   private static final int WINDOW_SIZE = 32_768;
+
+  /**
+   * A client cannot drop a submission. So a session that gets no results ends once it holds more
+   * than this many orders that the queries no longer list, usually because another host stored
+   * them.
+   */
+  private static final int MAXIMUM_UNLISTED_COUNT = WINDOW_SIZE / 4;
+
+  /** One window of open orders, one of cancels, and the unlisted orders. */
+  private static final int MAXIMUM_SENT_COUNT = 2 * WINDOW_SIZE + MAXIMUM_UNLISTED_COUNT;
+
   private static final int TRANSACTION_ORDER_COUNT = 1_024;
   private static final long CANCEL_POLL_MILLIS = 250;
   private static final long MAXIMUM_CANCEL_POLL_MILLIS = 5_000;
@@ -70,6 +84,10 @@ public final class OrderSession implements AutoCloseable {
   /** The number of results in the next transaction. A long one loses every conflict. */
   private int groupSize = TRANSACTION_ORDER_COUNT;
 
+  /** The result of the last query for orders to cancel. */
+  private Set<String> cancelKeys = Set.of();
+
+  private boolean hasResultSinceRescan;
   private @Nullable Future<PaymentLookup> keyCheck;
   private long nextRescanMillis;
   private long nextCancelPollMillis;
@@ -89,23 +107,30 @@ public final class OrderSession implements AutoCloseable {
     this.rows = rows;
   }
 
-  /** Does not wait for the log. */
-  public void pollDatabase() throws SQLException {
+  /** Does not wait for the log. Returns false if the caller must replace the session. */
+  public boolean pollDatabase() throws SQLException {
     long nowMillis = runtime.getNowMillis();
+    storeResults(nowMillis);
     if (nowMillis >= nextRescanMillis) {
       nextRescanMillis = nowMillis + RESCAN_INTERVAL_MILLIS;
       cursor = 0;
+      List<OrderRows.Row> openRows = readOpenOrders(WINDOW_SIZE);
+      if (!hasResultSinceRescan && countUnlistedOrders(openRows) > MAXIMUM_UNLISTED_COUNT) {
+        return false;
+      }
+      hasResultSinceRescan = false;
+      submitOpenOrders(openRows);
+    } else if (sentOrders.size() < WINDOW_SIZE) {
+      submitOpenOrders(readOpenOrders(WINDOW_SIZE - sentOrders.size()));
     }
-    storeResults(nowMillis);
-    submitOpenOrders();
     if (nowMillis >= nextCancelPollMillis && !sentOrders.isEmpty()) {
       long startMillis = runtime.getNowMillis();
       // These include the orders beyond the window, which a suspension keeps full.
       Instant now = runtime.getClock().instant();
-      for (OrderRows.Row row :
-          readRows(connection -> rows.listOrdersToCancel(connection, now, WINDOW_SIZE))) {
-        submitOrder(row, /* isCancel= */ true);
-      }
+      List<OrderRows.Row> cancelRows =
+          readRows(connection -> rows.listOrdersToCancel(connection, now, WINDOW_SIZE));
+      cancelKeys = collectKeys(cancelRows);
+      cancelRows.forEach(row -> submitOrder(row, /* isCancel= */ true));
       // The query reads every open order, so a large backlog gets it less often.
       long durationMillis = runtime.getNowMillis() - startMillis;
       nextCancelPollMillis =
@@ -113,6 +138,7 @@ public final class OrderSession implements AutoCloseable {
               + Math.clamp(10 * durationMillis, CANCEL_POLL_MILLIS, MAXIMUM_CANCEL_POLL_MILLIS);
     }
     checkKey(nowMillis);
+    return true;
   }
 
   @Override
@@ -120,15 +146,24 @@ public final class OrderSession implements AutoCloseable {
     client.close();
   }
 
-  private void submitOpenOrders() throws SQLException {
-    int count = cursor == 0 ? WINDOW_SIZE : WINDOW_SIZE - sentOrders.size();
-    if (count > 0) {
-      for (OrderRows.Row row :
-          readRows(connection -> rows.listOpenOrders(connection, cursor, count))) {
-        submitOrder(row, row.order().isCancelRequested());
-        cursor = row.number() + 1;
-      }
+  private List<OrderRows.Row> readOpenOrders(int maximumCount) throws SQLException {
+    return readRows(connection -> rows.listOpenOrders(connection, cursor, maximumCount));
+  }
+
+  private void submitOpenOrders(List<OrderRows.Row> openRows) {
+    for (OrderRows.Row row : openRows) {
+      submitOrder(row, row.order().isCancelRequested());
+      cursor = row.number() + 1;
     }
+  }
+
+  private int countUnlistedOrders(List<OrderRows.Row> openRows) {
+    return Sets.difference(sentOrders.keySet(), Sets.union(collectKeys(openRows), cancelKeys))
+        .size();
+  }
+
+  private static Set<String> collectKeys(List<OrderRows.Row> listedRows) {
+    return listedRows.stream().map(row -> row.order().idempotencyKey()).collect(Collectors.toSet());
   }
 
   /** Each read checks the chain, because each connection can lead to another database. */
@@ -156,7 +191,7 @@ public final class OrderSession implements AutoCloseable {
           .addKeyValue("idempotency_key", key)
           .addKeyValue("created_at", order.createdAt())
           .log("an order waits, because its creation time is over a minute in the future");
-    } else {
+    } else if (sentOrders.size() < MAXIMUM_SENT_COUNT) {
       // Releases up to 0.4.0 have stored orders that are dated after their deadline.
       Instant createdAt = SubmissionRequest.limitToDeadline(order.operation(), order.createdAt());
       Submission submission =
@@ -175,6 +210,7 @@ public final class OrderSession implements AutoCloseable {
             .sorted(Comparator.comparingLong(SentOrder::number))
             .map(OrderSession::createFinalOrder)
             .toList();
+    hasResultSinceRescan |= !finished.isEmpty();
     if (sentOrders.isEmpty() || !finished.isEmpty()) {
       nextKeyCheckMillis = nowMillis + KEY_CHECK_INTERVAL_MILLIS;
     }

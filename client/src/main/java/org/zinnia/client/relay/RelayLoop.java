@@ -28,7 +28,8 @@ public final class RelayLoop {
    *
    * @param reset releases the relay's state, after each failure and at the end
    */
-  public void runSteps(String name, RuntimeCore runtime, DataSource database, Step step, Runnable reset)
+  public void runSteps(
+      String name, RuntimeCore runtime, DataSource database, Step step, Runnable reset)
       throws InterruptedException {
     NettyLoop.requireBlockingAllowed(name);
     CountDownLatch endSignal = new CountDownLatch(1);

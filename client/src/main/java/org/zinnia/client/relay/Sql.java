@@ -1,5 +1,6 @@
 package org.zinnia.client.relay;
 
+import com.google.common.base.Strings;
 import com.google.common.primitives.Ints;
 import java.sql.Connection;
 import java.sql.PreparedStatement;
@@ -44,6 +45,8 @@ public final class Sql {
         AND current_setting('zinnia.locked_row', true) IS DISTINCT FROM ?\
       """;
 
+  static final String UNIQUE_VIOLATION = "23505";
+  private static final String INTEGRITY_VIOLATION_CLASS = "23";
   private static final String LOCK_NOT_AVAILABLE = "55P03";
   private static final String SERIALIZATION_FAILURE = "40001";
   private static final String DEADLOCK_DETECTED = "40P01";
@@ -200,6 +203,29 @@ public final class Sql {
       }
       return usesBatch ? statement.executeBatch() : rowCounts;
     }
+  }
+
+  /**
+   * Like {@link #executeUpdates} for an INSERT, but skips a row whose key exists. Only the count 1
+   * says that a row was inserted: a driver that rewrites batches reports no counts.
+   */
+  static int[] insertAbsentRows(Connection connection, String sql, List<Object[]> parameterRows)
+      throws SQLException {
+    if (isPostgres(connection)) {
+      // There, a failed statement would abort the caller's transaction.
+      return executeUpdates(connection, sql + " ON CONFLICT DO NOTHING", parameterRows);
+    }
+    int[] rowCounts = new int[parameterRows.size()];
+    for (int index = 0; index < rowCounts.length; index++) {
+      try {
+        rowCounts[index] = executeUpdate(connection, sql, parameterRows.get(index));
+      } catch (SQLException exception) {
+        if (!Strings.nullToEmpty(exception.getSQLState()).startsWith(INTEGRITY_VIOLATION_CLASS)) {
+          throw exception;
+        }
+      }
+    }
+    return rowCounts;
   }
 
   /** Returns at most {@code maximumCount} rows, or all of them if that is 0. */

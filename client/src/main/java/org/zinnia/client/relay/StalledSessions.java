@@ -5,8 +5,7 @@ import java.sql.SQLException;
 import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.TimeUnit;
 import javax.sql.DataSource;
-import org.slf4j.Logger;
-import org.slf4j.LoggerFactory;
+import org.zinnia.io.ThrottledLog;
 
 /**
  * Ends the PostgreSQL sessions of a host that has stopped in the middle of a statement or a batch.
@@ -14,7 +13,7 @@ import org.slf4j.LoggerFactory;
  * would keep its locks until the host returns.
  */
 final class StalledSessions {
-  private static final Logger LOGGER = LoggerFactory.getLogger(StalledSessions.class);
+  private static final ThrottledLog LOG = new ThrottledLog(StalledSessions.class);
   private static final long CHECK_INTERVAL_MILLIS = 2_000;
 
   /**
@@ -54,12 +53,14 @@ final class StalledSessions {
             awaitsGateway)
         .forEach(
             session ->
-                LOGGER.warn("ended database session {}, whose host stopped responding", session));
+                LOG.atWarn()
+                    .log("ended database session {}, whose host stopped responding", session));
   }
 
   /** Checks until {@code stopSignal}, on its own thread, because a relay's can be a waiter. */
   static void startWatchdog(DataSource database, CountDownLatch stopSignal) {
-    Thread.ofPlatform().daemon()
+    Thread.ofPlatform()
+        .daemon()
         .name("zinnia-relay-watchdog")
         .start(
             () -> {
@@ -85,8 +86,7 @@ final class StalledSessions {
             return isPostgres;
           });
     } catch (SQLException exception) {
-      // The relay reports an outage of the database itself.
-      LOGGER.debug("cannot check the database's sessions: {}", exception.toString());
+      LOG.atWarn().log("cannot check the database's sessions: {}", exception.toString());
       return true;
     }
   }
