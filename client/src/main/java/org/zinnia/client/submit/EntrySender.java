@@ -425,6 +425,10 @@ final class EntrySender implements ReplicaSelector.Handler, RequestScheduler.Han
         // The other entries of a mixed group get receipts, so that refusal is no reason to pause.
         && reason != Wire.Refusal.Reason.REASON_MIXED_GROUP) {
       recordError(stream.bank, cause);
+      if (reason == Wire.Refusal.Reason.REASON_BANK_SUSPENDED) {
+        outbox.pauseForSuspension(stream, nowMillis);
+        return;
+      }
       ClientLoop loop = caller.getLoop();
       loop.scheduleAt(
           stream.window.recordRefusal(

@@ -36,11 +36,16 @@ import org.zinnia.protocol.receipt.Receipt;
  *
  * <p>A displaced payment has usually executed again, so it is first looked up by its id. Lookups
  * have no window and no round, because a long fork leaves millions.
+ *
+ * <p>During a suspension, the first transfers are refused again and again, and the others keep
+ * their order behind them. Those are looked up too, because some can be repeats of paid orders.
  */
 final class Outbox {
   private static final long DEFERRED_RETRY_MILLIS = 1_000;
 
   private static final long LOOKUP_RETRY_MILLIS = 1_000;
+
+  private static final long SUSPENSION_RETRY_MILLIS = 1_000;
 
   /** Each call passes a submission that has left the outbox. */
   interface Handler {
@@ -67,6 +72,7 @@ final class Outbox {
   private final List<SendQueue> signingQueues = List.of(cancels, entries, deferred);
   private long nextRetryMillis;
   private long nextLookupMillis;
+  private long nextSuspensionLookupMillis;
 
   Outbox(RuntimeCore runtime, Credentials credentials, int groupLimit, Handler handler) {
     this.runtime = runtime;
@@ -215,6 +221,12 @@ final class Outbox {
     if (stream.isWritable && nowMillis >= nextLookupMillis) {
       request.addLookups();
     }
+    if (stream.isWritable
+        && nowMillis < stream.suspendedUntilMillis
+        && nowMillis >= nextSuspensionLookupMillis) {
+      nextSuspensionLookupMillis = nowMillis + SUSPENSION_RETRY_MILLIS;
+      request.addSuspendedLookups();
+    }
     if (isRetryDue(nowMillis)) {
       nextRetryMillis = nowMillis + DEFERRED_RETRY_MILLIS;
       request.addGroups(
@@ -310,6 +322,13 @@ final class Outbox {
       stream.round++;
     }
     return true;
+  }
+
+  /** A suspended bank can still cancel, so only the other entries pause, and the window stays. */
+  void pauseForSuspension(SubmitStream stream, long nowMillis) {
+    if (nowMillis >= stream.suspendedUntilMillis) {
+      stream.suspendedUntilMillis = nowMillis + SUSPENSION_RETRY_MILLIS;
+    }
   }
 
   /**
@@ -470,6 +489,13 @@ final class Outbox {
         lookupIds.add(next.getId());
         markInFlight(next, displaced, group);
       }
+    }
+
+    /** The submissions stay unsent, so only a receipt has an effect. */
+    void addSuspendedLookups() {
+      entries
+          .scanUnsent(Limits.MAXIMUM_REQUEST_ENTRY_COUNT - lookupIds.size())
+          .forEach(submission -> lookupIds.add(submission.getId()));
     }
 
     private void markInFlight(TrackedSubmission submission, SendQueue queue, SentGroup group) {

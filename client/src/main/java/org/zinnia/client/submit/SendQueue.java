@@ -1,6 +1,8 @@
 package org.zinnia.client.submit;
 
+import java.util.ArrayList;
 import java.util.Comparator;
+import java.util.List;
 import java.util.NavigableSet;
 import java.util.Objects;
 import java.util.TreeSet;
@@ -37,6 +39,9 @@ final class SendQueue {
   private final NavigableSet<TrackedSubmission> requeued =
       new TreeSet<>(Comparator.comparingLong(submission -> submission.queuePosition));
 
+  /** Where {@link #scanUnsent} continues, or null to start at the head. */
+  private @Nullable TrackedSubmission scanCursor;
+
   private long nextPosition;
   private int waitingCount;
   private int inFlightCount;
@@ -68,6 +73,7 @@ final class SendQueue {
     }
     TrackedSubmission previous = submission.previousInQueue;
     TrackedSubmission next = submission.nextInQueue;
+    scanCursor = scanCursor == submission ? next : scanCursor;
     if (previous == null) {
       head = next;
     } else {
@@ -106,6 +112,19 @@ final class SendQueue {
 
   @Nullable TrackedSubmission findFirst() {
     return head;
+  }
+
+  /** Returns the unsent ones among the next {@code count} submissions of a cyclic scan. */
+  List<TrackedSubmission> scanUnsent(int count) {
+    List<TrackedSubmission> unsent = new ArrayList<>();
+    TrackedSubmission next = scanCursor == null ? head : scanCursor;
+    for (int index = 0; next != null && index < count; index++, next = next.nextInQueue) {
+      if (!next.isInFlight) {
+        unsent.add(next);
+      }
+    }
+    scanCursor = next;
+    return unsent;
   }
 
   Stream<TrackedSubmission> streamSubmissions() {

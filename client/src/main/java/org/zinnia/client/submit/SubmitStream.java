@@ -64,6 +64,9 @@ final class SubmitStream {
   /** Whether its replica has claimed to lack the receipt of a displaced payment. */
   boolean hasMissingIds;
 
+  /** Until then it gets no new entries, because its replica reports the bank as suspended. */
+  long suspendedUntilMillis = Long.MIN_VALUE;
+
   boolean hasResponded;
   boolean isSelected;
   boolean wasLate;
@@ -148,7 +151,10 @@ final class SubmitStream {
 
   /** Returns how many more entries of {@code kind} the window permits. */
   int getFreeCount(SendQueue.Kind kind, long nowMillis) {
-    return window.isPaused(nowMillis) ? 0 : window.getSize() - groups.getInFlightCount(kind);
+    boolean isSuspended = kind == SendQueue.Kind.ENTRIES && nowMillis < suspendedUntilMillis;
+    return isSuspended || window.isPaused(nowMillis)
+        ? 0
+        : window.getSize() - groups.getInFlightCount(kind);
   }
 
   /** Returns whether the send time of {@code submission} is of this stream, and still counts. */
