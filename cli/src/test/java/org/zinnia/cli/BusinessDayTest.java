@@ -164,10 +164,11 @@ class BusinessDayTest {
 
   @Test
   void takesTheCurrencyOfAReceiptFromTheOpeningOfItsAccount() {
+    String create = "account create 2:7 --currency EUR --admin-key @bank2/admin.key";
+    String sequence =
+        banks.runJson(0, create + TestConsortium.GENESIS).at("/entries/0/sequence").asString();
     banks.runJson(
-        0,
-        "account create 2:7 --currency EUR --admin-key @bank2/admin.key" + TestConsortium.GENESIS);
-    banks.runJson(0, "transfer get 0 --sender 2:0 --receipt @opening.json" + formatCaller(2));
+        0, "transfer get " + sequence + " --sender 2:0 --receipt @opening.json" + formatCaller(2));
     submitTransfer(2, "--from 2:1 --to 2:7 --amount 125 --receipt @credit.json");
 
     assertThat(
