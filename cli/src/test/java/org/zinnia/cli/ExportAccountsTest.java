@@ -31,6 +31,7 @@ import org.zinnia.protocol.document.KeyFiles;
 import org.zinnia.protocol.document.ReceiptDocument;
 import org.zinnia.protocol.entry.Currency;
 import org.zinnia.protocol.entry.EntryContent;
+import org.zinnia.protocol.entry.Horizon;
 import org.zinnia.protocol.entry.Ids;
 import org.zinnia.protocol.entry.Operation;
 import org.zinnia.protocol.entry.Outcome;
@@ -39,6 +40,7 @@ import org.zinnia.protocol.hash.Digest;
 import org.zinnia.protocol.hash.MerkleFrontier;
 import org.zinnia.protocol.receipt.Receipt;
 import org.zinnia.storage.FileChainStore;
+import tools.jackson.databind.JsonNode;
 
 /** Exports the accounts of a backup that is older than every transfer. */
 class ExportAccountsTest {
@@ -111,6 +113,22 @@ class ExportAccountsTest {
   }
 
   @Test
+  void acceptsNoOtherUseOfAKeyAsTheLaterReceiptOfAnUnprovenEntry() throws IOException {
+    long height = payAmount("0:0", "1:0", 100, "first.json");
+    EntryContent order =
+        Documents.read(directory.resolve("first.json"), ReceiptDocument.class).receipt().content();
+    writeReceipt("unproven", order, 0, 100_000, BlockHeader.CURRENT_RULES, new Horizon(height, 1));
+    rotateReplicaKeys(0, 3);
+    String export = EXPORT + " --confirmed-backup" + GENESIS;
+
+    writeReceipt("later", order, 1, 200_000, BlockHeader.CURRENT_RULES, new Horizon(100_000, 2));
+    banks.assertError(1, export, "nothing shows that the block at height 100000");
+    writeReceipt("later", order, 1, 200_000, BlockHeader.CURRENT_RULES, new Horizon(height, 1));
+    banks.runJson(0, export);
+    assertThat(takeRows()).contains("BANKDEF1,0,EUR,0,bank 1,1100");
+  }
+
+  @Test
   void trustsAClosedEpochsBackupOnlyWhileItsSignersHaveSeats() throws IOException {
     long height = payAmount("0:0", "1:0", 700, "first.json");
     ReplicaHost host = banks.getHost("bank0");
@@ -137,7 +155,9 @@ class ExportAccountsTest {
     executeProposal("funding-account 0:9000 --currency EUR --credit-limit 9000", "funding.json");
     payAmount("0:9000", "0:0", 5000, "receipts/funding.json");
 
-    assertThat(banks.runJson(0, EXPORT + GENESIS).get("uncertain_accounts").toString())
+    banks.assertError(1, EXPORT + GENESIS, "account 0:9000 would have the balance -5000");
+    String confirmed = " --confirmed-receipts @receipts/funding.json";
+    assertThat(banks.runJson(0, EXPORT + confirmed + GENESIS).get("uncertain_accounts").toString())
         .isEqualTo("[\"0:9000\"]");
     assertThat(takeRows())
         .contains("BANKDEF0,9000,EUR,5000,bank 0,-5000", "BANKDEF0,0,EUR,0,bank 0,6000");
@@ -156,6 +176,32 @@ class ExportAccountsTest {
     banks.assertError(1, EXPORT + GENESIS, "the receipt of a credit to it is missing");
     banks.runJson(0, EXPORT + GENESIS + " --confirmed-receipts @receipts/debit.json");
     assertThat(takeRows()).contains("BANKDEF0,0,EUR,3000,bank 0,-3000");
+  }
+
+  @Test
+  void appliesEachUseOfAKeyThatTheLedgerHasForgottenInBetween() throws IOException {
+    long height = payAmount("0:0", "1:0", 100, "first.json");
+    ReplicaHost host = banks.getHost("bank0");
+    TestConsortium.waitUntil(() -> host.getHead().checkpoint().snapshot().getHeight() >= height);
+    ((FileChainStore) host.getStore()).sync();
+    banks.runJson(0, "backup create @later --config @bank0/node.toml");
+    EntryContent order =
+        Documents.read(directory.resolve("first.json"), ReceiptDocument.class).receipt().content();
+    String export = EXPORT.replace("@backup", "@later") + GENESIS;
+
+    writeReceipt(
+        "second", order, 0, 100_000, BlockHeader.CURRENT_RULES, new Horizon(height - 1, 1));
+    banks.assertError(1, export, "contradicts the backup");
+    writeReceipt("second", order, 0, 100_000, BlockHeader.CURRENT_RULES, new Horizon(height, 1));
+    banks.runJson(0, export);
+    assertThat(takeRows()).contains("BANKDEF1,0,EUR,0,bank 1,1200");
+
+    writeReceipt("third", order, 0, 200_000, BlockHeader.CURRENT_RULES, new Horizon(99_999, 2));
+    banks.assertError(1, export, "contradicts another receipt");
+    writeReceipt("third", order, 0, 200_000, BlockHeader.CURRENT_RULES, new Horizon(100_000, 2));
+    JsonNode result = banks.runJson(0, export + " --receipts @receipts/third.json");
+    assertThat(result.get("receipt_count").asInt()).isEqualTo(2);
+    assertThat(takeRows()).contains("BANKDEF1,0,EUR,0,bank 1,1300");
   }
 
   @Test
@@ -373,18 +419,24 @@ class ExportAccountsTest {
 
   /** Signs a later block of epoch 1, in which {@code bank} approves the funding account 0:9000. */
   private void writeApprovalReceipt(int bank, int flags) throws IOException {
-    EpochHistory history = banks.getHost("bank0").getHead().history();
     var approval =
         new EntryContent(
             Ids.createAdminId(bank),
             1_000,
             new Operation.ApproveFundingAccount(
                 Ids.createAccountId(0, 9000), Currency.parseCode("EUR"), 9000));
-    long height = 100_000 + 10L * bank;
+    writeReceipt(Integer.toString(bank), approval, 1, 100_000 + 10L * bank, flags, null);
+  }
+
+  /** Signs a block that applies {@code content}, and replaces receipts/{@code name}.json. */
+  private void writeReceipt(
+      String name, EntryContent content, int epoch, long height, int flags, Horizon horizon)
+      throws IOException {
+    EpochHistory history = banks.getHost("bank0").getHead().history();
     var header =
         new BlockHeader(
             history.getChainId(),
-            1,
+            epoch,
             Instance.MAIN,
             1,
             height,
@@ -392,22 +444,23 @@ class ExportAccountsTest {
             new Rank(1, height - 1),
             Digest.ZERO,
             Digest.ZERO,
-            approval.hashResult(Outcome.APPLIED),
+            content.hashResult(Outcome.APPLIED),
             1,
             Digest.ZERO,
             /* entryCount= */ height,
             0,
             flags,
             0,
-            null);
+            horizon);
     Certificate certificate =
         signCertificate(
             Statement.forBlock(StatementKind.COMMIT, header), BankSet.of(0, 1, 2), history);
     var receipt =
         new Receipt(
-            approval, Outcome.APPLIED, 0, List.of(), new BlockProof(header, null, certificate));
-    Documents.write(
-        directory.resolve("receipts/" + bank + ".json"), ReceiptDocument.of(receipt, history));
+            content, Outcome.APPLIED, 0, List.of(), new BlockProof(header, null, certificate));
+    Path file = directory.resolve("receipts/" + name + ".json");
+    Files.deleteIfExists(file);
+    Documents.write(file, ReceiptDocument.of(receipt, history));
   }
 
   private Certificate signCertificate(Statement statement, BankSet signers, EpochHistory history)

@@ -97,10 +97,8 @@ final class LaterAccounts {
         }
       }
     }
-    List<Account> knownAccounts =
-        balanceChanges.keySet().stream().flatMap(id -> Stream.ofNullable(findAccount(id))).toList();
-    knownAccounts.forEach(this::requireCoveredBalance);
-    inferAccounts(new ArrayDeque<>(knownAccounts));
+    inferAccounts(new ArrayDeque<>(listChangedAccounts()));
+    listChangedAccounts().forEach(this::requireCoveredBalance);
   }
 
   Stream<Account> streamAccounts() {
@@ -111,6 +109,13 @@ final class LaterAccounts {
   /** Returns the accounts whose credit limit depends on an entry without a receipt. */
   Set<Long> getUncertainAccounts() {
     return uncertainAccounts;
+  }
+
+  /** Omits those that neither the backup nor the entries have opened yet. */
+  private List<Account> listChangedAccounts() {
+    return balanceChanges.keySet().stream()
+        .flatMap(id -> Stream.ofNullable(findAccount(id)))
+        .toList();
   }
 
   private void addMovement(long accountId, long amount, long counterparty) {
@@ -173,7 +178,7 @@ final class LaterAccounts {
     InvalidDataException.require(
         Math.addExact(balance, confirmedDebits.getOrDefault(accountId, 0L))
             >= Math.min(account.balance(), -creditLimit),
-        "account %s would have the balance %d, below its credit limit; the receipt of a credit to it is missing. If its bank accepts the debt, name its debits with --confirmed-receipts",
+        "account %s would have the balance %d, below its credit limit; the receipt of a credit to it is missing, or those of the approvals of its limit. If its bank accepts the debt, name its debits with --confirmed-receipts",
         Ids.formatAccountId(accountId),
         balance);
   }

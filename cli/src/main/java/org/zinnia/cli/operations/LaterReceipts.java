@@ -1,8 +1,9 @@
 package org.zinnia.cli.operations;
 
+import com.google.common.collect.HashMultimap;
+import com.google.common.collect.SetMultimap;
 import java.io.IOException;
 import java.nio.file.Path;
-import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -39,7 +40,10 @@ final class LaterReceipts {
   private final BlockHeader backupTip;
   private final LaterAccounts accounts;
   private final NavigableMap<Long, BlockHeader> headers = new TreeMap<>();
-  private final Map<EntryKey, Long> entryHeights = new HashMap<>();
+
+  /** The block of each use of a key. A payment id is unique only within the retention. */
+  private final SetMultimap<EntryKey, BlockHeader> uses = HashMultimap.create();
+
   private final Map<Path, Receipt> unprovenReceipts = new LinkedHashMap<>();
 
   private LaterReceipts(StoredChain chain, EpochHistory history) {
@@ -100,7 +104,7 @@ final class LaterReceipts {
   }
 
   int getReceiptCount() {
-    return entryHeights.size();
+    return uses.size();
   }
 
   /** Returns how many entries up to {@link #getHighestHeader} have no receipt. */
@@ -163,32 +167,45 @@ final class LaterReceipts {
             : !ClosedEpochBlocks.isKept(history, proof))) {
       return false;
     }
+    EntryKey key = receipt.content().getKey();
     InvalidDataException.require(
-        header.height() > backupTip.height() && !isUsedInBackup(receipt.content().getKey()),
+        header.height() > backupTip.height() && !isUsedInBackup(key, header),
         "the block at height %d contradicts the backup, so the log has forked; use the backup and receipts of one branch",
         header.height());
-    Long knownHeight = entryHeights.putIfAbsent(receipt.content().getKey(), header.height());
     Map.Entry<Long, BlockHeader> higher = headers.higherEntry(header.height());
     InvalidDataException.require(
         canExtend(headers.floorEntry(header.height()).getValue(), header)
             && (higher == null || canExtend(header, higher.getValue()))
-            && (knownHeight == null || knownHeight == header.height()),
+            && uses.get(key).stream()
+                .allMatch(use -> use.equals(header) || areSeparateUses(key, use, header)),
         "the block at height %d contradicts another receipt or the backup, so the log has forked; use only the receipts of one branch",
         header.height());
     headers.put(header.height(), header);
-    if (knownHeight == null && receipt.outcome() == Outcome.APPLIED) {
+    if (uses.put(key, header) && receipt.outcome() == Outcome.APPLIED) {
       accounts.applyEntry(receipt, isConfirmed);
     }
     return true;
   }
 
-  private boolean isUsedInBackup(EntryKey key) {
+  /** Returns whether the ledger can have forgotten {@code key} between the two blocks. */
+  private static boolean areSeparateUses(EntryKey key, BlockHeader first, BlockHeader second) {
+    return !key.id().isSequence()
+        && (first.height() <= second.getHorizon().height()
+            || second.height() <= first.getHorizon().height());
+  }
+
+  /** Ignores the uses that the ledger can have forgotten at {@code later}. */
+  private boolean isUsedInBackup(EntryKey key, BlockHeader later) {
     if (key.id().isSequence()) {
       GatewayState sender = state.getGateway(key.owner());
       return sender != null && sender.isUsed(key.id().getSequence());
     }
+    long forgottenHeight = Math.max(state.getForgottenHeight(), later.getHorizon().height());
+    if (forgottenHeight >= backupTip.height()) {
+      return false;
+    }
     return switch (new EntryLocator(chain.store())
-        .readEntryHeight(key, state.getForgottenHeight() + 1, backupTip.height())) {
+        .readEntryHeight(key, forgottenHeight + 1, backupTip.height())) {
       case StoreRead.Present<Long> _ -> true;
       case StoreRead.Absent<Long> _ -> false;
       case StoreRead.Unavailable<Long>(_, String description) ->
@@ -208,10 +225,18 @@ final class LaterReceipts {
         : lower.entryCount() <= higher.entryCount() - higher.resultCount();
   }
 
+  /** A replay repeats displaced entries of any age. */
+  private static boolean isReplayOf(BlockHeader replay, BlockHeader displaced) {
+    return replay.hasFlag(BlockHeader.REPLAY) && replay.epoch() == displaced.epoch() + 1;
+  }
+
   private void requireOtherReceipt(Path file, Receipt receipt) {
-    BlockId id = receipt.blockProof().header().computeId();
+    BlockHeader header = receipt.blockProof().header();
+    BlockId id = header.computeId();
+    EntryKey key = receipt.content().getKey();
     InvalidDataException.require(
-        entryHeights.containsKey(receipt.content().getKey()),
+        uses.get(key).stream()
+            .anyMatch(use -> isReplayOf(use, header) || !areSeparateUses(key, use, header)),
         "%s: nothing shows that the block at height %d survived the end of epoch %d. %s",
         file,
         id.height(),
