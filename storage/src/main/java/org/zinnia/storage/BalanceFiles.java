@@ -155,6 +155,27 @@ record BalanceFiles(Path directory, Archive archive) {
     return null;
   }
 
+  /** Returns the local path of each file, also of those in the archive. */
+  List<Path> listFiles() throws IOException {
+    return listParts().stream().map(this::getPath).toList();
+  }
+
+  /** Reads a whole file past any cache. Throws {@link InvalidDataException} if it is corrupt. */
+  void verifyFile(Path path) throws IOException {
+    Part part = Part.parseName(path);
+    byte[] bytes = archive.readFile(path).bytes();
+    ByteReader table = openFrame(part, bytes, 0, 0, part.getTableEnd());
+    table.readVersion("balance file", FORMAT_VERSION);
+    table.readLong();
+    int start = table.readInt();
+    for (int row = 0; row < part.pageCount; row++) {
+      table.readLong();
+      int end = table.readInt();
+      openFrame(part, bytes, 0, start, end);
+      start = end;
+    }
+  }
+
   /** Encodes each page twice, in order not to hold all of them. */
   private static void writePart(
       OutputStream output, Part part, LedgerSnapshot snapshot, int firstIndex) throws IOException {
@@ -217,8 +238,9 @@ record BalanceFiles(Path directory, Archive archive) {
   /** {@code bytes} begin at the file offset {@code bytesStart}. */
   private static ByteReader openFrame(Part part, byte[] bytes, int bytesStart, int start, int end) {
     InvalidDataException.require(
-        Checksums.hasValidTrailer(
-            part.computeChecksumPosition(start), bytes, start - bytesStart, end - start),
+        end - bytesStart <= bytes.length
+            && Checksums.hasValidTrailer(
+                part.computeChecksumPosition(start), bytes, start - bytesStart, end - start),
         "a balance file of height %d is corrupt at offset %d",
         part.height,
         start);

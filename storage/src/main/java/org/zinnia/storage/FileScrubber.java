@@ -17,6 +17,7 @@ import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 import org.zinnia.protocol.chain.BlockId;
+import org.zinnia.protocol.codec.InvalidDataException;
 import org.zinnia.storage.archive.ArchiveUnavailableException;
 import org.zinnia.storage.disk.DataDirectory;
 import org.zinnia.storage.disk.Disk;
@@ -45,6 +46,7 @@ public final class FileScrubber {
   private final BlockIndex blocks;
   private final SequenceFiles sequences;
   private final SummaryTables summaries;
+  private final BalanceFiles balances;
 
   FileScrubber(
       FileChainStore store,
@@ -59,6 +61,7 @@ public final class FileScrubber {
     this.blocks = blocks;
     sequences = new SequenceFiles(directory.getIndexDirectory(), segments);
     summaries = new SummaryTables(directory, segments);
+    balances = new BalanceFiles(directory.getBalanceDirectory(), segments.archive());
   }
 
   /**
@@ -75,6 +78,9 @@ public final class FileScrubber {
     }
     for (Path path : summaries.listSummaries()) {
       checks.put(path, () -> store.changeFiles(() -> summaries.verifySummary(path)));
+    }
+    for (Path path : balances.listFiles()) {
+      checks.put(path, () -> checkBalanceFile(path));
     }
     IntStream.rangeClosed(0, store.getSyncedSegment())
         .forEach(
@@ -154,6 +160,28 @@ public final class FileScrubber {
     store.getMetrics().corruptionCount.increment();
     LOGGER.error("{} is damaged; replacing it: {}", directory.getFormatFile(), cause);
     directory.writeFormatFile(segments.disk(), store.getChainId());
+  }
+
+  /** Deletes a damaged file, so that a statement uses the balances of another checkpoint. */
+  private void checkBalanceFile(Path path) throws IOException {
+    requireMountedArchive();
+    String cause;
+    try {
+      balances.verifyFile(path);
+      return;
+    } catch (InvalidDataException | Disk.DefectiveFileException | NoSuchFileException exception) {
+      cause = exception.toString();
+    } catch (ArchiveUnavailableException exception) {
+      if (!exception.isObjectLost()) {
+        throw exception;
+      }
+      // With a wrong archive_url every object appears lost.
+      new Archiver(directory, segments, sequences).requireArchivedSegments(this::isSegmentRepaired);
+      cause = exception.toString();
+    }
+    store.getMetrics().corruptionCount.increment();
+    LOGGER.error("{} is damaged; deleting it: {}", segments.archive().findPath(path), cause);
+    store.changeFiles(() -> segments.archive().deleteFile(path));
   }
 
   /** Checks the table of {@code segment}, and {@code sequenceFile} of that table if it is given. */

@@ -10,12 +10,15 @@ import static org.zinnia.storage.TestData.flipBit;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.Arrays;
 import java.util.List;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 import org.zinnia.consensus.api.CertifiedSnapshot;
 import org.zinnia.ledger.snapshot.LedgerSnapshot;
 import org.zinnia.ledger.snapshot.SnapshotContent;
@@ -39,12 +42,13 @@ class BalanceFilesTest {
 
   @TempDir Path directory;
   private final LedgerSnapshot snapshot = createSnapshot(3 * PAGE_SIZE);
+  private final MemoryObjectStore objects = new MemoryObjectStore();
   private FileChainStore store;
   private BalanceFiles files;
 
   @BeforeEach
   void openStore() throws IOException {
-    var bucket = new ArchiveLocation.Bucket(new MemoryObjectStore());
+    var bucket = new ArchiveLocation.Bucket(objects);
     store = FileChainStore.open(directory, CHAIN_ID, StoreOptions.DEFAULTS.withArchive(bucket));
     commitBlocks(store, 10);
     files =
@@ -123,6 +127,46 @@ class BalanceFilesTest {
 
     assertThat(listLocalFiles()).hasSize(1);
     assertThat(store.findPastAccounts(1, 0, END_ID, 256)).isEqualTo(listPages(snapshot, 0, 3));
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"table", "last page", "truncation"})
+  void scrubDeletesOnlyTheDamagedFile(String damage) throws IOException {
+    files.saveAccounts(store.getCommittedId(4), snapshot);
+    files.saveAccounts(store.getCommittedId(8), snapshot);
+    Path path = listLocalFiles().getFirst();
+    switch (damage) {
+      case "table" -> flipBit(path, 20);
+      case "last page" -> flipBit(path, Files.size(path) - 10);
+      default -> Files.write(path, Arrays.copyOf(Files.readAllBytes(path), 100));
+    }
+
+    scrubBalanceFiles();
+
+    assertThat(findHeight(1)).isEqualTo(8);
+    assertThat(store.getMetrics().corruptionCount.sum()).isEqualTo(1);
+  }
+
+  @Test
+  void scrubForgetsAnArchivedFileOnlyOnceItsObjectIsLost() throws IOException {
+    files.saveAccounts(store.getCommittedId(4), snapshot);
+    files.saveAccounts(store.getCommittedId(8), snapshot);
+    store.archiveSegments(1);
+    scrubBalanceFiles();
+    assertThat(findHeight(1)).isEqualTo(4);
+
+    objects.versionsByName.keySet().removeIf(name -> name.contains(".balances"));
+    scrubBalanceFiles();
+
+    assertThat(findHeight(1)).isEqualTo(8);
+  }
+
+  private void scrubBalanceFiles() throws IOException {
+    for (var check : store.createScrubber().listChecks().entrySet()) {
+      if (check.getKey().startsWith("balances")) {
+        check.getValue().run();
+      }
+    }
   }
 
   private Certificate certifyBlock(long height) {
