@@ -4,6 +4,7 @@ import java.io.IOException;
 import java.io.InputStream;
 import java.nio.charset.StandardCharsets;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 import java.util.Locale;
 import java.util.Objects;
@@ -42,7 +43,8 @@ final class HtmlReport {
           renderFigures(figures),
           JsonReport.METHOD,
           TextReport.describeOutage(figures),
-          renderSummary(figures));
+          renderSummary(figures),
+          renderFailures(result.verdicts()));
     }
   }
 
@@ -60,6 +62,21 @@ final class HtmlReport {
     UsageReport.addLines(lines, figures);
     TimeReport.addLines(lines, figures);
     return escapeText(String.join("\n", lines));
+  }
+
+  /** Returns the first violation of each broken promise. */
+  static String renderFailures(Verdicts verdicts) {
+    return Arrays.stream(Promise.values())
+        .flatMap(
+            promise ->
+                verdicts.getViolations().stream()
+                    .filter(violation -> violation.promise() == promise)
+                    .limit(1))
+        .map(
+            violation ->
+                "<p class='failed'>Violation of <code>%s</code>: %s</p>"
+                    .formatted(violation.promise().getName(), escapeText(violation.message())))
+        .collect(Collectors.joining("\n"));
   }
 
   static String renderChecks(Verdicts verdicts) {

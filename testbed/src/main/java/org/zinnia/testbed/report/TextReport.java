@@ -50,19 +50,37 @@ public final class TextReport {
     return lines;
   }
 
-  /** Returns a sentence on the longest outage of writes. */
+  /**
+   * Describes the longest outage of writes. One side of a fork or a partition can refuse them while
+   * another saves blocks, which only the waits of the transfers show.
+   */
   static String describeOutage(JsonNode json) {
     String outage =
         json.path("end_stall_s").asDouble() > 0
             ? "Writes were still down at the end of the load, after %s."
                 .formatted(formatSeconds(json.path("end_stall_s")))
-            : "Writes were down for at most %s at a time."
+            : "Writes were down at all replicas together for at most %s at a time."
                 .formatted(formatSeconds(json.path("longest_stall_s")));
-    return outage
+    return describeLongestWait(json)
+        + outage
         + (json.path("recovery_s").isNumber()
             ? " After the first fork became visible, they resumed in %s."
                 .formatted(formatSeconds(json.path("recovery_s")))
             : "");
+  }
+
+  private static String describeLongestWait(JsonNode json) {
+    long pendingCount = json.path("pending_count").asLong();
+    JsonNode latency = json.path("latency_ms");
+    if (pendingCount > 0) {
+      return String.format(Locale.ROOT, "Transfers that were never saved: %,d. ", pendingCount);
+    }
+    return latency.path("worst_bank").isNumber()
+        ? String.format(
+            Locale.ROOT,
+            "The slowest transfer waited %.1f s to be saved. ",
+            latency.path("max").asDouble() / 1e3)
+        : "";
   }
 
   private static String describeLatency(JsonNode latency) {

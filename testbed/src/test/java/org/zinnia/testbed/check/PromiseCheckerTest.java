@@ -148,7 +148,12 @@ class PromiseCheckerTest {
             "violations");
     assertThat(runDirectory.resolve("report.html"))
         .content()
-        .containsSubsequence("Writes were down for at most", "Transfers: ", "<h2>Promises", "<svg")
+        .containsSubsequence(
+            "The slowest transfer waited",
+            "all replicas together for at most",
+            "Transfers: ",
+            "<h2>Promises",
+            "<svg")
         .contains("allows a reversal only with more than f malicious replicas")
         .doesNotContain("NaN", "http");
     assertThat(runDirectory.resolve("reversals")).isNotEmptyDirectory();

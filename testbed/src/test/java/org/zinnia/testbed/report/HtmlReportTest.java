@@ -26,6 +26,31 @@ class HtmlReportTest {
   }
 
   @Test
+  void beginsWithTheLongestWaitWhenOnlyOneSideRefusedWrites() {
+    var figures = JsonNodeFactory.instance.objectNode().put("longest_stall_s", 2.3);
+    figures.putObject("latency_ms").put("max", 38_000).put("worst_bank", 2);
+
+    assertThat(TextReport.describeOutage(figures))
+        .startsWith("The slowest transfer waited 38.0 s")
+        .contains("at all replicas together for at most 2.3 s");
+    assertThat(TextReport.describeOutage(figures.put("pending_count", 5)))
+        .startsWith("Transfers that were never saved: 5.");
+  }
+
+  @Test
+  void namesTheFirstViolationOfEachBrokenPromise() {
+    var verdicts = new Verdicts();
+    assertThat(HtmlReport.renderFailures(verdicts)).isEmpty();
+    verdicts.addViolation(Promise.values()[0], "<first>");
+    verdicts.addViolation(Promise.values()[0], "second");
+    verdicts.addViolation(Promise.values()[1], "other");
+
+    assertThat(HtmlReport.renderFailures(verdicts))
+        .containsSubsequence(Promise.values()[0].getName(), "&lt;first&gt;", "other")
+        .doesNotContain("second");
+  }
+
+  @Test
   void givesNoLatencyWithoutAFinalTransfer() {
     List<String> lines = new ArrayList<>();
     TextReport.addFigures(lines, JsonNodeFactory.instance.objectNode());
