@@ -28,7 +28,8 @@ function createMember(member, status) {
     notes[0] = member.status === "REACHABLE" ? "This replica" : notes[0];
   }
   if (member.status === "PROVEN_FAULTY" && member.replica === null) {
-    notes.push("excluded");
+    // An excluded replica does not learn of a readmission.
+    notes.push(status.state === "EXCLUDED" ? "may have been readmitted" : "excluded");
   } else if (status.recovery?.waiting_for.includes(member.bank)) {
     notes.push("awaited");
   } else if (member.bank === status.leader && member.status === "REACHABLE") {
@@ -50,7 +51,7 @@ function createMember(member, status) {
 export function renderMembers(members, status) {
   renderContent(
     "members",
-    [members, status.bank, status.leader, status.recovery?.waiting_for],
+    [members, status.state, status.bank, status.leader, status.recovery?.waiting_for],
     () => members.map((member) => createMember(member, status)),
   );
   const permanentNames =

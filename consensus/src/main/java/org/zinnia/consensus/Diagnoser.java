@@ -104,7 +104,7 @@ final class Diagnoser {
       return new Diagnosis(
           ReplicaState.EXCLUDED,
           "This replica's key signed two contradictory statements.",
-          "Treat the key and this machine as compromised. Prepare a new machine with new keys, and propose its readmission.");
+          "Treat the key and this machine as compromised. This replica no longer follows the log, so ask another bank whether yours has been readmitted. If not, prepare a new machine with new keys, and propose its readmission.");
     }
     String divergence = parts.executor.getDivergence();
     if (divergence != null) {
@@ -172,7 +172,7 @@ final class Diagnoser {
                 + recovery.required()
                 + " seats have reported or are proven. Still awaited: banks "
                 + recovery.waitingFor()
-                + ". Call them. If they cannot return, propose fresh seats for them."
+                + ". Ask them to start or reconnect their replicas. If they cannot return, propose fresh seats for them."
             : "The replicas are deciding the next epoch.";
     ReportShortage shortage = Objects.requireNonNull(epochs.getChange()).getShortage();
     if (shortage != null) {
@@ -331,7 +331,10 @@ final class Diagnoser {
           "Committing blocks, but transfers wait long under the leader, bank "
               + epochs.getMain().getLeader()
               + ". Nobody is accused.",
-          "If this lasts, ask that bank to check its replica. Restarting it passes the lead on.");
+          (epochs.getMain().getLeader() == context.getPeers().getOwnBank()
+                  ? "This replica is that leader. If this lasts, check its CPU, network and disk."
+                  : "If this lasts, ask that bank to check its replica.")
+              + " Restarting it passes the lead on.");
     }
     return new Diagnosis(ReplicaState.ACTIVE, "Committing blocks.", NO_ACTION);
   }

@@ -102,7 +102,12 @@ public record Timeouts(long minimumUnitMillis, long unitMillis, long viewMillis)
     return 5 * getBackoffDecayMillis();
   }
 
-  /** The status calls a leader slow if it causes a wait above this. */
+  /** The status calls a leader slow after long waits for this time, until none occurs in it. */
+  public long getSlowSeriesMillis() {
+    return 3 * getSlowWaitMillis();
+  }
+
+  /** A wait above this is long. */
   public long getSlowWaitMillis() {
     return 3 * unitMillis;
   }

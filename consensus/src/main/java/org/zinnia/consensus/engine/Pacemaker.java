@@ -51,6 +51,9 @@ final class Pacemaker {
   private long lateTimeSinceMillis = Long.MAX_VALUE;
   private long slowUntilMillis = Long.MIN_VALUE;
 
+  /** When the present series of long waits began. */
+  private long slowSinceMillis;
+
   /** Since when this replica has been able to vote. It has no waits before that. */
   private long readyMillis;
 
@@ -212,9 +215,14 @@ final class Pacemaker {
         || (schedule.getSeatCount() > 1 && candidacy.isDeclining(timeouts));
   }
 
-  /** Returns whether the leader has caused a long wait within the duration of a view. */
+  /**
+   * Returns whether the leader has caused a series of long waits, and still does. A start or a
+   * recovery causes a few on a healthy cluster.
+   */
   boolean isLeaderSlow() {
-    return context.getTimeMillis() < slowUntilMillis;
+    Timeouts base = context.getTimeouts();
+    return context.getTimeMillis() < slowUntilMillis
+        && slowUntilMillis - slowSinceMillis >= 2 * base.getSlowSeriesMillis();
   }
 
   boolean isSilent(int bank) {
@@ -300,7 +308,8 @@ final class Pacemaker {
     backoff.recordWait(waitMillis, timeouts, nowMillis);
     // Without the backoff, which a slow leader keeps raised.
     if (waitMillis > context.getTimeouts().getSlowWaitMillis()) {
-      slowUntilMillis = nowMillis + timeouts.viewMillis();
+      slowSinceMillis = nowMillis < slowUntilMillis ? slowSinceMillis : nowMillis;
+      slowUntilMillis = nowMillis + context.getTimeouts().getSlowSeriesMillis();
     }
     // Those blocks may end the wait. More than f correct replicas hold them, and are not behind.
     return !chain.isBehindCommit()

@@ -38,7 +38,7 @@ public record ReportShortage(
     }
     if (!awaited.isEmpty()) {
       sentences.add(
-          "Recovery is automatic once %d seats have %s or are proven. Still awaited: banks %s. Call them."
+          "Recovery is automatic once %d seats have %s or are proven. Still awaited: banks %s. Ask them to start or reconnect their replicas."
               .formatted(
                   rule.committee().getSupermajority(), isDeciding ? "voted" : "reported", awaited));
     }
@@ -83,13 +83,15 @@ public record ReportShortage(
     boolean hasChoice = freshCount > 0 && choices.size() > freshCount;
     List<String> steps = new ArrayList<>();
     if (freshCount > 0) {
+      String banks =
+          hasChoice
+              ? "any %d of banks %s, preferably those that cannot return,"
+                  .formatted(freshCount, choices)
+              : "banks " + freshSeats;
       steps.add(
-          "stop the replicas of "
-              + (hasChoice
-                  ? "any %d of banks %s, preferably those that cannot return,"
-                      .formatted(freshCount, choices)
-                  : "banks " + freshSeats)
-              + " and propose fresh seats for them");
+          unusableSeats.isEmpty() && unreachableSeats.containsAll(hasChoice ? choices : freshSeats)
+              ? "propose fresh seats for " + banks + " and keep their old replicas stopped"
+              : "stop the replicas of " + banks + " and propose fresh seats for them");
     }
     if (needsWaiver) {
       BankSet seats = hasChoice ? usableSeats : usableSeats.union(freshSeats);

@@ -338,6 +338,30 @@ class LeaderChangeTest {
     script.simulation.runFor(20_000);
 
     assertThat(script.getStatus(WITNESS).reason()).contains("the leader, bank " + LEADERS[3]);
+    assertThat(script.getStatus(WITNESS).nextAction()).contains("ask that bank");
+    assertThat(script.getStatus(LEADERS[3]).nextAction()).contains("This replica is that leader");
+  }
+
+  @Test
+  void namesNoSlowLeaderAfterAShortDelay() {
+    script.hideDistances();
+    script.runUnderLoad(5);
+    script.dropMessages((_, _, message) -> message instanceof OrderingMessage.Proposal);
+    script.runUntilAll(script.getBanks(), status -> status.leader() == LEADERS[3]);
+    script.removeFilters();
+    script.hideDistances();
+    script.delayMessages(
+        1_250,
+        (_, _, message) ->
+            ScriptedCluster.hasVote(message, vote -> vote.kind() == StatementKind.COMMIT));
+    script.simulation.runFor(1_500);
+    script.removeFilters();
+    script.hideDistances();
+
+    for (int second = 0; second < 15; second++) {
+      script.simulation.runFor(1_000);
+      assertThat(script.getStatus(WITNESS).reason()).doesNotContain("the leader");
+    }
   }
 
   @Test

@@ -22,7 +22,7 @@ import org.zinnia.simulator.world.MemoryDisk;
  */
 class LostBranchTest {
   private static final String ADVICE_WITH_WAIVER =
-      "any 3 of banks [1, 3, 4, 5, 6], preferably those that cannot return, and propose fresh seats for them, and propose a waiver for seats [0, 2] together with the fresh ones.";
+      "propose fresh seats for any 3 of banks [1, 3, 4, 5, 6], preferably those that cannot return, and keep their old replicas stopped, and propose a waiver for seats [0, 2] together with the fresh ones.";
   private static final BankSet MALICIOUS = BankSet.of(1, 3, 5);
   private static final BankSet INTACT = BankSet.of(0, 2);
   private static final BankSet WIPED = BankSet.of(4, 6);
@@ -56,13 +56,13 @@ class LostBranchTest {
     BankSet freshSeats = areWipedReplicasStopped ? BankSet.of(1, 3, 4) : BankSet.of(1, 3);
     script.freezeEpoch();
 
-    script.runUntil(() -> script.getStatus(0).nextAction().contains("stop the replicas"));
+    script.runUntil(() -> script.getStatus(0).nextAction().contains("If that is not possible"));
 
     assertThat(script.getStatus(0).nextAction())
         .contains(
             areWipedReplicasStopped
                 ? ADVICE_WITH_WAIVER
-                : "any 2 of banks [1, 3, 5], preferably those that cannot return, and propose fresh seats for them.");
+                : "propose fresh seats for any 2 of banks [1, 3, 5], preferably those that cannot return, and keep their old replicas stopped.");
     GovernanceDriver governanceDriver = script.simulation.getGovernanceDriver();
     governanceDriver.submitChange(
         0,
@@ -73,6 +73,20 @@ class LostBranchTest {
       governanceDriver.submitWaiver(0, INTACT.union(freshSeats));
     }
     script.runUntilWritable(INTACT, 1);
+  }
+
+  @Test
+  void doesNotAdviseStoppingReplicasThatAreDown() {
+    var script = new ScriptedCluster(7, MALICIOUS);
+    script.runUnderLoad(5);
+    script.cluster.getHosts(WIPED).forEach(Host::crashReplica);
+    script.proveEquivocation(MALICIOUS, 0);
+
+    script.runUntil(() -> script.getStatus(0).nextAction().contains("If that is not possible"));
+
+    assertThat(script.getStatus(0).nextAction())
+        .contains("Ask them to start", "propose fresh seats for any 1 of banks [4, 6]")
+        .doesNotContain("stop the replicas");
   }
 
   @Test
