@@ -45,9 +45,12 @@ final class RequestGate {
           .build();
 
   private final Semaphore largeBodyPermits = new Semaphore(1, true);
-  private final Semaphore downloadPermits = new Semaphore(1, true);
+  private final Semaphore downloadPermits = new Semaphore(2, true);
   private final Semaphore tablePermits = new Semaphore(1, true);
   private final Semaphore getPermits = new Semaphore(4, true);
+
+  /** A search reads the displaced blocks, and must not delay the status meanwhile. */
+  private final Semaphore searchPermits = new Semaphore(2, true);
 
   /** A POST can wait for the core thread, and must not delay the status meanwhile. */
   private final Semaphore postPermits = new Semaphore(2, true);
@@ -67,7 +70,9 @@ final class RequestGate {
       return handler.handleRequest(uri, new byte[0]);
     }
     if (route.method().equals("GET")) {
-      return callWithPermit(getPermits, () -> handler.handleRequest(uri, new byte[0]));
+      return callWithPermit(
+          route.path().equals(PaymentSearch.PATH) ? searchPermits : getPermits,
+          () -> handler.handleRequest(uri, new byte[0]));
     }
     byte[] prefix = readBytes(input, SMALL_BODY_LENGTH);
     if (prefix.length < SMALL_BODY_LENGTH) {
@@ -84,10 +89,13 @@ final class RequestGate {
 
   Response writeDownload(Response response, OutputStream output) throws Exception {
     // The console must not wait for the caller of a file, which can read slowly.
+    Semaphore permits =
+        response.contentType().equals("application/json") ? tablePermits : downloadPermits;
     return callWithPermit(
-        response.contentType().equals("application/json") ? tablePermits : downloadPermits,
+        permits,
         () -> {
-          Objects.requireNonNull(response.download()).writeBody(output);
+          Objects.requireNonNull(response.download())
+              .writeBody(new PreemptibleOutput(output, permits));
           return response;
         });
   }

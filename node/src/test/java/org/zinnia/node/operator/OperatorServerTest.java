@@ -17,10 +17,14 @@ import java.nio.charset.StandardCharsets;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CountDownLatch;
+import java.util.concurrent.Executors;
+import java.util.concurrent.Semaphore;
+import java.util.concurrent.atomic.AtomicInteger;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 import org.zinnia.ledger.api.DataUnavailableException;
 import org.zinnia.protocol.document.Documents;
 
@@ -84,6 +88,59 @@ class OperatorServerTest {
 
       assertThat(failure.get()).hasMessageContaining("cannot send the response");
     }
+  }
+
+  /** These callers read often enough that no write times out. */
+  @ParameterizedTest
+  @ValueSource(ints = {1, 2})
+  @Timeout(120)
+  void servesADownloadBesideCallersThatReadSlowly(int slowCount) throws Exception {
+    var startCount = new Semaphore(0);
+    var failureCount = new AtomicInteger();
+    Response.Download endless =
+        output -> {
+          startCount.release();
+          try {
+            while (true) {
+              output.write(new byte[1 << 16]);
+            }
+          } finally {
+            failureCount.incrementAndGet();
+          }
+        };
+    var routes =
+        List.of(
+            new Route("GET", "/large", (_, _) -> Response.ofDownload("application/zip", endless)),
+            new Route(
+                "GET",
+                "/small",
+                (_, _) -> Response.ofDownload("text/csv", output -> output.write('0'))));
+    try (var readers = Executors.newVirtualThreadPerTaskExecutor();
+        var server = OperatorServer.start("127.0.0.1:0", routes)) {
+      URI root = URI.create("http://127.0.0.1:" + server.getAddress().getPort());
+      for (int index = 0; index < slowCount; index++) {
+        var _ = readers.submit(() -> readSlowly(root.resolve("/large")));
+      }
+      startCount.acquire(slowCount);
+
+      try (var small = root.resolve("/small").toURL().openStream()) {
+        assertThat(small).hasContent("0");
+        if (slowCount == 1) {
+          assertThat(failureCount).hasValue(0);
+        }
+      } finally {
+        readers.shutdownNow();
+      }
+    }
+  }
+
+  private static Void readSlowly(URI uri) throws IOException, InterruptedException {
+    try (var input = uri.toURL().openStream()) {
+      while (input.readNBytes(1 << 16).length > 0) {
+        Thread.sleep(50);
+      }
+    }
+    return null;
   }
 
   @Test
