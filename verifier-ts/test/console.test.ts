@@ -145,6 +145,46 @@ test("the console shows a payment's amount beside its net change", { skip }, asy
   assert.match(await page.innerText("table.payments"), /9\.33 EUR/);
 });
 
+test("the console repeats a search that failed during a conflict", { skip }, async (context) => {
+  const { page, api } = await openConsole(context);
+  api.responses["/v1/status"].state = "CONFLICT";
+  await page.locator("#banner.critical").waitFor();
+  await page.fill("#search-query", "order");
+  await page.click("#search button");
+  await page.getByText("The search failed").waitFor();
+  const [change] = api.responses["/v1/incidents/0/reversals"].payments;
+  assert.ok(change);
+  change.content.operation.reference = "00000000-0000-0000-0000-000000000000";
+
+  Object.assign(api.responses, {
+    "/v1/payments?query=order": {
+      matches: [],
+      changes: [{ ...change, incident: 0 }],
+      incomplete_reason: "a block is missing",
+      is_reference: false,
+    },
+  });
+  api.responses["/v1/status"].state = "ACTIVE";
+
+  await page.getByText("Changed by a fork").waitFor();
+  const result = await page.innerText("#search-result");
+  assert.match(result, /Now applied.*a block is missing/s);
+  assert.doesNotMatch(result, /Nothing found|00000000|undefined/);
+});
+
+test("an excluded replica's console does not call other banks excluded", {
+  skip,
+}, async (context) => {
+  const { page, api } = await openConsole(context);
+  const [, member] = api.responses["/v1/members"].members;
+  Object.assign(member ?? {}, { status: "PROVEN_FAULTY", replica: null });
+  await page.getByText("Proven faulty, excluded").waitFor();
+
+  api.responses["/v1/status"].state = "EXCLUDED";
+
+  await page.getByText("Proven faulty, may have been readmitted").waitFor();
+});
+
 test("the console scrolls to a linked incident every time", { skip }, async (context) => {
   const { page } = await openConsole(context);
   const url = `${page.url()}#incident-0`;

@@ -16,7 +16,7 @@ import { renderIncident } from "./incident.js";
 import { renderMembers } from "./members.js";
 import { renderPayments } from "./payments.js";
 import { renderPlots } from "./plots.js";
-import { initializeSearch } from "./search.js";
+import { initializeSearch, refreshSearch } from "./search.js";
 
 const POLL_INTERVAL_MILLIS = 1000;
 /** The console stores nothing, so it cannot know when the runbook's steps are done. */
@@ -147,6 +147,7 @@ async function refreshStatus() {
     ["v1/status", "v1/members", "v1/series"].map((path) => fetchJson(path)),
   );
   renderStatus(status, members, series.now_ms);
+  refreshSearch(status);
   renderPlots(series);
   renderMembers(members, status);
   return { status, members, nowMillis: series.now_ms };

@@ -1,6 +1,6 @@
 // This bank's payments that a fork changed. The list is expensive, so it is not polled.
 
-import { fetchJson } from "./api.js";
+import { fetchJson, SCAN_TIMEOUT_MILLIS } from "./api.js";
 import {
   createElement,
   createNote,
@@ -13,7 +13,6 @@ import {
 } from "./dom.js";
 import { createEntryId, createReference, formatOperation } from "./entries.js";
 
-const REQUEST_TIMEOUT_MILLIS = 600000;
 const COLUMNS = ["Kind", "Net change", "Id", "Operation", "Before", "Now", "Reference"];
 const ACTIONS = {
   NOW_APPLIED:
@@ -65,16 +64,9 @@ function createDownloads(id, hasBookings) {
   );
 }
 
-function createList(id, table) {
-  const { count, counts, payments, has_bookings: hasBookings, incomplete_reason: reason } = table;
-  const warning =
-    reason !== null &&
-    createElement("p", { class: "abnormal" }, `The list is incomplete: ${reason}.`);
-  if (count === 0) {
-    return [warning || createElement("p", {}, "No payment of this bank has changed.")];
-  }
+/** Returns the action for each kind, and the table. `counts` has the number of each kind. */
+export function createChangeList(label, payments, counts) {
   return [
-    warning,
     createElement(
       "ul",
       { class: "kinds" },
@@ -89,7 +81,21 @@ function createList(id, table) {
           ),
         ),
     ),
-    createTable("Changed payments", "payments changes", COLUMNS, payments.map(createPaymentRow)),
+    createTable(label, "payments changes", COLUMNS, payments.map(createPaymentRow)),
+  ];
+}
+
+function createList(id, table) {
+  const { count, counts, payments, has_bookings: hasBookings, incomplete_reason: reason } = table;
+  const warning =
+    reason !== null &&
+    createElement("p", { class: "abnormal" }, `The list is incomplete: ${reason}.`);
+  if (count === 0) {
+    return [warning || createElement("p", {}, "No payment of this bank has changed.")];
+  }
+  return [
+    warning,
+    ...createChangeList("Changed payments", payments, counts),
     createNote(
       payments.length < count &&
         `The table has the first ${payments.length} of ${formatCount(count, "row")}. `,
@@ -147,7 +153,7 @@ function renderCard(id, inputs, createBody) {
 
 async function loadPayments(id, key) {
   renderCard(id, null, () => [createNote("Reading the displaced blocks.")]);
-  const result = await fetchJson(`v1/incidents/${id}/reversals`, REQUEST_TIMEOUT_MILLIS).catch(
+  const result = await fetchJson(`v1/incidents/${id}/reversals`, SCAN_TIMEOUT_MILLIS).catch(
     (error) => ({ error: error.message }),
   );
   if (key === requestKey) {

@@ -7,6 +7,7 @@ import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.function.BiPredicate;
 import java.util.function.BinaryOperator;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
@@ -25,6 +26,7 @@ import org.zinnia.protocol.chain.BlockHeader;
 import org.zinnia.protocol.chain.BlockId;
 import org.zinnia.protocol.chain.BlockProof;
 import org.zinnia.protocol.chain.Certificate;
+import org.zinnia.protocol.entry.Batch;
 import org.zinnia.protocol.evidence.Proof;
 import org.zinnia.protocol.hash.Digest;
 
@@ -36,6 +38,7 @@ final class ReversalReader {
 
   private final ChainSource chain;
   private final FeedFilter filter;
+  private final BiPredicate<Batch, Integer> selector;
   private final long startHeight;
   private final Map<Digest, FeedCursor.BranchPosition> positions;
 
@@ -70,8 +73,19 @@ final class ReversalReader {
       FeedFilter filter,
       long startHeight,
       Map<Digest, FeedCursor.BranchPosition> positions) {
+    this(chain, filter, (_, _) -> true, startHeight, positions);
+  }
+
+  /** Of the entries that {@code filter} shows, reads the openings and those of {@code selector}. */
+  ReversalReader(
+      ChainSource chain,
+      FeedFilter filter,
+      BiPredicate<Batch, Integer> selector,
+      long startHeight,
+      Map<Digest, FeedCursor.BranchPosition> positions) {
     this.chain = chain;
     this.filter = filter;
+    this.selector = selector;
     this.startHeight = startHeight;
     this.positions = new LinkedHashMap<>(positions);
   }
@@ -225,7 +239,7 @@ final class ReversalReader {
             id,
             position.height() == id.height() - 1 ? position.leafIndex() : 0,
             getSurvivingResults(head, view),
-            isShared ? filter::isOpeningCandidate : filter::isCandidate,
+            isShared ? filter::isOpeningCandidate : this::isCandidate,
             entry -> {
               if (isShared
                   ? filter.isReportedOpening(entry)
@@ -243,6 +257,11 @@ final class ReversalReader {
     passedBlock = new BranchBlock(view, id);
     hasReadBlock = true;
     return new FeedBatch(List.of(), reversals, wasDelivered, FeedBatch.State.REVERSING);
+  }
+
+  private boolean isCandidate(Batch batch, int index) {
+    return filter.isCandidate(batch, index)
+        && (selector.test(batch, index) || filter.isOpeningCandidate(batch, index));
   }
 
   private SurvivingResults getSurvivingResults(ChainHead head, BranchReader view) {

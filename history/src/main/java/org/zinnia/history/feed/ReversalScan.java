@@ -2,6 +2,7 @@ package org.zinnia.history.feed;
 
 import java.util.List;
 import java.util.Map;
+import java.util.function.BiPredicate;
 import org.jspecify.annotations.Nullable;
 import org.zinnia.consensus.api.ChainHead;
 import org.zinnia.history.branch.BranchListing;
@@ -9,6 +10,7 @@ import org.zinnia.history.branch.BranchRegistry;
 import org.zinnia.history.branch.ChainSource;
 import org.zinnia.history.incident.IncidentScope;
 import org.zinnia.ledger.api.DataUnavailableException;
+import org.zinnia.protocol.entry.Batch;
 import org.zinnia.protocol.receipt.ReversalProof;
 
 /**
@@ -23,11 +25,26 @@ public final class ReversalScan {
 
   /** Throws {@link DataUnavailableException} during a recovery. */
   public ReversalScan(ChainSource chain, ChainHead head, int bank) {
-    this(chain, head, new BranchRegistry(chain).listBranches(head), bank);
+    this(chain, head, bank, (_, _) -> true);
+  }
+
+  /** The same for the openings, and for the displaced entries that {@code selector} accepts. */
+  public ReversalScan(
+      ChainSource chain, ChainHead head, int bank, BiPredicate<Batch, Integer> selector) {
+    this(chain, head, new BranchRegistry(chain).listBranches(head), bank, selector);
   }
 
   /** The same for the branches of {@code listing}. */
   public ReversalScan(ChainSource chain, ChainHead head, BranchListing listing, int bank) {
+    this(chain, head, listing, bank, (_, _) -> true);
+  }
+
+  private ReversalScan(
+      ChainSource chain,
+      ChainHead head,
+      BranchListing listing,
+      int bank,
+      BiPredicate<Batch, Integer> selector) {
     if (!chain.createReader(head).isReconciled()) {
       throw new DataUnavailableException("the epoch change is not finished");
     }
@@ -42,6 +59,7 @@ public final class ReversalScan {
                 /* includesSaved= */ false,
                 /* includesOpenings= */ true,
                 /* includesRejected= */ false),
+            selector,
             0,
             Map.of());
   }

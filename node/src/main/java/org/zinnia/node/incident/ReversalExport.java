@@ -5,56 +5,41 @@ import java.io.OutputStream;
 import java.io.OutputStreamWriter;
 import java.io.Writer;
 import java.nio.charset.StandardCharsets;
-import java.util.HashMap;
 import java.util.HashSet;
-import java.util.List;
-import java.util.Map;
 import java.util.Set;
-import java.util.function.Consumer;
 import java.util.zip.ZipEntry;
 import java.util.zip.ZipOutputStream;
 import org.zinnia.consensus.api.ChainHead;
 import org.zinnia.history.feed.ReversalScan;
-import org.zinnia.ledger.api.Account;
 import org.zinnia.ledger.api.DataUnavailableException;
 import org.zinnia.node.gateway.common.ChainAccess;
 import org.zinnia.node.host.ReplicaHost;
-import org.zinnia.node.report.CamtWriter;
+import org.zinnia.node.incident.ChangeCollector.ProofWriter;
 import org.zinnia.node.report.ChangedPayment;
 import org.zinnia.node.report.ChangedPayments;
 import org.zinnia.protocol.codec.InvalidDataException;
 import org.zinnia.protocol.document.Documents;
-import org.zinnia.protocol.document.RecordMapper;
 import org.zinnia.protocol.document.ReversalDocument;
-import org.zinnia.protocol.entry.Currency;
-import org.zinnia.protocol.entry.Disposition;
-import org.zinnia.protocol.receipt.ReversalProof;
 import tools.jackson.databind.node.ArrayNode;
 import tools.jackson.databind.node.JsonNodeFactory;
 import tools.jackson.databind.node.ObjectNode;
 
 /** The payments of this replica's bank that one incident changed, as they stand now. */
 public final class ReversalExport {
-  /** Bounds the heap, at about 400 bytes for each. */
-  private static final int MAXIMUM_PAYMENT_COUNT = 100_000;
-
   private static final int MAXIMUM_TABLE_ROW_COUNT = 200;
-
-  @FunctionalInterface
-  private interface ProofWriter {
-    void writeProof(ReversalProof proof) throws IOException;
-  }
 
   private final ReplicaHost host;
   private final ChainHead head;
   private final int epoch;
   private final int bank;
+  private final ChangeCollector collector;
 
   ReversalExport(ReplicaHost host, int epoch, int bank) {
     this.host = host;
     this.epoch = epoch;
     this.bank = bank;
     head = host.getHead();
+    collector = new ChangeCollector(host, head, bank);
   }
 
   /** Writes the counts and the first rows as JSON. */
@@ -68,7 +53,7 @@ public final class ReversalExport {
     ArrayNode rows = json.putArray("payments");
     payments.listPayments().stream()
         .limit(MAXIMUM_TABLE_ROW_COUNT)
-        .forEach(payment -> describePayment(rows.addObject(), payment));
+        .forEach(payment -> rows.add(collector.describePayment(payment)));
     output.write(Documents.formatJson(json).getBytes(StandardCharsets.UTF_8));
   }
 
@@ -124,61 +109,9 @@ public final class ReversalExport {
     return collectPayments(scan, proofWriter);
   }
 
-  /** Reads the committed state, since the last checkpoint can precede the account's opening. */
-  private int findCurrency(long accountId) {
-    Account account = host.callReplica(replica -> replica.readAccount(accountId)).join().account();
-    return account == null ? 0 : account.currency();
-  }
-
   private ChangedPayments collectPayments(ReversalScan scan, ProofWriter proofWriter)
       throws IOException {
-    Map<Long, Integer> currencies = new HashMap<>();
-    ChangedPayments payments =
-        new ChangedPayments(
-            bank,
-            head.history().getGenesis(),
-            head.payments().horizon(),
-            accountId -> currencies.computeIfAbsent(accountId, this::findCurrency));
-    Consumer<ReversalProof> openingTracker = payments.createOpeningTracker();
-    for (List<ReversalProof> proofs = scan.readProofs();
-        proofs != null;
-        proofs = scan.readProofs()) {
-      if (host.getHead().isStale()) {
-        throw new DataUnavailableException("another epoch change has begun");
-      }
-      for (ReversalProof proof : proofs) {
-        boolean isChange =
-            payments.isEntryOfBank(proof) && proof.getDisposition() == Disposition.REVERTED;
-        if (isChange && proof.displacedReceipt().getEpoch() < epoch) {
-          payments.recordUse(proof);
-        }
-        if (proof.displacedReceipt().getEpoch() != epoch) {
-          continue;
-        }
-        openingTracker.accept(proof);
-        if (isChange) {
-          payments.addProof(proof);
-          proofWriter.writeProof(proof);
-        }
-      }
-      InvalidDataException.require(
-          payments.getCount() <= MAXIMUM_PAYMENT_COUNT,
-          "more than %d payments changed; use 'zinnia transfer reversals'",
-          MAXIMUM_PAYMENT_COUNT);
-    }
-    return payments;
-  }
-
-  private void describePayment(ObjectNode json, ChangedPayment payment) {
-    json.put("kind", payment.kind().name())
-        .put("previous_outcome", payment.previousOutcome().name())
-        .put("current_outcome", payment.currentOutcome())
-        .put("net_change", Long.toString(payment.computeNetChange(bank)))
-        .set("content", RecordMapper.toJson(payment.content()));
-    if (payment.currency() != 0) {
-      json.put("currency", Currency.formatCode(payment.currency()))
-          .put("minor_digits", CamtWriter.getDecimalCount(payment.currency()));
-    }
+    return collector.collectPayments(scan, epoch, epoch, proofWriter);
   }
 
   private static Writer createWriter(OutputStream output) {

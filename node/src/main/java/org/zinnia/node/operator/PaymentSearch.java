@@ -1,28 +1,34 @@
 package org.zinnia.node.operator;
 
+import java.io.IOException;
 import java.net.URI;
-import java.net.URLDecoder;
-import java.nio.charset.StandardCharsets;
 import java.time.Instant;
+import java.util.HashMap;
 import java.util.HashSet;
+import java.util.Map;
+import java.util.Objects;
 import java.util.Set;
 import java.util.UUID;
-import java.util.regex.Matcher;
-import java.util.regex.Pattern;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 import org.zinnia.consensus.api.ChainHead;
 import org.zinnia.consensus.api.ReplicaStatus;
+import org.zinnia.history.feed.ReversalScan;
 import org.zinnia.history.receipt.ChainReader;
 import org.zinnia.history.receipt.ResultReader;
 import org.zinnia.ledger.api.Account;
 import org.zinnia.ledger.api.DataUnavailableException;
+import org.zinnia.ledger.api.LogPosition;
 import org.zinnia.node.gateway.common.ChainAccess;
 import org.zinnia.node.gateway.common.ReadConfirmation;
 import org.zinnia.node.host.ReplicaHost;
+import org.zinnia.node.incident.ChangeCollector;
+import org.zinnia.node.operator.PaymentQuery.Criterion;
 import org.zinnia.node.report.CamtWriter;
+import org.zinnia.node.report.ChangedPayment;
 import org.zinnia.protocol.chain.BlockHeader;
-import org.zinnia.protocol.codec.InvalidDataException;
 import org.zinnia.protocol.document.RecordMapper;
+import org.zinnia.protocol.entry.Batch;
 import org.zinnia.protocol.entry.Currency;
 import org.zinnia.protocol.entry.EntryContent;
 import org.zinnia.protocol.entry.EntryId;
@@ -35,52 +41,44 @@ import tools.jackson.databind.node.JsonNodeFactory;
 import tools.jackson.databind.node.ObjectNode;
 
 /**
- * One request to /v1/payments: the entries that this replica's bank sent, and the transfers that
- * credited it, under an idempotency key, an id or a reference. The field names are a public
- * contract.
+ * One request to /v1/payments: the entries that this replica's bank sent, the transfers that
+ * credited it, and those of either kind that a fork changed, under an idempotency key, an id or a
+ * reference. The field names are a public contract.
  */
 final class PaymentSearch {
-  private static final Pattern QUERY_PARAMETER = Pattern.compile("(?:^|&)query=([^&]*)");
+  static final String PATH = "/v1/payments";
 
-  /** A bank can precede an id, as in {@code ClrSysRef} and in an event id. */
-  private static final Pattern ID =
-      Pattern.compile("(?:([0-9]{1,3})/?)??(\\p{XDigit}{32})(?:/\\p{XDigit}+)?");
-
-  private static final Pattern REFERENCE =
-      Pattern.compile("\\p{XDigit}{8}(?:-?\\p{XDigit}{4}){3}-?\\p{XDigit}{12}");
-
-  private enum Criterion {
-    IDEMPOTENCY_KEY,
-    ID,
-    REFERENCE
-  }
-
-  private record Position(long height, int leafIndex) {}
+  private record Match(Criterion criterion, ObjectNode json, Instant time) {}
 
   private final ReplicaHost host;
+  private final ChainHead head;
   private final int ownBank;
-  private final int bankCount;
+  private final PaymentQuery query;
   private final ChainReader chain;
   private final ResultReader results;
-  private final ArrayNode matches = JsonNodeFactory.instance.arrayNode();
-  private final Set<Position> matchedPositions = new HashSet<>();
+  private final ObjectNode response = JsonNodeFactory.instance.objectNode();
+  private final ArrayNode matches = response.putArray("matches");
+  private final Set<LogPosition> matchedPositions = new HashSet<>();
+  private final Map<EntryKey, Match> matchesByKey = new HashMap<>();
 
-  private PaymentSearch(ReplicaHost host, ChainAccess access, int ownBank) {
+  private PaymentSearch(
+      ReplicaHost host, ChainHead head, ChainAccess access, int ownBank, PaymentQuery query) {
     this.host = host;
+    this.head = head;
     this.ownBank = ownBank;
-    ChainHead head = host.getHead();
-    bankCount = head.history().getMembers().size();
+    this.query = query;
     chain = access.createReader(head);
     results = access.getResults();
   }
 
   static Route createRoute(ReplicaHost host) {
     ChainAccess access = new ChainAccess(host);
-    return new Route("GET", "/v1/payments", (uri, _) -> answerRequest(host, access, uri));
+    return new Route("GET", PATH, (uri, _) -> answerRequest(host, access, uri));
   }
 
-  private static Response answerRequest(ReplicaHost host, ChainAccess access, URI uri) {
-    String query = parseQuery(uri);
+  private static Response answerRequest(ReplicaHost host, ChainAccess access, URI uri)
+      throws IOException {
+    PaymentQuery query = PaymentQuery.parseUri(uri, host.getHead().history().getMembers().size());
     ReplicaStatus status = host.getStatus();
     Integer bank = host.findLocalSeat(status);
     if (bank == null) {
@@ -93,59 +91,86 @@ final class PaymentSearch {
           "the replica has no current log: it is %s, and no quorum has confirmed the read"
               .formatted(host.getStatus().state()));
     }
-    return Response.ofJson(200, new PaymentSearch(host, access, bank).findPayments(query));
+    return Response.ofJson(200, new PaymentSearch(host, head, access, bank, query).findPayments());
   }
 
-  private static String parseQuery(URI uri) {
-    Matcher parameter = QUERY_PARAMETER.matcher(uri.getRawQuery() == null ? "" : uri.getRawQuery());
-    String query =
-        parameter.find() ? URLDecoder.decode(parameter.group(1), StandardCharsets.UTF_8) : "";
-    int length = query.getBytes(StandardCharsets.UTF_8).length;
-    InvalidDataException.require(
-        length > 0 && length <= EntryId.MAXIMUM_KEY_LENGTH,
-        "query has %d bytes, expected 1 to %d",
-        length,
-        EntryId.MAXIMUM_KEY_LENGTH);
-    return query;
-  }
-
-  /** White space can be a part of a key. Around an id or a reference, it is ignored. */
-  private ObjectNode findPayments(String query) {
-    EntryId keyId = EntryId.fromKey(query);
-    Matcher id = ID.matcher(query.strip());
-    boolean isId = id.matches();
-    UUID reference = parseReference(query.strip());
-    for (int bank = 0; bank < bankCount; bank++) {
-      findId(Criterion.IDEMPOTENCY_KEY, bank, keyId);
-      if (isId && (id.group(1) == null || Integer.parseInt(id.group(1)) == bank)) {
-        findId(Criterion.ID, bank, EntryId.fromHex(id.group(2)));
-      }
-      if (reference != null) {
-        addMatch(
-            Criterion.REFERENCE,
-            results.requirePaidResult(bank, reference, chain.getForgottenHeight()));
-      }
+  private ObjectNode findPayments() throws IOException {
+    query.keys().forEach(this::findKey);
+    UUID reference = query.reference();
+    for (int bank = 0; reference != null && bank < head.history().getMembers().size(); bank++) {
+      addMatch(
+          Criterion.REFERENCE,
+          results.requirePaidResult(bank, reference, chain.getForgottenHeight()));
     }
-    return JsonNodeFactory.instance
-        .objectNode()
+    String incompleteReason = addChanges(response.putArray("changes"));
+    return response
+        .put("incomplete_reason", incompleteReason)
+        .put("is_reference", reference != null)
         .put("height", chain.getReadableHeight())
-        .put("forgotten_height", chain.getForgottenHeight())
-        .set("matches", matches);
+        .put("forgotten_height", chain.getForgottenHeight());
   }
 
-  private static @Nullable UUID parseReference(String text) {
-    if (!REFERENCE.matcher(text).matches()) {
+  /** Reads every displaced block. Returns why {@code changes} can lack a payment, or null. */
+  private @Nullable String addChanges(ArrayNode changes) throws IOException {
+    int epochCount = head.history().getEpoch();
+    if (epochCount == 0) {
       return null;
     }
-    EntryId bits = EntryId.fromHex(text.replace("-", ""));
-    return new UUID(bits.high(), bits.low());
+    ChangeCollector collector = new ChangeCollector(host, head, ownBank);
+    try {
+      // A reader of its own frees the displaced blocks after this request.
+      ReversalScan scan = new ReversalScan(new ChainAccess(host), head, ownBank, this::isSelected);
+      for (ChangedPayment payment : collector.listPayments(scan)) {
+        addChange(changes, payment, collector);
+      }
+      return IntStream.range(0, epochCount)
+          .mapToObj(scan::findIncompleteReason)
+          .filter(Objects::nonNull)
+          .findFirst()
+          .orElse(null);
+    } catch (DataUnavailableException exception) {
+      return exception.getMessage();
+    }
   }
 
-  private void findId(Criterion criterion, int bank, EntryId id) {
-    ResultReader.Result result =
-        id.isSequence()
-            ? null
-            : results.requireCommittedResult(new EntryKey(bank, id), chain.getForgottenHeight());
+  /** The displaced entry under a match's key can be a cancel, which has no reference. */
+  private boolean isSelected(Batch batch, int index) {
+    EntryKey key = batch.getKey(index);
+    return query.keys().containsKey(key)
+        || matchesByKey.containsKey(key)
+        || (batch.isTransfer(index) && batch.getReference(index).equals(query.reference()));
+  }
+
+  private void addChange(ArrayNode changes, ChangedPayment payment, ChangeCollector collector) {
+    EntryContent content = payment.content();
+    Match match = matchesByKey.get(content.getKey());
+    Criterion criterion = query.keys().get(content.getKey());
+    if (criterion == null
+        && content.operation() instanceof Operation.Transfer transfer
+        && transfer.reference().equals(query.reference())) {
+      criterion = Criterion.REFERENCE;
+    }
+    // After the retention, another order can have the key.
+    if (match != null && match.time.equals(payment.currentTime())) {
+      match.json.put("changed_by_incident", payment.incident());
+      criterion = Objects.requireNonNullElse(criterion, match.criterion);
+    }
+    if (criterion != null) {
+      changes.add(
+          collector
+              .describePayment(payment)
+              .put("incident", payment.incident())
+              .put("matched_by", criterion.name())
+              .put("role", isPayer(content) ? "PAYER" : "PAYEE"));
+    }
+  }
+
+  private boolean isPayer(EntryContent content) {
+    return Ids.getGatewayBank(content.gatewayId()) == ownBank;
+  }
+
+  private void findKey(EntryKey key, Criterion criterion) {
+    ResultReader.Result result = results.requireCommittedResult(key, chain.getForgottenHeight());
     if (result != null
         && result.getOutcome() == Outcome.APPLIED
         && result.getContent().operation() instanceof Operation.Import imported) {
@@ -165,15 +190,16 @@ final class PaymentSearch {
     }
     EntryContent content = result.getContent();
     BlockHeader header = result.getHeader();
-    boolean isPayer = Ids.getGatewayBank(content.gatewayId()) == ownBank;
+    boolean isPayer = isPayer(content);
     boolean isPayee =
         result.getOutcome() == Outcome.APPLIED
             && content.operation() instanceof Operation.Transfer transfer
             && Ids.getAccountBank(transfer.creditAccount()) == ownBank;
     if (!(isPayer || isPayee)
-        || !matchedPositions.add(new Position(header.height(), result.leafIndex()))) {
+        || !matchedPositions.add(new LogPosition(header.height(), result.leafIndex()))) {
       return;
     }
+    Instant time = Instant.ofEpochMilli(header.timestampMillis());
     ObjectNode json =
         matches
             .addObject()
@@ -182,8 +208,10 @@ final class PaymentSearch {
             .put("outcome", result.getOutcome().name())
             .put("final", header.height() <= chain.getFinalHeight())
             .put("height", header.height())
-            .put("time", Instant.ofEpochMilli(header.timestampMillis()).toString())
+            .put("time", time.toString())
+            .putNull("changed_by_incident")
             .set("content", RecordMapper.toJson(content));
+    matchesByKey.put(content.getKey(), new Match(criterion, json, time));
     if (content.operation() instanceof Operation.Transfer transfer) {
       addCurrency(json, isPayer ? transfer.debitAccount() : transfer.creditAccount());
     }

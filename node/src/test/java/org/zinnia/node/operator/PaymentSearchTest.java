@@ -56,6 +56,7 @@ class PaymentSearchTest {
     for (var query :
         List.of(
             List.of(KEY, "IDEMPOTENCY_KEY"),
+            List.of("\u00a0" + KEY + " ", "TRIMMED_KEY"),
             List.of(PAID.id().toHex(), "ID"),
             List.of(" " + PAID.getKey() + " ", "ID"),
             List.of(CamtWriter.formatClearingReference(PAID), "ID"),
@@ -76,7 +77,7 @@ class PaymentSearchTest {
 
   @Test
   void findsNothingForAnotherBanksIdOrAnUnusedValue() {
-    for (String query : List.of("3/" + PAID.id(), "large ", "0".repeat(32))) {
+    for (String query : List.of("3/" + PAID.id(), "lar ge", " ", "0".repeat(32))) {
       assertThat(searchPayments(0, query)).as(query).isEmpty();
     }
   }
