@@ -28,6 +28,7 @@ import org.zinnia.protocol.entry.Outcome;
 import org.zinnia.protocol.hash.Digest;
 import org.zinnia.protocol.receipt.Receipt;
 import org.zinnia.protocol.receipt.ReversalProof;
+import org.zinnia.testing.ExpectedFailure;
 
 /** Bank 0's list, where every surviving account is in USD. */
 class ChangedPaymentsTest {
@@ -299,6 +300,17 @@ class ChangedPaymentsTest {
                 formatStatementReference(createHeader(1, 70, VERSION_5, 0, new Horizon(50, 0))),
                 formatStatementReference(createHeader(1, 90, VERSION_5, 0, new Horizon(70, 0)))))
         .doesNotHaveDuplicates();
+  }
+
+  /** Release 0.4.0 has exported these references, and another one would be booked again. */
+  @Test
+  @ExpectedFailure("the reference of the second use")
+  void givesTwoUsesOfAnIdInBlocksOfVersionFourDistinctReferences() throws IOException {
+    int version4 = VERSION_5 & ~BlockHeader.RULES_V5;
+
+    assertThat(formatStatementReference(createHeader(0, 90, version4, 0, new Horizon(60, 0))))
+        .as("the reference of the second use")
+        .isNotEqualTo(formatStatementReference(createHeader(0, 50, version4, 0, Horizon.ZERO)));
   }
 
   private static String formatStatementReference(BlockHeader header) throws IOException {
