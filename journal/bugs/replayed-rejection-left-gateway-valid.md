@@ -11,3 +11,5 @@ Skipping the entry was the other option. It would have left a saved entry withou
 **Test.** `PaymentReplayTest.executesARepeatedAdminEntryWhoseFirstAttemptIsSkipped`.
 
 **Cost.** A displaced admin entry can change from rejected to applied. The invariant `DISPLACED_FAILURE_IS_NOT_PAID` allows that for these two outcomes.
+
+**A mistake.** The fix left the old rule in `ModelLedger`. CI found the difference later, because few of `LedgerPropertyTest`'s random forks reach it. The model now has the rule.

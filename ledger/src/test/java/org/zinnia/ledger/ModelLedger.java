@@ -62,6 +62,7 @@ final class ModelLedger {
   private final boolean isCurrent;
   private final boolean needsProofs;
   private final boolean hasPaymentIds;
+  private final boolean repeatsAdminChanges;
   private final Set<List<Object>> paidReferences = new HashSet<>();
   private boolean isReplaying;
   private int epoch;
@@ -70,6 +71,7 @@ final class ModelLedger {
     isCurrent = rules != RuleVersion.ORIGINAL;
     needsProofs = rules.isAtLeast(RuleVersion.VERSION_3);
     hasPaymentIds = !rules.isLegacy();
+    repeatsAdminChanges = rules.isAtLeast(RuleVersion.VERSION_5);
     for (int bank = 0; bank < BANK_COUNT; bank++) {
       installAdminKey(Ids.createAdminId(bank), genesis.members().get(bank).adminKey());
     }
@@ -190,7 +192,7 @@ final class ModelLedger {
       return SKIPPED_INVALID_SIGNATURE;
     } else if (hasPaymentIds && displaced.outcome == REJECTED_DUPLICATE_REPAYMENT) {
       return isDuplicate(displaced.entry) ? displaced.outcome : Outcome.SKIPPED_REFERENCE_UNPAID;
-    } else if (displaced.outcome != APPLIED) {
+    } else if (displaced.outcome != APPLIED && !isExecutedAgain(displaced)) {
       return displaced.outcome;
     } else if (isDuplicate(displaced.entry)) {
       return REJECTED_DUPLICATE_REPAYMENT;
@@ -211,6 +213,15 @@ final class ModelLedger {
       }
     }
     return outcome;
+  }
+
+  /** Returns whether a replay executes the admin entry although {@code displaced} rejected it. */
+  private boolean isExecutedAgain(Result displaced) {
+    var content = displaced.entry.content();
+    return repeatsAdminChanges
+        && Ids.getGatewayIndex(content.gatewayId()) == 0
+        && !(content.operation() instanceof Operation.RotateAdminKey)
+        && Set.of(REJECTED_ALREADY_EXISTS, REJECTED_UNKNOWN_GATEWAY).contains(displaced.outcome);
   }
 
   private Outcome applyOperation(EntryContent content) {
