@@ -472,6 +472,19 @@ class HttpGatewayTest {
     TestConsortium.waitUntil(() -> caller.call("GET", path + "?timeout=0", "").statusCode() == 200);
   }
 
+  @Test
+  void waitsForTheFirstReceiptOfEachRowWithATimeoutOfZero() {
+    TestConsortium.waitUntil(
+        () ->
+            caller
+                    .call(
+                        "POST",
+                        "/v1/payments?wait=saved&timeout=0",
+                        formatArray(1, UUID.randomUUID().toString()))
+                    .statusCode()
+                == 200);
+  }
+
   @ParameterizedTest
   @CsvSource({"+", "%2B"})
   void acceptsAPositiveOffsetInTheQuery(String plusSign) {

@@ -116,18 +116,30 @@ record BulkRoute(LogAccess log, @Nullable Path settlementAccountsFile) {
   private @Nullable Throwable sendPayments(
       PaymentRun run, Content content, Request request, Map<String, Submission> submissions)
       throws InterruptedException {
+    WaitOptions wait = request.getWaitOptions();
     try {
-      run.settlePayments(
-          payment -> {
-            String key = payment.idempotencyKey();
-            Instant createdAt = content.creationTimes.getOrDefault(key, content.createdAt);
-            Submission submission = run.submitPayment(log.client(), payment, createdAt);
-            submissions.put(key, submission);
-            return submission;
-          },
-          request.getWaitOptions(),
-          _ -> {},
-          request.disconnection()::isDone);
+      List<Submission> sent =
+          run.settlePayments(
+              payment -> {
+                String key = payment.idempotencyKey();
+                Instant createdAt = content.creationTimes.getOrDefault(key, content.createdAt);
+                Submission submission = run.submitPayment(log.client(), payment, createdAt);
+                submissions.put(key, submission);
+                return submission;
+              },
+              wait,
+              _ -> {},
+              request.disconnection()::isDone);
+      // Otherwise no repeat would last until a row fails, as with TOO_OLD.
+      if (wait.getTimeout().toSeconds() < SettlementWait.FIRST_RECEIPT_SECONDS) {
+        new WaitOptions(wait.getFinality(), SettlementWait.FIRST_RECEIPT_SECONDS)
+            .awaitSubmissions(
+                sent,
+                _ -> {},
+                () ->
+                    request.disconnection().isDone()
+                        || sent.stream().allMatch(Submission::isSavedResultDone));
+      }
       return null;
     } catch (RejectedExecutionException exception) {
       return exception;

@@ -1,7 +1,9 @@
 package org.zinnia.cli.http;
 
+import com.sun.management.UnixOperatingSystemMXBean;
 import io.netty.handler.ssl.SslContext;
 import java.io.IOException;
+import java.lang.management.ManagementFactory;
 import java.net.InetSocketAddress;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -41,12 +43,29 @@ final class HttpGateway implements AutoCloseable {
 
     private static final int MAXIMUM_CONNECTION_COUNT = 50_000;
 
+    /** For libraries and the connections to the replicas. */
+    private static final int RESERVED_DESCRIPTOR_COUNT = 1_024;
+
+    static Limits ofCurrentProcess() {
+      long descriptorLimit =
+          ManagementFactory.getOperatingSystemMXBean() instanceof UnixOperatingSystemMXBean system
+              ? system.getMaxFileDescriptorCount()
+              : 0;
+      return ofProcess(
+          Runtime.getRuntime().maxMemory(), descriptorLimit > 0 ? descriptorLimit : Long.MAX_VALUE);
+    }
+
     /** The buffers of connections are outside the heap, where the JVM allows as much again. */
-    static Limits ofHeap(long heapBytes) {
+    static Limits ofProcess(long heapBytes, long descriptorLimit) {
+      long freeDescriptorCount =
+          descriptorLimit - Math.min(descriptorLimit / 2, RESERVED_DESCRIPTOR_COUNT);
       return new Limits(
           heapBytes / 3,
           Math.clamp(heapBytes / 4 / SUBMISSION_BYTES, 1, MAXIMUM_OPEN_COUNT),
-          Math.clamp(heapBytes / 2 / HttpServer.CONNECTION_BYTES, 1, MAXIMUM_CONNECTION_COUNT));
+          Math.clamp(
+              Math.min(heapBytes / 2 / HttpServer.CONNECTION_BYTES, freeDescriptorCount),
+              1,
+              MAXIMUM_CONNECTION_COUNT));
     }
 
     /** Returns the part of {@link #openCount} that lookups can take from payments. */

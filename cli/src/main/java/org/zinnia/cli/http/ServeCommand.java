@@ -100,7 +100,7 @@ public final class ServeCommand extends BaseCommand {
           ExitCodes.USAGE,
           "--gateway names an admin identity, which cannot pay; indexes start at 1");
     }
-    HttpGateway.Limits limits = HttpGateway.Limits.ofHeap(Runtime.getRuntime().maxMemory());
+    HttpGateway.Limits limits = HttpGateway.Limits.ofCurrentProcess();
     try (ClientRuntime runtime = caller.createRuntime();
         HttpGateway gateway =
             new HttpGateway(

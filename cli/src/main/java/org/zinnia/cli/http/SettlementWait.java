@@ -17,7 +17,9 @@ final class SettlementWait {
    * The first receipt can take this long even if the timeout is shorter. Each repeat of a final
    * payment is a new submission, and would otherwise time out before the replica's answer.
    */
-  private static final long FIRST_RECEIPT_NANOS = TimeUnit.SECONDS.toNanos(2);
+  static final int FIRST_RECEIPT_SECONDS = 2;
+
+  private static final long FIRST_RECEIPT_NANOS = TimeUnit.SECONDS.toNanos(FIRST_RECEIPT_SECONDS);
 
   /** How often a wait without a receipt checks whether the replicas refuse the gateway. */
   private static final long REFUSAL_CHECK_NANOS = TimeUnit.SECONDS.toNanos(1);

@@ -180,6 +180,12 @@ class HttpServerTest {
   }
 
   @Test
+  void keepsTheConnectionsBelowTheLimitOfFileDescriptors() {
+    assertThat(HttpGateway.Limits.ofProcess(64L << 30, 1_024).connectionCount()).isEqualTo(512);
+    assertThat(HttpGateway.Limits.ofProcess(64L << 30, 65_536).connectionCount()).isEqualTo(50_000);
+  }
+
+  @Test
   void answersHeadWithoutABodyAndAcceptsAnAbsoluteTarget() throws IOException {
     heldResponse.complete(StatusRoutes.OK);
 

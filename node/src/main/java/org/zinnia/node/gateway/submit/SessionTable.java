@@ -28,8 +28,11 @@ final class SessionTable {
   private static final ThrottledLog LOG = new ThrottledLog(SessionTable.class);
   private static final int MAXIMUM_SESSION_COUNT = 16_384;
 
-  /** A new stream replaces the oldest, which may belong to a connection that died unnoticed. */
-  private static final int MAXIMUM_SESSIONS_PER_GATEWAY = 8;
+  /**
+   * A new stream replaces the oldest, which may belong to a connection that died unnoticed. Many
+   * processes can share a key, and a busy one has a stream to each replica.
+   */
+  private static final int MAXIMUM_SESSIONS_PER_GATEWAY = 256;
 
   private static final long MAXIMUM_SESSION_UNREAD_BYTES = 32 << 20;
 

@@ -111,6 +111,21 @@ class SessionTableTest {
   }
 
   @Test
+  void replacesTheOldestStreamOfAGatewayOnlyBeyond256() {
+    var oldest = new TestStream();
+    openSession(oldest, 1, 1);
+    for (int count = 1; count < 256; count++) {
+      openSession(new TestStream(), 1, 1);
+    }
+    assertThat(table.getSessionCount()).isEqualTo(256);
+
+    openSession(new TestStream(), 1, 1);
+
+    assertThat(table.getSessionCount()).isEqualTo(256);
+    assertThat(oldest.status.getCode()).isEqualTo(Status.Code.ABORTED);
+  }
+
+  @Test
   void tellsAStreamWhenItIsNoLongerOverCapacity() {
     table.updateCapacity(0, 1);
     var first = openSession(new TestStream(), 1, 1);
