@@ -169,7 +169,7 @@ We first rejected the whole approach for the fourth row. The mistake was to coun
 A prepared block has `q - f >= f + 1` running, correct voters when it is abandoned. So every running seat names it within two gossip intervals, long before a disk is replaced, and each new disk names it again.
 
 **What remains.** A list holds 256 blocks, and every replica drops the lowest, so that the lists converge. The lock is lost if 256 higher blocks are abandoned while its seat is down and before the disks are replaced.
-A voter that restarts between leaving the view and the next commit forgets to name the block.
+A voter that restarted between leaving the view and the next commit forgot to name the block, until [a later fix](bugs/restart-forgot-an-uncited-lock.md).
 
 **Cost.** Nothing until a block is abandoned; then at most 10 KB to each peer every 5 s, and one download for a replica that lacked the block.
 **Test.** `AbandonedBlockTest.changesTheCommitteeAfterAllDisksAreReplacedBeforeALockIsCited`.

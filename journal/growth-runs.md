@@ -190,7 +190,7 @@ The low priority alone shows no gain. The quota gave about 60 ms at the median a
 
 `growth-wide` at `e3a16851` passed its checks, with 293,234 a second and 1,904 / 6,038 / 7,049.
 
-With four replicas, of which two were silent after a fork, the signatures of a million entries took 154 s to come back. The cause is not known. The first pass asks the branch's voters, which include the excluded seats.
+With four replicas, of which two were silent after a fork, the signatures of a million entries took 154 s to come back. The cause is not known. The first pass asks the branch's voters, which include the excluded seats. [Two later runs](signature-backfill-runs.md) did not repeat it.
 
 ## What are the figures of the release?
 

@@ -20,6 +20,7 @@ import org.zinnia.consensus.context.Peer;
 import org.zinnia.consensus.context.ReplicaContext;
 import org.zinnia.consensus.message.GossipMessage.AbandonedProposalList;
 import org.zinnia.consensus.signer.Signer;
+import org.zinnia.protocol.chain.BlockHeader;
 import org.zinnia.protocol.chain.BlockId;
 import org.zinnia.protocol.committee.Thresholds;
 
@@ -35,6 +36,11 @@ public final class AbandonedProposals {
 
   /** More than the uncommitted blocks of one branch. */
   private static final int MAXIMUM_UNDECIDED_COUNT = 1_024;
+
+  /** The signer state has only the blocks of the current view. */
+  private static final StoredDocument<List<BlockId>> UNDECIDED_DOCUMENT =
+      StoredDocument.ofList("undecided-proposals", MAXIMUM_UNDECIDED_COUNT, BlockId::read)
+          .withVersion(1);
 
   /** An unchanged list is sent again after this many gossip intervals. */
   private static final int RESEND_INTERVAL_COUNT = 20;
@@ -61,6 +67,7 @@ public final class AbandonedProposals {
       storedList = stored.ids();
       namedIds.addAll(storedList);
     }
+    loadUndecidedIds();
     BlockId viewTip = signer.getState().main().viewTip();
     if (viewTip != null && signer.isInEpoch(context.getEpoch())) {
       undecidedIds.add(viewTip);
@@ -68,7 +75,9 @@ public final class AbandonedProposals {
   }
 
   public void onBlockValidated(BlockId id) {
-    undecidedIds.add(id);
+    if (undecidedIds.add(id)) {
+      UNDECIDED_DOCUMENT.saveValue(context.getStore(), List.copyOf(undecidedIds));
+    }
   }
 
   public void onList(Peer peer, AbandonedProposalList list) {
@@ -105,6 +114,17 @@ public final class AbandonedProposals {
     if (!namedIds.isEmpty()) {
       namedIds.forEach(fetcher::addUncitedBlock);
       sendList(list);
+    }
+  }
+
+  private void loadUndecidedIds() {
+    ChainStore store = context.getStore();
+    for (BlockId id :
+        Objects.requireNonNullElse(UNDECIDED_DOCUMENT.loadValue(store), List.<BlockId>of())) {
+      BlockHeader header = store.getHeader(id);
+      if (header != null && header.epoch() == context.getEpoch()) {
+        undecidedIds.add(id);
+      }
     }
   }
 

@@ -13,6 +13,7 @@ import java.util.Objects;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.Function;
 import java.util.function.Predicate;
+import java.util.stream.LongStream;
 import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -51,6 +52,7 @@ import org.zinnia.simulator.world.Host;
 import org.zinnia.simulator.world.MemoryDisk;
 import org.zinnia.simulator.world.Network;
 import org.zinnia.simulator.world.SimulatedConsortium;
+import org.zinnia.testing.ExpectedFailure;
 
 class AbandonedBlockTest {
   private static final int[] LEADERS = ScriptedCluster.listLeaders(7, 0);
@@ -236,6 +238,49 @@ class AbandonedBlockTest {
     restartVoterWithEmptyDisk(script);
 
     assertReplaysTransfer(script);
+  }
+
+  /** The signer state of a voter has the lock's block only until that voter leaves the view. */
+  @Test
+  void keepsAnUncitedLockIfItsVotersRestartBeforeTheNextCommit() {
+    var script = new ScriptedCluster(7, BankSet.EMPTY);
+    HiddenLock lock = HiddenLock.createLock(script, BankSet.of(VOTER), true);
+    BankSet others = script.getBanks().subtract(lock.voters());
+    script.getHost(VOTER).crashReplica();
+    dropCommitVotes(script);
+    script.runUntilAll(others, status -> status.view() > lock.getRank().view());
+    script.simulation.runFor(100);
+    script.restartBanks(others);
+    script.healNetwork();
+    lock.commitOtherBranch();
+
+    assertKeepsLockThroughDiskReplacements(script, lock);
+  }
+
+  @Test
+  @ExpectedFailure("replicas that hold the locked block")
+  void keepsAnUncitedLockBehindAFullListOfAbandonedProposals() {
+    var script = new ScriptedCluster(7, BankSet.EMPTY);
+    HiddenLock lock = crashWithUncitedLock(script);
+    int count = GossipMessage.AbandonedProposalList.MAXIMUM_COUNT;
+    long lockHeight = lock.block().height();
+    script.runUntil(() -> script.getHeight(LEADERS[2]) > lockHeight + count);
+    // Abandoning that many blocks takes minutes, so the lists name committed blocks instead.
+    List<BlockId> ids =
+        LongStream.rangeClosed(lockHeight + 1, lockHeight + count)
+            .mapToObj(script.getHost(LEADERS[2]).getDisk()::getCommittedId)
+            .toList();
+    script.rewriteMessages(
+        script.getBanks(),
+        message ->
+            message instanceof GossipMessage.AbandonedProposalList
+                ? new GossipMessage.AbandonedProposalList(0, ids)
+                : message);
+    script.simulation.runFor(10_000);
+    script.removeFilters();
+    script.simulation.runFor(10_000);
+
+    assertKeepsLockThroughDiskReplacements(script, lock);
   }
 
   /** The runbook's order: no other disk is replaced while {@link #VOTER} is unreachable. */
@@ -437,10 +482,24 @@ class AbandonedBlockTest {
   }
 
   /** {@link #VOTER} stops before it learns that the chain has left its lock. */
-  private static void crashWithUncitedLock(ScriptedCluster script) {
-    HiddenLock.createLock(script, BankSet.of(VOTER), true).commitOtherBranch();
+  private static HiddenLock crashWithUncitedLock(ScriptedCluster script) {
+    HiddenLock lock = HiddenLock.createLock(script, BankSet.of(VOTER), true);
+    lock.commitOtherBranch();
     script.getHost(VOTER).crashReplica();
     script.healNetwork();
+    return lock;
+  }
+
+  private static void assertKeepsLockThroughDiskReplacements(
+      ScriptedCluster script, HiddenLock lock) {
+    replaceOtherDataDisks(script);
+    restartVoterWithEmptyDisk(script);
+
+    BlockId id = lock.block().computeId();
+    assertThat(script.getBanks().filter(bank -> script.getHost(bank).getDisk().hasBlock(id)).size())
+        .as("replicas that hold the locked block")
+        .isPositive();
+    assertReplaysTransfer(script);
   }
 
   private static void restartVoterWithEmptyDisk(ScriptedCluster script) {
