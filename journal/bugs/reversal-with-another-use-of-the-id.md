@@ -12,8 +12,6 @@
 
 **Remaining gap.** The decision does not give the fork of a branch that no report listed. The bound is then the lowest listed fork or the winner, which can be too high.
 
-**Still open.** The submit stream has the same flaw. One faulty replica can answer a new order under a reused key with the forgotten receipt, and the library accepts it (`ReusedKeyTest`, an expected failure). A client knows the horizon but not the forgotten height, so it cannot tell that receipt from one that the ledger still holds.
-
 **Also fixed.** A case compared receipts only by id, so it called two saved payments of one reference valid. It now compares a bank's applied references within the retention.
 
 **Tests.** The `retention-` vectors with `TestVectorsTest.givesADispositionOnlyForTheSameUseOfAnId`, `ReusedIdReversalTest` and `CaseAuditTest`.

@@ -64,6 +64,7 @@ public final class SubmissionTracker {
   private final ReceiptAuditor auditor;
   private final FinalReceiptAuditor finalAuditor;
   private final ReversalResolver reversals;
+  private final OldReceiptCheck oldReceipts;
 
   /** The watches whose receipts are of an epoch that the runtime does not know yet. */
   private final List<TrackedSubmission> earlyWatches = new ArrayList<>();
@@ -97,6 +98,7 @@ public final class SubmissionTracker {
     lookups = new ReceiptLookups(caller, finder, outbox.horizon, events);
     auditor = new ReceiptAuditor(caller, events, options.order);
     finalAuditor = new FinalReceiptAuditor(caller, options.order, this::reopenSubmission);
+    oldReceipts = new OldReceiptCheck(caller, events);
     reversals = new ReversalResolver(caller, events);
     status =
         new ClientStatus(
@@ -425,9 +427,32 @@ public final class SubmissionTracker {
           EntrySender.Handler,
           ReceiptLookups.Handler,
           ReceiptAuditor.Handler,
-          ReversalResolver.Handler {
+          ReversalResolver.Handler,
+          OldReceiptCheck.Handler {
     @Override
     public void onReceipt(TrackedSubmission submission, Delivery delivery) {
+      if (submission.getState() != State.SENDING
+          || !oldReceipts.canBeOfOtherUse(submission, delivery.receipt())) {
+        onRetainedReceipt(submission, delivery);
+      } else if (!oldReceipts.holdReceipt(submission, delivery)) {
+        onUnconfirmedReceipt(submission);
+        // The sender leaves the replica of an invalid response.
+        throw new InvalidDataException(
+            "too few replicas retain the receipt of id " + submission.getId());
+      }
+    }
+
+    @Override
+    public void onUnconfirmedReceipt(TrackedSubmission submission) {
+      if (!isClosed) {
+        outbox.removeSubmission(submission);
+        outbox.addSubmission(submission);
+        sender.scheduleFlush();
+      }
+    }
+
+    @Override
+    public void onRetainedReceipt(TrackedSubmission submission, Delivery delivery) {
       if (submission.getOpenReversal() != null) {
         reversals.recordProgress();
       }
