@@ -1,6 +1,6 @@
 # Adopting orders back and forth overflowed the order numbers
 
-**Found by** a reading of the relays, in an independent test. After about 90 adoptions between two gateways, `adoptOrders` failed with a numeric overflow.
+**Found by** a reading of the relays, in an independent test. Within 200 adoptions between two gateways, `adoptOrders` failed.
 
 **Cause.** It added the other gateway's whole counter to its own, so both grew like the Fibonacci numbers.
 **Fix.** It reserves only the range from the other gateway's first open order to its last.
