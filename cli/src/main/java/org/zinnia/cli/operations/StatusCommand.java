@@ -25,6 +25,7 @@ import org.zinnia.client.GovernanceClient;
 import org.zinnia.client.QueryClient;
 import org.zinnia.client.UnavailableException;
 import org.zinnia.client.grpc.Wire;
+import org.zinnia.io.MonotonicClock;
 import org.zinnia.node.config.NodeConfig;
 import org.zinnia.node.operator.ReleaseReport;
 import org.zinnia.protocol.codec.InvalidDataException;
@@ -47,6 +48,10 @@ import tools.jackson.databind.node.ObjectNode;
     })
 public final class StatusCommand extends BaseCommand {
   private static final long WATCH_INTERVAL_MILLIS = 1_000;
+
+  /** The timeout of the library's calls. A failure that takes less time is no timeout. */
+  private static final long CALL_TIMEOUT_MILLIS = 5_000;
+
   private static final String ROW_FORMAT =
       "%-5s %-14s %5s %10s %10s %10s %-8s %-10s %-10s %-20s %s";
 
@@ -62,6 +67,9 @@ public final class StatusCommand extends BaseCommand {
 
   @Option(names = "--watch", description = "Repeat every second until Ctrl-C.")
   private boolean isWatching;
+
+  /** The first calls also load classes and shake hands, which a busy machine does too slowly. */
+  private int attemptCount = 3;
 
   @Override
   public Integer call() throws IOException, InterruptedException {
@@ -79,6 +87,7 @@ public final class StatusCommand extends BaseCommand {
           }
           printProgress(String.valueOf(exception.getMessage()));
         }
+        attemptCount = 1;
         Thread.sleep(WATCH_INTERVAL_MILLIS);
         printProgress("");
       }
@@ -103,7 +112,7 @@ public final class StatusCommand extends BaseCommand {
   }
 
   /** A newer epoch can have other banks and addresses, so it makes the command ask again. */
-  private static ArrayNode fetchCurrentStatuses(ClientRuntime runtime) {
+  private ArrayNode fetchCurrentStatuses(ClientRuntime runtime) {
     int knownEpoch = runtime.getHistory().getEpoch();
     ArrayNode members = fetchMemberStatuses(runtime);
     if (members.valueStream().noneMatch(member -> member.path("epoch").asInt(0) > knownEpoch)) {
@@ -117,7 +126,7 @@ public final class StatusCommand extends BaseCommand {
     return runtime.getHistory().getEpoch() > knownEpoch ? fetchMemberStatuses(runtime) : members;
   }
 
-  private static ArrayNode fetchMemberStatuses(ClientRuntime runtime) {
+  private ArrayNode fetchMemberStatuses(ClientRuntime runtime) {
     ArrayNode members = createObject().arrayNode();
     try (ExecutorService executor = Executors.newVirtualThreadPerTaskExecutor()) {
       IntStream.range(0, runtime.getHistory().getBankCount())
@@ -183,6 +192,28 @@ public final class StatusCommand extends BaseCommand {
         : ExitCodes.UNAVAILABLE;
   }
 
+  /** Repeats a call that has timed out. Its connection is still being established, or ready. */
+  private Wire.GetStatusResponse fetchStatusWithRetries(
+      ClientRuntime runtime, int bank, ReplicaIdentity replica) {
+    long firstMillis = MonotonicClock.getMillis();
+    for (int attempt = 1; ; attempt++) {
+      long startMillis = MonotonicClock.getMillis();
+      try {
+        return fetchStatus(runtime, bank, replica);
+      } catch (UnavailableException exception) {
+        long endMillis = MonotonicClock.getMillis();
+        if (endMillis - startMillis < CALL_TIMEOUT_MILLIS) {
+          throw exception;
+        }
+        if (attempt == attemptCount) {
+          throw new UnavailableException(
+              "No answer within %d s. The replica can be stopped, cut off or overloaded."
+                  .formatted((endMillis - firstMillis) / 1_000));
+        }
+      }
+    }
+  }
+
   /**
    * Two successors of an epoch stop all queries, and the banks then need the statuses to choose
    * one.
@@ -203,7 +234,7 @@ public final class StatusCommand extends BaseCommand {
     }
   }
 
-  private static ObjectNode fetchMemberStatus(ClientRuntime runtime, int bank) {
+  private ObjectNode fetchMemberStatus(ClientRuntime runtime, int bank) {
     EpochHistory history = runtime.getHistory();
     ObjectNode json =
         createObject().put("bank", bank).put("name", history.getMembers().get(bank).name());
@@ -215,7 +246,7 @@ public final class StatusCommand extends BaseCommand {
       return json.put("state", "NO_SEAT").put("reason", "This bank has never had a replica.");
     }
     try {
-      Wire.GetStatusResponse status = fetchStatus(runtime, bank, replica);
+      Wire.GetStatusResponse status = fetchStatusWithRetries(runtime, bank, replica);
       ReleaseReport.addReleases(json, SeatReleases.decodeReleases(status));
       return json.put("state", status.getView().getState().name().replace("REPLICA_STATE_", ""))
           .put("since", Instant.ofEpochMilli(status.getSinceMillis()).toString())
