@@ -1,0 +1,13 @@
+# `status --all` showed running replicas as unreachable
+
+**Found by** a first-use test, and reproduced on 0.4.0 with 20 busy loops on the command's core. All four replicas were `UNREACHABLE`, with the reason "TimeoutException". Eight loops did not suffice.
+
+**Cause.** The one call to each replica had to load the gRPC and TLS classes and shake hands within its timeout.
+
+**Wrong guess.** That the status waits behind other queries in the replica. It is answered at once.
+
+**Fix.** A call that has timed out is repeated twice, on the same channel. The reason then says how long the command waited. A refused connection is still reported at once.
+
+**Test.** `MemberStatusTest`.
+
+**Cost.** A paused or cut-off replica delays the command by 15 s instead of 5 s. With `--watch`, only the first round takes that long.
