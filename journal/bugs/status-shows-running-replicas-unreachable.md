@@ -2,7 +2,7 @@
 
 **Found by** a first-use test, and reproduced on 0.4.0 with 20 busy loops on the command's core. All four replicas were `UNREACHABLE`, with the reason "TimeoutException". Eight loops did not suffice.
 
-**Cause.** The one call to each replica had to load the gRPC and TLS classes and shake hands within its timeout.
+**Cause.** The one call to each replica had to load the gRPC and TLS classes and complete the handshake within its timeout.
 
 **Wrong guess.** That the status waits behind other queries in the replica. It is answered at once.
 

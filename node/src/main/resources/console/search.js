@@ -27,7 +27,7 @@ function createMatch(match) {
   return {
     attributes: isChanged ? { class: "urgent" } : {},
     cells: [
-      isChanged ? `${outcome}; changed by a fork` : outcome,
+      [outcome, isChanged && createElement("div", {}, "Changed by a fork")],
       formatConstant(match.role),
       formatConstant(match.matched_by),
       createEntryId(match.content),
@@ -76,6 +76,7 @@ function createResult(query, result) {
         `Payments that a fork changed can be missing or unmarked: ${reason}.`,
       ),
     result.is_reference &&
+      [...matches, ...changes].every((match) => match.matched_by === "REFERENCE") &&
       createNote(
         "A reference finds only transfers that are paid, or that a fork changed. ",
         "Search for a rejected or cancelled order by its idempotency key or id.",

@@ -68,7 +68,7 @@ public final class StatusCommand extends BaseCommand {
   @Option(names = "--watch", description = "Repeat every second until Ctrl-C.")
   private boolean isWatching;
 
-  /** The first calls also load classes and shake hands, which a busy machine does too slowly. */
+  /** On a busy machine, class loading and the TLS handshake can exceed the first timeout. */
   private int attemptCount = 3;
 
   @Override

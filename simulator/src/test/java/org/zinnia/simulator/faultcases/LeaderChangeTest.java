@@ -324,16 +324,7 @@ class LeaderChangeTest {
   /** Waits of two to three raised units keep the backoff, and the leader, for good. */
   @Test
   void namesASlowLeaderWhileTheBackoffIsRaised() {
-    script.hideDistances();
-    script.runUnderLoad(5);
-    script.dropMessages((_, _, message) -> message instanceof OrderingMessage.Proposal);
-    script.runUntilAll(script.getBanks(), status -> status.leader() == LEADERS[3]);
-    script.removeFilters();
-    script.hideDistances();
-    script.delayMessages(
-        1_250,
-        (_, _, message) ->
-            ScriptedCluster.hasVote(message, vote -> vote.kind() == StatementKind.COMMIT));
+    delayCommitsUnderRaisedBackoff();
 
     script.simulation.runFor(20_000);
 
@@ -344,16 +335,7 @@ class LeaderChangeTest {
 
   @Test
   void namesNoSlowLeaderAfterAShortDelay() {
-    script.hideDistances();
-    script.runUnderLoad(5);
-    script.dropMessages((_, _, message) -> message instanceof OrderingMessage.Proposal);
-    script.runUntilAll(script.getBanks(), status -> status.leader() == LEADERS[3]);
-    script.removeFilters();
-    script.hideDistances();
-    script.delayMessages(
-        1_250,
-        (_, _, message) ->
-            ScriptedCluster.hasVote(message, vote -> vote.kind() == StatementKind.COMMIT));
+    delayCommitsUnderRaisedBackoff();
     script.simulation.runFor(1_500);
     script.removeFilters();
     script.hideDistances();
@@ -583,5 +565,18 @@ class LeaderChangeTest {
 
   private void assertNoHonestTimeout() {
     assertThat(script.listHonestVotes(vote -> vote.kind() == StatementKind.TIMEOUT)).isEmpty();
+  }
+
+  private void delayCommitsUnderRaisedBackoff() {
+    script.hideDistances();
+    script.runUnderLoad(5);
+    script.dropMessages((_, _, message) -> message instanceof OrderingMessage.Proposal);
+    script.runUntilAll(script.getBanks(), status -> status.leader() == LEADERS[3]);
+    script.removeFilters();
+    script.hideDistances();
+    script.delayMessages(
+        1_250,
+        (_, _, message) ->
+            ScriptedCluster.hasVote(message, vote -> vote.kind() == StatementKind.COMMIT));
   }
 }
