@@ -612,8 +612,9 @@ public final class Ledger {
 
   /** A block that is dated before an order would be forgotten before that order expires. */
   private boolean isValidHorizon(Horizon signed, long timeMillis, RuleVersion rules) {
-    return state.getPayments().isValidHorizon(signed)
-        && !(rules.isAtLeast(RuleVersion.VERSION_5) && signed.isAheadOf(timeMillis));
+    PaymentState payments = state.getPayments();
+    return payments.isValidHorizon(signed)
+        && !(rules.isAtLeast(RuleVersion.VERSION_5) && payments.isSignedAhead(signed, timeMillis));
   }
 
   private void evictKeys() {

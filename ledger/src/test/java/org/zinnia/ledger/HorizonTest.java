@@ -33,6 +33,7 @@ import org.zinnia.protocol.entry.Horizon;
 import org.zinnia.protocol.entry.Operation;
 import org.zinnia.protocol.entry.Outcome;
 import org.zinnia.protocol.entry.Retention;
+import org.zinnia.testing.ExpectedFailure;
 
 /** The retention is 24 hours and 4 entries, so each block with a result can get a mark. */
 class HorizonTest {
@@ -203,6 +204,66 @@ class HorizonTest {
     assertThat(target.ledger.getHorizon()).isEqualTo(expected);
   }
 
+  /** Such a group has no order that is created over a minute after that expiry time. */
+  @Test
+  void executesAGroupThatSignsTheLedgersExpiryTimeAfterBlockTimeFalls() {
+    TestChain target = new TestChain(createTwoGatewayGenesis(new Retention(300_000, 4)));
+    executeCancels(target, 2 * HOUR, 1);
+    executeCancels(target, 2 * HOUR + 300_001, 4);
+    long createdMillis = target.ledger.getHorizon().expiryMillis() + 60_000;
+    target.beginEpoch();
+    target.timeMillis = 2 * HOUR - 1_800_000;
+
+    assertThat(
+            target.executeEntries(
+                signOrder(target, createdMillis + 1), signOrder(target, createdMillis)))
+        .containsExactly(SKIPPED_WRONG_HORIZON, APPLIED);
+    assertExpiresBeforeItIsForgotten(target, createdMillis, target.timeMillis);
+  }
+
+  @Test
+  void skipsAGroupThatSignsAnExpiryTimeWhichItsBlockLowers() {
+    executeCancels(1_000 * DAY, 1);
+    executeCancels(1_002 * DAY, 4);
+    chain.beginEpoch();
+    chain.timeMillis = DAY;
+
+    assertThat(chain.executeEntries(signOrder(chain, 1_000 * DAY + HOUR + 1)))
+        .containsExactly(SKIPPED_WRONG_HORIZON);
+  }
+
+  /** The clocks of the gateway and of the replicas were three days ahead. */
+  @Test
+  @ExpectedFailure("the order of the fast clocks")
+  void expiresAnOrderOfFastClocksBeforeItIsForgotten() {
+    chain.timeMillis = 3 * DAY;
+    assertThat(chain.executeEntries(signOrder(chain, 3 * DAY))).containsExactly(APPLIED);
+    chain.beginEpoch();
+
+    for (long timeMillis = 0; timeMillis <= 3 * DAY; timeMillis += HOUR) {
+      executeCancels(timeMillis, 4);
+    }
+
+    assertThat(repeatOrder(3 * DAY)).as("the order of the fast clocks").doesNotContain(APPLIED);
+  }
+
+  /** The clocks of a quorum are four days behind at an epoch change, and then correct again. */
+  @Test
+  @ExpectedFailure("the forgotten order")
+  void keepsAnOrderExpiredAfterBlockTimeFallsFalsely() {
+    chain.timeMillis = 10 * DAY;
+    assertThat(chain.executeEntries(signOrder(chain, 10 * DAY))).containsExactly(APPLIED);
+    executeCancels(11 * DAY + 1, 4);
+    executeCancels(13 * DAY, 4);
+    assertThat(repeatOrder(10 * DAY)).isEmpty();
+    chain.beginEpoch();
+
+    executeCancels(8 * DAY, 0);
+    executeCancels(13 * DAY, 0);
+
+    assertThat(repeatOrder(10 * DAY)).as("the forgotten order").doesNotContain(APPLIED);
+  }
+
   @ParameterizedTest
   @ValueSource(ints = {0, 1})
   void forgetsNoUnexpiredOrderThatIsReplayedOnAnEarlierDatedBranch(int winnerHeight) {
@@ -308,6 +369,13 @@ class HorizonTest {
   private static TestEntry signOrder(TestChain target, long createdMillis) {
     return signForEpoch(target.ledger.getEpoch(), PAYMENT)
         .withHorizon(target.ledger.getHorizon().raiseToCreationTime(createdMillis));
+  }
+
+  /** Returns no outcome if the order has expired, because a client then does not send it. */
+  private List<Outcome> repeatOrder(long createdMillis) {
+    return chain.ledger.getHorizon().isExpired(createdMillis)
+        ? List.of()
+        : chain.executeEntries(signOrder(chain, createdMillis));
   }
 
   /** Executes a block each hour, until the ledger has forgotten the order in the present tip. */

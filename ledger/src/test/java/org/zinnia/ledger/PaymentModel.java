@@ -149,13 +149,18 @@ final class PaymentModel {
     return marks.isEmpty() ? 0 : marks.getLast().timeMillis;
   }
 
+  private long getLatestSignedMillis() {
+    return Math.max(
+        blockMillis + 60_000, expiryMillis <= blockMillis + 3_600_000 ? expiryMillis : 0);
+  }
+
   private Outcome executeEntry(TestEntry entry) {
     if (entry.epoch() != epoch) {
       return SKIPPED_WRONG_EPOCH;
     } else if (entry.horizon().height() < forgottenHeight
         || entry.horizon().height() > horizonHeight
         || entry.horizon().expiryMillis() < forgottenExpiryMillis
-        || entry.horizon().expiryMillis() > blockMillis + 60_000) {
+        || entry.horizon().expiryMillis() > getLatestSignedMillis()) {
       return SKIPPED_WRONG_HORIZON;
     }
     return isIdUsed(entry) ? SKIPPED_ID_USED : applyOperation(entry);

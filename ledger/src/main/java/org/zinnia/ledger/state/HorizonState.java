@@ -78,6 +78,19 @@ public record HorizonState(
         && signed.expiryMillis() >= forgotten.expiryMillis();
   }
 
+  /**
+   * Returns whether a block of {@code timeMillis} could be forgotten before the orders of a group
+   * with the horizon {@code signed} expire. After block time falls, the ledger's own expiry time
+   * can be ahead of it. A group can still sign that time, because no later mark precedes the last.
+   */
+  boolean isSignedAhead(Horizon signed, long timeMillis, Retention retention) {
+    return signed.isAheadOf(timeMillis)
+        && (signed.expiryMillis() > horizon.expiryMillis()
+            || isExpiryTooLate(timeMillis, computeMarkLead(retention))
+            || marks.isEmpty()
+            || signed.isAheadOf(marks.getLast().timeMillis));
+  }
+
   /** Returns the state after {@code block}, which is no replay block. Usually that is this one. */
   HorizonState advance(Mark block, Retention retention, RuleVersion rules) {
     return clampTimes(block.timeMillis, retention, rules)
@@ -113,13 +126,10 @@ public record HorizonState(
    * retention, or than the default retention if that is longer.
    */
   private HorizonState clampTimes(long timeMillis, Retention retention, RuleVersion rules) {
-    long leadMillis =
-        rules.isAtLeast(RuleVersion.VERSION_5)
-            ? Math.max(retention.minimumMillis(), Retention.DEFAULT.minimumMillis())
-            : 0;
+    long leadMillis = rules.isAtLeast(RuleVersion.VERSION_5) ? computeMarkLead(retention) : 0;
     long markLimitMillis = timeMillis + leadMillis;
     long expiryMillis = horizon.height() == 0 ? 0 : horizon.expiryMillis();
-    if (horizon.height() > 0 && expiryMillis > timeMillis + leadMillis / CLOCK_MARGIN_DIVISOR) {
+    if (horizon.height() > 0 && isExpiryTooLate(timeMillis, leadMillis)) {
       expiryMillis = Math.min(expiryMillis, computeExpiry(timeMillis, retention));
     }
     if (expiryMillis == horizon.expiryMillis()
@@ -138,6 +148,15 @@ public record HorizonState(
                     new Mark(
                         mark.height, mark.entryCount, Math.min(mark.timeMillis, markLimitMillis)))
             .toList());
+  }
+
+  private boolean isExpiryTooLate(long timeMillis, long markLeadMillis) {
+    return horizon.expiryMillis() > timeMillis + markLeadMillis / CLOCK_MARGIN_DIVISOR;
+  }
+
+  /** Returns the most by which a mark stays ahead of block time in version 5. */
+  private static long computeMarkLead(Retention retention) {
+    return Math.max(retention.minimumMillis(), Retention.DEFAULT.minimumMillis());
   }
 
   private HorizonState moveHorizon(Mark block, Retention retention) {

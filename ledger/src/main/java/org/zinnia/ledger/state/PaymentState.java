@@ -131,6 +131,11 @@ public final class PaymentState {
     return horizon.acceptsHorizon(signed);
   }
 
+  /** Returns whether a block of {@code timeMillis} is too early for a group's {@code signed}. */
+  public boolean isSignedAhead(Horizon signed, long timeMillis) {
+    return horizon.isSignedAhead(signed, timeMillis, retention);
+  }
+
   /** Call this at the start of an epoch, which cannot be undone. */
   public void markWinner(long height, long latestMillis) {
     horizon = horizon.markWinner(new HorizonState.Mark(height, entryCount, latestMillis));

@@ -16,7 +16,10 @@ public record Horizon(long height, long expiryMillis) implements Encodable {
   /** The orders of a group are created at most this long after the expiry time that it signs. */
   public static final long CREATION_WINDOW_MILLIS = 60_000;
 
-  /** From version 5 on, a block skips a group whose expiry time is further after its own time. */
+  /**
+   * From version 5 on, a block skips a group whose expiry time is further after its own time,
+   * unless the ledger's expiry time is as late.
+   */
   public static final long MAXIMUM_LEAD_MILLIS = 60_000;
 
   public static Horizon read(ByteReader reader) {

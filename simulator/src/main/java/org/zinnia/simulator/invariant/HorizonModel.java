@@ -50,7 +50,8 @@ final class HorizonModel {
   }
 
   boolean isValidHorizon(Horizon signed, long timeMillis) {
-    return signed.expiryMillis() <= timeMillis + LEAD_MILLIS
+    long keptExpiryMillis = isExpiryFarAhead(timeMillis) ? 0 : horizon.expiryMillis();
+    return signed.expiryMillis() <= Math.max(timeMillis + LEAD_MILLIS, keptExpiryMillis)
         && forgotten.height() <= signed.height()
         && signed.height() <= horizon.height()
         && forgotten.expiryMillis() <= signed.expiryMillis();
@@ -88,9 +89,7 @@ final class HorizonModel {
       checkRule(header, next.expiryMillis() <= horizon.expiryMillis(), "only a move adds time");
       checkRule(
           header,
-          next.equals(horizon)
-              || horizon.expiryMillis()
-                  > timeMillis + Math.max(retention.minimumMillis(), DAY_MILLIS) / MARGIN_DIVISOR,
+          next.equals(horizon) || isExpiryFarAhead(timeMillis),
           "only an expiry time that is far ahead falls");
       checkRule(
           header,
@@ -101,6 +100,11 @@ final class HorizonModel {
     forgotten =
         new Horizon(forgotten.height(), Math.min(forgotten.expiryMillis(), next.expiryMillis()));
     addCandidate(header, timeMillis);
+  }
+
+  private boolean isExpiryFarAhead(long timeMillis) {
+    return horizon.expiryMillis()
+        > timeMillis + Math.max(retention.minimumMillis(), DAY_MILLIS) / MARGIN_DIVISOR;
   }
 
   private void addCandidate(BlockHeader header, long timeMillis) {
