@@ -1,7 +1,6 @@
 package org.zinnia.client;
 
 import org.jspecify.annotations.Nullable;
-import org.zinnia.client.submit.ReceiptMatcher;
 import org.zinnia.protocol.entry.Disposition;
 import org.zinnia.protocol.entry.Operation;
 import org.zinnia.protocol.entry.Outcome;
@@ -75,15 +74,14 @@ public record SubmissionResult(
 
   /** Returns null unless the reason is DUPLICATE_REPAYMENT. */
   public @Nullable Comparison getComparison() {
-    if (receipt == null || !ReceiptMatcher.isDuplicate(receipt)) {
+    if (receipt == null || !receipt.isDuplicateTransfer()) {
       return null;
     }
     if (payingReceipt == null) {
       return Comparison.NOT_COMPARED;
     }
-    return ReceiptMatcher.movesSameFunds(
-            (Operation.Transfer) receipt.content().operation(),
-            (Operation.Transfer) payingReceipt.content().operation())
+    return ((Operation.Transfer) receipt.content().operation())
+            .movesSameFunds((Operation.Transfer) payingReceipt.content().operation())
         ? Comparison.SAME_VALUES
         : Comparison.OTHER_VALUES;
   }

@@ -12,8 +12,10 @@ import org.zinnia.cli.payment.PaymentLookups;
 import org.zinnia.client.ClientRuntime;
 import org.zinnia.client.GatewayClient;
 import org.zinnia.client.SubmissionResult;
+import org.zinnia.client.UnavailableException;
 import org.zinnia.protocol.codec.InvalidDataException;
 import org.zinnia.protocol.document.IdParser;
+import org.zinnia.protocol.entry.EntryId;
 import org.zinnia.protocol.entry.Operation;
 import org.zinnia.protocol.receipt.Receipt;
 import picocli.CommandLine.ArgGroup;
@@ -117,8 +119,21 @@ final class TransferSubmitCommand extends OrderCommand {
     Payment.checkDeadline(key, transfer, createdAt);
     try (ClientRuntime runtime = caller.createRuntime();
         GatewayClient client = openClient(runtime, key)) {
-      Receipt oldPayment =
-          options.reference == null ? findOldPayment(runtime, key, transfer, createdAt) : null;
+      Receipt oldPayment;
+      try {
+        oldPayment =
+            options.reference == null ? findOldPayment(runtime, key, transfer, createdAt) : null;
+      } catch (UnavailableException failure) {
+        printProgress(
+            "The outcome is unknown, because the key's lookup failed (%s). Nothing was sent now, but an earlier attempt may have executed. Repeat the command."
+                .formatted(failure.getMessage()));
+        SubmissionResult unknown = SubmissionResult.UNKNOWN;
+        return reportResult(
+            runtime,
+            formatResult(EntryId.fromKey(key), key, unknown),
+            unknown,
+            SubmissionResult.Kind.APPLIED);
+      }
       return awaitResult(
           runtime,
           client,

@@ -68,7 +68,7 @@ final class ReceiptLookups {
 
   /** The linked receipt is final if {@code submission} is in the state LINKING. */
   void findLinkedReceipt(TrackedSubmission submission) {
-    if (!ReceiptMatcher.isDuplicate(getReceipt(submission))) {
+    if (!getReceipt(submission).isDuplicateTransfer()) {
       imports.addSubmission(submission);
     } else if (submission.getState() == State.SAVED) {
       savedDuplicates.addSubmission(submission);
@@ -82,7 +82,7 @@ final class ReceiptLookups {
     return new BatchedLookups<>(
         loop,
         submission ->
-            submission.getState() == state && ReceiptMatcher.isDuplicate(getReceipt(submission)),
+            submission.getState() == state && getReceipt(submission).isDuplicateTransfer(),
         batch ->
             finder.findPayingReceipts(
                 batch.stream().map(next -> PaymentFinder.getReference(getReceipt(next))).toList(),

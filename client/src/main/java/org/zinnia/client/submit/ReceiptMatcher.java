@@ -56,7 +56,7 @@ public final class ReceiptMatcher {
    */
   static boolean needsLink(TrackedSubmission submission, Receipt receipt) {
     return !submission.isWatch()
-        && (isDuplicate(receipt)
+        && (receipt.isDuplicateTransfer()
             ? isOwnReceipt(submission, receipt)
             : isImport(submission, receipt));
   }
@@ -70,7 +70,7 @@ public final class ReceiptMatcher {
   /** The submission has its linked receipt if it {@link #needsLink} and that can be found. */
   static Match matchReceipt(TrackedSubmission submission, Receipt receipt) {
     Receipt linked = submission.getLinkedReceipt();
-    if (linked != null && !isDuplicate(receipt)) {
+    if (linked != null && !receipt.isDuplicateTransfer()) {
       return matchesImportedEntry(submission, linked)
           ? new Result(submission.createResult(linked, null))
           : new Conflict(linked, null);
@@ -80,14 +80,9 @@ public final class ReceiptMatcher {
     }
     return linked == null
             || !(submission.getOperation() instanceof Operation.Transfer transfer)
-            || movesSameFunds(transfer, (Operation.Transfer) linked.content().operation())
+            || transfer.movesSameFunds((Operation.Transfer) linked.content().operation())
         ? new Result(submission.createResult(receipt, linked))
         : new Conflict(linked, receipt);
-  }
-
-  public static boolean isDuplicate(Receipt receipt) {
-    return receipt.outcome() == Outcome.REJECTED_DUPLICATE_REPAYMENT
-        && receipt.content().operation() instanceof Operation.Transfer;
   }
 
   /** A cancel answers every operation, and every receipt answers a cancel. */
@@ -113,17 +108,11 @@ public final class ReceiptMatcher {
       Set<UUID> missing =
           Set.of(NO_REFERENCE, deriveReference(imported.content().gatewayId(), key));
       if (missing.contains(transfer.reference()) && missing.contains(old.reference())) {
-        return movesSameFunds(transfer, old)
+        return transfer.movesSameFunds(old)
             && Objects.equals(transfer.notAfterMillis(), old.notAfterMillis());
       }
     }
     return matchesOperation(submission, submission.getOperation(), imported);
-  }
-
-  public static boolean movesSameFunds(Operation.Transfer first, Operation.Transfer second) {
-    return first.debitAccount() == second.debitAccount()
-        && first.creditAccount() == second.creditAccount()
-        && first.amount() == second.amount();
   }
 
   private static String describeOperation(Operation operation) {

@@ -398,7 +398,7 @@ public final class SubmissionTracker {
     // A duplicate has told it that the order is paid.
     if (!submission.isWatch()
         && receipt.outcome() != Outcome.APPLIED
-        && !ReceiptMatcher.isDuplicate(receipt)) {
+        && !receipt.isDuplicateTransfer()) {
       submission.requestCancel();
     }
   }

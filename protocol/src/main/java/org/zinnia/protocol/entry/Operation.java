@@ -83,6 +83,12 @@ public sealed interface Operation extends Encodable {
       this(debitAccount, creditAccount, amount, reference, null);
     }
 
+    public boolean movesSameFunds(Transfer other) {
+      return debitAccount == other.debitAccount
+          && creditAccount == other.creditAccount
+          && amount == other.amount;
+    }
+
     /**
      * Returns this transfer with {@code notAfter}, rounded down to a millisecond, as its deadline.
      */

@@ -11,6 +11,7 @@ import org.zinnia.protocol.codec.ByteWriter;
 import org.zinnia.protocol.codec.Encodable;
 import org.zinnia.protocol.codec.InvalidDataException;
 import org.zinnia.protocol.entry.EntryContent;
+import org.zinnia.protocol.entry.Operation;
 import org.zinnia.protocol.entry.Outcome;
 import org.zinnia.protocol.epoch.BlockVerdict;
 import org.zinnia.protocol.epoch.EpochHistory;
@@ -44,6 +45,12 @@ public record Receipt(
         .writeInt(leafIndex)
         .writeList(resultsPath)
         .write(blockProof);
+  }
+
+  /** Returns whether this rejects a transfer because its reference is paid. */
+  public boolean isDuplicateTransfer() {
+    return outcome == Outcome.REJECTED_DUPLICATE_REPAYMENT
+        && content.operation() instanceof Operation.Transfer;
   }
 
   /** Returns the epoch of the certificate, which can be later than that of the block. */
