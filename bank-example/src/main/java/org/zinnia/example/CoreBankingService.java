@@ -72,7 +72,7 @@ public final class CoreBankingService
   }
 
   public static void main(String[] arguments) throws Exception {
-    if (arguments.length < 6 || arguments.length != (arguments[5].equals("pay") ? 10 : 6)) {
+    if (arguments.length < 6 || arguments.length != (arguments[5].equals("pay") ? 11 : 6)) {
       throw new IllegalArgumentException(USAGE);
     }
     Credentials credentials =

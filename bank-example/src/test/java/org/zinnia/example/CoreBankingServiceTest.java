@@ -61,17 +61,7 @@ class CoreBankingServiceTest {
 
   @Test
   void keepsBooksEqualToTheLedgerThroughAForkBetweenTwoInstances() throws Exception {
-    cluster = new ClusterDirectory(directory.resolve("cluster"));
-    assertThat(
-            CommandRunner.createCommandLine(new TestbedCommand())
-                .execute(
-                    "cluster",
-                    "init",
-                    "--dir=" + cluster.directory(),
-                    "--accounts=8",
-                    "--opening-balance=1000"))
-        .isZero();
-    startNodes(0, 1, 2, 3);
+    startCluster();
     TestBank first = createInstance();
     first.createBooks();
     // An account that is opened later has no row. Its opening balance is added below.
@@ -120,6 +110,47 @@ class CoreBankingServiceTest {
         .containsExactly("880", "1056");
     restarted.queryColumn("UPDATE accounts SET balance = balance + 7 WHERE id = " + ACCOUNT);
     assertThat(restarted.service.reconcileBooks()).isEqualTo(Map.of(ACCOUNT, 7L));
+  }
+
+  @Test
+  void addsAnOrderOnceThroughThePayCommand() throws Exception {
+    startCluster();
+    TestBank instance = createInstance();
+    instance.createBooks();
+    String[] arguments = {
+      cluster.getGenesisFile().toString(),
+      "0:1",
+      cluster.getKeyDirectory().resolve("gateway-0-1.key").toString(),
+      directory.resolve("command").toString(),
+      "jdbc:h2:" + directory.resolve("books"),
+      "pay",
+      "invoice-17",
+      "0:0",
+      "1:1",
+      "5",
+      "2025-03-03T09:30:00Z"
+    };
+
+    CoreBankingService.main(arguments);
+    CoreBankingService.main(arguments);
+
+    assertThat(instance.countOrders("OPEN")).isOne();
+    // The command leaves its connection pool to the end of its process.
+    instance.queryColumn("SHUTDOWN");
+  }
+
+  private void startCluster() throws IOException {
+    cluster = new ClusterDirectory(directory.resolve("cluster"));
+    assertThat(
+            CommandRunner.createCommandLine(new TestbedCommand())
+                .execute(
+                    "cluster",
+                    "init",
+                    "--dir=" + cluster.directory(),
+                    "--accounts=8",
+                    "--opening-balance=1000"))
+        .isZero();
+    startNodes(0, 1, 2, 3);
   }
 
   private TestBank createInstance() throws IOException {
