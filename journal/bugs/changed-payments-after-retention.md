@@ -17,3 +17,5 @@ The reverse also happened: a later order with the same id and values counted as 
 **Cost.** A list that is made that late also lacks the booking of an order that was never paid again.
 
 **A wrong guess.** An incomplete list replaces an earlier complete one, which looked like a bug. But the earlier one can be outdated, or be one replica's lie, and `CommandsAcrossForkTest` requires that it goes.
+
+**The same mistake in a watch.** `watchReceipt` reported such a later order as the replay of its receipt. `ReversalResolver` now counts that answer as "no result", so the watch ends as too old, also against replicas of 0.4.0. The test is in `ReusedIdReversalTest`.

@@ -39,4 +39,22 @@ class ReusedIdReversalTest {
           .containsExactly(Disposition.REPLAYED);
     }
   }
+
+  @Test
+  void takesNoLaterOrderWithTheSameIdAndValuesForTheReplayOfAWatchedReceipt() {
+    MockChain chain = cluster.chain;
+    chain.executeEntry(createContent("other", createTransfer(1)));
+    Receipt stored = chain.executeEntry(createContent("payroll", createTransfer(5)));
+    chain.recoverFromFork(1);
+    Instant expiry = Instant.ofEpochMilli(stored.blockProof().header().timestampMillis());
+    chain.moveHorizon(expiry);
+    chain.moveHorizon(expiry);
+    chain.executeEntry(stored.content());
+
+    try (var process = new SimulatedProcess(cluster)) {
+      process.awaitFailure(process.openClient().watchReceipt(stored), OrderTooOldException.class);
+
+      assertThat(process.reversals).singleElement().matches(proof -> proof.current() == null);
+    }
+  }
 }

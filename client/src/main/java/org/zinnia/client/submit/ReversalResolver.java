@@ -185,7 +185,7 @@ final class ReversalResolver {
     EpochHistory history = runtime.getHistory();
     Receipt current =
         WireCodec.decodeValue(response.getReversalProof(), ReversalProof::read).current();
-    if (current == null) {
+    if (current == null || isOfLaterOrder(query, current, history)) {
       // Nothing proves an absence, so one of the replicas that claim it must be honest.
       query.denyingBanks = query.denyingBanks.add(bank);
       if (hasHonestReplica(query.denyingBanks, history)) {
@@ -216,6 +216,18 @@ final class ReversalResolver {
     } else {
       handler.onSuccessor(query.submission, delivery);
     }
+  }
+
+  /** No repeat of a watched receipt's order is sent after its expiry, so that is another order. */
+  private static boolean isOfLaterOrder(Query query, Receipt current, EpochHistory history) {
+    Receipt displaced = query.reversal.displacedReceipt();
+    return query.submission.isWatch()
+        && current.getEpoch() > displaced.getEpoch()
+        && current
+            .blockProof()
+            .header()
+            .isAfterExpiry(displaced.blockProof().header().timestampMillis())
+        && !ReversalProof.isSameUse(displaced, current, history);
   }
 
   private static boolean hasHonestReplica(BankSet banks, EpochHistory history) {
