@@ -16,3 +16,5 @@
 **Test.** `ChangedPaymentsTest`: `givesASecondUseOfAnIdAnotherStatementReferenceAndKeepsThoseOfVersionFour`, `reversesEachOfTwoOrdersWithOneIdUnderItsOwnReference` and `givesANowAppliedTransferWithADeadlineTheReferenceOfItsStatementLine`.
 
 **Cost.** 8 more bytes of temporary space for each line. Two uses that are both in blocks of version 4 still share a reference. The command of 0.4.0 gives blocks of version 5 the old references, so statements need the new command from the switch on. Keeping the old reference for each first use would avoid that, but only a scan of the whole log can tell a first use from a second.
+
+**Still open.** After a real upgrade, the commands of 0.4.0 and 0.5.0 exported three credits under four references. The old command hashes only the entry's content, so no reference can both equal it for a first use and differ for a second. A bank avoids it if no height is exported by both commands. `givesAFirstUseOfAnIdInVersionFiveTheReferenceThatTheOldCommandExports` is an expected failure.

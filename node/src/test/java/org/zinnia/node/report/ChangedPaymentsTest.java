@@ -313,6 +313,20 @@ class ChangedPaymentsTest {
         .isNotEqualTo(formatStatementReference(createHeader(0, 50, version4, 0, Horizon.ZERO)));
   }
 
+  /**
+   * A bank that exports one entry with the commands of 0.4.0 and of this release books it twice.
+   */
+  @Test
+  @ExpectedFailure("the reference of a first use in version 5")
+  void givesAFirstUseOfAnIdInVersionFiveTheReferenceThatTheOldCommandExports() throws IOException {
+    int version4 = VERSION_5 & ~BlockHeader.RULES_V5;
+    Horizon horizon = new Horizon(60, 0);
+
+    assertThat(formatStatementReference(createHeader(1, 90, VERSION_5, 0, horizon)))
+        .as("the reference of a first use in version 5")
+        .isEqualTo(formatStatementReference(createHeader(1, 90, version4, 0, horizon)));
+  }
+
   private static String formatStatementReference(BlockHeader header) throws IOException {
     StringWriter output = new StringWriter();
     new CamtWriter(output, CamtWriter.MessageType.STATEMENT)
