@@ -16,3 +16,7 @@
 **Test.** `PaymentReadersTest.datesAMessageByWhenItCouldFirstBeSent` and `RetentionTest.asksForTheCreationTimeOfAMessageThatIsTooOldOnlyInSomeTimeZones`.
 
 **Cost.** Such a message reads the last final header first, and may need the option. A later settlement date now makes an order younger, as a later `CreDtTm` always did.
+
+**Two corrections after a second independent test.**
+- A host further west refused the repeat of a paid message with exit code 1, because the settlement date had not begun there. The reader now refuses only a date that has begun nowhere, and the local date is checked after the lookup. A wholly sent message gets its results, and a partly sent one exit code 3. The test is `PaymentFileTest.reportsAMessageThatAHostFurtherEastHasPaidAndSendsNothingBeforeTheLocalDate`.
+- A stated time was raised to the start of the range, so a repeat with a changed settlement date became a new order despite `--created-at`. It is now only lowered. This came from reading: on a real cluster, the lookup still found the forgotten payment.

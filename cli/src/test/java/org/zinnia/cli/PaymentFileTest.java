@@ -17,6 +17,8 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.time.Instant;
+import java.time.LocalDate;
+import java.time.ZoneOffset;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.Collectors;
@@ -63,6 +65,46 @@ class PaymentFileTest {
   @AfterEach
   void stopChain() throws IOException {
     banks.close();
+  }
+
+  /** A date begins 26 hours earlier in UTC+14 than in UTC-12. */
+  @Test
+  void reportsAMessageThatAHostFurtherEastHasPaidAndSendsNothingBeforeTheLocalDate()
+      throws IOException, InterruptedException {
+    String date = "<IntrBkSttlmDt>" + LocalDate.now(ZoneOffset.ofHours(14));
+    bank.writeMessage(
+        PayingBank.createMessageWithOneUetr("FIRST").replaceFirst("<IntrBkSttlmDt>[^<]*", date));
+    assertThat(submitMessageInTimeZone("GMT-12")).isOne();
+    bank.assertBalance(1000);
+    assertThat(submitMessageInTimeZone("GMT+14")).isZero();
+
+    assertThat(submitMessageInTimeZone("GMT-12")).isZero();
+    bank.assertStatuses("ACSC");
+
+    bank.writeMessage(
+        PayingBank.createMessageWithOneUetr("FIRST", "SECOND")
+            .replaceFirst("<IntrBkSttlmDt>[^<]*", date));
+    assertThat(submitMessageInTimeZone("GMT-12")).isEqualTo(3);
+    bank.assertStatuses("PDNG", "PDNG");
+    bank.assertBalance(750);
+  }
+
+  private int submitMessageInTimeZone(String zone) throws IOException, InterruptedException {
+    Process process =
+        CommandRun.createProcessBuilder(
+                directory,
+                256,
+                SUBMIT_XML + CALLER,
+                "-Duser.timezone=" + zone,
+                "-XX:TieredStopAtLevel=1")
+            .redirectOutput(ProcessBuilder.Redirect.DISCARD)
+            .redirectError(ProcessBuilder.Redirect.DISCARD)
+            .start();
+    try {
+      return process.waitFor();
+    } finally {
+      process.destroyForcibly();
+    }
   }
 
   @Test

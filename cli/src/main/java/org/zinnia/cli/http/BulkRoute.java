@@ -216,9 +216,12 @@ record BulkRoute(LogAccess log, @Nullable Path settlementAccountsFile) {
     } catch (InvalidDataException refusal) {
       throw LogAccess.convertRefusal(refusal);
     }
-    if (content.message != null && !hasStatedTime) {
-      run.checkMessageTime(
-          content.message.creationTime(), log.paymentQueries(), "the parameter created_at");
+    if (content.message != null) {
+      run.checkSettlementDate(content.message.creationTime());
+      if (!hasStatedTime) {
+        run.checkMessageTime(
+            content.message.creationTime(), log.paymentQueries(), "the parameter created_at");
+      }
     }
     run.checkReturns(new ReturnCheck(lookups, log.accounts()));
     return run;

@@ -5,6 +5,7 @@ import com.google.common.base.Utf8;
 import java.nio.charset.Charset;
 import java.nio.charset.StandardCharsets;
 import java.text.Normalizer;
+import java.util.List;
 import java.util.regex.Pattern;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -26,6 +27,30 @@ record IdentifierEncoding(String parsedName, @Nullable String transportName) {
    */
   private static final Pattern UTF_8_SEQUENCE =
       Pattern.compile("[\\xC2-\\xC5\\xCE-\\xD1][\\x80-\\xBF]|[\\xE0-\\xF4][\\x80-\\xBF]{2}");
+
+  /** The other default encodings of editors and consoles in Europe and the Americas. */
+  private static final List<Charset> OTHER_CODE_PAGES =
+      Stream.of(
+              "windows-1250",
+              "windows-1251",
+              "windows-1253",
+              "windows-1254",
+              "windows-1257",
+              "IBM437",
+              "IBM850",
+              "IBM852",
+              "IBM866",
+              "x-MacRoman")
+          .map(Charset::forName)
+          .toList();
+
+  /**
+   * The UTF-8 bytes of a Latin letter, of punctuation, or of two Greek or Cyrillic letters. In
+   * {@link #OTHER_CODE_PAGES}, real words have the other sequences.
+   */
+  private static final Pattern DISTINCTIVE_UTF_8_SEQUENCE =
+      Pattern.compile(
+          "[\\xC2-\\xC5][\\x80-\\xBF]|\\xE2[\\x80-\\x82]|([\\xCE-\\xD1][\\x80-\\xBF]){2}");
 
   /** Returns the cause and the remedy, or null if {@code identifier} is unambiguous. */
   @Nullable String findAmbiguity(String identifier) {
@@ -52,9 +77,16 @@ record IdentifierEncoding(String parsedName, @Nullable String transportName) {
   }
 
   private static boolean isMisreadUtf8(String identifier) {
-    byte[] bytes = identifier.getBytes(WINDOWS_1252);
+    return hasUtf8Sequence(identifier.getBytes(WINDOWS_1252), UTF_8_SEQUENCE)
+        || OTHER_CODE_PAGES.stream()
+            .anyMatch(
+                charset ->
+                    hasUtf8Sequence(identifier.getBytes(charset), DISTINCTIVE_UTF_8_SEQUENCE));
+  }
+
+  private static boolean hasUtf8Sequence(byte[] bytes, Pattern sequence) {
     return Utf8.isWellFormed(bytes)
-        && UTF_8_SEQUENCE.matcher(new String(bytes, StandardCharsets.ISO_8859_1)).find();
+        && sequence.matcher(new String(bytes, StandardCharsets.ISO_8859_1)).find();
   }
 
   /** Bytes of another encoding are not valid Unicode, but they are valid in most legacy ones. */

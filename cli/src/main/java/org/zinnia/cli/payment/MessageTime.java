@@ -4,6 +4,7 @@ import com.google.common.collect.Comparators;
 import java.time.Instant;
 import java.time.LocalDate;
 import java.time.LocalDateTime;
+import java.time.ZoneId;
 import java.time.ZoneOffset;
 import java.time.format.DateTimeFormatter;
 import java.time.format.DateTimeParseException;
@@ -17,8 +18,10 @@ import org.zinnia.protocol.codec.InvalidDataException;
 /**
  * The creation time of a message's orders, which is when they could first be sent. A local time or
  * date gives a range, because the host's own time zone would differ between attempts.
+ *
+ * @param settlementDate the last IntrBkSttlmDt, or {@link LocalDate#MIN}
  */
-public record MessageTime(Instant earliest, Instant latest) {
+public record MessageTime(Instant earliest, Instant latest, LocalDate settlementDate) {
   private static final ZoneOffset EASTERNMOST_OFFSET = ZoneOffset.ofHours(14);
   private static final ZoneOffset WESTERNMOST_OFFSET = ZoneOffset.ofHours(-12);
 
@@ -31,29 +34,42 @@ public record MessageTime(Instant earliest, Instant latest) {
       throw new InvalidDataException(
           "CreDtTm is \"" + text + "\"; expected a time such as 2027-01-07T18:00:00+01:00");
     }
-    MessageTime created =
-        time.isSupported(ChronoField.OFFSET_SECONDS)
-            ? new MessageTime(Instant.from(time), Instant.from(time))
-            : convertLocalTime(LocalDateTime.from(time));
-    Inputs.requirePastTime("CreDtTm", created.earliest);
-    if (!settlementDate.isAfter(LocalDate.from(time))) {
-      return created;
+    Instant earliest = convertTime(time, EASTERNMOST_OFFSET);
+    Instant latest = convertTime(time, WESTERNMOST_OFFSET);
+    Inputs.requirePastTime("CreDtTm", earliest);
+    if (settlementDate.isAfter(LocalDate.from(time))) {
+      LocalDateTime start = settlementDate.atStartOfDay();
+      earliest = Comparators.max(earliest, start.toInstant(EASTERNMOST_OFFSET));
+      latest = Comparators.max(latest, start.toInstant(WESTERNMOST_OFFSET));
     }
-    MessageTime due = convertLocalTime(settlementDate.atStartOfDay());
-    return new MessageTime(
-        Comparators.max(created.earliest, due.earliest),
-        Comparators.max(created.latest, due.latest));
+    return new MessageTime(earliest, latest, settlementDate);
+  }
+
+  /** Throws if {@code date} has begun in no time zone, so that no host has sent its message. */
+  static void checkSettlementDate(LocalDate date) {
+    if (date.isAfter(LocalDate.now(EASTERNMOST_OFFSET))) {
+      throw createFutureDateException(date);
+    }
+  }
+
+  /** Throws unless the settlement date has begun in this host's time zone. */
+  public void checkLocalSettlementDate() {
+    if (!hasSettlementDateBegun()) {
+      throw createFutureDateException(settlementDate);
+    }
+  }
+
+  boolean hasSettlementDateBegun() {
+    return !settlementDate.isAfter(LocalDate.now(ZoneId.systemDefault()));
   }
 
   public boolean isExact() {
     return earliest.equals(latest);
   }
 
-  /** Returns the time of the range that is nearest to {@code statedTime}, or else the earliest. */
+  /** The result is never after {@code statedTime}, because a later time could pay a repeat. */
   public Instant selectTime(@Nullable Instant statedTime) {
-    return statedTime == null
-        ? earliest
-        : Comparators.min(Comparators.max(statedTime, earliest), latest);
+    return statedTime == null ? earliest : Comparators.min(statedTime, latest);
   }
 
   /** Returns whether only the time zone decides if an order is too old at {@code expiry}. */
@@ -61,7 +77,15 @@ public record MessageTime(Instant earliest, Instant latest) {
     return !earliest.isAfter(expiry) && latest.isAfter(expiry);
   }
 
-  private static MessageTime convertLocalTime(LocalDateTime time) {
-    return new MessageTime(time.toInstant(EASTERNMOST_OFFSET), time.toInstant(WESTERNMOST_OFFSET));
+  private static Instant convertTime(TemporalAccessor time, ZoneOffset defaultOffset) {
+    return time.isSupported(ChronoField.OFFSET_SECONDS)
+        ? Instant.from(time)
+        : LocalDateTime.from(time).toInstant(defaultOffset);
+  }
+
+  private static InvalidDataException createFutureDateException(LocalDate date) {
+    return new InvalidDataException(
+        "IntrBkSttlmDt %s is in the future in this host's time zone %s, and the log settles at once; submit or cancel the file on that day"
+            .formatted(date, ZoneId.systemDefault()));
   }
 }

@@ -4,7 +4,6 @@ import com.google.common.collect.Comparators;
 import java.math.BigDecimal;
 import java.nio.charset.StandardCharsets;
 import java.time.LocalDate;
-import java.time.ZoneId;
 import java.time.format.DateTimeFormatter;
 import java.time.format.DateTimeParseException;
 import java.util.Currency;
@@ -185,11 +184,7 @@ record PacsMapping(
     }
     try {
       LocalDate date = LocalDate.parse(text, DateTimeFormatter.ISO_DATE);
-      InvalidDataException.require(
-          !date.isAfter(LocalDate.now(ZoneId.systemDefault())),
-          "IntrBkSttlmDt %s is in the future in this host's time zone %s, and the log settles at once; submit or cancel the file on that day",
-          text,
-          ZoneId.systemDefault());
+      MessageTime.checkSettlementDate(date);
       lastSettlementDate.accumulateAndGet(date, Comparators::max);
     } catch (DateTimeParseException exception) {
       throw new InvalidDataException("IntrBkSttlmDt is \"" + text + "\"; expected YYYY-MM-DD");

@@ -262,6 +262,21 @@ public final class PaymentRun {
   }
 
   /**
+   * Sends nothing before the local settlement date, but reports what a host further east has sent.
+   * Throws {@link UnavailableException} if that is only a part of the message.
+   */
+  public void checkSettlementDate(MessageTime time) {
+    long knownCount = rows.stream().filter(row -> row.earlierReceipt != null).count();
+    if (knownCount == 0) {
+      time.checkLocalSettlementDate();
+    } else if (knownCount < rows.size() && !time.hasSettlementDateBegun()) {
+      throw new UnavailableException(
+          "the log has %d of the %d transactions, and this host sends the others only from its local date %s on"
+              .formatted(knownCount, rows.size(), time.settlementDate()));
+    }
+  }
+
+  /**
    * Throws if a message without a stated creation time would be too old only in some time zones.
    *
    * @param optionName the way to state that time

@@ -60,6 +60,9 @@ record PaymentFileRun(
     }
     accounts.checkPayments(content.payments(), Ids.getGatewayBank(caller.getGatewayId()));
     if (!isOnline) {
+      if (content.message() != null) {
+        content.message().creationTime().checkLocalSettlementDate();
+      }
       return ExitCodes.SUCCESS;
     }
     PaymentRun run;
@@ -68,8 +71,11 @@ record PaymentFileRun(
       run =
           PaymentRun.lookUpPayments(
               content.payments(), content.createdAt(), caller.getGatewayId(), lookups);
-      if (content.message() != null && statedTime == null) {
-        run.checkMessageTime(content.message().creationTime(), queries, "--created-at");
+      if (content.message() != null) {
+        run.checkSettlementDate(content.message().creationTime());
+        if (statedTime == null) {
+          run.checkMessageTime(content.message().creationTime(), queries, "--created-at");
+        }
       }
       if (action == Action.SUBMIT) {
         run.checkReturns(new ReturnCheck(lookups, accounts));

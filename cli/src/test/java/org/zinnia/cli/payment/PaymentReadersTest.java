@@ -12,6 +12,7 @@ import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Instant;
+import java.time.LocalDate;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.UUID;
@@ -94,7 +95,10 @@ class PaymentReadersTest {
     "M\u00fcller, UTF-16, UTF-16, ",
     "M\u00fcller, utf-8, UTF-8, ISO-8859-1",
     "M&#252;ller, US-ASCII, US-ASCII, ",
-    "V\u00dd\u0160KA, UTF-8, UTF-8, "
+    "V\u00dd\u0160KA, UTF-8, UTF-8, ",
+    "zvl\u00e1\u0161\u0165, UTF-8, UTF-8, ",
+    "\u0141\u00f3d\u017a, UTF-8, UTF-8, ",
+    "\u0421\u0447\u0451\u0442, UTF-8, UTF-8, "
   })
   void derivesOneKeyFromEachUnambiguousEncoding(
       String id, String declared, String actual, String httpCharset) throws IOException {
@@ -112,7 +116,8 @@ class PaymentReadersTest {
     "false, M\ufffdller, UTF-8, UTF-8, , replacement character",
     "false, \u010ceska, ISO-8859-1, ISO-8859-2, ISO-8859-2, charset ISO-8859-2",
     "false, Wi\u0105zka, ISO-8859-2, ISO-8859-2, , convert the file to UTF-8",
-    "false, \u043c\u0438\u0440, windows-1251, UTF-8, , convert the file to UTF-8",
+    "false, \u043c\u0438\u0440, windows-1251, UTF-8, , decoded in another encoding",
+    "false, \u043c\u0438\u0440, windows-1251, windows-1251, , convert the file to UTF-8",
     "false, 5 \u20ac, ISO-8859-1, ISO-8859-15, , convert the file to UTF-8"
   })
   void refusesAnIdentifierWhoseEncodingIsAmbiguous(
@@ -128,6 +133,27 @@ class PaymentReadersTest {
                     hasByteOrderMark ? "\ufeff" : "", id, declared, actual, httpCharset))
         .isInstanceOf(InvalidDataException.class)
         .hasMessageContainingAll(expectedMessage, "transfer get --idempotency-key pacs.009:");
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "windows-1250",
+        "windows-1251",
+        "windows-1253",
+        "windows-1257",
+        "IBM437",
+        "IBM850",
+        "IBM852",
+        "IBM866",
+        "x-MacRoman"
+      })
+  void refusesUtf8ThatWasDecodedInAnotherCodePageAndSavedAgain(String codePage) {
+    String id =
+        new String("M\u00fcller".getBytes(StandardCharsets.UTF_8), Charset.forName(codePage));
+
+    assertThatThrownBy(() -> readEncodedMessage("", id, "UTF-8", "UTF-8", null))
+        .hasMessageContaining("decoded in another encoding");
   }
 
   @ParameterizedTest
@@ -149,6 +175,7 @@ class PaymentReadersTest {
 
     assertThat(time.selectTime(null)).isEqualTo(earliest);
     assertThat(time.selectTime(Instant.now())).isEqualTo(latest);
+    assertThat(time.selectTime(Instant.EPOCH)).isEqualTo(Instant.EPOCH);
   }
 
   @Test
@@ -626,7 +653,10 @@ class PaymentReadersTest {
     StatusReport.writeResults(
         report,
         new PacsMessage(
-            "pacs.008.001.08", "M", new MessageTime(Instant.EPOCH, Instant.EPOCH), payments),
+            "pacs.008.001.08",
+            "M",
+            new MessageTime(Instant.EPOCH, Instant.EPOCH, LocalDate.MIN),
+            payments),
         payments.stream().map(PaymentResult::createUnknown).toList());
 
     var statuses = MxPacs00200110.parse(report.toString()).getFIToFIPmtStsRpt().getTxInfAndSts();
