@@ -22,6 +22,16 @@ That pays once only if no order is dated more than the margin after the mark tha
 The limit of two minutes is the least margin. A limit that follows the retention's margin would let a gateway run 59 minutes fast by default. But a shorter retention, also one decided on another branch, would then have to stall the horizon for an hour.
 
 **Cost.** A new order waits while it is dated over two minutes after block time, and can wait from one minute on. Consecutive orders of different minutes need separate signatures, so a file whose rows have unsorted creation times has one for each row.
+That about doubles their time, as measured on four replicas that shared four busy cores with the client, with key files and times spread over 22 hours:
+
+| Orders | 0.4.0, unsorted | Equal times | Unsorted |
+|---|---|---|---|
+| 20,000 in one HTTP request | 1.2 to 1.6 s | 1.9 to 3.3 s | 4.0 to 4.3 s |
+| 10,000 in an order table on H2 | 1.1 to 1.3 s | 1.1 to 1.2 s | 2.4 to 2.6 s |
+
+The HTTP runs of the two releases had different background loads. Sorted times took as long as equal ones. A key in an HSM was not measured, and would cost more.
+An order that is older than a final block would need no raised time, so such orders could share a group again. That is not built.
+
 A library of 0.4.0, or a chain that still runs version 4, has only the old protection.
 
 ## Cases 4 and 5: time may fall, but marks do not
