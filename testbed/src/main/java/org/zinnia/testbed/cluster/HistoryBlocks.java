@@ -136,7 +136,12 @@ final class HistoryBlocks {
   Content signContent(long height) {
     RandomGenerator random = new SplittableRandom(height);
     List<Group> entries = new ArrayList<>();
-    Horizon horizon = horizons.getHorizon(height - 1);
+    Horizon previous = horizons.getHorizon(height - 1);
+    // Under a retention of less than a minute, the ledger's expiry time is too far ahead to sign.
+    Horizon horizon =
+        new Horizon(
+            previous.height(),
+            Math.min(previous.expiryMillis(), getTimeMillis(height) + Horizon.MAXIMUM_LEAD_MILLIS));
     long endPair = shape.countHistoryPairs(height);
     for (long pair = shape.countHistoryPairs(height - 1); pair < endPair; pair++) {
       int gateway = (int) (pair % shape.gatewayCount());
