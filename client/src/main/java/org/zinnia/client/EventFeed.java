@@ -98,6 +98,7 @@ public final class EventFeed implements AutoCloseable {
   /** A replica has stalled, and no other has advanced the feed since. */
   private boolean hasStalled;
 
+  private boolean hasReturnedBatch;
   private boolean isReplicaStale;
   private long progressMillis;
   private long reversedBlockCount;
@@ -186,7 +187,7 @@ public final class EventFeed implements AutoCloseable {
       if (!audit.pollAudit()) {
         throw createLostBranchException(selector.getTrustedBank());
       }
-      hasBatch = selector.pollStream();
+      hasBatch = selector.pollStream() && (hasReturnedBatch || !selector.skipOutdatedBatches());
     } catch (UnavailableException exception) {
       handleFailure(exception);
       return false;
@@ -278,6 +279,7 @@ public final class EventFeed implements AutoCloseable {
       failures.clear();
       audit.endDeferral();
       returnedCursor = batch.cursor();
+      hasReturnedBatch = true;
       return batch;
     } catch (RuntimeException | Error failure) {
       // If this fails too, the position is unknown.
@@ -320,12 +322,13 @@ public final class EventFeed implements AutoCloseable {
     List<ReversalProof> reversals = new ArrayList<>();
     boolean mayRepeat = false;
     boolean isProgress = false;
+    boolean isTrusted = selector.isTrusted() && !tracker.isAheadOf(selector.getEpoch());
     FeedVerifier.VerifiedBatch last;
     do {
       last = Objects.requireNonNull(stream.takeBatch());
       tracker.detectRewind(last, history);
       mayRepeat |= tracker.isRepeating(last) || tracker.overlapsOtherBranch(last, history);
-      tracker.recordBatch(last, selector.getBank(), selector.isTrusted(), history);
+      tracker.recordBatch(last, selector.getBank(), isTrusted, history);
       transfers.addAll(last.transfers());
       reversals.addAll(last.reversals());
       isProgress |= last.isProgress();

@@ -74,6 +74,62 @@ class FeedResumptionTest {
     assertThat(batches.stream().anyMatch(EventFeed.Batch::mayRepeat)).isEqualTo(omitsEvent);
   }
 
+  /** The caller gets an event without ever reading a second batch of a feed. */
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void leavesAnOwnReplicaWithoutAQuorumBeforeTheFirstBatch(boolean isPinned) throws Exception {
+    replicas.addTransfers(1);
+    var tracker =
+        new FeedTracker(readWithNewFeed().cursor(), replicas.getHistory(), 0, new Random(1));
+    tracker.addUnconfirmedTime(isPinned ? FeedTracker.RETURN_TIMEOUT_MILLIS : 0);
+    replicas.edits.put(0, FeedResumptionTest::markWithoutQuorum);
+    replicas.addTransfers(1);
+
+    EventFeed.Batch batch = openFeed(tracker.createCursor()).readBatch();
+
+    assertThat(batch.replicaBank()).isEqualTo(1);
+    assertThat(batch.transfers()).hasSize(1);
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void returnsAStaleFirstBatchIfNoReplicaHasAQuorum(boolean areOthersStopped) throws Exception {
+    List.of(0, 1, 2, 3)
+        .forEach(bank -> replicas.edits.put(bank, FeedResumptionTest::markWithoutQuorum));
+    replicas.stoppedBanks.addAll(areOthersStopped ? List.of(1, 2, 3) : List.of());
+
+    assertThat(readWithNewFeed().isStale()).isTrue();
+  }
+
+  /**
+   * A host that knows only epoch 0 gets the cursor, and reads the excluded replica 0, which omits
+   * the same event again. The cursor's last batch is of epoch 1, or of a replica still in epoch 0.
+   */
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void takesNoConfirmationBeforeItKnowsTheEpochOfItsCursor(boolean isBatchOfOldEpoch)
+      throws Exception {
+    MockFeedTransport outdated = new MockFeedTransport();
+    for (MockFeedTransport transport : List.of(replicas, outdated)) {
+      transport.addTransfers(3);
+      transport.edits.put(
+          0, batch -> batch.getCursor().getHeight() == 2 ? batch.clearBlocks() : batch);
+    }
+    readUntilComplete(openFeed(Wire.EventCursor.getDefaultInstance()), 3);
+    replicas.chain.recoverFromFork(3);
+    replicas.edits.put(2, batch -> isBatchOfOldEpoch ? batch.clearView() : batch);
+    var tracker =
+        new FeedTracker(batches.getLast().cursor(), replicas.getHistory(), 0, new Random(1));
+    var cursor =
+        new EventFeed(replicas, () -> List.of(2), tracker, FeedMode.FINAL).readBatch().cursor();
+    replicas = outdated;
+    EventFeed feed = openFeed(cursor);
+
+    for (int count = 0; count < 20; count++) {
+      assertThat(feed.readBatch().completeHeight()).isZero();
+    }
+  }
+
   @Test
   void auditsACursorWithoutAuditProgress() throws Exception {
     readDuringOutage(2, 3);
@@ -169,6 +225,11 @@ class FeedResumptionTest {
       assertThat(batches).hasSizeLessThan(1_000);
       batches.add(feed.readBatch());
     } while (getLastCompleteHeight() < height);
+  }
+
+  private static Wire.EventBatch.Builder markWithoutQuorum(Wire.EventBatch.Builder batch) {
+    batch.getViewBuilder().setState(Wire.ReplicaState.REPLICA_STATE_NO_QUORUM).setStale(true);
+    return batch.clearBlocks().clearCursor();
   }
 
   private long getLastCompleteHeight() {

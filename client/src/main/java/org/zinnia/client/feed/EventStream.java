@@ -233,6 +233,12 @@ public final class EventStream implements AutoCloseable {
     return batches.stream().anyMatch(FeedVerifier.VerifiedBatch::isSettled);
   }
 
+  /** Returns whether every batch that can be taken is empty, and of a replica that is behind. */
+  boolean hasOnlyOutdatedBatches() {
+    return batches.stream()
+        .allMatch(batch -> batch.isBehind() && !batch.isProgress() && batch.transfers().isEmpty());
+  }
+
   void discardBatches() {
     batches.clear();
   }

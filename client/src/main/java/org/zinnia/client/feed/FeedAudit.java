@@ -74,7 +74,7 @@ public final class FeedAudit implements AutoCloseable {
     if (!start.equals(position)) {
       close();
     }
-    if (stream == null && isDue()) {
+    if (stream == null && isDue() && !tracker.isAheadOf(selector.getEpoch())) {
       position = start;
       stream = new EventStream(transport, selector.getTrustedBank(), start, mode);
     }

@@ -238,6 +238,14 @@ public final class FeedTracker {
     }
   }
 
+  /**
+   * Returns whether an earlier feed has checked an epoch above {@code epoch}. Its record can prove
+   * the trusted replica faulty and is not checked again, so {@code epoch} must confirm nothing.
+   */
+  public boolean isAheadOf(int epoch) {
+    return state.getCheckedEpoch() > epoch;
+  }
+
   /** Records the delivery of {@code batch}, which must continue from the delivered position. */
   public void recordBatch(
       FeedVerifier.VerifiedBatch batch, int replicaBank, boolean isTrusted, EpochHistory history) {

@@ -60,6 +60,11 @@ public final class StreamSelector implements AutoCloseable {
     return bank;
   }
 
+  /** Returns the epoch whose seats decide which replica is trusted. */
+  public int getEpoch() {
+    return epoch;
+  }
+
   /** Returns the replicas in the order of preference. */
   public List<Integer> listBanks() {
     return List.copyOf(banks);
@@ -149,6 +154,23 @@ public final class StreamSelector implements AutoCloseable {
               .formatted(bank, tracker.getDeliveredPosition().getHeight()),
           isStale ? RETURN_INTERVAL_MILLIS : HIDDEN_DEFECT_RETURN_MILLIS);
     }
+  }
+
+  /**
+   * Discards the empty batches of a first replica that is behind, and leaves it once it has
+   * stalled. Returns whether it discarded any. Call this until the feed's first batch, because a
+   * caller that opens a feed for each batch would otherwise never get beyond that replica.
+   */
+  public boolean skipOutdatedBatches() {
+    EventStream current = getStream();
+    if (banks.size() == 1 || failoverReason != null || !current.hasOnlyOutdatedBatches()) {
+      return false;
+    }
+    current.discardBatches();
+    if (current.isStalled()) {
+      leaveStalledReplica(/* isStale= */ true);
+    }
+    return true;
   }
 
   public void leaveFailedReplica(String reason) {
