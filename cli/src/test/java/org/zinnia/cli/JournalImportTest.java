@@ -25,6 +25,7 @@ import org.zinnia.node.Node;
 import org.zinnia.node.config.NodeConfig;
 import org.zinnia.node.hook.NodeHooks;
 import org.zinnia.protocol.entry.Ids;
+import org.zinnia.testing.ExpectedFailure;
 import tools.jackson.databind.JsonNode;
 
 /**
@@ -143,10 +144,7 @@ class JournalImportTest {
 
   @Test
   void paysNoOrderOfTheOldCommandsAgainIfTheirJournalIsLost() throws Exception {
-    restoreBank(3);
-    startNodes(0, 1, 2, 3);
-    commands.runJson(0, formatImport().replace(" @commands", "") + " --first-sequence 0:8=100");
-    commands.runJson(0, COMPLETE);
+    importWithoutCommandJournal();
     String caller = CALLER.replace("0:5", "0:8");
     String earlier = caller + " --created-at 2025-01-01T00:00Z";
     JsonNode balance = commands.runJson(0, "account get 0:0" + caller).get("balance");
@@ -158,6 +156,27 @@ class JournalImportTest {
 
     assertThat(directory.resolve("payments.csv.results.csv")).content().contains("invoice-17,ACSC");
     assertThat(commands.runJson(0, "account get 0:0" + caller).get("balance")).isEqualTo(balance);
+  }
+
+  @Test
+  @ExpectedFailure("the repeat has paid again")
+  void paysNoKeyOfALostJournalAgainThroughAnotherGateway() throws Exception {
+    importWithoutCommandJournal();
+    JsonNode balance = commands.runJson(0, "account get 0:0" + CALLER).get("balance");
+
+    commands.runJson(0, REPEAT + " --created-at 2025-01-01T00:00Z");
+
+    assertThat(commands.runJson(0, "account get 0:0" + CALLER).get("balance"))
+        .as("the repeat has paid again")
+        .isEqualTo(balance);
+  }
+
+  /** Gateway 0:8 has paid the orders of the omitted journal. */
+  private void importWithoutCommandJournal() throws Exception {
+    restoreBank(3);
+    startNodes(0, 1, 2, 3);
+    commands.runJson(0, formatImport().replace(" @commands", "") + " --first-sequence 0:8=100");
+    commands.runJson(0, COMPLETE);
   }
 
   /** Only version 0.2.0, which wrote format 2, left MsgId out of the key. */
