@@ -13,7 +13,7 @@ import org.zinnia.protocol.entry.Outcome;
  *
  * @param id the hash of the idempotency key; null for an order without a key
  * @param key null if there is none, or if the journal has kept only its hash
- * @param sequence negative if no number was assigned
+ * @param sequence negative if no number was assigned, or if its gateway is no longer known
  * @param operation the order's own, or the reservation of its UETR, which precedes the transfer
  */
 public record OldOrder(

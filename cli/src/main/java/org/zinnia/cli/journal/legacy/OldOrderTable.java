@@ -146,11 +146,14 @@ public final class OldOrderTable {
     boolean isConverted = !columns.contains("sequence_number");
     String oldState =
         !isConverted ? state : columns.contains("old_state") ? row.getString("old_state") : null;
+    long sequence = row.getLong(isConverted ? "old_sequence" : "sequence_number");
+    // An adoption changes order_number. Under the adopter's id, old_sequence is another order's.
+    boolean isOldGatewayUnknown = oldState == null && row.getLong("order_number") != sequence;
     return new OldOrder(
         EntryId.fromKey(key),
         key,
         row.getInt(isConverted && oldState != null ? "old_gateway_id" : "gateway_id"),
-        row.getLong(isConverted ? "old_sequence" : "sequence_number"),
+        isOldGatewayUnknown ? -1 : sequence,
         ByteReader.decode(
             ByteBuffer.wrap(HexFormat.of().parseHex(row.getString("operation"))), Operation::read),
         decodeState(state, oldState),

@@ -110,6 +110,25 @@ class OldOrderTableTest {
     }
   }
 
+  /** The old number with the adopter's id can name an equal transfer of another order. */
+  @Test
+  void readsNoSequenceNumberOfAnAdoptedRowWithoutItsOldGateway() throws SQLException {
+    try (Connection connection = bank.getDatabase().getConnection()) {
+      connection.setAutoCommit(false);
+      OldOrder finished = readOrder(connection, "row-1");
+      OldOrderTable.convertTables(connection, CREATION_TIME);
+      // Release 0.4.0 converted a table without these columns.
+      Sql.executeUpdate(connection, "ALTER TABLE zinnia_orders DROP COLUMN old_state");
+      Sql.executeUpdate(connection, "ALTER TABLE zinnia_orders DROP COLUMN old_gateway_id");
+      var adopter = new OrderTable(chainId, 9);
+      adopter.addGateway(connection);
+      adopter.adoptOrders(connection, finished.gatewayId());
+
+      assertThat(readOrder(connection, "row-7").sequence()).isNegative();
+      assertThat(readOrder(connection, "row-1").getEntryKey()).isEqualTo(finished.getEntryKey());
+    }
+  }
+
   private OldOrder readOrder(Connection connection, String key) throws SQLException {
     return OldOrderTable.readOrders(connection, chainId, 0).stream()
         .filter(order -> key.equals(order.key()))
