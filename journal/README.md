@@ -36,7 +36,8 @@ Start with [the recovery's design](recovery-design.md), [the leader rules](leade
 | [Replay of honest transfers](replay-of-honest-transfers.md) | With more than `f` proven seats, every branch counts as commit-certified. With fewer, no fix is possible. | Holds |
 | [Culprit under a new key](culprit-under-a-new-key.md) | A late proof against a retired key unseats nobody. | Holds |
 | [Governance](governance.md) | The running node signs its readiness, and replicas relay offline admin signatures. | Holds |
-| [Staged upgrades](staged-upgrades.md) | An admin quorum's document makes every node restart into a warm process of the next release. | Holds |
+| [Staged upgrades](staged-upgrades.md) | An admin quorum's document makes every node restart into a warm process of the next release. | Holds, except how the seats agree |
+| [Ordering an upgrade](ordering-upgrades.md) | Seats agree on an approval by reliable broadcast, whose first round excludes a committee change. | Holds |
 
 ### Paying once
 
@@ -45,6 +46,7 @@ Start with [the recovery's design](recovery-design.md), [the leader rules](leade
 | [Paying once in the client](paying-once-in-the-client.md) | Journals, claims, aborts and reservations tied orders to sequence numbers. | Failed; replaced in 0.4.0 by payment ids |
 | [Importing old keys](journal-import.md) | The import sends nothing until the given journals explain every order in the log. | Holds |
 | [Payment id rules](payment-id-rules.md) | The ledger executes each id, and pays each reference, once within a retention. | Holds |
+| [Creation times](order-creation-times.md) | A group signs its orders' minute, and no mark of the horizon falls with block time. | Holds |
 | [Payment index](payment-index.md) | Each replica derives the index: three levels of runs, with Bloom filters: a shared one for the small runs, interleaved ones for the large. | Holds |
 | [Latency after payment ids](payment-id-latency.md) | The index reuses the arrays of its saved tables, which had caused full collections. | Holds |
 | [Run digests](run-digest-needs-a-quorum.md) | A replica takes a run of the index only if a quorum of other seats name it. | Holds |
@@ -101,6 +103,7 @@ Start with [the recovery's design](recovery-design.md), [the leader rules](leade
 | [Slow replicas and gateways](slow-replicas-and-gateways.md) | A gateway leaves a slow replica early, keeps its stream open, and resends within a budget. | Holds |
 | [Gateway shares](gateway-shares.md) | A full pool evicts from its largest party. | Holds |
 | [Event feed](event-feed.md) | The cursor holds its block's proof, and a keyed sum detects omissions. | Holds |
+| [Feed confirmation](feed-confirmation.md) | The audit is separate from the choice of replica, and its progress is in the cursor. | Holds |
 | [Feeds at 300,000 a second](feed-throughput.md) | Serve the executed block under a multiproof, and move only to a replica that is ahead. | Holds |
 | [HTTP gateway](http-gateway.md) | Only a settled result is 200. One Netty server bounds memory by connections and a budget. | Holds |
 | [Files and relays at high rates](client-throughput.md) | Concurrent lookups, and one batch of statements for each transaction. | Holds |
@@ -123,6 +126,8 @@ Start with [the recovery's design](recovery-design.md), [the leader rules](leade
 | [Verifier tests](verifier-tests.md) | Surviving mutants must equal a list of equivalent ones. | Holds |
 
 ## Defects by root cause
+
+The directory [bugs](bugs/) has one file for each bug that was found in release 0.4.0 or later. The files below have the earlier ones.
 
 Each file starts with the cause and what prevents it. Its sections are the single defects, each with the fix as it was made.
 
@@ -151,6 +156,7 @@ Each file starts with the cause and what prevents it. Its sections are the singl
 | Entry | Subject |
 |---|---|
 | [Baseline](baseline.md) | The first commit that passed the scenarios |
+| [Relays without finality](relays-under-delayed-finality.md), [signature backfill](signature-backfill-runs.md) | Ten minutes with one of four replicas stopped, and two attempts to reproduce a slow backfill |
 | [First version](first-version-figures.md) | All figures of 0.1.0 |
 | [Earlier figures](earlier-figures.md) | The figures of 0.2.0 and 0.3.0, with forks and restarts |
 | [Roofline](roofline.md) | A transfer's CPU time against its lower bound |
