@@ -62,4 +62,5 @@ The simulator accepted any "not found", and confirmed no read. Its lookups now w
 ## Wrong guesses
 
 - "Only final receipts from a stale replica" seemed to be enough for references too, because each listed receipt is true. The list was not.
+- `transfer get` and `GET /v1/payments/{key}` still asked for a reference's whole list to complete a duplicate. An independent test found that they no longer returned a final duplicate without a quorum, which 0.4.0 did. They now name the paying bank (`TransferFindTest`).
 - Marking every view stale below the starting block would have been shorter. But the admin commands number their entries from unconfirmed reads, and would have failed just after each epoch change.

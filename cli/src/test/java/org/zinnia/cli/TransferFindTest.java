@@ -14,6 +14,7 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
+import tools.jackson.databind.JsonNode;
 
 /** Exit code 1 says that the range has only failed attempts, and nothing else may give it. */
 @Timeout(300)
@@ -52,6 +53,19 @@ class TransferFindTest {
     for (String options : List.of(CALLER, RANGE + CALLER)) {
       banks.assertError(3, FIND + options, "is unknown or revoked");
     }
+  }
+
+  /** The list of all banks' payments would need current replicas. */
+  @Test
+  void findsThePaymentOfAFinalDuplicateWithoutAQuorum() {
+    JsonNode payment = banks.runJson(0, createSubmitCommand("first", 8));
+    banks.runJson(1, createSubmitCommand("second", 8));
+    String get = "transfer get --idempotency-key second --timeout 120" + CALLER;
+    banks.runJson(1, get + " --replica 0");
+    banks.stopNode("bank2");
+    banks.stopNode("bank3");
+
+    assertThat(banks.runJson(1, get).at("/paid_by/id")).isEqualTo(payment.get("id"));
   }
 
   private static String createSubmitCommand(String key, int amount) {

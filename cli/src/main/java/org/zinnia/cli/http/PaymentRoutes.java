@@ -148,15 +148,16 @@ record PaymentRoutes(LogAccess log, Executor readExecutor) {
   /** Unlike a submission's, the result of a lookup lacks the payment of a duplicate's reference. */
   private CompletableFuture<Response> reportLookupResult(
       Reply reply, SubmissionResult result, @Nullable Throwable failure) {
-    UUID reference = DuplicatePayments.findUncomparedReference(result);
-    if (reference == null || !reply.waitOptions.isSettled(result)) {
+    if (DuplicatePayments.findUncomparedReference(result) == null
+        || !reply.waitOptions.isSettled(result)) {
       return CompletableFuture.completedFuture(reportResult(reply, result, failure));
     }
     return CompletableFuture.supplyAsync(
         () -> {
-          PaymentLookup lookup =
-              LogAccess.readReplicas(() -> log.paymentQueries().findPaymentByReference(reference));
-          return reportResult(reply, DuplicatePayments.attachPayment(result, lookup), failure);
+          SubmissionResult compared =
+              LogAccess.readReplicas(
+                  () -> DuplicatePayments.lookUpPayment(log.paymentQueries(), result));
+          return reportResult(reply, compared, failure);
         },
         readExecutor);
   }

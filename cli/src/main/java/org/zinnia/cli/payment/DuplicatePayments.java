@@ -1,8 +1,11 @@
 package org.zinnia.cli.payment;
 
+import java.util.List;
+import java.util.Objects;
 import java.util.UUID;
 import org.jspecify.annotations.Nullable;
 import org.zinnia.client.PaymentLookup;
+import org.zinnia.client.QueryClient;
 import org.zinnia.client.SubmissionResult;
 import org.zinnia.protocol.entry.Operation;
 import org.zinnia.protocol.receipt.Receipt;
@@ -20,8 +23,22 @@ public final class DuplicatePayments {
         : null;
   }
 
-  /** {@code lookup} is that of the reference, and can have payments of other banks. */
-  public static SubmissionResult attachPayment(SubmissionResult result, PaymentLookup lookup) {
+  /**
+   * Returns {@code result} with the payment that it lacks, if any. The lookup names the paying
+   * bank, so a stale replica's final receipt answers it.
+   */
+  public static SubmissionResult lookUpPayment(QueryClient queries, SubmissionResult result) {
+    UUID reference = findUncomparedReference(result);
+    if (reference == null) {
+      return result;
+    }
+    int bank = Objects.requireNonNull(result.receipt()).content().getKey().getBank();
+    return attachPayment(
+        result, queries.findPaymentsByReference(bank, List.of(reference)).getFirst());
+  }
+
+  /** {@code lookup} is that of the reference. */
+  static SubmissionResult attachPayment(SubmissionResult result, PaymentLookup lookup) {
     Receipt duplicate = result.receipt();
     Receipt paying = lookup.receipt();
     return duplicate != null

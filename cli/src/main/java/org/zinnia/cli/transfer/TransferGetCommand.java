@@ -3,7 +3,6 @@ package org.zinnia.cli.transfer;
 import java.io.IOException;
 import java.time.Instant;
 import java.util.List;
-import java.util.UUID;
 import org.jspecify.annotations.Nullable;
 import org.zinnia.cli.base.CommandException;
 import org.zinnia.cli.base.ExitCodes;
@@ -100,10 +99,7 @@ final class TransferGetCommand extends ResultCommand {
         result = reading.result;
       }
     }
-    UUID reference = DuplicatePayments.findUncomparedReference(result);
-    if (reference != null) {
-      result = DuplicatePayments.attachPayment(result, queries.findPaymentByReference(reference));
-    }
+    result = DuplicatePayments.lookUpPayment(queries, result);
     ObjectNode json = formatResult(key.id(), idempotencyKey, result);
     if (reading.response != null) {
       putRecoveryClaim(json, reading.response);
