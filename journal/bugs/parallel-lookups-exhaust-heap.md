@@ -12,6 +12,8 @@
 
 **The other calls.** `FindPayments` is the only one that keeps memory between two turns. Every other unary call builds its response in one step, on one of four threads or of a bank's four archive reads, and is charged when it sends. Requests count from their first byte, and streams have their own limits.
 
-**Test.** `FindPaymentsTest.chargesAnIncompleteSearchToItsCall`.
+**A gap in the fix,** found by an independent test of it. An answered call was charged only for its response's bytes, but its cancel handler held the whole search until the caller read them. With 240 unread calls, a replica with a heap of 256 MB kept running, but had 227 MB of live objects instead of 42. The handler now drops the query when it is answered.
+
+**Test.** `FindPaymentsTest.chargesAnIncompleteSearchToItsCall` and `releasesASearchWhoseResponseIsUnread`.
 
 **Cost.** One thread switch for each step. In the run above, each replica now answers some calls (27 of 256 at one) and refuses the others with `RESOURCE_EXHAUSTED`.

@@ -7,6 +7,7 @@ import io.grpc.stub.StreamObserver;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ScheduledThreadPoolExecutor;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.Function;
 import java.util.function.LongSupplier;
 import java.util.function.Supplier;
@@ -298,21 +299,29 @@ final class GatewayService extends GatewayServiceGrpc.GatewayServiceImplBase
           }
           return query.apply(caller);
         };
+    // The call holds its cancel handler until the response is read, and the task holds the query.
+    AtomicReference<@Nullable Runnable> openTask = new AtomicReference<>();
     Runnable task =
         new Runnable() {
           @Override
           public void run() {
-            if (!answerQuery(responses, step)) {
+            if (answerQuery(responses, step)) {
+              openTask.set(null);
+            } else {
               heapAccount.chargeBytes(
                   heapBytes.getAsLong(), () -> queue.addTask(caller.getParty(), this));
             }
           }
         };
+    openTask.set(task);
     // With a handler, a write to a cancelled call is also dropped instead of throwing.
     call.setOnCancelHandler(
         () -> {
           precondition.cancel(false);
-          queue.removeTask(caller.getParty(), task);
+          Runnable cancelledTask = openTask.getAndSet(null);
+          if (cancelledTask != null) {
+            queue.removeTask(caller.getParty(), cancelledTask);
+          }
         });
     precondition.thenRun(() -> queue.addTask(caller.getParty(), task));
   }

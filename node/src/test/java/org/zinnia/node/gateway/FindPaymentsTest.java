@@ -5,16 +5,23 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.zinnia.node.gateway.SubmitMessages.listReceipts;
 
 import com.google.protobuf.ByteString;
+import io.grpc.CallOptions;
+import io.grpc.ClientCall;
+import io.grpc.Metadata;
 import io.grpc.StatusException;
 import java.io.IOException;
+import java.lang.management.ManagementFactory;
 import java.nio.file.Path;
 import java.util.Collections;
 import java.util.List;
 import java.util.Objects;
 import java.util.UUID;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
+import javax.management.JMException;
+import javax.management.ObjectName;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
@@ -34,6 +41,7 @@ import org.zinnia.node.TestNetwork;
 import org.zinnia.node.gateway.common.ChainAccess;
 import org.zinnia.node.gateway.common.Principal;
 import org.zinnia.node.gateway.common.ReplicaViews;
+import org.zinnia.node.gateway.query.PaymentFinder;
 import org.zinnia.node.gateway.query.PaymentQueries;
 import org.zinnia.protocol.codec.ByteWriter;
 import org.zinnia.protocol.entry.EntryContent;
@@ -170,6 +178,43 @@ class FindPaymentsTest {
     }
   }
 
+  /** The call is then charged only for the bytes of its response. */
+  @Test
+  void releasesASearchWhoseResponseIsUnread() throws Exception {
+    long earlierCount = countLiveInstances(PaymentFinder.class);
+    var bank = cluster.network.banks().getFirst();
+    var channel =
+        RawStream.createChannelBuilder(bank, TlsIdentity.SERVER_NAME, bank.gatewayAddress())
+            .flowControlWindow(16)
+            .build();
+    try {
+      var stub = RawStream.createStub(channel, cluster.network, 0, gateways.getGateway(0));
+      // The first call can precede the settings that have the window.
+      stub.findPayments(createIdRequest(0).build());
+      var call =
+          stub.getChannel()
+              .newCall(GatewayServiceGrpc.getFindPaymentsMethod(), CallOptions.DEFAULT);
+      var responseHeaders = new CompletableFuture<Metadata>();
+      call.start(
+          new ClientCall.Listener<>() {
+            @Override
+            public void onHeaders(Metadata headers) {
+              responseHeaders.complete(headers);
+            }
+          },
+          new Metadata());
+      call.sendMessage(createIdRequest(4).build());
+      call.halfClose();
+      responseHeaders.get();
+
+      TestNetwork.waitUntil(
+          "the release of the search",
+          () -> countLiveInstances(PaymentFinder.class) <= earlierCount);
+    } finally {
+      channel.shutdownNow();
+    }
+  }
+
   @Test
   void readsATransferByAnIdOfTheCallersBank() throws Exception {
     var request =
@@ -222,6 +267,27 @@ class FindPaymentsTest {
           listReceipts(stream.stub.findPayments(request.build()).getBlocksList());
       receipts.forEach(receipt -> receipt.verify(cluster.getHost(0).getHead().history()));
       return receipts.stream().map(Receipt::content).toList();
+    }
+  }
+
+  /** The histogram follows a full garbage collection. */
+  private static long countLiveInstances(Class<?> type) {
+    try {
+      Object histogram =
+          ManagementFactory.getPlatformMBeanServer()
+              .invoke(
+                  new ObjectName("com.sun.management:type=DiagnosticCommand"),
+                  "gcClassHistogram",
+                  new Object[] {null},
+                  new String[] {String[].class.getName()});
+      return histogram
+          .toString()
+          .lines()
+          .filter(line -> line.endsWith(" " + type.getName()))
+          .mapToLong(line -> Long.parseLong(line.strip().split(" +", 3)[1]))
+          .sum();
+    } catch (JMException exception) {
+      throw new IllegalStateException(exception);
     }
   }
 

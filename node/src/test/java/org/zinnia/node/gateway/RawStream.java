@@ -63,11 +63,15 @@ final class RawStream implements AutoCloseable {
   }
 
   static ManagedChannel createChannel(TestNetwork.Bank bank, String serverName, String address) {
+    return createChannelBuilder(bank, serverName, address).build();
+  }
+
+  static NettyChannelBuilder createChannelBuilder(
+      TestNetwork.Bank bank, String serverName, String address) {
     return NettyChannelBuilder.forAddress(SocketAddresses.resolveAddress(address))
         .overrideAuthority(serverName)
         .flowControlWindow(FLOW_CONTROL_WINDOW)
-        .sslContext(TlsIdentity.createGrpcClientContext(bank.transportKey().getPublicKey()))
-        .build();
+        .sslContext(TlsIdentity.createGrpcClientContext(bank.transportKey().getPublicKey()));
   }
 
   void sendGroups(List<Group> groups) throws InterruptedException, StatusException {
