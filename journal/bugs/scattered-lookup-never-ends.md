@@ -11,6 +11,7 @@
 - With `accepts_partial_answer`, a replica answers after 1 s or 1 MiB, and lists the keys that it has not searched. It always answers the first key. A library of 0.4.0 does not set the field, and so never takes a part for "absent".
 - `ReplicaSearch` keeps its state for each key. After 1 s all replicas take part, each from another offset, so they share the blocks instead of all reading the same ones. A timeout divides the keys of a call by 16, which is for replicas of 0.4.0 and for slow links. A replica that has failed is asked again while others make progress.
 - A search fails after 20 s without an answered key. Otherwise one faulty replica could keep it open for hours with one denial a call.
+- If all replicas fail at once, a search that has answered parts keeps them, and asks again each second within those 20 s. The first fix lacked that, as an independent test of it found. An epoch change fails all running calls, so the command began each chunk again. A second change about a minute later ended a file of 12,000 returns with exit code 3.
 - Each submission gets its answer when that arrives, because a command gives up after 30 s without a result. The newest submissions get an eighth of each batch, so that one duplicate does not wait for a file.
 - `PaymentLookups` repeats only the keys without a result, counts its timeout from a failure, and ends with its request.
 
@@ -33,8 +34,9 @@
 | 600 duplicates, one from each block | 0.5.0 | 10 s |
 | The same | 0.4.0 | 25 s |
 | 100,000 duplicates in random order | 0.5.0 | 674 s, with the default timeout |
+| 100,000 returns in random order | 0.5.0 | 334 s, with the default timeout |
 
-The large file is slow because each batch of 1,024 needs most of the blocks again. A file of 100,000 returns was not run; the 4,000 returns settled in 16 s.
+The large files are slow because each batch of 1,024 duplicates or 4,096 returns needs most of the blocks again. The lookup of the returns printed no progress for five minutes. The 4,000 returns settled in 16 s.
 
 **Test.** `PartialLookupTest`, `FindPaymentsTest` and `PaymentLookupsTest`.
 

@@ -69,6 +69,27 @@ class PartialLookupTest {
     assertFindsPaidKeys(lookups);
   }
 
+  /** An epoch change fails the running calls of all replicas. */
+  @Test
+  void keepsItsAnswersWhileAllReplicasFail() {
+    var lookups = startInterruptedLookup();
+    process.runFor(5_000);
+    assertThat(lookups).isNotDone();
+
+    cluster.replicas.forEach(replica -> replica.isSyncing = false);
+
+    assertFindsPaidKeys(lookups);
+  }
+
+  @Test
+  void endsALookupWhoseReplicasKeepFailing() {
+    var lookups = startInterruptedLookup();
+
+    assertThatThrownBy(() -> process.awaitFuture(lookups))
+        .hasCauseInstanceOf(UnavailableException.class)
+        .hasMessageContaining("none of 4 replicas gave a valid answer");
+  }
+
   @Test
   void endsALookupOfWhichOnlyOneReplicaKeepsDenyingParts() {
     cluster.replicas.forEach(replica -> replica.isSyncing = true);
@@ -108,6 +129,15 @@ class PartialLookupTest {
 
     assertThat(duplicates)
         .allMatch(duplicate -> process.awaitFinal(duplicate).payingReceipt() != null);
+  }
+
+  /** All replicas begin to fail after the first parts. */
+  private CompletableFuture<List<PaymentLookup>> startInterruptedLookup() {
+    cluster.replicas.forEach(replica -> replica.partialAnswerKeyCount = 1);
+    var lookups = client.findPayments(KEYS);
+    process.runUntil(() -> cluster.replicas.getFirst().lookupCount.get() >= 3);
+    cluster.replicas.forEach(replica -> replica.isSyncing = true);
+    return lookups;
   }
 
   private void assertFindsPaidKeys(CompletableFuture<List<PaymentLookup>> future) {

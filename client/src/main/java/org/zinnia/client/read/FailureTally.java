@@ -33,6 +33,7 @@ public final class FailureTally {
   }
 
   void addFailure(int bank, Throwable failure) {
+    validBanks.remove(bank);
     Status status = Status.fromThrowable(failure);
     if (isRefusal(failure)) {
       refusals.put(bank, status);
@@ -44,6 +45,7 @@ public final class FailureTally {
   }
 
   void addUnusableResponse(int bank, String cause) {
+    validBanks.remove(bank);
     failures.put(bank, cause);
     acceptingBanks.add(bank);
   }

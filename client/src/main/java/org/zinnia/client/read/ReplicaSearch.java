@@ -121,6 +121,9 @@ public final class ReplicaSearch<K> {
   private final FailureTally failures = new FailureTally();
   private long progressMillis;
 
+  /** Whether a partial reply has answered a key, so that a new search would repeat much work. */
+  private boolean hasPartialProgress;
+
   ReplicaSearch(Scope scope, Query<K> query) {
     this.scope = scope;
     runtime = scope.caller.getRuntime();
@@ -192,13 +195,14 @@ public final class ReplicaSearch<K> {
     }
     boolean hasProgress = openKeys.size() < openCount;
     progressMillis = hasProgress ? loop.getNowMillis() : progressMillis;
+    hasPartialProgress |= hasProgress && reply != null && !reply.unansweredKeys.isEmpty();
     if (scope.isCancelled.getAsBoolean()) {
       failOpenKeys(new UnavailableException("the lookup is cancelled"));
-    } else if (loop.getNowMillis() - progressMillis > STALL_TIMEOUT_MILLIS) {
+    } else if (isStalled()) {
       failOpenKeys(createException());
     }
     if (hasProgress) {
-      restartSessions();
+      restartSessions(sessions.stream().filter(this::isRetryDue).toList());
     }
     if (continues) {
       startCall(session);
@@ -207,16 +211,23 @@ public final class ReplicaSearch<K> {
     }
   }
 
-  private void restartSessions() {
-    for (Session session : List.copyOf(sessions)) {
-      if (!session.isRunning && loop.getNowMillis() - session.endMillis >= RETRY_DELAY_MILLIS) {
-        for (OpenKey open : openKeys.values()) {
-          open.answeringBanks.set(session.bank, open.denyingBanks.get(session.bank));
-        }
-        session.isRunning = true;
-        startCall(session);
+  private boolean isStalled() {
+    return loop.getNowMillis() - progressMillis > STALL_TIMEOUT_MILLIS;
+  }
+
+  private boolean isRetryDue(Session session) {
+    return !session.isRunning && loop.getNowMillis() - session.endMillis >= RETRY_DELAY_MILLIS;
+  }
+
+  /** Marks all as running first, because {@link #startCall} can end a session at once. */
+  private void restartSessions(List<Session> endedSessions) {
+    for (Session session : endedSessions) {
+      for (OpenKey open : openKeys.values()) {
+        open.answeringBanks.set(session.bank, open.denyingBanks.get(session.bank));
       }
+      session.isRunning = true;
     }
+    endedSessions.forEach(this::startCall);
   }
 
   /** Keeps as many sessions running as an open key can need denials. */
@@ -227,7 +238,11 @@ public final class ReplicaSearch<K> {
       return;
     }
     long endedCount = sessions.stream().filter(session -> !session.isRunning).count();
-    if (endedCount == scope.banks.size()) {
+    if (endedCount == scope.banks.size() && hasPartialProgress && !isStalled()) {
+      // An epoch change or a lost network link fails the calls of all replicas at once.
+      loop.scheduleAt(
+          ended.endMillis + RETRY_DELAY_MILLIS, () -> restartSessions(List.copyOf(sessions)));
+    } else if (endedCount == scope.banks.size()) {
       failOpenKeys(createException());
     } else {
       int denialCount =
