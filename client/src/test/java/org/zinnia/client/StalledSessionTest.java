@@ -20,6 +20,10 @@ import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.postgresql.PGConnection;
+import org.postgresql.copy.CopyIn;
 import org.zinnia.client.relay.RelayLoop;
 import org.zinnia.client.relay.Sql;
 import org.zinnia.protocol.hash.Digest;
@@ -90,6 +94,53 @@ class StalledSessionTest {
     assertRolledBack(paused);
     assertThat(database.runTransaction(connection -> table.findOrder(connection, "first")).state())
         .isEqualTo(Order.State.APPLIED);
+  }
+
+  /** A COPY is one statement that waits for its client for most of its duration. */
+  @ParameterizedTest
+  @CsvSource({"0, true", "10min, false"})
+  void sparesACopyThatAdvancesOrIsWithinItsOwnTimeout(String idleTimeout, boolean sendsRows)
+      throws Exception {
+    FutureTask<?> waiter;
+    try (Connection connection = database.pool.getConnection()) {
+      CopyIn copy = startCopy(connection, idleTimeout);
+      waiter = startTask(() -> database.runTransaction(other -> addOrder(other, "third")));
+      // The waiter checks every 2 s, and the default timeout is 5 s.
+      for (int count = 0; count < 100; count++) {
+        if (sendsRows) {
+          copy.writeToCopy(new byte[] {'x', '\n'}, 0, 2);
+          copy.flushCopy();
+        }
+        Thread.sleep(100);
+      }
+      copy.endCopy();
+      connection.commit();
+    }
+
+    waiter.get(100, TimeUnit.SECONDS);
+    assertThat(database.listOpenKeys()).containsExactly("first", "second", "third");
+  }
+
+  @Test
+  void addsAnOrderWhileAHostIsPausedInACopy() throws Exception {
+    Connection connection = database.pool.getConnection();
+    CopyIn copy = startCopy(connection, "0");
+
+    startTask(() -> database.runTransaction(other -> addOrder(other, "third")))
+        .get(100, TimeUnit.SECONDS);
+
+    assertThatThrownBy(copy::endCopy).isInstanceOf(SQLException.class);
+    assertThat(database.listOpenKeys()).containsExactly("first", "third");
+  }
+
+  /** Adds the order "second" in the same transaction. */
+  private CopyIn startCopy(Connection connection, String idleTimeout) throws SQLException {
+    connection.setAutoCommit(false);
+    Sql.executeUpdate(connection, "CREATE TABLE details (line TEXT)");
+    Sql.executeUpdate(
+        connection, "SET LOCAL idle_in_transaction_session_timeout = '" + idleTimeout + "'");
+    addOrder(connection, "second");
+    return connection.unwrap(PGConnection.class).getCopyAPI().copyIn("COPY details FROM STDIN");
   }
 
   private boolean addOrder(Connection connection, String key) throws SQLException {

@@ -24,12 +24,13 @@ import org.zinnia.protocol.hash.Digest;
 public final class Sql {
   /**
    * Far above a transaction's time between two statements. A setting of the administrator takes
-   * precedence.
+   * precedence. Other sessions cannot read the setting, so a shared lock publishes it in ms.
    */
   private static final String SET_IDLE_TIMEOUT =
       """
-      SELECT set_config('idle_in_transaction_session_timeout', '5s', true)
-        WHERE current_setting('idle_in_transaction_session_timeout') = '0'\
+      SELECT pg_advisory_xact_lock_shared(?, (1000 * extract(epoch FROM coalesce(
+        nullif(current_setting('idle_in_transaction_session_timeout'), '0'),
+        set_config('idle_in_transaction_session_timeout', '5s', true))::interval))::integer)\
       """;
 
   /**
@@ -173,7 +174,7 @@ public final class Sql {
   /** Lasts until the end of the transaction; see {@link #updateSharedRow}. */
   static void setIdleTimeout(Connection connection) throws SQLException {
     if (isPostgres(connection)) {
-      queryRows(connection, 0, row -> true, SET_IDLE_TIMEOUT);
+      queryRows(connection, 0, row -> true, SET_IDLE_TIMEOUT, StalledSessions.TIMEOUT_LOCK_CLASS);
     }
   }
 
