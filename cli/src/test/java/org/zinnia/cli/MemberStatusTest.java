@@ -3,8 +3,11 @@ package org.zinnia.cli;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.zinnia.cli.TestConsortium.GENESIS;
 
+import com.google.common.net.HostAndPort;
 import com.google.common.util.concurrent.Uninterruptibles;
 import java.io.IOException;
+import java.net.InetSocketAddress;
+import java.net.ServerSocket;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.concurrent.atomic.AtomicBoolean;
@@ -35,6 +38,21 @@ class MemberStatusTest {
         assertThat(readState(banks)).isNotEqualTo("UNREACHABLE");
         assertThat(isDelayed).isTrue();
       }
+    }
+  }
+
+  /** The kernel of a paused replica accepts the connection, and the handshake times out. */
+  @Test
+  void explainsThatAPausedReplicaDoesNotAnswer() throws IOException {
+    try (var banks = new TestConsortium(directory);
+        var listener = new ServerSocket()) {
+      banks.startChain();
+      banks.stopNode("bank1");
+      HostAndPort address = HostAndPort.fromString(banks.getAddress("bank1", 1));
+      listener.bind(new InetSocketAddress(address.getHost(), address.getPort()));
+
+      assertThat(banks.runJson(0, "status --all" + GENESIS).at("/members/1/reason").asString())
+          .startsWith("No answer within");
     }
   }
 

@@ -274,7 +274,7 @@ final class TestConsortium implements AutoCloseable {
     nodes.values().forEach(Node::close);
   }
 
-  private String getAddress(String machine, int index) {
+  String getAddress(String machine, int index) {
     return Objects.requireNonNull(addresses.get(machine)).get(index);
   }
 }

@@ -197,14 +197,14 @@ public final class StatusCommand extends BaseCommand {
       ClientRuntime runtime, int bank, ReplicaIdentity replica) {
     long firstMillis = MonotonicClock.getMillis();
     for (int attempt = 1; ; attempt++) {
-      long startMillis = MonotonicClock.getMillis();
       try {
         return fetchStatus(runtime, bank, replica);
       } catch (UnavailableException exception) {
         long endMillis = MonotonicClock.getMillis();
-        if (endMillis - startMillis < CALL_TIMEOUT_MILLIS) {
+        if (endMillis - firstMillis < CALL_TIMEOUT_MILLIS) {
           throw exception;
         }
+        // The timeout of the TLS handshake can end a later attempt early.
         if (attempt == attemptCount) {
           throw new UnavailableException(
               "No answer within %d s. The replica can be stopped, cut off or overloaded."
