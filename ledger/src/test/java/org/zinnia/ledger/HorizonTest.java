@@ -28,6 +28,7 @@ import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 import org.zinnia.ledger.api.ReplayPlan;
 import org.zinnia.ledger.api.RuleVersion;
+import org.zinnia.ledger.state.UndoLog;
 import org.zinnia.protocol.block.FullBlock;
 import org.zinnia.protocol.entry.Horizon;
 import org.zinnia.protocol.entry.Operation;
@@ -392,6 +393,24 @@ class HorizonTest {
         assertThat(horizon.expiryMillis()).isGreaterThanOrEqualTo(createdMillis);
       }
     }
+  }
+
+  /** Each block adds a mark, so its undo action references another copy of the list of marks. */
+  @Test
+  @ExpectedFailure("the number of horizon states in the undo log")
+  void discardsTheHorizonStatesOfOldFinalBlocks() {
+    var retention = new Retention(Duration.ofMinutes(5).toMillis(), 1);
+    TestChain shortChain = new TestChain(createTwoGatewayGenesis(retention));
+    for (int height = 1; height <= 3 * UndoLog.RETAINED_BLOCK_COUNT; height++) {
+      executeCancels(shortChain, height * 2000L, 1);
+      shortChain.setFinalHeight(height);
+      shortChain.paymentIndex.setCheckpointHeight(height);
+    }
+
+    assertThat(shortChain.ledger.getForgottenHeight()).isGreaterThan(UndoLog.RETAINED_BLOCK_COUNT);
+    assertThat(shortChain.ledger.getHeight() - shortChain.ledger.getUndoLimit())
+        .as("the number of horizon states in the undo log")
+        .isLessThanOrEqualTo(2 * UndoLog.RETAINED_BLOCK_COUNT);
   }
 
   private void executeCancels(long timeMillis, int count) {

@@ -26,6 +26,7 @@ import org.zinnia.protocol.codec.ByteWriter;
 import org.zinnia.protocol.codec.InvalidDataException;
 import org.zinnia.protocol.entry.Batch;
 import org.zinnia.protocol.hash.Digest;
+import org.zinnia.testing.ExpectedFailure;
 
 class MessageCodecTest {
 
@@ -118,6 +119,28 @@ class MessageCodecTest {
       assertThatThrownBy(() -> decodeMessage(encodeMessage(request)))
           .hasMessageContaining("is outside 0..");
     }
+  }
+
+  /** A manifest has a hash for each page. The default account limits allow 1,015,808 pages. */
+  @Test
+  @ExpectedFailure("chunkHashes")
+  void transfersTheManifestOfAStateWithOver524288Pages() throws IOException {
+    var sample =
+        MessageSamples.createMessages().stream()
+            .filter(SyncMessage.ManifestResponse.class::isInstance)
+            .map(SyncMessage.ManifestResponse.class::cast)
+            .findFirst()
+            .orElseThrow();
+    byte[] frame =
+        encodeMessage(
+            new SyncMessage.ManifestResponse(
+                sample.checkpoint(),
+                sample.block(),
+                sample.history(),
+                Collections.nCopies(524_289, Digest.ZERO)));
+
+    assertThat(decodeMessage(frame)).isInstanceOf(SyncMessage.ManifestResponse.class);
+    assertThat(frame.length).isLessThanOrEqualTo(Message.MAXIMUM_LENGTH);
   }
 
   @Provide
