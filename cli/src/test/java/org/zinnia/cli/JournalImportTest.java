@@ -265,6 +265,22 @@ class JournalImportTest {
         .as(run.errorOutput())
         .content()
         .contains("," + expected + ",");
+    if (expected.equals(AMBIGUOUS)) {
+      assertAmbiguousReturn(run);
+      assertAmbiguousReturn(
+          CommandRun.execute(
+              directory,
+              "transfer cancel @return.xml --settlement-accounts @settlement-accounts.csv"
+                  + caller));
+    }
+  }
+
+  private void assertAmbiguousReturn(CommandRun run) {
+    assertThat(run.exitCode()).as(run.errorOutput()).isEqualTo(3);
+    assertThat(run.errorOutput())
+        .contains("paid in block", "transfer get --idempotency-key pacs.004:");
+    assertThat(directory.resolve("return.xml.results.csv")).content().contains(AMBIGUOUS);
+    assertThat(directory.resolve("return.xml.pacs002.xml")).content().contains(">PDNG<", ">NARR<");
   }
 
   @Test
