@@ -1,5 +1,6 @@
 package org.zinnia.node.config;
 
+import java.nio.file.InvalidPathException;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Set;
@@ -93,7 +94,13 @@ final class OptionReader {
 
   private Path resolvePath(String key, String path) {
     InvalidDataException.require(!path.isBlank(), "%s is an empty path", key);
-    return baseDirectory.resolve(path).normalize();
+    try {
+      return baseDirectory.resolve(path).normalize();
+    } catch (InvalidPathException exception) {
+      throw new InvalidDataException(
+          "%s is not a valid path in this process's locale: %s"
+              .formatted(key, exception.getMessage()));
+    }
   }
 
   private static String requireString(String key, JsonNode node) {

@@ -1,6 +1,7 @@
 package org.zinnia.node.upgrade;
 
 import java.io.IOException;
+import java.nio.file.InvalidPathException;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Objects;
@@ -55,7 +56,7 @@ final class Standby implements AutoCloseable {
     }
     try {
       return pollProcess(expected) ? expected : null;
-    } catch (IOException | CompletionException exception) {
+    } catch (IOException | CompletionException | InvalidPathException exception) {
       boolean isRefused =
           process != null && readiness.isCompletedExceptionally() && process.hasUsageError();
       refusedStamps = isRefused ? launchStamps : null;

@@ -82,6 +82,7 @@ class NodeConfigTest {
       congestion_control = "no such name"  | congestion_control
       worker_threads =                     | invalid TOML
       archive_directory = ""               | archive_directory is an empty path
+      member_file = "a\\u0000b"             | member_file is not a valid path
       archive_url = "https://a/bucket"     | must be set together
       ``                                   | peer_listen_address is missing
       peer_listen_address = "a:1"          | gateway_listen_address is missing
