@@ -18,6 +18,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
@@ -74,19 +75,39 @@ class MisbehavingCallerTest {
       assertThat(first.readAnswers(RECEIPT_COUNT).getRefusalsList()).isEmpty();
     }
     var stub = RawStream.createStub(channel, cluster.network, 0, credentials);
+    // A connection has at most 128 calls, and a gateway 256 streams.
+    var otherChannels =
+        Stream.generate(
+                () ->
+                    RawStream.createChannel(
+                        cluster.network.banks().getFirst(), TlsIdentity.SERVER_NAME))
+            .limit(2)
+            .toList();
     try (var unread = new RawStream(cluster.network, 0, credentials)) {
       // The first response has only the view, and uses up the message that gRPC requests.
       unread.call.write(Wire.SubmitRequest.getDefaultInstance());
       waitUntil("the connection", () -> unread.channel.getState(false) == ConnectivityState.READY);
       unread.sendGroups(groups);
 
+      for (int index = 0; index < 248; index++) {
+        openStream(
+            RawStream.createStub(otherChannels.get(index % 2), cluster.network, 0, credentials));
+      }
+
       while (unread.channel.getState(false) == ConnectivityState.READY) {
         Thread.sleep(200);
-        var replacement = stub.submitTransfers();
-        replacement.write(Wire.SubmitRequest.getDefaultInstance());
-        assertThat(replacement.read()).isNotNull();
+        openStream(stub);
       }
+    } finally {
+      otherChannels.forEach(ManagedChannel::shutdownNow);
     }
+  }
+
+  private static void openStream(GatewayServiceGrpc.GatewayServiceBlockingV2Stub stub)
+      throws Exception {
+    var stream = stub.submitTransfers();
+    stream.write(Wire.SubmitRequest.getDefaultInstance());
+    assertThat(stream.read()).isNotNull();
   }
 
   @Test
