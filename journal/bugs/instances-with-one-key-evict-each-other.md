@@ -4,7 +4,7 @@
 
 **Cause.** A replica kept 8 submit streams for each gateway, and closed the oldest for a new one. The evicted client moved to another replica, where it evicted the next. Quiet clients find room until there are 8 for each replica. A busy one uses several replicas at once, so by reading 9 suffice.
 
-**Fix.** The limit is 256. The replica's total of 16,384 streams and its buffers were already shared fairly between banks and gateways.
+**Fix.** The limit is 256. The replica's total of 16,384 streams was already shared fairly between banks and gateways. So were its buffers, except for [the queue of requests](queued-requests-exhaust-replica.md), which this change overlooked.
 
 Clients with one key made 400 payments at 40 a second through four replicas. Each figure is from one run on three busy cores, which explains the noise with 9 clients. Every payment was saved, so the evictions delayed payments and did not stop them.
 

@@ -3,17 +3,16 @@ package org.zinnia.node.gateway.submit;
 import io.grpc.Status;
 import io.netty.channel.EventLoop;
 import java.time.Duration;
+import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Queue;
-import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.RejectedExecutionException;
 import java.util.concurrent.ScheduledThreadPoolExecutor;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicBoolean;
-import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -31,6 +30,7 @@ import org.zinnia.node.gateway.common.BacklogPhase;
 import org.zinnia.node.gateway.common.ChainAccess;
 import org.zinnia.node.gateway.common.GatewayThreads;
 import org.zinnia.node.gateway.common.ReplicaViews;
+import org.zinnia.node.gateway.submit.RequestQueue.QueuedRequest;
 import org.zinnia.node.host.ReplicaHost;
 import org.zinnia.protocol.block.FullBlock;
 import org.zinnia.protocol.chain.BlockHeader;
@@ -52,9 +52,6 @@ public final class Intake implements ReplicaListener, AutoCloseable {
   private static final long RETRY_INTERVAL_MILLIS = 250;
   private static final long DEGRADATION_INTERVAL_MILLIS = 100;
 
-  /** {@code request} is null at the end of the caller's input. */
-  private record QueuedRequest(SubmitSession session, Wire.@Nullable SubmitRequest request) {}
-
   private record CommittedBlock(FullBlock block, @Nullable MerkleTree results) {}
 
   private final ReplicaHost host;
@@ -67,8 +64,7 @@ public final class Intake implements ReplicaListener, AutoCloseable {
       GatewayThreads.createScheduler("zinnia-gateway-lookup", 1);
   private final ScheduledThreadPoolExecutor archiveLookupThread =
       GatewayThreads.createScheduler("zinnia-gateway-archive", 1);
-  private final Queue<QueuedRequest> requests = new ConcurrentLinkedQueue<>();
-  private final AtomicInteger queuedCount = new AtomicInteger();
+  private final RequestQueue requests = new RequestQueue();
   private final AtomicBoolean isDrainScheduled = new AtomicBoolean();
   private final PendingTable pending = new PendingTable();
   private final GatewayCapacity capacity = new GatewayCapacity(getTimeMillis());
@@ -84,6 +80,9 @@ public final class Intake implements ReplicaListener, AutoCloseable {
 
   /** Core thread only. */
   private long finalHeight;
+
+  /** What a failed task leaves here precedes the requests that are still queued. */
+  private Queue<QueuedRequest> takenRequests = new ArrayDeque<>();
 
   private volatile long oldestWaitMillis;
   private volatile boolean hasFullLinks;
@@ -247,8 +246,12 @@ public final class Intake implements ReplicaListener, AutoCloseable {
   }
 
   void queueRequest(SubmitSession session, Wire.@Nullable SubmitRequest request) {
-    requests.add(new QueuedRequest(session, request));
-    queuedCount.incrementAndGet();
+    for (SubmitSession evicted : requests.addRequest(session, request)) {
+      closeSession(
+          evicted,
+          Status.RESOURCE_EXHAUSTED.withDescription(
+              "the replica has too many queued request bytes; retry"));
+    }
     if (!isDrainScheduled.get() && isDrainScheduled.compareAndSet(false, true)) {
       executeTask(this::drainRequests);
     }
@@ -340,10 +343,12 @@ public final class Intake implements ReplicaListener, AutoCloseable {
 
   /** The first request after a pause is batched at once; later ones wait for the batch interval. */
   private void drainRequests() {
-    int count = queuedCount.getAndSet(0);
-    if (count == 0 && !pending.hasQueuedEntries()) {
+    if (takenRequests.isEmpty()) {
+      takenRequests = requests.takeRequests();
+    }
+    if (takenRequests.isEmpty() && !pending.hasQueuedEntries()) {
       isDrainScheduled.set(false);
-      if (queuedCount.get() > 0 && isDrainScheduled.compareAndSet(false, true)) {
+      if (!requests.isEmpty() && isDrainScheduled.compareAndSet(false, true)) {
         executeTask(this::drainRequests);
       }
       return;
@@ -361,8 +366,8 @@ public final class Intake implements ReplicaListener, AutoCloseable {
             : views.isWritable(status) ? Batcher.Mode.WRITING : Batcher.Mode.REFUSING;
     long nowMillis = getTimeMillis();
     startInterval(epoch, nowMillis);
-    for (; count > 0; count--) {
-      handleRequest(requests.remove(), mode, epoch, nowMillis);
+    while (!takenRequests.isEmpty()) {
+      handleRequest(takenRequests.remove(), mode, epoch, nowMillis);
     }
     finishInterval(epoch, nowMillis);
     updateBacklog();
@@ -433,19 +438,20 @@ public final class Intake implements ReplicaListener, AutoCloseable {
   }
 
   private void handleRequest(QueuedRequest queued, Batcher.Mode mode, int epoch, long nowMillis) {
-    SubmitSession session = queued.session;
-    if (queued.request == null) {
+    SubmitSession session = queued.session();
+    Wire.SubmitRequest request = queued.request();
+    if (request == null) {
       sessions.beginResponse(session).recordEndOfInput();
     } else if (!session.isClosed()) {
       if (!session.hasStarted()) {
         sessions.beginResponse(session);
       }
-      session.recordRequest(queued.request);
-      if (queued.request.getHasBacklog()) {
+      session.recordRequest(request);
+      if (request.getHasBacklog()) {
         backlog.recordCallerBacklog(nowMillis);
       }
       try {
-        batcher.addRequest(session, queued.request, mode, epoch, nowMillis);
+        batcher.addRequest(session, request, mode, epoch, nowMillis);
       } catch (InvalidDataException exception) {
         sessions.closeSession(
             session, Status.INVALID_ARGUMENT.withDescription(exception.getMessage()));

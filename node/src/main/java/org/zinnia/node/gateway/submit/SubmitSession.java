@@ -31,6 +31,9 @@ public final class SubmitSession implements StreamObserver<Wire.SubmitRequest> {
 
   final RepeatAllowance repeatAllowance = new RepeatAllowance();
 
+  /** Whether the {@link RequestQueue} has dropped its requests. Guarded by that queue. */
+  boolean isEvicted;
+
   private final Principal principal;
   private final ResponseStream responses;
   private final Intake intake;

@@ -12,6 +12,7 @@ import org.zinnia.protocol.entry.EntryContent;
 final class RecordingStream implements ResponseStream {
   final List<Wire.SubmitResponse> responses = new CopyOnWriteArrayList<>();
   volatile boolean isReady = true;
+  volatile Status status;
 
   List<Long> listRefused() {
     return responses.stream()
@@ -42,5 +43,7 @@ final class RecordingStream implements ResponseStream {
   }
 
   @Override
-  public void closeStream(Status status) {}
+  public void closeStream(Status status) {
+    this.status = status;
+  }
 }
