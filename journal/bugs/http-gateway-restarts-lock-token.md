@@ -6,6 +6,6 @@
 
 **Fix.** Both start through `ServiceStart`. An outage that keeps an anchor's records away still exits with 3, and is retried.
 
-**Tests.** `HttpGatewayTest.refusesToStart` and `exitsWithAUsageErrorForAnInvalidKeyOrGenesis`. The first had required 1 for a key that the replicas refuse.
+**Tests.** `HttpGatewayTest.refusesToStart` and `exitsWithAUsageErrorForAnInvalidKeyOrGenesis`.
 
-**Cost.** A gateway that starts before its key is registered, or whose clock makes its tokens invalid, needs a start by hand.
+**A fix that went too far.** At first a key that the replicas refuse gave 2 as well. An independent test started a gateway with a clock that was two hours late: the replicas refused its access token, and the service stayed down after the clock was corrected. Such a refusal locks no token, so it gives 1 again.

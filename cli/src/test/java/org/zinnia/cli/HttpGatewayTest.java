@@ -396,7 +396,7 @@ class HttpGatewayTest {
     "--listen 0.0.0.0:0 --token-file @short-token --gateway 0:1 --tls-certificate @a --tls-key @b, 2, at least 16",
     "--listen 127.0.0.1:0 --token-file @empty-token --gateway 0:1, 2, one token on each line",
     "--listen 127.0.0.1:0 --token-file @short-token --gateway 0:0, 2, admin identity",
-    "--listen 127.0.0.1:0 --token-file @short-token --gateway 1:1, 2, token",
+    "--listen 127.0.0.1:0 --token-file @short-token --gateway 1:1, 1, token",
     "--listen 127.0.0.1:0 --token-file @short-token --gateway 0:1 --tls-certificate @a --tls-key @b, 2, no such file",
     "--listen 127.0.0.1:0 --token-file @short-token --gateway 0:1 --tls-certificate @short-token --tls-key @short-token, 2, cannot use --tls-certificate"
   })

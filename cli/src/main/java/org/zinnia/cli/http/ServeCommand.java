@@ -18,6 +18,7 @@ import org.zinnia.client.ClientRuntime;
 import org.zinnia.client.QueryClient;
 import org.zinnia.client.UnavailableException;
 import org.zinnia.io.SocketAddresses;
+import org.zinnia.protocol.codec.InvalidDataException;
 import org.zinnia.protocol.entry.Ids;
 import picocli.CommandLine.ArgGroup;
 import picocli.CommandLine.Command;
@@ -143,6 +144,9 @@ public final class ServeCommand extends BaseCommand {
       paymentQueries.findPayment("any key");
     } catch (UnavailableException exception) {
       printProgress("No replica has confirmed the gateway's key yet: " + exception.getMessage());
+    } catch (InvalidDataException refusal) {
+      // No usage error: a restart succeeds once the clock is corrected or the key is registered.
+      throw new CommandException(ExitCodes.INVALID, String.valueOf(refusal.getMessage()));
     }
     if (settlementAccountsFile != null) {
       new BankDirectory(runtime.getHistory().getMembers())
