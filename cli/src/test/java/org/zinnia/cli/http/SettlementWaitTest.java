@@ -30,23 +30,8 @@ class SettlementWaitTest {
   @Test
   void leavesNoFutureOrTimerAfterADisconnect() {
     EmbeddedChannel channel = new EmbeddedChannel();
-    Request request =
-        new Request(
-            "key",
-            Map.of("timeout", "300"),
-            "",
-            null,
-            new byte[0],
-            new MemoryBudget(0).createReservation(),
-            channel.eventLoop(),
-            new CompletableFuture<>(),
-            () -> false);
-    CompletableFuture<Long> end =
-        SettlementWait.startWait(
-            request,
-            request.getWaitOptions(),
-            openSubmission,
-            new AccessMonitor(List::of, _ -> null));
+    Request request = createRequest(channel, "300");
+    CompletableFuture<Long> end = startWait(request);
     assertThat(end).isNotDone();
 
     request.disconnection().complete(null);
@@ -63,5 +48,36 @@ class SettlementWaitTest {
     assertThat(PaymentRun.findFailure(openSubmission)).isNull();
 
     assertThat(futures).allMatch(CompletableFuture::isDone);
+  }
+
+  @Test
+  void waitsForTheFirstReceiptWithATimeoutOfZero() {
+    EmbeddedChannel channel = new EmbeddedChannel();
+    channel.freezeTime();
+    CompletableFuture<Long> end = startWait(createRequest(channel, "0"));
+
+    channel.runPendingTasks();
+    assertThat(end).isNotDone();
+
+    futures.getLast().complete(SubmissionResult.UNKNOWN);
+    assertThat(end).isDone();
+  }
+
+  private CompletableFuture<Long> startWait(Request request) {
+    return SettlementWait.startWait(
+        request, request.getWaitOptions(), openSubmission, new AccessMonitor(List::of, _ -> null));
+  }
+
+  private static Request createRequest(EmbeddedChannel channel, String timeout) {
+    return new Request(
+        "key",
+        Map.of("timeout", timeout),
+        "",
+        null,
+        new byte[0],
+        new MemoryBudget(0).createReservation(),
+        channel.eventLoop(),
+        new CompletableFuture<>(),
+        () -> false);
   }
 }
