@@ -7,3 +7,5 @@
 **Cause.** Without `active.json`, a release asks for no approval, and records itself as the owner of the state.
 
 **Remedy.** [The manual](../../docs/upgrade.md#if-something-fails) has the steps, after which the node signed again. A fix would refuse such a start if more than a third of the seats run a lower protocol version.
+
+**Test.** `returnsToTheSeatsReleaseIfANewNodeWasStartedWithTheNextOne` in the `StagedUpgradeTest` of `cli`, an expected failure.

@@ -32,6 +32,7 @@ import org.zinnia.protocol.document.RecordMapper;
 import org.zinnia.protocol.file.DurableFiles;
 import org.zinnia.protocol.release.Release;
 import org.zinnia.storage.signer.FileSignerStore;
+import org.zinnia.testing.ExpectedFailure;
 import tools.jackson.databind.JsonNode;
 
 /**
@@ -229,6 +230,27 @@ class StagedUpgradeTest {
     waitForField("observer", "/running_release/name", "old");
     UpgradeFiles files = new UpgradeFiles(NodeConfig.read(directory.resolve("observer/node.toml")));
     waitUntil(() -> Assertions.assertDoesNotThrow(files::readActive) != null);
+  }
+
+  @Test
+  @ExpectedFailure("the release after the link is moved back")
+  void returnsToTheSeatsReleaseIfANewNodeWasStartedWithTheNextOne() throws Exception {
+    startNode("old", "seat");
+    waitForField("seat", "/writable", "true");
+    Process early = startNode("next", "observer");
+    waitUntil(
+        () ->
+            !early.isAlive()
+                || Files.exists(directory.resolve("observer/signer/upgrade/active.json")));
+    early.destroyForcibly().waitFor();
+
+    startNode("old", "observer");
+    waitUntil(
+        () -> List.of("old", "next").contains(readField("observer", "/running_release/name")));
+
+    assertThat(readField("observer", "/running_release/name"))
+        .as("the release after the link is moved back")
+        .isEqualTo("old");
   }
 
   private JsonNode pay(String key) {
