@@ -40,6 +40,7 @@ public final class MemoryDisk implements ChainStore {
       new MemoryPaymentRuns(() -> content, this::applyWrite);
   private final Map<BlockId, Integer> writeCountsAfterPut = new HashMap<>();
   private int durableWriteCount;
+  private boolean hasDeclinedRestartSnapshot;
   private int stallMillis;
   private boolean isEntryIndexArchived;
   private boolean isEntryIndexUnmounted;
@@ -352,7 +353,9 @@ public final class MemoryDisk implements ChainStore {
 
   @Override
   public void offerRestartSnapshot(RestartSnapshot state) {
-    if (writes.size() % 2 == 0) {
+    // An idle replica can make an even number of writes between any two offers.
+    hasDeclinedRestartSnapshot = !hasDeclinedRestartSnapshot && writes.size() % 2 != 0;
+    if (!hasDeclinedRestartSnapshot) {
       applyWrite(target -> target.restartSnapshot = state);
     }
   }
