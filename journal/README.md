@@ -156,6 +156,7 @@ Each file starts with the cause and what prevents it. Its sections are the singl
 | Entry | Subject |
 |---|---|
 | [Baseline](baseline.md) | The first commit that passed the scenarios |
+| [Cost of version 5](cost-of-version-5.md) | Release 0.5.0 against 0.4.0 under steady load |
 | [Relays without finality](relays-under-delayed-finality.md), [signature backfill](signature-backfill-runs.md) | Ten minutes with one of four replicas stopped, and two attempts to reproduce a slow backfill |
 | [First version](first-version-figures.md) | All figures of 0.1.0 |
 | [Earlier figures](earlier-figures.md) | The figures of 0.2.0 and 0.3.0, with forks and restarts |
