@@ -18,3 +18,5 @@
 **Cost.** Some files that 0.4.0 accepted are refused. The error names the key that it gave them, so that nobody corrects a paid identifier unknowingly. A conversion that replaces a letter by `?` or by another ASCII letter cannot be detected.
 
 **The first fix knew only windows-1252.** A second independent test decoded the message as windows-1250, windows-1251, code page 850 or Mac Roman, saved it as UTF-8, and each repeat paid again. The check now covers ten more code pages, with fewer byte sequences, because the first pattern refused the Czech `zvlášť` and many Cyrillic words. Of 67,552 non-ASCII words in the JDK's names of countries, languages and currencies, including their upper case, it refuses 4, and refused 3 before. An upper-case word such as the Slovak `PÄŤ` is refused too. The test is `refusesUtf8ThatWasDecodedInAnotherCodePageAndSavedAgain`.
+
+**A third independent test** paid four more misread identifiers twice: Romanian letters, `№`, a single Cyrillic letter, and the code page Mac Central European. The check now knows them (`refusesAMisreadIdentifierWithOneSpecialCharacter`). That is the second time that its lists grew, so the mechanism is wrong: no list tells every misreading from real text. It stays a known issue. Refusing every identifier that is not ASCII, if there is no UETR, would end it, but would also refuse repeats of messages that 0.4.0 has paid unless their keys are looked up first.

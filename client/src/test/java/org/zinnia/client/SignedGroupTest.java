@@ -17,8 +17,11 @@ import org.junit.jupiter.api.extension.RegisterExtension;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 import org.zinnia.client.SubmissionResult.Kind;
+import org.zinnia.protocol.crypto.SoftwareSigningKey;
 import org.zinnia.protocol.entry.EntryContent;
+import org.zinnia.protocol.entry.GatewayLimits;
 import org.zinnia.protocol.entry.Operation;
+import org.zinnia.testing.ExpectedFailure;
 
 class SignedGroupTest {
   @RegisterExtension final MockCluster cluster = new MockCluster();
@@ -120,6 +123,24 @@ class SignedGroupTest {
 
     assertThat(sequences.getFirst()).isGreaterThanOrEqualTo(1L << 40);
     assertThat(sequences).containsExactly(sequences.getFirst(), 0L, sequences.getFirst() + 1);
+  }
+
+  /** Another sender can use a low number on the winning branch of a fork, which skips the limit. */
+  @Test
+  @ExpectedFailure("the number of the new gateway's limit")
+  void numbersTheLimitOfANewGatewayLikeItsRegistration() {
+    var admin = process.openClient(MockChain.ADMIN_ID);
+    int gatewayId = MockChain.ADMIN_ID + 9;
+    var key = SoftwareSigningKey.fromSeed(new byte[32]).getPublicKey();
+    process.awaitFinal(admin.submit(new Operation.RegisterGateway(gatewayId, key)));
+
+    var limit =
+        process.awaitFinal(
+            admin.submit(new Operation.LimitGateway(gatewayId, GatewayLimits.INITIAL)));
+
+    assertThat(limit.receipt().content().sequence())
+        .as("the number of the new gateway's limit")
+        .isGreaterThanOrEqualTo(1L << 40);
   }
 
   @Test

@@ -26,7 +26,8 @@ record IdentifierEncoding(String parsedName, @Nullable String transportName) {
    * pairs occur in real text, such as upper-case Czech.
    */
   private static final Pattern UTF_8_SEQUENCE =
-      Pattern.compile("[\\xC2-\\xC5\\xCE-\\xD1][\\x80-\\xBF]|[\\xE0-\\xF4][\\x80-\\xBF]{2}");
+      Pattern.compile(
+          "[\\xC2-\\xC5\\xCE-\\xD1][\\x80-\\xBF]|\\xC8[\\x98-\\x9B]|[\\xE0-\\xF4][\\x80-\\xBF]{2}");
 
   /** The other default encodings of editors and consoles in Europe and the Americas. */
   private static final List<Charset> OTHER_CODE_PAGES =
@@ -40,17 +41,18 @@ record IdentifierEncoding(String parsedName, @Nullable String transportName) {
               "IBM850",
               "IBM852",
               "IBM866",
-              "x-MacRoman")
+              "x-MacRoman",
+              "x-MacCentralEurope")
           .map(Charset::forName)
           .toList();
 
   /**
-   * The UTF-8 bytes of a Latin letter, of punctuation, or of two Greek or Cyrillic letters. In
-   * {@link #OTHER_CODE_PAGES}, real words have the other sequences.
+   * The UTF-8 bytes of a Latin or Cyrillic letter, of a symbol, or of two Greek letters. In {@link
+   * #OTHER_CODE_PAGES}, real words have the other sequences.
    */
   private static final Pattern DISTINCTIVE_UTF_8_SEQUENCE =
       Pattern.compile(
-          "[\\xC2-\\xC5][\\x80-\\xBF]|\\xE2[\\x80-\\x82]|([\\xCE-\\xD1][\\x80-\\xBF]){2}");
+          "[\\xC2-\\xC5\\xD0\\xD1][\\x80-\\xBF]|\\xC8[\\x98-\\x9B]|\\xE2[\\x80-\\x84]|([\\xCE\\xCF][\\x80-\\xBF]){2}");
 
   /** Returns the cause and the remedy, or null if {@code identifier} is unambiguous. */
   @Nullable String findAmbiguity(String identifier) {

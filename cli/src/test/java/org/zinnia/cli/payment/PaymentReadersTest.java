@@ -33,6 +33,7 @@ import org.zinnia.protocol.crypto.PublicKey;
 import org.zinnia.protocol.entry.EntryContent;
 import org.zinnia.protocol.entry.Ids;
 import org.zinnia.protocol.entry.Operation;
+import org.zinnia.testing.ExpectedFailure;
 
 class PaymentReadersTest {
   private static final Path EXAMPLES = Path.of("../examples/payment-files");
@@ -151,6 +152,31 @@ class PaymentReadersTest {
   void refusesUtf8ThatWasDecodedInAnotherCodePageAndSavedAgain(String codePage) {
     String id =
         new String("M\u00fcller".getBytes(StandardCharsets.UTF_8), Charset.forName(codePage));
+
+    assertThatThrownBy(() -> readEncodedMessage("", id, "UTF-8", "UTF-8", null))
+        .hasMessageContaining("decoded in another encoding");
+  }
+
+  @ParameterizedTest
+  @CsvSource({
+    "Bucure\u0219ti, windows-1252",
+    "Bucure\u0219ti, windows-1250",
+    "INV \u21165, windows-1251",
+    "\u0411-17, windows-1251",
+    "M\u00fcller, x-MacCentralEurope"
+  })
+  void refusesAMisreadIdentifierWithOneSpecialCharacter(String original, String codePage) {
+    String id = new String(original.getBytes(StandardCharsets.UTF_8), Charset.forName(codePage));
+
+    assertThatThrownBy(() -> readEncodedMessage("", id, "UTF-8", "UTF-8", null))
+        .hasMessageContaining("decoded in another encoding");
+  }
+
+  @Test
+  @ExpectedFailure("Expecting code to raise a throwable")
+  void refusesAnIdentifierThatWasMisreadInAnyOtherCodePage() {
+    String id =
+        new String("M\u00fcller".getBytes(StandardCharsets.UTF_8), Charset.forName("windows-1256"));
 
     assertThatThrownBy(() -> readEncodedMessage("", id, "UTF-8", "UTF-8", null))
         .hasMessageContaining("decoded in another encoding");
