@@ -1,14 +1,18 @@
 package org.zinnia.consensus;
 
+import java.util.EnumMap;
+import java.util.Map;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import org.zinnia.consensus.api.CertifiedSnapshot;
 import org.zinnia.consensus.api.ChainHead;
 import org.zinnia.consensus.api.CommittedAccount;
+import org.zinnia.consensus.api.FlowMetric;
 import org.zinnia.consensus.api.LateCertificates;
 import org.zinnia.consensus.api.ReplicaSetup;
 import org.zinnia.consensus.api.ReplicaStatus;
 import org.zinnia.consensus.chain.AccountReader;
+import org.zinnia.consensus.context.IntervalTimer;
 import org.zinnia.consensus.context.Peer;
 import org.zinnia.consensus.context.ReplicaContext;
 import org.zinnia.consensus.engine.ConsensusInstance;
@@ -43,6 +47,9 @@ public final class Replica {
   /** With more committed blocks to execute, a batch is certified before this replica can vote. */
   private static final int MAXIMUM_CHECKING_LAG = 8;
 
+  private static final long FLOW_SAMPLE_MILLIS = 1_000;
+
+  private final IntervalTimer flowSampleTimer = new IntervalTimer(FLOW_SAMPLE_MILLIS);
   private final ReplicaParts parts;
   private final ReplicaContext context;
   private final EpochManager epochs;
@@ -399,6 +406,18 @@ public final class Replica {
     }
     parts.upgrades.runTimers();
     gossip.runTimers();
+    if (flowSampleTimer.tryRestart(context.getTimeMillis())) {
+      reportFlowSample();
+    }
+  }
+
+  private void reportFlowSample() {
+    Map<FlowMetric, Long> values = new EnumMap<>(FlowMetric.class);
+    parts.dissemination.addMetrics(values);
+    values.put(FlowMetric.UNIT_MILLIS, context.getTimeouts().unitMillis());
+    values.put(FlowMetric.LAG_BLOCKS, parts.committer.getRemainingCount());
+    values.put(FlowMetric.SLOW, context.getSlowness().isSlow() ? 1L : 0L);
+    context.getListener().onFlowSample(values);
   }
 
   private boolean runCommitter() {

@@ -2,8 +2,10 @@ package org.zinnia.node;
 
 import java.io.IOException;
 import java.lang.management.ManagementFactory;
+import java.nio.charset.StandardCharsets;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicBoolean;
@@ -53,6 +55,7 @@ public final class Node implements AutoCloseable {
   private final List<AutoCloseable> servers = new ArrayList<>();
   private final AtomicBoolean isClosed = new AtomicBoolean();
   private volatile @Nullable GatewayServer gatewayServer;
+  private volatile @Nullable NodeMetrics nodeMetrics;
 
   private Node(NodeThreads threads, ReplicaRunner runner) {
     this.threads = threads;
@@ -95,6 +98,11 @@ public final class Node implements AutoCloseable {
 
   public ReplicaHost getHost() {
     return runner;
+  }
+
+  /** Returns the text of {@code /metrics}. */
+  public String formatMetrics() throws IOException {
+    return new String(Objects.requireNonNull(nodeMetrics).encodeMetrics(), StandardCharsets.UTF_8);
   }
 
   /** Stops every thread and releases the directories and ports. Must not run on an event loop. */
@@ -242,7 +250,12 @@ public final class Node implements AutoCloseable {
 
   private List<Route> createOperatorRoutes(NodeKeys keys, GatewayServer gateway) {
     NodeMetrics metrics =
-        new NodeMetrics(runner, () -> runner.getStore().getMetrics(), gateway::getStatistics);
+        new NodeMetrics(
+            runner,
+            () -> runner.getStore().getMetrics(),
+            gateway::getStatistics,
+            runner.link::getSentBytesByType);
+    nodeMetrics = metrics;
     IncidentService incidents = new IncidentService(runner, () -> runner.getStore().sync());
     servers.add(incidents);
     TimeSeries series = new TimeSeries(runner);

@@ -1,5 +1,6 @@
 package org.zinnia.consensus.api;
 
+import java.util.Map;
 import org.jspecify.annotations.Nullable;
 import org.zinnia.ledger.signature.GatewayKeys;
 import org.zinnia.protocol.block.FullBlock;
@@ -62,6 +63,9 @@ public interface ReplicaListener {
 
   /** The host has submitted a batch, whose first group it admitted at {@code admissionMillis}. */
   default void onBatchSent(Digest digest, long admissionMillis) {}
+
+  /** Called about once a second. An absent metric is 0. The listener may keep {@code values}. */
+  default void onFlowSample(Map<FlowMetric, Long> values) {}
 
   /** This replica has begun to time out {@code view}. */
   default void onViewTimedOut(long view, int leader, TimeoutReason reason) {}

@@ -329,6 +329,10 @@ public final class BatchPool {
     return signatureQueue;
   }
 
+  HeavyOriginLimiter getLimiter() {
+    return limiter;
+  }
+
   OriginThroughput getThroughput() {
     return throughput;
   }

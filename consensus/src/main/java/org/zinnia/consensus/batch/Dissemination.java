@@ -6,6 +6,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.WeakHashMap;
 import org.jspecify.annotations.Nullable;
+import org.zinnia.consensus.api.FlowMetric;
 import org.zinnia.consensus.context.Budget;
 import org.zinnia.consensus.context.Peer;
 import org.zinnia.consensus.context.ReplicaContext;
@@ -75,6 +76,18 @@ public final class Dissemination {
   /** Returns how many more entries this replica should submit now. Any thread. */
   public int getSubmissionCapacity() {
     return pool.getWindow().getCapacity();
+  }
+
+  /** Adds the metrics of the submission window and the pool to {@code values}. */
+  public void addMetrics(Map<FlowMetric, Long> values) {
+    pool.getWindow().addMetrics(values);
+    for (PooledBatch pooled : pool.getBatches()) {
+      values.merge(pooled.getStageMetric(), (long) pooled.batch.getEntryCount(), Long::sum);
+    }
+    values.put(FlowMetric.MISSING_BATCHES, (long) fetcher.getItemCount());
+    values.put(
+        FlowMetric.HEAVY_ORIGINS,
+        (long) context.getCommittee().getBanks().filter(pool.getLimiter()::isHeavy).size());
   }
 
   public void onBatch(Peer peer, Batch batch, @Nullable Digest predecessor) {

@@ -1,6 +1,7 @@
 package org.zinnia.consensus.batch;
 
 import org.jspecify.annotations.Nullable;
+import org.zinnia.consensus.api.FlowMetric;
 import org.zinnia.consensus.message.DisseminationMessage.BatchMessage;
 import org.zinnia.ledger.api.BatchLookup;
 import org.zinnia.ledger.signature.PartialCheck;
@@ -106,6 +107,17 @@ final class PooledBatch {
 
   boolean isHeldBy(int bank) {
     return holders.contains(bank) || copyHolders.contains(bank);
+  }
+
+  /** Returns the metric that counts its entries now. */
+  FlowMetric getStageMetric() {
+    if (isOrdered) {
+      return FlowMetric.ORDERED_ENTRIES;
+    }
+    if (!isChecked) {
+      return FlowMetric.UNCHECKED_ENTRIES;
+    }
+    return isDue() ? FlowMetric.DUE_ENTRIES : FlowMetric.NOT_DUE_ENTRIES;
   }
 
   boolean isOwed() {

@@ -1,7 +1,9 @@
 package org.zinnia.consensus.batch;
 
 import java.util.LinkedHashMap;
+import java.util.Map;
 import java.util.SequencedMap;
+import org.zinnia.consensus.api.FlowMetric;
 import org.zinnia.consensus.context.ReplicaContext;
 import org.zinnia.consensus.context.Timeouts;
 import org.zinnia.protocol.hash.Digest;
@@ -69,6 +71,14 @@ final class SubmissionWindow {
 
   boolean isUplinkSaturated() {
     return rateLimit.isSaturated();
+  }
+
+  void addMetrics(Map<FlowMetric, Long> values) {
+    values.put(FlowMetric.WINDOW_ENTRIES, (long) limit);
+    values.put(FlowMetric.IN_FLIGHT_ENTRIES, (long) inFlightCount);
+    values.put(FlowMetric.ACKNOWLEDGEMENT_MILLIS, delayMillis);
+    values.put(FlowMetric.PACING_MILLIS, getPacingMillis());
+    values.put(FlowMetric.UPLINK_ENTRIES_PER_SECOND, rateLimit.getEntriesPerSecond());
   }
 
   /** Call this after every event. */

@@ -52,6 +52,11 @@ final class UplinkRateLimit {
     return Double.isFinite(entriesPerMillisecond) && clearCount < DRAIN_SAMPLE_COUNT;
   }
 
+  /** Returns the limit, or 0 if there is none. */
+  long getEntriesPerSecond() {
+    return Double.isFinite(entriesPerMillisecond) ? Math.round(1_000 * entriesPerMillisecond) : 0;
+  }
+
   /** Returns how many entries the rate permits now. */
   int pollCapacity() {
     long nowMillis = context.getTimeMillis();

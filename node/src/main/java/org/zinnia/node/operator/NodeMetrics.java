@@ -2,6 +2,7 @@ package org.zinnia.node.operator;
 
 import io.prometheus.metrics.core.metrics.Counter;
 import io.prometheus.metrics.core.metrics.CounterWithCallback;
+import io.prometheus.metrics.core.metrics.Gauge;
 import io.prometheus.metrics.core.metrics.GaugeWithCallback;
 import io.prometheus.metrics.core.metrics.Histogram;
 import io.prometheus.metrics.expositionformats.PrometheusTextFormatWriter;
@@ -17,9 +18,11 @@ import java.util.function.Supplier;
 import java.util.function.ToDoubleFunction;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
+import org.zinnia.consensus.api.FlowMetric;
 import org.zinnia.consensus.api.ReplicaListener;
 import org.zinnia.consensus.api.ReplicaState;
 import org.zinnia.consensus.api.ReplicaStatus;
+import org.zinnia.consensus.api.TimeoutReason;
 import org.zinnia.consensus.api.VoteDelayCause;
 import org.zinnia.node.host.GatewayStatistics;
 import org.zinnia.node.host.ReplicaHost;
@@ -53,12 +56,31 @@ public final class NodeMetrics implements ReplicaListener {
           .withoutExemplars()
           .register(registry);
 
+  private final Counter viewTimeouts =
+      Counter.builder()
+          .name("zinnia_view_timeouts")
+          .help("Views that this replica has timed out, by reason.")
+          .labelNames("reason")
+          .withoutExemplars()
+          .register(registry);
+  private final Gauge flow =
+      Gauge.builder()
+          .name("zinnia_flow")
+          .help("The limits and queues between an entry's admission and its block.")
+          .labelNames("metric")
+          .withoutExemplars()
+          .register(registry);
+
   public NodeMetrics(
-      ReplicaHost host, Supplier<StorageMetrics> storage, Supplier<GatewayStatistics> gateway) {
+      ReplicaHost host,
+      Supplier<StorageMetrics> storage,
+      Supplier<GatewayStatistics> gateway,
+      Supplier<Map<String, Long>> sentBytesByType) {
     this.host = host;
     addStatusMetrics();
     addTransportMetrics(host.getTransport().getCounters());
     new LinkMetrics(registry, host.getTransport()).registerMetrics();
+    addLabeledCounter("peer_message_bytes", "Bytes of messages to peers.", "type", sentBytesByType);
     addStorageMetrics(storage);
     new PaymentIndexMetrics(registry, host).registerMetrics();
     new ReleaseReport(host).registerMetrics(registry);
@@ -83,9 +105,14 @@ public final class NodeMetrics implements ReplicaListener {
   }
 
   Response scrapeMetrics() throws IOException {
+    return new Response(200, PrometheusTextFormatWriter.CONTENT_TYPE, encodeMetrics());
+  }
+
+  /** Returns the current values in the text format of Prometheus. */
+  public byte[] encodeMetrics() throws IOException {
     ByteArrayOutputStream output = new ByteArrayOutputStream();
     PrometheusTextFormatWriter.create().write(output, registry.scrape());
-    return new Response(200, PrometheusTextFormatWriter.CONTENT_TYPE, output.toByteArray());
+    return output.toByteArray();
   }
 
   @Override
@@ -100,6 +127,18 @@ public final class NodeMetrics implements ReplicaListener {
   @Override
   public void onVotesDelayed(VoteDelayCause cause, long millis) {
     voteDelay.labelValues(cause.name()).inc(millis / 1000.0);
+  }
+
+  @Override
+  public void onFlowSample(Map<FlowMetric, Long> values) {
+    for (FlowMetric metric : FlowMetric.values()) {
+      flow.labelValues(metric.name()).set(values.getOrDefault(metric, 0L).doubleValue());
+    }
+  }
+
+  @Override
+  public void onViewTimedOut(long view, int leader, TimeoutReason reason) {
+    viewTimeouts.labelValues(reason.name()).inc();
   }
 
   @Override
@@ -279,10 +318,15 @@ public final class NodeMetrics implements ReplicaListener {
   }
 
   private void addReasonCounter(String name, String help, Supplier<Map<String, Long>> counts) {
+    addLabeledCounter(name, help, "reason", counts);
+  }
+
+  private void addLabeledCounter(
+      String name, String help, String label, Supplier<Map<String, Long>> counts) {
     CounterWithCallback.builder()
         .name("zinnia_" + name + "_total")
         .help(help)
-        .labelNames("reason")
+        .labelNames(label)
         .callback(
             counter ->
                 counts.get().forEach((reason, count) -> counter.call(count.doubleValue(), reason)))

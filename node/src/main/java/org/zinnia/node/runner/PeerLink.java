@@ -2,7 +2,10 @@ package org.zinnia.node.runner;
 
 import java.util.List;
 import java.util.Map;
+import java.util.TreeMap;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.LongAdder;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -56,7 +59,9 @@ public final class PeerLink implements TransportListener<Message>, PeerAccess, R
   private final ByteWriter writer = new ByteWriter(64 << 10);
   private final Map<PublicKey, IntervalTimer> disconnectTimers =
       new BoundedMap<>(Ids.MAXIMUM_BANK_COUNT);
+  private final Map<Class<?>, LongAdder> sentBytesByType = new ConcurrentHashMap<>();
   private @Nullable Message encodedMessage;
+  private LongAdder encodedTypeBytes = new LongAdder();
   private byte[] encodedFrame = new byte[0];
   private EpochHistory history;
   private List<CommitteeChange> changes = List.of();
@@ -92,6 +97,14 @@ public final class PeerLink implements TransportListener<Message>, PeerAccess, R
     }
   }
 
+  /** Returns the bytes that were passed to the transport, by message type. Any thread. */
+  public Map<String, Long> getSentBytesByType() {
+    Map<String, Long> bytesByName = new TreeMap<>();
+    sentBytesByType.forEach(
+        (type, bytes) -> bytesByName.merge(type.getSimpleName(), bytes.sum(), Long::sum));
+    return bytesByName;
+  }
+
   NodeHooks getHooks() {
     return hooks;
   }
@@ -105,6 +118,7 @@ public final class PeerLink implements TransportListener<Message>, PeerAccess, R
     if (message != encodedMessage) {
       encodedFrame = MessageCodec.writeMessage(writer.clear(), message).toBytes();
       encodedMessage = message;
+      encodedTypeBytes = sentBytesByType.computeIfAbsent(message.getClass(), _ -> new LongAdder());
       if (encodedFrame.length > Message.MAXIMUM_LENGTH) {
         SEND_LOG
             .atWarn()
@@ -113,6 +127,7 @@ public final class PeerLink implements TransportListener<Message>, PeerAccess, R
             .log("dropping an oversized message");
       }
     }
+    encodedTypeBytes.add(encodedFrame.length);
     Lane lane = selectLane(message.getPriority());
     transport.sendFrame(
         peer, encodedFrame.length > lane.limitBytes ? Lane.REQUIRED : lane, encodedFrame);

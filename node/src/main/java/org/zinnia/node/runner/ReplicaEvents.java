@@ -1,6 +1,7 @@
 package org.zinnia.node.runner;
 
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.function.Consumer;
@@ -9,6 +10,7 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 import org.zinnia.consensus.api.BlockStep;
 import org.zinnia.consensus.api.ChainHead;
+import org.zinnia.consensus.api.FlowMetric;
 import org.zinnia.consensus.api.RecoveryStep;
 import org.zinnia.consensus.api.ReplicaListener;
 import org.zinnia.consensus.api.ReplicaState;
@@ -168,6 +170,11 @@ final class ReplicaEvents implements ReplicaListener {
   @Override
   public void onBatchSent(Digest digest, long admissionMillis) {
     notifyListeners(listener -> listener.onBatchSent(digest, admissionMillis));
+  }
+
+  @Override
+  public void onFlowSample(Map<FlowMetric, Long> values) {
+    notifyListeners(listener -> listener.onFlowSample(values));
   }
 
   @Override

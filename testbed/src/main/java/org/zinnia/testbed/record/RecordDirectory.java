@@ -26,6 +26,10 @@ public record RecordDirectory(Path directory) {
     return directory.resolve("replica-" + replica + ".usage");
   }
 
+  public Path getMetricsFile(int replica) {
+    return directory.resolve("replica-" + replica + ".metrics");
+  }
+
   public Path getTraceFile(int replica) {
     return directory.resolve("replica-" + replica + ".trace");
   }

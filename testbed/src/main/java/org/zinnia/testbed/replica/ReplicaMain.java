@@ -127,6 +127,8 @@ public final class ReplicaMain implements NodeSupervisor.Program {
     samplers.add(
         startThread(
             "block-tracer", () -> tracer.writeTraces(cluster.getRecords().getTraceFile(replica))));
+    MetricsSampler metrics = new MetricsSampler(node, cluster.getRecords().getMetricsFile(replica));
+    samplers.add(startThread("metrics-sampler", metrics::runForever));
     samplers.add(startThread("usage-sampler", () -> sampleUsage(network)));
     messageHandler =
         message -> {
