@@ -68,6 +68,7 @@ final class BulkLookups {
 
   private final Multiset<SubmitSession> idCountsBySession = HashMultiset.create();
   private final Multiset<Integer> idCountsByBank = HashMultiset.create();
+  private final SweepProgress progress = new SweepProgress();
   private int taskCount;
   private int unlocatedRequestCount;
 
@@ -108,6 +109,7 @@ final class BulkLookups {
       return;
     }
     updateCounts(session, ids.size() / EntryId.LENGTH);
+    progress.requestedIdCount += ids.size() / EntryId.LENGTH;
     unlocatedRequestCount++;
     indexTasks.addTask(
         session.getPrincipal().getOwner().party(),
@@ -139,6 +141,11 @@ final class BulkLookups {
       }
     }
     startTasks();
+    progress.logIfDue(
+        idCountsByBank.size(),
+        idCountsBySession.elementSet().size(),
+        postponedRuns.size(),
+        isPaused.getAsBoolean());
   }
 
   private void addRun(Run run) {
@@ -150,6 +157,7 @@ final class BulkLookups {
       List<LookupSweep.Step<Run>> steps = takeSteps();
       if (!steps.isEmpty()) {
         taskCount++;
+        progress.readBlockCount += steps.size();
         readerThreads.execute(() -> runTask(steps));
       }
     }
@@ -168,6 +176,7 @@ final class BulkLookups {
       for (Run run : step.lookups()) {
         if (run.session.isClosed()) {
           updateCounts(run.session, -run.getIdCount());
+          progress.droppedIdCount += run.getIdCount();
         } else if (run.session.getLookupBytes() > unreadLimit) {
           postponedRuns.computeIfAbsent(run.session, _ -> new ArrayList<>()).add(run);
         } else if (runs.size() == MAXIMUM_BLOCK_RUN_COUNT || idCount > MAXIMUM_TASK_ID_COUNT) {
@@ -204,6 +213,7 @@ final class BulkLookups {
     taskCount--;
     for (BulkReader.Answer answer : answers.answers()) {
       updateCounts(answer.run().session, -answer.run().getIdCount());
+      progress.answeredIdCount += answer.run().getIdCount();
       responder.addLookupReceipts(answer.run().session, answer.proof(), answer.receipts());
     }
     answers.missingRuns().forEach(run -> reportMissingIds(run.session, run.listIds()));
