@@ -23,6 +23,7 @@ import org.zinnia.node.gateway.common.ChainAccess;
 import org.zinnia.node.gateway.common.FairQueue;
 import org.zinnia.node.gateway.common.GatewayThreads;
 import org.zinnia.node.gateway.common.Principal;
+import org.zinnia.node.gateway.common.ReadAheadThreads;
 import org.zinnia.node.gateway.common.ReadConfirmation;
 import org.zinnia.node.gateway.common.ReplicaViews;
 import org.zinnia.node.gateway.feed.EventStreams;
@@ -56,18 +57,15 @@ final class GatewayService extends GatewayServiceGrpc.GatewayServiceImplBase
 
   private final FairQueue anonymousQueries = new FairQueue(queryThreads, QUERY_THREAD_COUNT);
 
-  /** Half of the processors, so that the others remain for new transfers. */
-  private final ScheduledThreadPoolExecutor readAheadThreads =
-      GatewayThreads.createScheduler(
-          "zinnia-gateway-read-ahead",
-          Math.clamp(Runtime.getRuntime().availableProcessors() / 2, 1, 8));
+  private final ReadAheadThreads readAheadThreads;
 
   GatewayService(ReplicaHost host) {
     this.host = host;
     ReplicaViews views = new ReplicaViews(host);
+    BacklogPhase backlog = new BacklogPhase();
+    readAheadThreads = new ReadAheadThreads(backlog);
     ChainAccess chain = new ChainAccess(host, readAheadThreads);
     BranchRegistry branches = new BranchRegistry(chain);
-    BacklogPhase backlog = new BacklogPhase();
     intake = new Intake(host, views, chain, backlog);
     queries = new StateQueries(host, views, chain);
     paymentQueries = new PaymentQueries(host, views, chain, branches);
@@ -230,7 +228,7 @@ final class GatewayService extends GatewayServiceGrpc.GatewayServiceImplBase
     intake.close();
     events.close();
     GatewayThreads.stopScheduler(queryThreads);
-    GatewayThreads.stopScheduler(readAheadThreads);
+    readAheadThreads.close();
   }
 
   private <T extends Message> void queueRead(

@@ -13,6 +13,7 @@ import java.util.concurrent.RejectedExecutionException;
 import java.util.concurrent.ScheduledExecutorService;
 import java.util.concurrent.TimeUnit;
 import org.zinnia.io.NettyTransport;
+import org.zinnia.node.host.ThreadScheduling;
 
 /**
  * The threads of one node; journal/threading.md gives the reasons.
@@ -72,7 +73,9 @@ public record NodeThreads(
             workerCount == 0
                 ? task -> coreGroup.schedule(task, 0, TimeUnit.NANOSECONDS)
                 : Executors.newFixedThreadPool(
-                    workerCount, ThreadScheduling.createLowPriorityFactory("zinnia-worker")),
+                    workerCount,
+                    ThreadScheduling.createLowPriorityFactory(
+                        "zinnia-worker", ThreadScheduling.WORKER_NICE_INCREMENT)),
             Math.max(1, SIGNATURE_TASKS_PER_WORKER * workerCount),
             new HelperThreads("zinnia-hash", Math.min(workerCount, HASH_THREAD_COUNT)),
             Executors.newSingleThreadExecutor(

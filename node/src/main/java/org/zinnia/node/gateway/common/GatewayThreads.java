@@ -4,10 +4,12 @@ import com.google.common.util.concurrent.Uninterruptibles;
 import io.netty.channel.EventLoopGroup;
 import io.netty.util.concurrent.DefaultThreadFactory;
 import java.util.concurrent.ScheduledThreadPoolExecutor;
+import java.util.concurrent.ThreadFactory;
 import java.util.concurrent.ThreadPoolExecutor;
 import java.util.concurrent.TimeUnit;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
+import org.zinnia.node.host.ThreadScheduling;
 
 /** Starts and stops the threads of the gateway API. */
 public final class GatewayThreads {
@@ -25,11 +27,26 @@ public final class GatewayThreads {
 
   /** After {@link #stopScheduler}, new tasks are dropped. */
   public static ScheduledThreadPoolExecutor createScheduler(String threadName, int threadCount) {
+    return createScheduler(new DefaultThreadFactory(threadName, true), threadCount);
+  }
+
+  /**
+   * The same with threads that yield to all others. A scheduler to which they pass tasks must have
+   * started its threads, which would otherwise inherit that priority.
+   */
+  public static ScheduledThreadPoolExecutor createLowPriorityScheduler(
+      String threadName, int threadCount) {
+    return createScheduler(
+        ThreadScheduling.createLowPriorityFactory(
+            threadName, ThreadScheduling.BACKGROUND_NICE_INCREMENT),
+        threadCount);
+  }
+
+  private static ScheduledThreadPoolExecutor createScheduler(
+      ThreadFactory factory, int threadCount) {
     ScheduledThreadPoolExecutor scheduler =
         new ScheduledThreadPoolExecutor(
-            threadCount,
-            new DefaultThreadFactory(threadName, true),
-            new ThreadPoolExecutor.DiscardPolicy());
+            threadCount, factory, new ThreadPoolExecutor.DiscardPolicy());
     scheduler.setExecuteExistingDelayedTasksAfterShutdownPolicy(false);
     return scheduler;
   }

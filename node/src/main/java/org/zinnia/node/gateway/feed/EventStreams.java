@@ -5,6 +5,7 @@ import io.grpc.Status;
 import io.grpc.StatusRuntimeException;
 import io.grpc.stub.ServerCallStreamObserver;
 import java.util.List;
+import java.util.Objects;
 import java.util.concurrent.ScheduledThreadPoolExecutor;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicBoolean;
@@ -41,8 +42,14 @@ public final class EventStreams implements ReplicaListener, AutoCloseable {
 
   private static final long POLL_INTERVAL_MILLIS = 50;
 
-  /** While a backlog is admitted, a stream only advances enough to keep its caller. */
-  private static final long DEFERRED_INTERVAL_MILLIS = 500;
+  /**
+   * While a backlog is admitted, the feeds of other banks share a sixth of a gigabit uplink. The
+   * bank's own feeds are assumed not to use that link. See journal/feed-catch-up.md.
+   */
+  private static final long BACKLOG_BYTES_PER_MILLISECOND = 20_000;
+
+  /** The library looks for another replica after a second without a batch. */
+  private static final long MAXIMUM_BACKLOG_DELAY_MILLIS = 500;
 
   private static final long MAXIMUM_BANK_UNREAD_BYTES = 16 << 20;
 
@@ -57,6 +64,14 @@ public final class EventStreams implements ReplicaListener, AutoCloseable {
   private final ScheduledThreadPoolExecutor threads =
       GatewayThreads.createScheduler("zinnia-gateway-events", THREAD_COUNT);
   private final FairQueue turns = new FairQueue(threads, THREAD_COUNT);
+
+  /** These serve the streams while a backlog is admitted, so that they use only idle processors. */
+  private final ScheduledThreadPoolExecutor lowPriorityThreads =
+      GatewayThreads.createLowPriorityScheduler("zinnia-gateway-events-low", THREAD_COUNT);
+
+  private final FairQueue lowPriorityTurns = new FairQueue(lowPriorityThreads, THREAD_COUNT);
+  private final SendRateLimiter backlogLimiter =
+      new SendRateLimiter(BACKLOG_BYTES_PER_MILLISECOND, MAXIMUM_BACKLOG_DELAY_MILLIS);
 
   /** Has a scope for each party, and is guarded by its own monitor. */
   private final FairPool<EventStream> streams =
@@ -94,6 +109,8 @@ public final class EventStreams implements ReplicaListener, AutoCloseable {
     responses.setOnCancelHandler(stream::resumeSending);
     responses.setOnReadyHandler(stream::resumeSending);
     streamCount.incrementAndGet();
+    // A thread that one of lowPriorityThreads starts would inherit its priority.
+    threads.prestartAllCoreThreads();
     stream.queueTurn();
   }
 
@@ -112,6 +129,7 @@ public final class EventStreams implements ReplicaListener, AutoCloseable {
   @Override
   public void close() {
     GatewayThreads.stopScheduler(threads);
+    GatewayThreads.stopScheduler(lowPriorityThreads);
   }
 
   private static long getNowMillis() {
@@ -121,6 +139,7 @@ public final class EventStreams implements ReplicaListener, AutoCloseable {
   private final class EventStream implements Runnable {
     private final FeedSession session;
     private final String party;
+    private final int bank;
     private final ServerCallStreamObserver<Wire.EventBatch> responses;
     private final AtomicBoolean isSuspended = new AtomicBoolean();
     private volatile boolean isEvicted;
@@ -132,11 +151,12 @@ public final class EventStreams implements ReplicaListener, AutoCloseable {
         ServerCallStreamObserver<Wire.EventBatch> responses) {
       this.session = session;
       party = principal.getOwner().party();
+      bank = principal.getBank();
       this.responses = responses;
     }
 
     void queueTurn() {
-      turns.addTask(party, this);
+      (backlog.isDeferringReads() ? lowPriorityTurns : turns).addTask(party, this);
     }
 
     void evictStream() {
@@ -174,24 +194,31 @@ public final class EventStreams implements ReplicaListener, AutoCloseable {
       }
     }
 
-    /** Requires a ready stream. Returns whether the last batch advanced the cursor. */
-    private boolean sendBatches() {
-      long endMillis = getNowMillis() + (backlog.isDeferringReads() ? 0 : TURN_MILLIS);
-      boolean hasAdvanced;
+    /** Requires a ready stream. Returns the milliseconds until its next turn. */
+    private long sendBatches() {
+      long endMillis = getNowMillis() + TURN_MILLIS;
+      boolean isRateLimited = backlog.isDeferringReads() && !isOfLocalBank();
+      long delayMillis;
       do {
         setUnreadBytes(0);
-        hasAdvanced = sendBatch();
-      } while (hasAdvanced && getNowMillis() < endMillis && responses.isReady());
-      return hasAdvanced;
+        delayMillis = sendBatch() ? 0 : POLL_INTERVAL_MILLIS;
+        if (isRateLimited && unreadBytes > 0) {
+          delayMillis =
+              Math.max(delayMillis, backlogLimiter.recordSend(unreadBytes, getNowMillis()));
+        }
+      } while (delayMillis == 0 && getNowMillis() < endMillis && responses.isReady());
+      return delayMillis;
     }
 
-    private void scheduleTurn(boolean hasAdvanced) {
-      if (backlog.isDeferringReads()) {
-        threads.schedule(this::queueTurn, DEFERRED_INTERVAL_MILLIS, TimeUnit.MILLISECONDS);
-      } else if (hasAdvanced) {
+    private boolean isOfLocalBank() {
+      return Objects.equals(source.host().findLocalSeat(source.host().getStatus()), bank);
+    }
+
+    private void scheduleTurn(long delayMillis) {
+      if (delayMillis == 0) {
         queueTurn();
       } else {
-        threads.schedule(this::queueTurn, POLL_INTERVAL_MILLIS, TimeUnit.MILLISECONDS);
+        threads.schedule(this::queueTurn, delayMillis, TimeUnit.MILLISECONDS);
       }
     }
 

@@ -8,7 +8,6 @@ import io.grpc.StatusRuntimeException;
 import io.grpc.stub.ServerCallStreamObserver;
 import java.io.IOException;
 import java.nio.file.Path;
-import java.time.Duration;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterEach;
@@ -76,19 +75,19 @@ class EventStreamsTest {
   }
 
   @Test
-  void sendsAtMostTwoBatchesASecondWhileABacklogIsAdmitted() {
+  void sendsOnLowPriorityThreadsOnlyWhileABacklogIsAdmitted() {
     backlog.recordUnwritable(true, 0);
     backlog.recordWritable(1, 5_000);
-    var call = new TestCall();
+    var call = openStream();
+    waitUntil("the first batch", () -> call.batchCount.get() == 1);
+    assertThat(call.threadName).startsWith("zinnia-gateway-events-low");
+
+    backlog.recordLoad(false, 0, 100_000);
     call.staysReady = true;
-    long startNanos = System.nanoTime();
-    streams.openStream(
-        Wire.WatchEventsRequest.newBuilder().setFormatVersion(4).build(), principal, call);
+    call.isReady = true;
+    call.onReadyHandler.run();
 
-    waitUntil("three turns", () -> call.turnCount.get() >= 3);
-
-    assertThat(Duration.ofNanos(System.nanoTime() - startNanos))
-        .isGreaterThanOrEqualTo(Duration.ofSeconds(1));
+    waitUntil("a normal thread", () -> !call.threadName.startsWith("zinnia-gateway-events-low"));
   }
 
   private TestCall openStream() {
@@ -112,7 +111,7 @@ class EventStreamsTest {
     static final Runnable NO_HANDLER = () -> {};
 
     final AtomicInteger batchCount = new AtomicInteger();
-    final AtomicInteger turnCount = new AtomicInteger();
+    volatile String threadName = "";
     volatile boolean staysReady;
     volatile boolean isReady = true;
     volatile boolean isCancelled;
@@ -122,12 +121,12 @@ class EventStreamsTest {
     @Override
     public void onNext(Wire.EventBatch batch) {
       isReady = staysReady;
+      threadName = Thread.currentThread().getName();
       batchCount.incrementAndGet();
     }
 
     @Override
     public boolean isReady() {
-      turnCount.incrementAndGet();
       return isReady;
     }
 

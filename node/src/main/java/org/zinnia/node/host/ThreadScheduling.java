@@ -1,4 +1,4 @@
-package org.zinnia.node.runner;
+package org.zinnia.node.host;
 
 import static java.lang.foreign.ValueLayout.ADDRESS;
 import static java.lang.foreign.ValueLayout.JAVA_INT;
@@ -23,9 +23,12 @@ import org.slf4j.LoggerFactory;
  * JVM ignores {@link Thread#setPriority} there, unless an option is set that warns at each start.
  * journal/threading.md has the gains.
  */
-final class ThreadScheduling {
+public final class ThreadScheduling {
   /** A third of another thread's share of a busy processor. */
-  static final int NICE_INCREMENT = 5;
+  public static final int WORKER_NICE_INCREMENT = 5;
+
+  /** A tenth of a worker's share, so such a thread runs mostly on processors that would be idle. */
+  public static final int BACKGROUND_NICE_INCREMENT = 15;
 
   /** Since Linux 6.12, a thread that wakes up preempts those with a longer slice. */
   private static final long SHORT_SLICE_NANOS = 300_000;
@@ -47,26 +50,26 @@ final class ThreadScheduling {
 
   private ThreadScheduling() {}
 
-  /** The threads are daemons. */
-  static ThreadFactory createLowPriorityFactory(String poolName) {
+  /** The threads are daemons. A thread that one of them starts inherits its priority. */
+  public static ThreadFactory createLowPriorityFactory(String poolName, int niceIncrement) {
     ThreadFactory factory = new DefaultThreadFactory(poolName, true);
     return task ->
         factory.newThread(
             () -> {
-              changeAttributes(ThreadScheduling::lowerPriority);
+              changeAttributes(attributes -> lowerPriority(attributes, niceIncrement));
               task.run();
             });
   }
 
   /** Each of {@code executors} has one thread. The caller links the system calls for them. */
-  static void shortenSlices(List<Executor> executors) {
+  public static void shortenSlices(List<Executor> executors) {
     changeAttributes(_ -> {});
     executors.forEach(
         executor -> executor.execute(() -> changeAttributes(ThreadScheduling::shortenSlice)));
   }
 
-  private static void lowerPriority(MemorySegment attributes) {
-    attributes.set(JAVA_INT, NICE_OFFSET, attributes.get(JAVA_INT, NICE_OFFSET) + NICE_INCREMENT);
+  private static void lowerPriority(MemorySegment attributes, int niceIncrement) {
+    attributes.set(JAVA_INT, NICE_OFFSET, attributes.get(JAVA_INT, NICE_OFFSET) + niceIncrement);
   }
 
   /** The threads that this one starts get the default slice. */

@@ -1,4 +1,4 @@
-package org.zinnia.node.runner;
+package org.zinnia.node.host;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -20,9 +20,9 @@ class ThreadSchedulingTest {
     int niceValue = readNiceValue();
 
     try (ExecutorService executor =
-        Executors.newSingleThreadExecutor(ThreadScheduling.createLowPriorityFactory("test"))) {
+        Executors.newSingleThreadExecutor(ThreadScheduling.createLowPriorityFactory("test", 5))) {
       assertThat(executor.submit(ThreadSchedulingTest::readNiceValue).get())
-          .isEqualTo(Math.min(MAXIMUM_NICE_VALUE, niceValue + ThreadScheduling.NICE_INCREMENT));
+          .isEqualTo(Math.min(MAXIMUM_NICE_VALUE, niceValue + 5));
     }
     assertThat(readNiceValue()).isEqualTo(niceValue);
   }
