@@ -20,3 +20,20 @@
 **The first fix knew only windows-1252.** A second independent test decoded the message as windows-1250, windows-1251, code page 850 or Mac Roman, saved it as UTF-8, and each repeat paid again. The check now covers ten more code pages, with fewer byte sequences, because the first pattern refused the Czech `zvlášť` and many Cyrillic words. Of 67,552 non-ASCII words in the JDK's names of countries, languages and currencies, including their upper case, it refuses 4, and refused 3 before. An upper-case word such as the Slovak `PÄŤ` is refused too. The test is `refusesUtf8ThatWasDecodedInAnotherCodePageAndSavedAgain`.
 
 **A third independent test** paid four more misread identifiers twice: Romanian letters, `№`, a single Cyrillic letter, and the code page Mac Central European. The check now knows them (`refusesAMisreadIdentifierWithOneSpecialCharacter`). That is the second time that its lists grew, so the mechanism is wrong: no list tells every misreading from real text. It stays a known issue. Refusing every identifier that is not ASCII, if there is no UETR, would end it, but would also refuse repeats of messages that 0.4.0 has paid unless their keys are looked up first.
+
+## The second fix: no test of the text
+
+`IdentifierEncoding` and its lists are gone. The reader marks an identifier that has a `?` or is not ASCII, and `PaymentRun.checkIdentifiers` refuses it after the lookup, unless the log has its key. No key changes.
+
+| Case | Result |
+|---|---|
+| A repeat of a message that 0.4.0 has paid, even a misread one | Its receipt. The first fix refused the misread ones. |
+| Any wrongly decoded copy of it | Refused: it is not ASCII either, or has a `?`. |
+| A new payment with a UETR, or a return | Sent. A copy has the same reference, so it is a duplicate. |
+| A cancel of an unused key of this kind | Refused, with a UETR too, because the copy's cancel would succeed although the original is paid. |
+
+**Cost.** A new message without a UETR cannot have such identifiers, and ISO 20022 schemes do permit the `?`. A dry run that reaches no replica does not report them. A file that 0.4.0 sent in part needs a cancel of each remaining key of this kind.
+
+**What no reader can detect.** A conversion that drops the letter, or writes `u` for `ü`, gives an ordinary identifier.
+
+**Tests.** `PaymentFileTest.paysNoWronglyDecodedCopyOfAMessageAndReportsItsOriginal` and `paysAUetrOnceInAnyEncodingAndCancelsNoWronglyDecodedCopy`, and `PaymentReadersTest.marksAnIdentifierThatWasMisreadInAnyCodePage`. They replace the reader's tests above, which expected a refusal before the lookup.

@@ -246,17 +246,11 @@ class HttpGatewayTest {
           .contains("pacs.002.001.10", "<TxSts>ACSC</TxSts>");
     }
 
-    String legacyMessage =
-        "<?xml version=\"1.0\" encoding=\"ISO-8859-1\"?>" + message.replace(">E<", ">&#200;<");
     assertProblem(
         caller.call(
-            "POST",
-            "/v1/payments",
-            legacyMessage,
-            "application/xml; charset=\"ISO-8859-2\"",
-            BEARER),
+            "POST", "/v1/payments", message.replace(">E<", ">&#200;<"), "application/xml", BEARER),
         400,
-        "charset ISO-8859-2");
+        "add a UETR");
     assertThat(readBalance()).isEqualTo(balance - 8);
   }
 

@@ -89,6 +89,43 @@ class PaymentFileTest {
     bank.assertBalance(750);
   }
 
+  /** The command for one key stands for release 0.4.0, which has paid the message. */
+  @Test
+  void paysNoWronglyDecodedCopyOfAMessageAndReportsItsOriginal() throws IOException {
+    String message =
+        PayingBank.createMessageWithOneUetr("M\u00fcller").replaceFirst("<UETR>.*</UETR>", "");
+    bank.writeMessage(message);
+    String error = CommandRun.execute(directory, SUBMIT_XML + CALLER).errorOutput();
+    assertThat(error).contains("add a UETR");
+    String key = error.replaceFirst("(?s).*(pacs\\.008:[0-9a-f]+).*", "$1");
+    banks.runJson(
+        0,
+        "transfer submit --from 0:0 --to 1:0 --amount 250 --timeout 120 --idempotency-key "
+            + key
+            + CALLER);
+
+    assertThat(banks.runJson(0, SUBMIT_XML + CALLER).get("repeated_count").asInt()).isOne();
+    for (String copy : List.of("M\u0623\u00bcller", "M?ller")) {
+      bank.writeMessage(message.replace("M\u00fcller", copy));
+      banks.assertError(1, SUBMIT_XML + CALLER, "wrongly decoded copy");
+      banks.assertError(1, "transfer cancel" + XML + CALLER, "wrongly decoded copy");
+    }
+    bank.assertBalance(750);
+  }
+
+  @Test
+  void paysAUetrOnceInAnyEncodingAndCancelsNoWronglyDecodedCopy() throws IOException {
+    bank.writeMessage(PayingBank.createMessageWithOneUetr("M\u00fcller"));
+    banks.runJson(0, SUBMIT_XML + CALLER);
+    bank.writeMessage(PayingBank.createMessageWithOneUetr("M\u0623\u00bcller"));
+
+    banks.assertError(1, "transfer cancel" + XML + CALLER, "wrongly decoded copy");
+    CommandRun.execute(directory, SUBMIT_XML + CALLER);
+
+    bank.assertStatuses("RJCT AM05");
+    bank.assertBalance(750);
+  }
+
   private int submitMessageInTimeZone(String zone) throws IOException, InterruptedException {
     Process process =
         CommandRun.createProcessBuilder(

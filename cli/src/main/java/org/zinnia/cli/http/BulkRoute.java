@@ -174,7 +174,7 @@ record BulkRoute(LogAccess log, @Nullable Path settlementAccountsFile) {
         if (settlementAccountsFile != null) {
           banks.readSettlementAccounts(settlementAccountsFile, null);
         }
-        PacsMessage message = new PacsReader(banks).readMessage(BODY_NAME, body, request.charset());
+        PacsMessage message = new PacsReader(banks).readMessage(BODY_NAME, body);
         InvalidDataException.require(
             createdAt == null || !message.creationTime().isExact(),
             "created_at is not for this message, whose creation time is its CreDtTm");
@@ -216,6 +216,7 @@ record BulkRoute(LogAccess log, @Nullable Path settlementAccountsFile) {
     } catch (InvalidDataException refusal) {
       throw LogAccess.convertRefusal(refusal);
     }
+    run.checkIdentifiers(/* isCancel= */ false);
     if (content.message != null) {
       run.checkSettlementDate(content.message.creationTime());
       if (!hasStatedTime) {

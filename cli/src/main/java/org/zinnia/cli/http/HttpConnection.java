@@ -62,7 +62,6 @@ final class HttpConnection extends ChannelInboundHandlerAdapter {
   private volatile boolean isStopping;
   private Router.@Nullable Match match;
   private String mediaType = "";
-  private @Nullable String charset;
   private boolean isKeepAlive;
   private boolean isHeadRequest;
   private @Nullable CompletableFuture<Void> disconnection;
@@ -175,8 +174,6 @@ final class HttpConnection extends ChannelInboundHandlerAdapter {
     checkBodyLength(HttpUtil.getContentLength(header, 0L));
     isKeepAlive = HttpUtil.isKeepAlive(header);
     mediaType = Objects.toString(HttpUtil.getMimeType(header), "").strip().toLowerCase(Locale.ROOT);
-    CharSequence parameter = HttpUtil.getCharsetAsSequence(header);
-    charset = parameter == null ? null : parameter.toString().replace("\"", "").strip();
     if (HttpUtil.is100ContinueExpected(header)) {
       channel.writeAndFlush(
           new DefaultFullHttpResponse(HttpVersion.HTTP_1_1, HttpResponseStatus.CONTINUE));
@@ -198,7 +195,6 @@ final class HttpConnection extends ChannelInboundHandlerAdapter {
             accepted.pathParameter(),
             accepted.query(),
             mediaType,
-            charset,
             body.toByteArray(),
             memory,
             channel.eventLoop(),

@@ -15,7 +15,6 @@ import org.zinnia.protocol.codec.InvalidDataException;
  *
  * @param pathParameter the decoded path segment in braces, or empty if the route has none
  * @param mediaType in lower case and without parameters; empty without a Content-Type
- * @param charset the parameter of the Content-Type, without quotes
  * @param loop the connection's event loop
  * @param disconnection completes on {@code loop} if the caller disconnects before the response
  * @param isAbandoned whether the caller has disconnected or the gateway is stopping
@@ -24,7 +23,6 @@ record Request(
     String pathParameter,
     Map<String, String> query,
     String mediaType,
-    @Nullable String charset,
     byte[] body,
     MemoryBudget.Reservation memory,
     EventExecutor loop,

@@ -59,6 +59,7 @@ public record CsvPaymentReader(
         notAfter.isEmpty() ? transfer : Payment.addDeadline(transfer, "not_after", notAfter),
         currency,
         null,
+        null,
         null);
   }
 

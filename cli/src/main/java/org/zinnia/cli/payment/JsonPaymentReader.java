@@ -176,6 +176,7 @@ public final class JsonPaymentReader {
             notAfter == null ? transfer : Payment.addDeadline(transfer, "not_after", notAfter),
             Amounts.parseCurrency(getField(fields, "currency")),
             null,
+            null,
             null);
     Instant ownTime = parseCreationTime(fields.get("created_at"));
     Instant createdAt = requireCreationTime("field", ownTime == null ? sharedTime : ownTime);

@@ -1,5 +1,6 @@
 package org.zinnia.cli.payment;
 
+import com.google.common.base.CharMatcher;
 import com.google.common.collect.Comparators;
 import java.math.BigDecimal;
 import java.nio.charset.StandardCharsets;
@@ -13,6 +14,7 @@ import java.util.Objects;
 import java.util.UUID;
 import java.util.concurrent.atomic.AtomicReference;
 import java.util.regex.Pattern;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.zinnia.cli.base.Inputs;
 import org.zinnia.protocol.codec.InvalidDataException;
@@ -30,12 +32,17 @@ record PacsMapping(
     BankDirectory banks,
     PacsKind kind,
     XmlFields header,
-    IdentifierEncoding encoding,
     AtomicReference<LocalDate> lastSettlementDate) {
 
   private static final Pattern LEDGER_ACCOUNT = Pattern.compile("[0-9]+\\s*:\\s*[0-9]+");
   private static final Pattern PLACEHOLDER =
       Pattern.compile("(?i)NOT[ _-]?(PROVIDED|AVAILABLE)|NON?[ _-]?REF|N/?A|NONE|NULL|UNKNOWN|-+");
+
+  /** A conversion writes "?" for a character that its target encoding lacks. */
+  private static final CharMatcher ENCODING_DEPENDENT =
+      CharMatcher.ascii().negate().or(CharMatcher.is('?'));
+
+  private record DerivedKey(String text, @Nullable String encodingDependentId) {}
 
   PacsMapping {
     String method = header.getText("SttlmInf/SttlmMtd");
@@ -50,8 +57,8 @@ record PacsMapping(
         });
   }
 
-  PacsMapping(BankDirectory banks, PacsKind kind, XmlFields header, IdentifierEncoding encoding) {
-    this(banks, kind, header, encoding, new AtomicReference<>(LocalDate.MIN));
+  PacsMapping(BankDirectory banks, PacsKind kind, XmlFields header) {
+    this(banks, kind, header, new AtomicReference<>(LocalDate.MIN));
   }
 
   /** {@code originalGroup} is a pacs.004's OrgnlGrpInf, or empty. */
@@ -67,7 +74,7 @@ record PacsMapping(
             && identification.uetr() != null
             && (!transaction.hasElement("RtrId")
                 || PLACEHOLDER.matcher(transaction.getIdentifier("RtrId")).matches());
-    String key = deriveIdempotencyKey(transaction, identification, isUnnamedReturn);
+    DerivedKey key = deriveIdempotencyKey(transaction, identification, isUnnamedReturn);
     // Version 0.2.0 used OrgnlTxId for a missing RtrId, so both forms had one key.
     boolean isFormerKeyShared =
         isUnnamedReturn
@@ -75,7 +82,7 @@ record PacsMapping(
                 && Objects.equals(
                     identification.transactionId(), transaction.findIdentifier("OrgnlTxId")));
     String formerKey =
-        isFormerKeyShared ? deriveIdempotencyKey(transaction, identification, false) : null;
+        isFormerKeyShared ? deriveIdempotencyKey(transaction, identification, false).text : null;
     long debitAccount = findAccount(transaction, kind.debit(), currency);
     long creditAccount = findAccount(transaction, kind.credit(), currency);
     UUID uetr =
@@ -106,7 +113,8 @@ record PacsMapping(
             identification.transactionId(),
             Objects.requireNonNullElse(
                 identification.instructionId(), identification.endToEndId()));
-    return new Payment(id, key, transfer, currency, identification, returnDetails);
+    return new Payment(
+        id, key.text, transfer, currency, identification, returnDetails, key.encodingDependentId);
   }
 
   /** Call it after the last {@link #createPayment}. */
@@ -196,7 +204,7 @@ record PacsMapping(
    * or "NOTPROVIDED", so without those two the key includes MsgId. Changing this derivation would
    * pay resubmitted files again.
    */
-  private String deriveIdempotencyKey(
+  private DerivedKey deriveIdempotencyKey(
       XmlFields transaction, Payment.Identification identification, boolean needsMessageId) {
     String uetr = identification.uetr();
     String transactionId = Objects.toString(identification.transactionId(), "");
@@ -220,23 +228,17 @@ record PacsMapping(
     boolean hasMessageId = (!isUnique && uetr == null) || needsMessageId;
     String messageId = hasMessageId ? header.getIdentifier("MsgId") : null;
     String key = kind.name() + ":" + hashIdentifiers(messageId, identification, transactionId);
-    checkEncoding(messageId, key);
-    checkEncoding(identification.instructionId(), key);
-    checkEncoding(identification.endToEndId(), key);
-    checkEncoding(identification.transactionId(), key);
-    if (kind.isReturn()) {
-      checkEncoding(transaction.findIdentifier("OrgnlTxId"), key);
-    }
-    return key;
-  }
-
-  private void checkEncoding(@Nullable String identifier, String key) {
-    String ambiguity = identifier == null ? null : encoding.findAmbiguity(identifier);
-    if (ambiguity != null) {
-      throw new InvalidDataException(
-          "the identifier \"%s\" %s. If release 0.4.0 or earlier has had this file, first run 'zinnia transfer get --idempotency-key %s', because a corrected identifier is a new order"
-              .formatted(identifier, ambiguity, key));
-    }
+    return new DerivedKey(
+        key,
+        Stream.of(
+                messageId,
+                identification.instructionId(),
+                identification.endToEndId(),
+                identification.transactionId(),
+                kind.isReturn() ? transaction.findIdentifier("OrgnlTxId") : null)
+            .filter(text -> text != null && ENCODING_DEPENDENT.matchesAnyOf(text))
+            .findFirst()
+            .orElse(null));
   }
 
   private static String hashIdentifiers(

@@ -33,16 +33,11 @@ public record PacsReader(BankDirectory banks) {
   public PacsMessage readMessage(Path file) throws IOException {
     InvalidDataException.require(
         Files.size(file) <= MAXIMUM_FILE_BYTES, "%s is larger than 1 GiB", file);
-    return readMessage(file.toString(), MoreFiles.asByteSource(file), null);
+    return readMessage(file.toString(), MoreFiles.asByteSource(file));
   }
 
-  /**
-   * {@code name} stands for {@code source} in error messages.
-   *
-   * @param charset the one that an HTTP request states. It is only compared with the message's own.
-   */
-  public PacsMessage readMessage(String name, ByteSource source, @Nullable String charset)
-      throws IOException {
+  /** {@code name} stands for {@code source} in error messages. */
+  public PacsMessage readMessage(String name, ByteSource source) throws IOException {
     XMLInputFactory factory = XMLInputFactory.newDefaultFactory();
     factory.setProperty(XMLInputFactory.SUPPORT_DTD, false);
     factory.setProperty(XMLInputFactory.IS_SUPPORTING_EXTERNAL_ENTITIES, false);
@@ -52,12 +47,11 @@ public record PacsReader(BankDirectory banks) {
     XMLStreamReader reader = null;
     try (InputStream input = source.openBufferedStream()) {
       reader = factory.createXMLStreamReader(input);
-      IdentifierEncoding encoding = new IdentifierEncoding(reader.getEncoding(), charset);
       PacsKind kind = skipToMessage(reader);
       if (kind == null) {
         throw new InvalidDataException("there is no " + PacsKind.NAMES + " message");
       }
-      PacsMessage message = readTransactions(reader, kind, encoding);
+      PacsMessage message = readTransactions(reader, kind);
       InvalidDataException.require(
           skipToMessage(reader) == null, "a file can have only one Document, with one message");
       return message;
@@ -119,8 +113,7 @@ public record PacsReader(BankDirectory banks) {
     return name;
   }
 
-  private PacsMessage readTransactions(
-      XMLStreamReader reader, PacsKind kind, IdentifierEncoding encoding)
+  private PacsMessage readTransactions(XMLStreamReader reader, PacsKind kind)
       throws XMLStreamException, ElementException {
     reader.nextTag();
     requireElement(reader, "GrpHdr");
@@ -134,7 +127,7 @@ public record PacsReader(BankDirectory banks) {
     XmlFieldReader fieldReader = fieldReaders.get();
     XmlFields header =
         fieldReader.readElement(new RecordedElement(reader), types.findChildType("GrpHdr"));
-    PacsMapping mapping = new PacsMapping(banks, kind, header, encoding);
+    PacsMapping mapping = new PacsMapping(banks, kind, header);
     TransactionPipeline pipeline =
         new TransactionPipeline(
             fieldReaders, types.findChildType(kind.transactionElement()), mapping);

@@ -20,6 +20,7 @@ import org.zinnia.protocol.entry.Operation;
  * @param currency the currency that the file states; the log's transfer has that of its accounts
  * @param identification null unless the file is an ISO 20022 message
  * @param returnDetails null unless the file is a pacs.004
+ * @param encodingDependentId an identifier in the key that a wrong decoding can change or produce
  */
 public record Payment(
     String id,
@@ -27,7 +28,8 @@ public record Payment(
     Operation.Transfer transfer,
     Currency currency,
     @Nullable Identification identification,
-    @Nullable ReturnDetails returnDetails) {
+    @Nullable ReturnDetails returnDetails,
+    @Nullable String encodingDependentId) {
   /** The nil UUID, which the ledger lets any number of transfers have. */
   public static final UUID NO_REFERENCE = new UUID(0, 0);
 

@@ -296,6 +296,26 @@ public final class PaymentRun {
         optionName);
   }
 
+  /**
+   * Throws if an unused key can be the wrongly decoded form of a used one. No test of the text
+   * detects that. A reference prevents the second payment, but not a cancel of the wrong key.
+   */
+  public void checkIdentifiers(boolean isCancel) {
+    for (Row row : rows) {
+      Payment payment = row.payment;
+      if (row.earlierReceipt == null
+          && payment.encodingDependentId() != null
+          && (isCancel || payment.transfer().reference().equals(Payment.NO_REFERENCE))) {
+        throw new InvalidDataException(
+            "the identifier \"%s\" has a \"?\" or is not ASCII, and no replica finds its key %s, so it can be a wrongly decoded copy of a paid order; nothing was sent. If the message was submitted before, use the unchanged original file, and if that is refused too, cancel its key with 'zinnia transfer cancel --idempotency-key'.%s"
+                .formatted(
+                    payment.encodingDependentId(),
+                    payment.idempotencyKey(),
+                    isCancel ? "" : " If it is new, add a UETR or change the identifier."));
+      }
+    }
+  }
+
   /** Throws unless the log justifies each return whose key it lacks. */
   public void checkReturns(ReturnCheck check) throws InterruptedException {
     originalTimes =

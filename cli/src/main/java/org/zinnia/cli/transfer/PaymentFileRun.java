@@ -71,6 +71,7 @@ record PaymentFileRun(
       run =
           PaymentRun.lookUpPayments(
               content.payments(), content.createdAt(), caller.getGatewayId(), lookups);
+      run.checkIdentifiers(action == Action.CANCEL);
       if (content.message() != null) {
         run.checkSettlementDate(content.message().creationTime());
         if (statedTime == null) {

@@ -73,7 +73,6 @@ class SettlementWaitTest {
         "key",
         Map.of("timeout", timeout),
         "",
-        null,
         new byte[0],
         new MemoryBudget(0).createReservation(),
         channel.eventLoop(),

@@ -33,7 +33,6 @@ import org.zinnia.protocol.crypto.PublicKey;
 import org.zinnia.protocol.entry.EntryContent;
 import org.zinnia.protocol.entry.Ids;
 import org.zinnia.protocol.entry.Operation;
-import org.zinnia.testing.ExpectedFailure;
 
 class PaymentReadersTest {
   private static final Path EXAMPLES = Path.of("../examples/payment-files");
@@ -91,95 +90,67 @@ class PaymentReadersTest {
 
   @ParameterizedTest
   @CsvSource({
-    "M\u00fcller, ISO-8859-1, ISO-8859-1, ",
-    "M\u00fcller, ISO-8859-1, ISO-8859-1, windows-1252",
-    "M\u00fcller, UTF-16, UTF-16, ",
-    "M\u00fcller, utf-8, UTF-8, ISO-8859-1",
-    "M&#252;ller, US-ASCII, US-ASCII, ",
-    "V\u00dd\u0160KA, UTF-8, UTF-8, ",
-    "zvl\u00e1\u0161\u0165, UTF-8, UTF-8, ",
-    "\u0141\u00f3d\u017a, UTF-8, UTF-8, ",
-    "\u0421\u0447\u0451\u0442, UTF-8, UTF-8, "
+    "M\u00fcller, ISO-8859-1, ISO-8859-1",
+    "M\u00fcller, UTF-16, UTF-16",
+    "M&#252;ller, US-ASCII, US-ASCII",
+    "Wi\u0105zka, ISO-8859-2, ISO-8859-2",
+    "\u0421\u0447\u0451\u0442, windows-1251, windows-1251"
   })
-  void derivesOneKeyFromEachUnambiguousEncoding(
-      String id, String declared, String actual, String httpCharset) throws IOException {
-    assertThat(readEncodedMessage("", id, declared, actual, httpCharset))
-        .isEqualTo(readEncodedMessage("", id, "UTF-8", "UTF-8", null));
+  void derivesOneKeyFromEachCorrectlyDeclaredEncoding(String id, String declared, String actual)
+      throws IOException {
+    assertThat(readEncodedMessage("", id, declared, actual))
+        .isEqualTo(readEncodedMessage("", id, "UTF-8", "UTF-8"));
   }
 
   @ParameterizedTest
   @CsvSource({
-    "false, M\u00fcller, ISO-8859-1, UTF-8, , decoded in another encoding",
-    "true, M\u00fcller, ISO-8859-1, UTF-8, , decoded in another encoding",
-    "false, M\u00fcller, windows-1252, UTF-8, utf-8, decoded in another encoding",
-    "false, M\u00c3\u00bcller, UTF-8, UTF-8, , decoded in another encoding",
-    "false, Mu\u0308ller, UTF-8, UTF-8, , normalization form C",
-    "false, M\ufffdller, UTF-8, UTF-8, , replacement character",
-    "false, \u010ceska, ISO-8859-1, ISO-8859-2, ISO-8859-2, charset ISO-8859-2",
-    "false, Wi\u0105zka, ISO-8859-2, ISO-8859-2, , convert the file to UTF-8",
-    "false, \u043c\u0438\u0440, windows-1251, UTF-8, , decoded in another encoding",
-    "false, \u043c\u0438\u0440, windows-1251, windows-1251, , convert the file to UTF-8",
-    "false, 5 \u20ac, ISO-8859-1, ISO-8859-15, , convert the file to UTF-8"
+    "false, M\u00fcller, UTF-8, UTF-8",
+    "false, M\u00fcller, ISO-8859-1, UTF-8",
+    "true, M\u00fcller, ISO-8859-1, UTF-8",
+    "false, M\u00fcller, windows-1252, UTF-8",
+    "false, M\u00c3\u00bcller, UTF-8, UTF-8",
+    "false, Mu\u0308ller, UTF-8, UTF-8",
+    "false, M\ufffdller, UTF-8, UTF-8",
+    "false, M\u00fcller, UTF-8, US-ASCII",
+    "false, \u010ceska, ISO-8859-1, ISO-8859-2",
+    "false, \u043c\u0438\u0440, windows-1251, UTF-8",
+    "false, 5 \u20ac, ISO-8859-1, ISO-8859-15"
   })
-  void refusesAnIdentifierWhoseEncodingIsAmbiguous(
-      boolean hasByteOrderMark,
-      String id,
-      String declared,
-      String actual,
-      String httpCharset,
-      String expectedMessage) {
-    assertThatThrownBy(
-            () ->
-                readEncodedMessage(
-                    hasByteOrderMark ? "\ufeff" : "", id, declared, actual, httpCharset))
-        .isInstanceOf(InvalidDataException.class)
-        .hasMessageContainingAll(expectedMessage, "transfer get --idempotency-key pacs.009:");
+  void marksAnIdentifierThatDependsOnItsEncoding(
+      boolean hasByteOrderMark, String id, String declared, String actual) throws IOException {
+    assertThat(readEncodedMessage(hasByteOrderMark ? "\ufeff" : "", id, declared, actual))
+        .singleElement()
+        .extracting(Payment::encodingDependentId)
+        .isNotNull();
   }
 
   @ParameterizedTest
   @ValueSource(
-      strings = {
-        "windows-1250",
-        "windows-1251",
-        "windows-1253",
-        "windows-1257",
-        "IBM437",
-        "IBM850",
-        "IBM852",
-        "IBM866",
-        "x-MacRoman"
-      })
-  void refusesUtf8ThatWasDecodedInAnotherCodePageAndSavedAgain(String codePage) {
-    String id =
-        new String("M\u00fcller".getBytes(StandardCharsets.UTF_8), Charset.forName(codePage));
+      strings = {"M\u00fcller", "Bucure\u0219ti", "INV \u21165", "\u0411-17", "\u53d1\u7968"})
+  void marksAnIdentifierThatWasMisreadInAnyCodePage(String original) throws IOException {
+    List<Charset> codePages =
+        Charset.availableCharsets().values().stream()
+            .filter(
+                charset ->
+                    charset
+                        .name()
+                        .matches(
+                            "(x-)?(windows|IBM(437|8[56].)|Mac|ISO-8859|GB|Big5|EUC|Shift|KOI).*"))
+            .filter(charset -> new String(new byte[] {'M', '1'}, charset).equals("M1"))
+            .toList();
+    assertThat(codePages).contains(Charset.forName("windows-1256"), Charset.forName("GBK"));
 
-    assertThatThrownBy(() -> readEncodedMessage("", id, "UTF-8", "UTF-8", null))
-        .hasMessageContaining("decoded in another encoding");
-  }
-
-  @ParameterizedTest
-  @CsvSource({
-    "Bucure\u0219ti, windows-1252",
-    "Bucure\u0219ti, windows-1250",
-    "INV \u21165, windows-1251",
-    "\u0411-17, windows-1251",
-    "M\u00fcller, x-MacCentralEurope"
-  })
-  void refusesAMisreadIdentifierWithOneSpecialCharacter(String original, String codePage) {
-    String id = new String(original.getBytes(StandardCharsets.UTF_8), Charset.forName(codePage));
-
-    assertThatThrownBy(() -> readEncodedMessage("", id, "UTF-8", "UTF-8", null))
-        .hasMessageContaining("decoded in another encoding");
-  }
-
-  @Test
-  @ExpectedFailure("Expecting code to raise a throwable")
-  void refusesAnIdentifierThatWasMisreadInAnyOtherCodePage() {
-    String id =
-        new String("M\u00fcller".getBytes(StandardCharsets.UTF_8), Charset.forName("windows-1256"));
-
-    assertThatThrownBy(() -> readEncodedMessage("", id, "UTF-8", "UTF-8", null))
-        .hasMessageContaining("decoded in another encoding");
+    for (Charset codePage : codePages) {
+      String id = new String(original.getBytes(StandardCharsets.UTF_8), codePage);
+      if (id.chars().anyMatch(Character::isISOControl)) {
+        assertThatThrownBy(() -> readEncodedMessage("", id, "UTF-8", "UTF-8"))
+            .isInstanceOf(InvalidDataException.class);
+        continue;
+      }
+      assertThat(readEncodedMessage("", id, "UTF-8", "UTF-8").getFirst().encodingDependentId())
+          .as(codePage.name())
+          .isNotNull();
+    }
   }
 
   @ParameterizedTest
@@ -197,7 +168,7 @@ class PaymentReadersTest {
             .getBytes(StandardCharsets.UTF_8);
 
     MessageTime time =
-        new PacsReader(banks).readMessage("file", ByteSource.wrap(message), null).creationTime();
+        new PacsReader(banks).readMessage("file", ByteSource.wrap(message)).creationTime();
 
     assertThat(time.selectTime(null)).isEqualTo(earliest);
     assertThat(time.selectTime(Instant.now())).isEqualTo(latest);
@@ -229,13 +200,12 @@ class PaymentReadersTest {
         .hasMessageContaining("copy for information");
   }
 
-  private List<Payment> readEncodedMessage(
-      String prefix, String id, String declared, String actual, String httpCharset)
+  private List<Payment> readEncodedMessage(String prefix, String id, String declared, String actual)
       throws IOException {
     String text =
         prefix + readExample("pacs.009.xml").replace("UTF-8", declared).replace("NOTPROVIDED", id);
     return new PacsReader(banks)
-        .readMessage("file", ByteSource.wrap(text.getBytes(Charset.forName(actual))), httpCharset)
+        .readMessage("file", ByteSource.wrap(text.getBytes(Charset.forName(actual))))
         .payments();
   }
 
