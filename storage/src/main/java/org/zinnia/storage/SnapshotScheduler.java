@@ -6,10 +6,12 @@ import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.ThreadLocalRandom;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.AtomicReference;
 import org.jspecify.annotations.Nullable;
 import org.zinnia.consensus.api.CertifiedSnapshot;
 import org.zinnia.consensus.api.RestartSnapshot;
+import org.zinnia.storage.disk.DeferrableWrites;
 import org.zinnia.storage.disk.FailureLatch;
 import org.zinnia.storage.index.ChainIndex;
 import org.zinnia.storage.log.LogRecord;
@@ -34,6 +36,9 @@ final class SnapshotScheduler {
   /** A start executes the entries above the snapshot, however tightly their batches are packed. */
   private static final int MINIMUM_ENTRY_BYTES = 128;
 
+  /** Each save that waits adds its interval to the blocks that a start executes. */
+  private static final int MAXIMUM_DEFERRED_SAVE_COUNT = 3;
+
   /** When a save was last scheduled. */
   private record Mark(long position, long timeNanos) {}
 
@@ -48,6 +53,9 @@ final class SnapshotScheduler {
       new AtomicReference<>();
   private final AtomicReference<FailureLatch.@Nullable FileTask> pendingRestartWrite =
       new AtomicReference<>();
+
+  /** The saves that were scheduled since the running one began. */
+  private final AtomicInteger waitingSaveCount = new AtomicInteger();
 
   /** Replicas that share a disk would otherwise all save their snapshots at the same time. */
   private final double intervalFactor = ThreadLocalRandom.current().nextDouble(0.75, 1.25);
@@ -182,14 +190,17 @@ final class SnapshotScheduler {
       AtomicReference<FailureLatch.@Nullable FileTask> pending, FailureLatch.FileTask write) {
     failures.requireNoFailure();
     newestMark = new Mark(log.getEndPosition(), System.nanoTime());
+    waitingSaveCount.incrementAndGet();
     if (pending.getAndSet(write) == null) {
       executor.execute(
           () ->
               failures.runBackgroundTask(
                   () -> {
                     FailureLatch.FileTask newest = Objects.requireNonNull(pending.getAndSet(null));
+                    waitingSaveCount.set(0);
                     log.syncLog();
-                    newest.run();
+                    DeferrableWrites.runTask(
+                        () -> waitingSaveCount.get() - MAXIMUM_DEFERRED_SAVE_COUNT, newest);
                   }));
     }
   }

@@ -19,7 +19,6 @@ import java.nio.file.StandardOpenOption;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Objects;
-import java.util.concurrent.atomic.AtomicLong;
 import java.util.stream.Stream;
 import org.zinnia.storage.disk.FaultInjector.FileOperation;
 
@@ -52,7 +51,7 @@ public final class Disk {
 
   private final FaultInjector faultInjector;
   private final StorageMetrics metrics = new StorageMetrics();
-  private final AtomicLong logActivity = new AtomicLong();
+  private final LogActivity logActivity = new LogActivity(System::nanoTime);
 
   public Disk(FaultInjector faultInjector) {
     this.faultInjector = faultInjector;
@@ -66,9 +65,15 @@ public final class Disk {
     return faultInjector.limitFreeBytes(Files.getFileStore(directory).getUsableSpace());
   }
 
-  /** Call it before and after each sync of the log. Large files then leave it time on the disk. */
-  public void recordLogActivity() {
-    logActivity.incrementAndGet();
+  /** Runs a write or a sync of the log, to which the other files leave time on the disk. */
+  public void runLogOperation(FileOperation operation, FailureLatch.FileTask task)
+      throws IOException {
+    logActivity.beginOperation();
+    try {
+      task.run();
+    } finally {
+      logActivity.endOperation(operation == FileOperation.SYNC);
+    }
   }
 
   public static int alignLength(int length) {
@@ -150,9 +155,9 @@ public final class Disk {
               StandardOpenOption.TRUNCATE_EXISTING,
               StandardOpenOption.WRITE);
       try (OpenFile file = new OpenFile(temporaryPath, channel)) {
+        WritePacer pacer = new WritePacer(logActivity, DeferrableWrites.findUrgency());
         OutputStream output =
-            new BufferedOutputStream(
-                new PacedFileStream(file, logActivity::get), STREAM_BUFFER_BYTES);
+            new BufferedOutputStream(new PacedFileStream(file, pacer), STREAM_BUFFER_BYTES);
         content.writeContent(output);
         output.flush();
         file.syncData();

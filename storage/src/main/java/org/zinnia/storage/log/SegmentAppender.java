@@ -7,6 +7,7 @@ import java.nio.ByteBuffer;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import org.zinnia.storage.disk.Disk;
+import org.zinnia.storage.disk.FaultInjector.FileOperation;
 
 /** Appends to the open segment in whole pages. The last partial page is padded and rewritten. */
 final class SegmentAppender implements Closeable {
@@ -56,16 +57,14 @@ final class SegmentAppender implements Closeable {
     int length = buffer.position();
     int alignedLength = Disk.alignLength(length);
     buffer.put(ZEROS, 0, alignedLength - length);
-    file.writeBytes(buffer.flip(), bufferOffset);
+    disk.runLogOperation(FileOperation.WRITE, () -> file.writeBytes(buffer.flip(), bufferOffset));
     int completeLength = length - length % Disk.PAGE_BYTES;
     buffer.position(completeLength).limit(length).compact();
     bufferOffset += completeLength;
   }
 
   void syncData() throws IOException {
-    disk.recordLogActivity();
-    file.syncData();
-    disk.recordLogActivity();
+    disk.runLogOperation(FileOperation.SYNC, file::syncData);
   }
 
   @Override
@@ -76,7 +75,7 @@ final class SegmentAppender implements Closeable {
   /** A segment is durable before its successor exists; recovery and backups depend on that. */
   private void startNextSegment() throws IOException {
     writeBuffer();
-    file.syncData();
+    syncData();
     file.close();
     segment++;
     Path path = Files.createFile(files.getLocalPath(segment));

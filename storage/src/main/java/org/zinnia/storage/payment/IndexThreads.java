@@ -12,16 +12,28 @@ import java.util.concurrent.RejectedExecutionException;
 import java.util.concurrent.Semaphore;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.atomic.AtomicReference;
+import java.util.function.IntSupplier;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
+import org.zinnia.storage.disk.DeferrableWrites;
 import org.zinnia.storage.disk.FailureLatch;
 
 /** Saves full tables, and runs the builder on another thread, which a merge can occupy. */
 final class IndexThreads {
   private static final Logger LOGGER = LoggerFactory.getLogger(IndexThreads.class);
-  private static final int MAXIMUM_UNSAVED_TABLE_COUNT = 4;
+
+  /** The prepared runs that may wait for their write. */
+  private static final int MAXIMUM_UNSAVED_RUN_COUNT = 4;
+
+  /** A table has about 20 MB, and all together may take a sixteenth of the heap. */
+  private static final int MAXIMUM_UNSAVED_TABLE_COUNT =
+      Math.clamp(Runtime.getRuntime().maxMemory() / (16 * 20_000_000), 4, 16);
+
+  /** With more, the oldest is overdue, so that the chain's writer does not reach the maximum. */
+  private static final int MAXIMUM_DEFERRED_TABLE_COUNT = MAXIMUM_UNSAVED_TABLE_COUNT - 3;
 
   /** The commit of a fork's winner fills tables three times as fast as one thread saves them. */
   private static final int TABLE_THREAD_COUNT = 3;
@@ -39,6 +51,8 @@ final class IndexThreads {
       createExecutor("storage-payment-table", TABLE_THREAD_COUNT);
   private final ExecutorService builderExecutor = createExecutor("storage-payment-merge", 1);
   private final Semaphore unsavedTablePermits = new Semaphore(MAXIMUM_UNSAVED_TABLE_COUNT);
+  private final Semaphore unsavedRunPermits = new Semaphore(MAXIMUM_UNSAVED_RUN_COUNT);
+  private final AtomicLong scheduledTableCount = new AtomicLong();
   private final AtomicBoolean isRunQueued = new AtomicBoolean();
   private final AtomicBoolean isRetryScheduled = new AtomicBoolean();
   private final AtomicReference<@Nullable MemoryTable> spareTable = new AtomicReference<>();
@@ -52,12 +66,20 @@ final class IndexThreads {
 
   /** Waits if too many tables are unsaved. A failure to save one fails the store. */
   void scheduleSave(MemoryTable table) {
-    scheduleWrite(() -> saveTable(table));
+    long overdueCount = scheduledTableCount.get() + MAXIMUM_DEFERRED_TABLE_COUNT;
+    IntSupplier urgency = () -> (int) (scheduledTableCount.get() - overdueCount);
+    scheduledTableCount.incrementAndGet();
+    scheduleWrite(
+        unsavedTablePermits, () -> DeferrableWrites.runTask(urgency, () -> saveTable(table)));
   }
 
   /** The same for any run. Any thread. Does nothing once the store is closed. */
   void scheduleWrite(FailureLatch.FileTask write) {
-    unsavedTablePermits.acquireUninterruptibly();
+    scheduleWrite(unsavedRunPermits, write);
+  }
+
+  private void scheduleWrite(Semaphore permits, FailureLatch.FileTask write) {
+    permits.acquireUninterruptibly();
     try {
       tableExecutor.execute(
           () -> {
@@ -68,10 +90,10 @@ final class IndexThreads {
                   write.run();
                 });
             scheduleBuilder();
-            unsavedTablePermits.release();
+            permits.release();
           });
     } catch (RejectedExecutionException _) {
-      unsavedTablePermits.release();
+      permits.release();
     }
   }
 
@@ -95,6 +117,8 @@ final class IndexThreads {
   void awaitIdle() {
     unsavedTablePermits.acquireUninterruptibly(MAXIMUM_UNSAVED_TABLE_COUNT);
     unsavedTablePermits.release(MAXIMUM_UNSAVED_TABLE_COUNT);
+    unsavedRunPermits.acquireUninterruptibly(MAXIMUM_UNSAVED_RUN_COUNT);
+    unsavedRunPermits.release(MAXIMUM_UNSAVED_RUN_COUNT);
     scheduleBuilder();
     CompletableFuture.runAsync(() -> {}, builderExecutor).join();
   }

@@ -3,6 +3,7 @@ package org.zinnia.storage.payment;
 import java.io.IOException;
 import java.util.List;
 import org.zinnia.consensus.index.PaymentRunStore.Gap;
+import org.zinnia.storage.disk.DeferrableWrites;
 
 /**
  * Brings the runs toward the layout: it fills gaps from blocks, merges, interleaves and deletes.
@@ -10,6 +11,11 @@ import org.zinnia.consensus.index.PaymentRunStore.Gap;
 record RunBuilder(RunFiles files, ChainScanner scanner) {
   /** With fewer parts, gaps come before merges, because a vote waits only for the gaps. */
   private static final int MAXIMUM_UNMERGED_PART_COUNT = 64;
+
+  /** The layout has up to 48 at the default retention, and 60 more arrive during a large merge. */
+  private static final int MAXIMUM_DEFERRED_PART_COUNT = 128;
+
+  private static final int PARTS_PER_URGENCY_STEP = 16;
 
   /** Does a bounded amount of the work. Returns false if none is possible now. */
   boolean runStep() throws IOException {
@@ -44,6 +50,15 @@ record RunBuilder(RunFiles files, ChainScanner scanner) {
     return false;
   }
 
+  /** A gap waits for the merge that is under way, and a vote for the gap. */
+  private int getMergeUrgency() {
+    IndexState state = scanner.state();
+    int excessCount = state.getView().coverage().parts().size() - MAXIMUM_DEFERRED_PART_COUNT;
+    return state.listGaps().isEmpty()
+        ? Math.ceilDiv(excessCount, PARTS_PER_URGENCY_STEP)
+        : Integer.MAX_VALUE;
+  }
+
   private boolean mergeRuns() throws IOException {
     IndexState state = scanner.state();
     IndexState.View view = state.getView();
@@ -63,7 +78,9 @@ record RunBuilder(RunFiles files, ChainScanner scanner) {
         continue;
       }
       try {
-        state.addRun(files.mergeRuns(parts, state::isClosing), view.getGeneration());
+        DeferrableWrites.runTask(
+            this::getMergeUrgency,
+            () -> state.addRun(files.mergeRuns(parts, state::isClosing), view.getGeneration()));
       } catch (CorruptRunException exception) {
         for (Run run : runs) {
           if (run.getPath().equals(exception.getPath()) && state.removeRun(run)) {

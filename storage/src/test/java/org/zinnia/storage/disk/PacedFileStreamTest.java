@@ -34,7 +34,7 @@ class PacedFileStreamTest {
     if (syncEndNanos != 0) {
       pausesNanos.add(System.nanoTime() - syncEndNanos);
     } else if (operation == FileOperation.SYNC) {
-      disk.recordLogActivity();
+      disk.runLogOperation(FileOperation.SYNC, () -> {});
       try {
         Thread.sleep(SYNC_DELAY);
       } catch (InterruptedException exception) {
