@@ -9,7 +9,9 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.zinnia.consensus.api.Environment.LinkCounts;
 import org.zinnia.consensus.api.ReplicaConfig;
+import org.zinnia.consensus.api.ReplicaStatus;
 import org.zinnia.consensus.message.DisseminationMessage.BatchMessage;
+import org.zinnia.consensus.message.OrderingMessage;
 import org.zinnia.protocol.committee.BankSet;
 import org.zinnia.simulator.world.ClusterOptions;
 import org.zinnia.simulator.world.Host;
@@ -47,6 +49,55 @@ class OriginCapacityTest {
     assertThat(load.getCommittedCount()).isGreaterThan(20_000);
     assertThat(load.listLatenciesMillis().getLast()).isLessThan(1_000);
     assertThat(simulation.getStatus(ORIGIN).leader()).isEqualTo(LEADER);
+  }
+
+  /** One block in each interval of 50 ms holds 327,000 entries a second. */
+  @Test
+  void proposesNearlyFullBlocksAboveTheRateOfOneBlockInEachInterval() {
+    for (int bank = 0; bank < 5; bank++) {
+      new OriginLoad(simulation, bank, 70_000, 64);
+    }
+    simulation.runFor(2_500);
+    ReplicaStatus start = simulation.getStatus(LEADER);
+
+    simulation.runFor(1_000);
+
+    ReplicaStatus end = simulation.getStatus(LEADER);
+    long entryCount = end.entryCount() - start.entryCount();
+    assertThat(entryCount).isGreaterThan(320_000);
+    assertThat(entryCount / (end.committedTip().height() - start.committedTip().height()))
+        .isGreaterThan(12_000);
+  }
+
+  /**
+   * The voters check 20,000 entries a second. The leader's proposals stop for {@code pauseMillis}.
+   */
+  @ParameterizedTest
+  @CsvSource({"1000, 1500, false", "8000, 1500, true", "8000, 4000, false"})
+  void extendsTheDeadlineOnlyWhileTheQuorumIsOverloaded(
+      int originRate, int pauseMillis, boolean isLeaderKept) {
+    new BatchBandwidthModel(simulation, 100_000);
+    simulation.getCluster().getHosts().forEach(host -> host.setSignaturesPerSecond(20_000));
+    for (int bank = 0; bank < 5; bank++) {
+      new OriginLoad(simulation, bank, originRate, 1);
+    }
+    simulation.runFor(3_000);
+    long endMillis = simulation.getTimeMillis() + pauseMillis;
+    simulation
+        .getNetwork()
+        .addFilter(
+            (sender, _, message) ->
+                sender.getBank() == LEADER
+                        && message instanceof OrderingMessage.Proposal
+                        && simulation.getTimeMillis() < endMillis
+                    ? MessageFilter.Verdict.HOLD
+                    : MessageFilter.Verdict.DELIVER);
+
+    simulation.runFor(pauseMillis);
+    simulation.getNetwork().releaseHeldMessages();
+    simulation.runFor(1_000);
+
+    assertThat(simulation.getStatus(ORIGIN).leader() == LEADER).isEqualTo(isLeaderKept);
   }
 
   /** The faulty seats and one more are not most of the links. */

@@ -19,13 +19,17 @@ public final class BatchSelector {
   /** The lookups of a backlog expire together, so this many of an origin are repeated at once. */
   private static final int LOOKUP_COUNT = 16;
 
+  /** The margin below the block limit absorbs the variation of the arrivals. */
+  private static final int TARGET_WEIGHT = BatchWeight.BLOCK_LIMIT * 9 / 10;
+
   private final ReplicaContext context;
   private final BatchPool pool;
   private final SignatureRefresher refresher;
   private final LookupRefresher lookups;
   private long virtualTime;
 
-  private boolean isLastBlockFull;
+  /** A lower bound of the weight that did not fit the last block. */
+  private int remainingWeight;
 
   public BatchSelector(
       ReplicaContext context,
@@ -49,9 +53,19 @@ public final class BatchSelector {
     }
   }
 
-  /** Returns whether the last selection ended at a batch that did not fit. */
-  public boolean isLastBlockFull() {
-    return isLastBlockFull;
+  /**
+   * Returns the time after the last selection at which the next block is nearly full, at most
+   * {@code limitMillis}. An earlier block would cost as many votes, syncs and proofs for fewer
+   * entries, and a later one would start a burst of blocks on all replicas at once.
+   */
+  public long computeIntervalMillis(long limitMillis) {
+    long fillMillis = pool.getThroughput().estimateCommitMillis(TARGET_WEIGHT);
+    // Arrivals are uneven, so the blocks are full only while a short queue remains.
+    return remainingWeight == 0
+        ? Math.min(limitMillis, 2 * fillMillis)
+        : Math.min(limitMillis, fillMillis)
+            * Math.max(0, TARGET_WEIGHT - remainingWeight)
+            / TARGET_WEIGHT;
   }
 
   /**
@@ -98,7 +112,10 @@ public final class BatchSelector {
       queue.finishTag = 0;
       selection.addCandidate(queue);
     }
-    isLastBlockFull = next != null;
+    remainingWeight = 0;
+    for (; next != null && remainingWeight < TARGET_WEIGHT; next = selection.candidates.poll()) {
+      remainingWeight += Math.max(BatchWeight.of(next.batch), pool.getQueue(next).sumDueWeight());
+    }
     return selected;
   }
 

@@ -228,6 +228,7 @@ public final class Dissemination {
     }
     pool.getWindow().publishCapacity();
     context.setPacingMillis(pool.getWindow().getPacingMillis());
+    context.setQuorumDelayMillis(pool.getWindow().getQuorumDelayMillis());
     boolean hasBacklog = lateArrivals.hasBacklog();
     // Full uplinks delay and lose packets, and copies would add to that.
     boolean isSaturated = pool.getWindow().isUplinkSaturated();

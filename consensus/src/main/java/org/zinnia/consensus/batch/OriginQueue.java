@@ -102,6 +102,18 @@ final class OriginQueue {
     return batches.isEmpty() ? null : batches.first();
   }
 
+  /** Returns the weight of the due batches that wait for a leader, up to about one block. */
+  int sumDueWeight() {
+    int weight = 0;
+    for (PooledBatch pooled : unorderedDue) {
+      weight += BatchWeight.of(pooled.batch);
+      if (weight >= BatchWeight.BLOCK_LIMIT) {
+        break;
+      }
+    }
+    return weight;
+  }
+
   /** Returns the checked ones among the oldest {@code count} batches that wait for a leader. */
   List<PooledBatch> listCheckedBatches(int count) {
     return unordered.stream().limit(count).filter(pooled -> pooled.isChecked).toList();

@@ -12,7 +12,7 @@ import org.zinnia.protocol.entry.Ids;
  * the reasons.
  */
 final class OriginThroughput {
-  private record Commit(long clockMillis, int origin, int cost) {}
+  private record Commit(long clockMillis, int origin, int cost, int weight) {}
 
   private final ReplicaContext context;
   private final ArrayDeque<Commit> commits = new ArrayDeque<>();
@@ -22,6 +22,7 @@ final class OriginThroughput {
   private long clockMillis;
 
   private long lastBlockMillis;
+  private long totalWeight;
 
   OriginThroughput(ReplicaContext context) {
     this.context = context;
@@ -37,6 +38,7 @@ final class OriginThroughput {
     while (!commits.isEmpty() && commits.getFirst().clockMillis <= startMillis) {
       Commit oldest = commits.removeFirst();
       costsByOrigin[oldest.origin] -= oldest.cost;
+      totalWeight -= oldest.weight;
     }
   }
 
@@ -45,9 +47,15 @@ final class OriginThroughput {
     if (pooled.isFromOrigin && executedCount > 0) {
       int origin = pooled.batch.getOrigin();
       int cost = pooled.cost * executedCount / pooled.batch.getEntryCount();
-      commits.addLast(new Commit(clockMillis, origin, cost));
+      commits.addLast(new Commit(clockMillis, origin, cost, BatchWeight.of(pooled.batch)));
+      totalWeight += BatchWeight.of(pooled.batch);
       costsByOrigin[origin] += cost;
     }
+  }
+
+  /** Returns the time in which all origins together commit {@code weight} at their recent rate. */
+  long estimateCommitMillis(int weight) {
+    return weight * context.getTimeouts().getDeadlineMillis(0) / Math.max(1, totalWeight);
   }
 
   /** Returns what {@code origin} executes in {@code durationMillis} at its recent rate. */

@@ -19,6 +19,9 @@ final class SubmissionWindow {
   /** Added in each round trip. It is the least window, and evens out the origins' shares. */
   private static final int INCREMENT_ENTRY_COUNT = 32;
 
+  /** A longer pause would send a burst of batches to every link, instead of a larger batch. */
+  private static final int FULL_BATCH_ENTRY_COUNT = 512;
+
   /** For this many deadlines, a late acknowledgement counts as an overload. */
   private static final int OVERLOAD_DEADLINE_COUNT = 3;
 
@@ -32,6 +35,8 @@ final class SubmissionWindow {
   private int inFlightCount;
   private long delayMillis;
   private long finishMillis;
+  private long peakExcessMillis;
+  private long peakEndMillis = Long.MIN_VALUE;
   private long overloadEndMillis = Long.MIN_VALUE;
   private long nextBatchMillis = Long.MIN_VALUE;
   private volatile int capacity = limit;
@@ -64,6 +69,14 @@ final class SubmissionWindow {
             delayMillis - timeouts.getTargetQueueMillis(), 0, timeouts.getMaximumPacingMillis());
   }
 
+  /**
+   * Returns the longest time beyond the target for which an own batch has recently waited for a
+   * quorum's acknowledgements. It outlasts a pause of the commits, during which the queues empty.
+   */
+  long getQuorumDelayMillis() {
+    return context.getTimeMillis() < peakEndMillis ? peakExcessMillis : 0;
+  }
+
   /** Returns whether {@link #getPacingMillis} has recently been positive. */
   boolean hasRecentOverload() {
     return context.getTimeMillis() < overloadEndMillis;
@@ -92,7 +105,8 @@ final class SubmissionWindow {
       int entryCount = pooled.batch.getEntryCount();
       inFlightCount += entryCount;
       rateLimit.recordSubmission(entryCount);
-      nextBatchMillis = context.getTimeMillis() + getPacingMillis() / 2;
+      long fillMillis = FULL_BATCH_ENTRY_COUNT * delayMillis / limit;
+      nextBatchMillis = context.getTimeMillis() + Math.min(getPacingMillis() / 2, fillMillis);
       publishCapacity();
       flights.put(
           pooled.getDigest(), new Flight(context.getTimeMillis(), entryCount, inFlightCount));
@@ -108,6 +122,11 @@ final class SubmissionWindow {
       if (getPacingMillis() > 0) {
         overloadEndMillis =
             finishMillis + OVERLOAD_DEADLINE_COUNT * context.getTimeouts().getDeadlineMillis(0);
+        long excessMillis = delayMillis - context.getTimeouts().getTargetQueueMillis();
+        if (excessMillis >= getQuorumDelayMillis()) {
+          peakExcessMillis = excessMillis;
+          peakEndMillis = overloadEndMillis;
+        }
       }
       updateLimit(flight.totalEntryCount);
       inFlightCount -= flight.entryCount;
@@ -128,6 +147,7 @@ final class SubmissionWindow {
     flights.clear();
     inFlightCount = 0;
     delayMillis = 0;
+    peakEndMillis = Long.MIN_VALUE;
     overloadEndMillis = Long.MIN_VALUE;
   }
 

@@ -173,8 +173,8 @@ public final class MainChain implements InstanceChain {
   }
 
   @Override
-  public boolean hasBacklog() {
-    return executor.isReplayingAtHead() || selector.isLastBlockFull();
+  public long computeBlockIntervalMillis(long limitMillis) {
+    return executor.isReplayingAtHead() ? 0 : selector.computeIntervalMillis(limitMillis);
   }
 
   @Override

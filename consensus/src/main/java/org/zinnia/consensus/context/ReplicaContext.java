@@ -32,6 +32,7 @@ public final class ReplicaContext {
   private boolean isDeclineRequested;
   private boolean isBacklogged;
   private long pacingMillis;
+  private long quorumDelayMillis;
 
   public ReplicaContext(ReplicaSetup setup) {
     this.setup = setup;
@@ -130,6 +131,15 @@ public final class ReplicaContext {
 
   public void setPacingMillis(long millis) {
     pacingMillis = millis;
+  }
+
+  /** Returns by how much an overload has recently delayed a quorum's acknowledgements, or 0. */
+  public long getQuorumDelayMillis() {
+    return quorumDelayMillis;
+  }
+
+  public void setQuorumDelayMillis(long millis) {
+    quorumDelayMillis = millis;
   }
 
   public boolean isDeclineRequested() {

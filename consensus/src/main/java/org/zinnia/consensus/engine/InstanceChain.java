@@ -83,9 +83,11 @@ public interface InstanceChain extends Ancestry {
   /** Announces that the lead has passed to another seat, or that a timeout has renewed it. */
   default void beginTerm() {}
 
-  /** Returns whether the next block can follow the last built one at once. */
-  default boolean hasBacklog() {
-    return false;
+  /**
+   * Returns how long after the last built block the next may follow, at most {@code limitMillis}.
+   */
+  default long computeBlockIntervalMillis(long limitMillis) {
+    return limitMillis;
   }
 
   /** Returns the height up to which this replica can derive replay blocks, or 0. */

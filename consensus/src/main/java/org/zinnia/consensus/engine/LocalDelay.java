@@ -7,13 +7,18 @@ import org.zinnia.consensus.signer.Signer;
 import org.zinnia.protocol.block.Block;
 import org.zinnia.protocol.chain.BlockHeader;
 
-/** The part of a wait that this replica's own disk and processor explain. */
+/**
+ * The part of a wait that this replica's own disk and processor, or an overloaded quorum, explain.
+ */
 final class LocalDelay {
   /**
    * A batch that misses a last block waits for that proposal and its prepare votes, and then for
    * its own proposal and two votes. Each of the five can also wait for a sync that is under way.
    */
   private static final int SYNC_COUNT = 10;
+
+  /** A new leader needs the slowest seat of a quorum for its view, two votes and the backlog. */
+  private static final int QUORUM_DELAY_COUNT = 4;
 
   private static final int MAXIMUM_EXECUTION_COUNT = 4_096;
 
@@ -54,6 +59,11 @@ final class LocalDelay {
     }
     // A median would follow a disk that has just become slow only after the deadline.
     long ownMillis = SYNC_COUNT * signer.getMeanSyncMillis();
+    // Neither the leader nor the faulty seats can delay a quorum's acknowledgements.
+    ownMillis +=
+        Math.min(
+            QUORUM_DELAY_COUNT * context.getQuorumDelayMillis(),
+            context.getTimeouts().getDeadlineMillis(0));
     int weight = 0;
     for (Execution execution : executions) {
       if (weight >= getWeightLimit()) {

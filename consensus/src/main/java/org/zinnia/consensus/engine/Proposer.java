@@ -73,9 +73,8 @@ final class Proposer {
       lastProposalMillis = nowMillis;
       nextProposalMillis =
           nowMillis
-              + (chain.hasBacklog()
-                  ? 0
-                  : Math.max(config.blockIntervalMillis(), context.getPacingMillis()));
+              + chain.computeBlockIntervalMillis(
+                  Math.max(config.blockIntervalMillis(), context.getPacingMillis()));
       isFinished = isLast;
     }
     return block;
