@@ -9,13 +9,13 @@ import org.zinnia.protocol.crypto.fixedkey.TableStore;
 
 /** The node's signature verifier, and the precomputed tables of the keys that it will meet. */
 public final class VerifierTables {
-  /** The large tables of 4,000 gateways take 194 MiB. */
+  /** The large tables of 4,000 gateways take 129 MiB. */
   private static final long LARGE_TABLE_HEAP_BYTES = 640 << 20;
 
   /** The tables may take an eighth of the heap. */
   private static final int HEAP_DIVISOR = 8;
 
-  private static final long HEAP_BYTES_PER_KEY = HEAP_DIVISOR * (48 << 10);
+  private static final long HEAP_BYTES_PER_KEY = HEAP_DIVISOR * (32 << 10);
 
   /** About 0.3 s, for which a shutdown waits. */
   private static final int ENLARGED_KEYS_PER_CALL = 128;

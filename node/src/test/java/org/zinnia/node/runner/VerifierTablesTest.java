@@ -7,7 +7,7 @@ import org.junit.jupiter.params.provider.CsvSource;
 
 class VerifierTablesTest {
   @ParameterizedTest
-  @CsvSource({"256, 8192", "16384, 43690", "1048576, 131072"})
+  @CsvSource({"256, 8192", "16384, 65536", "1048576, 131072"})
   void derivesTheKeyCapacityFromTheHeap(long heapMebibytes, int expectedCapacity) {
     assertThat(VerifierTables.createVerifier(heapMebibytes << 20).getKeyCapacity())
         .isEqualTo(expectedCapacity);

@@ -28,9 +28,9 @@ public final class FixedKeyVerifier implements SignatureVerifier {
 
   /** The heap memory for each registered key. A smaller table is built sooner but is slower. */
   public enum TableSize {
-    /** 12 KiB and 64 point additions for each signature. */
+    /** 8 KiB and 64 point additions for each signature. */
     SMALL,
-    /** 48 KiB and 48 point additions for each signature. */
+    /** 32 KiB and 48 point additions for each signature. */
     LARGE;
 
     Comb createComb() {
@@ -41,7 +41,7 @@ public final class FixedKeyVerifier implements SignatureVerifier {
     }
   }
 
-  /** 240 KiB and 40 point additions for each signature. */
+  /** 160 KiB and 40 point additions for each signature. */
   private static final Comb ENLARGED_COMB = new Comb(11, 11, 10);
 
   /** Added to an address in {@link #enlargedTables}. Addresses are even. */
@@ -127,7 +127,7 @@ public final class FixedKeyVerifier implements SignatureVerifier {
   }
 
   /**
-   * Gives up to {@code maximumCount} more keys a second table of 240 KiB, which takes 2 ms to build
+   * Gives up to {@code maximumCount} more keys a second table of 160 KiB, which takes 2 ms to build
    * and saves an eighth of a verification. It does nothing unless both tables of all registered
    * keys fit in {@code maximumBytes}.
    *

@@ -11,6 +11,7 @@ import java.util.concurrent.locks.LockSupport;
 import org.zinnia.protocol.crypto.FixedKeyVerifier.TableSize;
 import org.zinnia.protocol.crypto.fixedkey.ScalarKernel;
 import org.zinnia.protocol.crypto.fixedkey.SignatureBatch;
+import org.zinnia.protocol.crypto.fixedkey.TableStore;
 import org.zinnia.protocol.crypto.fixedkey.VectorKernel;
 
 /**
@@ -30,7 +31,7 @@ final class KernelSelector {
   private static final ThreadLocal<SignatureBatch> SCALAR_BATCH =
       ThreadLocal.withInitial(() -> new SignatureBatch(new ScalarKernel()));
   private static final ThreadLocal<SignatureBatch> VECTOR_BATCH =
-      ThreadLocal.withInitial(() -> new SignatureBatch(new VectorKernel()));
+      ThreadLocal.withInitial(() -> new SignatureBatch(new VectorKernel(hasAlignedTables())));
   private static final AtomicInteger SCALAR_CALL_COUNT = new AtomicInteger();
   private static final AtomicBoolean IS_STARTED = new AtomicBoolean();
   private static final CountDownLatch FINISHED = new CountDownLatch(1);
@@ -89,13 +90,22 @@ final class KernelSelector {
         || !hasModule("jdk.management")) {
       return false;
     }
+    return VectorKernel.hasSufficientVectorSize()
+        && getJvmOption("UseFMA").equals("true")
+        && getJvmOption("UseCompiler").equals("true")
+        && getJvmOption("TieredStopAtLevel").equals("4");
+  }
+
+  private static boolean hasAlignedTables() {
+    return getJvmOption("UseG1GC").equals("true")
+        && Long.parseLong(getJvmOption("G1HeapRegionSize")) <= TableStore.MAX_ALIGNING_REGION_BYTES;
+  }
+
+  /** Returns an empty string on a JVM other than HotSpot. */
+  private static String getJvmOption(String name) {
     HotSpotDiagnosticMXBean options =
         ManagementFactory.getPlatformMXBean(HotSpotDiagnosticMXBean.class);
-    return options != null
-        && VectorKernel.hasSufficientVectorSize()
-        && options.getVMOption("UseFMA").getValue().equals("true")
-        && options.getVMOption("UseCompiler").getValue().equals("true")
-        && options.getVMOption("TieredStopAtLevel").getValue().equals("4");
+    return options == null ? "" : options.getVMOption(name).getValue();
   }
 
   private static boolean hasModule(String name) {

@@ -108,7 +108,7 @@ class FixedKeyVerifierTest {
     var batch = SignedBatch.sign(keys, 600, 95, random);
     Corruptions.corruptBatch(batch, random);
     boolean[] expected = batch.verifyWith(LibraryVerifier.INSTANCE);
-    long requiredBytes = 3 * (48 + 240) * 1024;
+    long requiredBytes = 3 * (32 + 160) * 1024;
 
     assertThat(verifier.enlargeTables(2, requiredBytes - 1)).isZero();
     assertThat(batch.verifyWith(verifier)).isEqualTo(expected);

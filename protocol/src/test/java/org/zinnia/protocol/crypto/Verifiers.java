@@ -17,8 +17,8 @@ final class Verifiers {
     // Only shortens the tests: the vector kernel is also correct before it is compiled.
     FixedKeyVerifier.create().warmUp();
     return List.of(
-        create(TableSize.LARGE, keyCapacity, VectorKernel::new),
-        create(TableSize.SMALL, keyCapacity, VectorKernel::new),
+        create(TableSize.LARGE, keyCapacity, () -> new VectorKernel(/* hasAlignedTables= */ true)),
+        create(TableSize.SMALL, keyCapacity, () -> new VectorKernel(/* hasAlignedTables= */ false)),
         create(TableSize.LARGE, keyCapacity, ScalarKernel::new),
         create(TableSize.SMALL, keyCapacity, ScalarKernel::new));
   }

@@ -9,14 +9,25 @@ import java.math.BigInteger;
  * <p>The formulas are those of Hisil, Wong, Carter and Dawson ("Twisted Edwards Curves Revisited",
  * 2008). They are complete on this curve, so Z is never zero. Coordinates are always reduced, and
  * no factor combines more than three reduced elements, as {@link Field} requires.
+ *
+ * <p>A sum of table entries is in <i>scaled coordinates</i> (X, Y, Z/s, sT), where s^2 = d/2. The
+ * formulas then give F/s and G/s, and so scaled outputs, without the factor d. An entry so needs no
+ * third element dxy, and fits one cache line.
  */
 public final class Point {
-  /** An entry is an affine point, packed as the elements (y + x)/2, (y - x)/2 and dxy. */
-  public static final int ENTRY_WORD_COUNT = 3 * Field.WORD_COUNT;
+  /** An entry is an affine point, packed as the elements y + x and y - x. */
+  public static final int ENTRY_WORD_COUNT = 2 * Field.WORD_COUNT;
 
   static final BigInteger CURVE_D =
       BigInteger.valueOf(-121665).multiply(BigInteger.valueOf(121666).modInverse(Field.MODULUS));
+
+  /** The factor s of the scaled coordinates. */
+  public static final BigInteger SCALE =
+      new BigInteger("42a98e6d817a9cbb779a5f9ce7daa4a41224e00f2f1f512951dc42f2375eb395", 16);
+
   private static final long[] TWO_D = Field.createElement(CURVE_D.shiftLeft(1));
+  private static final long[] SCALE_ELEMENT = Field.createElement(SCALE);
+  private static final long[] INVERSE_SCALE = Field.createElement(SCALE.modInverse(Field.MODULUS));
 
   public final long[] x = Field.createElement();
   public final long[] y = Field.createElement();
@@ -60,15 +71,7 @@ public final class Point {
   }
 
   public void doubleInPlace(Scratch s) {
-    Field.square(s.a, x);
-    Field.square(s.b, y);
-    Field.add(s.c, z, z);
-    Field.multiply(s.c, s.c, z);
-    Field.add(s.e, x, y);
-    Field.square(s.e, s.e);
-    Field.add(s.h, s.b, s.a);
-    Field.subtract(s.g, s.b, s.a);
-    Field.subtract(s.e, s.e, s.h);
+    startDoubling(s);
     Field.subtract(s.f, s.c, s.g);
     multiplyOutputs(s);
   }
@@ -80,32 +83,52 @@ public final class Point {
     Field.multiply(s.c, q.t, TWO_D);
     Field.multiply(s.g, p.z, q.z);
     Field.add(s.g, s.g, s.g);
-    completeAddition(p, s.g, s);
+    completeAddition(p, s);
   }
 
-  /** Adds the entry at {@code words[offset]}, or subtracts it if {@code signBit} is 1. */
+  /** Converts this point to scaled coordinates. */
+  public void applyScale() {
+    Field.multiply(z, z, INVERSE_SCALE);
+    Field.multiply(t, t, SCALE_ELEMENT);
+  }
+
+  /** Converts this point from scaled coordinates. */
+  public void removeScale() {
+    Field.multiply(z, z, SCALE_ELEMENT);
+    Field.multiply(t, t, INVERSE_SCALE);
+  }
+
+  /** Doubles this point, which is in scaled coordinates. */
+  public void doubleScaled(Scratch s) {
+    startDoubling(s);
+    Field.multiply(s.c, s.c, SCALE_ELEMENT);
+    Field.multiply(s.g, s.g, INVERSE_SCALE);
+    Field.subtract(s.f, s.c, s.g);
+    multiplyOutputs(s);
+  }
+
+  /**
+   * Adds the entry at {@code words[offset]} to this point, which is in scaled coordinates, or
+   * subtracts it if {@code signBit} is 1.
+   */
   public void addEntry(long[] words, int offset, int signBit, Scratch s) {
     Field.unpack(s.b, words, offset + signBit * Field.WORD_COUNT);
     Field.unpack(s.a, words, offset + (1 - signBit) * Field.WORD_COUNT);
-    Field.unpack(s.c, words, offset + 2 * Field.WORD_COUNT);
-    for (int i = 0; i < Field.LIMB_COUNT; i++) {
-      s.c[i] *= 1 - 2 * signBit;
-    }
-    // The entry is halved, so Z replaces the 2Z of the general formula.
-    completeAddition(this, z, s);
+    Field.add(s.h, s.b, s.a);
+    Field.subtract(s.e, s.b, s.a);
+    Field.multiply(s.c, s.h, s.e);
+    Field.add(s.g, z, z);
+    completeAddition(this, s);
   }
 
-  /** Writes this point as an entry. {@code halfZInverse} is 1/(2Z). */
-  public void packEntry(long[] words, int offset, long[] halfZInverse, Scratch s) {
+  /** Writes this point as an entry. {@code zInverse} is 1/Z. */
+  public void packEntry(long[] words, int offset, long[] zInverse, Scratch s) {
     Field.add(s.a, y, x);
     Field.subtract(s.b, y, x);
-    Field.multiply(s.c, t, TWO_D);
-    Field.multiply(s.a, s.a, halfZInverse);
-    Field.multiply(s.b, s.b, halfZInverse);
-    Field.multiply(s.c, s.c, halfZInverse);
+    Field.multiply(s.a, s.a, zInverse);
+    Field.multiply(s.b, s.b, zInverse);
     Field.pack(words, offset, s.a);
     Field.pack(words, offset + Field.WORD_COUNT, s.b);
-    Field.pack(words, offset + 2 * Field.WORD_COUNT, s.c);
   }
 
   /** Writes the encoding of RFC 8032 as little-endian words. It takes x and y as if Z were 1. */
@@ -116,15 +139,31 @@ public final class Point {
     words[offset + Field.WORD_COUNT - 1] |= signBit;
   }
 
-  /** Expects Y - X, Y + X and 2dT of the second operand in a, b and c. */
-  private void completeAddition(Point p, long[] zProduct, Scratch s) {
+  /** Sets e, g and h to their final values, and c to 2Z^2. */
+  private void startDoubling(Scratch s) {
+    Field.square(s.a, x);
+    Field.square(s.b, y);
+    Field.add(s.c, z, z);
+    Field.multiply(s.c, s.c, z);
+    Field.add(s.e, x, y);
+    Field.square(s.e, s.e);
+    Field.add(s.h, s.b, s.a);
+    Field.subtract(s.g, s.b, s.a);
+    Field.subtract(s.e, s.e, s.h);
+  }
+
+  /**
+   * Expects Y - X and Y + X of the second operand in a and b, the factor of T in c, and 2 Z1 Z2 in
+   * g.
+   */
+  private void completeAddition(Point p, Scratch s) {
     Field.subtract(s.e, p.y, p.x);
     Field.add(s.h, p.y, p.x);
     Field.multiply(s.c, s.c, p.t);
     Field.multiply(s.a, s.a, s.e);
     Field.multiply(s.b, s.b, s.h);
-    Field.subtract(s.f, zProduct, s.c);
-    Field.add(s.g, zProduct, s.c);
+    Field.subtract(s.f, s.g, s.c);
+    Field.add(s.g, s.g, s.c);
     Field.subtract(s.e, s.b, s.a);
     Field.add(s.h, s.b, s.a);
     multiplyOutputs(s);

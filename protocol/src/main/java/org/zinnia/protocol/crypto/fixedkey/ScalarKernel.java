@@ -55,7 +55,9 @@ public final class ScalarKernel implements Kernel {
     TableStore.BASE_COMB.recode(group.scalars, TableStore.BASE_ADDRESS, references, baseOffset);
     long checksum = 0;
     for (int i = 0; i < tables.getBlockCount() * Comb.COLUMN_COUNT; i++) {
-      checksum += TableStore.preloadEntry(tables.getSlab(references[i]), references[i]);
+      int reference = references[i];
+      checksum +=
+          TableStore.preloadEntry(tables.getSlab(reference), reference, /* isAligned= */ false);
     }
     preloadChecksum = checksum;
     sumEntries(tables, sums[group.firstSlot]);
@@ -77,6 +79,7 @@ public final class ScalarKernel implements Kernel {
 
   private void sumEntries(TableStore tables, Point sum) {
     sum.setIdentity();
+    sum.applyScale();
     for (int column = Comb.COLUMN_COUNT - 1; column >= 0; column--) {
       for (int block = 0; block < tables.getBlockCount(); block++) {
         int reference = references[block * Comb.COLUMN_COUNT + column];
@@ -84,8 +87,9 @@ public final class ScalarKernel implements Kernel {
             tables.getSlab(reference), TableStore.getWordOffset(reference), reference & 1, scratch);
       }
       if (column > 0) {
-        sum.doubleInPlace(scratch);
+        sum.doubleScaled(scratch);
       }
     }
+    sum.removeScale();
   }
 }

@@ -73,7 +73,7 @@ final class TableBuilder {
       }
       chunk[i].copyFrom(sum);
       chunkOffsets[i] = blockOffset + (position ^ (position >>> 1)) * Point.ENTRY_WORD_COUNT;
-      Field.add(denominators[i], sum.z, sum.z);
+      Field.copy(denominators[i], sum.z);
     }
   }
 

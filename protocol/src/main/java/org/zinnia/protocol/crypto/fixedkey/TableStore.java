@@ -27,14 +27,20 @@ public final class TableStore {
 
   private static final int OFFSET_BITS = 20;
 
-  /** Slightly less than 8 MiB, so that a slab with its header fills whole regions of G1. */
-  private static final int MAX_SLAB_ENTRY_COUNT = ((1 << OFFSET_BITS) - 8) / Point.ENTRY_WORD_COUNT;
+  /** G1 gives a slab its own regions, and so aligns it, if they are at most this large. */
+  public static final int MAX_ALIGNING_REGION_BYTES = Long.BYTES << OFFSET_BITS;
+
+  /** With its header a slab has 8 MiB, and fills whole regions of G1. */
+  static final int MAX_SLAB_LENGTH = (1 << OFFSET_BITS) - 2;
 
   /**
    * With the 16-byte array header, this aligns a slab that starts a heap region to 64 bytes. An
-   * entry then spans two cache lines, never three.
+   * entry is then one cache line.
    */
-  private static final int PADDING_WORDS = 6;
+  static final int PADDING_WORDS = 6;
+
+  private static final int MAX_SLAB_ENTRY_COUNT =
+      (MAX_SLAB_LENGTH - PADDING_WORDS) / Point.ENTRY_WORD_COUNT;
 
   static final int BASE_ADDRESS = PADDING_WORDS;
 
@@ -141,13 +147,13 @@ public final class TableStore {
 
   /**
    * Reads the cache lines of an entry, and returns a sum that the caller must keep. In a short
-   * loop, the cache misses overlap. An entry has three lines unless the collector aligns its slab.
+   * loop, the cache misses overlap. Reading one line twice makes that loop a quarter slower.
+   *
+   * @param isAligned whether the collector aligns the slab, so that the entry is one line
    */
-  static long preloadEntry(long[] slab, int reference) {
+  static long preloadEntry(long[] slab, int reference, boolean isAligned) {
     int offset = getWordOffset(reference);
-    return slab[offset]
-        + slab[offset + Point.ENTRY_WORD_COUNT / 2]
-        + slab[offset + Point.ENTRY_WORD_COUNT - 1];
+    return isAligned ? slab[offset] : slab[offset + Point.ENTRY_WORD_COUNT - 1] + slab[offset];
   }
 
   /** Also accepts a {@link Comb} reference, whose sign bit it drops. */

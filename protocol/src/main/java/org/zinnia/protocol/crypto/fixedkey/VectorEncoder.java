@@ -22,9 +22,9 @@ final class VectorEncoder {
   private final long[][] inverses = Field.createElements(LANES);
   private final Point point = new Point();
 
-  /** {@code source} begins with X, Y and Z. Idle lanes must have points too. */
-  void setPoints(int firstSlot, long[] source) {
-    System.arraycopy(source, 0, registers, firstSlot / LANES * GROUP_SIZE, PRODUCT);
+  /** {@code source} has X, Y and Z from {@code offset}. Idle lanes must have points too. */
+  void setPoints(int firstSlot, long[] source, int offset) {
+    System.arraycopy(source, offset, registers, firstSlot / LANES * GROUP_SIZE, PRODUCT);
   }
 
   /** Implements {@link Kernel#encodePoints}. */

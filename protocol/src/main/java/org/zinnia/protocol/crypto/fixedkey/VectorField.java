@@ -5,7 +5,6 @@ import static jdk.incubator.vector.VectorOperators.L2D;
 import static jdk.incubator.vector.VectorOperators.LSHL;
 import static jdk.incubator.vector.VectorOperators.LSHR;
 import static jdk.incubator.vector.VectorOperators.ROL;
-import static jdk.incubator.vector.VectorOperators.XOR;
 import static org.zinnia.protocol.crypto.curve.Field.LIMB_BITS;
 import static org.zinnia.protocol.crypto.curve.Field.LIMB_COUNT;
 import static org.zinnia.protocol.crypto.curve.Field.LIMB_MASK;
@@ -260,26 +259,11 @@ final class VectorField {
     f4.sub(g4).intoArray(r, difference + 4 * LANES);
   }
 
-  /** Negates f in the lanes where the vector at {@code maskOffset} is -1 and not 0. */
-  static void negateLanes(long[] r, int f, int maskOffset) {
-    LongVector mask = LongVector.fromArray(SPECIES, r, maskOffset);
-    LongVector.fromArray(SPECIES, r, f).lanewise(XOR, mask).sub(mask).intoArray(r, f);
-    LongVector.fromArray(SPECIES, r, f + LANES)
-        .lanewise(XOR, mask)
-        .sub(mask)
-        .intoArray(r, f + LANES);
-    LongVector.fromArray(SPECIES, r, f + 2 * LANES)
-        .lanewise(XOR, mask)
-        .sub(mask)
-        .intoArray(r, f + 2 * LANES);
-    LongVector.fromArray(SPECIES, r, f + 3 * LANES)
-        .lanewise(XOR, mask)
-        .sub(mask)
-        .intoArray(r, f + 3 * LANES);
-    LongVector.fromArray(SPECIES, r, f + 4 * LANES)
-        .lanewise(XOR, mask)
-        .sub(mask)
-        .intoArray(r, f + 4 * LANES);
+  static void doubleElement(long[] r, int out, int f) {
+    for (int offset = 0; offset < ELEMENT_SIZE; offset += LANES) {
+      LongVector limb = LongVector.fromArray(SPECIES, r, f + offset);
+      limb.add(limb).intoArray(r, out + offset);
+    }
   }
 
   /** Converts consecutive elements, one for each lane, packed by {@link Field#pack}. */

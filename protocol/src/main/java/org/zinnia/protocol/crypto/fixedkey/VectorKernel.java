@@ -3,7 +3,7 @@ package org.zinnia.protocol.crypto.fixedkey;
 import static org.zinnia.protocol.crypto.fixedkey.VectorField.ELEMENT_SIZE;
 import static org.zinnia.protocol.crypto.fixedkey.VectorField.LANES;
 
-import java.util.Arrays;
+import java.math.BigInteger;
 import java.util.stream.LongStream;
 import jdk.incubator.vector.LongVector;
 import jdk.incubator.vector.VectorSpecies;
@@ -15,41 +15,50 @@ import org.zinnia.protocol.crypto.curve.Scalars;
  * The kernel that processes one signature in each vector lane. It requires the module {@code
  * jdk.incubator.vector}, and is much slower than {@link ScalarKernel} until C2 has compiled it.
  *
- * <p>The point formulas are those of {@link Point}. Comments give the magnitudes of the factors, as
- * {@link VectorField} defines them.
+ * <p>The point formulas are those of {@link Point}, in its scaled coordinates. Comments give the
+ * magnitudes of the factors, as {@link VectorField} defines them.
  */
 public final class VectorKernel implements Kernel {
-  // Offsets of elements in the registers.
-  private static final int X = 0;
-  private static final int Y = X + ELEMENT_SIZE;
-  private static final int Z = Y + ELEMENT_SIZE;
-  private static final int T = Z + ELEMENT_SIZE;
-  private static final int A = T + ELEMENT_SIZE;
-  private static final int B = A + ELEMENT_SIZE;
-  private static final int C = B + ELEMENT_SIZE;
-  private static final int E = C + ELEMENT_SIZE;
-  private static final int F = E + ELEMENT_SIZE;
-  private static final int G = F + ELEMENT_SIZE;
-  private static final int H = G + ELEMENT_SIZE;
-  private static final int DISCARDED = H + ELEMENT_SIZE;
+  private static final int ELEMENT_COUNT = 15;
 
-  // A step adds one entry in every lane. Its input is three packed elements and a sign mask.
-  private static final int FIRST_STEP = DISCARDED + ELEMENT_SIZE;
+  // A step adds one entry in every lane. Its input is two packed elements.
   private static final int PACKED_SIZE = Field.WORD_COUNT * LANES;
-  private static final int SIGN_MASK = 3 * PACKED_SIZE;
-  private static final int STEP_SIZE = SIGN_MASK + LANES;
+  private static final int STEP_SIZE = 2 * PACKED_SIZE;
+  private static final int MAX_STEP_COUNT = TableStore.MAX_BLOCK_COUNT * Comb.COLUMN_COUNT;
   private static final int BLOCK_SIZE = Comb.COLUMN_COUNT * LANES;
 
   private static final VectorSpecies<Long> PACKED_SPECIES = LongVector.SPECIES_256;
   private static final long[] BASE_ADDRESSES =
       LongStream.range(0, LANES).map(lane -> TableStore.BASE_ADDRESS).toArray();
 
-  /** The inputs of two steps alternate, so that one is copied while the other is added. */
-  private final long[] registers = new long[FIRST_STEP + 2 * STEP_SIZE];
+  private final AlignedWords memory =
+      AlignedWords.allocateWords(ELEMENT_COUNT * ELEMENT_SIZE + MAX_STEP_COUNT * STEP_SIZE);
+  private final long[] registers = memory.array();
+
+  // Offsets of elements in the registers.
+  private final int x = memory.offset();
+  private final int y = x + ELEMENT_SIZE;
+  private final int z = y + ELEMENT_SIZE;
+  private final int t = z + ELEMENT_SIZE;
+  private final int a = t + ELEMENT_SIZE;
+  private final int b = a + ELEMENT_SIZE;
+  private final int c = b + ELEMENT_SIZE;
+  private final int e = c + ELEMENT_SIZE;
+  private final int f = e + ELEMENT_SIZE;
+  private final int g = f + ELEMENT_SIZE;
+  private final int h = g + ELEMENT_SIZE;
+  private final int scale = h + ELEMENT_SIZE;
+  private final int inverseScale = scale + ELEMENT_SIZE;
+  private final int halfScale = inverseScale + ELEMENT_SIZE;
+  private final int twoInverseScale = halfScale + ELEMENT_SIZE;
+
+  /** The offset of the inputs of the steps, by block and then column. */
+  private final int firstStep = x + ELEMENT_COUNT * ELEMENT_SIZE;
 
   /** One vector for each block and column. */
   private final long[] references = new long[TableStore.MAX_BLOCK_COUNT * BLOCK_SIZE];
 
+  private final boolean hasAlignedTables;
   private final long[] undividedReferences = new long[references.length];
   private final long[] digests = new long[(Scalars.DIGEST_WORD_COUNT + 1) * LANES];
   private final long[] scalars = new long[(Scalars.WORD_COUNT + 1) * LANES];
@@ -63,6 +72,16 @@ public final class VectorKernel implements Kernel {
 
   @SuppressWarnings("UnusedVariable") // The store keeps the compiler from removing the preload.
   private long preloadChecksum;
+
+  /** {@code hasAlignedTables} changes only the speed; see {@link TableStore#preloadEntry}. */
+  public VectorKernel(boolean hasAlignedTables) {
+    this.hasAlignedTables = hasAlignedTables;
+    BigInteger inverse = Point.SCALE.modInverse(Field.MODULUS);
+    setConstant(scale, Point.SCALE);
+    setConstant(inverseScale, inverse);
+    setConstant(halfScale, inverse.shiftLeft(1).modInverse(Field.MODULUS));
+    setConstant(twoInverseScale, inverse.shiftLeft(1));
+  }
 
   /** Returns whether this processor's vectors hold a packed element. */
   public static boolean hasSufficientVectorSize() {
@@ -87,16 +106,26 @@ public final class VectorKernel implements Kernel {
       divideBlocks(group.count, lanesPerSignature, blocksPerLane);
     }
     preloadEntries(tables, blocksPerLane);
-    evaluateCombs(tables, blocksPerLane);
+    stageEntries(tables, blocksPerLane);
+    evaluateCombs(blocksPerLane);
+    VectorField.multiply(registers, z, z, scale);
     if (lanesPerSignature > 1) {
+      VectorField.multiply(registers, t, t, inverseScale);
       sumLanes(group.count, lanesPerSignature);
     }
-    encoder.setPoints(group.firstSlot, registers);
+    encoder.setPoints(group.firstSlot, registers, x);
   }
 
   @Override
   public boolean encodePoints(int count, long[] encodings) {
     return encoder.encodePoints(count, encodings);
+  }
+
+  private void setConstant(int offset, BigInteger value) {
+    long[] element = Field.createElement(value);
+    for (int lane = 0; lane < LANES; lane++) {
+      VectorField.insertLane(registers, offset + lane, element);
+    }
   }
 
   private void recodeScalars(TableStore tables, SignatureGroup group) {
@@ -135,33 +164,49 @@ public final class VectorKernel implements Kernel {
       for (int first = lane; first < blockCount * BLOCK_SIZE; first += BLOCK_SIZE) {
         long[] slab = tables.getSlab((int) references[first]);
         for (int column = 0; column < Comb.COLUMN_COUNT; column++) {
-          checksum += TableStore.preloadEntry(slab, (int) references[first + column * LANES]);
+          checksum +=
+              TableStore.preloadEntry(
+                  slab, (int) references[first + column * LANES], hasAlignedTables);
         }
       }
     }
     preloadChecksum = checksum;
   }
 
-  private void evaluateCombs(TableStore tables, int blockCount) {
-    int step = FIRST_STEP;
+  /** Copies the entries into the inputs of their steps. */
+  private void stageEntries(TableStore tables, int blockCount) {
+    long[] r = registers;
+    for (int block = 0; block < blockCount; block++) {
+      for (int lane = 0; lane < LANES; lane++) {
+        int first = block * BLOCK_SIZE + lane;
+        long[] slab = tables.getSlab((int) references[first]);
+        int firstTarget = getStepOffset(block, 0) + lane * Field.WORD_COUNT;
+        for (int column = 0; column < Comb.COLUMN_COUNT; column++) {
+          int reference = (int) references[first + column * LANES];
+          int source = TableStore.getWordOffset(reference);
+          int target = firstTarget + column * STEP_SIZE;
+          // Negation swaps y + x with y - x.
+          int swap = (reference & 1) * Field.WORD_COUNT;
+          LongVector.fromArray(PACKED_SPECIES, slab, source + swap).intoArray(r, target);
+          LongVector.fromArray(PACKED_SPECIES, slab, source + Field.WORD_COUNT - swap)
+              .intoArray(r, target + PACKED_SIZE);
+        }
+      }
+    }
+  }
+
+  private int getStepOffset(int block, int column) {
+    return firstStep + (block * Comb.COLUMN_COUNT + column) * STEP_SIZE;
+  }
+
+  private void evaluateCombs(int blockCount) {
     int lastColumn = Comb.COLUMN_COUNT - 1;
-    stageEntries(tables, lastColumn * LANES, step);
+    setPoints(getStepOffset(0, lastColumn));
     for (int column = lastColumn; column >= 0; column--) {
-      for (int block = 0; block < blockCount; block++) {
-        int nextStep = 2 * FIRST_STEP + STEP_SIZE - step;
-        boolean precedesDoubling = block == blockCount - 1 && column > 0;
-        if (precedesDoubling) {
-          stageEntries(tables, (column - 1) * LANES, nextStep);
-        } else if (block < blockCount - 1) {
-          stageEntries(tables, (block + 1) * BLOCK_SIZE + column * LANES, nextStep);
-        }
-        if (column == lastColumn && block == 0) {
-          setPoints(step);
-        } else {
-          startAddition(step);
-          multiplyOutputs(!precedesDoubling);
-        }
-        step = nextStep;
+      for (int block = column == lastColumn ? 1 : 0; block < blockCount; block++) {
+        startAddition(getStepOffset(block, column));
+        // A doubling does not read T.
+        multiplyOutputs(block < blockCount - 1 || column == 0);
       }
       if (column > 0) {
         startDoubling();
@@ -170,74 +215,55 @@ public final class VectorKernel implements Kernel {
     }
   }
 
-  /** Copies the entries of one vector of references into the input of a step. */
-  private void stageEntries(TableStore tables, int first, int step) {
-    long[] r = registers;
-    for (int lane = 0; lane < LANES; lane++) {
-      int reference = (int) references[first + lane];
-      long[] slab = tables.getSlab(reference);
-      int source = TableStore.getWordOffset(reference);
-      int target = step + lane * Field.WORD_COUNT;
-      // Negation swaps y + x with y - x.
-      int swap = (reference & 1) * Field.WORD_COUNT;
-      LongVector.fromArray(PACKED_SPECIES, slab, source + swap).intoArray(r, target);
-      LongVector.fromArray(PACKED_SPECIES, slab, source + Field.WORD_COUNT - swap)
-          .intoArray(r, target + PACKED_SIZE);
-      LongVector.fromArray(PACKED_SPECIES, slab, source + 2 * Field.WORD_COUNT)
-          .intoArray(r, target + 2 * PACKED_SIZE);
-    }
-    LongVector.fromArray(VectorField.SPECIES, references, first)
-        .and(1)
-        .neg()
-        .intoArray(r, step + SIGN_MASK);
-  }
-
-  /** Y gets magnitude 2, and so do Y + X and Y - X, which the next products permit. */
+  /** The point (2x, 2y, 2, 2xy). Y gets magnitude 2, and Y + X and Y - X too. */
   private void setPoints(int step) {
     long[] r = registers;
-    VectorField.unpack(r, B, step);
-    VectorField.unpack(r, A, step + PACKED_SIZE);
-    VectorField.addAndSubtract(r, Y, X, B, A);
-    VectorField.multiply(r, T, X, Y); // 1 * 2
-    Arrays.fill(r, Z, Z + LANES, 1);
-    Arrays.fill(r, Z + LANES, Z + ELEMENT_SIZE, 0);
+    VectorField.unpack(r, b, step);
+    VectorField.unpack(r, a, step + PACKED_SIZE);
+    VectorField.addAndSubtract(r, y, x, b, a);
+    VectorField.multiply(r, t, x, y); // 1 * 2
+    VectorField.multiply(r, t, t, halfScale); // 1 * 1
+    System.arraycopy(r, twoInverseScale, r, z, ELEMENT_SIZE);
   }
 
   private void startAddition(int step) {
     long[] r = registers;
-    VectorField.unpack(r, B, step);
-    VectorField.unpack(r, A, step + PACKED_SIZE);
-    VectorField.unpack(r, C, step + 2 * PACKED_SIZE);
-    VectorField.addAndSubtract(r, H, E, Y, X);
-    VectorField.negateLanes(r, C, step + SIGN_MASK);
-    VectorField.multiply(r, A, E, A); // 1 * 1
-    VectorField.multiply(r, B, H, B); // 2 * 1
-    VectorField.multiply(r, C, T, C); // 1 * 1
-    VectorField.addAndSubtract(r, H, E, B, A);
-    VectorField.addAndSubtract(r, G, F, Z, C);
+    VectorField.unpack(r, b, step);
+    VectorField.unpack(r, a, step + PACKED_SIZE);
+    VectorField.addAndSubtract(r, g, f, b, a);
+    VectorField.addAndSubtract(r, h, e, y, x);
+    VectorField.multiply(r, c, g, f); // 2 * 1
+    VectorField.multiply(r, a, e, a); // 2 * 1
+    VectorField.multiply(r, b, h, b); // 2 * 1
+    VectorField.multiply(r, c, t, c); // 1 * 1
+    VectorField.doubleElement(r, z, z);
+    VectorField.addAndSubtract(r, h, e, b, a);
+    VectorField.addAndSubtract(r, g, f, z, c);
   }
 
   private void startDoubling() {
     long[] r = registers;
-    VectorField.multiply(r, A, X, X); // 1 * 1
-    VectorField.multiply(r, B, Y, Y); // 1 * 1
-    VectorField.multiply(r, E, X, Y); // 1 * 1
-    VectorField.multiply(r, C, Z, Z); // 1 * 1
-    VectorField.addAndSubtract(r, H, G, B, A);
-    VectorField.addAndSubtract(r, E, DISCARDED, E, E);
-    VectorField.addAndSubtract(r, C, DISCARDED, C, C);
-    VectorField.addAndSubtract(r, DISCARDED, F, C, G);
+    VectorField.multiply(r, c, z, z); // 1 * 1
+    VectorField.multiply(r, a, x, x); // 1 * 1
+    VectorField.multiply(r, b, y, y); // 1 * 1
+    VectorField.multiply(r, e, x, y); // 1 * 1
+    VectorField.addAndSubtract(r, h, g, b, a);
+    VectorField.multiply(r, c, c, scale); // 1 * 1
+    VectorField.multiply(r, g, g, inverseScale); // 1 * 1
+    VectorField.doubleElement(r, e, e);
+    VectorField.doubleElement(r, c, c);
+    VectorField.addAndSubtract(r, a, f, c, g);
   }
 
-  /** E, F, G and H have magnitudes 1, 1, 2, 2 in an addition and 2, 3, 1, 2 in a doubling. */
+  /** E, F, G and H have magnitudes 1, 2, 3, 2 in an addition and 2, 2, 1, 2 in a doubling. */
   private void multiplyOutputs(boolean computesT) {
     long[] r = registers;
-    VectorField.multiply(r, Y, G, H);
-    VectorField.multiply(r, X, E, F);
+    VectorField.multiply(r, y, g, h);
+    VectorField.multiply(r, x, e, f);
     if (computesT) {
-      VectorField.multiply(r, T, E, H);
+      VectorField.multiply(r, t, e, h);
     }
-    VectorField.multiply(r, Z, F, G);
+    VectorField.multiply(r, z, f, g);
   }
 
   /** Moves the sum of each signature's lanes to the lane of its index. */
@@ -248,16 +274,16 @@ public final class VectorKernel implements Kernel {
         extractPoint(partialSum, index * lanesPerSignature + part);
         sum.setSum(sum, partialSum, scratch);
       }
-      VectorField.insertLane(registers, X + index, sum.x);
-      VectorField.insertLane(registers, Y + index, sum.y);
-      VectorField.insertLane(registers, Z + index, sum.z);
+      VectorField.insertLane(registers, x + index, sum.x);
+      VectorField.insertLane(registers, y + index, sum.y);
+      VectorField.insertLane(registers, z + index, sum.z);
     }
   }
 
   private void extractPoint(Point out, int lane) {
-    VectorField.extractLane(out.x, registers, X + lane);
-    VectorField.extractLane(out.y, registers, Y + lane);
-    VectorField.extractLane(out.z, registers, Z + lane);
-    VectorField.extractLane(out.t, registers, T + lane);
+    VectorField.extractLane(out.x, registers, x + lane);
+    VectorField.extractLane(out.y, registers, y + lane);
+    VectorField.extractLane(out.z, registers, z + lane);
+    VectorField.extractLane(out.t, registers, t + lane);
   }
 }

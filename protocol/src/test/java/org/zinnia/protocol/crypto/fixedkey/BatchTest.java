@@ -17,7 +17,9 @@ class BatchTest {
     byte[] key = SoftwareSigningKey.fromSeed(new byte[32]).getPublicKey().toBytes();
     int address = tables.addKey(key);
     Arrays.fill(tables.getSlab(address), 0);
-    var batch = new SignatureBatch(isVectorized ? new VectorKernel() : new ScalarKernel());
+    var batch =
+        new SignatureBatch(
+            isVectorized ? new VectorKernel(/* hasAlignedTables= */ true) : new ScalarKernel());
     batch.addSignature(0, key, tables, address);
     var results = new boolean[] {true};
 
