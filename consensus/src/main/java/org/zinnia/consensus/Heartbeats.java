@@ -92,7 +92,8 @@ final class Heartbeats {
         context.hasDatagramQuorum(),
         context.getRoundTrips().getLeastQuorumMillis(),
         consensus.getDerivedHeight(),
-        committer.pollFarBehind());
+        committer.pollFarBehind(),
+        consensus.getSyncDelayMillis());
   }
 
   private void sendHeartbeats(

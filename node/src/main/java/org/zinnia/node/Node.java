@@ -30,6 +30,7 @@ import org.zinnia.node.operator.ReadinessRoute;
 import org.zinnia.node.operator.Route;
 import org.zinnia.node.operator.TimeSeries;
 import org.zinnia.node.runner.ArchiveMover;
+import org.zinnia.node.runner.BacklogMonitor;
 import org.zinnia.node.runner.NodeKeys;
 import org.zinnia.node.runner.NodeLayout;
 import org.zinnia.node.runner.NodeThreads;
@@ -231,14 +232,23 @@ public final class Node implements AutoCloseable {
             TimeUnit.SECONDS);
     // Without worker threads, the node has no core to spare for these.
     if (runner.getConfig().workerThreads() > 0) {
+      BacklogMonitor backlog = new BacklogMonitor(() -> runner.getStatus().isWritable());
+      runner.addListener(backlog);
       threads
           .maintenanceExecutor()
           .scheduleWithFixedDelay(
-              tables::enlargeTables, 0, TABLE_ENLARGEMENT_DELAY_MILLIS, TimeUnit.MILLISECONDS);
+              () -> {
+                if (!backlog.isDeferring()) {
+                  tables.enlargeTables();
+                }
+              },
+              0,
+              TABLE_ENLARGEMENT_DELAY_MILLIS,
+              TimeUnit.MILLISECONDS);
       threads
           .maintenanceExecutor()
           .scheduleWithFixedDelay(
-              new RecoveryWarmUp(runner, tables::hasVectorSupport),
+              new RecoveryWarmUp(runner, tables::hasVectorSupport, backlog),
               0,
               RecoveryWarmUp.CHECK_INTERVAL_SECONDS,
               TimeUnit.SECONDS);

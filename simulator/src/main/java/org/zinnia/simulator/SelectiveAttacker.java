@@ -217,7 +217,8 @@ public final class SelectiveAttacker implements MessageFilter {
 
   private void acknowledgeBatch(Batch batch, BankSet informed) {
     // A round trip of 0 tells each leader that it is distant.
-    Heartbeat.State state = new Heartbeat.State(0, Instance.MAIN, false, false, true, 0, 0, false);
+    Heartbeat.State state =
+        new Heartbeat.State(0, Instance.MAIN, false, false, true, 0, 0, false, 0);
     var acknowledgement = new Heartbeat.Acknowledgement(batch.getDigest(), Integer.MAX_VALUE, true);
     for (int bank : malicious.toArray()) {
       injectMessage(bank, informed, new Heartbeat(state, 0, List.of(acknowledgement)));

@@ -13,6 +13,7 @@ import org.zinnia.consensus.api.ReplicaStatus;
 import org.zinnia.consensus.message.DisseminationMessage.BatchMessage;
 import org.zinnia.consensus.message.OrderingMessage;
 import org.zinnia.protocol.committee.BankSet;
+import org.zinnia.protocol.evidence.Proof;
 import org.zinnia.simulator.world.ClusterOptions;
 import org.zinnia.simulator.world.Host;
 import org.zinnia.simulator.world.MessageFilter;
@@ -23,7 +24,7 @@ class OriginCapacityTest {
   private static final int ORIGIN = 1;
   private static final BankSet FAULTY = BankSet.of(5, 6);
 
-  private final Simulation simulation = startSimulation();
+  private Simulation simulation = startSimulation(FAULTY);
 
   @Test
   void carriesAnOriginFarAboveTheRateOfHeavyOrigins() {
@@ -49,6 +50,34 @@ class OriginCapacityTest {
     assertThat(load.getCommittedCount()).isGreaterThan(20_000);
     assertThat(load.listLatenciesMillis().getLast()).isLessThan(1_000);
     assertThat(simulation.getStatus(ORIGIN).leader()).isEqualTo(LEADER);
+  }
+
+  /** The batches that are in flight at the freeze get no acknowledgements. */
+  @Test
+  void keepsTheWindowThroughALongEpochChange() {
+    BankSet culprits = FAULTY.add(4);
+    simulation = startSimulation(culprits);
+    var load = new OriginLoad(simulation, ORIGIN, 5_000, 64);
+    simulation.runFor(1_000);
+    load.setRate(0);
+    simulation
+        .getNetwork()
+        .addFilter(
+            (_, _, message) ->
+                message instanceof OrderingMessage.Proposal
+                    ? MessageFilter.Verdict.DROP
+                    : MessageFilter.Verdict.DELIVER);
+    Proof proof = simulation.signEquivocation(culprits);
+    simulation.getHost(ORIGIN).callReplica(replica -> replica.submitProof(proof));
+    simulation.runFor(4_000);
+    assertThat(simulation.getHost(ORIGIN).getReplica().getSubmissionCapacity()).isLessThan(1_000);
+
+    simulation.getNetwork().removeFilters();
+    simulation.runUntil(() -> simulation.getStatus(ORIGIN).epoch() == 1, 30_000);
+    simulation.runFor(100);
+
+    assertThat(simulation.getHost(ORIGIN).getReplica().getSubmissionCapacity())
+        .isGreaterThan(8_000);
   }
 
   /** One block in each interval of 50 ms holds 327,000 entries a second. */
@@ -154,9 +183,9 @@ class OriginCapacityTest {
     assertThat(copies).hasSizeBetween(95, 110);
   }
 
-  private static Simulation startSimulation() {
+  private static Simulation startSimulation(BankSet faulty) {
     var simulation =
-        new Simulation(new ClusterOptions(1, 7, FAULTY, ReplicaConfig.DEFAULT, 100, false));
+        new Simulation(new ClusterOptions(1, 7, faulty, ReplicaConfig.DEFAULT, 100, false));
     for (Host sender : simulation.getCluster().getHosts()) {
       for (Host receiver : simulation.getCluster().getHosts()) {
         simulation.getNetwork().setDelay(sender, receiver, 100);

@@ -1,6 +1,6 @@
 package org.zinnia.consensus.api;
 
-/** The state of the limits between a gateway's entry and its block, for diagnosis only. */
+/** The state of the limits between a gateway's entry and its block. */
 public enum FlowMetric {
   /** The limit on own entries that a quorum has not acknowledged. */
   WINDOW_ENTRIES,

@@ -127,7 +127,9 @@ public final class BatchPool {
     }
     List<Digest> digests = listPooledBatches(block).stream().map(Batch::getDigest).toList();
     committed.addBlock(block.getHeader().height(), digests);
-    throughput.advanceClock();
+    if (!block.getHeader().hasFlag(BlockHeader.REPLAY)) {
+      throughput.advanceClock();
+    }
     int start = 0;
     for (Batch batch : listPooledBatches(block)) {
       int end = start + batch.getEntryCount();

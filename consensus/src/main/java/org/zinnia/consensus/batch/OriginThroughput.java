@@ -29,7 +29,7 @@ final class OriginThroughput {
     lastBlockMillis = context.getTimeMillis();
   }
 
-  /** Call this for each committed block, before {@link #recordCommit}. */
+  /** Call this for each committed block outside a replay, before {@link #recordCommit}. */
   void advanceClock() {
     Timeouts timeouts = context.getTimeouts();
     clockMillis += Math.min(context.getTimeMillis() - lastBlockMillis, timeouts.unitMillis());

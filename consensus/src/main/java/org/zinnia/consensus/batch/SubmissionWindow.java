@@ -32,6 +32,10 @@ final class SubmissionWindow {
   private final SequencedMap<Digest, Flight> flights = new LinkedHashMap<>();
   private final UplinkRateLimit rateLimit;
   private int limit = BatchWeight.ORIGIN_SHARE;
+
+  /** The limit after the last batch that a quorum acknowledged in time. */
+  private int timelyLimit = limit;
+
   private int inFlightCount;
   private long delayMillis;
   private long finishMillis;
@@ -123,7 +127,9 @@ final class SubmissionWindow {
         overloadEndMillis =
             finishMillis + OVERLOAD_DEADLINE_COUNT * context.getTimeouts().getDeadlineMillis(0);
         long excessMillis = delayMillis - context.getTimeouts().getTargetQueueMillis();
-        if (excessMillis >= getQuorumDelayMillis()) {
+        // A longer delay is a lost batch or an outage.
+        if (excessMillis >= getQuorumDelayMillis()
+            && delayMillis < context.getTimeouts().getDeadlineMillis(0)) {
           peakExcessMillis = excessMillis;
           peakEndMillis = overloadEndMillis;
         }
@@ -142,8 +148,12 @@ final class SubmissionWindow {
     }
   }
 
-  /** Keeps the limit, which the backlog of an epoch change needs at once. */
+  /**
+   * Restores the limit, which the backlog of an epoch change needs at once. A frozen replica gets
+   * no acknowledgements, so its last batches have counted as late.
+   */
   void clear() {
+    limit = Math.max(limit, timelyLimit);
     flights.clear();
     inFlightCount = 0;
     delayMillis = 0;
@@ -161,5 +171,6 @@ final class SubmissionWindow {
     double factor = Math.clamp((double) targetMillis / Math.max(1, delayMillis), 0.5, 2);
     int estimate = (int) (factor * totalEntryCount) + INCREMENT_ENTRY_COUNT;
     limit = delayMillis > targetMillis ? estimate : Math.max(limit, estimate);
+    timelyLimit = delayMillis > targetMillis ? timelyLimit : limit;
   }
 }

@@ -8,6 +8,7 @@ import org.zinnia.consensus.message.DisseminationMessage.Heartbeat;
 import org.zinnia.consensus.signer.Signer;
 import org.zinnia.protocol.chain.Instance;
 import org.zinnia.protocol.committee.BankSet;
+import org.zinnia.protocol.committee.Thresholds;
 
 /** Whether this replica declines to lead one consensus instance, and whether its peers do. */
 final class Candidacy {
@@ -46,7 +47,8 @@ final class Candidacy {
 
   /**
    * Returns whether most seats are clearly nearer to a quorum. Minima are compared, so that load
-   * and attacks on a leader's links do not move the lead.
+   * and attacks on a leader's links do not move the lead. In an overload a nearer leader commits no
+   * more, and the change would pause the log.
    */
   boolean isDistant() {
     long nearMillis =
@@ -59,7 +61,13 @@ final class Candidacy {
                 peer ->
                     peer.getState() != null
                         && peer.getState().leastQuorumRoundTripMillis() < nearMillis);
-    return 2 * nearSeats.size() > context.getCommittee().getSize();
+    return 2 * nearSeats.size() > context.getCommittee().getSize() && !isQuorumOverloaded();
+  }
+
+  private boolean isQuorumOverloaded() {
+    return context.getQuorumDelayMillis() > 0
+        || context.getSlowness().countSlowPeers()
+            > Thresholds.getFaultBound(context.getCommittee().getSize());
   }
 
   /** A seat that is being re-keyed has two machines, and declines only if both do. */

@@ -136,6 +136,11 @@ public final class ConsensusInstance {
     return pacemaker.isLeaderSlow();
   }
 
+  /** Returns the part of a wait that this replica's disk explains, for its heartbeats. */
+  public int getSyncDelayMillis() {
+    return localDelay.computeReportedSyncMillis();
+  }
+
   public long getDerivedHeight() {
     return chain.getDerivedHeight();
   }

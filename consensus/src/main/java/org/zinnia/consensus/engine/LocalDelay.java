@@ -3,13 +3,13 @@ package org.zinnia.consensus.engine;
 import java.util.ArrayDeque;
 import org.zinnia.consensus.batch.BatchWeight;
 import org.zinnia.consensus.context.ReplicaContext;
+import org.zinnia.consensus.context.Timeouts;
 import org.zinnia.consensus.signer.Signer;
 import org.zinnia.protocol.block.Block;
 import org.zinnia.protocol.chain.BlockHeader;
+import org.zinnia.protocol.committee.Thresholds;
 
-/**
- * The part of a wait that this replica's own disk and processor, or an overloaded quorum, explain.
- */
+/** The part of a wait that the disks and processors of this replica and of a quorum explain. */
 final class LocalDelay {
   /**
    * A batch that misses a last block waits for that proposal and its prepare votes, and then for
@@ -58,7 +58,7 @@ final class LocalDelay {
       executions.removeFirst();
     }
     // A median would follow a disk that has just become slow only after the deadline.
-    long ownMillis = SYNC_COUNT * signer.getMeanSyncMillis();
+    long ownMillis = Math.max(SYNC_COUNT * signer.getMeanSyncMillis(), computeQuorumSyncMillis());
     // Neither the leader nor the faulty seats can delay a quorum's acknowledgements.
     ownMillis +=
         Math.min(
@@ -73,6 +73,35 @@ final class LocalDelay {
       ownMillis += execution.durationMillis;
     }
     return ownMillis;
+  }
+
+  /** Includes a sync that is under way. It changes in steps, because each costs a heartbeat. */
+  int computeReportedSyncMillis() {
+    long stepMillis = context.getTimeouts().minimumUnitMillis();
+    long syncMillis = SYNC_COUNT * signer.getMeanSyncMillis() + signer.getSyncAgeMillis();
+    return Math.clamp(syncMillis - syncMillis % stepMillis, 0, Integer.MAX_VALUE);
+  }
+
+  /**
+   * Every quorum has a seat whose disk is at least this slow, and so has one correct seat. The
+   * limit keeps one stalled disk from protecting a leader for which the faulty seats vote.
+   */
+  private long computeQuorumSyncMillis() {
+    Timeouts timeouts = context.getTimeouts();
+    int faultBound = Thresholds.getFaultBound(context.getCommittee().getSize());
+    long syncMillis = 2 * timeouts.getDeadlineMillis(0);
+    while (syncMillis > 0 && countSlowDisks(syncMillis) <= faultBound) {
+      syncMillis -= timeouts.unitMillis();
+    }
+    return syncMillis;
+  }
+
+  private int countSlowDisks(long syncMillis) {
+    return context
+        .getPeers()
+        .findSeats(
+            peer -> peer.getState() != null && peer.getState().syncDelayMillis() >= syncMillis)
+        .size();
   }
 
   private int getWeightLimit() {

@@ -81,6 +81,7 @@ public sealed interface DisseminationMessage extends Message {
      * @param leastQuorumRoundTripMillis the least round trip to a quorum that it has measured
      * @param derivedHeight in a replay, the height up to which it can derive blocks; else 0
      * @param isFarBehind whether it fetches whole blocks, and asks for no new batches
+     * @param syncDelayMillis the part of a wait that its disk explains
      */
     public record State(
         int epoch,
@@ -90,7 +91,8 @@ public sealed interface DisseminationMessage extends Message {
         boolean hasDatagramQuorum,
         int leastQuorumRoundTripMillis,
         long derivedHeight,
-        boolean isFarBehind)
+        boolean isFarBehind,
+        int syncDelayMillis)
         implements Encodable {
       static State read(ByteReader reader) {
         return new State(
@@ -101,7 +103,8 @@ public sealed interface DisseminationMessage extends Message {
             reader.readBoolean(),
             reader.readInt(),
             reader.readCounter("derivedHeight"),
-            reader.readBoolean());
+            reader.readBoolean(),
+            reader.readInt());
       }
 
       @Override
@@ -114,7 +117,8 @@ public sealed interface DisseminationMessage extends Message {
             .writeBoolean(hasDatagramQuorum)
             .writeInt(leastQuorumRoundTripMillis)
             .writeLong(derivedHeight)
-            .writeBoolean(isFarBehind);
+            .writeBoolean(isFarBehind)
+            .writeInt(syncDelayMillis);
       }
     }
 

@@ -68,7 +68,7 @@ final class MessageSamples {
         new DisseminationMessage.BatchMessage(batch, false, batch.getDigest()),
         new DisseminationMessage.BatchRequest(digests),
         new Heartbeat(
-            new Heartbeat.State(3, Instance.EPOCH_CHANGE, true, false, false, 170, 12, false),
+            new Heartbeat.State(3, Instance.EPOCH_CHANGE, true, false, false, 170, 12, false, 300),
             1_800_000_000_000L,
             List.of(new Heartbeat.Acknowledgement(id.hash(), 30_000, true))),
         new OrderingMessage.ProposalRequest(id),

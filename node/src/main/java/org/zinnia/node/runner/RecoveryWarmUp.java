@@ -30,12 +30,15 @@ public final class RecoveryWarmUp implements Runnable {
 
   private final ReplicaHost host;
   private final BooleanSupplier hasVectorSupport;
+  private final BacklogMonitor backlog;
   private final HeapPreparer heap = new HeapPreparer();
   private long lastEntryCount = Long.MAX_VALUE;
   private long dryRunEntryCount;
   private long nextMillis = Long.MIN_VALUE;
 
-  public RecoveryWarmUp(ReplicaHost host, BooleanSupplier hasVectorSupport) {
+  public RecoveryWarmUp(
+      ReplicaHost host, BooleanSupplier hasVectorSupport, BacklogMonitor backlog) {
+    this.backlog = backlog;
     this.host = host;
     this.hasVectorSupport = hasVectorSupport;
   }
@@ -44,7 +47,7 @@ public final class RecoveryWarmUp implements Runnable {
   public void run() {
     long entryCount = host.getStatus().entryCount();
     boolean isBusy = entryCount - lastEntryCount >= BUSY_ENTRY_COUNT;
-    if (isBusy && host.getStatus().isWritable()) {
+    if (isBusy && host.getStatus().isWritable() && !backlog.isDeferring()) {
       if (MonotonicClock.getMillis() >= nextMillis && host.getStatus().hasCompleteIndex()) {
         runRecoverySteps();
       }

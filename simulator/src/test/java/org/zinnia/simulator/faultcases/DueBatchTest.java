@@ -233,7 +233,8 @@ class DueBatchTest {
   private void sendAcknowledgements(BankSet senders, BankSet receivers, List<Batch> batches) {
     var heartbeat =
         new Heartbeat(
-            new Heartbeat.State(0, Instance.MAIN, false, false, true, Integer.MAX_VALUE, 0, false),
+            new Heartbeat.State(
+                0, Instance.MAIN, false, false, true, Integer.MAX_VALUE, 0, false, 0),
             0,
             batches.stream()
                 .map(batch -> new Heartbeat.Acknowledgement(batch.getDigest(), 20_000, true))

@@ -13,6 +13,7 @@ import org.zinnia.consensus.api.ReplicaConfig;
 import org.zinnia.consensus.api.ReplicaStatus;
 import org.zinnia.consensus.context.Timeouts;
 import org.zinnia.consensus.message.DisseminationMessage.BatchMessage;
+import org.zinnia.consensus.message.DisseminationMessage.Heartbeat;
 import org.zinnia.consensus.message.GossipMessage;
 import org.zinnia.consensus.message.Message;
 import org.zinnia.consensus.message.OrderingMessage;
@@ -182,6 +183,45 @@ class LeaderChangeTest {
     assertNoHonestTimeout();
   }
 
+  /**
+   * Every quorum needs one of the three slow disks, and the other seats could remove the leader.
+   */
+  @Test
+  void keepsTheLeaderWhileTheDisksOfMoreSeatsThanTheFaultBoundAreSlow() {
+    script.hideDistances();
+    script.runUnderLoad(5);
+    long height = script.getHeight(WITNESS);
+    List<Host> slowHosts = script.cluster.getHosts(BankSet.of(LEADERS[1], LEADERS[2], LEADERS[5]));
+
+    script.simulation.tryRunUntil(
+        () -> {
+          slowHosts.forEach(host -> host.getDisk().stallNextSync(700));
+          return false;
+        },
+        8_000);
+
+    assertThat(script.getHeight(WITNESS)).isGreaterThan(height + 10);
+    assertNoHonestTimeout();
+  }
+
+  /** With the third seat, a correct one reports a stalled disk too. */
+  @ParameterizedTest
+  @CsvSource({"false, 2400", "true, 4800"})
+  void replacesALeaderAlthoughTheFaultySeatsReportStalledDisks(
+      boolean hasThirdSeat, long timeoutMillis) {
+    script.hideDistances();
+    script.rewriteMessages(
+        hasThirdSeat ? MALICIOUS.add(LEADERS[5]) : MALICIOUS,
+        message -> message instanceof Heartbeat sent ? reportStalledDisk(sent) : message);
+    script.runUnderLoad(5);
+    script.cluster.setTransferRate(20);
+    script.dropMessages(
+        (sender, _, message) ->
+            sender.getBank() == LEADER && message instanceof OrderingMessage.Proposal);
+
+    assertLeaderIsReplacedWithin(timeoutMillis);
+  }
+
   @Test
   void commitsWithoutTimeoutsOnceRoundTripsOfThreeSecondsAreMeasured() {
     script.runUnderLoad(5);
@@ -209,26 +249,27 @@ class LeaderChangeTest {
   /** Four seats reach a quorum in 20 ms, and the three others in 100 ms. */
   @Test
   void passesOnTheLeadIfMostSeatsAreNearerAlthoughNoQuorumIs() {
-    BankSet near = BankSet.of(LEADERS[1], LEADERS[2], LEADERS[3], LEADERS[4]);
-    List<BankSet> sites =
-        List.of(
-            near,
-            BankSet.of(LEADERS[1], LEADERS[2], LEADERS[5]),
-            BankSet.of(LEADERS[3], LEADERS[4], WITNESS));
-    for (Host sender : script.cluster.getHosts()) {
-      for (Host receiver : script.cluster.getHosts()) {
-        boolean isNear =
-            sites.stream()
-                .anyMatch(
-                    site -> site.contains(sender.getBank()) && site.contains(receiver.getBank()));
-        script.simulation.getNetwork().setDelay(sender, receiver, isNear ? 10 : 50);
-      }
-    }
+    setUnequalDistances();
     script.cluster.setTransferRate(2);
     script.simulation.runFor(TIMEOUTS.viewMillis() - 1_000);
     assertNoHonestTimeout();
 
     assertLeaderIsReplacedWithin(3_000);
+  }
+
+  @Test
+  void keepsADistantLeaderWhileEveryQuorumHasASlowSeat() {
+    setUnequalDistances();
+    script.cluster.setTransferRate(2);
+    List<Host> slowHosts = script.cluster.getHosts(BankSet.of(LEADERS[1], LEADERS[2], LEADERS[5]));
+    script.simulation.runFor(TIMEOUTS.viewMillis() - 2_000);
+
+    for (int step = 0; step < 40; step++) {
+      slowHosts.forEach(host -> host.pauseReplica(80));
+      script.simulation.runFor(100);
+    }
+
+    assertNoHonestTimeout();
   }
 
   @ParameterizedTest
@@ -561,6 +602,32 @@ class LeaderChangeTest {
             script.getStatus(WITNESS).leader() == LEADERS[1]
                 && disk.getHeader(disk.getCommittedTip()).view() > view,
         timeoutMillis);
+  }
+
+  private static Heartbeat reportStalledDisk(Heartbeat sent) {
+    return new Heartbeat(
+        new Heartbeat.State(
+            0, Instance.MAIN, false, false, false, Integer.MAX_VALUE, 0, false, Integer.MAX_VALUE),
+        sent.wallClockMillis(),
+        sent.acknowledgements());
+  }
+
+  private void setUnequalDistances() {
+    BankSet near = BankSet.of(LEADERS[1], LEADERS[2], LEADERS[3], LEADERS[4]);
+    List<BankSet> sites =
+        List.of(
+            near,
+            BankSet.of(LEADERS[1], LEADERS[2], LEADERS[5]),
+            BankSet.of(LEADERS[3], LEADERS[4], WITNESS));
+    for (Host sender : script.cluster.getHosts()) {
+      for (Host receiver : script.cluster.getHosts()) {
+        boolean isNear =
+            sites.stream()
+                .anyMatch(
+                    site -> site.contains(sender.getBank()) && site.contains(receiver.getBank()));
+        script.simulation.getNetwork().setDelay(sender, receiver, isNear ? 10 : 50);
+      }
+    }
   }
 
   private void assertNoHonestTimeout() {

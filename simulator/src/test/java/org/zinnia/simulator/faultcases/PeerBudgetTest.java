@@ -133,7 +133,7 @@ class PeerBudgetTest {
     script.runUnderLoad(2);
     var message =
         new Heartbeat(
-            new Heartbeat.State(0, Instance.MAIN, false, false, true, 0, 0, false),
+            new Heartbeat.State(0, Instance.MAIN, false, false, true, 0, 0, false, 0),
             0,
             Collections.nCopies(512, new Heartbeat.Acknowledgement(Digest.ZERO, 1_000, true)));
     for (int count = 0; count < 1_000; count++) {

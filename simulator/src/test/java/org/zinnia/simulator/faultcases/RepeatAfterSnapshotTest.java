@@ -44,7 +44,8 @@ class RepeatAfterSnapshotTest {
     script.injectMessage(ORIGIN, script.getBanks(), new BatchMessage(batch));
     var heartbeat =
         new Heartbeat(
-            new Heartbeat.State(0, Instance.MAIN, false, false, true, Integer.MAX_VALUE, 0, false),
+            new Heartbeat.State(
+                0, Instance.MAIN, false, false, true, Integer.MAX_VALUE, 0, false, 0),
             0,
             List.of(new Heartbeat.Acknowledgement(batch.getDigest(), 20_000, true)));
     for (int bank : MALICIOUS.toArray()) {
