@@ -9,6 +9,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Queue;
 import java.util.Set;
+import java.util.concurrent.Executor;
 import java.util.function.BiConsumer;
 import java.util.function.UnaryOperator;
 import org.zinnia.client.feed.FeedTransport;
@@ -203,6 +204,11 @@ class MockFeedTransport implements FeedTransport {
   @Override
   public EpochHistory getHistory() {
     return chain.getHistory();
+  }
+
+  @Override
+  public Executor getWorkers() {
+    return Runnable::run;
   }
 
   @Override

@@ -54,6 +54,7 @@ public final class EventStream implements AutoCloseable {
   private final long lagMillis;
   private final FeedVerifier verifier;
   private final FeedTransport.Call call;
+  private final BatchPipeline pipeline;
   private final Queue<FeedVerifier.VerifiedBatch> batches = new ArrayDeque<>();
 
   /** The batches and their bytes that were verified since {@link #batches} was empty. */
@@ -113,8 +114,10 @@ public final class EventStream implements AutoCloseable {
                 .setIncludeRejected(mode == FeedMode.WITH_REJECTED)
                 .setWithSharedPaths(true)
                 .setWithPackedResults(true)
+                .setWithCompactBatches(true)
                 .setWithWithdrawalHeight(true)
                 .build());
+    pipeline = new BatchPipeline(call, transport.getWorkers());
   }
 
   public int getReplicaBank() {
@@ -189,7 +192,7 @@ public final class EventStream implements AutoCloseable {
   public void awaitBatch(long timeoutMillis) throws InterruptedException {
     if (batches.isEmpty() && failure == null) {
       startWaiting();
-      call.awaitBatch(timeoutMillis);
+      pipeline.awaitBatch(timeoutMillis);
     }
   }
 
@@ -207,7 +210,7 @@ public final class EventStream implements AutoCloseable {
     try {
       while (failure == null
           && !isHoldingLimit()
-          && (batches.isEmpty() || call.hasQueuedBatch())
+          && (batches.isEmpty() || pipeline.hasQueuedBatch())
           && receiveBatch()) {
         heldBatchCount++;
       }
@@ -270,7 +273,7 @@ public final class EventStream implements AutoCloseable {
   /** Returns whether a batch of the stream's epoch has arrived. */
   private boolean receiveBatch() {
     long startMillis = startWaiting();
-    Wire.EventBatch batch = call.pollBatch();
+    BatchPipeline.ReceivedBatch batch = pipeline.pollBatch();
     long waitMillis = transport.getTimeMillis() - startMillis;
     if (batch == null) {
       if (waitMillis >= STALL_TIMEOUT_MILLIS) {
@@ -284,7 +287,7 @@ public final class EventStream implements AutoCloseable {
     if (verified == null) {
       return false;
     }
-    heldBytes += batch.getSerializedSize();
+    heldBytes += batch.message().getSerializedSize();
     batches.add(verified);
     return true;
   }
@@ -312,7 +315,8 @@ public final class EventStream implements AutoCloseable {
         && transport.getTimeMillis() - progressMillis >= durationMillis;
   }
 
-  private FeedVerifier.@Nullable VerifiedBatch verifyBatch(Wire.EventBatch batch) {
+  private FeedVerifier.@Nullable VerifiedBatch verifyBatch(BatchPipeline.ReceivedBatch received) {
+    Wire.EventBatch batch = received.message();
     transport.acceptView(replicaBank, batch.getView());
     EpochHistory history = transport.getHistory();
     if (history.getEpoch() != epoch) {
@@ -325,7 +329,7 @@ public final class EventStream implements AutoCloseable {
       lacksReversals = true;
       throw new UnavailableException("it lacks the blocks or the culprits of displaced events");
     }
-    FeedVerifier.VerifiedBatch verified = verifier.verifyBatch(batch, history);
+    FeedVerifier.VerifiedBatch verified = verifier.verifyBatch(batch, received.decoded(), history);
     isBehind = verified.isBehind();
     replicaHeight = batch.getView().getHeight();
     isDegraded = batch.getView().getDegraded();

@@ -1,6 +1,7 @@
 package org.zinnia.client.feed;
 
 import java.util.List;
+import java.util.concurrent.Executor;
 import org.jspecify.annotations.Nullable;
 import org.zinnia.client.EventFeed;
 import org.zinnia.client.UnavailableException;
@@ -22,7 +23,7 @@ public interface FeedTransport {
 
     /**
      * Returns the next batch, or null if none has arrived. Throws {@link UnavailableException} once
-     * the call has ended.
+     * the call has ended, and {@link InvalidDataException} for malformed proof deltas.
      */
     Wire.@Nullable EventBatch pollBatch();
 
@@ -54,6 +55,9 @@ public interface FeedTransport {
   List<Integer> sortByDistance(List<Integer> banks);
 
   EpochHistory getHistory();
+
+  /** Returns the threads that decode batches ahead of the feed's reader. */
+  Executor getWorkers();
 
   long getTimeMillis();
 

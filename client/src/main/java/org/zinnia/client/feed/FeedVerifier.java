@@ -9,8 +9,8 @@ import java.util.IdentityHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
-import org.zinnia.client.grpc.PackedResults;
 import org.zinnia.client.grpc.Wire;
 import org.zinnia.client.grpc.WireCodec;
 import org.zinnia.protocol.chain.BlockHeader;
@@ -18,7 +18,6 @@ import org.zinnia.protocol.chain.BlockId;
 import org.zinnia.protocol.chain.BlockProof;
 import org.zinnia.protocol.codec.InvalidDataException;
 import org.zinnia.protocol.entry.AccountOpening;
-import org.zinnia.protocol.entry.EntryKey;
 import org.zinnia.protocol.entry.Ids;
 import org.zinnia.protocol.entry.Operation;
 import org.zinnia.protocol.entry.Outcome;
@@ -86,6 +85,12 @@ public final class FeedVerifier {
 
   /** Throws {@link InvalidDataException} if the batch is invalid. */
   public VerifiedBatch verifyBatch(Wire.EventBatch batch, EpochHistory history) {
+    return verifyBatch(batch, () -> DecodedBatch.decodeBatch(batch), history);
+  }
+
+  /** The same with a {@code decoder} that gives the receipts of {@code batch}. */
+  VerifiedBatch verifyBatch(
+      Wire.EventBatch batch, Supplier<DecodedBatch> decoder, EpochHistory history) {
     Wire.ReplicaView view = batch.getView();
     if (view.getEpoch() < Math.max(history.getEpoch(), position.getEpoch())) {
       // Its blocks may be displaced, and their reversals already delivered.
@@ -104,9 +109,9 @@ public final class FeedVerifier {
         view.getEpoch() == history.getEpoch(),
         "the batch lacks the records up to epoch %d",
         view.getEpoch());
-    List<Receipt> transfers = verifyTransfers(batch.getBlocksList(), history);
-    List<ReversalProof> reversals =
-        batch.hasDisplaced() ? verifyReversals(batch.getDisplaced(), history) : List.of();
+    DecodedBatch decoded = decoder.get();
+    List<Receipt> transfers = verifyTransfers(decoded.blocks(), history);
+    List<ReversalProof> reversals = verifyReversals(batch.getDisplaced(), decoded, history);
     if (!reversals.isEmpty()) {
       addProvenTip(reversals.getFirst().displacedReceipt().blockProof());
     }
@@ -148,14 +153,13 @@ public final class FeedVerifier {
         "a current receipt is certified only in a closed epoch");
   }
 
-  private List<Receipt> verifyTransfers(List<Wire.BlockReceipts> blocks, EpochHistory history) {
+  private List<Receipt> verifyTransfers(List<DecodedBatch.Block> blocks, EpochHistory history) {
     List<Receipt> transfers = new ArrayList<>();
     long lastHeight = computeSettledHeight(history);
     int lastLeafIndex = Integer.MAX_VALUE;
-    for (Wire.BlockReceipts block : blocks) {
-      BlockProof proof = verifyDeliverable(block.getBlockProof(), history);
-      long height = proof.header().height();
-      for (Receipt receipt : verifyReceipts(block, proof)) {
+    for (DecodedBatch.Block block : blocks) {
+      long height = verifyDeliverable(block.proof(), history).header().height();
+      for (Receipt receipt : block.receipts()) {
         if (UnknownOperations.isSkippable(receipt, position.getBank())) {
           continue;
         }
@@ -173,16 +177,15 @@ public final class FeedVerifier {
     return transfers;
   }
 
-  private List<ReversalProof> verifyReversals(Wire.DisplacedBlock block, EpochHistory history) {
-    Map<EntryKey, Receipt> currentReceipts = new HashMap<>();
-    for (Wire.BlockReceipts current : block.getCurrentList()) {
-      verifyReceipts(current, WireCodec.decodeValue(current.getBlockProof(), BlockProof::read))
-          .forEach(receipt -> currentReceipts.put(receipt.content().getKey(), receipt));
+  private List<ReversalProof> verifyReversals(
+      Wire.DisplacedBlock block, DecodedBatch decoded, EpochHistory history) {
+    DecodedBatch.Block displacedBlock = decoded.displaced();
+    if (displacedBlock == null) {
+      return List.of();
     }
     ReversalProof.Displacement displacement = WireCodec.decodeDisplacement(block.getDisplacement());
     List<Proof> proofs = WireCodec.decodeProofs(block.getProofsList());
-    BlockProof blockProof =
-        WireCodec.decodeValue(block.getReceipts().getBlockProof(), BlockProof::read);
+    BlockProof blockProof = displacedBlock.proof();
     Set<BlockProof> verifiedProofs = Collections.newSetFromMap(new IdentityHashMap<>());
     ReversedBlock key =
         new ReversedBlock(
@@ -190,13 +193,14 @@ public final class FeedVerifier {
             mode == FeedMode.WITH_OPENINGS ? blockProof.certificate().getBlockId() : null);
     List<ReversalProof> reversals = new ArrayList<>();
     int lastLeafIndex = reversedLeafIndexes.getOrDefault(key, -1);
-    for (Receipt displaced : verifyReceipts(block.getReceipts(), blockProof)) {
+    for (int index = 0; index < displacedBlock.receipts().size(); index++) {
+      Receipt displaced = displacedBlock.receipts().get(index);
       boolean isOwnEntry =
           Ids.getGatewayBank(displaced.content().gatewayId()) == position.getBank();
-      Receipt current = currentReceipts.get(displaced.content().getKey());
+      Receipt current = decoded.currentReceipts().get(index);
       ReversalProof reversal = new ReversalProof(displaced, displacement, proofs, current);
       // All else that this verifies is the same for the block's receipts.
-      if (verifiedProofs.add(blockProof)) {
+      if (index == 0) {
         reversal.verify(history);
       }
       if (UnknownOperations.isSkippable(displaced, position.getBank()) && !isOwnEntry) {
@@ -237,7 +241,9 @@ public final class FeedVerifier {
     if (!claimed.getBlockProof().isEmpty()
         && !claimed.getBlockHash().equals(position.getBlockHash())
         && (lastEvent == null || claimed.getHeight() > lastEvent.header().height())) {
-      proof = verifyDeliverable(claimed.getBlockProof(), history);
+      proof =
+          verifyDeliverable(
+              WireCodec.decodeValue(claimed.getBlockProof(), BlockProof::read), history);
     }
     boolean canRewind = settledHeight < position.getHeight();
     if (proof != null
@@ -317,8 +323,7 @@ public final class FeedVerifier {
     return Math.max(position.getStartHeight(), height);
   }
 
-  private BlockProof verifyDeliverable(ByteString bytes, EpochHistory history) {
-    BlockProof proof = WireCodec.decodeValue(bytes, BlockProof::read);
+  private BlockProof verifyDeliverable(BlockProof proof, EpochHistory history) {
     BlockVerdict verdict = history.verifyBlockProof(proof);
     InvalidDataException.require(
         verdict == BlockVerdict.FINAL || (verdict == BlockVerdict.SAVED && mode == FeedMode.SAVED),
@@ -406,9 +411,5 @@ public final class FeedVerifier {
           .forEach(segment -> listedTips.add(WireCodec.encodeValue(segment.tip().hash())));
     }
     return listedTips;
-  }
-
-  private static List<Receipt> verifyReceipts(Wire.BlockReceipts block, BlockProof proof) {
-    return PackedResults.verifyReceipts(block, proof, unused -> true);
   }
 }

@@ -10,6 +10,7 @@ import java.util.List;
 import java.util.Objects;
 import java.util.Queue;
 import java.util.concurrent.ExecutionException;
+import java.util.concurrent.Executor;
 import java.util.concurrent.Future;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.TimeoutException;
@@ -18,6 +19,7 @@ import org.zinnia.client.UnavailableException;
 import org.zinnia.client.connection.Caller;
 import org.zinnia.client.connection.RuntimeCore;
 import org.zinnia.client.grpc.GatewayServiceGrpc;
+import org.zinnia.client.grpc.ProofDeltas;
 import org.zinnia.client.grpc.Wire;
 import org.zinnia.protocol.codec.InvalidDataException;
 import org.zinnia.protocol.committee.ReplicaIdentity;
@@ -90,6 +92,11 @@ public record GrpcFeedTransport(RuntimeCore runtime, Caller caller) implements F
   }
 
   @Override
+  public Executor getWorkers() {
+    return runtime.getWorkers();
+  }
+
+  @Override
   public long getTimeMillis() {
     return runtime.getNowMillis();
   }
@@ -109,6 +116,7 @@ public record GrpcFeedTransport(RuntimeCore runtime, Caller caller) implements F
     private final Caller caller;
     private final int bank;
     private final Queue<Wire.EventBatch> batches = new ArrayDeque<>();
+    private final ProofDeltas deltas = new ProofDeltas();
     private long queuedBytes;
     private @Nullable Status closeStatus;
 
@@ -169,7 +177,7 @@ public record GrpcFeedTransport(RuntimeCore runtime, Caller caller) implements F
       if (resumesCall) {
         call.request(1);
       }
-      return batch;
+      return batch == null ? null : deltas.decodeBatch(batch);
     }
 
     @Override

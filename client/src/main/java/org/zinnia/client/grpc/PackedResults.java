@@ -2,18 +2,16 @@ package org.zinnia.client.grpc;
 
 import com.google.protobuf.UnsafeByteOperations;
 import java.nio.ByteBuffer;
-import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.function.Predicate;
-import org.zinnia.protocol.chain.BlockHeader;
 import org.zinnia.protocol.chain.BlockProof;
+import org.zinnia.protocol.chain.EntryPayload;
 import org.zinnia.protocol.codec.ByteReader;
 import org.zinnia.protocol.codec.ByteWriter;
 import org.zinnia.protocol.codec.InvalidDataException;
 import org.zinnia.protocol.entry.EntryContent;
 import org.zinnia.protocol.entry.Outcome;
-import org.zinnia.protocol.hash.Digest;
 import org.zinnia.protocol.hash.MerkleMultiproof;
 import org.zinnia.protocol.hash.MerkleNodes;
 import org.zinnia.protocol.hash.PathCache;
@@ -56,7 +54,7 @@ public final class PackedResults {
   public static List<Receipt> verifyReceipts(
       Wire.BlockReceipts block, BlockProof proof, Predicate<EntryContent> isAwaited) {
     if (!block.getPackedResults().isEmpty()) {
-      return verifyPackedReceipts(block, proof, isAwaited);
+      return readLeaves(block).verifyReceipts(block, proof, isAwaited);
     }
     List<Receipt> receipts = WireCodec.decodeResults(block, proof);
     receipts.removeIf(receipt -> !isAwaited.test(receipt.content()));
@@ -65,58 +63,16 @@ public final class PackedResults {
     return receipts;
   }
 
-  private static List<Receipt> verifyPackedReceipts(
-      Wire.BlockReceipts block, BlockProof proof, Predicate<EntryContent> isAwaited) {
-    BlockHeader header = proof.header();
-    byte[] bytes = block.getPackedResults().toByteArray();
-    int capacity = Math.min(bytes.length / MINIMUM_RESULT_LENGTH, header.resultCount());
-    int[] leafIndexes = new int[capacity];
-    byte[] leafHashes = new byte[capacity * Digest.LENGTH];
-    EntryContent[] contents = new EntryContent[capacity];
-    Outcome[] outcomes = new Outcome[capacity];
-    ByteBuffer input = ByteBuffer.wrap(bytes);
+  /** Throws {@link InvalidDataException} if the {@code packed_results} are malformed. */
+  public static BlockLeaves readLeaves(Wire.BlockReceipts block) {
+    ByteBuffer input = ByteBuffer.wrap(block.getPackedResults().toByteArray());
     ByteReader reader = new ByteReader(input);
-    int count = 0;
-    for (; reader.hasRemaining(); count++) {
-      InvalidDataException.require(count < capacity, "packed_results is truncated or too long");
-      leafIndexes[count] = reader.readInt();
-      int start = input.position();
-      contents[count] = EntryContent.read(reader);
-      outcomes[count] = Outcome.read(reader);
-      MerkleMultiproof.hashLeaf(bytes, start, input.position(), leafHashes, count);
+    BlockLeaves leaves =
+        new BlockLeaves(
+            Math.min(input.remaining() / MINIMUM_RESULT_LENGTH, EntryPayload.MAXIMUM_ENTRY_COUNT));
+    while (reader.hasRemaining()) {
+      leaves.readLeaf(reader.readInt(), input);
     }
-    MerkleMultiproof tree =
-        new MerkleMultiproof(
-            header.resultCount(),
-            Arrays.copyOf(leafIndexes, count),
-            leafHashes,
-            block.getMultiproof().toByteArray());
-    InvalidDataException.require(
-        tree.getRoot().equals(header.resultsRoot()),
-        "packed_results are not in the block at height %d",
-        header.height());
-    List<Receipt> receipts = new ArrayList<>(count);
-    for (int index = 0; index < count; index++) {
-      if (isAwaited.test(contents[index])) {
-        receipts.add(
-            new Receipt(
-                contents[index], outcomes[index], leafIndexes[index], tree.getPath(index), proof));
-      }
-    }
-    // Receipts wait for finality, so few of them must not retain a tree that exceeds their paths.
-    int nodeCount = 2 * (count + block.getMultiproof().size() / Digest.LENGTH);
-    if (receipts.size() * tree.getPath(0).size() < nodeCount) {
-      receipts.replaceAll(PackedResults::copyPath);
-    }
-    return receipts;
-  }
-
-  private static Receipt copyPath(Receipt receipt) {
-    return new Receipt(
-        receipt.content(),
-        receipt.outcome(),
-        receipt.leafIndex(),
-        PackedPath.copyOf(receipt.resultsPath()),
-        receipt.blockProof());
+    return leaves;
   }
 }

@@ -1,13 +1,17 @@
 package org.zinnia.history.feed;
 
+import com.google.common.collect.Lists;
+import it.unimi.dsi.fastutil.longs.Long2ObjectRBTreeMap;
+import it.unimi.dsi.fastutil.longs.Long2ObjectSortedMap;
+import it.unimi.dsi.fastutil.longs.LongArrayList;
+import it.unimi.dsi.fastutil.longs.LongList;
 import java.util.ArrayList;
-import java.util.Comparator;
+import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
-import java.util.TreeMap;
-import java.util.stream.Collectors;
 import org.zinnia.history.branch.DisplacedEntry;
+import org.zinnia.history.receipt.BlockResults;
 import org.zinnia.history.receipt.ResultLeaf;
 import org.zinnia.history.receipt.ResultReader;
 import org.zinnia.protocol.chain.BlockProof;
@@ -27,20 +31,33 @@ public record BlockReversals(
     Map<Long, BlockProof> currentProofs) {
 
   public BlockEvents getDisplacedResults() {
-    return collectResults(block.proof(), entries.stream().map(DisplacedEntry::previous).toList());
+    BlockResults results = entries.getFirst().previous().block();
+    return new BlockEvents(
+        block.proof(),
+        results.getTree(),
+        Lists.transform(entries, entry -> results.getLeaf(entry.previous().leafIndex())));
   }
 
-  /** Returns one element for each surviving block, in ascending order. */
-  public List<BlockEvents> listCurrentResults() {
-    Map<Long, List<ResultReader.Result>> resultsByHeight =
-        entries.stream()
-            .map(DisplacedEntry::current)
-            .filter(Objects::nonNull)
-            .collect(
-                Collectors.groupingBy(
-                    result -> result.getHeader().height(), TreeMap::new, Collectors.toList()));
-    return resultsByHeight.values().stream()
-        .map(results -> collectResults(getCurrentProof(results.getFirst()), results))
+  /**
+   * Returns one element for each surviving block, in ascending order. With {@code
+   * separatesUnchanged}, the results that equal the displaced ones have an element of their own.
+   */
+  public List<CurrentResults> listCurrentResults(boolean separatesUnchanged) {
+    // A key is twice the height, plus one if unchanged. A value has a leaf's and an entry's index.
+    Long2ObjectSortedMap<LongList> groups = new Long2ObjectRBTreeMap<>();
+    for (int index = 0; index < entries.size(); index++) {
+      ResultReader.Result current = entries.get(index).current();
+      if (current != null) {
+        boolean isUnchanged =
+            separatesUnchanged && current.hasSameLeaf(entries.get(index).previous());
+        groups
+            .computeIfAbsent(
+                2 * current.getHeader().height() + (isUnchanged ? 1 : 0), _ -> new LongArrayList())
+            .add((long) current.leafIndex() << Integer.SIZE | index);
+      }
+    }
+    return groups.long2ObjectEntrySet().stream()
+        .map(group -> collectResults(group.getValue().toLongArray(), group.getLongKey() % 2 == 1))
         .toList();
   }
 
@@ -62,13 +79,17 @@ public record BlockReversals(
     return Objects.requireNonNull(currentProofs.get(current.getHeader().height()));
   }
 
-  private static BlockEvents collectResults(BlockProof proof, List<ResultReader.Result> results) {
-    return new BlockEvents(
-        proof,
-        results.getFirst().block().getTree(),
-        results.stream()
-            .map(result -> result.block().getLeaf(result.leafIndex()))
-            .sorted(Comparator.comparingInt(ResultLeaf::leafIndex))
-            .toList());
+  private CurrentResults collectResults(long[] indexPairs, boolean isUnchanged) {
+    Arrays.sort(indexPairs);
+    int[] entryIndexes = new int[indexPairs.length];
+    ResultReader.Result first = Objects.requireNonNull(entries.get((int) indexPairs[0]).current());
+    List<ResultLeaf> leaves = new ArrayList<>(indexPairs.length);
+    for (long pair : indexPairs) {
+      entryIndexes[leaves.size()] = (int) pair;
+      leaves.add(first.block().getLeaf((int) (pair >>> Integer.SIZE)));
+    }
+    return new CurrentResults(
+        new BlockEvents(getCurrentProof(first), first.block().getTree(), leaves),
+        isUnchanged ? entryIndexes : null);
   }
 }

@@ -5,9 +5,7 @@ import org.zinnia.history.receipt.ResultReader;
 import org.zinnia.protocol.entry.AccountOpening;
 import org.zinnia.protocol.entry.Batch;
 import org.zinnia.protocol.entry.Disposition;
-import org.zinnia.protocol.entry.EntryContent;
 import org.zinnia.protocol.entry.Ids;
-import org.zinnia.protocol.entry.Operation;
 import org.zinnia.protocol.entry.Outcome;
 
 /**
@@ -62,25 +60,23 @@ public record FeedFilter(
 
   /** A payee learns nothing of a transfer that applied on neither branch. */
   boolean isReported(DisplacedEntry entry, boolean wasDelivered) {
-    EntryContent content = entry.previous().getContent();
-    boolean wasApplied = entry.previous().getOutcome() == Outcome.APPLIED;
+    ResultReader.Result previous = entry.previous();
+    boolean wasApplied = previous.getOutcome() == Outcome.APPLIED;
+    boolean isSentByBank = Ids.getGatewayBank(previous.getGatewayId()) == bank;
     if (isReportedOpening(entry)) {
       return true;
     }
-    if (!(content.operation() instanceof Operation.Transfer)
-        && Ids.getGatewayBank(content.gatewayId()) != bank) {
+    if (!previous.isTransfer() && !isSentByBank) {
       return false;
     }
     if (entry.getDisposition() != Disposition.REVERTED) {
-      return wasApplied
-          && content.operation() instanceof Operation.Transfer
-          && (includesSaved || wasDelivered);
+      return wasApplied && previous.isTransfer() && (includesSaved || wasDelivered);
     }
     ResultReader.Result current = entry.current();
     return wasApplied
-        || Ids.getGatewayBank(content.gatewayId()) == bank
+        || isSentByBank
         || (current != null
             && current.getOutcome() == Outcome.APPLIED
-            && current.getContent().isSamePayment(content));
+            && current.getContent().isSamePayment(previous.getContent()));
   }
 }

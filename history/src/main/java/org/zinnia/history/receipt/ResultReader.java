@@ -1,7 +1,6 @@
 package org.zinnia.history.receipt;
 
 import java.lang.ref.WeakReference;
-import java.util.Arrays;
 import java.util.UUID;
 import java.util.concurrent.Executor;
 import java.util.function.LongFunction;
@@ -16,6 +15,7 @@ import org.zinnia.protocol.chain.BlockHeader;
 import org.zinnia.protocol.chain.BlockId;
 import org.zinnia.protocol.chain.BlockProof;
 import org.zinnia.protocol.chain.Certificate;
+import org.zinnia.protocol.entry.Batch;
 import org.zinnia.protocol.entry.EntryContent;
 import org.zinnia.protocol.entry.EntryKey;
 import org.zinnia.protocol.entry.Ids;
@@ -71,10 +71,30 @@ public final class ResultReader {
 
     /** Like {@link EntryContent#isSamePayment} for a result under the same key. */
     public boolean hasSameOperation(Result other) {
-      byte[] first = block.copyContent(leafIndex);
-      byte[] second = other.block.copyContent(other.leafIndex);
-      return Arrays.equals(
-          first, Integer.BYTES, first.length, second, Integer.BYTES, second.length);
+      return getBatch().hasSameItem(getBatchIndex(), other.getBatch(), other.getBatchIndex());
+    }
+
+    /** Returns whether both have the same content and outcome. */
+    public boolean hasSameLeaf(Result other) {
+      return hasSameOperation(other)
+          && getGatewayId() == other.getGatewayId()
+          && getOutcome() == other.getOutcome();
+    }
+
+    public int getGatewayId() {
+      return getBatch().getGatewayId(getBatchIndex());
+    }
+
+    public boolean isTransfer() {
+      return getBatch().isTransfer(getBatchIndex());
+    }
+
+    private Batch getBatch() {
+      return block.getBatch(leafIndex);
+    }
+
+    private int getBatchIndex() {
+      return block.getBatchIndex(leafIndex);
     }
 
     public Outcome getOutcome() {

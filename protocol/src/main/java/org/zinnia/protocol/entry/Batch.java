@@ -268,6 +268,14 @@ public final class Batch implements Encodable {
         && Arrays.equals(gatewayIds, other.gatewayIds);
   }
 
+  /** Returns whether the entry has the id and the operation of that of {@code other}. */
+  public boolean hasSameItem(int index, Batch other, int otherIndex) {
+    int start = index * ITEM_LENGTH;
+    int otherStart = otherIndex * ITEM_LENGTH;
+    return Arrays.equals(
+        items, start, start + ITEM_LENGTH, other.items, otherStart, otherStart + ITEM_LENGTH);
+  }
+
   /** Returns whether an {@link UnsignedBatchBuilder} gives this batch for its contents. */
   public boolean isUnsigned() {
     if (groups == null || !isLegacy) {

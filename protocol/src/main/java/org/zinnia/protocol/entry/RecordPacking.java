@@ -8,21 +8,21 @@ import org.zinnia.protocol.codec.InvalidDataException;
 /**
  * Packs records of 8 to 63 bytes: a byte that is equal in all of them is stored once. The packed
  * form is those bytes, and then the other bytes of each record. An array of packed bytes must have
- * seven more after them, because this class reads and writes whole words.
+ * eight more after them, because this class reads and writes whole words.
  *
  * @param mask bit {@code i} is set if byte {@code i} is stored for each record
  */
-record RecordPacking(int recordLength, int recordCount, long mask) {
+public record RecordPacking(int recordLength, int recordCount, long mask) {
   private static final VarHandle WORD_VIEW =
       MethodHandles.byteArrayViewVarHandle(long[].class, ByteOrder.LITTLE_ENDIAN);
 
-  RecordPacking {
+  public RecordPacking {
     InvalidDataException.require(
         mask >>> recordLength == 0, "mask=%x has more than %d bits", mask, recordLength);
   }
 
   /** Returns the packing whose mask has {@code requiredMask} and the bytes that differ. */
-  static RecordPacking select(byte[] records, int recordLength, long requiredMask) {
+  public static RecordPacking select(byte[] records, int recordLength, long requiredMask) {
     long mask = requiredMask;
     for (int index = 0; index < recordLength; index += Long.BYTES) {
       int wordOffset = Math.min(index, recordLength - Long.BYTES);
@@ -33,11 +33,11 @@ record RecordPacking(int recordLength, int recordCount, long mask) {
     return new RecordPacking(recordLength, records.length / recordLength, mask);
   }
 
-  int getPackedLength() {
+  public int getPackedLength() {
     return recordLength + (recordCount - 1) * Long.bitCount(mask);
   }
 
-  void packRecords(byte[] records, byte[] target, int offset) {
+  public void packRecords(byte[] records, byte[] target, int offset) {
     int position = offset;
     for (int index = 0; index < recordLength; index++) {
       if ((mask >>> index & 1) == 0) {
@@ -55,7 +55,7 @@ record RecordPacking(int recordLength, int recordCount, long mask) {
   }
 
   /** Throws {@link InvalidDataException} unless {@link #select} gives this packing. */
-  byte[] unpackRecords(byte[] source, int offset, long requiredMask) {
+  public byte[] unpackRecords(byte[] source, int offset, long requiredMask) {
     byte[] template = new byte[recordLength];
     int position = offset;
     for (int index = 0; index < recordLength; index++) {

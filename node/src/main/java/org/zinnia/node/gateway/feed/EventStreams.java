@@ -11,6 +11,7 @@ import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicInteger;
 import org.jspecify.annotations.Nullable;
+import org.zinnia.client.grpc.ProofDeltas;
 import org.zinnia.client.grpc.Wire;
 import org.zinnia.consensus.api.ChainHead;
 import org.zinnia.consensus.api.ReplicaListener;
@@ -95,7 +96,8 @@ public final class EventStreams implements ReplicaListener, AutoCloseable {
       Principal principal,
       ServerCallStreamObserver<Wire.EventBatch> responses) {
     FeedSession session = new FeedSession(source, request, principal, getNowMillis());
-    EventStream stream = new EventStream(session, principal, responses);
+    EventStream stream =
+        new EventStream(session, principal, responses, request.getWithCompactBatches());
     List<EventStream> evicted;
     synchronized (streams) {
       evicted = streams.putHolder(stream, stream.party, principal.getOwner(), 1);
@@ -140,6 +142,7 @@ public final class EventStreams implements ReplicaListener, AutoCloseable {
     private final FeedSession session;
     private final String party;
     private final int bank;
+    private final @Nullable ProofDeltas deltas;
     private final ServerCallStreamObserver<Wire.EventBatch> responses;
     private final AtomicBoolean isSuspended = new AtomicBoolean();
     private volatile boolean isEvicted;
@@ -148,7 +151,9 @@ public final class EventStreams implements ReplicaListener, AutoCloseable {
     EventStream(
         FeedSession session,
         Principal principal,
-        ServerCallStreamObserver<Wire.EventBatch> responses) {
+        ServerCallStreamObserver<Wire.EventBatch> responses,
+        boolean encodesDeltas) {
+      deltas = encodesDeltas ? new ProofDeltas() : null;
       this.session = session;
       party = principal.getOwner().party();
       bank = principal.getBank();
@@ -245,7 +250,8 @@ public final class EventStreams implements ReplicaListener, AutoCloseable {
       return session.sendBatch(
           getNowMillis(),
           this::checkCapacity,
-          message -> {
+          batch -> {
+            Wire.EventBatch message = deltas == null ? batch : deltas.encodeBatch(batch);
             setUnreadBytes(message.getSerializedSize());
             responses.onNext(message);
           });

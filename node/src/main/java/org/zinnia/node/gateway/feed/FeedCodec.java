@@ -2,15 +2,18 @@ package org.zinnia.node.gateway.feed;
 
 import com.google.common.collect.Lists;
 import com.google.protobuf.ByteString;
+import java.util.Arrays;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
+import org.zinnia.client.grpc.CompactResults;
 import org.zinnia.client.grpc.PackedResults;
 import org.zinnia.client.grpc.Wire;
 import org.zinnia.client.grpc.WireCodec;
 import org.zinnia.history.feed.BlockEvents;
 import org.zinnia.history.feed.BlockReversals;
+import org.zinnia.history.feed.CurrentResults;
 import org.zinnia.history.feed.FeedBatch;
 import org.zinnia.history.feed.FeedCursor;
 import org.zinnia.history.feed.PassedBlock;
@@ -23,7 +26,8 @@ import org.zinnia.protocol.hash.Digest;
 import org.zinnia.protocol.receipt.Receipt;
 
 /** Converts a feed's cursors and batches to and from their messages. */
-record FeedCodec(Digest chainId, int bank, boolean sharesPaths, boolean packsResults) {
+record FeedCodec(
+    Digest chainId, int bank, boolean sharesPaths, boolean packsResults, boolean isCompact) {
 
   /** Throws {@link InvalidDataException} for a cursor that is malformed or of another feed. */
   FeedCursor decodeCursor(Wire.WatchEventsRequest request) {
@@ -116,14 +120,54 @@ record FeedCodec(Digest chainId, int bank, boolean sharesPaths, boolean packsRes
     return Wire.DisplacedBlock.newBuilder()
         .setReceipts(encodeEvents(reversals.getDisplacedResults()))
         .addAllDispositions(
-            Lists.transform(
-                reversals.entries(), entry -> WireCodec.encodeDisposition(entry.getDisposition())))
-        .addAllCurrent(Lists.transform(reversals.listCurrentResults(), this::encodeEvents))
+            isCompact
+                ? List.of()
+                : Lists.transform(
+                    reversals.entries(),
+                    entry -> WireCodec.encodeDisposition(entry.getDisposition())))
+        .addAllCurrent(
+            Lists.transform(reversals.listCurrentResults(isCompact), this::encodeCurrent))
         .setDisplacement(WireCodec.encodeDisplacement(reversals.block().displacement()))
         .addAllProofs(WireCodec.encodeValues(reversals.causes()));
   }
 
+  private Wire.BlockReceipts encodeCurrent(CurrentResults current) {
+    BlockEvents events = current.results();
+    int[] displacedIndexes = current.displacedIndexes();
+    if (displacedIndexes == null) {
+      return encodeEvents(events);
+    }
+    Wire.BlockReceipts.Builder block = WireCodec.encodeBlockProof(events.proof()).toBuilder();
+    int[] leafIndexes = new int[displacedIndexes.length];
+    Arrays.setAll(leafIndexes, index -> events.leaves().get(index).leafIndex());
+    CompactResults.writeReferences(events.tree(), leafIndexes, displacedIndexes, block);
+    return block.build();
+  }
+
+  /** Returns null if an entry has a sequence number. */
+  private static Wire.@Nullable BlockReceipts encodeRecords(BlockEvents events) {
+    int[] leafIndexes = new int[events.leaves().size()];
+    byte[] records = new byte[leafIndexes.length * CompactResults.RECORD_LENGTH];
+    for (int index = 0; index < leafIndexes.length; index++) {
+      ResultLeaf leaf = events.leaves().get(index);
+      if (leaf.batch().hasSequence(leaf.index())) {
+        return null;
+      }
+      int offset = index * CompactResults.RECORD_LENGTH;
+      leafIndexes[index] = leaf.leafIndex();
+      records[offset + leaf.batch().copyContent(leaf.index(), records, offset)] =
+          leaf.outcome().getCode();
+    }
+    Wire.BlockReceipts.Builder block = WireCodec.encodeBlockProof(events.proof()).toBuilder();
+    CompactResults.writeRecords(events.tree(), leafIndexes, records, block);
+    return block.build();
+  }
+
   private Wire.BlockReceipts encodeEvents(BlockEvents events) {
+    Wire.BlockReceipts compact = isCompact ? encodeRecords(events) : null;
+    if (compact != null) {
+      return compact;
+    }
     if (!packsResults) {
       return encodeBlock(events.createReceipts());
     }

@@ -72,7 +72,8 @@ public final class FeedSession {
             source.host.getHead().history().getChainId(),
             principal.getBank(),
             request.getWithSharedPaths(),
-            request.getWithPackedResults());
+            request.getWithPackedResults(),
+            request.getWithPackedResults() && request.getWithCompactBatches());
     FeedFilter filter =
         new FeedFilter(
             principal.getBank(),
