@@ -13,8 +13,6 @@ import org.zinnia.transport.api.Lane;
  * packets, and the other lanes by parity after each group of segments.
  */
 public final class SendStream {
-  private static final int MAXIMUM_GROUP_LENGTH = 48;
-
   /**
    * At a high loss rate, the last parity symbol of a group also covers this many earlier segments.
    */
@@ -344,9 +342,10 @@ public final class SendStream {
 
   private void planParity(double lossRate) {
     int groupLength = (int) (nextSequence - groupStart);
-    if (groupLength == MAXIMUM_GROUP_LENGTH || !hasNewSegment()) {
+    parityOverlap = Redundancy.isHigh(lossRate) ? PARITY_OVERLAP : 0;
+    if (groupLength + parityOverlap >= Symbols.MAXIMUM_COVERED_COUNT || !hasNewSegment()) {
       pendingParityCount = Redundancy.computeParityCount(groupLength, lossRate);
-      parityOverlap = Redundancy.isHigh(lossRate) ? PARITY_OVERLAP : 0;
+      parityOverlap = Math.min(parityOverlap, Symbols.MAXIMUM_COVERED_COUNT - groupLength);
       if (pendingParityCount == 0) {
         groupStart = nextSequence;
       }

@@ -47,6 +47,15 @@ class ParityTest implements FrameSink {
     assertThat(receiver.getRecoveredCount()).isEqualTo(2);
   }
 
+  @Test
+  void coversSixtyFourSegmentsWithOneSymbolAtALowLossRate() {
+    ByteBuffer message = writeMessage(85_000, 0.0005);
+    assertThat(frames).hasSize(Symbols.MAXIMUM_COVERED_COUNT + 1);
+
+    frames.subList(1, frames.size()).forEach(this::readFrame);
+    assertThat(receiver.takeMessage()).isEqualTo(message);
+  }
+
   @Override
   public ByteBuffer reserveFrame(int length) {
     frames.add(ByteBuffer.allocate(length));
