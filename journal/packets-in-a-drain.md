@@ -1,0 +1,43 @@
+# What the packets of a drain carry
+
+## Problem
+
+At `79ac4238`, the backlog of `slow-quorum` drained at 414,000 a second with 1.6 idle cores. The test network's tunnel has one thread, and was 93% busy on every machine. So the limit is about 55,000 packets a second each way, and not the replica's processor time.
+
+| Packets a second from a machine, one run | Steady, 300,000 | Drain, 414,000 |
+|---|---|---|
+| 30 copies of the committed entries | 21,400 | 29,600 |
+| Batches beyond those | 600 | 4,000 |
+| Votes, heartbeats, gossip, parity and partly filled packets | 4,900 | 5,100 |
+| Retransmissions | 1 | 670 |
+| TCP, for gateways that had moved | 1,200 | 15,400 |
+
+A rate of 500,000 needs 41,000 between replicas. The large parts are so the repeated batches and the moved gateways, each of which gets about 4 KB of certificates for every block that has one of its entries.
+
+## The links
+
+30 links of one node ran in virtual time on `reference`, with the measured rates of votes, heartbeats and gossip. At 300,000 a second they sent 25,700 to 26,900 packets, as the machines did.
+At 518,000, a link without loss sent 1,330 packets a second for 1,282 full ones. So packing can gain under 4%.
+
+| A parity group of up to 64 segments instead of 48, below 0.7% of loss | Before | After |
+|---|---|---|
+| Packets a second at 518,000, from us-east | 41,351 | 41,139 |
+| From Asia | 42,867 | 42,497 |
+
+A batch has about 50 segments at that rate, so it had a second group. The added delay of batches stayed at 23 ms at p99. At 300,000 nothing changes.
+
+| Not built | Gain in packets at 500,000, by calculation | Cost |
+|---|---|---|
+| The certificates of finality and of the checkpoint in every fourth status only | 0.6% | Slower repair of finality |
+| A repeat of the control lane waits for a packet with room | 0.6% | Up to 30 ms more after a lost vote |
+| A short first segment, which fills a heartbeat's packet | 0.5% | A change of the format |
+| One certificate for the final proofs of 200 ms | 30% of a moved gateway's | 100 ms of finality on average |
+
+## After a pause
+
+**Wrong guess:** the windows reopen slowly. In the same simulation, twelve peers ran for 40 of each 100 ms, for 12 s.
+
+- At 1.2 and at 2.8 MB/s on each link, no window shrank, and the delay was normal in the first second afterwards.
+- A paused sender that was offered 2.8 MB/s for each link had 77 MB queued, and shrank 12 to 31 windows a second. Its queue was empty within 3 s after the last pause.
+
+On the machines, the rate was at the tunnel's limit 3 s after the pauses had ended. Nothing was changed.
