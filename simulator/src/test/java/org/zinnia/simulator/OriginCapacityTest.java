@@ -3,7 +3,10 @@ package org.zinnia.simulator;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.ArrayList;
+import java.util.IntSummaryStatistics;
 import java.util.List;
+import java.util.stream.Collectors;
+import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -13,9 +16,11 @@ import org.zinnia.consensus.api.ReplicaStatus;
 import org.zinnia.consensus.message.DisseminationMessage.BatchMessage;
 import org.zinnia.consensus.message.OrderingMessage;
 import org.zinnia.protocol.committee.BankSet;
+import org.zinnia.protocol.entry.Batch;
 import org.zinnia.protocol.evidence.Proof;
 import org.zinnia.simulator.world.ClusterOptions;
 import org.zinnia.simulator.world.Host;
+import org.zinnia.simulator.world.MemoryDisk;
 import org.zinnia.simulator.world.MessageFilter;
 
 /** What limits an origin of valid entries, among seven seats with round trips of 200 ms. */
@@ -102,7 +107,7 @@ class OriginCapacityTest {
    * The voters check 20,000 entries a second. The leader's proposals stop for {@code pauseMillis}.
    */
   @ParameterizedTest
-  @CsvSource({"1000, 1500, false", "8000, 1500, true", "8000, 4000, false"})
+  @CsvSource({"1000, 2000, false", "8000, 2000, true", "8000, 4000, false"})
   void extendsTheDeadlineOnlyWhileTheQuorumIsOverloaded(
       int originRate, int pauseMillis, boolean isLeaderKept) {
     new BatchBandwidthModel(simulation, 100_000);
@@ -127,6 +132,28 @@ class OriginCapacityTest {
     simulation.runFor(1_000);
 
     assertThat(simulation.getStatus(ORIGIN).leader() == LEADER).isEqualTo(isLeaderKept);
+  }
+
+  @Test
+  void sendsFullBatchesWhileTheWindowLimitsAnOrigin() {
+    new BatchBandwidthModel(simulation, 100_000);
+    simulation.getCluster().getHosts().forEach(host -> host.setSignaturesPerSecond(30_000));
+    for (int bank = 0; bank < 4; bank++) {
+      new OriginLoad(simulation, bank, 15_000, 1);
+    }
+    simulation.runFor(3_000);
+    long startHeight = simulation.getStatus(LEADER).committedTip().height();
+
+    simulation.runFor(2_000);
+
+    MemoryDisk disk = simulation.getHost(LEADER).getDisk();
+    IntSummaryStatistics entryCounts =
+        LongStream.rangeClosed(startHeight + 1, disk.getCommittedTip().height())
+            .boxed()
+            .flatMap(height -> disk.getCommittedBlock(height).batches().stream())
+            .collect(Collectors.summarizingInt(Batch::getEntryCount));
+    assertThat(entryCounts.getSum()).isGreaterThan(54_000);
+    assertThat(entryCounts.getAverage()).isGreaterThan(490);
   }
 
   /** The faulty seats and one more are not most of the links. */

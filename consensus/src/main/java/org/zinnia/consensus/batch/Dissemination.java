@@ -230,11 +230,12 @@ public final class Dissemination {
     context.setPacingMillis(pool.getWindow().getPacingMillis());
     context.setQuorumDelayMillis(pool.getWindow().getQuorumDelayMillis());
     boolean hasBacklog = lateArrivals.hasBacklog();
-    // Full uplinks delay and lose packets, and copies would add to that.
+    // Full uplinks and overloaded origins delay packets, and copies would add to that.
     boolean isSaturated = pool.getWindow().isUplinkSaturated();
     long waitMillis =
         Math.max(
-            lateArrivals.getWaitMillis(), isSaturated ? context.getTimeouts().unitMillis() : 0);
+            lateArrivals.getWaitMillis(),
+            isSaturated ? context.getTimeouts().unitMillis() : context.getPacingMillis());
     context.setBacklogged(
         isChainReady && hasBacklog && fetcher.getItemCount() > context.getCommittee().getSize());
     long dueMillis =

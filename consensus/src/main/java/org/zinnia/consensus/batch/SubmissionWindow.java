@@ -19,8 +19,11 @@ final class SubmissionWindow {
   /** Added in each round trip. It is the least window, and evens out the origins' shares. */
   private static final int INCREMENT_ENTRY_COUNT = 32;
 
-  /** A longer pause would send a burst of batches to every link, instead of a larger batch. */
-  private static final int FULL_BATCH_ENTRY_COUNT = 512;
+  /** The host ends a batch at about this cost, so a pause after it would only cause a burst. */
+  private static final int FULL_BATCH_COST = 512;
+
+  /** An overloaded window of at least this many full batches opens by whole batches. */
+  private static final int MINIMUM_WINDOW_BATCH_COUNT = 4;
 
   /** For this many deadlines, a late acknowledgement counts as an overload. */
   private static final int OVERLOAD_DEADLINE_COUNT = 3;
@@ -36,6 +39,7 @@ final class SubmissionWindow {
   /** The limit after the last batch that a quorum acknowledged in time. */
   private int timelyLimit = limit;
 
+  private int fullBatchEntryCount = FULL_BATCH_COST;
   private int inFlightCount;
   private long delayMillis;
   private long finishMillis;
@@ -101,6 +105,12 @@ final class SubmissionWindow {
   /** Call this after every event. */
   void publishCapacity() {
     int permittedCount = Math.clamp(limit - inFlightCount, 0, rateLimit.pollCapacity());
+    if (limit >= MINIMUM_WINDOW_BATCH_COUNT * fullBatchEntryCount && getPacingMillis() > 0) {
+      permittedCount =
+          Math.min(
+              permittedCount,
+              Math.max(0, limit - inFlightCount) / fullBatchEntryCount * fullBatchEntryCount);
+    }
     capacity = context.getTimeMillis() < nextBatchMillis ? 0 : permittedCount;
   }
 
@@ -109,8 +119,9 @@ final class SubmissionWindow {
       int entryCount = pooled.batch.getEntryCount();
       inFlightCount += entryCount;
       rateLimit.recordSubmission(entryCount);
-      long fillMillis = FULL_BATCH_ENTRY_COUNT * delayMillis / limit;
-      nextBatchMillis = context.getTimeMillis() + Math.min(getPacingMillis() / 2, fillMillis);
+      nextBatchMillis =
+          context.getTimeMillis() + (pooled.cost < FULL_BATCH_COST ? getPacingMillis() / 2 : 0);
+      fullBatchEntryCount = BatchWeight.countEntriesOfCost(pooled.batch, FULL_BATCH_COST);
       publishCapacity();
       flights.put(
           pooled.getDigest(), new Flight(context.getTimeMillis(), entryCount, inFlightCount));
