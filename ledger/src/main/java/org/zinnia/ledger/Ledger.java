@@ -308,6 +308,39 @@ public final class Ledger {
         RuleVersion.of(block.getHeader()));
   }
 
+  /**
+   * Like {@link #executeCertified}, but leaves the block's keys to {@link #addCertifiedKeys}. Not
+   * allowed during a replay.
+   */
+  public byte[] executeWithoutKeys(FullBlock block) {
+    byte[] certified = block.getOutcomes();
+    requireOutcomeCount(block.batches(), certified);
+    return executeOrdinaryBlock(
+        block.batches(),
+        block.getHeader().timestampMillis(),
+        RuleVersion.of(block.getHeader()),
+        BlockVerdicts.fromOutcomes(certified, PaymentVerdicts.fromOutcomes(certified)));
+  }
+
+  /**
+   * Adds the keys of the table's next block. Another thread may do this during {@link
+   * #executeWithoutKeys}. The ledger must have both parts of each block before any other use.
+   */
+  public void addCertifiedKeys(FullBlock block) {
+    requireOutcomeCount(block.batches(), block.getOutcomes());
+    paymentHistory
+        .getRecentKeys()
+        .addResults(block.batches(), block.getOutcomes(), block.getHeader().height());
+  }
+
+  /**
+   * Makes the table of a ledger that was just loaded begin above {@code floorHeight}, below its
+   * snapshot. The caller supplies those blocks with {@link #addCertifiedKeys}.
+   */
+  public void beginKeysAbove(long floorHeight) {
+    paymentHistory.getRecentKeys().setFloorHeight(floorHeight);
+  }
+
   /** Like {@link #executeCertified}, but decides ids and references as {@link #execute} does. */
   public byte[] executeAudited(FullBlock block) {
     List<Batch> batches = block.batches();
@@ -339,7 +372,7 @@ public final class Ledger {
       payments.advanceHorizon(height, timeMillis, RuleVersion.CURRENT);
     }
     state.getUndoLog().clear();
-    paymentHistory.getRecentKeys().skipBlocks(height);
+    paymentHistory.getRecentKeys().setFloorHeight(height);
     lowestHeight = height;
   }
 
@@ -586,28 +619,38 @@ public final class Ledger {
 
   private byte[] executeBlock(
       List<Batch> batches, long timeMillis, RuleVersion rules, BlockVerdicts verdicts) {
-    byte[] outcomes;
-    if (isReplaying()) {
-      ReplayBlock replayBlock = replayQueue.getNextBlock(epoch);
-      InvalidDataException.require(
-          replayBlock.hasSameEntries(batches),
-          "the block at height %d is not the next replay block",
-          height + 1);
-      executor.beginBlock(replayQueue.createContext(++height));
-      outcomes = replayQueue.executeBlock(replayBlock, verdicts);
-      if (!isReplaying()) {
-        paymentHistory.endReplay();
-      }
-    } else {
-      requireVersion(batches, rules);
-      executor.beginBlock(new BlockContext(++height, timeMillis, rules, false));
-      outcomes =
-          rules.isLegacy()
-              ? legacyExecutor.executeBlock(batches, epoch, verdicts)
-              : paymentExecutor.executeBlock(batches, epoch, verdicts);
+    boolean isReplay = isReplaying();
+    byte[] outcomes =
+        isReplay
+            ? executeReplayBlock(batches, verdicts)
+            : executeOrdinaryBlock(batches, timeMillis, rules, verdicts);
+    if (!verdicts.payments().readsKeyTable()) {
+      paymentHistory.getRecentKeys().addResults(batches, outcomes, height);
+    }
+    if (isReplay && !isReplaying()) {
+      paymentHistory.endReplay();
     }
     evictKeys();
     return outcomes;
+  }
+
+  private byte[] executeReplayBlock(List<Batch> batches, BlockVerdicts verdicts) {
+    ReplayBlock replayBlock = replayQueue.getNextBlock(epoch);
+    InvalidDataException.require(
+        replayBlock.hasSameEntries(batches),
+        "the block at height %d is not the next replay block",
+        height + 1);
+    executor.beginBlock(replayQueue.createContext(++height));
+    return replayQueue.executeBlock(replayBlock, verdicts);
+  }
+
+  private byte[] executeOrdinaryBlock(
+      List<Batch> batches, long timeMillis, RuleVersion rules, BlockVerdicts verdicts) {
+    requireVersion(batches, rules);
+    executor.beginBlock(new BlockContext(++height, timeMillis, rules, false));
+    return rules.isLegacy()
+        ? legacyExecutor.executeBlock(batches, epoch, verdicts)
+        : paymentExecutor.executeBlock(batches, epoch, verdicts);
   }
 
   /** A block that is dated before an order would be forgotten before that order expires. */

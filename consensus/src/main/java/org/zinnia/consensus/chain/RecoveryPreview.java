@@ -1,7 +1,6 @@
 package org.zinnia.consensus.chain;
 
 import java.util.ArrayList;
-import java.util.Arrays;
 import java.util.List;
 import java.util.Objects;
 import java.util.function.BooleanSupplier;
@@ -19,7 +18,6 @@ import org.zinnia.ledger.api.MissingBlockException;
 import org.zinnia.ledger.api.ReplayPlan;
 import org.zinnia.ledger.signature.GatewayKeys;
 import org.zinnia.ledger.snapshot.LedgerSnapshot;
-import org.zinnia.protocol.block.FullBlock;
 import org.zinnia.protocol.chain.BlockHeader;
 import org.zinnia.protocol.chain.BlockId;
 import org.zinnia.protocol.committee.BankSet;
@@ -39,23 +37,8 @@ final class RecoveryPreview {
 
   private static final int STEP_BLOCK_COUNT = 256;
 
-  /** A displaced block whose keys are in the index costs more than executing this many blocks. */
+  /** A displaced block whose keys are in the index costs more than reading this many blocks. */
   private static final int SHARED_BLOCK_COST = 8;
-
-  /** A ledger that can move along any branch above {@code baseId}. */
-  private static final class WinnerCopy {
-    final BlockId baseId;
-    final long baseForgottenHeight;
-    final Ledger ledger;
-    BlockId tip;
-
-    WinnerCopy(BlockId baseId, Ledger ledger) {
-      this.baseId = baseId;
-      this.ledger = ledger;
-      baseForgottenHeight = ledger.getForgottenHeight();
-      tip = baseId;
-    }
-  }
 
   private final ReplicaContext context;
   private final ChainStore store;
@@ -201,7 +184,7 @@ final class RecoveryPreview {
         current.displaced().stream()
             .filter(DisplacedSegment::isCommitted)
             .mapToLong(DisplacedSegment::forkHeight)
-            .reduce(copy.baseId.height(), Math::min);
+            .reduce(copy.keyFloorHeight, Math::min);
     if (current.rules().isLegacy()
         && current.displaced().stream().anyMatch(segment -> segment.forkHeight() < lowestHeight)) {
       return null;
@@ -213,7 +196,7 @@ final class RecoveryPreview {
     try {
       ReplayPreparation index =
           new ReplayPreparation(current, fetcher::getHeader, createSource(winner));
-      index.enableLookups(store.getPaymentIndex(), copy.baseForgottenHeight, copy.baseId.height());
+      index.enableLookups(store.getPaymentIndex(), copy.baseForgottenHeight, copy.keyFloorHeight);
       index.reserveKeys(context.getEnvironment().getKeyTableLimits());
       return new IndexBuilder(context.getEnvironment(), store, index);
     } catch (MissingBlockException _) {
@@ -238,9 +221,13 @@ final class RecoveryPreview {
 
   private void advanceWinner(ReplayPlan current, Branch winner) {
     WinnerCopy copy = winnerCopy;
-    if (copy == null || !winner.contains(copy.baseId)) {
-      copy = isDecided ? null : createCopy(current, winner);
+    if (copy == null
+        || !winner.contains(copy.stateId)
+        || lacksCommittedKeys(copy, current, winner)) {
+      // Until the decided winner's ledger is taken, the executor is still in the closed epoch.
+      copy = isDecided && copy == null ? null : createCopy(current, winner);
       winnerCopy = copy;
+      indexBuilder = null;
     }
     if (copy == null) {
       cancel();
@@ -264,17 +251,7 @@ final class RecoveryPreview {
     if (executor.isReplaying() || executor.getDivergence() != null) {
       return null;
     }
-    CertifiedSnapshot checkpoint = checkpointSource.get();
-    LedgerSnapshot snapshot =
-        checkpoint == null ? executor.getGenesisSnapshot() : checkpoint.snapshot();
-    BlockId baseId =
-        checkpoint == null
-            ? context.getHistory().getStartHeader(0).computeId()
-            : checkpoint.checkpoint().getBlockId();
-    BlockHeader base =
-        snapshot.getEpoch() == closingEpoch && winner.contains(baseId)
-            ? store.getHeader(baseId)
-            : null;
+    BlockHeader base = findCheckpointHeader(winner);
     BlockHeader tip = executor.getCommittedHeader();
     if (!winner.contains(executor.getCommittedId())) {
       BlockHeader fork = winner.getHeader(winner.forkHeight());
@@ -282,38 +259,69 @@ final class RecoveryPreview {
               && fork != null
               && fork.entryCount() - base.entryCount()
                   <= Executor.REWIND_ENTRY_COUNT + tip.entryCount() - fork.entryCount()
-          ? createCopy(current, base, snapshot)
+          ? createCopy(current, getCheckpointSnapshot(), base, base)
           : null;
     }
-    if (base != null && isWorthExecutingAgain(current, base, tip)) {
-      return createCopy(current, base, snapshot);
-    }
     executor.undoAbove(tip.height());
-    return createCopy(current, tip, executor.getLedger().takeSnapshot());
+    return createCopy(
+        current,
+        executor.getLedger().takeSnapshot(),
+        tip,
+        base != null && needsCommittedKeys(current, base) ? base : tip);
+  }
+
+  private LedgerSnapshot getCheckpointSnapshot() {
+    CertifiedSnapshot checkpoint = checkpointSource.get();
+    return checkpoint == null ? executor.getGenesisSnapshot() : checkpoint.snapshot();
+  }
+
+  /** Returns null unless the checkpoint is of the closing epoch, and {@code winner} contains it. */
+  private @Nullable BlockHeader findCheckpointHeader(Branch winner) {
+    CertifiedSnapshot checkpoint = checkpointSource.get();
+    BlockId id =
+        checkpoint == null
+            ? context.getHistory().getStartHeader(0).computeId()
+            : checkpoint.checkpoint().getBlockId();
+    return getCheckpointSnapshot().getEpoch() == closingEpoch && winner.contains(id)
+        ? store.getHeader(id)
+        : null;
+  }
+
+  /** The first reports can be those of this side alone, which displace only abandoned blocks. */
+  private boolean lacksCommittedKeys(WinnerCopy copy, ReplayPlan current, Branch winner) {
+    if (copy.keyFloorHeight < copy.stateId.height()
+        || !winner.contains(executor.getCommittedId())) {
+      return false;
+    }
+    BlockHeader base = findCheckpointHeader(winner);
+    return base != null && base.height() < copy.keyFloorHeight && needsCommittedKeys(current, base);
   }
 
   /**
-   * Returns whether the winner's committed blocks above {@code base} belong in the copy's table.
-   * The replay must otherwise read the index for each entry that both branches have.
+   * Returns whether the committed blocks above {@code base} belong in the copy's table. The replay
+   * must otherwise read the index for each entry that both branches have.
    */
-  private boolean isWorthExecutingAgain(ReplayPlan current, BlockHeader base, BlockHeader tip) {
+  private boolean needsCommittedKeys(ReplayPlan current, BlockHeader base) {
     // The displaced headers have not arrived yet, so the number of blocks stands for the entries.
     long displacedCount =
         current.displaced().stream()
             .mapToLong(segment -> segment.tip().height() - segment.parentHeight())
             .sum();
+    long committedCount = executor.getCommittedId().height() - base.height();
     return !current.rules().isLegacy()
-        && base.height() < tip.height()
+        && committedCount > 0
         && base.height() >= store.getLowestHeight()
-        && tip.height() - base.height() <= SHARED_BLOCK_COST * displacedCount
+        && committedCount <= SHARED_BLOCK_COST * displacedCount
         && 2 * (current.winner().entryCount() - base.entryCount())
             <= context.getEnvironment().getKeyTableLimits().reservableKeyCount();
   }
 
-  private WinnerCopy createCopy(ReplayPlan current, BlockHeader base, LedgerSnapshot snapshot) {
+  /** {@code snapshot} is the state after {@code stateHeader}. */
+  private WinnerCopy createCopy(
+      ReplayPlan current, LedgerSnapshot snapshot, BlockHeader stateHeader, BlockHeader keyFloor) {
     Ledger ledger = executor.loadLedger(snapshot, createKeys());
-    ledger.reserveKeys(current.winner().entryCount() - base.entryCount());
-    return new WinnerCopy(base.computeId(), ledger);
+    ledger.reserveKeys(current.winner().entryCount() - keyFloor.entryCount());
+    return new WinnerCopy(store, ledger, stateHeader.computeId(), keyFloor.computeId());
   }
 
   private GatewayKeys createKeys() {
@@ -331,16 +339,7 @@ final class RecoveryPreview {
       ids.add(copy.tip);
       copy.tip = header.getParentId();
     }
-    runStep(() -> ids.stream().allMatch(id -> tryUndoBlock(copy.ledger, id)));
-  }
-
-  /** Returns false if the block is unreadable, or the undo log has discarded its actions. */
-  private boolean tryUndoBlock(Ledger ledger, BlockId id) {
-    FullBlock block = id.height() > ledger.getUndoLimit() ? store.getBlock(id) : null;
-    if (block != null) {
-      ledger.undo(block.batches(), block.getOutcomes());
-    }
-    return block != null;
+    runStep(() -> ids.stream().allMatch(copy::tryUndoBlock));
   }
 
   private void executeBlocks(WinnerCopy copy, Branch winner) {
@@ -356,7 +355,9 @@ final class RecoveryPreview {
       entryCount += Objects.requireNonNull(store.getHeader(id)).resultCount();
     }
     if (!ids.isEmpty()) {
-      runStep(() -> tryExecuteBlocks(copy.ledger, ids, winner.forkHeight()));
+      runStep(
+          () ->
+              copy.tryExecuteBlocks(ids, winner.forkHeight(), context.getEnvironment()::shareWork));
     } else if (copy.tip.height() < winner.forkHeight()) {
       cancel();
     } else if (isDecided) {
@@ -364,27 +365,6 @@ final class RecoveryPreview {
       fetcher.requestContent(
           List.of(Objects.requireNonNull(winner.getId(copy.tip.height() + 1))), BankSet.EMPTY);
     }
-  }
-
-  private boolean tryExecuteBlocks(Ledger ledger, List<BlockId> ids, long forkHeight) {
-    ids.stream().limit(BlockSource.PREFETCH_DISTANCE).skip(1).forEach(store::prefetchResults);
-    for (int index = 0; index < ids.size(); index++) {
-      if (index + BlockSource.PREFETCH_DISTANCE < ids.size()) {
-        store.prefetchResults(ids.get(index + BlockSource.PREFETCH_DISTANCE));
-      }
-      FullBlock block = store.getBlock(ids.get(index));
-      if (block == null
-          || block.getHeader().epoch() != ledger.getEpoch()
-          || !Arrays.equals(ledger.executeCertified(block), block.getOutcomes())) {
-        return false;
-      }
-      // Above the fork, the index has the keys of the displaced branch.
-      ledger.setIndexedHeight(forkHeight);
-      if (ledger.getHeight() > forkHeight) {
-        store.prepareCommit(ids.get(index), block);
-      }
-    }
-    return true;
   }
 
   private void advanceReplay(ReplayCopy copy) {

@@ -76,9 +76,13 @@ public final class BlockExecutor {
     return count;
   }
 
-  /** {@code verdicts} only tell which entries need no prefetch. */
+  /**
+   * Uses the key table only if {@code verdicts} do, and the caller adds the keys otherwise. They
+   * also tell which entries need no prefetch.
+   */
   public byte[] executeEntries(List<Batch> batches, PaymentVerdicts verdicts, EntryRule rule) {
     byte[] outcomes = new byte[countEntries(batches)];
+    boolean usesKeyTable = verdicts.readsKeyTable();
     int position = 0;
     int resultCount = 0;
     for (Batch batch : batches) {
@@ -87,11 +91,13 @@ public final class BlockExecutor {
         int end = Math.min(entryCount, start + PREFETCH_ENTRY_COUNT);
         int firstNewIndex =
             Math.max(
-                recentKeys.skipRepeatedIds(batch, start, end),
+                usesKeyTable ? recentKeys.skipRepeatedIds(batch, start, end) : start,
                 start + verdicts.skipUsedIds(position) - position);
         if (firstNewIndex < end) {
           accounts.prefetchAccounts(batch, firstNewIndex, end);
-          recentKeys.prefetchKeys(batch, firstNewIndex, end);
+          if (usesKeyTable) {
+            recentKeys.prefetchKeys(batch, firstNewIndex, end);
+          }
           state.prefetchSenders(batch, firstNewIndex, end);
         }
         for (int index = start; index < end; index++, position++) {
@@ -99,7 +105,9 @@ public final class BlockExecutor {
           Outcome outcome = rule.executeEntry(batch, index, position);
           outcomes[position] = outcome.getCode();
           if (!outcome.isSkipped()) {
-            recentKeys.addResult(batch, index, outcome, block.height());
+            if (usesKeyTable) {
+              recentKeys.addResult(batch, index, outcome, block.height());
+            }
             resultCount++;
           }
         }

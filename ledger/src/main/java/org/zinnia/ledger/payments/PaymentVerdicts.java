@@ -14,6 +14,13 @@ public interface PaymentVerdicts {
   /** Returns whether the sender's bank has paid the transfer's reference, which is not nil. */
   boolean isReferencePaid(Batch batch, int index, int position);
 
+  /**
+   * Returns whether they search {@link RecentKeys}, which then needs each result's keys at once.
+   */
+  default boolean readsKeyTable() {
+    return true;
+  }
+
   /** An entry that reaches one of the checks has that check's outcome exactly if it holds. */
   static PaymentVerdicts fromOutcomes(byte[] certifiedOutcomes) {
     return new PaymentVerdicts() {
@@ -25,6 +32,11 @@ public interface PaymentVerdicts {
       @Override
       public boolean isReferencePaid(Batch batch, int index, int position) {
         return certifiedOutcomes[position] == Outcome.REJECTED_DUPLICATE_REPAYMENT.getCode();
+      }
+
+      @Override
+      public boolean readsKeyTable() {
+        return false;
       }
     };
   }

@@ -14,6 +14,8 @@ import org.zinnia.protocol.entry.Outcome;
  * above its minimum height.
  */
 public final class RecentKeys {
+  static final int PREFETCH_ENTRY_COUNT = 64;
+
   private static final int INITIAL_CAPACITY = 64;
 
   /** The kinds of keys. */
@@ -68,6 +70,23 @@ public final class RecentKeys {
     }
   }
 
+  /** The same for all results of a block. */
+  public void addResults(List<Batch> batches, byte[] outcomes, long height) {
+    int position = 0;
+    for (Batch batch : batches) {
+      for (int start = 0; start < batch.getEntryCount(); start += PREFETCH_ENTRY_COUNT) {
+        int end = Math.min(batch.getEntryCount(), start + PREFETCH_ENTRY_COUNT);
+        prefetchKeys(batch, start, end);
+        for (int index = start; index < end; index++) {
+          Outcome outcome = Outcome.fromCode(outcomes[position++]);
+          if (!outcome.isSkipped()) {
+            addResult(batch, index, outcome, height);
+          }
+        }
+      }
+    }
+  }
+
   /** Returns the end of the entries from {@code startIndex} whose ids follow the last match. */
   public int skipRepeatedIds(Batch batch, int startIndex, int endIndex) {
     int index = startIndex;
@@ -92,8 +111,8 @@ public final class RecentKeys {
     searchedSegmentCount = 0;
   }
 
-  /** Takes note that the keys up to {@code height} were never added. The table must be empty. */
-  public void skipBlocks(long height) {
+  /** Takes note that the keys above {@code height} will be added. The table must be empty. */
+  public void setFloorHeight(long height) {
     floorHeight = height;
   }
 

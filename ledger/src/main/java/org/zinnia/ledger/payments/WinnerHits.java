@@ -11,7 +11,7 @@ import org.zinnia.protocol.entry.Batch;
 public final class WinnerHits {
   public static final WinnerHits NONE = new WinnerHits(0);
 
-  private static final int PREFETCH_ENTRY_COUNT = 64;
+  private static final int PREFETCH_ENTRY_COUNT = RecentKeys.PREFETCH_ENTRY_COUNT;
 
   private final long winnerHeight;
   private final BitSet usedIds = new BitSet();
