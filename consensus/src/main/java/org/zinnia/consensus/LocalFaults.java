@@ -160,7 +160,7 @@ final class LocalFaults {
   /** An epoch record can arrive before the first status that names a checkpoint of that epoch. */
   private boolean lacksAttestedBlock() {
     return context.getHistory().getRecords().stream()
-        .skip(parts.executor.getLedger().getEpoch())
+        .skip(parts.executor.getLedgerEpoch())
         .map(record -> record.decision().findHighestAttestation())
         .anyMatch(
             attested ->

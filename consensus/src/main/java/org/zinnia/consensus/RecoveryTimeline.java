@@ -62,7 +62,7 @@ final class RecoveryTimeline {
     reportStep(Kind.EPOCH_RECORD_ADOPTED, true);
     if (parts.committer.isReconciled()) {
       reportStep(Kind.WINNER_COMMITTED, true);
-      reportStep(Kind.REPLAY_PREPARED, parts.executor.getLedger().isReplayPrepared());
+      reportStep(Kind.REPLAY_PREPARED, parts.executor.isReplayPrepared());
       reportStep(
           Kind.REPLAY_STARTED,
           parts.executor.streamSpeculativeBlocks().anyMatch(RecoveryTimeline::isReplayBlock));

@@ -171,7 +171,7 @@ public final class Replica {
     ConsensusInstance main = epochs.getMain();
     // A replica that is late with its replay has no use yet for the batches of the others.
     boolean needsBatches =
-        !epochs.isFrozen() && main.isChainReady() && !parts.executor.getLedger().isReplaying();
+        !epochs.isFrozen() && main.isChainReady() && !parts.executor.isDerivingReplay();
     boolean needsChecks =
         needsBatches && parts.committer.getRemainingCount() <= MAXIMUM_CHECKING_LAG;
     long batchMillis = parts.dissemination.runTasks(main.getLeader(), needsBatches, needsChecks);

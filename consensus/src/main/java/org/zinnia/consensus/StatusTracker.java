@@ -53,7 +53,7 @@ final class StatusTracker {
             && !epochs.isHalted()
             && !epochs.isFrozen()
             && parts.committer.isReconciled()
-            && !parts.executor.getLedger().isReplaying());
+            && !parts.executor.isDerivingReplay());
   }
 
   /** Recomputes the status, and tells the listener if it changed in kind. */
@@ -162,7 +162,7 @@ final class StatusTracker {
             signers,
             required,
             awaited,
-            parts.executor.getLedger().getReplayBlocksRemaining())
+            parts.executor.getReplayBlocksRemaining())
         : new ReplicaStatus.Recovery(
             ReplicaStatus.Phase.RECONCILING,
             signers,

@@ -234,7 +234,7 @@ public final class Committer {
       targets.prefetchHighestTarget();
     }
     targets.compareSkippedTargets(this::isOutranked);
-    if (isReconciled() && !isFrozen && executor.deriveReplayBlock()) {
+    if (isReconciled() && !isFrozen && executor.deriveReplayBlocks()) {
       remainingWork = 0;
     }
     preview.runTasks();

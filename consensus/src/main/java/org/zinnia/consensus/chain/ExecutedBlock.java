@@ -13,6 +13,7 @@ import org.zinnia.protocol.hash.MerkleTree;
  * @param history the history tree up to and including this block
  * @param results null if the block was certified and the tree was not needed
  * @param snapshot the state after a checkpoint block, unless it is not needed
+ * @param derived null unless this is a replay block that was derived ahead
  */
 public record ExecutedBlock(
     BlockId id,
@@ -20,4 +21,5 @@ public record ExecutedBlock(
     MerkleFrontier history,
     @Nullable MerkleTree results,
     @Nullable LedgerSnapshot snapshot,
-    long forgottenHeight) {}
+    long forgottenHeight,
+    @Nullable DerivedBlock derived) {}

@@ -10,6 +10,7 @@ import org.jspecify.annotations.Nullable;
 import org.zinnia.consensus.api.Branch;
 import org.zinnia.consensus.api.CertifiedSnapshot;
 import org.zinnia.consensus.api.ChainStore;
+import org.zinnia.consensus.api.Environment;
 import org.zinnia.consensus.api.PaymentWindow;
 import org.zinnia.consensus.batch.BatchPool;
 import org.zinnia.consensus.context.ReplicaContext;
@@ -40,6 +41,9 @@ public final class Executor {
 
   private static final int REWIND_BLOCK_COUNT = 1_024;
 
+  /** About 0.5 s. The key table evicts committed blocks only between two workers. */
+  private static final int WORKER_BLOCK_COUNT = 48;
+
   private final ReplicaContext context;
   private final ChainStore store;
   private final BatchPool pool;
@@ -51,7 +55,15 @@ public final class Executor {
   private final ArrayDeque<DerivedBlock> derivedBlocks = new ArrayDeque<>();
 
   private final LedgerSnapshot genesisSnapshot;
+
+  /** Use {@link #getLedger} unless {@link #worker} is known to be null. */
   private Ledger ledger;
+
+  private @Nullable ReplayWorker worker;
+
+  /** The core then derives one block, so that frequent reads cannot stop the replay. */
+  private boolean hasWorkerFailed;
+
   private ReplayGuard replayGuard;
   private BlockId committedId;
   private BlockHeader committedHeader;
@@ -84,9 +96,30 @@ public final class Executor {
     committedHistory = MerkleFrontier.EMPTY.appendLeaf(committedId.hashHistoryLeaf());
   }
 
-  /** Returns the ledger at the head. Only this class and a block's builder may change it. */
+  /**
+   * Returns the ledger at the head. Only this class and a block's builder may change it. This stops
+   * a {@link ReplayWorker}, so frequent callers use the next methods.
+   */
   public Ledger getLedger() {
+    stopWorker();
     return ledger;
+  }
+
+  public int getLedgerEpoch() {
+    return worker == null ? ledger.getEpoch() : worker.epoch;
+  }
+
+  /** Returns whether a replay block is still to be derived. */
+  public boolean isDerivingReplay() {
+    return worker != null || ledger.isReplaying();
+  }
+
+  public boolean isReplayPrepared() {
+    return worker != null || ledger.isReplayPrepared();
+  }
+
+  public long getReplayBlocksRemaining() {
+    return worker == null ? ledger.getReplayBlocksRemaining() : worker.remainingBlockCount;
   }
 
   public LedgerSnapshot getGenesisSnapshot() {
@@ -113,18 +146,18 @@ public final class Executor {
    */
   public boolean hasCompleteIndex() {
     return store.getPaymentIndex().getStatus().isComplete(committedForgottenHeight)
-        && ledger.canDecideIds();
+        && (worker != null || ledger.canDecideIds());
   }
 
   /**
    * Returns whether the block after the head may have entries. An epoch's start counts as final.
    */
   public boolean isUpgradeFinal(long finalHeight) {
-    long upgradeHeight = ledger.getUpgradeHeight();
-    long startHeight = context.getHistory().getStartHeader(ledger.getEpoch()).height();
+    long upgradeHeight = worker == null ? ledger.getUpgradeHeight() : worker.upgradeHeight;
+    long startHeight = context.getHistory().getStartHeader(getLedgerEpoch()).height();
     // A chain whose first block is of version 4 has no upgrade.
     return upgradeHeight == 0
-        ? ledger.getHeight() == 0
+        ? getLedger().getHeight() == 0
         : upgradeHeight <= Math.max(1, Math.max(finalHeight, startHeight));
   }
 
@@ -158,12 +191,12 @@ public final class Executor {
 
   /** Returns whether the next block on the head is a replay block. */
   public boolean isReplayingAtHead() {
-    return !derivedBlocks.isEmpty() || ledger.isReplaying();
+    return !derivedBlocks.isEmpty() || isDerivingReplay();
   }
 
   /** Returns whether the ledger is in the current epoch. */
   boolean isReconciled() {
-    return ledger.getEpoch() == context.getEpoch();
+    return getLedgerEpoch() == context.getEpoch();
   }
 
   BlockId getHeadId() {
@@ -188,7 +221,7 @@ public final class Executor {
 
   /** Returns the lowest height to which the ledger can be undone. */
   long getUndoLimit() {
-    return Math.max(snapshotHeight, ledger.getUndoLimit());
+    return Math.max(snapshotHeight, getLedger().getUndoLimit());
   }
 
   /** Returns whether {@code id} is the committed tip or a speculative block. */
@@ -205,7 +238,7 @@ public final class Executor {
 
   /** Restarts from {@code snapshot}, the state after the committed block with {@code header}. */
   void loadSnapshot(LedgerSnapshot snapshot, BlockHeader header) {
-    ledger = loadLedger(snapshot, ledger.getGatewayKeys());
+    ledger = loadLedger(snapshot, getLedger().getGatewayKeys());
     ledger.retainUnindexedKeys();
     replayGuard = new ReplayGuard(store, fetcher);
     derivedBlocks.clear();
@@ -228,7 +261,9 @@ public final class Executor {
 
   /** Call this once the store has committed the tip, and so has indexed it. */
   void markTipIndexed() {
-    ledger.setIndexedHeight(committedId.height());
+    if (worker == null) {
+      ledger.setIndexedHeight(committedId.height());
+    }
   }
 
   /**
@@ -269,30 +304,34 @@ public final class Executor {
 
   /** Returns whether deriving a replay block reads the payment index, and so is slow. */
   boolean isReplayReadingIndex() {
-    return replayLookups.getLastLookupEpoch() == ledger.getEpoch();
+    return replayLookups.getLastLookupEpoch() == getLedgerEpoch();
   }
 
-  /** Executes one more replay block ahead of the proposals. Returns false if none is due. */
-  boolean deriveReplayBlock() {
+  /** Executes replay blocks ahead of the proposals. Returns whether more work is ready at once. */
+  boolean deriveReplayBlocks() {
+    if (worker != null) {
+      worker.pollBlocks().forEach(this::addDerivedBlock);
+      return false;
+    }
     return divergence == null
         && ledger.isReplaying()
         && ledger.isReplayPrepared()
         && hasCompleteIndex()
-        && speculativeBlocks.size() + derivedBlocks.size() < getReplayBlockLimit()
+        && countDerivableBlocks() > 0
         && replayGuard.tryRunStep(ledger::getReplayBatches)
-        && tryAddDerivedBlock();
+        && tryDeriveBlocks();
   }
 
   /**
-   * Returns the replay block that follows the head, or null until workers have looked it up and
-   * hashed it. This thread derives further blocks meanwhile. {@link #prepareNextBlock} has
-   * succeeded.
+   * Returns the replay block that follows the head, or null until workers have derived and hashed
+   * it. {@link #prepareNextBlock} has succeeded.
    */
   @Nullable DerivedBlock pollNextReplayBlock() {
-    if (derivedBlocks.isEmpty() && !tryAddDerivedBlock()) {
-      return null;
+    if (derivedBlocks.isEmpty() && worker == null) {
+      tryDeriveBlocks();
     }
-    return derivedBlocks.getFirst().isHashed() ? derivedBlocks.getFirst() : null;
+    DerivedBlock next = derivedBlocks.peekFirst();
+    return next != null && next.isHashed() ? next : null;
   }
 
   /** Returns null unless the ledger has executed the replay block above the head at that height. */
@@ -300,10 +339,16 @@ public final class Executor {
     return derivedBlocks.stream().skip(height - getHeadId().height() - 1).findFirst().orElse(null);
   }
 
-  /** Returns the height up to which the ledger has executed, as far as a leader must propose. */
+  /**
+   * Returns the height up to which blocks are executed and hashed, as far as a leader must propose.
+   */
   long getDerivedHeight() {
     return Math.min(
-        getHeadId().height() + derivedBlocks.size(),
+        getHeadId().height()
+            + derivedBlocks.stream()
+                .limit(ReplayWait.WINDOW_BLOCK_COUNT)
+                .takeWhile(DerivedBlock::isHashed)
+                .count(),
         committedId.height() + ReplayWait.WINDOW_BLOCK_COUNT);
   }
 
@@ -317,22 +362,25 @@ public final class Executor {
    */
   boolean prepareNextBlock() {
     return !derivedBlocks.isEmpty()
+        || worker != null
         || !ledger.isReplaying()
         || replayGuard.tryRunStep(ledger::getReplayBatches);
   }
 
   /** Returns whether it took a step of {@link Ledger#prepareReplay}. */
   boolean prepareReplay(int entryCount) {
-    return !ledger.isReplayPrepared()
-        && replayGuard.tryRunStep(() -> ledger.prepareReplay(entryCount));
+    return !isReplayPrepared() && replayGuard.tryRunStep(() -> ledger.prepareReplay(entryCount));
   }
 
   /** Undoes the speculative blocks above {@code height}. */
   void undoAbove(long height) {
     while (!speculativeBlocks.isEmpty() && getHeadId().height() > height) {
-      FullBlock block = speculativeBlocks.removeLast().block();
-      if (block.getHeader().hasFlag(BlockHeader.REPLAY)) {
-        // The next leader's block at this height has the same entries.
+      ExecutedBlock executed = speculativeBlocks.removeLast();
+      FullBlock block = executed.block();
+      // The next leader's replay block at this height has the same entries.
+      if (executed.derived() != null) {
+        derivedBlocks.addFirst(executed.derived());
+      } else if (block.getHeader().hasFlag(BlockHeader.REPLAY)) {
         derivedBlocks.addFirst(
             new DerivedBlock(
                 block.batches(),
@@ -341,7 +389,7 @@ public final class Executor {
                 block.getHeader().horizon()));
         hashInBackground(derivedBlocks.getFirst());
       } else {
-        ledger.undo(block.batches(), block.getOutcomes());
+        getLedger().undo(block.batches(), block.getOutcomes());
       }
       pool.onBlockUndone(block);
     }
@@ -354,10 +402,13 @@ public final class Executor {
   boolean executeStoredBlock(BlockId id, boolean needsSnapshot) {
     FullBlock block = divergence == null ? store.getBlock(id) : null;
     // After a crash, the log can still hold blocks of a closed epoch above that epoch's winner.
-    if (block == null || block.getHeader().epoch() != ledger.getEpoch()) {
+    if (block == null || block.getHeader().epoch() != getLedgerEpoch()) {
       return false;
     }
     undoAbove(id.height() - 1);
+    if (derivedBlocks.isEmpty()) {
+      stopWorker();
+    }
     if (!prepareNextBlock()) {
       return false;
     }
@@ -376,9 +427,9 @@ public final class Executor {
 
   /** Records the block that follows the head, which the ledger has executed. */
   void pushBlock(BlockId id, FullBlock block, @Nullable MerkleTree results, boolean needsSnapshot) {
-    derivedBlocks.pollFirst();
+    DerivedBlock derived = derivedBlocks.pollFirst();
     LedgerSnapshot snapshot =
-        needsSnapshot && block.getHeader().isCheckpoint() ? ledger.takeSnapshot() : null;
+        needsSnapshot && block.getHeader().isCheckpoint() ? getLedger().takeSnapshot() : null;
     speculativeBlocks.addLast(
         new ExecutedBlock(
             id,
@@ -386,7 +437,8 @@ public final class Executor {
             getHeadHistory().appendLeaf(id.hashHistoryLeaf()),
             results,
             snapshot,
-            findForgottenHeight(block.getHeader())));
+            findForgottenHeight(block.getHeader()),
+            derived));
     pool.onBlockExecuted(block);
   }
 
@@ -420,7 +472,7 @@ public final class Executor {
         Branch.isCommitted(store, checkpointId) ? store.getHeader(checkpointId) : null;
     if (start == null
         || divergence != null
-        || start.epoch() != ledger.getEpoch()
+        || start.epoch() != getLedgerEpoch()
         || start.height() > target.height()
         || target.height() - start.height() > REWIND_BLOCK_COUNT
         || target.entryCount() - start.entryCount()
@@ -461,21 +513,58 @@ public final class Executor {
     return isEqual;
   }
 
-  /** Returns false until workers have looked the block's entries up. */
-  private boolean tryAddDerivedBlock() {
+  private int countDerivableBlocks() {
+    return getReplayBlockLimit() - speculativeBlocks.size() - derivedBlocks.size();
+  }
+
+  /** Starts a worker once the lookups have arrived. Returns true if it derived a block instead. */
+  private boolean tryDeriveBlocks() {
     List<@Nullable BatchLookup> lookups = replayLookups.pollLookups(ledger);
     if (lookups == null) {
       return false;
     }
-    derivedBlocks.addLast(
-        DerivedBlock.execute(ledger, lookups, context.getEnvironment()::shareWork));
-    hashInBackground(derivedBlocks.getLast());
-    return true;
+    Environment environment = context.getEnvironment();
+    if (hasWorkerFailed || !ReplayWorker.canDeriveBlock(ledger)) {
+      hasWorkerFailed = false;
+      addDerivedBlock(DerivedBlock.execute(ledger, lookups, environment::shareWork));
+      return true;
+    }
+    ReplayWorker started = new ReplayWorker(ledger, environment::shareWork);
+    int blockLimit = Math.min(countDerivableBlocks(), WORKER_BLOCK_COUNT);
+    worker = started;
+    environment.runWithPriority(
+        () -> {
+          started.deriveBlocks(lookups, blockLimit);
+          return started;
+        },
+        finished -> {
+          if (finished.equals(worker)) {
+            stopWorker();
+          }
+        });
+    return false;
+  }
+
+  private void stopWorker() {
+    if (worker != null) {
+      List<DerivedBlock> blocks = worker.stopDeriving();
+      worker = null;
+      hasWorkerFailed = blocks.isEmpty();
+      blocks.forEach(this::addDerivedBlock);
+      markTipIndexed();
+    }
+  }
+
+  private void addDerivedBlock(DerivedBlock block) {
+    derivedBlocks.addLast(block);
+    hashInBackground(block);
   }
 
   /** The result can be too high, but not above the horizon, while the ledger has a whole winner. */
   private long findForgottenHeight(BlockHeader header) {
-    return Math.min(ledger.getForgottenHeight(), header.getHorizon().height());
+    return Math.min(
+        worker == null ? ledger.getForgottenHeight() : worker.forgottenHeight,
+        header.getHorizon().height());
   }
 
   private void replaceLedger(Ledger nextLedger) {
@@ -487,6 +576,7 @@ public final class Executor {
   }
 
   private void undoUncommittedBlocks() {
+    stopWorker();
     undoAbove(committedId.height());
     while (!derivedBlocks.isEmpty()) {
       derivedBlocks.removeLast().undo(ledger);

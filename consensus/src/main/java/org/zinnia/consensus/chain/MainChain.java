@@ -133,7 +133,7 @@ public final class MainChain implements InstanceChain {
   public boolean isReady() {
     return committer.isReconciled()
         && committer.getRemainingCount() <= BlockSlot.PIPELINE_WINDOW
-        && executor.getLedger().isReplayPrepared();
+        && executor.isReplayPrepared();
   }
 
   @Override

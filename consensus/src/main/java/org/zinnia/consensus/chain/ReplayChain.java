@@ -93,7 +93,7 @@ final class ReplayChain {
     if (derived == null) {
       // The derivation stays within a window above the committed tip.
       long targetHeight = executor.getCommittedId().height() + committer.getRemainingCount();
-      return executor.getLedger().isReplaying()
+      return executor.isDerivingReplay()
           && executor.hasCompleteIndex()
           && !executor.isReplayReadingIndex()
           && id.height() <= targetHeight + ReplayWait.WINDOW_BLOCK_COUNT;
