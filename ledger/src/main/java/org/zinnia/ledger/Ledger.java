@@ -494,12 +494,12 @@ public final class Ledger {
   }
 
   /**
-   * Returns a task that prepares the replay block after {@link #getReplayBatches}. Any thread may
+   * Returns a task that prepares the replay blocks after {@link #getReplayBatches}. Any thread may
    * run it while that one executes. It changes no result.
    */
   public Runnable prepareReplayReadAhead() {
     return replayQueue.prepareReadAhead(
-        epoch, paymentHistory.prepareWinnerSearch(getForgottenHeight()));
+        epoch, () -> paymentHistory.prepareWinnerSearch(getForgottenHeight()));
   }
 
   /** Returns the rules of the next replay block, which are those of its decision. */

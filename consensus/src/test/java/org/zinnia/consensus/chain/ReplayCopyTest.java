@@ -2,16 +2,22 @@ package org.zinnia.consensus.chain;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ForkJoinPool;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.zinnia.consensus.engine.ReplayWait;
 import org.zinnia.ledger.Ledger;
 import org.zinnia.ledger.ReplayPreparation;
+import org.zinnia.ledger.api.BatchLookup;
 import org.zinnia.ledger.api.BlockSource;
 import org.zinnia.ledger.api.KeyTableLimits;
 import org.zinnia.ledger.api.LedgerLimits;
@@ -58,6 +64,8 @@ class ReplayCopyTest implements BlockSource {
   private final Digest chainId = genesis.computeChainId();
   private final BlockHeader root = BlockHeader.createRoot(chainId, 0, Instance.MAIN);
   private final Map<BlockId, BlockHeader> headers = new HashMap<>();
+  private final AtomicInteger readCount = new AtomicInteger();
+  private long amount = 1;
 
   @Test
   void derivesAsManyBlocksAsTheHeapAllowsAndCanUndoThemAll() {
@@ -116,13 +124,84 @@ class ReplayCopyTest implements BlockSource {
     }
   }
 
+  @Test
+  void stopsAWorkerBetweenBlocksAndContinuesWithTheSameBlocks() {
+    Ledger ledger = createReplayingLedger(4);
+    var unstarted = new ReplayWorker(ledger, Runnable::run);
+    assertThat(unstarted.stopDeriving()).isEmpty();
+    unstarted.deriveBlocks(ledger.createReplayLookups(), 4);
+    assertThat(ledger.getHeight()).isZero();
+
+    var worker = new ReplayWorker(ledger, ForkJoinPool.commonPool()::execute);
+    List<BatchLookup> lookups = ledger.createReplayLookups();
+    var task = CompletableFuture.runAsync(() -> worker.deriveBlocks(lookups, 4));
+    List<DerivedBlock> blocks = new ArrayList<>(worker.stopDeriving());
+    task.join();
+    assertThat(ledger.getHeight()).isEqualTo(blocks.size());
+    while (ledger.isReplaying()) {
+      blocks.add(DerivedBlock.execute(ledger, _ -> {}));
+    }
+
+    Ledger expected = createReplayingLedger(4);
+    assertThat(blocks)
+        .hasSize(4)
+        .allMatch(
+            block ->
+                block
+                    .getSummary()
+                    .payload()
+                    .equals(DerivedBlock.execute(expected, _ -> {}).getSummary().payload()));
+  }
+
+  @Test
+  void withholdsAWorkersLastBlockUntilItIsStopped() {
+    Ledger ledger = createReplayingLedger(3);
+    var worker = new ReplayWorker(ledger, Runnable::run);
+
+    worker.deriveBlocks(ledger.createReplayLookups(), 10);
+
+    assertThat(ledger.isReplaying()).isFalse();
+    assertThat(worker.pollBlocks()).hasSize(2);
+    assertThat(worker.pollBlocks()).isEmpty();
+    assertThat(worker.stopDeriving()).hasSize(1);
+  }
+
+  /** No transfer is funded. The cache holds all of 19 blocks, but not of 21. */
+  @ParameterizedTest
+  @CsvSource({"19, 0", "21, 2"})
+  void readsOnlyTheDeferredEntriesAgainThatExceedTheCache(int blockCount, int expectedReadCount) {
+    amount = OPENING_BALANCE + 1;
+    Ledger ledger = createReplayingLedger(blockCount);
+    IntStream.range(0, blockCount).forEach(_ -> DerivedBlock.execute(ledger, Runnable::run));
+    readCount.set(0);
+
+    for (int index = 0; index < blockCount; index++) {
+      DerivedBlock block = DerivedBlock.execute(ledger, Runnable::run);
+      assertThat(block.getBatches().getLast().getIdHigh(0)).isEqualTo(-index - 1);
+      assertThat(block.getSummary().payload().outcomes())
+          .containsOnly(Outcome.REJECTED_INSUFFICIENT_FUNDS.getCode());
+    }
+
+    assertThat(ledger.isReplaying()).isFalse();
+    assertThat(readCount).hasValue(expectedReadCount);
+  }
+
+  private Ledger createReplayingLedger(int displacedCount) {
+    Ledger ledger =
+        Ledger.fromGenesis(genesis, new CertificateVerifier(chainId, LibraryVerifier.INSTANCE));
+    ledger.beginEpoch(createPlan(root, displacedCount), this);
+    ledger.prepareReplay(Integer.MAX_VALUE);
+    return ledger;
+  }
+
   @Override
   public FullBlock getBlock(BlockId id) {
+    readCount.incrementAndGet();
     var batches = new UnsignedBatchBuilder(0, Batch.UNKNOWN_ORIGIN, BLOCK_ENTRY_COUNT, false);
     for (int index = 0; index < BLOCK_ENTRY_COUNT; index++) {
       long referenceHigh = index == 0 ? id.height() : 0;
       batches.addTransfer(
-          GATEWAY_ID, -id.height(), index, PAYER, PAYEE, 1, referenceHigh, index == 0 ? 1 : 0);
+          GATEWAY_ID, -id.height(), index, PAYER, PAYEE, amount, referenceHigh, index == 0 ? 1 : 0);
     }
     var payload = new EntryPayload(List.of(), new byte[BLOCK_ENTRY_COUNT]);
     return new FullBlock(new Block(headers.get(id), payload, null), batches.buildBatches());

@@ -2,6 +2,7 @@ package org.zinnia.ledger.execution;
 
 import java.util.List;
 import org.jspecify.annotations.Nullable;
+import org.zinnia.ledger.api.KeyTableLimits;
 import org.zinnia.ledger.api.LimitFinality;
 import org.zinnia.ledger.api.RuleVersion;
 import org.zinnia.ledger.payments.PaymentVerdicts;
@@ -66,6 +67,10 @@ public final class BlockExecutor {
 
   public BlockContext getBlock() {
     return block;
+  }
+
+  public KeyTableLimits getKeyTableLimits() {
+    return recentKeys.getLimits();
   }
 
   public static int countEntries(List<Batch> batches) {

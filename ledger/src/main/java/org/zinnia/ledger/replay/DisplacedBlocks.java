@@ -34,7 +34,7 @@ public final class DisplacedBlocks {
   public record Segment(
       int index, long forkHeight, boolean isCommitted, int parentBlockIndex, int chainIndex) {}
 
-  private record Reference(BlockId id, Segment segment, long timeMillis) {}
+  private record Reference(BlockId id, Segment segment, long timeMillis, int resultCount) {}
 
   private final ReplayPlan plan;
   private final RuleVersion rules;
@@ -122,6 +122,16 @@ public final class DisplacedBlocks {
     return null;
   }
 
+  /** Returns the {@link ReplayBlock} address so many results after {@code address}, or the end. */
+  long skipResults(long address, int skippedCount) {
+    int blockIndex = ReplayBlock.getBlockIndex(address);
+    int position = (int) address + skippedCount;
+    while (blockIndex < references.size() && position >= references.get(blockIndex).resultCount) {
+      position -= references.get(blockIndex++).resultCount;
+    }
+    return ReplayBlock.createAddress(blockIndex, blockIndex < references.size() ? position : 0);
+  }
+
   BlockId getId(int blockIndex) {
     return references.get(blockIndex).id;
   }
@@ -199,14 +209,14 @@ public final class DisplacedBlocks {
       Function<BlockId, @Nullable BlockHeader> headers,
       Map<BlockId, Integer> nearestBlockIndexes) {
     List<BlockId> descendingIds = new ArrayList<>();
-    Map<BlockId, Long> timesWithResults = new HashMap<>();
+    Map<BlockId, BlockHeader> headersWithResults = new HashMap<>();
     BlockId id = displaced.tip();
     while (id.height() > displaced.parentHeight()) {
       BlockHeader header = requireStored(headers.apply(id), "displaced header", id.height(), id);
       descendingIds.add(id);
       // Only a faulty quorum puts results of version 4 before the upgrade block is final.
       if (header.resultCount() > 0 && (header.isLegacy() || !rules.isLegacy())) {
-        timesWithResults.put(id, header.timestampMillis());
+        headersWithResults.put(id, header);
         resultCount += header.resultCount();
       }
       id = header.getParentId();
@@ -224,10 +234,11 @@ public final class DisplacedBlocks {
             nearestIndex,
             extendsPreviousBlock ? getSegment(nearestIndex).chainIndex() : index);
     for (BlockId next : descendingIds.reversed()) {
-      Long timeMillis = timesWithResults.get(next);
-      if (timeMillis != null) {
+      BlockHeader header = headersWithResults.get(next);
+      if (header != null) {
         nearestIndex = references.size();
-        references.add(new Reference(next, segment, timeMillis));
+        references.add(
+            new Reference(next, segment, header.timestampMillis(), header.resultCount()));
       }
       nearestBlockIndexes.put(next, nearestIndex);
     }

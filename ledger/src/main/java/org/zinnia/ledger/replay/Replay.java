@@ -1,9 +1,11 @@
 package org.zinnia.ledger.replay;
 
 import it.unimi.dsi.fastutil.longs.LongArrayList;
+import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Function;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import org.zinnia.ledger.api.LedgerLimits;
 import org.zinnia.ledger.execution.BlockExecutor;
@@ -19,6 +21,9 @@ import org.zinnia.protocol.entry.Outcome;
  * A subclass has the rules of the decision's version.
  */
 public abstract class Replay {
+  /** Collecting a block can take longer than executing it, so several threads must take part. */
+  private static final int READ_AHEAD_BLOCK_COUNT = 4;
+
   /**
    * @param offset see {@link ReplayBlock#getNextOffset}
    * @param hasProgress whether this pass has applied an entry
@@ -45,14 +50,16 @@ public abstract class Replay {
   /** The addresses that each pass deferred. */
   private final List<LongArrayList> deferredByPass = new ArrayList<>();
 
-  private final DeferredEntryCache deferredEntries = new DeferredEntryCache();
+  private final DeferredEntryCache deferredEntries;
 
-  private @Nullable PendingReplayBlock pendingBlock;
+  /** Blocks of the first pass, in order. */
+  private final ArrayDeque<PendingReplayBlock> pendingBlocks = new ArrayDeque<>();
 
   protected Replay(ReplayIndex index, BlockExecutor executor) {
     blocks = index.getBlocks();
     lookups = index.getLookups();
     this.executor = executor;
+    deferredEntries = new DeferredEntryCache(executor.getKeyTableLimits());
     for (int pass = 0; pass <= LedgerLimits.MAXIMUM_RETRY_PASSES; pass++) {
       deferredByPass.add(new LongArrayList());
     }
@@ -128,39 +135,58 @@ public abstract class Replay {
   ReplayBlock createNextBlock(int epoch) {
     indexBlocks(Long.MAX_VALUE);
     Cursor cursor = cursors.getLast();
-    PendingReplayBlock pending = pendingBlock;
-    pendingBlock = null;
+    PendingReplayBlock pending = pendingBlocks.pollFirst();
     if (pending != null && cursor.pass == 0 && pending.getOffset() == cursor.offset) {
       return pending.getBlock();
     }
+    pendingBlocks.clear();
     return cursor.pass == 0
         ? ReplayBlock.createForFirstPass(epoch, this, cursor.offset)
         : ReplayBlock.createForRetryPass(
-            epoch, this, deferredByPass.get(cursor.pass - 1), deferredEntries, (int) cursor.offset);
+            epoch,
+            this,
+            cursor.pass - 1,
+            deferredByPass.get(cursor.pass - 1),
+            deferredEntries,
+            (int) cursor.offset);
   }
 
   /**
-   * Returns a task for any thread, which collects the block after {@code next}. It does nothing if
+   * Returns a task for any thread, which collects the blocks after {@code next}. It does nothing if
    * those entries depend on outcomes, as they do in a retry pass and before version 4.
    */
-  Runnable prepareReadAhead(int epoch, ReplayBlock next, Function<List<Batch>, WinnerHits> search) {
+  Runnable prepareReadAhead(
+      int epoch, ReplayBlock next, Supplier<Function<List<Batch>, WinnerHits>> searches) {
     if (!isFirstPass() || next.isEndOfPass() || blocks.getRules().isLegacy()) {
       return () -> {};
     }
-    pendingBlock =
-        new PendingReplayBlock(
-            next.getNextOffset(),
-            () -> {
-              ReplayBlock block = ReplayBlock.createForFirstPass(epoch, this, next.getNextOffset());
-              block.setWinnerHits(search.apply(block.getBatches()));
-              return block;
-            });
-    return pendingBlock::collectAhead;
+    while (pendingBlocks.size() < READ_AHEAD_BLOCK_COUNT) {
+      // A wrong offset, after entries that are not replayed, only discards the pending blocks.
+      long offset =
+          pendingBlocks.isEmpty()
+              ? next.getNextOffset()
+              : blocks.skipResults(
+                  pendingBlocks.getLast().getOffset(), LedgerLimits.MAXIMUM_REPLAY_BLOCK_ENTRIES);
+      if (ReplayBlock.getBlockIndex(offset) == blocks.getBlockCount()) {
+        break;
+      }
+      Function<List<Batch>, WinnerHits> search = searches.get();
+      pendingBlocks.add(
+          new PendingReplayBlock(
+              offset,
+              () -> {
+                ReplayBlock block = ReplayBlock.createForFirstPass(epoch, this, offset);
+                block.setWinnerHits(search.apply(block.getBatches()));
+                return block;
+              }));
+    }
+    List<PendingReplayBlock> pending = List.copyOf(pendingBlocks);
+    return () -> pending.forEach(PendingReplayBlock::collectAhead);
   }
 
   /** A pending block has the epoch in which it was prepared. */
-  void discardPendingBlock() {
-    pendingBlock = null;
+  void discardPendingBlocks() {
+    pendingBlocks.clear();
   }
 
   protected byte[] executeBlock(ReplayBlock block, BlockVerdicts verdicts) {
@@ -168,13 +194,9 @@ public abstract class Replay {
         executor.executeEntries(
             block.getBatches(),
             verdicts.payments(),
-            (batch, index, position) -> {
-              Outcome outcome = replayEntry(block, batch, index, position, verdicts);
-              if (outcome == Outcome.SKIPPED_DEFERRED) {
-                deferredEntries.addEntry(block.getAddress(position), batch, index);
-              }
-              return outcome;
-            });
+            (batch, index, position) -> replayEntry(block, batch, index, position, verdicts));
+    deferredEntries.addBlock(
+        cursors.getLast().pass, block, outcomes, () -> createBatchBuilder(block.getEpoch()));
     advanceCursor(block, outcomes);
     return outcomes;
   }
@@ -194,8 +216,6 @@ public abstract class Replay {
       hasProgress |= outcomes[position] == Outcome.APPLIED.getCode();
       if (outcomes[position] == Outcome.SKIPPED_DEFERRED.getCode()) {
         deferred.add(block.getAddress(position));
-      } else if (cursor.pass > 0) {
-        deferredEntries.removeEntry(block.getAddress(position));
       }
     }
     if (block.isEndOfPass()) {

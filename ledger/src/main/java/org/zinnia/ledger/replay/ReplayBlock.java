@@ -18,6 +18,7 @@ import org.zinnia.protocol.entry.Outcome;
  * is a block's index in {@link DisplacedBlocks} and an entry's position in that block.
  */
 public final class ReplayBlock {
+  private final int epoch;
   private final Replay replay;
   private final ReplayBatchBuilder builder;
   private final LongArrayList addresses = new LongArrayList();
@@ -32,6 +33,7 @@ public final class ReplayBlock {
   private boolean isEndOfPass;
 
   private ReplayBlock(int epoch, Replay replay) {
+    this.epoch = epoch;
     this.replay = replay;
     builder = replay.createBatchBuilder(epoch);
   }
@@ -54,10 +56,16 @@ public final class ReplayBlock {
   }
 
   /**
-   * Collects the entries from {@code startIndex} of the ascending addresses in {@code deferred}.
+   * Collects the entries from {@code startIndex} of the ascending addresses in {@code deferred},
+   * which are those of {@code previousPass}.
    */
   static ReplayBlock createForRetryPass(
-      int epoch, Replay replay, LongArrayList deferred, DeferredEntryCache cache, int startIndex) {
+      int epoch,
+      Replay replay,
+      int previousPass,
+      LongArrayList deferred,
+      DeferredEntryCache cache,
+      int startIndex) {
     ReplayBlock result = new ReplayBlock(epoch, replay);
     DisplacedBlocks blocks = replay.getBlocks();
     int index = startIndex;
@@ -65,14 +73,15 @@ public final class ReplayBlock {
     int scannedBlockIndex = -1;
     while (index < deferred.size() && !result.isFull()) {
       long address = deferred.getLong(index++);
-      Batch cached = cache.findEntry(address);
-      if (cached != null) {
-        result.addEntry(cached, 0, Outcome.APPLIED, address);
+      if (cache.tryReadEntry(
+          previousPass,
+          address,
+          (batch, entryIndex) -> result.addEntry(batch, entryIndex, Outcome.APPLIED, address))) {
         continue;
       }
       if (scanner == null || scannedBlockIndex != getBlockIndex(address)) {
         scannedBlockIndex = getBlockIndex(address);
-        scanner = new BlockScanner(blocks.readBlock(scannedBlockIndex));
+        scanner = new BlockScanner(blocks.scanBlock(scannedBlockIndex));
       }
       result.addEntry(scanner, address);
     }
@@ -110,6 +119,10 @@ public final class ReplayBlock {
 
   void setWinnerHits(WinnerHits hits) {
     winnerHits = hits;
+  }
+
+  int getEpoch() {
+    return epoch;
   }
 
   long getNextOffset() {

@@ -5,6 +5,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.function.Function;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import org.zinnia.ledger.api.ReplayPlan;
 import org.zinnia.ledger.api.RuleVersion;
@@ -49,7 +50,7 @@ public final class ReplayQueue {
   public void beginEpoch(ReplayIndex index) {
     RuleVersion rules = index.getBlocks().getPlan().rules();
     replays.removeIf(Replay::isFinished);
-    replays.forEach(Replay::discardPendingBlock);
+    replays.forEach(Replay::discardPendingBlocks);
     approvalExpiringReplays.keySet().retainAll(replays);
     executedBlocks.clear();
     nextBlock = null;
@@ -96,8 +97,9 @@ public final class ReplayQueue {
     return nextBlock;
   }
 
-  public Runnable prepareReadAhead(int epoch, Function<List<Batch>, WinnerHits> search) {
-    return getCurrentReplay().prepareReadAhead(epoch, getNextBlock(epoch), search);
+  public Runnable prepareReadAhead(
+      int epoch, Supplier<Function<List<Batch>, WinnerHits>> searches) {
+    return getCurrentReplay().prepareReadAhead(epoch, getNextBlock(epoch), searches);
   }
 
   public byte[] executeBlock(ReplayBlock block, BlockVerdicts verdicts) {
