@@ -3,6 +3,7 @@ package org.zinnia.client.connection;
 import com.google.common.collect.MapMaker;
 import com.google.protobuf.ByteString;
 import java.util.concurrent.ConcurrentMap;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
 import org.zinnia.client.grpc.Wire;
@@ -31,6 +32,7 @@ public final class BlockCache {
   private final ConcurrentMap<Key, TrackedBlock> blocks;
 
   private final LongSupplier clock;
+  private final AtomicLong resolutionCount = new AtomicLong();
 
   BlockCache(LongSupplier clock, boolean retainsUnusedBlocks) {
     blocks = (retainsUnusedBlocks ? new MapMaker() : new MapMaker().weakValues()).makeMap();
@@ -81,7 +83,12 @@ public final class BlockCache {
 
   public TrackedBlock addVerifiedBlock(BlockProof proof) {
     return blocks.computeIfAbsent(
-        createKey(proof), unused -> new TrackedBlock(proof, clock.getAsLong()));
+        createKey(proof), unused -> new TrackedBlock(proof, clock.getAsLong(), resolutionCount::incrementAndGet));
+  }
+
+  /** Returns a number that rises after any block has become final or displaced. */
+  public long getResolutionCount() {
+    return resolutionCount.get();
   }
 
   private static BlockHeader readHeader(ByteString proof) {

@@ -15,7 +15,6 @@ import org.zinnia.protocol.committee.Thresholds;
 import org.zinnia.protocol.epoch.EpochHistory;
 import org.zinnia.protocol.evidence.Proof;
 import org.zinnia.protocol.hash.Digest;
-import org.zinnia.protocol.receipt.Receipt;
 import org.zinnia.protocol.receipt.ReversalProof;
 
 /**
@@ -37,6 +36,7 @@ public final class TrackedBlock {
   private final int certificateEpoch;
   private final long verifiedMillis;
   private final AtomicLong lastQueryRound;
+  private final Runnable onResolved;
 
   private final AtomicBoolean isBroadcast = new AtomicBoolean();
   private volatile @Nullable BlockProof finalProof;
@@ -47,7 +47,9 @@ public final class TrackedBlock {
 
   private BankSet timedOutBanks = BankSet.EMPTY;
 
-  TrackedBlock(BlockProof proof, long verifiedMillis) {
+  /** {@code onResolved} runs after each change that can make {@link #isResolved} true. */
+  TrackedBlock(BlockProof proof, long verifiedMillis, Runnable onResolved) {
+    this.onResolved = onResolved;
     this.verifiedMillis = verifiedMillis;
     lastQueryRound = new AtomicLong(getQueryRound(verifiedMillis));
     this.proof = proof;
@@ -94,6 +96,7 @@ public final class TrackedBlock {
   /** Takes a verified final proof of this block. */
   void setFinalProof(BlockProof verified) {
     finalProof = verified;
+    onResolved.run();
   }
 
   public @Nullable Displacement getDisplacement() {
@@ -105,36 +108,37 @@ public final class TrackedBlock {
    */
   public void acceptFinalPath(BlockProof checkpoint, List<Digest> path) {
     if (checkpoint.header().equals(proof.header())) {
-      finalProof = checkpoint;
+      setFinalProof(checkpoint);
     } else {
       InvalidDataException.require(
           checkpoint.descendant() == null, "the checkpoint proof is not of the checkpoint block");
       checkpoint.header().verifyAncestor(id, path);
-      finalProof =
+      setFinalProof(
           new BlockProof(
               proof.header(),
               new BlockProof.Descendant(checkpoint.header(), path),
-              checkpoint.certificate());
+              checkpoint.certificate()));
     }
   }
 
   /**
-   * Throws unless {@code candidate} completes a reversal proof for {@code receipt} of this block.
+   * Throws unless {@code candidate} shows that this block is displaced. Its proofs must have passed
+   * {@link ReversalProof#verifyCauses} for {@link #getCertificateEpoch}.
    */
-  public void acceptDisplacement(Receipt receipt, Displacement candidate, EpochHistory history) {
-    new ReversalProof(receipt, candidate.survivingBlock, candidate.proofs, null).verify(history);
-    displacement = candidate;
+  public void acceptDisplacement(Displacement candidate, EpochHistory history) {
+    ReversalProof.verifyDisplacement(proof, candidate.survivingBlock, history);
+    setDisplacement(candidate);
   }
 
   /**
-   * Like {@link #acceptDisplacement}, for a candidate with too few culprits. Nothing proves that
-   * there are no more, so it counts only once more seats than the fault bound have found none in
+   * Like {@link #acceptDisplacement}, for a candidate that has passed only {@link
+   * ReversalProof#verifyCulprits}. Nothing proves that
+   * there are no more culprits, so it counts only once more seats than the fault bound have found none in
    * time.
    */
   public synchronized void acceptUnprovenDisplacement(
-      Receipt receipt, Displacement candidate, EpochHistory history, int bank, long nowMillis) {
-    new ReversalProof(receipt, candidate.survivingBlock, candidate.proofs, null)
-        .verifyWithoutCulpritBound(history);
+      Displacement candidate, EpochHistory history, int bank, long nowMillis) {
+    ReversalProof.verifyDisplacement(proof, candidate.survivingBlock, history);
     if (nowMillis - unprovenSinceMillis.computeIfAbsent(bank, unused -> nowMillis)
         >= PROOF_TIMEOUT_MILLIS) {
       timedOutBanks = timedOutBanks.add(bank);
@@ -142,8 +146,13 @@ public final class TrackedBlock {
     Committee committee = history.getCommittee();
     if (timedOutBanks.intersect(committee.getBanks()).size()
         > Thresholds.getFaultBound(committee.getSize())) {
-      displacement = candidate;
+      setDisplacement(candidate);
     }
+  }
+
+  private void setDisplacement(Displacement verified) {
+    displacement = verified;
+    onResolved.run();
   }
 
   public synchronized boolean hasUnprovenDisplacement() {
@@ -153,10 +162,17 @@ public final class TrackedBlock {
   /**
    * Returns true for the first caller in each round, which then asks about this block. The round in
    * which the block arrived has no question, because each new block would cause a call of its own.
+   *
+   * @param endRound the last round that the claim covers, unless it is released
    */
-  public boolean claimQuery(long round) {
+  public boolean claimQuery(long round, long endRound) {
     long lastRound = lastQueryRound.get();
-    return lastRound < round && lastQueryRound.compareAndSet(lastRound, round);
+    return lastRound < round && lastQueryRound.compareAndSet(lastRound, endRound);
+  }
+
+  /** Reduces the claim with these arguments to its first round. */
+  public void releaseQuery(long round, long endRound) {
+    lastQueryRound.compareAndSet(endRound, round);
   }
 
   /** Returns true once: that caller presents a receipt to every replica. */

@@ -1,5 +1,9 @@
 package org.zinnia.client.submit;
 
+import java.util.ArrayDeque;
+import java.util.Queue;
+import org.zinnia.client.connection.BlockCache;
+import org.zinnia.client.submit.BlockQuery.Question;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.LinkedHashMap;
@@ -32,7 +36,12 @@ final class ReceiptAuditor {
   private static final Logger LOGGER = LoggerFactory.getLogger(ReceiptAuditor.class);
   private static final long PRESENTATION_INTERVAL_MILLIS = 5_000;
   private static final long ROTATION_INTERVAL_MILLIS = 60_000;
-  private static final long CALL_TIMEOUT_MILLIS = 4_000;
+
+  /**
+   * The receipts that one task reports, rounded up to whole blocks. After a fork, the clients of a
+   * loop have millions, and new receipts would wait for seconds.
+   */
+  private static final int TASK_SUBMISSION_COUNT = 1_024;
 
   /**
    * Longer than a checkpoint interval: a replica that has no answer by then may be withholding it.
@@ -48,13 +57,6 @@ final class ReceiptAuditor {
     void onDisplaced(TrackedSubmission submission, TrackedBlock.Displacement displacement);
   }
 
-  /** A block to ask about; {@code receipt} stands for all of its submissions. */
-  private record Question(TrackedBlock block, Receipt receipt) {
-    boolean hasCommitCertificate() {
-      return !receipt.blockProof().isFinal();
-    }
-  }
-
   private final Caller caller;
   private final Handler handler;
   private final List<Integer> order;
@@ -62,6 +64,13 @@ final class ReceiptAuditor {
   /** In the order of their first receipts. */
   private final SequencedMap<TrackedBlock, List<TrackedSubmission>> blocks = new LinkedHashMap<>();
 
+  /** Those of {@link #blocks} whose receipts a scheduled task will report. */
+  private final Queue<TrackedBlock> resolvedBlocks = new ArrayDeque<>(0);
+
+  /** The {@link BlockCache#getResolutionCount} at which no other block was resolved, or -1. */
+  private long checkedResolutionCount = -1;
+
+  private @Nullable Question highestDisplaced;
   private int submissionCount;
   private int cursor;
 
@@ -91,6 +100,7 @@ final class ReceiptAuditor {
     TrackedBlock block = submission.getDelivery().block();
     blocks.computeIfAbsent(block, unused -> new ArrayList<>()).add(submission);
     submissionCount++;
+    checkedResolutionCount = block.isResolved(caller.getRuntime()) ? -1 : checkedResolutionCount;
     unaccountedCount += block.getCertificateEpoch() < accountedEpoch ? 1 : 0;
   }
 
@@ -126,7 +136,7 @@ final class ReceiptAuditor {
       return;
     }
     nextRoundMillis = nowMillis + TrackedBlock.QUERY_ROUND_MILLIS;
-    applyResolutions(blocks.keySet());
+    applyResolutions();
     if (!blocks.isEmpty() && !isQueryOutstanding) {
       int bank = selectBank(submitBank, nowMillis);
       if (nowMillis >= nextPresentationMillis
@@ -140,38 +150,67 @@ final class ReceiptAuditor {
 
   /** Reports the receipts of {@code block} if it has become final or displaced. */
   void applyResolution(TrackedBlock block) {
-    if (isTracking(block)) {
-      applyResolutions(List.of(block));
+    reportBlock(block);
+    broadcastDisplacement();
+  }
+
+  /** A fork leaves thousands of blocks, so all are checked only if one can have been resolved. */
+  private void applyResolutions() {
+    long resolutionCount = caller.getRuntime().getBlocks().getResolutionCount();
+    if (resolutionCount != checkedResolutionCount && resolvedBlocks.isEmpty()) {
+      checkedResolutionCount = resolutionCount;
+      blocks.keySet().stream()
+          .filter(block -> block.isResolved(caller.getRuntime()))
+          .forEach(resolvedBlocks::add);
+      reportResolvedBlocks();
     }
   }
 
-  /** A fork leaves thousands of blocks, so all are checked only for a round of questions. */
-  private void applyResolutions(Collection<TrackedBlock> candidates) {
-    List<TrackedBlock> resolved =
-        candidates.stream().filter(block -> block.isResolved(caller.getRuntime())).toList();
-    Question highestDisplaced = null;
-    for (TrackedBlock block : resolved) {
-      TrackedBlock.Displacement displacement = block.getDisplacement();
-      if (displacement != null) {
-        highestDisplaced = selectHigher(highestDisplaced, new Question(block, getReceipt(block)));
-      }
-      List<TrackedSubmission> submissions = Objects.requireNonNull(blocks.remove(block));
-      submissionCount -= submissions.size();
-      unaccountedCount -= block.getCertificateEpoch() < accountedEpoch ? submissions.size() : 0;
-      for (TrackedSubmission submission : submissions) {
-        if (isClosed) {
-          return;
-        } else if (displacement != null) {
-          handler.onDisplaced(submission, displacement);
-        } else {
-          handler.onFinal(submission);
-        }
+  private void reportResolvedBlocks() {
+    for (int count = 0; count < TASK_SUBMISSION_COUNT && !resolvedBlocks.isEmpty(); ) {
+      count += reportBlock(resolvedBlocks.remove());
+    }
+    if (resolvedBlocks.isEmpty()) {
+      broadcastDisplacement();
+    } else {
+      // A timer, so that the loop reads its sockets first.
+      caller.getLoop().scheduleAt(caller.getLoop().getNowMillis() + 1, this::reportResolvedBlocks);
+    }
+  }
+
+  /** Does nothing unless {@code block} is tracked and resolved. Returns the number of receipts. */
+  private int reportBlock(TrackedBlock block) {
+    if (isClosed || !isTracking(block) || !block.isResolved(caller.getRuntime())) {
+      return 0;
+    }
+    TrackedBlock.Displacement displacement = block.getDisplacement();
+    if (displacement != null) {
+      highestDisplaced = selectHigher(highestDisplaced, new Question(block, getReceipt(block)));
+    }
+    List<TrackedSubmission> submissions = Objects.requireNonNull(blocks.remove(block));
+    submissionCount -= submissions.size();
+    unaccountedCount -= block.getCertificateEpoch() < accountedEpoch ? submissions.size() : 0;
+    for (TrackedSubmission submission : submissions) {
+      if (isClosed) {
+        break;
+      } else if (displacement != null) {
+        handler.onDisplaced(submission, displacement);
+      } else {
+        handler.onFinal(submission);
       }
     }
-    // The payee's replica publishes reversals only under a commit certificate that it knows.
-    if (highestDisplaced != null && highestDisplaced.block.claimBroadcast()) {
-      for (int bank : getHistory().getCommittee().getBanks().toArray()) {
-        presentReceipt(bank, highestDisplaced.receipt);
+    return submissions.size();
+  }
+
+  /** The payee's replica publishes reversals only under a commit certificate that it knows. */
+  private void broadcastDisplacement() {
+    Question highest = highestDisplaced;
+    if (highest != null && resolvedBlocks.isEmpty() && !isClosed) {
+      highestDisplaced = null;
+      if (highest.block().claimBroadcast()) {
+        for (int bank : getHistory().getCommittee().getBanks().toArray()) {
+          presentReceipt(bank, highest.receipt());
+        }
       }
     }
   }
@@ -201,129 +240,45 @@ final class ReceiptAuditor {
   }
 
   private void queryBlocks(int bank, long nowMillis) {
-    List<Question> questions = new ArrayList<>();
-    long round = TrackedBlock.getQueryRound(nowMillis);
-    Wire.ResolveBlocksRequest.Builder request =
-        Wire.ResolveBlocksRequest.newBuilder().setKnownEpoch(getHistory().getEpoch());
-    for (TrackedBlock block : blocks.keySet()) {
-      if (questions.size() < Limits.MAXIMUM_RESOLVE_COUNT && block.claimQuery(round)) {
-        questions.add(new Question(block, getReceipt(block)));
-        request.addBlocks(
-            Wire.ResolveBlocksRequest.Block.newBuilder()
-                .setBlockId(WireCodec.encodeValue(block.getId()))
-                .setCertificateEpoch(block.getCertificateEpoch()));
-      }
+    BlockQuery query = new BlockQuery(caller, bank, nowMillis);
+    query.claimBlocks(blocks.keySet(), this::getReceipt);
+    if (!query.questions.isEmpty()) {
+      isQueryOutstanding = true;
+      query
+          .sendRequest()
+          .whenCompleteAsync(
+              (conflicting, failure) -> finishQuery(query, conflicting, failure), caller.getLoop());
     }
-    if (questions.isEmpty()) {
-      return;
-    }
-    isQueryOutstanding = true;
-    caller
-        .callReplica(
-            bank,
-            GatewayServiceGrpc.getResolveBlocksMethod(),
-            request.build(),
-            false,
-            CALL_TIMEOUT_MILLIS)
-        .thenApplyAsync(
-            response -> verifyResolutions(bank, questions, response, nowMillis),
-            caller.getRuntime().getWorkers())
-        .whenCompleteAsync(
-            (conflicting, failure) -> finishQuery(bank, questions, conflicting, failure),
-            caller.getLoop());
-  }
-
-  /**
-   * Runs on a worker. Returns the lowest and the highest block that the replica reports as
-   * conflicting. The highest can outrank the replica's chain, and is then evidence only with its
-   * branch, which may be lost. Commit certificates come first, because they prove the culprits.
-   */
-  private List<Question> verifyResolutions(
-      int bank, List<Question> questions, Wire.ResolveBlocksResponse response, long requestMillis) {
-    caller.acceptView(bank, response.getView());
-    InvalidDataException.require(
-        response.getResolutionsCount() == questions.size(),
-        "%d resolutions for %d blocks",
-        response.getResolutionsCount(),
-        questions.size());
-    BlockProof checkpoint = null;
-    if (!response.getCheckpoint().isEmpty()) {
-      checkpoint = WireCodec.decodeValue(response.getCheckpoint(), BlockProof::read);
-      InvalidDataException.require(
-          checkpoint.isFinal(), "the checkpoint has no checkpoint certificate");
-      getHistory().verifyBlockProof(checkpoint);
-      // The answer can be older than the newest epoch record, so its replica is not at fault.
-      checkpoint =
-          checkpoint.certificate().statement().epoch() == getHistory().getEpoch()
-              ? checkpoint
-              : null;
-    }
-    List<Proof> proofs = WireCodec.decodeProofs(response.getProofsList());
-    NavigableMap<Long, Question> conflicting = new TreeMap<>();
-    for (int index = 0; index < questions.size(); index++) {
-      Question question = questions.get(index);
-      Wire.BlockResolution resolution = response.getResolutions(index);
-      Wire.BlockResolution.Status status = resolution.getStatus();
-      if (status == Wire.BlockResolution.Status.STATUS_FINAL && checkpoint != null) {
-        question.block.acceptFinalPath(
-            checkpoint, WireCodec.decodePath(resolution.getHistoryPath()));
-      } else if (status == Wire.BlockResolution.Status.STATUS_DISPLACED
-          && question.block.getDisplacement() == null) {
-        question.block.acceptDisplacement(
-            question.receipt, decodeDisplacement(resolution, proofs), getHistory());
-      } else if (status == Wire.BlockResolution.Status.STATUS_CONFLICTING) {
-        conflicting.put(question.block.getId().height(), question);
-        if (resolution.getLacksCulprits() && question.block.getDisplacement() == null) {
-          question.block.acceptUnprovenDisplacement(
-              question.receipt,
-              decodeDisplacement(resolution, proofs),
-              getHistory(),
-              bank,
-              requestMillis);
-        }
-      }
-    }
-    if (conflicting.values().stream().anyMatch(Question::hasCommitCertificate)) {
-      conflicting.values().removeIf(question -> !question.hasCommitCertificate());
-    }
-    return conflicting.size() <= 2
-        ? List.copyOf(conflicting.values())
-        : List.of(conflicting.firstEntry().getValue(), conflicting.lastEntry().getValue());
-  }
-
-  private static TrackedBlock.Displacement decodeDisplacement(
-      Wire.BlockResolution resolution, List<Proof> proofs) {
-    return new TrackedBlock.Displacement(
-        WireCodec.decodeDisplacement(resolution.getDisplacement()), proofs);
   }
 
   private void finishQuery(
-      int bank,
-      List<Question> questions,
+      BlockQuery query,
       @Nullable List<Question> conflicting,
       @Nullable Throwable failure) {
+    query.releaseBlocks();
     if (isClosed) {
       return;
     }
+    int bank = query.bank;
     isQueryOutstanding = false;
-    nextRoundMillis = failure == null ? nextRoundMillis : 0;
+    nextRoundMillis = failure != null || query.hasResolvedFullRequest() ? 0 : nextRoundMillis;
     if (conflicting != null) {
-      conflicting.forEach(question -> presentReceipt(bank, question.receipt));
+      conflicting.forEach(question -> presentReceipt(bank, question.receipt()));
     }
     long overdueMillis = caller.getLoop().getNowMillis() - OVERDUE_MILLIS;
     boolean isOverdue =
-        questions.stream()
+        query.questions.stream()
             .anyMatch(
                 question ->
-                    question.block.getVerifiedMillis() < overdueMillis
-                        && !question.block.isResolved(caller.getRuntime()));
+                    question.block().getVerifiedMillis() < overdueMillis
+                        && !question.block().isResolved(caller.getRuntime()));
     if (failure != null) {
       LOGGER.debug("replica {} did not resolve blocks: {}", bank, Caller.describeFailure(failure));
     }
     if (failure != null || isOverdue) {
       nextRotationMillis = 0;
     }
-    applyResolutions(blocks.keySet());
+    applyResolutions();
   }
 
   /** Presents {@code receipt} to the replica that is asked about the blocks. */
@@ -341,7 +296,7 @@ final class ReceiptAuditor {
     // A lost presentation needs no retry: the block stays unresolved and is asked about again.
     caller
         .callReplica(
-            bank, GatewayServiceGrpc.getSubmitReceiptMethod(), request, false, CALL_TIMEOUT_MILLIS)
+            bank, GatewayServiceGrpc.getSubmitReceiptMethod(), request, false, BlockQuery.CALL_TIMEOUT_MILLIS)
         .thenAccept(response -> caller.acceptView(bank, response.getView()));
   }
 
@@ -358,7 +313,7 @@ final class ReceiptAuditor {
     if (first != null && first.hasCommitCertificate() != second.hasCommitCertificate()) {
       return first.hasCommitCertificate() ? first : second;
     }
-    return first != null && first.block.getId().height() > second.block.getId().height()
+    return first != null && first.block().getId().height() > second.block().getId().height()
         ? first
         : second;
   }

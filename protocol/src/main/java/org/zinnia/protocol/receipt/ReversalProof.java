@@ -133,8 +133,13 @@ public record ReversalProof(
    * #isSameUse} holds.
    */
   public BankSet verify(EpochHistory history) {
-    BankSet culprits = verifyWithoutCulpritBound(history);
-    int epoch = displacedReceipt.getEpoch();
+    verifyReceipts(history);
+    return verifyCauses(proofs, history, displacedReceipt.getEpoch());
+  }
+
+  /** The part of {@link #verify} that all displaced blocks of {@code epoch} have in common. */
+  public static BankSet verifyCauses(List<Proof> proofs, EpochHistory history, int epoch) {
+    BankSet culprits = verifyCulprits(proofs, history, epoch);
     int requiredCount = Thresholds.getFaultBound(history.getCommittee(epoch).getSize()) + 1;
     InvalidDataException.require(
         culprits.size() >= requiredCount,
@@ -150,10 +155,18 @@ public record ReversalProof(
    * without one.
    */
   public BankSet verifyWithoutCulpritBound(EpochHistory history) {
+    verifyReceipts(history);
+    return verifyCulprits(proofs, history, displacedReceipt.getEpoch());
+  }
+
+  private void verifyReceipts(EpochHistory history) {
     displacedReceipt.verify(history);
-    int epoch = displacedReceipt.getEpoch();
     verifyDisplacement(displacedReceipt.blockProof(), displacement, history);
     verifyCurrentReceipt(history);
+  }
+
+  /** Like {@link #verifyCauses}, but accepts any number of culprits. */
+  public static BankSet verifyCulprits(List<Proof> proofs, EpochHistory history, int epoch) {
     proofs.forEach(proof -> proof.verify(history.getVerifier()));
     Committee committee = history.getCommittee(epoch);
     return committee.findBanks(Proof.collectKeys(selectCauses(proofs, history, epoch)));
