@@ -1,68 +1,143 @@
 package org.zinnia.client.grpc;
 
+import com.google.common.collect.Iterators;
 import com.google.protobuf.ByteString;
-import java.nio.ByteBuffer;
+import com.google.protobuf.UnsafeByteOperations;
 import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.BitSet;
 import java.util.List;
 import org.zinnia.protocol.codec.InvalidDataException;
 
 /**
- * The encoding of {@code shared_proof_length}. The proofs of nearby blocks end with the same upper
- * history path and certificate, which are more than half of a sparse gateway's receipt.
+ * The encoding of {@code shared_proof_length} and {@code shared_word_mask}. The proofs of nearby
+ * blocks have the same certified header, upper history path and certificate, which are two thirds
+ * of a sparse gateway's receipt. An instance follows the blocks of one response.
  */
 public final class SharedProofs {
   private static final int MAXIMUM_SHARED_LENGTH = 16_384;
+  private static final int WORD_LENGTH = Long.BYTES;
+  private static final int MAXIMUM_MASK_LENGTH = 256;
+
+  /** The whole proof of the previous block. */
+  private byte[] previous = {};
 
   private SharedProofs() {}
 
-  public static List<Wire.BlockReceipts> shortenProofs(List<Wire.BlockReceipts> blocks) {
+  /** Sets {@code shared_word_mask} only if {@code withWordMasks}. */
+  public static List<Wire.BlockReceipts> shortenProofs(
+      List<Wire.BlockReceipts> blocks, boolean withWordMasks) {
+    SharedProofs encoder = new SharedProofs();
     List<Wire.BlockReceipts> shortened = new ArrayList<>(blocks.size());
-    ByteString previous = ByteString.EMPTY;
-    for (Wire.BlockReceipts block : blocks) {
-      ByteString proof = block.getBlockProof();
-      int sharedLength = computeSharedLength(previous, proof);
-      shortened.add(
-          block.toBuilder()
-              .setBlockProof(proof.substring(0, proof.size() - sharedLength))
-              .setSharedProofLength(sharedLength)
-              .build());
-      previous = proof;
-    }
+    blocks.forEach(block -> shortened.add(encoder.shortenProof(block, withWordMasks)));
     return shortened;
   }
 
-  /** Verifies no proof. Throws {@link InvalidDataException} for a length that is out of range. */
-  public static List<Wire.BlockReceipts> restoreProofs(List<Wire.BlockReceipts> blocks) {
-    List<Wire.BlockReceipts> restored = new ArrayList<>(blocks.size());
-    ByteString previous = ByteString.EMPTY;
-    for (Wire.BlockReceipts block : blocks) {
-      int sharedLength = block.getSharedProofLength();
-      int maximumLength = Math.min(previous.size(), MAXIMUM_SHARED_LENGTH);
-      InvalidDataException.require(
-          sharedLength >= 0 && sharedLength <= maximumLength,
-          "shared_proof_length is %d, expected at most %d",
-          Integer.toUnsignedLong(sharedLength),
-          maximumLength);
-      previous = block.getBlockProof().concat(previous.substring(previous.size() - sharedLength));
-      restored.add(
-          sharedLength == 0
-              ? block
-              : block.toBuilder().setBlockProof(previous).clearSharedProofLength().build());
-    }
-    return restored;
+  /**
+   * Verifies no proof. Each is restored only when the iteration reaches it, because all of them can
+   * be far larger than the response. That throws {@link InvalidDataException} for a length or a
+   * mask that is out of range.
+   */
+  public static Iterable<Wire.BlockReceipts> restoreProofs(List<Wire.BlockReceipts> blocks) {
+    return blocks.stream().allMatch(SharedProofs::hasWholeProof)
+        ? blocks
+        : () -> Iterators.transform(blocks.iterator(), new SharedProofs()::restoreProof);
   }
 
-  /** Returns the length of the common suffix, rounded down to whole words. */
-  private static int computeSharedLength(ByteString first, ByteString second) {
-    ByteBuffer firstBytes = first.asReadOnlyByteBuffer();
-    ByteBuffer secondBytes = second.asReadOnlyByteBuffer();
-    int maximumLength = Math.min(Math.min(first.size(), second.size()), MAXIMUM_SHARED_LENGTH);
-    int length = Long.BYTES;
-    while (length <= maximumLength
-        && firstBytes.getLong(firstBytes.limit() - length)
-            == secondBytes.getLong(secondBytes.limit() - length)) {
-      length += Long.BYTES;
+  private static boolean hasWholeProof(Wire.BlockReceipts block) {
+    return block.getSharedProofLength() == 0 && block.getSharedWordMask().isEmpty();
+  }
+
+  private Wire.BlockReceipts shortenProof(Wire.BlockReceipts block, boolean withWordMask) {
+    byte[] proof = block.getBlockProof().toByteArray();
+    int sharedLength = computeSharedLength(proof);
+    int prefixLength = proof.length - sharedLength;
+    int maskedLength =
+        withWordMask
+            ? Math.min(Math.min(prefixLength, previous.length), MAXIMUM_SHARED_LENGTH)
+            : 0;
+    BitSet mask = new BitSet();
+    byte[] remainder = new byte[prefixLength];
+    int remainderLength = 0;
+    int offset = 0;
+    for (; offset + WORD_LENGTH <= maskedLength; offset += WORD_LENGTH) {
+      if (isSameWord(proof, offset, offset)) {
+        mask.set(offset / WORD_LENGTH);
+      } else {
+        System.arraycopy(proof, offset, remainder, remainderLength, WORD_LENGTH);
+        remainderLength += WORD_LENGTH;
+      }
     }
-    return length - Long.BYTES;
+    System.arraycopy(proof, offset, remainder, remainderLength, prefixLength - offset);
+    remainderLength += prefixLength - offset;
+    previous = proof;
+    return block.toBuilder()
+        .setBlockProof(UnsafeByteOperations.unsafeWrap(remainder, 0, remainderLength))
+        .setSharedProofLength(sharedLength)
+        .setSharedWordMask(UnsafeByteOperations.unsafeWrap(mask.toByteArray()))
+        .build();
+  }
+
+  private Wire.BlockReceipts restoreProof(Wire.BlockReceipts block) {
+    int sharedLength = block.getSharedProofLength();
+    int maximumLength = Math.min(previous.length, MAXIMUM_SHARED_LENGTH);
+    InvalidDataException.require(
+        sharedLength >= 0 && sharedLength <= maximumLength,
+        "shared_proof_length is %d, expected at most %d",
+        Integer.toUnsignedLong(sharedLength),
+        maximumLength);
+    BitSet mask = decodeMask(block.getSharedWordMask());
+    byte[] remainder = block.getBlockProof().toByteArray();
+    int prefixLength = remainder.length + WORD_LENGTH * mask.cardinality();
+    int maximumWordCount = Math.min(prefixLength, previous.length) / WORD_LENGTH;
+    InvalidDataException.require(
+        mask.length() <= maximumWordCount,
+        "shared_word_mask covers %d words, expected at most %d",
+        mask.length(),
+        maximumWordCount);
+    byte[] proof = new byte[prefixLength + sharedLength];
+    int remainderOffset = 0;
+    int offset = 0;
+    for (; offset < WORD_LENGTH * mask.length(); offset += WORD_LENGTH) {
+      if (mask.get(offset / WORD_LENGTH)) {
+        System.arraycopy(previous, offset, proof, offset, WORD_LENGTH);
+      } else {
+        System.arraycopy(remainder, remainderOffset, proof, offset, WORD_LENGTH);
+        remainderOffset += WORD_LENGTH;
+      }
+    }
+    System.arraycopy(remainder, remainderOffset, proof, offset, prefixLength - offset);
+    System.arraycopy(previous, previous.length - sharedLength, proof, prefixLength, sharedLength);
+    previous = proof;
+    return block.toBuilder()
+        .setBlockProof(UnsafeByteOperations.unsafeWrap(proof))
+        .clearSharedProofLength()
+        .clearSharedWordMask()
+        .build();
+  }
+
+  private static BitSet decodeMask(ByteString mask) {
+    InvalidDataException.require(
+        mask.size() <= MAXIMUM_MASK_LENGTH,
+        "shared_word_mask has %d bytes, expected at most %d",
+        mask.size(),
+        MAXIMUM_MASK_LENGTH);
+    return BitSet.valueOf(mask.toByteArray());
+  }
+
+  /** Returns the length of the suffix that the previous proof has too, in whole words. */
+  private int computeSharedLength(byte[] proof) {
+    int maximumLength = Math.min(Math.min(previous.length, proof.length), MAXIMUM_SHARED_LENGTH);
+    int length = WORD_LENGTH;
+    while (length <= maximumLength
+        && isSameWord(proof, proof.length - length, previous.length - length)) {
+      length += WORD_LENGTH;
+    }
+    return length - WORD_LENGTH;
+  }
+
+  private boolean isSameWord(byte[] proof, int offset, int previousOffset) {
+    return Arrays.equals(
+        proof, offset, offset + WORD_LENGTH, previous, previousOffset, previousOffset + WORD_LENGTH);
   }
 }

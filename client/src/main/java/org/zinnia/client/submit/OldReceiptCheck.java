@@ -1,5 +1,6 @@
 package org.zinnia.client.submit;
 
+import com.google.common.collect.Streams;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collections;
@@ -120,7 +121,7 @@ final class OldReceiptCheck {
 
   private static boolean hasBlock(Wire.FindPaymentsResponse response, BlockHeader header) {
     return !response.getView().getStale()
-        && SharedProofs.restoreProofs(response.getBlocksList()).stream()
+        && Streams.stream(SharedProofs.restoreProofs(response.getBlocksList()))
             .map(block -> WireCodec.decodeValue(block.getBlockProof(), BlockProof::read))
             .anyMatch(proof -> proof.header().equals(header));
   }

@@ -110,6 +110,7 @@ final class SubmitStream {
             .setFormatVersion(Limits.FORMAT_VERSION)
             .setWithFinalProofs(true)
             .setWithPackedResults(true)
+            .setWithWordMasks(true)
             .build());
   }
 

@@ -4,6 +4,7 @@ import com.google.protobuf.ByteString;
 import java.util.List;
 import org.zinnia.client.grpc.Limits;
 import org.zinnia.client.grpc.PackedResults;
+import com.google.common.collect.Streams;
 import org.zinnia.client.grpc.SharedProofs;
 import org.zinnia.client.grpc.Wire;
 import org.zinnia.client.grpc.WireCodec;
@@ -44,7 +45,7 @@ public final class SubmitMessages {
 
   /** Verifies that each result is in its block. */
   public static List<Receipt> listPackedReceipts(Wire.SubmitResponse response) {
-    return SharedProofs.restoreProofs(response.getBlocksList()).stream()
+    return Streams.stream(SharedProofs.restoreProofs(response.getBlocksList()))
         .flatMap(
             block ->
                 PackedResults.verifyReceipts(

@@ -35,8 +35,8 @@ final class BulkLookups {
   /** The ids that a bank can have waiting, whatever the others have. */
   private static final int BANK_ID_COUNT = 8 * Limits.MAXIMUM_REQUEST_ENTRY_COUNT;
 
-  /** The answers of one task share one message for each stream. */
-  private static final int TASK_BLOCK_COUNT = 32;
+  /** The answers of one task share one message and one certificate for each stream. */
+  private static final int TASK_BLOCK_COUNT = 128;
 
   private static final int TASK_ID_COUNT = 4 * Limits.MAXIMUM_REQUEST_ENTRY_COUNT;
 

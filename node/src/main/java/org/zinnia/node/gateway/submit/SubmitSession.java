@@ -76,6 +76,7 @@ public final class SubmitSession implements StreamObserver<Wire.SubmitRequest> {
   private boolean withFinalProofs;
   private boolean withPackedResults;
   private boolean withSharedProofs;
+  private boolean withWordMasks;
   private long unreadBytes;
   private int pendingCount;
   private int invalidKeySeconds;
@@ -154,6 +155,7 @@ public final class SubmitSession implements StreamObserver<Wire.SubmitRequest> {
 
     withFinalProofs = hasStarted() ? withFinalProofs : request.getWithFinalProofs();
     withPackedResults = hasStarted() ? withPackedResults : request.getWithPackedResults();
+    withWordMasks = hasStarted() ? withWordMasks : request.getWithWordMasks();
     withSharedProofs |= !request.getLookupIds().isEmpty();
     boolean endsOrder =
         request.getRound() == 0 && round.number > 0 && !request.getGroups().isEmpty();
@@ -301,7 +303,7 @@ public final class SubmitSession implements StreamObserver<Wire.SubmitRequest> {
 
   private void sendMessage(Wire.SubmitResponse.Builder builder) {
     if (withSharedProofs && builder.getBlocksCount() > 1) {
-      List<Wire.BlockReceipts> blocks = SharedProofs.shortenProofs(builder.getBlocksList());
+      List<Wire.BlockReceipts> blocks = SharedProofs.shortenProofs(builder.getBlocksList(), withWordMasks);
       builder.clearBlocks().addAllBlocks(blocks);
     }
     Wire.SubmitResponse message = builder.setOverCapacity(isOverCapacity).build();
