@@ -44,6 +44,7 @@ import org.zinnia.protocol.hash.Merkle;
 import org.zinnia.protocol.hash.MerkleFrontier;
 import org.zinnia.protocol.hash.MerkleTree;
 import org.zinnia.protocol.receipt.Receipt;
+import org.zinnia.protocol.receipt.ReversalProof;
 
 /** A chain of four replicas with real signatures, in which each entry gets its own block. */
 final class MockChain {
@@ -354,6 +355,14 @@ final class MockChain {
       var resolution = response.addResolutionsBuilder();
       if (height > executions.size() || !getHeader(height).computeId().equals(id)) {
         resolution.setStatus(Wire.BlockResolution.Status.STATUS_DISPLACED);
+        int winnerHeight = (int) history.getStartHeader(history.getEpoch()).height();
+        if (height < winnerHeight) {
+          resolution.setDisplacement(
+              WireCodec.encodeDisplacement(
+                  new ReversalProof.Displacement(
+                      getHeader(height).computeId().hash(),
+                      buildHistory(winnerHeight).getPath(height))));
+        }
         response
             .clearProofs()
             .addAllProofs(WireCodec.encodeValues(history.getRecords().getLast().getAllProofs()));

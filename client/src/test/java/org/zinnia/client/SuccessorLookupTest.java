@@ -5,10 +5,13 @@ import static org.zinnia.client.MockChain.createTransfer;
 
 import java.time.Instant;
 import java.util.List;
+import java.util.TreeSet;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.extension.RegisterExtension;
+import org.zinnia.client.grpc.Limits;
 import org.zinnia.client.grpc.Wire;
 import org.zinnia.protocol.codec.ByteReader;
 import org.zinnia.protocol.entry.Disposition;
@@ -37,6 +40,76 @@ class SuccessorLookupTest {
           .containsOnly(Disposition.REPLAYED);
       assertThat(countSignedEntries()).isOne();
       assertThat(cluster.chain.listExecutions()).hasSameSizeAs(submissions);
+    }
+  }
+
+  @Test
+  void verifiesANewReceiptBeforeTheSuccessorsThatPrecedeIt() {
+    try (var process = new SimulatedProcess(cluster)) {
+      var client = process.openClient();
+      var contents = keepPaymentsInOtherBlocks(process, client);
+      MockReplica replica = getReplica(client);
+      replica.isOmitted = _ -> true;
+      var submission = client.submit("new", createTransfer(1), Instant.EPOCH);
+      process.runUntil(() -> replica.entryCount.get() == 1);
+
+      contents.forEach(content -> replica.sendReceipt(replica.chain.findReceipt(content.getKey())));
+      replica.sendReceipt(replica.chain.executeEntry(submission.getContent()));
+
+      process.awaitSaved(submission);
+      assertThat(process.reversals).isEmpty();
+      process.runFor(100);
+      assertThat(process.reversals)
+          .hasSize(PAYMENT_COUNT)
+          .allMatch(reversal -> reversal.getDisposition() == Disposition.KEPT)
+          .allSatisfy(reversal -> reversal.verify(process.runtime.getHistory()));
+    }
+  }
+
+  @Test
+  void leavesAReplicaThatForgesAQueuedSuccessor() {
+    try (var process = new SimulatedProcess(cluster)) {
+      var client = process.openClient();
+      var contents = keepPaymentsInOtherBlocks(process, client);
+      MockReplica forging = getReplica(client);
+      cluster.replicas.forEach(replica -> replica.omitsLookups = replica == forging);
+      forging.behavior = MockReplica.Behavior.FORGE_OUTCOME;
+
+      forging.sendReceipt(forging.chain.findReceipt(contents.getFirst().getKey()));
+      process.runFor(1_000);
+
+      assertThat(process.reversals)
+          .hasSize(PAYMENT_COUNT)
+          .allMatch(reversal -> reversal.current().outcome() == Outcome.APPLIED);
+    }
+  }
+
+  /** The clients share their blocks, so each finds more of them resolved than it has asked for. */
+  @Test
+  void reportsTheReceiptsOfAClosedEpochInBoundedTasks() {
+    try (var process = new SimulatedProcess(cluster)) {
+      var keys = IntStream.range(0, 1_200).mapToObj(index -> "order-" + index).toList();
+      var finalCount = new AtomicInteger();
+      for (var client : List.of(process.openClient(), process.openClient())) {
+        var submissions =
+            keys.stream().map(key -> client.submit(key, createTransfer(1), Instant.EPOCH)).toList();
+        submissions.forEach(process::awaitSaved);
+        submissions.forEach(next -> next.getFinal().thenRun(finalCount::incrementAndGet));
+      }
+      cluster.chain.closeEpoch();
+      process.runUntil(() -> process.runtime.getHistory().getEpoch() == 1);
+      cluster.chain.executeEntry(MockChain.createContent("later", createTransfer(1)));
+      cluster.chain.certifyCheckpoint();
+
+      var counts = new TreeSet<Integer>();
+      process.runUntil(
+          () -> {
+            counts.add(finalCount.get());
+            return counts.last() == 2 * keys.size();
+          });
+
+      assertThat(counts.tailSet(1))
+          .allMatch(count -> count - counts.lower(count) <= Limits.MAXIMUM_RESOLVE_COUNT);
     }
   }
 
@@ -122,6 +195,34 @@ class SuccessorLookupTest {
   /** Saves the payments, displaces all of them, and replays the first {@code replayedCount}. */
   private List<EntryContent> displacePayments(
       SimulatedProcess process, GatewayClient client, int replayedCount) {
+    var contents = savePayments(process, client);
+    cluster.chain.recoverFromFork(0);
+    contents
+        .subList(0, replayedCount)
+        .forEach(content -> cluster.chain.appendBlock(content, Outcome.APPLIED));
+    cluster.replicas.forEach(replica -> replica.entryCount.set(0));
+    return contents;
+  }
+
+  /** Returns once a replica that omits lookups has been asked for all of them. */
+  private List<EntryContent> keepPaymentsInOtherBlocks(
+      SimulatedProcess process, GatewayClient client) {
+    MockChain winner = cluster.chain.copyBranch();
+    var contents = savePayments(process, client);
+    contents.reversed().forEach(content -> winner.appendBlock(content, Outcome.APPLIED));
+    winner.recoverFromFork(PAYMENT_COUNT);
+    winner.executeEntry(MockChain.createContent("later", createTransfer(1)));
+    winner.certifyCheckpoint();
+    for (MockReplica replica : cluster.replicas) {
+      replica.chain = winner;
+      replica.omitsLookups = true;
+      replica.entryCount.set(0);
+    }
+    process.runUntil(() -> getReplica(client).lookupIdCount.get() >= PAYMENT_COUNT);
+    return contents;
+  }
+
+  private static List<EntryContent> savePayments(SimulatedProcess process, GatewayClient client) {
     var submissions =
         IntStream.range(0, PAYMENT_COUNT)
             .mapToObj(
@@ -130,13 +231,7 @@ class SuccessorLookupTest {
                         MockChain.createIdempotencyKey(), createTransfer(1), Instant.EPOCH))
             .toList();
     submissions.forEach(process::awaitSaved);
-    cluster.chain.recoverFromFork(0);
-    var contents = submissions.stream().map(Submission::getContent).toList();
-    contents
-        .subList(0, replayedCount)
-        .forEach(content -> cluster.chain.appendBlock(content, Outcome.APPLIED));
-    cluster.replicas.forEach(replica -> replica.entryCount.set(0));
-    return contents;
+    return submissions.stream().map(Submission::getContent).toList();
   }
 
   private int countSignedEntries() {

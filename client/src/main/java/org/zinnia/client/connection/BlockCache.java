@@ -83,7 +83,8 @@ public final class BlockCache {
 
   public TrackedBlock addVerifiedBlock(BlockProof proof) {
     return blocks.computeIfAbsent(
-        createKey(proof), unused -> new TrackedBlock(proof, clock.getAsLong(), resolutionCount::incrementAndGet));
+        createKey(proof),
+        unused -> new TrackedBlock(proof, clock.getAsLong(), resolutionCount::incrementAndGet));
   }
 
   /** Returns a number that rises after any block has become final or displaced. */
@@ -91,7 +92,8 @@ public final class BlockCache {
     return resolutionCount.get();
   }
 
-  private static BlockHeader readHeader(ByteString proof) {
+  /** Verifies nothing. */
+  public static BlockHeader readHeader(ByteString proof) {
     return BlockHeader.read(new ByteReader(proof.asReadOnlyByteBuffer()));
   }
 

@@ -132,9 +132,8 @@ public final class TrackedBlock {
 
   /**
    * Like {@link #acceptDisplacement}, for a candidate that has passed only {@link
-   * ReversalProof#verifyCulprits}. Nothing proves that
-   * there are no more culprits, so it counts only once more seats than the fault bound have found none in
-   * time.
+   * ReversalProof#verifyCulprits}. Nothing proves that there are no more culprits, so it counts
+   * only once more seats than the fault bound have found none in time.
    */
   public synchronized void acceptUnprovenDisplacement(
       Displacement candidate, EpochHistory history, int bank, long nowMillis) {

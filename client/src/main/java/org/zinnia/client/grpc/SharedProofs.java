@@ -53,9 +53,7 @@ public final class SharedProofs {
     int sharedLength = computeSharedLength(proof);
     int prefixLength = proof.length - sharedLength;
     int maskedLength =
-        withWordMask
-            ? Math.min(Math.min(prefixLength, previous.length), MAXIMUM_SHARED_LENGTH)
-            : 0;
+        withWordMask ? Math.min(Math.min(prefixLength, previous.length), MAXIMUM_SHARED_LENGTH) : 0;
     BitSet mask = new BitSet();
     byte[] remainder = new byte[prefixLength];
     int remainderLength = 0;
@@ -138,6 +136,11 @@ public final class SharedProofs {
 
   private boolean isSameWord(byte[] proof, int offset, int previousOffset) {
     return Arrays.equals(
-        proof, offset, offset + WORD_LENGTH, previous, previousOffset, previousOffset + WORD_LENGTH);
+        proof,
+        offset,
+        offset + WORD_LENGTH,
+        previous,
+        previousOffset,
+        previousOffset + WORD_LENGTH);
   }
 }

@@ -12,7 +12,6 @@ import org.zinnia.client.connection.ReplicaRanking;
 import org.zinnia.client.connection.ReplicaSelector;
 import org.zinnia.client.connection.RuntimeCore;
 import org.zinnia.client.connection.TrackedBlock;
-import org.zinnia.client.grpc.SharedProofs;
 import org.zinnia.client.grpc.Wire;
 import org.zinnia.client.grpc.WireCodec;
 import org.zinnia.protocol.chain.BlockProof;
@@ -56,6 +55,7 @@ final class EntrySender implements ReplicaSelector.Handler, RequestScheduler.Han
   private final RequestScheduler scheduler;
   private final OutageBacklog backlog = new OutageBacklog();
   private final StreamTimeouts timeouts;
+  private final SuccessorQueue successors;
   private EpochHistory history;
   private long surveyStartMillis;
   private long nextCheckMillis;
@@ -78,6 +78,7 @@ final class EntrySender implements ReplicaSelector.Handler, RequestScheduler.Han
     ranking = new ReplicaRanking(caller, order, preferredCount);
     selector = new ReplicaSelector(caller, this, ranking);
     timeouts = new StreamTimeouts(outbox, selector, backlog, timeoutMillis);
+    successors = new SuccessorQueue(caller, outbox, this::acceptSuccessors);
     history = caller.getRuntime().getHistory();
     pool =
         new StreamPool(
@@ -94,6 +95,7 @@ final class EntrySender implements ReplicaSelector.Handler, RequestScheduler.Han
 
   void close() {
     isClosed = true;
+    successors.clear();
     selector.stopSearch(caller.getLoop().getNowMillis());
     pool.listStreams().forEach(pool::closeStream);
   }
@@ -270,7 +272,8 @@ final class EntrySender implements ReplicaSelector.Handler, RequestScheduler.Han
     try {
       caller.acceptView(stream.bank, response.getView());
       outbox.horizon.acceptResponse(response);
-      acceptReceipts(stream, response, nowMillis);
+      acceptReceipts(stream, successors.splitResponse(stream, response), nowMillis);
+      acceptFinalProofs(response);
       List<EntryId> deferredIds = WireCodec.decodeIds(response.getDeferredIds());
       for (Wire.Refusal refusal : response.getRefusalsList()) {
         handleRefusal(stream, refusal, !deferredIds.isEmpty(), nowMillis);
@@ -290,21 +293,33 @@ final class EntrySender implements ReplicaSelector.Handler, RequestScheduler.Han
     }
   }
 
-  private void acceptReceipts(SubmitStream stream, Wire.SubmitResponse response, long nowMillis) {
-    RuntimeCore runtime = caller.getRuntime();
-    TrackedSubmission oldest = outbox.findOldestSubmission();
-    int startCount = stream.receiptCount;
-    for (Wire.BlockReceipts receipts : SharedProofs.restoreProofs(response.getBlocksList())) {
-      if (needsOmittedRecords(receipts)) {
-        resendAfterRecordDownload();
-      } else {
-        outbox.acceptReceipts(receipts, stream, nowMillis);
-      }
+  private void acceptSuccessors(SubmitStream stream, Iterable<Wire.BlockReceipts> blocks) {
+    try {
+      acceptReceipts(stream, blocks, caller.getLoop().getNowMillis());
+    } catch (InvalidDataException exception) {
+      leaveReplica(stream, "invalid response: " + exception.getMessage(), /* keepsStream= */ false);
     }
+  }
+
+  private void acceptFinalProofs(Wire.SubmitResponse response) {
+    RuntimeCore runtime = caller.getRuntime();
     for (ByteString proof : response.getFinalProofsList()) {
       TrackedBlock block = runtime.getBlocks().acceptFinalProof(proof, runtime.getHistory());
       if (block != null) {
         handler.onFinalProof(block);
+      }
+    }
+  }
+
+  private void acceptReceipts(
+      SubmitStream stream, Iterable<Wire.BlockReceipts> blocks, long nowMillis) {
+    TrackedSubmission oldest = outbox.findOldestSubmission();
+    int startCount = stream.receiptCount;
+    for (Wire.BlockReceipts receipts : blocks) {
+      if (needsOmittedRecords(receipts)) {
+        resendAfterRecordDownload();
+      } else {
+        outbox.acceptReceipts(receipts, stream, nowMillis);
       }
     }
     if (stream.receiptCount != startCount) {

@@ -1,31 +1,24 @@
 package org.zinnia.client.submit;
 
 import java.util.ArrayDeque;
-import java.util.Queue;
-import org.zinnia.client.connection.BlockCache;
-import org.zinnia.client.submit.BlockQuery.Question;
 import java.util.ArrayList;
-import java.util.Collection;
 import java.util.LinkedHashMap;
 import java.util.List;
-import java.util.NavigableMap;
 import java.util.Objects;
+import java.util.Queue;
 import java.util.SequencedMap;
-import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
+import org.zinnia.client.connection.BlockCache;
 import org.zinnia.client.connection.Caller;
 import org.zinnia.client.connection.TrackedBlock;
 import org.zinnia.client.grpc.GatewayServiceGrpc;
-import org.zinnia.client.grpc.Limits;
 import org.zinnia.client.grpc.Wire;
 import org.zinnia.client.grpc.WireCodec;
-import org.zinnia.protocol.chain.BlockProof;
-import org.zinnia.protocol.codec.InvalidDataException;
+import org.zinnia.client.submit.BlockQuery.Question;
 import org.zinnia.protocol.committee.BankSet;
 import org.zinnia.protocol.epoch.EpochHistory;
-import org.zinnia.protocol.evidence.Proof;
 import org.zinnia.protocol.receipt.Receipt;
 
 /**
@@ -252,9 +245,7 @@ final class ReceiptAuditor {
   }
 
   private void finishQuery(
-      BlockQuery query,
-      @Nullable List<Question> conflicting,
-      @Nullable Throwable failure) {
+      BlockQuery query, @Nullable List<Question> conflicting, @Nullable Throwable failure) {
     query.releaseBlocks();
     if (isClosed) {
       return;
@@ -296,7 +287,11 @@ final class ReceiptAuditor {
     // A lost presentation needs no retry: the block stays unresolved and is asked about again.
     caller
         .callReplica(
-            bank, GatewayServiceGrpc.getSubmitReceiptMethod(), request, false, BlockQuery.CALL_TIMEOUT_MILLIS)
+            bank,
+            GatewayServiceGrpc.getSubmitReceiptMethod(),
+            request,
+            false,
+            BlockQuery.CALL_TIMEOUT_MILLIS)
         .thenAccept(response -> caller.acceptView(bank, response.getView()));
   }
 

@@ -1,10 +1,10 @@
 package org.zinnia.node.gateway;
 
+import com.google.common.collect.Streams;
 import com.google.protobuf.ByteString;
 import java.util.List;
 import org.zinnia.client.grpc.Limits;
 import org.zinnia.client.grpc.PackedResults;
-import com.google.common.collect.Streams;
 import org.zinnia.client.grpc.SharedProofs;
 import org.zinnia.client.grpc.Wire;
 import org.zinnia.client.grpc.WireCodec;

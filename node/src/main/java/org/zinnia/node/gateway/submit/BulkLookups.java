@@ -53,6 +53,7 @@ final class BulkLookups {
   private final BulkReader reader;
   private final SessionTable sessions;
   private final Responder responder;
+  private final LookupPacer pacer;
   private final BooleanSupplier isPaused;
   private final Executor readerThreads;
   private final FairQueue indexTasks;
@@ -77,6 +78,7 @@ final class BulkLookups {
       BulkReader reader,
       SessionTable sessions,
       Responder responder,
+      LookupPacer pacer,
       BooleanSupplier isPaused,
       Executor readerThreads,
       int threadCount,
@@ -84,6 +86,7 @@ final class BulkLookups {
     this.reader = reader;
     this.sessions = sessions;
     this.responder = responder;
+    this.pacer = pacer;
     this.isPaused = isPaused;
     this.readerThreads = readerThreads;
     this.intakeThread = intakeThread;
@@ -145,6 +148,7 @@ final class BulkLookups {
         idCountsByBank.size(),
         idCountsBySession.elementSet().size(),
         postponedRuns.size(),
+        pacer.getBytesPerMillisecond(),
         isPaused.getAsBoolean());
   }
 
@@ -152,8 +156,15 @@ final class BulkLookups {
     sweep.addLookup(run.session.getPrincipal().getBank(), run.height, run);
   }
 
+  private void postponeRun(Run run) {
+    postponedRuns.computeIfAbsent(run.session, _ -> new ArrayList<>()).add(run);
+  }
+
   private void startTasks() {
-    while (taskCount < maximumTaskCount && sweep.getBlockCount() > 0 && !isPaused.getAsBoolean()) {
+    while (taskCount < maximumTaskCount
+        && sweep.getBlockCount() > 0
+        && !pacer.isFull()
+        && !isPaused.getAsBoolean()) {
       List<LookupSweep.Step<Run>> steps = takeSteps();
       if (!steps.isEmpty()) {
         taskCount++;
@@ -178,7 +189,7 @@ final class BulkLookups {
           updateCounts(run.session, -run.getIdCount());
           progress.droppedIdCount += run.getIdCount();
         } else if (run.session.getLookupBytes() > unreadLimit) {
-          postponedRuns.computeIfAbsent(run.session, _ -> new ArrayList<>()).add(run);
+          postponeRun(run);
         } else if (runs.size() == MAXIMUM_BLOCK_RUN_COUNT || idCount > MAXIMUM_TASK_ID_COUNT) {
           addRun(run);
         } else {
@@ -205,19 +216,30 @@ final class BulkLookups {
             () -> reader.readReceipts(steps),
             () ->
                 new BulkReader.Answers(
-                    List.of(), steps.stream().flatMap(step -> step.lookups().stream()).toList()));
+                    Map.of(), steps.stream().flatMap(step -> step.lookups().stream()).toList()));
     intakeThread.execute(() -> finishTask(answers));
   }
 
   private void finishTask(BulkReader.Answers answers) {
     taskCount--;
-    for (BulkReader.Answer answer : answers.answers()) {
-      updateCounts(answer.run().session, -answer.run().getIdCount());
-      progress.answeredIdCount += answer.run().getIdCount();
-      responder.addLookupReceipts(answer.run().session, answer.proof(), answer.receipts());
+    for (BulkReader.Answer answer : answers.answers().values()) {
+      pacer.addMessage(
+          answer.session.getPrincipal().getBank(), answer.getByteCount(), () -> sendAnswer(answer));
     }
     answers.missingRuns().forEach(run -> reportMissingIds(run.session, run.listIds()));
     continueSweep();
+  }
+
+  /** The stream can have filled since the task began, and its blocks are then read again. */
+  private void sendAnswer(BulkReader.Answer answer) {
+    if (answer.session.getLookupBytes() > computeUnreadLimit() * 3 / 2) {
+      answer.runs.forEach(this::postponeRun);
+      return;
+    }
+    int idCount = answer.runs.stream().mapToInt(Run::getIdCount).sum();
+    updateCounts(answer.session, -idCount);
+    progress.answeredIdCount += idCount;
+    responder.addLookupReceipts(answer.session, answer.proofs, answer.blocks);
   }
 
   /**

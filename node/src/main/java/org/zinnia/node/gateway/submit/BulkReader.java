@@ -4,12 +4,14 @@ import com.google.protobuf.ByteString;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.Iterator;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 import org.zinnia.client.grpc.PackedResults;
+import org.zinnia.client.grpc.SharedProofs;
 import org.zinnia.client.grpc.Wire;
 import org.zinnia.client.grpc.WireCodec;
 import org.zinnia.history.receipt.ChainReader;
@@ -67,10 +69,37 @@ record BulkReader(ReplicaHost host, ChainAccess chain) {
 
   record Locations(List<Run> runs, List<EntryId> missingIds) {}
 
-  record Answer(Run run, BlockProof proof, Wire.BlockReceipts receipts) {}
+  /** The receipts that one task has for one stream. They share a certificate. */
+  static final class Answer {
+    /** Of a block's proof, without what {@link SharedProofs} omits. */
+    private static final int SHORTENED_PROOF_BYTES = 350;
+
+    final SubmitSession session;
+    final List<BlockProof> proofs = new ArrayList<>();
+    final List<Wire.BlockReceipts> blocks = new ArrayList<>();
+    final List<Run> runs = new ArrayList<>();
+    private long byteCount;
+
+    private Answer(SubmitSession session) {
+      this.session = session;
+    }
+
+    /** Estimates the size of the response. */
+    long getByteCount() {
+      return byteCount;
+    }
+
+    private void addBlock(Run run, BlockProof proof, Wire.BlockReceipts block) {
+      byteCount += block.getSerializedSize();
+      byteCount -= blocks.isEmpty() ? 0 : block.getBlockProof().size() - SHORTENED_PROOF_BYTES;
+      proofs.add(proof);
+      blocks.add(block);
+      runs.add(run);
+    }
+  }
 
   /** {@code missingRuns} are those of which the block lacks an id now, or is unavailable. */
-  record Answers(List<Answer> answers, List<Run> missingRuns) {}
+  record Answers(Map<SubmitSession, Answer> answers, List<Run> missingRuns) {}
 
   /** Returns null if the replica has yet to fetch the index or a block for one of the ids. */
   @Nullable Locations locateIds(SubmitSession session, ByteString encodedIds) {
@@ -107,7 +136,7 @@ record BulkReader(ReplicaHost host, ChainAccess chain) {
   /** Proves all blocks under one head, so that their proofs share a certificate. */
   Answers readReceipts(List<LookupSweep.Step<Run>> steps) {
     ChainReader reader = chain.createReader(host.getHead());
-    Answers result = new Answers(new ArrayList<>(), new ArrayList<>());
+    Answers result = new Answers(new LinkedHashMap<>(), new ArrayList<>());
     for (LookupSweep.Step<Run> step : steps) {
       List<ProvenLeaves.Query> queries = new ArrayList<>();
       for (Run run : step.lookups()) {
@@ -138,7 +167,10 @@ record BulkReader(ReplicaHost host, ChainAccess chain) {
       if (isComplete) {
         Wire.BlockReceipts receipts =
             packed.writeResults(block.results(), block.encoded().toBuilder()).build();
-        result.answers.add(new Answer(run, block.proof(), receipts));
+        result
+            .answers
+            .computeIfAbsent(run.session, Answer::new)
+            .addBlock(run, block.proof(), receipts);
       } else {
         result.missingRuns.add(run);
       }

@@ -128,6 +128,7 @@ public final class Intake implements ReplicaListener, AutoCloseable {
             new BulkReader(host, chain),
             sessions,
             responder,
+            new LookupPacer(new PacerEnvironment()),
             () -> backlog.isPausingLookups(getTimeMillis()),
             sweepThreads,
             sweepThreadCount,
@@ -531,5 +532,27 @@ public final class Intake implements ReplicaListener, AutoCloseable {
 
   static long getTimeMillis() {
     return TimeUnit.NANOSECONDS.toMillis(System.nanoTime());
+  }
+
+  private final class PacerEnvironment implements LookupPacer.Environment {
+    @Override
+    public long getTimeMillis() {
+      return Intake.getTimeMillis();
+    }
+
+    @Override
+    public boolean isUplinkFull() {
+      return areLinksFull();
+    }
+
+    @Override
+    public boolean isLocalBank(int bank) {
+      return Objects.equals(host.findLocalSeat(host.getStatus()), bank);
+    }
+
+    @Override
+    public void scheduleTick(Runnable task) {
+      thread.schedule(() -> runTask(task), LookupPacer.TICK_MILLIS, TimeUnit.MILLISECONDS);
+    }
   }
 }

@@ -98,9 +98,10 @@ final class Responder {
     }
   }
 
-  void addLookupReceipts(SubmitSession session, BlockProof proof, Wire.BlockReceipts receipts) {
-    finalProofs.addReceipt(session, proof);
-    sessions.beginResponse(session).getReceipts(/* isLookup= */ true).addBlock(receipts);
+  void addLookupReceipts(
+      SubmitSession session, List<BlockProof> proofs, List<Wire.BlockReceipts> blocks) {
+    proofs.forEach(proof -> finalProofs.addReceipt(session, proof));
+    blocks.forEach(sessions.beginResponse(session).getReceipts(/* isLookup= */ true)::addBlock);
   }
 
   /** Lookups are in no round, so this ends none. */

@@ -303,7 +303,8 @@ public final class SubmitSession implements StreamObserver<Wire.SubmitRequest> {
 
   private void sendMessage(Wire.SubmitResponse.Builder builder) {
     if (withSharedProofs && builder.getBlocksCount() > 1) {
-      List<Wire.BlockReceipts> blocks = SharedProofs.shortenProofs(builder.getBlocksList(), withWordMasks);
+      List<Wire.BlockReceipts> blocks =
+          SharedProofs.shortenProofs(builder.getBlocksList(), withWordMasks);
       builder.clearBlocks().addAllBlocks(blocks);
     }
     Wire.SubmitResponse message = builder.setOverCapacity(isOverCapacity).build();

@@ -19,7 +19,12 @@ final class SweepProgress {
 
   private long nextMillis = Long.MIN_VALUE;
 
-  void logIfDue(int waitingIdCount, int streamCount, int postponedStreamCount, boolean isPaused) {
+  void logIfDue(
+      int waitingIdCount,
+      int streamCount,
+      int postponedStreamCount,
+      long bytesPerMillisecond,
+      boolean isPaused) {
     long nowMillis = Intake.getTimeMillis();
     if (nowMillis < nextMillis) {
       return;
@@ -35,6 +40,7 @@ final class SweepProgress {
           .addKeyValue("read_blocks", readBlockCount)
           .addKeyValue("streams", streamCount)
           .addKeyValue("postponed_streams", postponedStreamCount)
+          .addKeyValue("limit_mbit_s", bytesPerMillisecond * Byte.SIZE / 1_000)
           .addKeyValue("is_paused", isPaused)
           .log("replacing displaced receipts");
     }

@@ -40,12 +40,15 @@ class BulkLookupsTest {
 
   private final Queue<Runnable> tasks = new ArrayDeque<>();
   private final SessionTable sessions = new SessionTable(new ReplicaViews(host));
+  private final SimulatedUplink uplink = new SimulatedUplink();
+  private final LookupPacer pacer = new LookupPacer(uplink);
   private boolean isPaused;
   private final BulkLookups lookups =
       new BulkLookups(
           new BulkReader(host, new ChainAccess(host)),
           sessions,
           new Responder(host, new PendingTable(), sessions, new FinalProofSender(sessions)),
+          pacer,
           () -> isPaused,
           tasks::add,
           1,
@@ -121,6 +124,46 @@ class BulkLookupsTest {
     assertThat(listReceipts(slow)).containsExactly(0L, 1L);
     slowSession.recordEndOfInput();
     assertThat(slowSession.isFinished()).isTrue();
+  }
+
+  @Test
+  void readsNoBlockWhileEarlierAnswersWaitForTheUplink() {
+    var stream = new RecordingStream();
+    pacer.addMessage(0, 1_000 * LookupPacer.MINIMUM_BYTES_PER_MILLISECOND, () -> {});
+    pacer.addMessage(0, 1_000 * LookupPacer.MINIMUM_BYTES_PER_MILLISECOND, () -> {});
+    lookups.addRequest(openSession(stream), encodeIds(0, 1));
+    runTasks();
+    lookups.resumeSweep();
+    assertThat(tasks).isEmpty();
+
+    uplink.runFor(3_000);
+    lookups.resumeSweep();
+    runTasks();
+
+    assertThat(listReceipts(stream)).containsExactly(0L, 1L);
+  }
+
+  @Test
+  void postponesTheAnswerForAStreamThatHasFilledSinceItsBlocksWereRead() {
+    var stream = new RecordingStream();
+    var session = openSession(stream);
+    pacer.addMessage(0, 100 * LookupPacer.MINIMUM_BYTES_PER_MILLISECOND, () -> {});
+    lookups.addRequest(session, encodeIds(0, 1));
+    runTasks();
+    var unread = session.getReceipts(/* isLookup= */ true);
+    unread.addBlock(
+        Wire.BlockReceipts.newBuilder()
+            .setMultiproof(ByteString.copyFrom(new byte[13 << 20]))
+            .build());
+    long unreadBytes = session.getLookupBytes();
+    uplink.runFor(1_000);
+    assertThat(session.getLookupBytes()).isEqualTo(unreadBytes);
+
+    unread.clear();
+    lookups.resumeSweep();
+    runTasks();
+
+    assertThat(listReceipts(stream)).containsExactly(0L, 1L);
   }
 
   @Test
