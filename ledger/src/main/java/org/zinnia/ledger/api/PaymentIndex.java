@@ -1,5 +1,6 @@
 package org.zinnia.ledger.api;
 
+import java.util.List;
 import org.zinnia.protocol.entry.Batch;
 
 /**
@@ -23,6 +24,12 @@ public interface PaymentIndex {
 
   /** Returns the newest position of {@code key} in the range. */
   StoreRead<LogPosition> findPayment(PaymentKey key, long minimumHeight, long maximumHeight);
+
+  /** Returns what {@link #findPayment} does for each of {@code keys}, at a lower cost for each. */
+  default List<StoreRead<LogPosition>> findPayments(
+      List<PaymentKey> keys, long minimumHeight, long maximumHeight) {
+    return keys.stream().map(key -> findPayment(key, minimumHeight, maximumHeight)).toList();
+  }
 
   /**
    * Looks up the id and the reference of each entry that has a payment id, up to {@code

@@ -2,6 +2,7 @@ package org.zinnia.storage.payment;
 
 import java.io.IOException;
 import java.util.Arrays;
+import java.util.Collections;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 import org.zinnia.ledger.api.BatchLookup;
@@ -19,21 +20,24 @@ record FilePaymentIndex(RunFiles files, IndexState state, Runnable onChange)
   @Override
   public StoreRead<LogPosition> findPayment(
       PaymentKey key, long minimumHeight, long maximumHeight) {
-    KeyList keys = new KeyList(1);
-    keys.addKey(KeyList.createNamespace(key.bank(), key.kind()), key.high(), key.low(), 0);
+    return findPayments(List.of(key), minimumHeight, maximumHeight).getFirst();
+  }
+
+  /** Each run is opened once, and the cache misses in its filter overlap. */
+  @Override
+  public List<StoreRead<LogPosition>> findPayments(
+      List<PaymentKey> paymentKeys, long minimumHeight, long maximumHeight) {
+    KeyList keys = new KeyList(paymentKeys.size());
+    for (PaymentKey key : paymentKeys) {
+      keys.addKey(KeyList.createNamespace(key.bank(), key.kind()), key.high(), key.low(), 0);
+    }
     try {
       Answer answer = findKeys(keys, minimumHeight, maximumHeight);
-      long position = answer.query.positions[0];
-      long height = getHeight(position, minimumHeight);
-      if (height != BatchLookup.ABSENT) {
-        return new StoreRead.Present<>(
-            new LogPosition(height, (int) (position & KeyList.LEAF_MASK)));
-      }
-      return hasHeight(answer.view, minimumHeight)
-          ? new StoreRead.Absent<>()
-          : describeGap(answer.view);
+      return Arrays.stream(answer.query.positions)
+          .mapToObj(position -> createRead(answer.view, position, minimumHeight))
+          .toList();
     } catch (IOException exception) {
-      return describeFailure(exception);
+      return Collections.nCopies(paymentKeys.size(), describeFailure(exception));
     }
   }
 
@@ -161,6 +165,15 @@ record FilePaymentIndex(RunFiles files, IndexState state, Runnable onChange)
         answer.view.getGeneration(),
         idHeights,
         referenceHeights);
+  }
+
+  private static StoreRead<LogPosition> createRead(
+      IndexState.View view, long position, long minimumHeight) {
+    long height = getHeight(position, minimumHeight);
+    if (height != BatchLookup.ABSENT) {
+      return new StoreRead.Present<>(new LogPosition(height, (int) (position & KeyList.LEAF_MASK)));
+    }
+    return hasHeight(view, minimumHeight) ? new StoreRead.Absent<>() : describeGap(view);
   }
 
   private static long getHeight(long position, long minimumHeight) {

@@ -10,6 +10,7 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.stream.LongStream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
@@ -268,16 +269,27 @@ class StoredPaymentIndexTest {
       assertThat(findPayment(store, PaymentKey.Kind.ID, number).getIfPresent())
           .isEqualTo(height < LEGACY_BLOCK_COUNT ? null : expected);
     }
+    List<PaymentKey> keys =
+        LongStream.range(0, 2 * BLOCK_COUNT * BLOCK_SIZE)
+            .mapToObj(
+                number ->
+                    createKey(PaymentKey.Kind.ID, number * 7 % (BLOCK_COUNT * BLOCK_SIZE + 1)))
+            .toList();
+    var index = store.getPaymentIndex();
+    assertThat(index.findPayments(keys, 0, Long.MAX_VALUE))
+        .isEqualTo(keys.stream().map(key -> index.findPayment(key, 0, Long.MAX_VALUE)).toList());
   }
 
   private static StoreRead<LogPosition> findPayment(
       FileChainStore store, PaymentKey.Kind kind, long number) {
-    var key =
-        new PaymentKey(
-            kind,
-            PaymentBlocks.getBank(number),
-            PaymentBlocks.getWord(number, 2 * kind.ordinal()),
-            PaymentBlocks.getWord(number, 2 * kind.ordinal() + 1));
-    return store.getPaymentIndex().findPayment(key, 0, Long.MAX_VALUE);
+    return store.getPaymentIndex().findPayment(createKey(kind, number), 0, Long.MAX_VALUE);
+  }
+
+  private static PaymentKey createKey(PaymentKey.Kind kind, long number) {
+    return new PaymentKey(
+        kind,
+        PaymentBlocks.getBank(number),
+        PaymentBlocks.getWord(number, 2 * kind.ordinal()),
+        PaymentBlocks.getWord(number, 2 * kind.ordinal() + 1));
   }
 }

@@ -15,9 +15,9 @@ import org.zinnia.client.grpc.SharedProofs;
 import org.zinnia.client.grpc.Wire;
 import org.zinnia.client.grpc.WireCodec;
 import org.zinnia.history.receipt.ChainReader;
-import org.zinnia.history.receipt.EntryLocator;
 import org.zinnia.history.receipt.ResultLeaf;
 import org.zinnia.ledger.api.LogPosition;
+import org.zinnia.ledger.api.PaymentKey;
 import org.zinnia.ledger.api.StoreRead;
 import org.zinnia.node.gateway.common.ChainAccess;
 import org.zinnia.node.host.ReplicaHost;
@@ -104,15 +104,25 @@ record BulkReader(ReplicaHost host, ChainAccess chain) {
   /** Returns null if the replica has yet to fetch the index or a block for one of the ids. */
   @Nullable Locations locateIds(SubmitSession session, ByteString encodedIds) {
     long minimumHeight = host.getHead().payments().forgottenHeight() + 1;
-    EntryLocator locator = chain.getResults().getLocator();
+    List<EntryId> ids = WireCodec.decodeIds(encodedIds);
+    int bank = session.getPrincipal().getBank();
+    Iterator<StoreRead<LogPosition>> reads =
+        chain
+            .getStore()
+            .getPaymentIndex()
+            .findPayments(
+                ids.stream()
+                    .filter(id -> !id.isSequence())
+                    .map(id -> PaymentKey.ofId(bank, id))
+                    .toList(),
+                minimumHeight,
+                Long.MAX_VALUE)
+            .iterator();
     Map<Long, List<ProvenLeaves.Query>> queriesByHeight = new TreeMap<>();
     List<EntryId> missingIds = new ArrayList<>();
-    for (EntryId id : WireCodec.decodeIds(encodedIds)) {
+    for (EntryId id : ids) {
       EntryKey key = EntryKey.of(session.getPrincipal().gatewayId(), id);
-      StoreRead<LogPosition> read =
-          id.isSequence()
-              ? new StoreRead.Absent<>()
-              : locator.readIdPosition(key, minimumHeight, Long.MAX_VALUE);
+      StoreRead<LogPosition> read = id.isSequence() ? new StoreRead.Absent<>() : reads.next();
       if (read instanceof StoreRead.Unavailable<LogPosition> unavailable
           && unavailable.cause() != StoreRead.Cause.ARCHIVE_MISSING) {
         return null;

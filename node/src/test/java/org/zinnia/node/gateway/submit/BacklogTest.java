@@ -541,6 +541,7 @@ class BacklogTest {
     PaymentIndex index =
         replaceResult(
             PaymentIndex.class, host.getStore().getPaymentIndex(), "findPayment", unavailable);
+    index = replaceResult(PaymentIndex.class, index, "findPayments", List.of(unavailable));
     return replaceResult(PaymentIndex.class, index, "lookUpBatch", unavailable);
   }
 

@@ -1,0 +1,1 @@
+# Receipts after a fork
