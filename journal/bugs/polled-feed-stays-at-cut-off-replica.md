@@ -11,4 +11,4 @@
 **Tests.** `FeedResumptionTest.leavesAnOwnReplicaWithoutAQuorumBeforeTheFirstBatch` and `returnsAStaleFirstBatchIfNoReplicaHasAQuorum`.
 **Cost.** While the own replica is behind, a new feed's first batch takes 2 s, also with `timeout=0`.
 
-**Still open.** A further independent test cut off the nearest other replica too, with seven seats. The feed skips only its first replica, so it stayed at the second, as release 0.4.0 does. `leavesTwoReplicasWithoutAQuorumBeforeTheFirstBatch` in `FeedResumptionTest` is an expected failure.
+A further test cut off [a second replica](polled-feed-stays-at-second-cut-off-replica.md) too.

@@ -16,7 +16,6 @@ import org.zinnia.client.feed.FeedMode;
 import org.zinnia.client.feed.FeedTracker;
 import org.zinnia.client.grpc.Wire;
 import org.zinnia.protocol.epoch.EpochHistory;
-import org.zinnia.testing.ExpectedFailure;
 
 /** The feed of bank 0 continues after an exception, and from its cursor after each batch. */
 @Timeout(60)
@@ -93,12 +92,20 @@ class FeedResumptionTest {
   }
 
   @Test
-  @ExpectedFailure("the events of the first batch")
   void leavesTwoReplicasWithoutAQuorumBeforeTheFirstBatch() throws Exception {
     replicas.addTransfers(1);
     List.of(0, 1).forEach(bank -> replicas.edits.put(bank, FeedResumptionTest::markWithoutQuorum));
 
     assertThat(readWithNewFeed().transfers()).as("the events of the first batch").hasSize(1);
+  }
+
+  @Test
+  void leavesAReplicaWithoutAQuorumAfterAStoppedOwnOne() throws Exception {
+    replicas.addTransfers(1);
+    replicas.stoppedBanks.add(0);
+    replicas.edits.put(1, FeedResumptionTest::markWithoutQuorum);
+
+    assertThat(readWithNewFeed().transfers()).hasSize(1);
   }
 
   @ParameterizedTest

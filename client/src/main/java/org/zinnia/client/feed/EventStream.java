@@ -90,6 +90,8 @@ public final class EventStream implements AutoCloseable {
   private @Nullable Long requestMillis;
 
   private long totalWaitMillis;
+  private long eventCount;
+  private int catchingUpFeedCount;
 
   private record BacklogSample(long timeMillis, long totalWaitMillis, long blockCount) {}
 
@@ -176,6 +178,21 @@ public final class EventStream implements AutoCloseable {
   /** The feed has had batches until now, so the first one of this stream is due sooner. */
   public void shortenFirstSilence() {
     silenceMillis = MOVED_SILENCE_MILLIS;
+  }
+
+  /** Returns the replica's last claim of {@code catching_up_feed_count}. */
+  int getCatchingUpFeedCount() {
+    return catchingUpFeedCount;
+  }
+
+  /** Returns how many events and reversals have been verified. */
+  long getEventCount() {
+    return eventCount;
+  }
+
+  /** Returns how long the reader has waited for the batches that have arrived. */
+  long getTotalWaitMillis() {
+    return totalWaitMillis;
   }
 
   /** Returns the height of the newest verified batch. */
@@ -330,6 +347,8 @@ public final class EventStream implements AutoCloseable {
       throw new UnavailableException("it lacks the blocks or the culprits of displaced events");
     }
     FeedVerifier.VerifiedBatch verified = verifier.verifyBatch(batch, received.decoded(), history);
+    eventCount += verified.transfers().size() + verified.reversals().size();
+    catchingUpFeedCount = batch.getCatchingUpFeedCount();
     isBehind = verified.isBehind();
     replicaHeight = batch.getView().getHeight();
     isDegraded = batch.getView().getDegraded();

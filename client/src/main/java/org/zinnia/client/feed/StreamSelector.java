@@ -1,8 +1,10 @@
 package org.zinnia.client.feed;
 
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Objects;
+import java.util.Set;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import org.zinnia.client.UnavailableException;
@@ -25,6 +27,11 @@ public final class StreamSelector implements AutoCloseable {
   private final FeedMode mode;
   private final int ownBank;
   private final FailoverProbes probes;
+  private final ReplicaRace race;
+
+  /** The replicas that the feed has left before its first batch, because they are behind. */
+  private final Set<Integer> skippedBanks = new HashSet<>();
+
   private List<Integer> banks;
   private int epoch;
   private int bank;
@@ -48,6 +55,7 @@ public final class StreamSelector implements AutoCloseable {
     this.mode = mode;
     ownBank = tracker.getDeliveredPosition().getBank();
     probes = new FailoverProbes(transport, this::sortBanks, mode);
+    race = new ReplicaRace(transport, this::sortBanks, mode);
     epoch = transport.getHistory().getEpoch();
     banks = listBanks.get();
     bank = banks.getFirst();
@@ -126,7 +134,7 @@ public final class StreamSelector implements AutoCloseable {
     Wire.EventCursor position = tracker.getDeliveredPosition();
     FailoverProbes.Probe better = probes.pollProbes(current, position, isPinned());
     if (better == null) {
-      return hasBatch;
+      return !leaveSharedReplica(current, position) && hasBatch;
     }
     leaveReplica(
         better.stream().getReplicaBank(),
@@ -157,17 +165,22 @@ public final class StreamSelector implements AutoCloseable {
   }
 
   /**
-   * Discards the empty batches of a first replica that is behind, and leaves it once it has
-   * stalled. Returns whether it discarded any. Call this until the feed's first batch, because a
-   * caller that opens a feed for each batch would otherwise never get beyond that replica.
+   * Discards the empty batches of a replica that is behind, and leaves it: the first one once it
+   * has stalled, and another at once. Returns whether it discarded any. Call this until the feed's
+   * first batch, because a caller that opens a feed for each batch would otherwise never get beyond
+   * that replica. It skips half of the replicas at most, because every quorum has one of any larger
+   * set.
    */
   public boolean skipOutdatedBatches() {
     EventStream current = getStream();
-    if (banks.size() == 1 || failoverReason != null || !current.hasOnlyOutdatedBatches()) {
+    if (skippedBanks.size() >= banks.size() / 2
+        || skippedBanks.contains(bank)
+        || !current.hasOnlyOutdatedBatches()) {
       return false;
     }
     current.discardBatches();
-    if (current.isStalled()) {
+    if (bank != banks.getFirst() || current.isStalled()) {
+      skippedBanks.add(bank);
       leaveStalledReplica(/* isStale= */ true);
     }
     return true;
@@ -182,6 +195,7 @@ public final class StreamSelector implements AutoCloseable {
     EventStream closed = stream;
     stream = null;
     probes.close();
+    race.close();
     if (closed != null) {
       closed.close();
     }
@@ -195,6 +209,20 @@ public final class StreamSelector implements AutoCloseable {
   public void close() {
     resetStream();
     closeReturnProbe(0);
+  }
+
+  /** Returns whether the feed has moved. A bank with a seat would have to audit the events. */
+  private boolean leaveSharedReplica(EventStream current, Wire.EventCursor position) {
+    Integer fasterBank = banks.contains(ownBank) ? null : race.pollRace(current, position);
+    if (fasterBank == null) {
+      return false;
+    }
+    leaveReplica(
+        fasterBank,
+        "replica %d: %d feeds catch up there".formatted(bank, current.getCatchingUpFeedCount()),
+        HIDDEN_DEFECT_RETURN_MILLIS);
+    closeReturnProbe(HIDDEN_DEFECT_RETURN_MILLIS);
+    return true;
   }
 
   private boolean isPinned() {

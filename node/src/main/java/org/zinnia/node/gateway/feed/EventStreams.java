@@ -6,6 +6,8 @@ import io.grpc.StatusRuntimeException;
 import io.grpc.stub.ServerCallStreamObserver;
 import java.util.List;
 import java.util.Objects;
+import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ScheduledThreadPoolExecutor;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicBoolean;
@@ -43,6 +45,9 @@ public final class EventStreams implements ReplicaListener, AutoCloseable {
 
   private static final long POLL_INTERVAL_MILLIS = 50;
 
+  /** A stream that has more deliverable blocks, and is this far below the tip, catches up. */
+  private static final int CATCH_UP_BLOCK_COUNT = 32;
+
   /**
    * While a backlog is admitted, the feeds of other banks share a sixth of a gigabit uplink. The
    * bank's own feeds are assumed not to use that link. See journal/feed-catch-up.md.
@@ -79,6 +84,10 @@ public final class EventStreams implements ReplicaListener, AutoCloseable {
       new FairPool<>(MAXIMUM_STREAMS_PER_BANK, FairPool.TieBreak.EVICT_REQUESTER);
 
   private final AtomicInteger streamCount = new AtomicInteger();
+
+  /** The streams of other banks that catch up. */
+  private final Set<EventStream> catchingUpStreams = ConcurrentHashMap.newKeySet();
+
   private final AtomicLongMap<String> bankUnreadBytes = AtomicLongMap.create();
 
   public EventStreams(
@@ -194,6 +203,7 @@ public final class EventStreams implements ReplicaListener, AutoCloseable {
       }
       setUnreadBytes(0);
       streamCount.decrementAndGet();
+      catchingUpStreams.remove(this);
       synchronized (streams) {
         streams.removeHolder(this);
       }
@@ -251,10 +261,25 @@ public final class EventStreams implements ReplicaListener, AutoCloseable {
           getNowMillis(),
           this::checkCapacity,
           batch -> {
-            Wire.EventBatch message = deltas == null ? batch : deltas.encodeBatch(batch);
+            Wire.EventBatch counted = addCatchingUpCount(batch);
+            Wire.EventBatch message = deltas == null ? counted : deltas.encodeBatch(counted);
             setUnreadBytes(message.getSerializedSize());
             responses.onNext(message);
           });
+    }
+
+    private Wire.EventBatch addCatchingUpCount(Wire.EventBatch batch) {
+      boolean isCatchingUp =
+          batch.hasPassedBlock()
+              || (batch.getHasMoreBlocks()
+                  && batch.getCursor().getHeight() + CATCH_UP_BLOCK_COUNT
+                      < batch.getView().getHeight());
+      if (!isCatchingUp || isOfLocalBank()) {
+        catchingUpStreams.remove(this);
+        return batch;
+      }
+      catchingUpStreams.add(this);
+      return batch.toBuilder().setCatchingUpFeedCount(catchingUpStreams.size()).build();
     }
 
     private void checkCapacity() {

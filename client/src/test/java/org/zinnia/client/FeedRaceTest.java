@@ -1,0 +1,109 @@
+package org.zinnia.client;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Random;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+import org.zinnia.client.feed.FeedMode;
+import org.zinnia.client.feed.FeedTracker;
+import org.zinnia.client.grpc.Wire;
+
+/** The feed of bank 0 catches up. The times are those of the mock's clock. */
+@Timeout(120)
+class FeedRaceTest {
+  private static final int EVENT_COUNT = 150;
+
+  private final MockFeedTransport replicas = new MockFeedTransport();
+  private final List<EventFeed.Batch> batches = new ArrayList<>();
+
+  @BeforeEach
+  void addBacklog() {
+    replicas.pollMillis = 0;
+    replicas.addTransfers(EVENT_COUNT);
+  }
+
+  @Test
+  void movesToAFasterReplicaWithFewerFeedsAndStaysThere() throws Exception {
+    setLoad(1, 5, 400);
+    setLoad(2, 1, 400);
+    setLoad(3, 1, 100);
+
+    readBacklog(List.of(1, 2, 3));
+
+    assertThat(batches.stream().map(EventFeed.Batch::replicaBank).distinct()).containsExactly(1, 3);
+    assertThat(batches).map(EventFeed.Batch::replicaBank).isSorted();
+    assertThat(replicas.getTimeMillis()).isLessThan(EVENT_COUNT * 400 / 2);
+  }
+
+  @Test
+  void passesReplicasThatFailOrAreSilent() throws Exception {
+    setLoad(1, 5, 400);
+    replicas.stoppedBanks.add(2);
+    replicas.silentCallIndexes.add(2);
+    setLoad(3, 1, 100);
+
+    readBacklog(List.of(1, 2, 3));
+
+    assertThat(batches.getLast().replicaBank()).isEqualTo(3);
+  }
+
+  @Test
+  void staysIfTheOthersHaveAsManyFeeds() throws Exception {
+    setLoad(1, 2, 100);
+    setLoad(2, 2, 20);
+
+    readBacklog(List.of(1, 2));
+
+    assertThat(batches).allMatch(batch -> batch.replicaBank() == 1);
+    assertThat(replicas.callCount).isEqualTo(3);
+  }
+
+  @Test
+  void startsNoRaceAtTheOwnReplica() throws Exception {
+    setLoad(0, 5, 100);
+
+    readBacklog(List.of(0, 1, 2, 3));
+
+    assertThat(replicas.callCount).isOne();
+  }
+
+  @Test
+  void startsNoRaceIfItsReaderNeverWaits() throws Exception {
+    setLoad(1, 5, 0);
+    EventFeed feed = openFeed(List.of(1, 2, 3));
+
+    for (int count = 0; count < 100; count++) {
+      feed.readBatch();
+      replicas.advanceTime(100);
+    }
+
+    assertThat(replicas.callCount).isOne();
+  }
+
+  private void setLoad(int bank, int feedCount, long batchIntervalMillis) {
+    replicas.edits.put(bank, batch -> batch.setCatchingUpFeedCount(feedCount));
+    replicas.batchIntervalsMillis.put(bank, batchIntervalMillis);
+  }
+
+  private EventFeed openFeed(List<Integer> banks) {
+    var tracker =
+        new FeedTracker(
+            Wire.EventCursor.getDefaultInstance(), replicas.getHistory(), 0, new Random(1));
+    return new EventFeed(replicas, () -> banks, tracker, FeedMode.SAVED);
+  }
+
+  private void readBacklog(List<Integer> banks) throws InterruptedException {
+    EventFeed feed = openFeed(banks);
+    do {
+      batches.add(feed.readBatch());
+    } while (batches.getLast().deliveredHeight() < EVENT_COUNT);
+    assertThat(batches)
+        .flatMap(EventFeed.Batch::transfers)
+        .hasSize(EVENT_COUNT)
+        .doesNotHaveDuplicates();
+  }
+}
