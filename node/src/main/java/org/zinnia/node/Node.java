@@ -1,5 +1,6 @@
 package org.zinnia.node;
 
+import io.netty.util.concurrent.Future;
 import java.io.IOException;
 import java.lang.management.ManagementFactory;
 import java.nio.charset.StandardCharsets;
@@ -196,7 +197,7 @@ public final class Node implements AutoCloseable {
   }
 
   private void loadReplica(NodeHooks hooks) throws IOException {
-    Throwable failure =
+    Future<?> load =
         threads
             .coreLoop()
             .submit(
@@ -204,9 +205,9 @@ public final class Node implements AutoCloseable {
                   runner.startReplica();
                   hooks.interceptor().onStart(runner.link);
                   return true;
-                })
-            .awaitUninterruptibly()
-            .cause();
+                });
+    GatewayServer.preloadClasses();
+    Throwable failure = load.awaitUninterruptibly().cause();
     switch (failure) {
       case null -> {}
       case IOException exception -> throw exception;

@@ -6,6 +6,7 @@ import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.Objects;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import org.zinnia.consensus.api.CertifiedSnapshot;
@@ -80,6 +81,17 @@ public final class FileChainStore implements ChainStore, Closeable {
   public static FileChainStore open(Path dataDirectory, Digest chainId, StoreOptions options)
       throws IOException {
     return openStore(new DataDirectory(dataDirectory), chainId, options, true);
+  }
+
+  /** Like {@link #open}, and meanwhile reads the state for the first {@link #loadSnapshot}. */
+  public static FileChainStore openWithState(
+      Path dataDirectory, Digest chainId, StoreOptions options) throws IOException {
+    SnapshotPreload preload =
+        new SnapshotPreload(
+            new DataDirectory(dataDirectory).getSnapshotDirectory(), options.faultInjector());
+    FileChainStore store = open(dataDirectory, chainId, options);
+    Objects.requireNonNull(store.writer).getSnapshots().setPreload(preload);
+    return store;
   }
 
   /** Opens the content of a running or stopped replica as of now. Changes no file. */

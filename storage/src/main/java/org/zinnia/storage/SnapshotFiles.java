@@ -262,7 +262,7 @@ record SnapshotFiles(Path directory, Disk disk) {
     return Disk.listFiles(directory, POSITION_PATTERN + "\\.changes");
   }
 
-  private List<Path> listFiles() throws IOException {
+  List<Path> listFiles() throws IOException {
     return Disk.listFiles(directory, POSITION_PATTERN + "\\.(snapshot|changes)");
   }
 

@@ -71,6 +71,8 @@ final class SnapshotScheduler {
   /** The newest saved state, or null if that is not large or not loaded. */
   private volatile SnapshotFiles.@Nullable Chain largeChain;
 
+  private @Nullable SnapshotPreload preload;
+
   SnapshotScheduler(
       StoreOptions options,
       SnapshotFiles files,
@@ -87,6 +89,11 @@ final class SnapshotScheduler {
     this.failures = failures;
     certifiedMark = new Mark(files.findNewestPosition(), System.nanoTime());
     newestMark = certifiedMark;
+  }
+
+  /** The recovery has deleted the files beyond the log's end, which voids {@code started}. */
+  void setPreload(SnapshotPreload started) {
+    preload = started;
   }
 
   /** Any thread. The next offered snapshot is saved. */
@@ -124,7 +131,10 @@ final class SnapshotScheduler {
 
   @Nullable CertifiedSnapshot loadSnapshot() throws IOException {
     awaitWrites();
-    SnapshotFiles.Chain saved = files.loadChain(log.getEndPosition(), true);
+    SnapshotFiles.Chain preloaded = preload == null ? null : preload.takeChain(files);
+    preload = null;
+    SnapshotFiles.Chain saved =
+        preloaded != null ? preloaded : files.loadChain(log.getEndPosition(), true);
     setChain(saved);
     certifiedMark =
         new Mark(

@@ -129,6 +129,26 @@ class LargeSnapshotTest {
     assertThat(listFiles("changes")).hasSize(2);
   }
 
+  @Test
+  void preloadsOnlyAStateThatIsIntactAndWithinTheLog() throws IOException {
+    offerStates(5);
+    store.close();
+    store = FileChainStore.openWithState(directory, CHAIN_ID, OPTIONS);
+    assertLoadedState(4);
+
+    store.close();
+    Path corruptPath = listFiles("changes").getLast();
+    flipBit(corruptPath, Files.size(corruptPath) - 10);
+    store = FileChainStore.openWithState(directory, CHAIN_ID, OPTIONS);
+    assertLoadedState(3);
+    assertThat(corruptPath).doesNotExist();
+
+    store.close();
+    flipBit(TestData.getSegmentPath(directory, 0), 7 * LOG_BYTES_PER_STEP / 2);
+    store = FileChainStore.openWithState(directory, CHAIN_ID, OPTIONS);
+    assertLoadedState(2);
+  }
+
   /** Each state has one more account than the last. */
   @Test
   void savesAStateAfterManyEntriesThatTookLittleOfTheLog() throws IOException {

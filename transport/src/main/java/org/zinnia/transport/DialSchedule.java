@@ -8,6 +8,11 @@ final class DialSchedule {
   private static final long MINIMUM_BACKOFF_MILLIS = 50;
   private static final long MAXIMUM_BACKOFF_MILLIS = 1_000;
 
+  /** For about 10 s, within which a restarted peer listens again. */
+  private static final int EARLY_ATTEMPT_COUNT = 64;
+
+  private static final long MAXIMUM_EARLY_BACKOFF_MILLIS = 200;
+
   /** How long the side with the higher key leaves dialing to the other side. */
   private static final long GRACE_MILLIS = 2_000;
 
@@ -34,7 +39,12 @@ final class DialSchedule {
     }
     isDialing = true;
     attemptCount++;
-    backoffMillis = Math.clamp(2 * backoffMillis, MINIMUM_BACKOFF_MILLIS, MAXIMUM_BACKOFF_MILLIS);
+    backoffMillis =
+        Math.min(
+            2 * backoffMillis,
+            attemptCount <= EARLY_ATTEMPT_COUNT
+                ? MAXIMUM_EARLY_BACKOFF_MILLIS
+                : MAXIMUM_BACKOFF_MILLIS);
     nextDialMillis = now + ThreadLocalRandom.current().nextLong(backoffMillis / 2, backoffMillis);
     return true;
   }

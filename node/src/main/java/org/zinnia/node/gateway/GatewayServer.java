@@ -56,6 +56,15 @@ public final class GatewayServer implements AutoCloseable {
     this.service = service;
   }
 
+  /** Initializes the classes that take most of the time of {@link #start}. */
+  public static void preloadClasses() {
+    GrpcLog.installHandler();
+    GatewayServiceGrpc.getServiceDescriptor()
+        .getMethods()
+        .forEach(BoundedParser::createRequestParser);
+    var _ = NettyServerBuilder.forPort(0);
+  }
+
   /** Binds {@code gateway_listen_address}. The host must have loaded its replica. */
   public static GatewayServer start(ReplicaHost host) throws IOException {
     return start(

@@ -47,7 +47,7 @@ record NodeStorage(FileChainStore chainStore, FileSignerStore signerStore, Path 
       requireSignerDirectory(config);
     }
     // Opening takes both locks, so nothing changes under a running node.
-    try (NodeStorage storage = openDirectories(config, chainId)) {
+    try (NodeStorage storage = openDirectories(config, chainId, /* loadsState= */ false)) {
       if (keepsSignerState) {
         storage.checkSignerState(config.signerDirectory());
         return null;
@@ -67,7 +67,7 @@ record NodeStorage(FileChainStore chainStore, FileSignerStore signerStore, Path 
               + " is missing or empty, or lacks its FORMAT file as after an unfinished restore");
     }
     requireSignerDirectory(config);
-    NodeStorage storage = openDirectories(config, chainId);
+    NodeStorage storage = openDirectories(config, chainId, /* loadsState= */ true);
     try {
       storage.checkSignerState(config.signerDirectory());
       storage.chainStore.createScrubber().reportMissingSegments();
@@ -162,7 +162,7 @@ record NodeStorage(FileChainStore chainStore, FileSignerStore signerStore, Path 
     }
   }
 
-  private static NodeStorage openDirectories(NodeConfig config, Digest chainId) throws IOException {
+  private static NodeStorage openDirectories(NodeConfig config, Digest chainId, boolean loadsState) throws IOException {
     FileSignerStore signerStore = FileSignerStore.open(config.signerDirectory());
     try {
       // Replicas store the same blocks, so equal sizes would make all index a segment at once.
@@ -176,7 +176,9 @@ record NodeStorage(FileChainStore chainStore, FileSignerStore signerStore, Path 
               .withArchive(config.archive())
               .withReserveBytes(config.reserveBytes());
       return new NodeStorage(
-          FileChainStore.open(config.dataDirectory(), chainId, options),
+          loadsState
+              ? FileChainStore.openWithState(config.dataDirectory(), chainId, options)
+              : FileChainStore.open(config.dataDirectory(), chainId, options),
           signerStore,
           config.signerDirectory().resolve(TRUST_FILE_NAME));
     } catch (IOException | RuntimeException exception) {

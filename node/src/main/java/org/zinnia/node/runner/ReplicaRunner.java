@@ -230,7 +230,9 @@ public final class ReplicaRunner implements ReplicaHost {
   private void loadReplica() throws IOException {
     // Only a damaged index or snapshot makes a load read the archive, and nothing votes meanwhile.
     ArchiveWaits.allowWaits();
+    long startMillis = MonotonicClock.getMillis();
     NodeStorage storage = NodeStorage.open(config, anchor.getChainId());
+    long openMillis = MonotonicClock.getMillis();
     ReplicaSession newSession =
         new ReplicaSession(storage, threads, link, diskMonitor, this::handleFailure);
     session = newSession;
@@ -246,6 +248,10 @@ public final class ReplicaRunner implements ReplicaHost {
             replica::isThrottled,
             replica::getSubmissionCapacity);
     loadMillis = MonotonicClock.getMillis();
+    LOG.atInfo()
+        .addKeyValue("storage_ms", openMillis - startMillis)
+        .addKeyValue("ledger_ms", loadMillis - openMillis)
+        .log("replica loaded");
     events.refreshStatus(replica.getStatus());
     events.onHeadChanged(replica.getHead());
     events.onStatusChanged(replica.getStatus());
