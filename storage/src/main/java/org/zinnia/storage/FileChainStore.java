@@ -450,6 +450,11 @@ public final class FileChainStore implements ChainStore, Closeable {
     }
   }
 
+  @Override
+  public boolean hasWriteBacklog() {
+    return writer != null && writer.getLog().hasWriteBacklog();
+  }
+
   /** Makes every completed write durable. Any thread may call it, concurrently with writes. */
   public void sync() {
     getWriter().getLog().syncLog();

@@ -48,6 +48,11 @@ public interface ChainStore extends BlockSource {
     putBlock(id, block);
   }
 
+  /** Returns whether the disk will take long to write what no sync has begun to write yet. */
+  default boolean hasWriteBacklog() {
+    return false;
+  }
+
   /**
    * Returns a batch of a block without reading the others, or null if that is not possible. The
    * caller must check its content against a hash.

@@ -43,6 +43,7 @@ final class Voter {
   private final NavigableMap<Rank, VerifiedCertificate> awaitingCommitVote = new TreeMap<>();
 
   private int remainingEntryCount;
+  private Rank preparedRank = Rank.ZERO;
 
   /** The proposal whose signatures are verified in the background, and since when. */
   private @Nullable BlockId verifyingId;
@@ -100,6 +101,7 @@ final class Voter {
 
   void addPrepareCertificate(VerifiedCertificate prepared) {
     signer.observePrepareCertificate(prepared);
+    preparedRank = Rank.max(preparedRank, prepared.getRank());
     awaitingCommitVote.put(prepared.getRank(), prepared);
     // A deferred vote is for the justify block, which can be a whole window below this one.
     if (awaitingCommitVote.size() > BlockSlot.PIPELINE_WINDOW + 1) {
@@ -144,7 +146,8 @@ final class Voter {
     QueuedProposal proposal;
     while (!hasMoreWork()
         && (proposal = proposals.getFirst(view)) != null
-        && proposal.id().height() <= maximumHeight) {
+        && proposal.id().height() <= maximumHeight
+        && !mustAwaitSync(proposal)) {
       try {
         if (!tryVote(proposal.id(), proposal.block())) {
           return;
@@ -158,6 +161,16 @@ final class Voter {
         }
       }
     }
+  }
+
+  /**
+   * One sync for a whole window of blocks would delay the first one's votes, and then leave a slow
+   * disk idle until the next window arrives. A prepared block must be stored in any case.
+   */
+  private boolean mustAwaitSync(QueuedProposal proposal) {
+    return preparedRank.isBelow(proposal.getRank())
+        && signer.isSyncPending()
+        && context.getStore().hasWriteBacklog();
   }
 
   /** Returns false if the proposal must wait. */

@@ -82,6 +82,11 @@ final class DurableQueue {
         });
   }
 
+  /** Returns whether a sync is running, or starts with the next {@link #flush}. */
+  boolean isSyncPending() {
+    return isSyncing || hasUrgentAction;
+  }
+
   long getSyncAgeMillis() {
     return isSyncing ? environment.getTimeMillis() - syncStartMillis : 0;
   }

@@ -350,6 +350,11 @@ public final class Signer {
     durableQueue.enqueue(action);
   }
 
+  /** Returns whether a sync is running, or starts with the next {@link #flush}. */
+  public boolean isSyncPending() {
+    return durableQueue.isSyncPending();
+  }
+
   /** Returns for how long the current sync has run, or 0. */
   public long getSyncAgeMillis() {
     return durableQueue.getSyncAgeMillis();

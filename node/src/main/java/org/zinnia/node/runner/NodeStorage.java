@@ -162,7 +162,8 @@ record NodeStorage(FileChainStore chainStore, FileSignerStore signerStore, Path 
     }
   }
 
-  private static NodeStorage openDirectories(NodeConfig config, Digest chainId, boolean loadsState) throws IOException {
+  private static NodeStorage openDirectories(NodeConfig config, Digest chainId, boolean loadsState)
+      throws IOException {
     FileSignerStore signerStore = FileSignerStore.open(config.signerDirectory());
     try {
       // Replicas store the same blocks, so equal sizes would make all index a segment at once.

@@ -30,6 +30,8 @@ import org.zinnia.protocol.hash.MerkleFrontier;
  * One replica's store and signer state. A crash keeps the synced writes and a prefix of the others.
  */
 public final class MemoryDisk implements ChainStore {
+  private static final int BACKLOG_MILLIS = 40;
+
   private final List<Consumer<ChainContent>> writes;
   private final Set<BlockId> failingReads = new HashSet<>();
   private final Set<BlockId> detectedDamage = new LinkedHashSet<>();
@@ -42,6 +44,8 @@ public final class MemoryDisk implements ChainStore {
   private int durableWriteCount;
   private boolean hasDeclinedRestartSnapshot;
   private int stallMillis;
+  private double writeMillisPerEntry;
+  private double waitingWriteMillis;
   private boolean isEntryIndexArchived;
   private boolean isEntryIndexUnmounted;
   private @Nullable BlockId unreadableIndexEntry;
@@ -116,10 +120,21 @@ public final class MemoryDisk implements ChainStore {
     stallMillis = durationMillis;
   }
 
+  /** Makes each sync take the time for the blocks that it writes. */
+  public void limitWriteRate(int entriesPerSecond) {
+    writeMillisPerEntry = 1_000.0 / entriesPerSecond;
+  }
+
   int takeStallMillis() {
-    int durationMillis = stallMillis;
+    int durationMillis = stallMillis + (int) waitingWriteMillis;
     stallMillis = 0;
+    waitingWriteMillis = 0;
     return durationMillis;
+  }
+
+  @Override
+  public boolean hasWriteBacklog() {
+    return waitingWriteMillis > BACKLOG_MILLIS;
   }
 
   public boolean wasRead(BlockId id) {
@@ -192,6 +207,7 @@ public final class MemoryDisk implements ChainStore {
             target.damagedRecords.remove(id);
           });
       writeCountsAfterPut.put(id, writes.size());
+      waitingWriteMillis += writeMillisPerEntry * block.getHeader().resultCount();
       failingReads.remove(id);
       detectedDamage.remove(id);
     }

@@ -32,6 +32,7 @@ public final class LogWriter implements Closeable {
   private final NavigableMap<Long, QueuedRecord> queue = new ConcurrentSkipListMap<>();
   private final AtomicLong queuedBytes = new AtomicLong();
   private final AtomicBoolean isWriteScheduled = new AtomicBoolean();
+  private final WriteBacklog backlog = new WriteBacklog();
   private volatile long endPosition;
   private volatile long syncedPosition;
 
@@ -73,6 +74,7 @@ public final class LogWriter implements Closeable {
             ? LogRecord.createPosition(segment + 1, 0)
             : position + record.getLength();
     metrics.logBytes.add(record.getLength());
+    backlog.recordAppend(record.getLength());
     long byteCount = queuedBytes.addAndGet(record.getLength());
     if (byteCount > MAXIMUM_QUEUED_BYTES) {
       failures.runTask(this::writeQueue);
@@ -90,6 +92,11 @@ public final class LogWriter implements Closeable {
   public @Nullable LogRecord findQueuedRecord(long position) {
     QueuedRecord record = queue.get(position);
     return record == null ? null : record.encodeRecord(new ByteWriter(record.getLength()));
+  }
+
+  /** Returns whether the records that wait for the next sync will take long to write. */
+  public boolean hasWriteBacklog() {
+    return backlog.isOverLimit();
   }
 
   public void syncLog() {
@@ -112,6 +119,7 @@ public final class LogWriter implements Closeable {
     failures.runTask(
         () -> {
           if (syncedPosition < requiredPosition) {
+            backlog.recordSyncStart();
             long writtenPosition = writeQueue();
             appender.syncData();
             syncedPosition = writtenPosition;
@@ -134,6 +142,7 @@ public final class LogWriter implements Closeable {
     Map<Long, QueuedRecord> records = queue.headMap(position);
     failures.runTask(
         () -> {
+          long startNanos = System.nanoTime();
           long byteCount = 0;
           for (QueuedRecord record : records.values()) {
             appender.appendRecord(encodeRecord(record));
@@ -141,6 +150,7 @@ public final class LogWriter implements Closeable {
           }
           if (byteCount > 0) {
             appender.writeBuffer();
+            backlog.recordWrite(byteCount, System.nanoTime() - startNanos);
             records.clear();
             queuedBytes.addAndGet(-byteCount);
           }
