@@ -40,6 +40,9 @@ public final class ReplicaSelector {
    */
   private static final long FIRST_RETURN_INTERVAL_MILLIS = 1_000;
 
+  /** A backlog drains fastest with each gateway at its own replica. */
+  private static final long BACKLOG_RETURN_INTERVAL_MILLIS = 2_000;
+
   /** How long a replica may remain in an epoch change that another has finished. */
   private static final long STANDBY_GRACE_MILLIS = 600;
 
@@ -60,6 +63,9 @@ public final class ReplicaSelector {
 
   /** Above this the cluster has queues, which differ between replicas, so the margin grows. */
   private static final long BUSY_LATENCY_MILLIS = 1_000;
+
+  /** The margin for the part of a latency that is a backlog at the gateways. */
+  private static final int BACKLOG_MARGIN_DIVISOR = 4;
 
   /** A farther link that loses packets carries less than a replica over its capacity does. */
   private static final long MAXIMUM_SPREAD_ROUND_TRIP_MILLIS = 100;
@@ -183,7 +189,10 @@ public final class ReplicaSelector {
    * client moves to one that has caught up, and is not slower than its {@code latencyMillis}.
    */
   public void searchBetter(
-      int currentBank, long receiptHeight, long latencyMillis, long nowMillis) {
+      int currentBank, long receiptHeight, long latencyMillis, boolean hasBacklog, long nowMillis) {
+    if (hasBacklog && nextReturnMillis > nowMillis + 2 * BACKLOG_RETURN_INTERVAL_MILLIS) {
+      nextReturnMillis = nowMillis + addJitter(BACKLOG_RETURN_INTERVAL_MILLIS);
+    }
     if (currentBank == ranking.getHomeBank() || nowMillis < nextReturnMillis) {
       return;
     }
@@ -209,7 +218,10 @@ public final class ReplicaSelector {
                                 && !isOverloaded(answer.response().getView())))
                 .findFirst()
                 .ifPresent(this::connectReplica);
-    startRound(better, selectBetter).probeBest(PARALLEL_PROBE_COUNT);
+    startRound(
+            hasBacklog ? better.stream().filter(ranking::isPreferred).toList() : better,
+            selectBetter)
+        .probeBest(PARALLEL_PROBE_COUNT);
   }
 
   /**
@@ -440,26 +452,36 @@ public final class ReplicaSelector {
   private boolean isFaster(ProbeRound.Answer answer, long waitMillis) {
     long latencyMillis = getLatencyMillis(answer);
     long roundTripMillis = getRoundTripMillis(answer.bank());
+    long receiptMillis = latencyMillis - getCallerWaitMillis(answer);
     long marginMillis =
         Math.max(
-            COMPARISON_MARGIN_MILLIS,
-            Math.min(latencyMillis - BUSY_LATENCY_MILLIS, latencyMillis / 2));
+                COMPARISON_MARGIN_MILLIS,
+                Math.min(receiptMillis - BUSY_LATENCY_MILLIS, receiptMillis / 2))
+            + getCallerWaitMillis(answer) / BACKLOG_MARGIN_DIVISOR;
     // In a stall of the cluster, the replica's latency has grown since its answer too.
     long ageMillis = caller.getLoop().getNowMillis() - answer.requestMillis();
+    // A degraded replica has few gateways, so its backlog looks short.
     return isUsable(answer)
         && latencyMillis > 0
+        && !answer.response().getView().getDegraded()
         && waitMillis > Math.max(Limits.SLOW_WAIT_MILLIS, roundTripMillis)
         && waitMillis - Math.max(roundTripMillis, ageMillis) > latencyMillis + marginMillis;
   }
 
+  /** Includes the wait at the replica's gateways. Returns 0 if the replica has no receipts. */
   private static long getLatencyMillis(ProbeRound.Answer answer) {
-    return Integer.toUnsignedLong(answer.response().getReceiptLatencyMillis());
+    long receiptMillis = Integer.toUnsignedLong(answer.response().getReceiptLatencyMillis());
+    return receiptMillis == 0 ? 0 : receiptMillis + getCallerWaitMillis(answer);
+  }
+
+  private static long getCallerWaitMillis(ProbeRound.Answer answer) {
+    return Integer.toUnsignedLong(answer.response().getCallerWaitMillis());
   }
 
   /** An overloaded replica delivers receipts so rarely that it often has no latency to report. */
   private static long getWaitMillis(ProbeRound.Answer answer) {
-    return Math.max(
-        getLatencyMillis(answer), Integer.toUnsignedLong(answer.response().getOldestWaitMillis()));
+    long oldestMillis = Integer.toUnsignedLong(answer.response().getOldestWaitMillis());
+    return Math.max(getLatencyMillis(answer), oldestMillis + getCallerWaitMillis(answer));
   }
 
   private boolean isIdle(ProbeRound.Answer answer) {

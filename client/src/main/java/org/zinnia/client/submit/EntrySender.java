@@ -54,6 +54,7 @@ final class EntrySender implements ReplicaSelector.Handler, RequestScheduler.Han
   private final StreamPool pool;
   private final RequestScheduler scheduler;
   private final OutageBacklog backlog = new OutageBacklog();
+  private final BacklogTrend trend = new BacklogTrend();
   private final StreamTimeouts timeouts;
   private final SuccessorQueue successors;
   private EpochHistory history;
@@ -145,9 +146,14 @@ final class EntrySender implements ReplicaSelector.Handler, RequestScheduler.Han
       selector.searchReplicas(getBank(), isStandby, nowMillis);
     } else if (!isDrainingBacklog(nowMillis)
         && !outbox.isFailoverPending()
-        && outbox.getWaitMillis(primary, nowMillis) <= timeouts.baseMillis / 2) {
+        && outbox.getWaitMillis(primary, nowMillis)
+            <= timeouts.baseMillis / (outbox.hasBacklog(nowMillis) ? 1 : 2)) {
       selector.searchBetter(
-          primary.bank, pool.getReceiptHeight(), primary.latency.getMeanMillis(), nowMillis);
+          primary.bank,
+          pool.getReceiptHeight(),
+          Math.max(primary.latency.getMeanMillis(), 2 * outbox.getBacklogAgeMillis(nowMillis)),
+          outbox.hasBacklog(nowMillis),
+          nowMillis);
     }
     if (outbox.isRetryDue(nowMillis) || outbox.hasUnsent()) {
       scheduleFlush();
@@ -176,6 +182,7 @@ final class EntrySender implements ReplicaSelector.Handler, RequestScheduler.Han
       selector.stopSearch(nowMillis);
       backlog.recordFailover(nowMillis);
       pool.replacePrimary(bank, nowMillis);
+      trend.startInterval(outbox.getBacklogAgeMillis(nowMillis), nowMillis);
       scheduleFlush();
     }
   }
@@ -221,6 +228,10 @@ final class EntrySender implements ReplicaSelector.Handler, RequestScheduler.Han
     pool.requeueAbandonedEntries(nowMillis);
     SubmitStream primary = pool.findPrimary();
     if (primary != null && primary.isWritable) {
+      trend.recordAge(
+          outbox.getBacklogAgeMillis(nowMillis),
+          !outbox.rate.isBusy() && primary.window.isQueueFull(),
+          nowMillis);
       selector.searchFaster(
           primary.bank, () -> getSlowWaitMillis(primary), timeouts.baseMillis, nowMillis);
     }
@@ -230,7 +241,8 @@ final class EntrySender implements ReplicaSelector.Handler, RequestScheduler.Han
     SubmitStream primary = pool.findPrimary();
     if (primary != null
         && (primary.view.getDegraded()
-            || (primary.isOverCapacity && !ranking.isPreferred(primary.bank)))) {
+            || (primary.isOverCapacity && !ranking.isPreferred(primary.bank)))
+        && (!primary.isWritable || backlog.isRecent(nowMillis) || !trend.isRecent(nowMillis))) {
       selector.searchFreeCapacity(
           primary.bank, primary.view, primary.isWritable, primary.receiptHeight, nowMillis);
     }
@@ -243,9 +255,11 @@ final class EntrySender implements ReplicaSelector.Handler, RequestScheduler.Han
   private long getSlowWaitMillis(SubmitStream stream) {
     long nowMillis = caller.getLoop().getNowMillis();
     long waitMillis = outbox.getWaitMillis(stream, nowMillis);
-    return backlog.isRecent(nowMillis)
-        ? Math.min(waitMillis, nowMillis - stream.lastReceiptMillis)
-        : Math.max(waitMillis, Integer.toUnsignedLong(stream.view.getLagMillis()));
+    return Math.max(
+        trend.isStagnant() ? outbox.getBacklogAgeMillis(nowMillis) : 0,
+        backlog.isRecent(nowMillis) || trend.isRecent(nowMillis)
+            ? Math.min(waitMillis, nowMillis - stream.lastReceiptMillis)
+            : Math.max(waitMillis, Integer.toUnsignedLong(stream.view.getLagMillis())));
   }
 
   private void followEpoch() {
@@ -272,6 +286,7 @@ final class EntrySender implements ReplicaSelector.Handler, RequestScheduler.Han
     try {
       caller.acceptView(stream.bank, response.getView());
       outbox.horizon.acceptResponse(response);
+      stream.recordQueue(Integer.toUnsignedLong(response.getQueuedCount()));
       acceptReceipts(stream, successors.splitResponse(stream, response), nowMillis);
       acceptFinalProofs(response);
       List<EntryId> deferredIds = WireCodec.decodeIds(response.getDeferredIds());
@@ -396,6 +411,7 @@ final class EntrySender implements ReplicaSelector.Handler, RequestScheduler.Han
       stream.waitStartMillis = nowMillis;
       if (isPrimary) {
         backlog.recordWritable(nowMillis);
+        trend.startInterval(outbox.getBacklogAgeMillis(nowMillis), nowMillis);
         selector.stopSearch(nowMillis);
       }
     } else if (isInterrupted && ++stream.interruptionCount > MAXIMUM_INTERRUPTION_COUNT) {

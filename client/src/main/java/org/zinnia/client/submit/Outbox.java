@@ -47,6 +47,8 @@ final class Outbox {
 
   private static final long SUSPENSION_RETRY_MILLIS = 1_000;
 
+  static final long BACKLOG_AGE_MILLIS = 2_000;
+
   /** Each call passes a submission that has left the outbox. */
   interface Handler {
     void onReceipt(TrackedSubmission submission, Delivery delivery);
@@ -84,8 +86,9 @@ final class Outbox {
   }
 
   /** Adds {@code submission}, or moves it to the cancels if it has been cancelled since. */
-  void addSubmission(TrackedSubmission submission) {
+  void addSubmission(TrackedSubmission submission, long nowMillis) {
     if (submission.queue == null) {
+      submission.queuedMillis = nowMillis;
       byId.put(submission.getId(), submission);
       // Admin entries need their order, and the entries that a recovery displaced are no new load.
       if (submission.sendCount == 0 && !submission.getId().isSequence()) {
@@ -149,6 +152,17 @@ final class Outbox {
     return first != null && stream.hasSendTime(first)
         ? stream.getWaitMillis(first.sentMillis, nowMillis)
         : 0;
+  }
+
+  /** Returns how long the oldest entry has been in the outbox, or 0 if none is unsent. */
+  long getBacklogAgeMillis(long nowMillis) {
+    TrackedSubmission first = entries.findFirst();
+    return first == null || entries.getUnsentCount() == 0 ? 0 : nowMillis - first.queuedMillis;
+  }
+
+  /** Returns whether entries have waited for the windows much longer than a receipt takes. */
+  boolean hasBacklog(long nowMillis) {
+    return getBacklogAgeMillis(nowMillis) > BACKLOG_AGE_MILLIS;
   }
 
   boolean hasLookups() {
@@ -434,6 +448,7 @@ final class Outbox {
     private final List<GroupSigner.UnsignedGroup> groups = new ArrayList<>();
     private final List<EntryId> lookupIds = new ArrayList<>();
     private int entryCount;
+    private long waitMillis;
 
     RequestBuilder(EpochHistory history, Horizon signed, SubmitStream stream, long nowMillis) {
       this.history = history;
@@ -471,6 +486,7 @@ final class Outbox {
         hasRepeats = next.sendCount > 0;
         previousGroup = next.group;
         groups.getLast().items().add(new Group.Item(next.getId(), next.getOutgoingOperation()));
+        waitMillis = Math.max(waitMillis, nowMillis - next.queuedMillis);
         next.sendCount++;
         markInFlight(next, queue, group);
         entryCount++;
@@ -515,6 +531,7 @@ final class Outbox {
           .setRound(stream.isOrdered() ? stream.round : 0)
           .setGroups(signer.signGroups(history, groups))
           .setHasBacklog(getUnsentCount() > Group.MAXIMUM_ITEM_COUNT)
+          .setWaitMillis(Math.clamp(waitMillis, 0, Integer.MAX_VALUE))
           .setLookupIds(WireCodec.encodeIds(lookupIds))
           .build();
     }

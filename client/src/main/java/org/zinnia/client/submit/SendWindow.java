@@ -4,7 +4,8 @@ import java.util.random.RandomGenerator;
 import org.zinnia.client.grpc.Limits;
 
 /**
- * Limits the entries in flight on one stream. It grows with each round trip until an overload. A
+ * Limits the entries in flight on one stream. It grows with each round trip, and shrinks while the
+ * replica reports more queued entries than keep it busy. The backlog then waits at the client. A
  * large window also shrinks while the latency is raised, so a bulk file builds no long queue.
  */
 final class SendWindow {
@@ -13,6 +14,12 @@ final class SendWindow {
 
   /** Over a second of a busy client's share for one stream. Up to here the latency is ignored. */
   private static final int BUSY_SIZE = 1_024;
+
+  /** A replica with a hundred such queues has entries for the time between two blocks. */
+  private static final int MINIMUM_QUEUED_COUNT = 32;
+
+  /** This fraction of a larger window may be queued. */
+  private static final int QUEUED_DIVISOR = 4;
 
   private static final long TARGET_QUEUE_MILLIS = 150;
   private static final long MINIMUM_PAUSE_MILLIS = 20;
@@ -25,6 +32,15 @@ final class SendWindow {
   private int threshold = Limits.MAXIMUM_GATEWAY_PENDING_COUNT;
   private int receiptCount;
 
+  /** The queued entries beyond the target, less the receipts since their report. */
+  private int excessQueuedCount;
+
+  /** Whether the last report was above the target. */
+  private boolean isQueueFull;
+
+  /** Whether the replica's queue keeps the window below {@link #BUSY_SIZE}. */
+  private boolean isQueueLimited;
+
   /** The lowest latency since the window has been above {@link #BUSY_SIZE}. */
   private long baseLatencyMillis;
 
@@ -36,6 +52,7 @@ final class SendWindow {
     size = Math.max(size, INITIAL_SIZE);
     threshold = Limits.MAXIMUM_GATEWAY_PENDING_COUNT;
     resumeMillis = 0;
+    isQueueLimited = false;
     throttledSinceMillis = -1;
   }
 
@@ -54,17 +71,47 @@ final class SendWindow {
     size = Math.max(size, minimumSize);
   }
 
-  /** Skips the first round trips of growth, unless the replica has reported an overload. */
-  void raiseForBusyClient() {
-    raiseSize(Math.min(BUSY_SIZE, threshold));
+  /**
+   * Skips the first round trips of growth, unless the replica has reported an overload.
+   *
+   * @param share below 1 if the client has more streams than its rate needs
+   */
+  void raiseForBusyClient(double share) {
+    raiseUnlessOverloaded((int) (share * BUSY_SIZE));
   }
 
   /**
    * The same after an outage, whose uneven latency keeps a window near {@link #BUSY_SIZE}. That
    * carries little more than the new submissions, so the backlog would hardly shrink.
    */
-  void raiseForCatchUp() {
-    raiseSize(Math.min(2 * BUSY_SIZE, threshold));
+  void raiseForCatchUp(double share) {
+    raiseUnlessOverloaded((int) (share * 2 * BUSY_SIZE));
+  }
+
+  private void raiseUnlessOverloaded(int minimumSize) {
+    if (!isQueueLimited) {
+      raiseSize(Math.min(minimumSize, threshold));
+    }
+  }
+
+  /**
+   * Call this before the receipts of the same response. A false claim only slows its own stream.
+   *
+   * @param queuedCount how many of the {@code inFlightCount} entries wait for a batch
+   */
+  void recordQueue(long queuedCount, int inFlightCount) {
+    int targetCount = Math.max(MINIMUM_QUEUED_COUNT, inFlightCount / QUEUED_DIVISOR);
+    excessQueuedCount = Math.clamp(queuedCount - targetCount, 0, inFlightCount);
+    isQueueFull = excessQueuedCount > 0;
+    if (excessQueuedCount > 0) {
+      size = Math.min(size, inFlightCount);
+    }
+    isQueueLimited = isQueueFull || (isQueueLimited && size < BUSY_SIZE);
+  }
+
+  /** Returns whether the replica's last report of its queue stops the growth. */
+  boolean isQueueFull() {
+    return isQueueFull;
   }
 
   boolean isPaused(long nowMillis) {
@@ -82,9 +129,12 @@ final class SendWindow {
             ? latencyMillis
             : Math.min(baseLatencyMillis, latencyMillis);
     boolean isFourth = ++receiptCount % 4 == 0;
-    if (latencyMillis - baseLatencyMillis > TARGET_QUEUE_MILLIS) {
+    if (excessQueuedCount > 0) {
+      excessQueuedCount--;
+      size = Math.max(size - 1, MINIMUM_SIZE);
+    } else if (latencyMillis - baseLatencyMillis > TARGET_QUEUE_MILLIS) {
       size -= isFourth ? 1 : 0;
-    } else if (isLimiting && (size < Math.min(threshold, BUSY_SIZE) || isFourth)) {
+    } else if (isLimiting && !isQueueFull && (size < Math.min(threshold, BUSY_SIZE) || isFourth)) {
       size = Math.min(size + 1, Limits.MAXIMUM_GATEWAY_PENDING_COUNT);
     }
   }

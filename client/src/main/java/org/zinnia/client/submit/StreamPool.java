@@ -25,6 +25,15 @@ final class StreamPool {
   /** A usual group of a busy client. Without it, a slow stream would cost nothing while idle. */
   private static final int COST_ENTRY_COUNT = 64;
 
+  /** Origins get equal shares in an overload, so a backlog adds a stream for this many entries. */
+  private static final int BACKLOG_PER_STREAM = 2_048;
+
+  /** A finishing stream keeps its entries while its last receipt is more recent than this. */
+  private static final long FINISHING_SILENCE_MILLIS = 1_500;
+
+  /** It keeps no group for longer than this after it was abandoned. */
+  private static final long FINISHING_TIMEOUT_MILLIS = 3_000;
+
   private static final int LEADER_COST_FACTOR = 3;
   private static final int DEGRADED_COST_FACTOR = 32;
 
@@ -45,6 +54,9 @@ final class StreamPool {
 
   /** That of the last primary stream. The next one starts with its size. */
   private SendWindow primaryWindow = new SendWindow();
+
+  /** Keeps the sum of the initial windows when a backlog adds streams. */
+  private double windowShare = 1;
 
   /** The resends that receipts have not made up for. */
   private double resendDebt;
@@ -85,6 +97,7 @@ final class StreamPool {
   void abandonStream(SubmitStream stream, long nowMillis) {
     stream.abandonedWaitMillis = stream.getWaitMillis(nowMillis);
     stream.isAbandoned = true;
+    stream.isFinishing = outbox.hasBacklog(nowMillis);
     outbox.repeatLookups(stream);
     stream.lastUseMillis = nowMillis;
     requeueAbandonedEntries(nowMillis);
@@ -142,19 +155,25 @@ final class StreamPool {
     if (!outbox.rate.isBusy() || streams.stream().noneMatch(SubmitStream::isReady)) {
       return;
     }
-    int targetCount =
+    List<Integer> candidates = ranking.listMeasuredCandidates(nowMillis);
+    int usualCount =
         Math.max(
             outbox.rate.countStreams(),
             Math.min(ranking.countNearestReplicas(), MAXIMUM_SITE_STREAM_COUNT));
+    int backlogCount =
+        outbox.hasBacklog(nowMillis) ? outbox.getUnsentCount() / BACKLOG_PER_STREAM : 0;
+    int targetCount = Math.max(usualCount, Math.min(usualCount + backlogCount, candidates.size()));
+    windowShare = (double) usualCount / targetCount;
     int readyCount = 0;
     int connectingCount = 0;
-    for (int bank : ranking.listMeasuredCandidates(nowMillis)) {
+    for (int bank : candidates) {
       SubmitStream stream = findStream(bank);
       if (stream == null && readyCount + connectingCount < targetCount) {
         stream = openStream(bank);
       }
       if (stream != null && !stream.isAbandoned && readyCount < targetCount) {
         stream.select(nowMillis);
+        stream.window.raiseForBusyClient(windowShare);
         readyCount += stream.isReady() && !stream.view.getDegraded() ? 1 : 0;
         connectingCount +=
             !stream.hasResponded && nowMillis - stream.openMillis < CONNECT_GRACE_MILLIS ? 1 : 0;
@@ -165,7 +184,7 @@ final class StreamPool {
   void raiseWindowsForCatchUp() {
     streams.stream()
         .filter(stream -> stream.isSelected && !stream.view.getDegraded())
-        .forEach(stream -> stream.window.raiseForCatchUp());
+        .forEach(stream -> stream.window.raiseForCatchUp(windowShare));
   }
 
   /** Final proofs follow the receipts, so a stream stays for {@code idleMillis} after its use. */
@@ -193,8 +212,12 @@ final class StreamPool {
   void requeueAbandonedEntries(long nowMillis) {
     int capacity = Math.max(MINIMUM_RESEND_CAPACITY, 2 * outbox.getInFlightCount());
     for (SubmitStream stream : streams) {
+      stream.isFinishing &=
+          nowMillis - stream.lastReceiptMillis < FINISHING_SILENCE_MILLIS
+              && nowMillis - stream.lastUseMillis < FINISHING_TIMEOUT_MILLIS;
       for (SentGroup group = stream.groups.findGroupToRequeue();
           stream.isAbandoned
+              && !stream.isFinishing
               && group != null
               && (resendDebt < capacity || isOvertaken(group, nowMillis));
           group = stream.groups.findGroupToRequeue()) {

@@ -72,9 +72,10 @@ final class StreamTimeouts {
     // A busy client already sends less to a slow replica. Leaving it would only add duplicates.
     boolean isDraining =
         outbox.rate.isBusy()
-            && backlog.isCatchingUp(nowMillis)
-            && stream.receiptCount > 0
-            && nowMillis - stream.lastReceiptMillis < baseMillis;
+            && (backlog.isCatchingUp(nowMillis) || outbox.hasBacklog(nowMillis))
+            && nowMillis - lastReceiptMillis < baseMillis
+            && (waitMillis <= medianMillis + baseMillis / 2
+                || (stream.receiptCount > 0 && nowMillis - stream.lastReceiptMillis < baseMillis));
     if (waitMillis > (isDraining ? getLongestMillis() : baseMillis / 2)
         && waitMillis > getTimeoutMillis(isPrimary ? consecutiveTimeoutCount : 0, nowMillis)) {
       consecutiveTimeoutCount += isPrimary ? 1 : 0;
@@ -99,7 +100,8 @@ final class StreamTimeouts {
         medianMillis > 0
             && !backlog.isRecent(nowMillis)
             && groupMillis > Limits.SLOW_WAIT_MILLIS
-            && groupMillis > medianMillis + medianMillis / 2;
+            && groupMillis
+                > medianMillis + (outbox.hasBacklog(nowMillis) ? baseMillis / 2 : medianMillis / 2);
     return wasLate && stream.wasLate ? "other replicas deliver receipts much sooner" : null;
   }
 

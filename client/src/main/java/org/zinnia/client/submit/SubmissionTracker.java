@@ -219,7 +219,7 @@ public final class SubmissionTracker {
       if (submission.getState() == State.WAITING) {
         startSubmission(submission);
       } else if (submission.getState() == State.SENDING) {
-        outbox.addSubmission(submission);
+        outbox.addSubmission(submission, caller.getLoop().getNowMillis());
         sender.scheduleFlush();
       }
     }
@@ -241,7 +241,7 @@ public final class SubmissionTracker {
 
   private void sendSubmission(TrackedSubmission submission) {
     submission.enterState(State.SENDING);
-    outbox.addSubmission(submission);
+    outbox.addSubmission(submission, caller.getLoop().getNowMillis());
     sender.scheduleFlush();
   }
 
@@ -446,7 +446,7 @@ public final class SubmissionTracker {
     public void onUnconfirmedReceipt(TrackedSubmission submission) {
       if (!isClosed) {
         outbox.removeSubmission(submission);
-        outbox.addSubmission(submission);
+        outbox.addSubmission(submission, caller.getLoop().getNowMillis());
         sender.scheduleFlush();
       }
     }

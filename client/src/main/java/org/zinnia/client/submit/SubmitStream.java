@@ -72,6 +72,9 @@ final class SubmitStream {
   boolean wasLate;
   boolean isAbandoned;
 
+  /** Whether it was abandoned during a backlog, which makes repeats costly. */
+  boolean isFinishing;
+
   /** The wait of its oldest group when it was abandoned. */
   long abandonedWaitMillis;
 
@@ -129,7 +132,6 @@ final class SubmitStream {
 
   void select(long nowMillis) {
     awaitResponse(nowMillis);
-    window.raiseForBusyClient();
     isSelected = true;
     lastUseMillis = nowMillis;
   }
@@ -139,6 +141,11 @@ final class SubmitStream {
     firstRound = ++round;
     receiptHeight = 0;
     window.restartGrowth();
+  }
+
+  /** The entries that a replica holds during a replay say nothing about its capacity. */
+  void recordQueue(long queuedCount) {
+    window.recordQueue(isWritable ? queuedCount : 0, groups.getSignedInFlightCount());
   }
 
   void setOrdered(boolean value) {

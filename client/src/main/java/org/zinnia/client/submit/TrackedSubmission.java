@@ -70,6 +70,9 @@ final class TrackedSubmission implements Submission {
   @Nullable TrackedSubmission nextInQueue;
   long queuePosition;
 
+  /** When it entered the outbox. */
+  long queuedMillis;
+
   /** When the stream of {@link #group} first carried it. */
   long sentMillis = NOT_SENT;
 

@@ -42,10 +42,10 @@ class SendWindowTest {
 
   @Test
   void keepsTheResultOfARefusalForABusyClient() {
-    window.raiseForBusyClient();
+    window.raiseForBusyClient(/* share= */ 1);
     window.recordRefusal(/* isCongestion= */ true, 200, 0, new SplittableRandom(1));
 
-    window.raiseForBusyClient();
+    window.raiseForBusyClient(/* share= */ 1);
 
     assertThat(window.getSize()).isEqualTo(512);
     assertThat(window.isPaused(199)).isTrue();

@@ -219,6 +219,7 @@ final class GatewayService extends GatewayServiceGrpc.GatewayServiceImplBase
             queries.getStatus(request).toBuilder()
                 .setReceiptLatencyMillis(intake.getLatencyMillis())
                 .setOldestWaitMillis(intake.getOldestWaitMillis())
+                .setCallerWaitMillis(intake.getCallerWaitMillis())
                 .setAtCapacity(intake.isAtCapacity())
                 .build());
   }

@@ -26,7 +26,10 @@ public final class ReplicaViews {
   /** A single period of slowness, as in a warm-up, marks the views only for this long. */
   private static final long FIRST_DEGRADED_MILLIS = 3_000;
 
-  /** A machine that is slow again within this time usually stays so, and is marked for as long. */
+  /**
+   * A machine that is slow again within this time usually stays so, and is marked for as long. That
+   * counts from the start of the repetition, so the gateways return soon after a long slowness.
+   */
   private static final long DEGRADED_MILLIS = 30_000;
 
   private record EncodedRecords(EpochHistory history, List<ByteString> records) {}
@@ -39,8 +42,7 @@ public final class ReplicaViews {
   private volatile boolean isStopping;
   private volatile boolean isUplinkBusy;
   private long slowMillis = Long.MIN_VALUE / 2;
-  private long holdMillis;
-  private boolean wasSlow;
+  private long holdEndMillis = Long.MIN_VALUE;
 
   public ReplicaViews(ReplicaHost host) {
     this.host = host;
@@ -95,14 +97,13 @@ public final class ReplicaViews {
 
   /** Returns whether the views have changed. One thread only. */
   public boolean recordDegradation(boolean isSlow, long nowMillis) {
-    if (isSlow && !wasSlow) {
-      holdMillis =
-          nowMillis - slowMillis < DEGRADED_MILLIS ? DEGRADED_MILLIS : FIRST_DEGRADED_MILLIS;
+    long gapMillis = nowMillis - slowMillis;
+    if (isSlow && gapMillis >= FIRST_DEGRADED_MILLIS && gapMillis < DEGRADED_MILLIS) {
+      holdEndMillis = nowMillis + DEGRADED_MILLIS;
     }
-    wasSlow = isSlow;
     slowMillis = isSlow ? nowMillis : slowMillis;
     boolean wasDegraded = isDegraded;
-    isDegraded = nowMillis - slowMillis < holdMillis;
+    isDegraded = nowMillis < Math.max(slowMillis + FIRST_DEGRADED_MILLIS, holdEndMillis);
     if (isDegraded != wasDegraded) {
       LOGGER
           .atInfo()

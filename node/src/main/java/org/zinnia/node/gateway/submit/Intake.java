@@ -85,6 +85,7 @@ public final class Intake implements ReplicaListener, AutoCloseable {
   private Queue<QueuedRequest> takenRequests = new ArrayDeque<>();
 
   private volatile long oldestWaitMillis;
+  private volatile int callerWaitMillis;
   private volatile boolean hasFullLinks;
   private ReplicaState announcedState;
   private int announcedEpoch;
@@ -168,7 +169,12 @@ public final class Intake implements ReplicaListener, AutoCloseable {
         DEGRADATION_INTERVAL_MILLIS,
         TimeUnit.MILLISECONDS);
     thread.scheduleWithFixedDelay(
-        () -> runTask(this::updateBacklog),
+        () ->
+            runTask(
+                () -> {
+                  updateBacklog();
+                  updateTurnPolicy();
+                }),
         RETRY_INTERVAL_MILLIS,
         RETRY_INTERVAL_MILLIS,
         TimeUnit.MILLISECONDS);
@@ -190,6 +196,11 @@ public final class Intake implements ReplicaListener, AutoCloseable {
   /** Returns how long the oldest batched entry has waited, or 0. Any thread. */
   public int getOldestWaitMillis() {
     return Math.clamp(oldestWaitMillis, 0, Integer.MAX_VALUE);
+  }
+
+  /** Returns the median time that entries wait at this bank's gateways. Any thread. */
+  public int getCallerWaitMillis() {
+    return callerWaitMillis;
   }
 
   /**
@@ -436,6 +447,12 @@ public final class Intake implements ReplicaListener, AutoCloseable {
     sessions.updateLag(backlog.isActive() ? 0 : oldestWaitMillis);
     int receiptMillis = responder.getLatency().getLatencyMillis(nowMillis);
     backlog.recordLoad(pending.hasQueuedEntries(), receiptMillis, nowMillis);
+  }
+
+  private void updateTurnPolicy() {
+    TurnPolicy policy = sessions.createTurnPolicy();
+    pending.setTurnPolicy(policy);
+    callerWaitMillis = policy.medianWaitMillis();
   }
 
   private void handleRequest(QueuedRequest queued, Batcher.Mode mode, int epoch, long nowMillis) {

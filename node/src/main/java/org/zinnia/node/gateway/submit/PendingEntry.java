@@ -26,11 +26,13 @@ final class PendingEntry {
     LOOKUP
   }
 
-  static final long QUEUE_TIMEOUT_MILLIS = 2_000;
-  private static final long ANSWER_TIMEOUT_MILLIS = 8_000;
+  /**
+   * The queue's length follows the commit rate, so only a stall causes such a wait. It is below the
+   * 9 s after which the client library leaves a replica that omits an entry.
+   */
+  static final long QUEUE_TIMEOUT_MILLIS = 6_000;
 
-  /** Below the 9 s after which the client library leaves a replica that omits an entry. */
-  private static final long BACKLOG_QUEUE_TIMEOUT_MILLIS = 6_000;
+  private static final long ANSWER_TIMEOUT_MILLIS = 8_000;
 
   final PendingGroup group;
   final int index;
@@ -74,10 +76,10 @@ final class PendingEntry {
     if (stage != Stage.QUEUED) {
       return nowMillis - stageStartMillis > ANSWER_TIMEOUT_MILLIS;
     }
-    if (!backlog.isActive()) {
-      return nowMillis - stageStartMillis > QUEUE_TIMEOUT_MILLIS;
-    }
-    long startMillis = Math.max(stageStartMillis, backlog.getResumeMillis());
-    return !backlog.isInOutage() && nowMillis - startMillis > BACKLOG_QUEUE_TIMEOUT_MILLIS;
+    long startMillis =
+        backlog.isActive()
+            ? Math.max(stageStartMillis, backlog.getResumeMillis())
+            : stageStartMillis;
+    return !backlog.isInOutage() && nowMillis - startMillis > QUEUE_TIMEOUT_MILLIS;
   }
 }

@@ -29,6 +29,10 @@ final class PendingGroup {
   final int gatewayId;
   final int epoch;
   final long arrivalMillis;
+
+  /** How long its entries claim to have waited at the caller. */
+  final int callerWaitMillis;
+
   final PendingEntry[] entries;
 
   /** A copy, so that a queued group does not retain its whole request. */
@@ -50,6 +54,7 @@ final class PendingGroup {
     gatewayId = request.getGatewayId(start);
     epoch = request.getEntryEpoch(start);
     arrivalMillis = nowMillis;
+    callerWaitMillis = session.getCallerWaitMillis();
     entries = new PendingEntry[request.getGroupSize(group)];
     for (int index = 0; index < entries.length; index++) {
       entries[index] =

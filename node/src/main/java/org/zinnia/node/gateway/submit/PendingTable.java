@@ -52,8 +52,14 @@ final class PendingTable {
   static class StageCounts {
     final int[] countsByStage = new int[Stage.values().length];
 
-    /** The turns that it passes. A group takes one turn for each of its entries. */
-    int owedTurnCount;
+    /** The cost of its last groups under the {@link TurnPolicy} that it has not paid yet. */
+    int owedCost;
+
+    /** Pays up to {@code amount}. Returns whether it still owes, and so must pass this turn. */
+    boolean payTurn(int amount) {
+      owedCost = Math.max(0, owedCost - amount);
+      return owedCost > 0;
+    }
 
     int getCount(Stage stage) {
       return countsByStage[stage.ordinal()];
@@ -110,6 +116,11 @@ final class PendingTable {
   private int batchBudget = Integer.MAX_VALUE;
   private boolean acceptsBurst;
 
+  /** The entries that the first gateway of the first bank may still promote in its turn. */
+  private int remainingRunCount;
+
+  private TurnPolicy turnPolicy = TurnPolicy.EQUAL;
+
   /** Any thread may read it. */
   private volatile boolean hasEntries;
 
@@ -141,6 +152,10 @@ final class PendingTable {
     return totals.getWaitingCount() < MAXIMUM_WAITING_COUNT
         || Ids.getGatewayIndex(group.gatewayId) == 0
         || getBankEntries(group.gatewayId).getWaitingCount() < BANK_WAITING_COUNT;
+  }
+
+  void setTurnPolicy(TurnPolicy turnPolicy) {
+    this.turnPolicy = turnPolicy;
   }
 
   /**
@@ -196,43 +211,67 @@ final class PendingTable {
    * is none, no capacity, or a budget of at most {@code reservedCount}.
    */
   @Nullable PendingGroup promoteQueuedGroup(int reservedCount, long nowMillis) {
-    int fullBankCount = 0;
-    while (batchBudget > reservedCount && fullBankCount < turns.size()) {
-      BankEntries bank = turns.remove();
-      if (!hasBatchCapacity(bank)) {
-        turns.add(bank);
-        fullBankCount++;
-        continue;
-      }
-      fullBankCount = 0;
-      if (bank.owedTurnCount > 0) {
-        bank.owedTurnCount--;
-        turns.add(bank);
-        continue;
-      }
-      GatewayEntries entries = bank.turns.remove();
-      for (; entries.owedTurnCount > 0; entries = bank.turns.remove()) {
-        entries.owedTurnCount--;
-        bank.turns.add(entries);
-      }
-      PendingGroup group = entries.queue.poll();
-      while (group != null && !isQueued(group)) {
-        group = entries.queue.poll();
-      }
-      if (!entries.queue.isEmpty()) {
-        bank.turns.add(entries);
-      }
-      if (!bank.turns.isEmpty()) {
-        turns.add(bank);
-      }
-      if (group != null) {
-        bank.owedTurnCount = group.getSize() - 1;
-        entries.owedTurnCount = group.getSize() - 1;
+    while (batchBudget > reservedCount && (canContinueTurn() || startTurn())) {
+      GatewayEntries entries = turns.element().turns.element();
+      BankEntries bank = entries.bank;
+      PendingGroup group = entries.queue.remove();
+      boolean isQueued = isQueued(group);
+      if (isQueued) {
+        BankEntries local = byBank.get(turnPolicy.localBank());
+        int localCount = local == null ? 0 : local.turns.size();
+        bank.owedCost += turnPolicy.computeBankCost(group, bank.turns.size(), localCount);
+        entries.owedCost += turnPolicy.computeGatewayCost(group);
+        remainingRunCount -= group.getSize();
         moveGroup(group, Stage.BATCHED, nowMillis);
+      }
+      if (remainingRunCount <= 0 || entries.queue.isEmpty()) {
+        endTurn();
+      }
+      if (isQueued) {
         return group;
       }
     }
     return null;
+  }
+
+  private boolean canContinueTurn() {
+    if (remainingRunCount > 0 && !hasBatchCapacity(turns.element())) {
+      endTurn();
+    }
+    return remainingRunCount > 0;
+  }
+
+  /** Rotates the turns until the first gateway of the first bank owes none. */
+  private boolean startTurn() {
+    int fullBankCount = 0;
+    while (fullBankCount < turns.size()) {
+      BankEntries bank = turns.element();
+      if (!hasBatchCapacity(bank)) {
+        fullBankCount++;
+      } else if (bank.payTurn(turnPolicy.runEntryCount())) {
+        fullBankCount = 0;
+      } else {
+        while (bank.turns.element().payTurn(turnPolicy.runEntryCount())) {
+          bank.turns.add(bank.turns.remove());
+        }
+        remainingRunCount = turnPolicy.runEntryCount();
+        return true;
+      }
+      turns.add(turns.remove());
+    }
+    return false;
+  }
+
+  private void endTurn() {
+    remainingRunCount = 0;
+    BankEntries bank = turns.remove();
+    GatewayEntries entries = bank.turns.remove();
+    if (!entries.queue.isEmpty()) {
+      bank.turns.add(entries);
+    }
+    if (!bank.turns.isEmpty()) {
+      turns.add(bank);
+    }
   }
 
   void addGroup(PendingGroup group, Stage stage, long nowMillis) {
@@ -366,6 +405,9 @@ final class PendingTable {
 
   /** Frees the memory of answered entries and idle gateways. */
   void removeAnsweredEntries() {
+    if (remainingRunCount > 0) {
+      endTurn();
+    }
     for (BankEntries bank : turns) {
       bank.turns.forEach(entries -> entries.queue.removeIf(group -> !isQueued(group)));
       bank.turns.removeIf(entries -> entries.queue.isEmpty());
@@ -402,6 +444,7 @@ final class PendingTable {
     int stageIndex = entry.stage.ordinal();
     gateway.countsByStage[stageIndex] += difference;
     totals.countsByStage[stageIndex] += difference;
+    entry.group.session.addQueuedCount(entry.stage == Stage.QUEUED ? difference : 0);
     BankEntries bank = gateway.bank;
     activeBankCount -= Integer.signum(bank.getSubmittedCount());
     bank.countsByStage[stageIndex] += difference;

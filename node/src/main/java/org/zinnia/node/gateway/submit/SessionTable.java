@@ -1,9 +1,12 @@
 package org.zinnia.node.gateway.submit;
 
 import com.google.common.collect.HashMultiset;
+import com.google.common.collect.Maps;
 import com.google.common.collect.Multiset;
 import io.grpc.Status;
 import java.util.ArrayList;
+import java.util.Collection;
+import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
@@ -77,6 +80,31 @@ final class SessionTable {
   /** Returns the divisor of a gateway's share: the banks share equally, and then their gateways. */
   int countShares(int bank) {
     return gatewayBanks.elementSet().size() * gatewayBanks.count(bank);
+  }
+
+  /**
+   * Each gateway counts with its newest stream, if that has pending entries. The claims of other
+   * banks set the replica's median only while no local gateway counts.
+   */
+  TurnPolicy createTurnPolicy() {
+    Map<Integer, List<Integer>> waitsByBank = new HashMap<>();
+    for (List<SubmitSession> siblings : sessionsByGateway.values()) {
+      SubmitSession session = siblings.getLast();
+      if (session.hasPendingEntries()) {
+        waitsByBank
+            .computeIfAbsent(session.getPrincipal().getBank(), _ -> new ArrayList<>())
+            .add(session.getCallerWaitMillis());
+      }
+    }
+    Map<Integer, Integer> medians =
+        Map.copyOf(Maps.transformValues(waitsByBank, SessionTable::computeMedian));
+    return new TurnPolicy(
+        localBank, medians.getOrDefault(localBank, computeMedian(medians.values())), medians);
+  }
+
+  /** Returns the lower median, or 0 without values. */
+  private static int computeMedian(Collection<Integer> values) {
+    return values.stream().sorted().skip(Math.max(0, values.size() - 1) / 2).findFirst().orElse(0);
   }
 
   /** Any thread. */

@@ -79,6 +79,8 @@ public final class SubmitSession implements StreamObserver<Wire.SubmitRequest> {
   private boolean withWordMasks;
   private long unreadBytes;
   private int pendingCount;
+  private int queuedCount;
+  private int callerWaitMillis;
   private int invalidKeySeconds;
   private boolean isInputEnded;
   private boolean isClosed;
@@ -164,6 +166,9 @@ public final class SubmitSession implements StreamObserver<Wire.SubmitRequest> {
       isRoundEnded = false;
     }
 
+    if (!request.getGroups().isEmpty()) {
+      callerWaitMillis = Math.max(0, request.getWaitMillis());
+    }
     knownEpoch = Math.max(knownEpoch, Math.max(0, request.getKnownEpoch()));
     queuedBytes.addAndGet(-computeWeight(request));
     resumeReading();
@@ -208,6 +213,19 @@ public final class SubmitSession implements StreamObserver<Wire.SubmitRequest> {
 
   void addPendingCount(int difference) {
     pendingCount += difference;
+  }
+
+  void addQueuedCount(int difference) {
+    queuedCount += difference;
+  }
+
+  boolean hasPendingEntries() {
+    return pendingCount > 0;
+  }
+
+  /** Returns how long the last entries claim to have waited at the caller. */
+  int getCallerWaitMillis() {
+    return callerWaitMillis;
   }
 
   /** Returns whether a response is being collected already. */
@@ -307,7 +325,8 @@ public final class SubmitSession implements StreamObserver<Wire.SubmitRequest> {
           SharedProofs.shortenProofs(builder.getBlocksList(), withWordMasks);
       builder.clearBlocks().addAllBlocks(blocks);
     }
-    Wire.SubmitResponse message = builder.setOverCapacity(isOverCapacity).build();
+    Wire.SubmitResponse message =
+        builder.setOverCapacity(isOverCapacity).setQueuedCount(queuedCount).build();
     unreadBytes = getSentUnreadBytes() + message.getSerializedSize();
     responses.sendResponse(message);
   }

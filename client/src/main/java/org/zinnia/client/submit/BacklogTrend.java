@@ -1,0 +1,61 @@
+package org.zinnia.client.submit;
+
+/**
+ * Whether a client's backlog shrinks at its current replica. A replica can limit the window by
+ * claiming a queue, so the wait of the entries in flight does not show all that it delays.
+ */
+final class BacklogTrend {
+  /** Long enough for a new stream's window to grow. */
+  private static final long INTERVAL_MILLIS = 3_000;
+
+  /** A shorter backlog is not worth a failover. */
+  private static final long STAGNANT_AGE_MILLIS = 4_000;
+
+  /** In each interval, the oldest entry's age must fall by this fraction of it. */
+  private static final int DECREASE_DIVISOR = 4;
+
+  /** The replicas' queues empty one after another, within about this time. */
+  private static final long RECENT_MILLIS = 8_000;
+
+  private long startMillis;
+  private long startAgeMillis;
+  private long backlogMillis = Long.MIN_VALUE / 2;
+  private boolean hasQueueReport;
+  private boolean isStagnant;
+
+  void startInterval(long ageMillis, long nowMillis) {
+    startMillis = nowMillis;
+    startAgeMillis = ageMillis;
+    hasQueueReport = false;
+    isStagnant = false;
+  }
+
+  /**
+   * @param ageMillis that of the oldest entry, or 0 if no entry waits for the window
+   * @param isQueueFull whether the replica's report of its queue limits the window
+   */
+  void recordAge(long ageMillis, boolean isQueueFull, long nowMillis) {
+    backlogMillis = ageMillis > Outbox.BACKLOG_AGE_MILLIS ? nowMillis : backlogMillis;
+    hasQueueReport |= isQueueFull;
+    long elapsedMillis = nowMillis - startMillis;
+    if (ageMillis == 0 || elapsedMillis >= INTERVAL_MILLIS) {
+      long limitMillis =
+          Math.max(STAGNANT_AGE_MILLIS, startAgeMillis - elapsedMillis / DECREASE_DIVISOR);
+      boolean hasStagnated = hasQueueReport && ageMillis > limitMillis;
+      startInterval(ageMillis, nowMillis);
+      isStagnant = hasStagnated;
+    }
+  }
+
+  /** Returns whether the client has had a backlog, so that a wait in a queue is no fault. */
+  boolean isRecent(long nowMillis) {
+    return nowMillis - backlogMillis < RECENT_MILLIS;
+  }
+
+  /**
+   * Returns whether the replica's queue has kept the backlog from shrinking in the last interval.
+   */
+  boolean isStagnant() {
+    return isStagnant;
+  }
+}
