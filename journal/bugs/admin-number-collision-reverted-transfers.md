@@ -10,7 +10,7 @@
 | The replay gives the entry a new number | It would defeat a final cancel of that number, and the reversal proof would call an entry reverted whose change is in force. |
 | **Senders choose numbers that do not collide** | Chosen. |
 
-**Fix.** The commands and the library number the entries that transfers depend on from a random start: new accounts, new gateways and `CompleteImport`. The others stay consecutive. If one of those loses its number, no saved transfer fails, and its command signs it again.
+**Fix.** The commands and the library number the entries that transfers depend on from a random start: new accounts, new gateways and `CompleteImport`. [Limits and revocations](replayed-gateway-loses-its-limits.md) followed. The others stay consecutive. If one of those loses its number, no saved transfer fails, and its command signs it again.
 
 **Tests.** `CommandsAcrossForkTest.keepsATransferIntoAnAccountThatWasOpenedBesideAnotherAdminEntryOfTheWinner`, and `SignedGroupTest.numbersTheAdminEntriesThatEnableTransfersFromARandomStart`.
 

@@ -8,4 +8,4 @@
 
 **Test.** `MemberControlsTest.changesALimitTwiceWithoutACheckpoint`.
 
-**Cost.** One survey of numbers, and one lookup for each entry that is not final. A change under a random sequence number is not found before the next checkpoint, and the command says so.
+**Cost.** One survey of numbers, and one lookup for each entry that is not final. The search [now covers random numbers](replayed-gateway-loses-its-limits.md).

@@ -13,14 +13,18 @@ import java.util.List;
 import java.util.concurrent.FutureTask;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.TimeoutException;
+import java.util.function.BiFunction;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
+import org.zinnia.client.AdminSequences;
 import org.zinnia.client.ClientRuntime;
 import org.zinnia.client.Credentials;
 import org.zinnia.client.GatewayClient;
+import org.zinnia.client.Submission;
 import org.zinnia.client.grpc.Wire;
 import org.zinnia.protocol.document.Documents;
 import org.zinnia.protocol.document.KeyFiles;
@@ -206,10 +210,16 @@ class CommandsAcrossForkTest {
 
   @Test
   void signsARevocationAgainIfTheWinnerUsedItsNumber() throws IOException {
+    // From this many intervals on, the command takes the lowest unused number.
+    submitAdminEntries(
+        AdminSequences.MAXIMUM_INTERVAL_COUNT,
+        (client, index) -> client.submitAdminEntry(1_000 + 2L * index, new Operation.Cancel()));
     var fork = new ForkedConsortium(banks, directory);
     fork.runBranch(1, () -> openAccountsUnderLowestNumbers(2));
 
-    JsonNode revocation = runThroughRecovery(fork, "gateway revoke 0:1" + ADMIN);
+    JsonNode revocation =
+        runThroughRecovery(
+            fork, "gateway revoke 0:1" + ADMIN, AdminSequences.MAXIMUM_INTERVAL_COUNT + 1);
 
     assertThat(revocation.at("/entries/0/sequence").asString()).isEqualTo("2");
     assertThat(revocation.at("/entries/0/finality").asString()).isEqualTo("FINAL");
@@ -232,6 +242,31 @@ class CommandsAcrossForkTest {
 
     assertThat(banks.runJson(0, "account get 0:200" + CALLER).get("balance").asString())
         .isEqualTo("7");
+  }
+
+  @Test
+  void keepsTheLimitAndTheRevocationOfGatewaysBesideOtherAdminEntriesOfTheWinner()
+      throws IOException {
+    banks.generateKey("bank0/second.key");
+    banks.runJson(0, "gateway add 0:2 --public-key @bank0/second.key" + ADMIN);
+    banks.runJson(0, "gateway limit 0:1 --transfer-limit 900" + ADMIN);
+    var fork = new ForkedConsortium(banks, directory);
+    fork.runBranch(
+        0,
+        () -> {
+          banks.runJson(0, "gateway limit 0:1 --transfer-limit 10" + ADMIN + SAVED);
+          banks.runJson(0, "gateway revoke 0:2" + ADMIN + SAVED);
+        });
+    fork.runBranch(1, () -> openAccountsUnderLowestNumbers(6));
+
+    fork.recoverFromFork();
+
+    JsonNode result =
+        banks.runJson(1, "transfer submit --from 0:0 --to 1:0 --amount 11 --timeout 120" + CALLER);
+    assertThat(result.toString()).contains("LIMIT_EXCEEDED");
+    assertThat(banks.runJson(1, "gateway revoke 0:2" + ADMIN).toString())
+        .as("the gateway is already revoked")
+        .contains("UNKNOWN_GATEWAY");
   }
 
   @Test
@@ -310,6 +345,17 @@ class CommandsAcrossForkTest {
   }
 
   private void openAccountsUnderLowestNumbers(int accountCount) {
+    submitAdminEntries(
+        accountCount,
+        (client, sequence) ->
+            client.submitAdminEntry(
+                sequence,
+                new Operation.OpenAccount(
+                    Ids.createAccountId(0, 10 + sequence), Currency.parseCode("EUR"))));
+  }
+
+  private void submitAdminEntries(
+      int count, BiFunction<GatewayClient, Integer, Submission> sender) {
     try (var runtime = new ClientRuntime(Documents.readGenesis(directory.resolve("genesis.json")));
         var client =
             GatewayClient.builder(
@@ -317,12 +363,10 @@ class CommandsAcrossForkTest {
                     new Credentials(
                         Ids.createAdminId(0), KeyFiles.read(directory.resolve("bank0/admin.key"))))
                 .open()) {
-      for (int sequence = 0; sequence < accountCount; sequence++) {
-        var opening =
-            new Operation.OpenAccount(
-                Ids.createAccountId(0, 10 + sequence), Currency.parseCode("EUR"));
-        Futures.getUnchecked(client.submitAdminEntry(sequence, opening).getSaved());
-      }
+      IntStream.range(0, count)
+          .mapToObj(index -> sender.apply(client, index))
+          .toList()
+          .forEach(submission -> Futures.getUnchecked(submission.getSaved()));
     } catch (IOException exception) {
       throw new UncheckedIOException(exception);
     }
@@ -336,10 +380,6 @@ class CommandsAcrossForkTest {
   }
 
   /** Starts {@code command} on bank 0's branch, where it must not end, and expects exit code 0. */
-  private JsonNode runThroughRecovery(ForkedConsortium fork, String command) throws IOException {
-    return runThroughRecovery(fork, command, 1);
-  }
-
   private JsonNode runThroughRecovery(ForkedConsortium fork, String command, int entryCount)
       throws IOException {
     var result = new FutureTask<>(() -> banks.runJson(0, command + " --timeout 200"));

@@ -21,11 +21,13 @@ import org.zinnia.client.Credentials;
 import org.zinnia.client.GatewayClient;
 import org.zinnia.client.SubmissionResult;
 import org.zinnia.client.grpc.Limits;
+import org.zinnia.client.grpc.Wire;
 import org.zinnia.protocol.document.Documents;
 import org.zinnia.protocol.document.KeyFiles;
 import org.zinnia.protocol.entry.GatewayLimits;
 import org.zinnia.protocol.entry.Ids;
 import org.zinnia.protocol.entry.Operation;
+import tools.jackson.databind.JsonNode;
 
 /**
  * Gateway limits, deadlines and the consortium's decisions on a bank, on real sockets and files.
@@ -51,9 +53,43 @@ class MemberControlsTest {
     banks.close();
   }
 
-  /** The command searches only consecutive numbers for changes that no checkpoint has. */
   @Test
-  void reportsThatAnEarlierChangeUnderARandomNumberIsInForce() throws Exception {
+  void continuesFromAnEarlierChangeUnderARandomNumber() throws Exception {
+    saveLimitWithoutACheckpoint();
+
+    JsonNode result = banks.runJson(0, LIMIT + "--period-limit 5 --wait saved --timeout 120");
+
+    assertThat(result.at("/entries/0/outcome").asString()).isEqualTo("APPLIED");
+    assertThat(result.at("/entries/0/operation/limits/transfer_limit").asString()).isEqualTo("800");
+  }
+
+  @Test
+  void reportsThatAnEarlierChangeWhichItsReplicaHidesIsInForce() throws Exception {
+    try (GatewayProxy proxy = banks.restartBehindProxy("bank0")) {
+      banks.waitUntilSigning(0, TestConsortium.BANK_COUNT);
+      saveLimitWithoutACheckpoint();
+      proxy.editor = MemberControlsTest::removeUsedSequences;
+
+      CommandRun run = runUntilOutcome("--transfer-limit 5");
+
+      assertThat(run.output()).contains("REJECTED_ALREADY_EXISTS");
+      assertThat(run.exitCode()).isEqualTo(3);
+      assertThat(run.errorOutput())
+          .contains("did not set the limits of gateway 0:1")
+          .doesNotContain("already done");
+    }
+  }
+
+  private static Object removeUsedSequences(Object message) {
+    if (!(message instanceof Wire.GetGatewayResponse response)) {
+      return message;
+    }
+    var edited = response.toBuilder();
+    edited.getGatewaysBuilderList().forEach(Wire.Gateway.Builder::clearUsedSequences);
+    return edited.build();
+  }
+
+  private void saveLimitWithoutACheckpoint() throws Exception {
     stopCheckpoints();
     var credentials =
         new Credentials(Ids.createAdminId(0), KeyFiles.read(directory.resolve("bank0/admin.key")));
@@ -66,14 +102,6 @@ class MemberControlsTest {
           .getSaved()
           .get(2, TimeUnit.MINUTES);
     }
-
-    CommandRun run = runUntilOutcome("--transfer-limit 5");
-
-    assertThat(run.output()).contains("REJECTED_ALREADY_EXISTS");
-    assertThat(run.exitCode()).isEqualTo(3);
-    assertThat(run.errorOutput())
-        .contains("did not set the limits of gateway 0:1")
-        .doesNotContain("already done");
   }
 
   @Test

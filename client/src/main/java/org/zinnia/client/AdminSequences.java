@@ -13,10 +13,15 @@ public final class AdminSequences {
 
   private AdminSequences() {}
 
-  /** Returns whether a replay that skips {@code operation} can revert saved transfers. */
-  public static boolean enablesTransfers(Operation operation) {
+  /**
+   * Returns whether a replay that skips {@code operation} can revert saved transfers, or leave a
+   * gateway with more authority than its saved entries gave it.
+   */
+  public static boolean needsRandomSequence(Operation operation) {
     return operation instanceof Operation.OpenAccount
         || operation instanceof Operation.RegisterGateway
+        || operation instanceof Operation.LimitGateway
+        || operation instanceof Operation.RevokeGateway
         || operation instanceof Operation.CompleteImport;
   }
 

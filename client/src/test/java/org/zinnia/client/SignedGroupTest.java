@@ -21,7 +21,6 @@ import org.zinnia.protocol.crypto.SoftwareSigningKey;
 import org.zinnia.protocol.entry.EntryContent;
 import org.zinnia.protocol.entry.GatewayLimits;
 import org.zinnia.protocol.entry.Operation;
-import org.zinnia.testing.ExpectedFailure;
 
 class SignedGroupTest {
   @RegisterExtension final MockCluster cluster = new MockCluster();
@@ -127,7 +126,6 @@ class SignedGroupTest {
 
   /** Another sender can use a low number on the winning branch of a fork, which skips the limit. */
   @Test
-  @ExpectedFailure("the number of the new gateway's limit")
   void numbersTheLimitOfANewGatewayLikeItsRegistration() {
     var admin = process.openClient(MockChain.ADMIN_ID);
     int gatewayId = MockChain.ADMIN_ID + 9;

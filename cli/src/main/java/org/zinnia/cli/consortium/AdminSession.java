@@ -126,7 +126,7 @@ final class AdminSession {
   /** The survey also shows that the replicas accept the key, and that their reads are current. */
   private long selectFirstSequence(List<? extends Operation> operations) {
     long unusedSequence = findUnusedSequence();
-    return operations.stream().anyMatch(AdminSequences::enablesTransfers) && hasFreeIntervals()
+    return operations.stream().anyMatch(AdminSequences::needsRandomSequence) && hasFreeIntervals()
         ? createRandomSequence()
         : unusedSequence;
   }

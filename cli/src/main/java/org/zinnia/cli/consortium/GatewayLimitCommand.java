@@ -1,5 +1,8 @@
 package org.zinnia.cli.consortium;
 
+import com.google.common.collect.Range;
+import com.google.common.collect.RangeSet;
+import com.google.common.collect.TreeRangeSet;
 import java.io.IOException;
 import java.util.Arrays;
 import java.util.List;
@@ -14,11 +17,13 @@ import org.zinnia.cli.base.ExitCodes;
 import org.zinnia.cli.base.Inputs;
 import org.zinnia.client.QueryClient;
 import org.zinnia.client.UnavailableException;
+import org.zinnia.client.grpc.Wire;
 import org.zinnia.protocol.codec.InvalidDataException;
 import org.zinnia.protocol.entry.GatewayLimits;
 import org.zinnia.protocol.entry.Ids;
 import org.zinnia.protocol.entry.Operation;
 import org.zinnia.protocol.entry.Outcome;
+import org.zinnia.protocol.receipt.Receipt;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Option;
 import picocli.CommandLine.Parameters;
@@ -39,6 +44,9 @@ final class GatewayLimitCommand extends AdminEntryCommand {
   private static final Pattern RANGE = Pattern.compile("([0-9]{1,10})(?:-([0-9]{1,10}))?");
   private static final int DEFAULT_PERIOD_SECONDS = 86_400;
   private static final long LAST_INDEX = 0xffff_ffffL;
+
+  /** Bounds the lookups of numbers that are not committed, or that a faulty replica invents. */
+  private static final int MAXIMUM_ABSENT_COUNT = 16;
 
   @Parameters(paramLabel = "BANK:INDEX", description = "The gateway.")
   private String gateway;
@@ -87,40 +95,70 @@ final class GatewayLimitCommand extends AdminEntryCommand {
         queries -> {
           // The omitted values are signed again, so one replica's claim does not suffice.
           queries.awaitCheckpoint();
+          RangeSet<Long> certified = readAdminSequences(queries.listGateways(), gatewayId);
           GatewayLimits current = queries.getProvenLimits(gatewayId);
           if (current == null) {
             throw new InvalidDataException(
                 "gateway %s is not in the last checkpoint; nothing was sent".formatted(gateway));
           }
-          GatewayLimits saved = findSavedLimits(queries, gatewayId, current);
+          GatewayLimits saved = findSavedLimits(queries, gatewayId, current, certified);
           return List.of(new Operation.LimitGateway(gatewayId, applyOptions(saved)));
         });
   }
 
   /**
-   * Returns the newest limits among {@code proven} and the receipts of the admin's last entries,
-   * which no checkpoint has yet. If it misses a change, the ledger rejects the next version.
+   * Returns the newest limits among {@code proven} and the receipts of the admin's entries that no
+   * checkpoint has yet. If it misses a change, the ledger rejects the next version.
+   *
+   * @param certified the admin's used numbers, from no later than the checkpoint of {@code proven}
    */
   private static GatewayLimits findSavedLimits(
-      QueryClient queries, int gatewayId, GatewayLimits proven) {
+      QueryClient queries, int gatewayId, GatewayLimits proven, RangeSet<Long> certified) {
     int adminId = Ids.createAdminId(Ids.getGatewayBank(gatewayId));
-    try {
-      for (long sequence = queries.findNextSequence(adminId) - 1; sequence >= 0; sequence--) {
-        QueryClient.TransferReading reading = queries.getTransfer(adminId, sequence);
-        if (reading == null || reading.receipt().blockProof().isFinal()) {
+    RangeSet<Long> uncertified = readAdminSequences(queries.getGateway(adminId), gatewayId);
+    uncertified.removeAll(certified);
+    GatewayLimits newest = proven;
+    int absentCount = 0;
+    for (Range<Long> interval : uncertified.asRanges()) {
+      for (long sequence = interval.upperEndpoint() - 1;
+          interval.contains(sequence) && absentCount < MAXIMUM_ABSENT_COUNT;
+          sequence--) {
+        Receipt receipt = findReceipt(queries, adminId, sequence);
+        if (receipt == null) {
+          absentCount++;
+        } else if (receipt.outcome() == Outcome.APPLIED
+            && receipt.content().operation() instanceof Operation.LimitGateway limit
+            && limit.gatewayId() == gatewayId
+            && limit.limits().version() > newest.version()) {
+          newest = limit.limits();
+        } else if (receipt.blockProof().isFinal()) {
           break;
         }
-        if (reading.receipt().outcome() == Outcome.APPLIED
-            && reading.receipt().content().operation() instanceof Operation.LimitGateway limit
-            && limit.gatewayId() == gatewayId
-            && limit.limits().version() > proven.version()) {
-          return limit.limits();
-        }
       }
-    } catch (UnavailableException _) {
-      // The survey of numbers fails beside a concurrent command, and the session handles that.
     }
-    return proven;
+    return newest;
+  }
+
+  private static @Nullable Receipt findReceipt(QueryClient queries, int adminId, long sequence) {
+    try {
+      QueryClient.TransferReading reading = queries.getTransfer(adminId, sequence);
+      return reading == null ? null : reading.receipt();
+    } catch (UnavailableException _) {
+      return null;
+    }
+  }
+
+  /** Returns one replica's claim about the numbers that the admin of a gateway has used. */
+  private static RangeSet<Long> readAdminSequences(
+      Wire.GetGatewayResponse response, int gatewayId) {
+    int adminId = Ids.createAdminId(Ids.getGatewayBank(gatewayId));
+    return TreeRangeSet.create(
+        response.getGatewaysList().stream()
+            .filter(entry -> entry.getGatewayId() == adminId)
+            .flatMap(entry -> entry.getUsedSequencesList().stream())
+            .filter(used -> used.getStart() >= 0 && used.getStart() < used.getEnd())
+            .map(used -> Range.closedOpen(used.getStart(), used.getEnd()))
+            .toList());
   }
 
   /** Returns the limits in the terms of this command's options. */

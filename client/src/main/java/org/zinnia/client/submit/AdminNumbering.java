@@ -9,7 +9,7 @@ import org.zinnia.client.read.AdminSequenceSearch;
 
 /**
  * Gives consecutive sequence numbers to an admin identity's submissions, from its lowest unused one
- * on. Those that {@link AdminSequences#enablesTransfers enable transfers} count from a random
+ * on. Those that {@link AdminSequences#needsRandomSequence must survive a fork} count from a random
  * number. Runs on the client's loop.
  */
 final class AdminNumbering {
@@ -37,7 +37,7 @@ final class AdminNumbering {
   /** The registry reports {@code submission} as changed once it has its number. */
   void addSubmission(TrackedSubmission submission) {
     if (nextRandomSequence != UNKNOWN
-        && AdminSequences.enablesTransfers(submission.getOperation())) {
+        && AdminSequences.needsRandomSequence(submission.getOperation())) {
       registry.assignSequence(submission, nextRandomSequence);
       nextRandomSequence = submission.getId().getSequence() + 1;
     } else if (nextSequence != UNKNOWN) {
