@@ -47,7 +47,6 @@ A fall that is itself false would make forgotten orders current again. With `f +
 | Restore the old expiry time when block time returns to the false range | A year after the mistake, all orders would be refused for as long as it had lasted. |
 | Keep the falsely dated ids until their time | The index would grow for a year. |
 
-**What remains.** If a gateway's clock and over `f` replicas' clocks were ahead by more than those bounds, an order of that time can be repeated once its date has come. The ledger has no data that tells it from a new order.
-A quorum of slow clocks can still make time fall falsely. The ledger cannot tell that from a correction, and restoring the expiry time needs a new field in the state. Both cases are known issues, with tests in `HorizonTest`.
+**After a false fall,** [the client restores the expiry time](bugs/false-fall-revived-forgotten-orders.md). That file also has what remains.
 
 **Cost.** After a fall the index keeps up to one more retention, or a day, of entries.

@@ -253,6 +253,24 @@ class RetentionTest {
   }
 
   @Test
+  void paysNoForgottenOrderAfterSlowClocksLowerTheExpiryTime() {
+    process.runFor(100_000);
+    Instant createdAt = process.getNow().minusSeconds(70);
+    cluster.chain.executeEntry(createContent("old", createTransfer(1)));
+    cluster.chain.moveHorizon(createdAt);
+    cluster.chain.moveHorizon(createdAt);
+    cluster.chain.recoverFromFork(3);
+    cluster.chain.lowerExpiry(EXPIRY);
+    var client = process.openClient();
+
+    var result = process.awaitFinal(client.submit("new", createTransfer(2), process.getNow()));
+
+    assertThat(result.getOutcome()).isEqualTo(Kind.APPLIED);
+    process.awaitFailure(
+        client.submit("old", createTransfer(1), createdAt), OrderTooOldException.class);
+  }
+
+  @Test
   void signsTheMinuteOfEachCreationTime() {
     var client = process.openClient();
     process.runFor(60_000);

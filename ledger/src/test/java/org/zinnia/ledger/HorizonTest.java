@@ -20,6 +20,7 @@ import static org.zinnia.protocol.entry.Outcome.SKIPPED_ID_USED;
 import static org.zinnia.protocol.entry.Outcome.SKIPPED_WRONG_HORIZON;
 
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
@@ -30,10 +31,12 @@ import org.zinnia.ledger.api.ReplayPlan;
 import org.zinnia.ledger.api.RuleVersion;
 import org.zinnia.ledger.state.UndoLog;
 import org.zinnia.protocol.block.FullBlock;
+import org.zinnia.protocol.chain.BlockHeader;
 import org.zinnia.protocol.entry.Horizon;
 import org.zinnia.protocol.entry.Operation;
 import org.zinnia.protocol.entry.Outcome;
 import org.zinnia.protocol.entry.Retention;
+import org.zinnia.protocol.epoch.ClosedEpochExpiry;
 import org.zinnia.testing.ExpectedFailure;
 
 /** The retention is 24 hours and 4 entries, so each block with a result can get a mark. */
@@ -44,6 +47,7 @@ class HorizonTest {
   private static final TestEntry PAYMENT = createKeyedPayment(GATEWAY, 0, 10, 7);
 
   private final TestChain chain = new TestChain(createTwoGatewayGenesis(RETENTION));
+  private final List<BlockHeader> winners = new ArrayList<>();
   private long nextKey = 1;
 
   @Test
@@ -239,7 +243,7 @@ class HorizonTest {
   void expiresAnOrderOfFastClocksBeforeItIsForgotten() {
     chain.timeMillis = 3 * DAY;
     assertThat(chain.executeEntries(signOrder(chain, 3 * DAY))).containsExactly(APPLIED);
-    chain.beginEpoch();
+    beginEpoch();
 
     for (long timeMillis = 0; timeMillis <= 3 * DAY; timeMillis += HOUR) {
       executeCancels(timeMillis, 4);
@@ -248,16 +252,46 @@ class HorizonTest {
     assertThat(repeatOrder(3 * DAY)).as("the order of the fast clocks").doesNotContain(APPLIED);
   }
 
+  @Test
+  void expiresAnOrderOfFastClocksOnceTheTimeOfTheirLastBlockHasPassed() {
+    chain.timeMillis = 3 * DAY;
+    assertThat(chain.executeEntries(signOrder(chain, 3 * DAY))).containsExactly(APPLIED);
+    beginEpoch();
+
+    for (long timeMillis = 0; timeMillis <= 3 * DAY; timeMillis += HOUR) {
+      executeCancels(timeMillis, 4);
+      assertThat(isExpired(timeMillis, timeMillis)).as("a new order").isFalse();
+    }
+    executeCancels(3 * DAY + 180_000, 0);
+
+    assertThat(repeatOrder(3 * DAY)).isEmpty();
+    assertThat(isExpired(chain.timeMillis, chain.timeMillis)).as("a new order").isFalse();
+  }
+
+  /** The replicas' clocks stay behind, and reach the order's creation time again. */
+  @Test
+  void keepsAnOrderExpiredWhileBlockTimeIsBehindTheClientsClock() {
+    executeCancels(10 * DAY, 1);
+    executeCancels(11 * DAY + 1, 4);
+    executeCancels(13 * DAY, 4);
+    beginEpoch();
+
+    executeCancels(8 * DAY, 0);
+    executeCancels(10 * DAY, 0);
+
+    assertThat(chain.ledger.getHorizon().isExpired(10 * DAY)).isFalse();
+    assertThat(isExpired(10 * DAY, 15 * DAY)).isTrue();
+  }
+
   /** The clocks of a quorum are four days behind at an epoch change, and then correct again. */
   @Test
-  @ExpectedFailure("the forgotten order")
   void keepsAnOrderExpiredAfterBlockTimeFallsFalsely() {
     chain.timeMillis = 10 * DAY;
     assertThat(chain.executeEntries(signOrder(chain, 10 * DAY))).containsExactly(APPLIED);
     executeCancels(11 * DAY + 1, 4);
     executeCancels(13 * DAY, 4);
     assertThat(repeatOrder(10 * DAY)).isEmpty();
-    chain.beginEpoch();
+    beginEpoch();
 
     executeCancels(8 * DAY, 0);
     executeCancels(13 * DAY, 0);
@@ -374,9 +408,21 @@ class HorizonTest {
 
   /** Returns no outcome if the order has expired, because a client then does not send it. */
   private List<Outcome> repeatOrder(long createdMillis) {
-    return chain.ledger.getHorizon().isExpired(createdMillis)
+    return isExpired(createdMillis, chain.timeMillis)
         ? List.of()
         : chain.executeEntries(signOrder(chain, createdMillis));
+  }
+
+  /** Decides as a client whose clock is at {@code nowMillis} does. */
+  private boolean isExpired(long createdMillis, long nowMillis) {
+    return new ClosedEpochExpiry(winners)
+        .raiseHorizon(chain.ledger.getHorizon(), nowMillis)
+        .isExpired(createdMillis);
+  }
+
+  private void beginEpoch() {
+    winners.add(chain.chain.getLast().getHeader());
+    chain.beginEpoch();
   }
 
   /** Executes a block each hour, until the ledger has forgotten the order in the present tip. */

@@ -1,5 +1,6 @@
 package org.zinnia.client.submit;
 
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 import org.zinnia.client.connection.RuntimeCore;
 import org.zinnia.client.grpc.Wire;
@@ -8,6 +9,7 @@ import org.zinnia.protocol.chain.BlockHeader;
 import org.zinnia.protocol.chain.BlockProof;
 import org.zinnia.protocol.codec.InvalidDataException;
 import org.zinnia.protocol.entry.Horizon;
+import org.zinnia.protocol.epoch.ClosedEpochExpiry;
 import org.zinnia.protocol.epoch.EpochHistory;
 import org.zinnia.protocol.receipt.Receipt;
 
@@ -15,6 +17,7 @@ import org.zinnia.protocol.receipt.Receipt;
  * The horizon that a client signs, and with it the expiry time. Both come from one header, which is
  * committed in the signed epoch or is its start: the keys of a closed epoch could forge any other.
  * An outdated header is safe, because the ledger skips a group whose horizon it has forgotten.
+ * {@link ClosedEpochExpiry} can only raise the expiry time.
  */
 final class SigningHorizon {
   private final RuntimeCore runtime;
@@ -25,6 +28,9 @@ final class SigningHorizon {
 
   /** The epoch of {@link #newest}, or -1 until a replica has responded. */
   private int epoch = -1;
+
+  private ClosedEpochExpiry closedEpochs = new ClosedEpochExpiry(List.of());
+  private int closedEpochCount;
 
   SigningHorizon(RuntimeCore runtime) {
     this.runtime = runtime;
@@ -65,12 +71,12 @@ final class SigningHorizon {
 
   /** Returns the horizon for the newest epoch of {@code history}, or null before any response. */
   @Nullable Horizon findHorizon(EpochHistory history) {
-    return epoch < 0 ? null : selectHorizon(history);
+    return epoch < 0 ? null : restoreExpiry(history);
   }
 
   /** Returns the horizon of the newest epoch, as far as it is known. */
   Horizon getHorizon() {
-    return selectHorizon(runtime.getHistory());
+    return restoreExpiry(runtime.getHistory());
   }
 
   /** Returns whether the ledger may have forgotten an execution of a displaced receipt's id. */
@@ -85,6 +91,14 @@ final class SigningHorizon {
     return offered.height() == held.height()
         ? header.height() > heldHeaderHeight && !offered.equals(held)
         : offered.height() > held.height();
+  }
+
+  private Horizon restoreExpiry(EpochHistory history) {
+    if (closedEpochCount != history.getEpoch()) {
+      closedEpochs = ClosedEpochExpiry.fromHistory(history);
+      closedEpochCount = history.getEpoch();
+    }
+    return closedEpochs.raiseHorizon(selectHorizon(history), runtime.getClock().millis());
   }
 
   private Horizon selectHorizon(EpochHistory history) {
