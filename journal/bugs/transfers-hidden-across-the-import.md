@@ -8,9 +8,14 @@
 |---|---|
 | Imported its key | Is wrong. The import was `CANCELLED`, which proves finally that the key never pays, so the bank may have paid under another key. |
 | Completed its import without that key | Can pay twice. The order may have been repeated, and the old entry has no payment id that would show it. |
-| Imported nothing for it, and is still importing | Is safe. A later import finds the number used. |
+| Imported nothing for it, and is still importing | Can pay twice too. See below. |
 
-Only the last row can be fixed, and it lasts from the upgrade block until that bank's import. The fix needs a search of the winner's imports, and replay blocks that mix a gateway's sequence numbers with payment ids, together with the claims and reservations of version 3.
-No reader of version 4 has seen such a block.
+The last row first looked safe, because a later import finds the number used. But the ledger cannot know that the import is later. `OldLog` reads the used numbers once, at its start, and an unpaid key gets no entry. So this order is possible:
 
-**Tests.** The ledger's `UpgradeTest.replaysAnOlderTransferOfABankThatHasImportedNothing` is an expected failure, and `leavesOlderEntriesOutOfAReplayOfVersion4` has the first row.
+1. The import reads that the number is unused, and lists the key as `UNPAID`. The ledger has no entry of the bank yet.
+2. The hidden branch appears, and the replay applies the transfer.
+3. The import finishes in the new epoch, and the application submits its unpaid order, whose id is unused.
+
+So in every row, a replay by the ledger can pay twice, while leaving the entry out reverts it with proof, as promised. The first two rows have no fix at all. The last would need an import that is bound to one epoch, and replay blocks that mix sequence numbers with payment ids, which no reader of version 4 can verify. It would help only between the upgrade block and that bank's import.
+
+**Tests.** The ledger's `UpgradeTest.replaysAnOlderTransferOfABankThatHasImportedNothing` is an expected failure, which the ledger alone must not make pass, and `leavesOlderEntriesOutOfAReplayOfVersion4` has the first row.

@@ -8,11 +8,13 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
 import java.sql.Connection;
+import java.time.Instant;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.HexFormat;
 import java.util.List;
 import java.util.Map;
+import java.util.UUID;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -20,11 +22,17 @@ import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.zinnia.client.ClientRuntime;
+import org.zinnia.client.Credentials;
+import org.zinnia.client.GatewayClient;
 import org.zinnia.client.relay.Sql;
 import org.zinnia.node.Node;
 import org.zinnia.node.config.NodeConfig;
 import org.zinnia.node.hook.NodeHooks;
+import org.zinnia.protocol.document.Documents;
+import org.zinnia.protocol.document.KeyFiles;
 import org.zinnia.protocol.entry.Ids;
+import org.zinnia.protocol.entry.Operation;
 import org.zinnia.testing.ExpectedFailure;
 import tools.jackson.databind.JsonNode;
 
@@ -159,12 +167,33 @@ class JournalImportTest {
   }
 
   @Test
-  @ExpectedFailure("the repeat has paid again")
   void paysNoKeyOfALostJournalAgainThroughAnotherGateway() throws Exception {
     importWithoutCommandJournal();
     JsonNode balance = commands.runJson(0, "account get 0:0" + CALLER).get("balance");
 
     commands.runJson(0, REPEAT + " --created-at 2025-01-01T00:00Z");
+
+    assertThat(commands.runJson(0, "account get 0:0" + CALLER).get("balance"))
+        .as("the repeat has paid again")
+        .isEqualTo(balance);
+  }
+
+  @Test
+  @ExpectedFailure("the repeat has paid again")
+  void paysNoKeyOfALostJournalAgainThroughTheLibrary() throws Exception {
+    importWithoutCommandJournal();
+    JsonNode balance = commands.runJson(0, "account get 0:0" + CALLER).get("balance");
+    var credentials =
+        new Credentials(
+            Ids.createGatewayId(0, 5), KeyFiles.read(directory.resolve("keys/gateway.key")));
+    var transfer =
+        new Operation.Transfer(
+            Ids.createAccountId(0, 0), Ids.createAccountId(1, 0), 18, new UUID(0, 0));
+
+    try (var runtime = new ClientRuntime(Documents.readGenesis(directory.resolve("genesis.json")));
+        var client = GatewayClient.builder(runtime, credentials).open()) {
+      client.submit("single", transfer, Instant.parse("2025-01-01T00:00:00Z")).getFinal().get();
+    }
 
     assertThat(commands.runJson(0, "account get 0:0" + CALLER).get("balance"))
         .as("the repeat has paid again")

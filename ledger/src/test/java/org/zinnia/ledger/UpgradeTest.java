@@ -219,7 +219,7 @@ class UpgradeTest {
     assertThat(chain.getBalance(PAYEE)).isEqualTo(100);
   }
 
-  /** No import has declared the old entry unpaid, so a replay of it could not pay twice. */
+  /** This is safe only if an import that began before the replay cannot finish after it. */
   @Test
   @ExpectedFailure("the hidden transfer")
   void replaysAnOlderTransferOfABankThatHasImportedNothing() {

@@ -136,12 +136,14 @@ public final class PaymentRun {
     Iterator<PaymentLookup> results = lookups.findOwnPayments(keys, createdAt).iterator();
     Map<String, Receipt> receipts = new HashMap<>();
     keys.forEach(key -> results.next().receipts().forEach(receipt -> receipts.put(key, receipt)));
-    if (receipts.containsKey(ImportMarkers.FINISHED_KEY)) {
+    Receipt importReceipt = receipts.get(ImportMarkers.FINISHED_KEY);
+    if (importReceipt != null) {
       List<Payment> unknown =
           payments.stream()
               .filter(payment -> !receipts.containsKey(payment.idempotencyKey()))
               .toList();
-      receipts.putAll(new OldResults(lookups, gatewayId).findResults(unknown, createdAt));
+      receipts.putAll(
+          new OldResults(lookups, gatewayId).findResults(unknown, createdAt, importReceipt));
     }
     return receipts;
   }
