@@ -2,7 +2,7 @@
 
 ## Problem
 
-In a drain on 31 machines at `79ac4238`, signatures took 36% of a replica's time, and no other method took over 3%. Of the verifier's time, 30% waited for table entries and 10% copied them.
+In a drain on 31 machines at `79ac4238`, signatures took 36% of a replica's time, and no other Java method took over 3%. Of the verifier's time, 30% waited for table entries and 10% copied them.
 
 **Roofline,** on a shared Zen 4 host. A 512-bit operation takes two passes there, so a multiplication's 136 vector operations need 19 ns; it took 25 alone, and 30 in the kernel. A load that misses takes 250 ns.
 A C loop read random entries of the key tables in 18 to 23 ns if they had two cache lines, and in 10 to 16 if they had one. The base table missed the shared cache too: 28 ns an entry.
@@ -34,6 +34,9 @@ The alignment of a small array is chance, and changes a ratio by up to 0.05.
 
 So the kernel reads both words unless G1 aligns the slabs. The tables take a third less heap. The fuzzer compared 15,512 signatures with the library, and found no difference.
 
+**On 31 machines the gain is not isolated.** At `90725dec` the workers took 3.8 µs a transfer, against 3.3 before, but the hosts withheld 0.7 cores instead of 0.2, and SHA-512, whose code is unchanged, took 1.7 times as long.
+In two profiles of each run, a signature took 11.2 and 9.4 times its own hashing and recoding, against 12.5 and 12.7. The wait for entries fell from 27 and 31% of the workers' time to 19 and 16%.
+
 ## Not kept
 
 | Option | Result |
@@ -42,6 +45,7 @@ So the kernel reads both words unless G1 aligns the slabs. The tables take a thi
 | The copy as the only pass | 1.47. Its misses hardly overlap. |
 | A second preload pass for the last word | 0.895 against 0.852 |
 | Six columns, with 36 additions and five doublings | Not built. It saves 11% by calculation, but needs a base table of 200 MB and another recoder. |
+| A second table of 16P for each key, which saves four doublings | Not built. It saves 4 to 6% by calculation, for twice the heap and the construction time. |
 | The default inlining limits | About 8% of `LedgerBenchmark` in two pairs. They double the compilation, which already takes a core after a restart. |
 | Compact object headers | No gain in that benchmark, in two pairs |
 

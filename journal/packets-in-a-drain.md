@@ -14,6 +14,8 @@ At `79ac4238`, the backlog of `slow-quorum` drained at 414,000 a second with 1.6
 
 A rate of 500,000 needs 41,000 between replicas. The large parts are so the repeated batches and the moved gateways, each of which gets about 4 KB of certificates for every block that has one of its entries.
 
+At `90725dec`, with backpressure instead of refusals and a gateway's entries in runs, TCP took 4,400 packets a second in one drain at 370,000.
+
 ## The links
 
 30 links of one node ran in virtual time on `reference`, with the measured rates of votes, heartbeats and gossip. At 300,000 a second they sent 25,700 to 26,900 packets, as the machines did.
