@@ -43,3 +43,6 @@ A batch has about 50 segments at that rate, so it had a second group. The added 
 - A paused sender that was offered 2.8 MB/s for each link had 77 MB queued, and shrank 12 to 31 windows a second. Its queue was empty within 3 s after the last pause.
 
 On the machines, the rate was at the tunnel's limit 3 s after the pauses had ended. Nothing was changed.
+
+At `90725dec`, three lagging replicas fetched only 3 to 15 MB/s for 5 to 10 s after the pauses. The two whose links were examined had windows of about 1 MB, so those were not the cause.
+The 19 origins each sent about 50 MB/s of batches, and their bulk rate left about 1 MB/s for a peer. The replicas that had been paused served almost nothing for 5 s, and then 7 MB/s each at once. Requesters avoid a peer that reports itself slow, which probably explains that wait.
