@@ -34,13 +34,6 @@ public final class SlownessMonitor {
     return hasReachedLimit || levelMillis > context.getTimeouts().getSlownessLimitMillis() / 2;
   }
 
-  public int countSlowPeers() {
-    return context
-        .getPeers()
-        .findSeats(peer -> peer.getState() != null && peer.getState().isSlow())
-        .size();
-  }
-
   /** Returns whether this replica has been slow for long, while most seats are not slow at all. */
   public boolean isSlowerThanPeers() {
     return hasReachedLimit

@@ -65,9 +65,15 @@ final class Candidacy {
   }
 
   private boolean isQuorumOverloaded() {
+    BankSet slowSeats = context.getPeers().findSeats(this::isSlow);
     return context.getQuorumDelayMillis() > 0
-        || context.getSlowness().countSlowPeers()
-            > Thresholds.getFaultBound(context.getCommittee().getSize());
+        || slowSeats.size() > Thresholds.getFaultBound(context.getCommittee().getSize());
+  }
+
+  private boolean isSlow(Peer peer) {
+    Heartbeat.State state = peer.getState();
+    return state != null
+        && (state.isSlow() || state.syncDelayMillis() > context.getTimeouts().getShortWaitMillis());
   }
 
   /** A seat that is being re-keyed has two machines, and declines only if both do. */

@@ -257,15 +257,22 @@ class LeaderChangeTest {
     assertLeaderIsReplacedWithin(3_000);
   }
 
-  @Test
-  void keepsADistantLeaderWhileEveryQuorumHasASlowSeat() {
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void keepsADistantLeaderWhileEveryQuorumHasASlowSeat(boolean isDiskSlow) {
     setUnequalDistances();
     script.cluster.setTransferRate(2);
     List<Host> slowHosts = script.cluster.getHosts(BankSet.of(LEADERS[1], LEADERS[2], LEADERS[5]));
     script.simulation.runFor(TIMEOUTS.viewMillis() - 2_000);
 
     for (int step = 0; step < 40; step++) {
-      slowHosts.forEach(host -> host.pauseReplica(80));
+      for (Host host : slowHosts) {
+        if (isDiskSlow) {
+          host.getDisk().stallNextSync(200);
+        } else {
+          host.pauseReplica(80);
+        }
+      }
       script.simulation.runFor(100);
     }
 
