@@ -11,6 +11,14 @@ public interface ClientLoop extends Executor {
   /** Runs {@code task} on this loop from {@code timeMillis} on. Must be called on this loop. */
   void scheduleAt(long timeMillis, Runnable task);
 
+  /**
+   * Runs {@code task} later, and lets the loop's sockets, timers and other tasks go first. Such
+   * tasks keep their order, and each should take only milliseconds. Must be called on this loop.
+   */
+  default void executeInBackground(Runnable task) {
+    scheduleAt(getNowMillis() + 1, task);
+  }
+
   /** Returns the source of jitter. Must be called on this loop. */
   RandomGenerator getRandom();
 

@@ -155,7 +155,9 @@ final class ReceiptAuditor {
       blocks.keySet().stream()
           .filter(block -> block.isResolved(caller.getRuntime()))
           .forEach(resolvedBlocks::add);
-      reportResolvedBlocks();
+      if (!resolvedBlocks.isEmpty()) {
+        caller.getLoop().executeInBackground(this::reportResolvedBlocks);
+      }
     }
   }
 
@@ -166,8 +168,7 @@ final class ReceiptAuditor {
     if (resolvedBlocks.isEmpty()) {
       broadcastDisplacement();
     } else {
-      // A timer, so that the loop reads its sockets first.
-      caller.getLoop().scheduleAt(caller.getLoop().getNowMillis() + 1, this::reportResolvedBlocks);
+      caller.getLoop().executeInBackground(this::reportResolvedBlocks);
     }
   }
 

@@ -98,11 +98,10 @@ final class SuccessorQueue {
     scheduleTask();
   }
 
-  /** A timer, so that the loop reads its sockets first. */
   private void scheduleTask() {
     if (!isScheduled && !responses.isEmpty()) {
       isScheduled = true;
-      caller.getLoop().scheduleAt(caller.getLoop().getNowMillis() + 1, this::verifyResponses);
+      caller.getLoop().executeInBackground(this::verifyResponses);
     }
   }
 

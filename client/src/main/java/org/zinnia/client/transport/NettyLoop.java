@@ -1,9 +1,11 @@
 package org.zinnia.client.transport;
 
 import io.netty.channel.EventLoop;
+import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.NavigableMap;
+import java.util.Queue;
 import java.util.TreeMap;
 import java.util.concurrent.RejectedExecutionException;
 import java.util.concurrent.ThreadLocalRandom;
@@ -23,10 +25,15 @@ public final class NettyLoop implements ClientLoop {
   private static final Logger LOGGER = LoggerFactory.getLogger(NettyLoop.class);
   private static final long ORIGIN_NANOS = System.nanoTime();
 
+  /** Background tasks get at least this fraction of the time that the other work takes. */
+  private static final int BACKGROUND_SHARE_DIVISOR = 3;
+
   private static final ThreadLocal<Boolean> IS_LOOP_THREAD = ThreadLocal.withInitial(() -> false);
 
   private final EventLoop eventLoop;
   private final NavigableMap<Long, List<Runnable>> tasksByMillis = new TreeMap<>();
+  private final Queue<Runnable> backgroundTasks = new ArrayDeque<>();
+  private boolean isBackgroundScheduled;
 
   public NettyLoop(EventLoop eventLoop) {
     this.eventLoop = eventLoop;
@@ -100,17 +107,47 @@ public final class NettyLoop implements ClientLoop {
     tasks.add(task);
   }
 
+  @Override
+  public void executeInBackground(Runnable task) {
+    backgroundTasks.add(task);
+    scheduleBackgroundTasks();
+  }
+
+  /** Netty runs a timer only after it has polled the sockets, and a plain task at once. */
+  private void scheduleBackgroundTasks() {
+    if (!isBackgroundScheduled && !backgroundTasks.isEmpty() && !isClosed()) {
+      isBackgroundScheduled = true;
+      long scheduledNanos = System.nanoTime();
+      eventLoop.schedule(() -> runBackgroundTasks(scheduledNanos), 0, TimeUnit.NANOSECONDS);
+    }
+  }
+
+  private void runBackgroundTasks(long scheduledNanos) {
+    long startNanos = System.nanoTime();
+    long budgetNanos = (startNanos - scheduledNanos) / BACKGROUND_SHARE_DIVISOR;
+    try {
+      do {
+        runTask(backgroundTasks.remove());
+      } while (!backgroundTasks.isEmpty() && System.nanoTime() - startNanos < budgetNanos);
+    } finally {
+      isBackgroundScheduled = false;
+      scheduleBackgroundTasks();
+    }
+  }
+
+  private static void runTask(Runnable task) {
+    try {
+      task.run();
+    } catch (RuntimeException exception) {
+      LOGGER.error("a scheduled client task failed", exception);
+    }
+  }
+
   private void runTasks(long dueMillis) {
     while (!eventLoop.isShuttingDown()
         && !tasksByMillis.isEmpty()
         && tasksByMillis.firstKey() <= dueMillis) {
-      for (Runnable task : tasksByMillis.pollFirstEntry().getValue()) {
-        try {
-          task.run();
-        } catch (RuntimeException exception) {
-          LOGGER.error("a scheduled client task failed", exception);
-        }
-      }
+      tasksByMillis.pollFirstEntry().getValue().forEach(NettyLoop::runTask);
     }
   }
 }
