@@ -91,6 +91,46 @@ class FeedFailoverTest {
     assertEachEventOnce(40);
   }
 
+  @Test
+  void catchesUpAtADegradedReplicaBeforeItLeaves() throws Exception {
+    replicas.edits.put(0, batch -> batch.setView(batch.getView().toBuilder().setDegraded(true)));
+    replicas.addTransfers(99);
+
+    pollFor(14_000);
+
+    assertThat(batches)
+        .filteredOn(batch -> batch.deliveredHeight() < 60)
+        .allMatch(batch -> batch.replicaBank() == 0);
+    assertThat(batches.getLast().replicaBank()).isEqualTo(1);
+    assertEachEventOnce(100);
+  }
+
+  @Test
+  void returnsToADegradedReplicaToCatchUp() throws Exception {
+    replicas.edits.put(0, batch -> batch.setView(batch.getView().toBuilder().setDegraded(true)));
+    replicas.addTransfers(9);
+    pollFor(2_000);
+    assertThat(batches.getLast().replicaBank()).isEqualTo(1);
+    replicas.batchIntervalsMillis.put(1, 800L);
+    replicas.addTransfers(90);
+
+    pollFor(6_000);
+
+    assertThat(batches.getLast().replicaBank()).isZero();
+  }
+
+  @Test
+  void waitsLongerForASilentReplicaWhileItCatchesUp() throws Exception {
+    replicas.addTransfers(99);
+    pollFor(500);
+    replicas.silentBanks.add(0);
+
+    pollFor(3_500);
+    assertThat(replicas.callCount).isOne();
+    pollFor(1_000);
+    assertThat(batches.getLast().replicaBank()).isEqualTo(1);
+  }
+
   @ParameterizedTest
   @ValueSource(strings = {"stale", "degraded", "lagging"})
   void getsOmittedEventsFromAnOwnReplicaThatNeverRecovers(String defect) throws Exception {

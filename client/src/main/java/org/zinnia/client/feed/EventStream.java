@@ -27,7 +27,7 @@ public final class EventStream implements AutoCloseable {
 
   /**
    * The first batch waits for the connection, and up to 3 s for a quorum's confirmation. A batch of
-   * reversals gets as long.
+   * reversals or of a backlog gets as long, because a replica can send it at a low priority.
    */
   private static final long FIRST_SILENCE_MILLIS = 4_000;
 
@@ -352,11 +352,11 @@ public final class EventStream implements AutoCloseable {
     isBehind = verified.isBehind();
     replicaHeight = batch.getView().getHeight();
     isDegraded = batch.getView().getDegraded();
-    silenceMillis = verified.isSettled() ? SILENCE_MILLIS : FIRST_SILENCE_MILLIS;
     Wire.EventCursor position = verified.position();
     height = position.getHeight();
     hasMoreBlocks = batch.getHasMoreBlocks();
     isNearTip = height + TIP_BLOCK_COUNT >= replicaHeight;
+    silenceMillis = verified.isSettled() && isNearTip ? SILENCE_MILLIS : FIRST_SILENCE_MILLIS;
     measureBacklog(verified.isSettled());
     isLagging =
         verified.isSettled()

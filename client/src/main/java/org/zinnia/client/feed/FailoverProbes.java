@@ -54,7 +54,11 @@ final class FailoverProbes implements AutoCloseable {
    * only a silent replica.
    */
   @Nullable Probe pollProbes(EventStream current, Wire.EventCursor position, boolean isPinned) {
-    boolean isSuspect = current.isLagging() || current.isDegraded() || current.isFallingBehind();
+    // A feed that catches up needs a fast link, which a replica without that mark need not have.
+    boolean isSuspect =
+        current.isLagging()
+            || (current.isDegraded() && current.isNearTip())
+            || current.isFallingBehind();
     if (!current.isSilent() && (isPinned || !isSuspect)) {
       close();
       return null;
@@ -113,10 +117,9 @@ final class FailoverProbes implements AutoCloseable {
       return true;
     }
     int leadCount = current.isDegraded() && !probe.isDegraded() ? 0 : MINIMUM_LEAD_BLOCK_COUNT;
-    boolean isRace = current.isFallingBehind() && leadCount > 0;
     return probe.isSettled()
-        && (isRace
-            ? probe.getHeight() >= current.getHeight() + leadCount
+        && (current.isFallingBehind()
+            ? probe.getHeight() >= current.getHeight() + MINIMUM_LEAD_BLOCK_COUNT
             : probe.getReplicaHeight() >= current.getReplicaHeight() + leadCount);
   }
 

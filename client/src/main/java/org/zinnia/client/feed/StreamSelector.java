@@ -294,7 +294,7 @@ public final class StreamSelector implements AutoCloseable {
     }
     closeReturnProbe(RETURN_INTERVAL_MILLIS);
     return !batch.isStale()
-        && !probe.isDegraded()
+        && !(probe.isDegraded() && probe.isNearTip())
         && probe.getReplicaHeight() + FailoverProbes.MINIMUM_LEAD_BLOCK_COUNT / 2
             >= tracker.getDeliveredPosition().getHeight();
   }

@@ -61,16 +61,16 @@ public record DisplacedEntry(
           "the displaced block at height " + id.height() + " is not stored");
     }
     int leafCount = block.getBlock().getHeader().resultCount();
+    DisplacedEntry entry = null;
     for (int leafIndex = Math.max(0, firstLeafIndex); leafIndex < leafCount; leafIndex++) {
       Batch batch = block.getBatch(leafIndex);
       int index = block.getBatchIndex(leafIndex);
-      if (!isClaim(batch, index)
-          && filter.test(batch, index)
-          && !visitor.test(
-              new DisplacedEntry(
-                  epoch,
-                  new ResultReader.Result(block, leafIndex),
-                  surviving.findOrderResult(batch.getKey(index), block.getBlock().getHeader())))) {
+      if (isClaim(batch, index) || !filter.test(batch, index)) {
+        continue;
+      }
+      ResultReader.Result previous = new ResultReader.Result(block, leafIndex);
+      entry = new DisplacedEntry(epoch, previous, surviving.findOrderResult(previous, entry));
+      if (!visitor.test(entry)) {
         return leafIndex + 1;
       }
     }

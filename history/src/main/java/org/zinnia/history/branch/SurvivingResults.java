@@ -83,14 +83,41 @@ public final class SurvivingResults {
    * after the orders of {@code displaced} had expired. That is another order with the same id.
    */
   ResultReader.@Nullable Result findOrderResult(EntryKey key, BlockHeader displaced) {
-    ResultReader.Result result = findResult(key);
+    return selectOrderResult(findResult(key), displaced);
+  }
+
+  /**
+   * The same for the key of {@code displaced}. Both branches have a batch's entries in one order,
+   * so this first tries the leaf that is as far from the result of {@code last}, an earlier entry
+   * of the same block.
+   */
+  ResultReader.@Nullable Result findOrderResult(
+      ResultReader.Result displaced, @Nullable DisplacedEntry last) {
+    ResultReader.Result lastResult = last == null ? null : last.current();
+    if (last != null && lastResult != null && hasOnlyFirstUses(lastResult.getHeader())) {
+      int leafIndex = lastResult.leafIndex() + displaced.leafIndex() - last.previous().leafIndex();
+      ResultReader.Result candidate = new ResultReader.Result(lastResult.block(), leafIndex);
+      if (leafIndex < candidate.getHeader().resultCount() && candidate.hasSameLeaf(displaced)) {
+        return selectOrderResult(candidate, displaced.getHeader());
+      }
+    }
+    return findOrderResult(displaced.getKey(), displaced.getHeader());
+  }
+
+  private ResultReader.@Nullable Result selectOrderResult(
+      ResultReader.@Nullable Result result, BlockHeader displaced) {
     return result == null
             || isBounded
-            || key.id().isSequence()
             || result.getHeader().epoch() <= epoch
             || !result.getHeader().isAfterExpiry(displaced.timestampMillis())
+            || result.getKey().id().isSequence()
         ? result
         : null;
+  }
+
+  /** A block with a higher horizon can have the second use of an id. */
+  private boolean hasOnlyFirstUses(BlockHeader header) {
+    return header.getHorizon().height() <= forkHeight;
   }
 
   /** Returns null only if the key is unused. Throws {@link DataUnavailableException}. */
@@ -102,8 +129,7 @@ public final class SurvivingResults {
       }
     }
     ResultReader.Result result = lookup.apply(key);
-    // A block with a higher horizon can have the second use of another id.
-    if (result != null && result.getHeader().getHorizon().height() <= forkHeight) {
+    if (result != null && hasOnlyFirstUses(result.getHeader())) {
       BlockHeader header = result.getHeader();
       // An entry that was submitted again can be in any later block.
       if (header.epoch() <= epoch || header.hasFlag(BlockHeader.REPLAY)) {

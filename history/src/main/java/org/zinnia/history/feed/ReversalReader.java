@@ -66,7 +66,8 @@ final class ReversalReader {
   private record Search(
       BranchReader view, int epoch, long forgottenHeight, SurvivingResults results) {}
 
-  private record BranchBlock(BranchReader view, BlockId id) {}
+  /** {@code proven} is null unless the block's reversals have needed its proofs. */
+  private record BranchBlock(BranchReader view, BlockId id, @Nullable PassedBlock proven) {}
 
   ReversalReader(
       ChainSource chain,
@@ -106,6 +107,9 @@ final class ReversalReader {
   @Nullable PassedBlock findPassedBlock(ChainHead head) {
     if (passedBlock == null) {
       return null;
+    }
+    if (passedBlock.proven != null) {
+      return passedBlock.proven;
     }
     try {
       return proveBlock(
@@ -254,7 +258,7 @@ final class ReversalReader {
         nextLeafIndex < 0
             ? new FeedCursor.BranchPosition(id.height(), 0)
             : new FeedCursor.BranchPosition(id.height() - 1, nextLeafIndex));
-    passedBlock = new BranchBlock(view, id);
+    passedBlock = new BranchBlock(view, id, reversals == null ? null : reversals.block());
     hasReadBlock = true;
     return new FeedBatch(List.of(), reversals, wasDelivered, FeedBatch.State.REVERSING);
   }

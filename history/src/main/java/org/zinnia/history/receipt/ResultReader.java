@@ -81,6 +81,10 @@ public final class ResultReader {
           && getOutcome() == other.getOutcome();
     }
 
+    public EntryKey getKey() {
+      return getBatch().getKey(getBatchIndex());
+    }
+
     public int getGatewayId() {
       return getBatch().getGatewayId(getBatchIndex());
     }

@@ -42,8 +42,7 @@ public final class GatewayThreads {
         threadCount);
   }
 
-  private static ScheduledThreadPoolExecutor createScheduler(
-      ThreadFactory factory, int threadCount) {
+  static ScheduledThreadPoolExecutor createScheduler(ThreadFactory factory, int threadCount) {
     ScheduledThreadPoolExecutor scheduler =
         new ScheduledThreadPoolExecutor(
             threadCount, factory, new ThreadPoolExecutor.DiscardPolicy());

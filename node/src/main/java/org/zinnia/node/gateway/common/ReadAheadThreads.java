@@ -2,8 +2,12 @@ package org.zinnia.node.gateway.common;
 
 import java.util.concurrent.Executor;
 import java.util.concurrent.ScheduledThreadPoolExecutor;
+import org.zinnia.node.host.ThreadScheduling;
 
-/** Decodes and hashes blocks for scans, at a low priority during a backlog. Thread-safe. */
+/**
+ * Decodes and hashes blocks for scans, at the priority of the workers, and below that during a
+ * backlog. Thread-safe.
+ */
 public final class ReadAheadThreads implements Executor, AutoCloseable {
   /** Half of the processors, so that the others remain for new transfers. */
   private static final int THREAD_COUNT =
@@ -11,7 +15,10 @@ public final class ReadAheadThreads implements Executor, AutoCloseable {
 
   private final BacklogPhase backlog;
   private final ScheduledThreadPoolExecutor threads =
-      GatewayThreads.createScheduler("zinnia-gateway-read-ahead", THREAD_COUNT);
+      GatewayThreads.createScheduler(
+          ThreadScheduling.createLowPriorityFactory(
+              "zinnia-gateway-read-ahead", ThreadScheduling.WORKER_NICE_INCREMENT),
+          THREAD_COUNT);
   private final ScheduledThreadPoolExecutor lowPriorityThreads =
       GatewayThreads.createLowPriorityScheduler("zinnia-gateway-read-ahead-low", THREAD_COUNT);
 

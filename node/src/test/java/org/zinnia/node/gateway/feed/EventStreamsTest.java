@@ -8,6 +8,8 @@ import io.grpc.StatusRuntimeException;
 import io.grpc.stub.ServerCallStreamObserver;
 import java.io.IOException;
 import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterEach;
@@ -90,6 +92,38 @@ class EventStreamsTest {
     waitUntil("a normal thread", () -> !call.threadName.startsWith("zinnia-gateway-events-low"));
   }
 
+  @Test
+  void countsTheStreamsOfOtherBanksThatCatchUp() {
+    waitUntil("100 blocks", () -> cluster.getHost(0).getStore().getCommittedTip().height() >= 100);
+    List<Integer> counts = new ArrayList<>();
+    List<TestCall> calls = new ArrayList<>();
+    for (int bank : List.of(1, 0, 2)) {
+      calls.add(readFirstBatch(bank));
+      counts.add(calls.getLast().lastBatch.getCatchingUpFeedCount());
+    }
+    assertThat(counts).containsExactly(1, 0, 2);
+
+    TestCall call = calls.getFirst();
+    call.staysReady = true;
+    call.isReady = true;
+    call.onReadyHandler.run();
+    waitUntil("the tip", () -> call.lastBatch.getCatchingUpFeedCount() == 0);
+
+    assertThat(readFirstBatch(3).lastBatch.getCatchingUpFeedCount()).isEqualTo(2);
+  }
+
+  private TestCall readFirstBatch(int bank) {
+    var call = new TestCall();
+    streams.openStream(
+        Wire.WatchEventsRequest.newBuilder().setFormatVersion(4).setIncludeSaved(true).build(),
+        new Principal(
+            Ids.createGatewayId(bank, 1),
+            cluster.network.banks().get(bank).gatewayKey().getPublicKey()),
+        call);
+    waitUntil("the first batch", () -> call.batchCount.get() == 1);
+    return call;
+  }
+
   private TestCall openStream() {
     var call = new TestCall();
     streams.openStream(
@@ -112,6 +146,7 @@ class EventStreamsTest {
 
     final AtomicInteger batchCount = new AtomicInteger();
     volatile String threadName = "";
+    volatile Wire.EventBatch lastBatch = Wire.EventBatch.getDefaultInstance();
     volatile boolean staysReady;
     volatile boolean isReady = true;
     volatile boolean isCancelled;
@@ -122,6 +157,7 @@ class EventStreamsTest {
     public void onNext(Wire.EventBatch batch) {
       isReady = staysReady;
       threadName = Thread.currentThread().getName();
+      lastBatch = batch;
       batchCount.incrementAndGet();
     }
 
