@@ -18,3 +18,15 @@
 **Cost.** 8 more bytes of temporary space for each line. Two uses that are both in blocks of version 4 still share a reference. The command of 0.4.0 gives blocks of version 5 the old references, so statements need the new command from the switch on. Keeping the old reference for each first use would avoid that, but only a scan of the whole log can tell a first use from a second.
 
 **Still open.** After a real upgrade, the commands of 0.4.0 and 0.5.0 exported three credits under four references. The old command hashes only the entry's content, so no reference can both equal it for a first use and differ for a second. A bank avoids it if no height is exported by both commands. `givesAFirstUseOfAnIdInVersionFiveTheReferenceThatTheOldCommandExports` is an expected failure.
+
+## The exact reference needs the whole history
+
+A reference that equals 0.4.0's for each first use, and differs for each later one, would end both known issues. It must depend on whether the same content has executed before. Take two logs that differ only in one forgotten block, which has this transfer in one and another id in the other. Their accounts, horizons and retained indexes are equal, yet the later entry needs different references. So no rule of the ledger or of a header can give it. Only the forgotten blocks can, or an index that never forgets.
+
+| Option | Verdict |
+|---|---|
+| Each camt.053 statement first scans the bank's forgotten transfers | Not built, after timing the scan that it would use. On three cores with four replicas, a statement of 456,561 lines took 15.5 s, and one of 26,481 lines 6.4 s (one run each), so 48,000 lines a second. A bank of 31 has about 69 million lines when the default retention first forgets. That is 24 minutes for every statement, by calculation, and two more hours for each day at the peak. The changed payments would need it too. |
+| The command keeps a file of all earlier hashes | 16 bytes for each line for ever, on every host that exports, and the same scan on each new one. Not built. |
+| Return to 0.4.0's reference for all entries | It ends the double booking during the change of commands, but a payee would drop every later use for ever. |
+
+Both issues stay open. The first is avoided by exporting no height with both commands.
