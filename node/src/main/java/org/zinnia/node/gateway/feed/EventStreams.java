@@ -12,6 +12,7 @@ import java.util.concurrent.ScheduledThreadPoolExecutor;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.function.LongToDoubleFunction;
 import org.jspecify.annotations.Nullable;
 import org.zinnia.client.grpc.ProofDeltas;
 import org.zinnia.client.grpc.Wire;
@@ -54,6 +55,12 @@ public final class EventStreams implements ReplicaListener, AutoCloseable {
    */
   private static final long BACKLOG_BYTES_PER_MILLISECOND = 20_000;
 
+  /**
+   * While a backlog is admitted and less of the machine is idle, a stream only advances enough to
+   * keep its caller. A low priority does not suffice, because collections stop all threads.
+   */
+  private static final double MINIMUM_IDLE_SHARE = 0.4;
+
   /** The library looks for another replica after a second without a batch. */
   private static final long MAXIMUM_BACKLOG_DELAY_MILLIS = 500;
 
@@ -67,11 +74,12 @@ public final class EventStreams implements ReplicaListener, AutoCloseable {
 
   private final FeedSession.Source source;
   private final BacklogPhase backlog;
+  private final LongToDoubleFunction idleShares;
   private final ScheduledThreadPoolExecutor threads =
       GatewayThreads.createScheduler("zinnia-gateway-events", THREAD_COUNT);
   private final FairQueue turns = new FairQueue(threads, THREAD_COUNT);
 
-  /** These serve the streams while a backlog is admitted, so that they use only idle processors. */
+  /** These serve the streams while a backlog is admitted. */
   private final ScheduledThreadPoolExecutor lowPriorityThreads =
       GatewayThreads.createLowPriorityScheduler("zinnia-gateway-events-low", THREAD_COUNT);
 
@@ -96,8 +104,17 @@ public final class EventStreams implements ReplicaListener, AutoCloseable {
       ChainAccess chain,
       BranchRegistry branches,
       BacklogPhase backlog) {
+    this(
+        new FeedSession.Source(host, views, chain, branches),
+        backlog,
+        new IdleProcessors(IdleProcessors.STAT_FILE)::measureIdleShare);
+  }
+
+  /** {@code idleShares} gives {@link IdleProcessors#measureIdleShare} for a time. */
+  EventStreams(FeedSession.Source source, BacklogPhase backlog, LongToDoubleFunction idleShares) {
+    this.source = source;
     this.backlog = backlog;
-    source = new FeedSession.Source(host, views, chain, branches);
+    this.idleShares = idleShares;
   }
 
   public void openStream(
@@ -156,6 +173,7 @@ public final class EventStreams implements ReplicaListener, AutoCloseable {
     private final AtomicBoolean isSuspended = new AtomicBoolean();
     private volatile boolean isEvicted;
     private int unreadBytes;
+    private long lastReadMillis = getNowMillis() - MAXIMUM_BACKLOG_DELAY_MILLIS;
 
     EventStream(
         FeedSession session,
@@ -211,6 +229,10 @@ public final class EventStreams implements ReplicaListener, AutoCloseable {
 
     /** Requires a ready stream. Returns the milliseconds until its next turn. */
     private long sendBatches() {
+      if (backlog.isDeferringReads()
+          && idleShares.applyAsDouble(getNowMillis()) < MINIMUM_IDLE_SHARE) {
+        return sendDeferredBatch();
+      }
       long endMillis = getNowMillis() + TURN_MILLIS;
       boolean isRateLimited = backlog.isDeferringReads() && !isOfLocalBank();
       long delayMillis;
@@ -223,6 +245,15 @@ public final class EventStreams implements ReplicaListener, AutoCloseable {
         }
       } while (delayMillis == 0 && getNowMillis() < endMillis && responses.isReady());
       return delayMillis;
+    }
+
+    /** Returns a short delay, so that the stream soon notices idle processors. */
+    private long sendDeferredBatch() {
+      if (getNowMillis() - lastReadMillis >= MAXIMUM_BACKLOG_DELAY_MILLIS) {
+        setUnreadBytes(0);
+        sendBatch();
+      }
+      return POLL_INTERVAL_MILLIS;
     }
 
     private boolean isOfLocalBank() {
@@ -257,8 +288,9 @@ public final class EventStreams implements ReplicaListener, AutoCloseable {
     }
 
     private boolean sendBatch() {
+      lastReadMillis = getNowMillis();
       return session.sendBatch(
-          getNowMillis(),
+          lastReadMillis,
           this::checkCapacity,
           batch -> {
             Wire.EventBatch counted = addCatchingUpCount(batch);

@@ -8,6 +8,7 @@ import io.grpc.StatusRuntimeException;
 import io.grpc.stub.ServerCallStreamObserver;
 import java.io.IOException;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.atomic.AtomicInteger;
@@ -32,6 +33,7 @@ class EventStreamsTest {
   private final BacklogPhase backlog = new BacklogPhase();
   private EventStreams streams;
   private Principal principal;
+  private volatile double idleShare = 1;
 
   @BeforeEach
   void startCluster(@TempDir Path directory) throws IOException {
@@ -40,7 +42,10 @@ class EventStreamsTest {
     var host = cluster.getHost(0);
     var chain = new ChainAccess(host);
     streams =
-        new EventStreams(host, new ReplicaViews(host), chain, new BranchRegistry(chain), backlog);
+        new EventStreams(
+            new FeedSession.Source(host, new ReplicaViews(host), chain, new BranchRegistry(chain)),
+            backlog,
+            _ -> idleShare);
     principal =
         new Principal(
             Ids.createGatewayId(0, 1), cluster.network.banks().get(0).gatewayKey().getPublicKey());
@@ -77,6 +82,26 @@ class EventStreamsTest {
   }
 
   @Test
+  void sendsAtMostTwoBatchesASecondWhileABacklogLeavesFewProcessorsIdle() {
+    waitUntil("200 blocks", () -> cluster.getHost(0).getStatus().committedTip().height() >= 200);
+    idleShare = 0.3;
+    backlog.recordUnwritable(true, 0);
+    backlog.recordWritable(1, 5_000);
+    var call = new TestCall();
+    call.staysReady = true;
+    long startNanos = System.nanoTime();
+    streams.openStream(
+        Wire.WatchEventsRequest.newBuilder().setFormatVersion(4).setIncludeSaved(true).build(),
+        principal,
+        call);
+
+    waitUntil("three batches", () -> call.batchCount.get() >= 3);
+
+    assertThat(Duration.ofNanos(System.nanoTime() - startNanos))
+        .isGreaterThanOrEqualTo(Duration.ofSeconds(1));
+  }
+
+  @Test
   void sendsOnLowPriorityThreadsOnlyWhileABacklogIsAdmitted() {
     backlog.recordUnwritable(true, 0);
     backlog.recordWritable(1, 5_000);
@@ -94,7 +119,7 @@ class EventStreamsTest {
 
   @Test
   void countsTheStreamsOfOtherBanksThatCatchUp() {
-    waitUntil("100 blocks", () -> cluster.getHost(0).getStore().getCommittedTip().height() >= 100);
+    waitUntil("100 blocks", () -> cluster.getHost(0).getStatus().committedTip().height() >= 100);
     List<Integer> counts = new ArrayList<>();
     List<TestCall> calls = new ArrayList<>();
     for (int bank : List.of(1, 0, 2)) {
