@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import java.util.ArrayList;
 import java.util.IntSummaryStatistics;
 import java.util.List;
+import java.util.function.BooleanSupplier;
 import java.util.stream.Collectors;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
@@ -85,6 +86,23 @@ class OriginCapacityTest {
         .isGreaterThan(8_000);
   }
 
+  /** With syncs of 80 ms, a prepare round takes about 450 ms. */
+  @Test
+  void raisesTheRateOfAnOriginWhilePrepareRoundsAreSlow() {
+    var load = new OriginLoad(simulation, ORIGIN, 100_000, 64);
+    BooleanSupplier delaySyncs =
+        () -> {
+          simulation.getCluster().getHosts().forEach(host -> host.getDisk().stallNextSync(80));
+          return false;
+        };
+    simulation.tryRunUntil(delaySyncs, 4_000);
+    load.resetCounts();
+
+    simulation.tryRunUntil(delaySyncs, 2_000);
+
+    assertThat(load.getCommittedCount()).isGreaterThan(180_000);
+  }
+
   /** One block in each interval of 50 ms holds 327,000 entries a second. */
   @Test
   void proposesNearlyFullBlocksAboveTheRateOfOneBlockInEachInterval() {
@@ -144,7 +162,7 @@ class OriginCapacityTest {
     simulation.runFor(3_000);
     long startHeight = simulation.getStatus(LEADER).committedTip().height();
 
-    simulation.runFor(2_000);
+    simulation.runFor(6_000);
 
     MemoryDisk disk = simulation.getHost(LEADER).getDisk();
     IntSummaryStatistics entryCounts =
@@ -152,7 +170,7 @@ class OriginCapacityTest {
             .boxed()
             .flatMap(height -> disk.getCommittedBlock(height).batches().stream())
             .collect(Collectors.summarizingInt(Batch::getEntryCount));
-    assertThat(entryCounts.getSum()).isGreaterThan(54_000);
+    assertThat(entryCounts.getSum()).isGreaterThan(162_000);
     assertThat(entryCounts.getAverage()).isGreaterThan(490);
   }
 

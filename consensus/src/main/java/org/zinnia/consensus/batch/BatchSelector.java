@@ -149,11 +149,12 @@ public final class BatchSelector {
               queue,
               notDue -> isTrusted && allowance.hasCapacity(notDue),
               nowMillis - timeouts.unitMillis());
-      // This bounds the queue at the voters. A prepare round takes little more than one unit.
+      // This bounds the queue at the voters. Under load a prepare round takes up to 1.5 units, and
+      // an origin's rate can rise only by the ratio of the two times.
       long unpreparedLimit =
           Math.max(
               BatchWeight.ORIGIN_SHARE,
-              pool.getThroughput().estimateCost(queue.origin, 3 * timeouts.unitMillis() / 2));
+              pool.getThroughput().estimateCost(queue.origin, 5 * timeouts.unitMillis() / 2));
       if (next == null
           || unpreparedCosts.getOrDefault(queue.origin, 0) >= unpreparedLimit
           || pool.isRepeated(next.getDigest(), height)) {
