@@ -92,6 +92,7 @@ public final class BlockExecutor {
     int resultCount = 0;
     for (Batch batch : batches) {
       int entryCount = batch.getEntryCount();
+      verdicts.beginBatch(batch);
       for (int start = 0; start < entryCount; start += PREFETCH_ENTRY_COUNT) {
         int end = Math.min(entryCount, start + PREFETCH_ENTRY_COUNT);
         int firstNewIndex =
@@ -103,8 +104,8 @@ public final class BlockExecutor {
           if (usesKeyTable) {
             recentKeys.prefetchKeys(batch, firstNewIndex, end);
           }
-          state.prefetchSenders(batch, firstNewIndex, end);
         }
+        state.prefetchSenders(batch, start, end);
         for (int index = start; index < end; index++, position++) {
           undoLog.selectEntry(resultCount);
           Outcome outcome = rule.executeEntry(batch, index, position);

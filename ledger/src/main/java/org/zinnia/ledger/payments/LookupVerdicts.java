@@ -52,6 +52,11 @@ final class LookupVerdicts implements PaymentVerdicts {
   }
 
   @Override
+  public void beginBatch(Batch batch) {
+    winnerHits.moveHashes(batch, recentKeys);
+  }
+
+  @Override
   public int skipUsedIds(int position) {
     return winnerHits.skipUsedIds(position);
   }

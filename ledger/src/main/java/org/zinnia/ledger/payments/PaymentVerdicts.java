@@ -41,6 +41,9 @@ public interface PaymentVerdicts {
     };
   }
 
+  /** Call this before the first use of the table for a batch. */
+  default void beginBatch(Batch batch) {}
+
   /** Returns the first position from {@code position} on whose id is not known to be used yet. */
   default int skipUsedIds(int position) {
     return position;

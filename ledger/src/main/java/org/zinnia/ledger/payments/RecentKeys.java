@@ -99,10 +99,23 @@ public final class RecentKeys {
     return index;
   }
 
+  /** Returns the hashes of the batch's keys, which this table will not change. */
+  long[] hashKeys(Batch batch) {
+    hashes = new long[2 * batch.getEntryCount()];
+    fillHashes(batch);
+    return hashes;
+  }
+
+  /** Takes the result of any table's {@link #hashKeys}, and may overwrite it later. */
+  void setHashes(Batch batch, long[] batchHashes) {
+    hashes = batchHashes;
+    hashedBatch = batch;
+  }
+
   /** Loads the entries' buckets, in loops short enough to overlap the cache misses. */
   public void prefetchKeys(Batch batch, int startIndex, int endIndex) {
     if (!batch.equals(hashedBatch)) {
-      hashKeys(batch);
+      fillHashes(batch);
     }
     int firstSegment = Math.max(0, segments.size() - Math.max(1, searchedSegmentCount));
     for (int index = firstSegment; index < segments.size(); index++) {
@@ -230,7 +243,7 @@ public final class RecentKeys {
     return batch.equals(hashedBatch) ? hashes[2 * index + kind] : hashKey(batch, index, kind);
   }
 
-  private void hashKeys(Batch batch) {
+  private void fillHashes(Batch batch) {
     if (hashes.length < 2 * batch.getEntryCount()) {
       hashes = new long[2 * batch.getEntryCount()];
     }

@@ -1,5 +1,7 @@
 package org.zinnia.ledger.payments;
 
+import java.util.Map;
+import java.util.IdentityHashMap;
 import java.util.BitSet;
 import java.util.List;
 import org.zinnia.protocol.entry.Batch;
@@ -17,6 +19,8 @@ public final class WinnerHits {
   private final BitSet usedIds = new BitSet();
   private final BitSet paidReferences = new BitSet();
 
+  private final Map<Batch, long[]> hashesByBatch = new IdentityHashMap<>();
+
   private WinnerHits(long winnerHeight) {
     this.winnerHeight = winnerHeight;
   }
@@ -27,6 +31,7 @@ public final class WinnerHits {
     WinnerHits hits = new WinnerHits(winnerHeight);
     int position = 0;
     for (Batch batch : batches) {
+      hits.hashesByBatch.put(batch, table.hashKeys(batch));
       for (int start = 0; start < batch.getEntryCount(); start += PREFETCH_ENTRY_COUNT) {
         int end = Math.min(batch.getEntryCount(), start + PREFETCH_ENTRY_COUNT);
         table.prefetchKeys(batch, table.skipRepeatedIds(batch, start, end), end);
@@ -40,6 +45,14 @@ public final class WinnerHits {
       }
     }
     return hits;
+  }
+
+  /** Saves {@code table} the hashing of a searched batch, once. */
+  void moveHashes(Batch batch, RecentKeys table) {
+    long[] hashes = hashesByBatch.isEmpty() ? null : hashesByBatch.remove(batch);
+    if (hashes != null) {
+      table.setHashes(batch, hashes);
+    }
   }
 
   /** Returns the height up to which the table needs no further search. */
