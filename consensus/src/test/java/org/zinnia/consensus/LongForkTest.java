@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.ArrayList;
 import java.util.List;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -11,6 +12,7 @@ import org.junit.jupiter.params.provider.ValueSource;
 import org.zinnia.consensus.LockstepCluster.Host;
 import org.zinnia.consensus.message.BatchReference;
 import org.zinnia.consensus.message.Message;
+import org.zinnia.consensus.message.OrderingMessage;
 import org.zinnia.consensus.message.SyncMessage;
 import org.zinnia.ledger.api.KeyTableLimits;
 import org.zinnia.protocol.chain.Certificate;
@@ -46,6 +48,40 @@ class LongForkTest {
 
     assertThat(winner.readPayeeBalance()).isEqualTo(120);
     assertThat(winner.store.getPaymentIndex().workerLookupCount).isEqualTo(lookupCount);
+  }
+
+  /** The first plan displaces too few blocks to justify reading the winner's own. */
+  @Test
+  void loadsTheWinnersKeysOnceALaterReportDisplacesMoreBlocks() {
+    var large = new LockstepCluster(10, null, new KeyTableLimits(2, 1, 4, 1024));
+    List<Host> winners = large.getHosts(0, 4, 5, 6, 7, 8, 9);
+    List<Host> losers = new ArrayList<>(large.getHosts(1));
+    IntStream.range(4, 10).forEach(bank -> losers.add(large.addHost(bank)));
+    commitOrders(large, losers, List.of(large.createTransfer(1)));
+    Host earlyLoser = losers.set(0, large.getHosts(3).getFirst());
+    long earlyHeight = earlyLoser.getStatus().committedTip().height();
+    List<Group.Item> shared = Stream.generate(() -> large.createTransfer(1)).limit(10).toList();
+    shared.forEach(order -> commitOrders(large, losers, List.of(order)));
+    commitOrders(large, winners, shared);
+    commitOrders(large, winners, List.of(large.createTransfer(1), large.createTransfer(1)));
+    large.waitUntil(
+        winners, host -> host.getStatus().committedTip().height() > 8 * (earlyHeight + 3));
+    ObservedIndex index = winners.getFirst().store.getPaymentIndex();
+    int lookupCount = index.workerLookupCount;
+
+    large.setMessageMapper(message -> message instanceof OrderingMessage.Proposal ? null : message);
+    large.connectOnly(large.getHosts(0, 1, 2));
+    large.waitUntil(winners.subList(0, 1), _ -> index.workerLookupCount > lookupCount);
+    large.runFor(1_000);
+    int earlyLookupCount = index.workerLookupCount;
+    List<Host> honest = large.getHosts(0, 1, 2, 3);
+    large.connectOnly(honest);
+    large.runFor(1_000);
+    large.setMessageMapper(message -> message);
+    large.waitUntil(honest, host -> host.getStatus().epoch() == 1 && host.getStatus().isWritable());
+
+    assertThat(honest).allMatch(host -> host.readPayeeBalance() == 113);
+    assertThat(index.workerLookupCount).isEqualTo(earlyLookupCount);
   }
 
   @Test
@@ -156,8 +192,13 @@ class LongForkTest {
   }
 
   private void commitOrders(List<Host> side, List<Group.Item> orders) {
+    commitOrders(cluster, side, orders);
+  }
+
+  private static void commitOrders(
+      LockstepCluster cluster, List<Host> side, List<Group.Item> orders) {
     cluster.connectOnly(side);
-    // Bank 1 is on both sides, so equal orders give equal batches.
+    // The second bank is on both sides, so equal orders give equal batches.
     Host first = side.get(1);
     cluster.commitGroup(first, cluster.signGroup(first, orders));
     cluster.waitForBlock(side, first.getStatus().committedTip());

@@ -62,7 +62,7 @@ public final class Backfill {
     }
   }
 
-  /** The backlog of an outage comes first. It is cleared within twice the outage. */
+  /** The backlog of an outage comes first. It is cleared within three times the outage. */
   private void postponeSignatures() {
     long nowMillis = context.getTimeMillis();
     if (!fetcher.isRecovering()) {
@@ -71,7 +71,7 @@ public final class Backfill {
     } else if (fetcher.getFetchedBytes() - recoveryStartBytes > NEGLIGIBLE_CONTENT_BYTES) {
       signatureStartMillis =
           nowMillis
-              + Math.min(MAXIMUM_SIGNATURE_DELAY_MILLIS, 2 * (nowMillis - recoveryStartMillis));
+              + Math.min(MAXIMUM_SIGNATURE_DELAY_MILLIS, 3 * (nowMillis - recoveryStartMillis));
     }
   }
 

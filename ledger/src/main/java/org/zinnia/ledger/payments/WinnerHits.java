@@ -1,9 +1,9 @@
 package org.zinnia.ledger.payments;
 
-import java.util.Map;
-import java.util.IdentityHashMap;
 import java.util.BitSet;
+import java.util.IdentityHashMap;
 import java.util.List;
+import java.util.Map;
 import org.zinnia.protocol.entry.Batch;
 
 /**
