@@ -3,7 +3,6 @@ package org.zinnia.ledger.payments;
 import java.util.BitSet;
 import java.util.IdentityHashMap;
 import java.util.List;
-import java.util.Map;
 import org.zinnia.protocol.entry.Batch;
 
 /**
@@ -19,7 +18,7 @@ public final class WinnerHits {
   private final BitSet usedIds = new BitSet();
   private final BitSet paidReferences = new BitSet();
 
-  private final Map<Batch, long[]> hashesByBatch = new IdentityHashMap<>();
+  private final IdentityHashMap<Batch, long[]> hashesByBatch = new IdentityHashMap<>();
 
   private WinnerHits(long winnerHeight) {
     this.winnerHeight = winnerHeight;
