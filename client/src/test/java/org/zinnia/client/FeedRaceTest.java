@@ -3,6 +3,7 @@ package org.zinnia.client;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.List;
 import java.util.Random;
 import org.junit.jupiter.api.BeforeEach;
@@ -59,7 +60,35 @@ class FeedRaceTest {
     readBacklog(List.of(1, 2));
 
     assertThat(batches).allMatch(batch -> batch.replicaBank() == 1);
-    assertThat(replicas.callCount).isEqualTo(3);
+    assertThat(replicas.callCount).isBetween(2, 6);
+  }
+
+  @Test
+  void returnsToANearerReplicaOnceTheOtherFeedsHaveLeft() throws Exception {
+    replicas.distanceOrder = Comparator.naturalOrder();
+    setLoad(1, 5, 800);
+    setLoad(2, 1, 200);
+    replicas.onCall =
+        (bank, _) -> {
+          if (bank == 1 && replicas.getTimeMillis() > 10_000) {
+            setLoad(1, 1, 40);
+          }
+        };
+
+    readBacklog(List.of(1, 2));
+
+    assertThat(batches).anyMatch(batch -> batch.replicaBank() == 2);
+    assertThat(batches.getLast().replicaBank()).isOne();
+    assertThat(replicas.getTimeMillis()).isLessThan(25_000);
+  }
+
+  @Test
+  void startsNoRaceAloneAtOneOfTheNearestReplicas() throws Exception {
+    setLoad(1, 1, 100);
+
+    readBacklog(List.of(1, 2, 3));
+
+    assertThat(replicas.callCount).isOne();
   }
 
   @Test

@@ -7,9 +7,10 @@ import org.zinnia.client.UnavailableException;
 import org.zinnia.client.grpc.Wire;
 
 /**
- * Finds a faster replica for a feed that catches up at the same replica as other banks' feeds.
- * After a fork, all excluded banks of a region otherwise share the link of their nearest replica. A
- * replica's count of such feeds is only a hint, so verified events decide. Not thread-safe.
+ * Finds a faster replica for a feed that catches up at another bank's replica. After a fork, all
+ * excluded banks of a region otherwise share the link of their nearest replica. A candidate must
+ * have fewer such feeds, or none if it is nearer. Its count is only a claim, so verified events
+ * decide. Not thread-safe.
  */
 final class ReplicaRace implements AutoCloseable {
   /** How long the feed measures its own stream before a race, and again after one. */
@@ -19,7 +20,7 @@ final class ReplicaRace implements AutoCloseable {
   private static final long WARM_UP_MILLIS = 500;
 
   private static final long RACE_MILLIS = 1_500;
-  private static final long ROUND_INTERVAL_MILLIS = 10_000;
+  private static final long ROUND_INTERVAL_MILLIS = 3_000;
 
   /** A move costs the batches in flight, and the results trees that the feeds have shared. */
   private static final double MINIMUM_SPEEDUP = 1.3;
@@ -51,7 +52,7 @@ final class ReplicaRace implements AutoCloseable {
 
   /** Returns the bank of a faster replica, or null. Does not block. */
   @Nullable Integer pollRace(EventStream current, Wire.EventCursor position) {
-    if (current.getCatchingUpFeedCount() < 2) {
+    if (current.getCatchingUpFeedCount() <= 0) {
       close();
       return null;
     }
@@ -86,13 +87,21 @@ final class ReplicaRace implements AutoCloseable {
 
   private void startProbe(EventStream current, Wire.EventCursor position) {
     List<Integer> banks =
-        listBanks.get().stream().filter(bank -> bank != current.getReplicaBank()).toList();
+        listBanks.get().stream().filter(bank -> isCandidate(bank, current)).toList();
     if (candidateIndex < banks.size()) {
       probe = new EventStream(transport, banks.get(candidateIndex++), position, mode);
     } else {
       candidateIndex = 0;
       nextRoundMillis = transport.getTimeMillis() + ROUND_INTERVAL_MILLIS;
     }
+  }
+
+  /** One TCP connection carries about 2 MB in a round trip, so a far replica limits a busy feed. */
+  private boolean isCandidate(int bank, EventStream current) {
+    int currentBank = current.getReplicaBank();
+    return bank != currentBank
+        && (current.getCatchingUpFeedCount() > 1
+            || transport.sortByDistance(List.of(currentBank, bank)).getFirst() == bank);
   }
 
   private @Nullable Integer pollProbe(EventStream current, EventStream candidate) {
@@ -107,7 +116,7 @@ final class ReplicaRace implements AutoCloseable {
       return null;
     }
     if (candidate.isSilent()
-        || candidate.getCatchingUpFeedCount() >= current.getCatchingUpFeedCount()) {
+        || candidate.getCatchingUpFeedCount() >= Math.max(2, current.getCatchingUpFeedCount())) {
       close();
       return null;
     }

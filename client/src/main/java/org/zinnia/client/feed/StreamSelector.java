@@ -134,7 +134,7 @@ public final class StreamSelector implements AutoCloseable {
     Wire.EventCursor position = tracker.getDeliveredPosition();
     FailoverProbes.Probe better = probes.pollProbes(current, position, isPinned());
     if (better == null) {
-      return !leaveSharedReplica(current, position) && hasBatch;
+      return !moveToFasterReplica(current, position) && hasBatch;
     }
     leaveReplica(
         better.stream().getReplicaBank(),
@@ -212,14 +212,14 @@ public final class StreamSelector implements AutoCloseable {
   }
 
   /** Returns whether the feed has moved. A bank with a seat would have to audit the events. */
-  private boolean leaveSharedReplica(EventStream current, Wire.EventCursor position) {
+  private boolean moveToFasterReplica(EventStream current, Wire.EventCursor position) {
     Integer fasterBank = banks.contains(ownBank) ? null : race.pollRace(current, position);
     if (fasterBank == null) {
       return false;
     }
     leaveReplica(
         fasterBank,
-        "replica %d: %d feeds catch up there".formatted(bank, current.getCatchingUpFeedCount()),
+        "replica %d: the feed catches up faster at another".formatted(bank),
         HIDDEN_DEFECT_RETURN_MILLIS);
     closeReturnProbe(HIDDEN_DEFECT_RETURN_MILLIS);
     return true;
