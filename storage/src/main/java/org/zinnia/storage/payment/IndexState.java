@@ -79,7 +79,7 @@ final class IndexState {
     return List.copyOf(unconfirmedRuns);
   }
 
-  /** Adds or extends the part of a table that ends at the tip. */
+  /** Adds or extends the part of a table. */
   synchronized void putTable(MemoryTable table, BlockRange range) {
     setCoverage(
         view.coverage

@@ -29,7 +29,7 @@ final class IndexThreads {
   private static final int MAXIMUM_UNSAVED_RUN_COUNT = 4;
 
   /** A table has about 20 MB, and all together may take a sixteenth of the heap. */
-  private static final int MAXIMUM_UNSAVED_TABLE_COUNT =
+  static final int MAXIMUM_UNSAVED_TABLE_COUNT =
       Math.clamp(Runtime.getRuntime().maxMemory() / (16 * 20_000_000), 4, 16);
 
   /** With more, the oldest is overdue, so that the chain's writer does not reach the maximum. */

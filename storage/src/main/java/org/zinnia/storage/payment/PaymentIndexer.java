@@ -7,6 +7,8 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Queue;
+import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 import org.zinnia.consensus.index.PaymentRunStore;
@@ -53,6 +55,10 @@ public final class PaymentIndexer implements Closeable {
   private final @Nullable IndexThreads threads;
 
   private final PreparedRuns preparedRuns;
+
+  /** Their saves would start the builder, so they wait for {@link #scheduleBuilder}. */
+  private final Queue<MemoryTable> loadedTables = new ConcurrentLinkedQueue<>();
+
   private @Nullable OpenTable openTable;
   private @Nullable MemoryTable tableAtLastSeal;
   private int expectedKeyCount;
@@ -95,6 +101,9 @@ public final class PaymentIndexer implements Closeable {
           new PaymentIndexer(files, new ChainScanner(chain.blocks, layout, state), lock, log);
       indexer.scanner.confirmRuns();
       indexer.loadOpenTable(chain);
+      if (log != null) {
+        indexer.loadUnsavedTables(chain);
+      }
       return indexer;
     } catch (IOException | RuntimeException exception) {
       if (lock != null) {
@@ -195,6 +204,7 @@ public final class PaymentIndexer implements Closeable {
   /** Returns once the background work that is possible now is done. */
   public void awaitIdle() {
     if (threads != null) {
+      scheduleBuilder();
       threads.awaitIdle();
     }
   }
@@ -230,6 +240,24 @@ public final class PaymentIndexer implements Closeable {
         tableAtLastSeal = table;
         setOpenTable(table, read.range());
       }
+    }
+  }
+
+  /** A crash on a slow disk loses many tables. No vote should wait until their runs are written. */
+  private void loadUnsavedTables(Chain chain) {
+    while (loadedTables.size() < IndexThreads.MAXIMUM_UNSAVED_TABLE_COUNT - 1) {
+      List<PaymentRunStore.Gap> gaps = state.listGaps();
+      // The heights below every run may be forgotten.
+      ChainScanner.BlockKeys read =
+          gaps.isEmpty() || gaps.getFirst().firstHeight() == 0
+              ? null
+              : scanner.readKeys(gaps.getFirst(), chain.isLocal);
+      if (read == null) {
+        return;
+      }
+      MemoryTable table = new MemoryTable(files.getHasher(), read.keys(), 0);
+      state.putTable(table, read.range());
+      loadedTables.add(table);
     }
   }
 
@@ -278,6 +306,9 @@ public final class PaymentIndexer implements Closeable {
 
   private void scheduleBuilder() {
     if (threads != null) {
+      for (MemoryTable table = loadedTables.poll(); table != null; table = loadedTables.poll()) {
+        threads.scheduleSave(table);
+      }
       threads.scheduleBuilder();
     }
   }

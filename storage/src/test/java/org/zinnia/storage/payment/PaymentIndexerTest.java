@@ -300,6 +300,27 @@ class PaymentIndexerTest {
   }
 
   @Test
+  void loadsTheTablesThatACrashHasLeftUnsavedWithoutAWrite() throws IOException {
+    commitBlocks(1);
+    indexer.saveOpenTable();
+    indexer.awaitIdle();
+    indexer.close();
+    for (int index = 0; index < 3; index++) {
+      Batch batch = PaymentBlocks.createBatch(300L * index, 300, false);
+      chain.commitBlock(PaymentBlocks.createBlock(chain.getTipHeader(), List.of(batch)));
+    }
+    chain.commitBlock(PaymentBlocks.createBlock(chain.getTipHeader(), List.of()));
+
+    openIndexer();
+
+    assertThat(indexer.getIndex().getStatus().lowestHeight()).isZero();
+    assertThat(indexer.getUsage().runCount()).isOne();
+    assertNoWrongAnswer();
+    assertComplete();
+    assertThat(listRunRanges().getLast().getLastHeight()).isEqualTo(3);
+  }
+
+  @Test
   void readsNoForgottenBlockAfterARestart() throws IOException {
     commitBlocks(300);
     indexer.saveOpenTable();
