@@ -119,7 +119,7 @@ of its gateway that holds most. There, all addresses without a token count as on
 | Batched entries of all gateways | Those answered in the last 1 to 2 s, from 256 to 131,072; at least 24,576 while receipts take under 1 s. Each bank keeps an equal share, and each gateway an equal part of that. | The entry is queued. Banks, and then their gateways, take turns by the entry. |
 | Batched entries that a quorum has not acknowledged | What it [acknowledges](../docs/network.md#overload) in its round trip and 380 ms, at least 32; and the rate of a full uplink | The entry is queued. |
 | Uncommitted admin entries of one bank from `SubmitGovernance` | 16 | A later call submits the others. |
-| Queued entries | As many again, from 2,048 to 65,536, or the latter while receipts take under 1 s; for 2 s each; 262,144 with the batched ones. Each bank keeps an equal share of both, and only its longest queues are refused. | `OVERLOADED` |
+| Queued entries | As many again, from 2,048 to 65,536, or the latter while receipts take under 1 s; for 6 s each; 262,144 with the batched ones. Each bank keeps an equal share of both, and only its longest queues are refused. | `OVERLOADED` |
 | Queued entries [after an outage](../docs/gateway.md#after-an-outage) | 65,536 and each gateway's share, for 6 s from the end of the outage | `OVERLOADED` |
 | Batched entries after an outage | 512 before the replay commits; then 128 in the first batch interval, doubling; 24,576 in all, or the usual limit if that is higher | The entry is queued. |
 | Waiting `lookup_ids` | One for each 800 bytes of heap; 32,768 for each bank regardless | `OVERLOADED` |
@@ -185,6 +185,8 @@ and over further ones until each has about 750 a second.
 | An entry has no receipt for 3 s, or for up to 9 s if all replicas are slow | Fail over, and avoid that replica for 10 s to 320 s. While the others commit quickly, the next two replicas get 1.5 s each. |
 | An entry waits over 750 ms, or the replica reports that lag, and half of the probed replicas are clearly faster | The same. A busy client also compares its streams with each other. |
 | The replica reports that its machine is slower than most, or that it has too many gateways | Move to the nearest replica that has capacity and does not lead. Stay if none is within 200 ms. |
+| The replica reports over 32 queued entries, and over a quarter of those in flight | Send that many fewer. A busy client whose entries then wait for over 1 s adds a stream for each 2,048 of them. |
+| That keeps a backlog of over 4 s from shrinking for 3 s, and half of the probed replicas report a much shorter one | Fail over. [During a backlog](backlog-order.md), the entries in flight stay with a replica that still delivers receipts, for up to 6 s. |
 | Invalid data, or a refusal that is not retryable | Fail over at once. |
 | Not writable | Send nothing, probe others about every 1.5 s, and move to a writable one. |
 | A retryable refusal | Pause for at most 1.5 s, and halve the entries in flight. Fail over after 9 s of that. |

@@ -53,6 +53,9 @@ final class MockSubmitSession {
       roundRefusal = null;
     }
     List<Group> groups = decodeGroups(request);
+    if (!groups.isEmpty()) {
+      replica.requestWaitMillis = request.getWaitMillis();
+    }
     for (Group group : groups) {
       answerGroup(group, groups.size() > 1 && group.equals(groups.getLast()), response);
     }
@@ -60,7 +63,10 @@ final class MockSubmitSession {
     Optional.ofNullable(replica.forgedHorizonProof)
         .or(() -> Optional.ofNullable(replica.chain.findHorizonProof()))
         .ifPresent(proof -> response.setHorizonProof(WireCodec.encodeValue(proof)));
-    return response.setOverCapacity(replica.isOverCapacity).build();
+    return response
+        .setOverCapacity(replica.isOverCapacity)
+        .setQueuedCount(replica.queuedCount)
+        .build();
   }
 
   private void answerLookup(EntryId id, Wire.SubmitResponse.Builder response) {

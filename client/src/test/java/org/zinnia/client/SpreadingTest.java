@@ -245,6 +245,17 @@ class SpreadingTest {
     }
   }
 
+  @Test
+  void addsFarStreamsWhileTheNearReplicasQueuesCauseABacklog() {
+    for (MockReplica replica : cluster.replicas.subList(0, NEAR_COUNT)) {
+      replica.queuedCount = Integer.MAX_VALUE;
+    }
+
+    submitTransfers(2, 1, 5_000);
+
+    assertThat(listEntryCounts().subList(NEAR_COUNT, REPLICA_COUNT)).anyMatch(count -> count > 0);
+  }
+
   private void announceState(Wire.ReplicaState state) {
     for (MockReplica replica : cluster.replicas) {
       replica.state = state;

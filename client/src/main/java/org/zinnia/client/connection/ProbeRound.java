@@ -23,7 +23,30 @@ final class ProbeRound {
   private static final long MINIMUM_GRACE_MILLIS = 100;
   private static final long MAXIMUM_GRACE_MILLIS = 400;
 
-  record Answer(int bank, Wire.GetStatusResponse response, long requestMillis) {}
+  record Answer(int bank, Wire.GetStatusResponse response, long requestMillis) {
+    boolean isDegraded() {
+      return response.getView().getDegraded();
+    }
+
+    /** Returns the claimed time from an entry's arrival to its receipt, or 0 without receipts. */
+    long getLatencyMillis() {
+      return Integer.toUnsignedLong(response.getReceiptLatencyMillis());
+    }
+
+    /** Returns the claimed time that entries wait at the replica's gateways. */
+    long getCallerWaitMillis() {
+      return Integer.toUnsignedLong(response.getCallerWaitMillis());
+    }
+
+    /**
+     * Returns the claimed time from a submission to its receipt. An overloaded replica delivers
+     * receipts so rarely that it often has no latency to report.
+     */
+    long getWaitMillis() {
+      return getCallerWaitMillis()
+          + Math.max(getLatencyMillis(), Integer.toUnsignedLong(response.getOldestWaitMillis()));
+    }
+  }
 
   private static final class Probe {
     boolean isAwaited = true;

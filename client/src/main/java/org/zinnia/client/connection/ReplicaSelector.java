@@ -41,7 +41,7 @@ public final class ReplicaSelector {
   private static final long FIRST_RETURN_INTERVAL_MILLIS = 1_000;
 
   /** A backlog drains fastest with each gateway at its own replica. */
-  private static final long BACKLOG_RETURN_INTERVAL_MILLIS = 2_000;
+  private static final long BACKLOG_RETURN_INTERVAL_MILLIS = 1_000;
 
   /** How long a replica may remain in an epoch change that another has finished. */
   private static final long STANDBY_GRACE_MILLIS = 600;
@@ -64,7 +64,7 @@ public final class ReplicaSelector {
   /** Above this the cluster has queues, which differ between replicas, so the margin grows. */
   private static final long BUSY_LATENCY_MILLIS = 1_000;
 
-  /** The margin for the part of a latency that is a backlog at the gateways. */
+  /** A backlog must be this fraction longer than that of other replicas. */
   private static final int BACKLOG_MARGIN_DIVISOR = 4;
 
   /** A farther link that loses packets carries less than a replica over its capacity does. */
@@ -208,8 +208,7 @@ public final class ReplicaSelector {
             probes.listAnswers(answer -> isCaughtUp(answer, receiptHeight)).stream()
                 .filter(
                     answer ->
-                        getLatencyMillis(answer)
-                            <= Math.max(Limits.SLOW_WAIT_MILLIS, latencyMillis))
+                        answer.getWaitMillis() <= Math.max(Limits.SLOW_WAIT_MILLIS, latencyMillis))
                 .filter(
                     answer ->
                         hasCapacity(answer)
@@ -297,12 +296,28 @@ public final class ReplicaSelector {
     }
     comparisonMillis = nowMillis;
     comparedWaitMillis = startWaitMillis;
-    boolean isOverdue = startWaitMillis > timeoutMillis;
+    compareReplicas(
+        currentBank,
+        answer -> isFaster(answer, waitMillis.getAsLong()),
+        /* isOverdue= */ startWaitMillis > timeoutMillis,
+        nowMillis);
+  }
+
+  /** The same for a backlog whose oldest entry has waited {@code ageMillis}. */
+  public void searchShorterBacklog(int currentBank, long ageMillis, long nowMillis) {
+    compareReplicas(
+        currentBank,
+        answer -> hasShorterBacklog(answer, ageMillis),
+        /* isOverdue= */ true,
+        nowMillis);
+  }
+
+  private void compareReplicas(
+      int currentBank, Predicate<ProbeRound.Answer> isFaster, boolean isOverdue, long nowMillis) {
     Consumer<ProbeRound> selectFaster =
         probes -> {
           recordCommitClaims(probes);
-          List<ProbeRound.Answer> faster =
-              probes.listAnswers(answer -> isFaster(answer, waitMillis.getAsLong()));
+          List<ProbeRound.Answer> faster = probes.listAnswers(isFaster);
           List<ProbeRound.Answer> alternatives =
               probes.listAnswers(
                   answer -> faster.contains(answer) || (isOverdue && isIdle(answer)));
@@ -382,12 +397,12 @@ public final class ReplicaSelector {
   /** An idle replica has no latency to report, but its height rises. */
   private void recordCommitClaims(ProbeRound probes) {
     List<ProbeRound.Answer> answers = probes.listAnswers(this::isUsable);
-    boolean isCommitting = answers.stream().anyMatch(answer -> getLatencyMillis(answer) > 0);
+    boolean isCommitting = answers.stream().anyMatch(answer -> answer.getLatencyMillis() > 0);
     if (!probes.isAwaitingAnswers() && !answers.isEmpty()) {
       long height = computeMedian(answers, answer -> answer.response().getView().getHeight());
       isCommitting |= height > comparedHeight;
       comparedHeight = height;
-      comparedLatencyMillis = computeMedian(answers, ReplicaSelector::getWaitMillis);
+      comparedLatencyMillis = computeMedian(answers, ProbeRound.Answer::getWaitMillis);
     }
     commitClaimMillis = isCommitting ? caller.getLoop().getNowMillis() : commitClaimMillis;
   }
@@ -417,7 +432,7 @@ public final class ReplicaSelector {
     }
   }
 
-  /** Returns the best answer, unless that replica lacks capacity and an alternative has some. */
+  /** Returns the best alternative with capacity, or else the best answer that is not degraded. */
   private ProbeRound.Answer selectAnswer(
       List<ProbeRound.Answer> answers, IntPredicate isAlternative) {
     ProbeRound.Answer best = answers.getFirst();
@@ -427,6 +442,7 @@ public final class ReplicaSelector {
                 hasCapacity(answer)
                     && (answer.bank() == best.bank() || isAlternative.test(answer.bank())))
         .findFirst()
+        .or(() -> answers.stream().filter(answer -> !answer.isDegraded()).findFirst())
         .orElse(best);
   }
 
@@ -450,42 +466,31 @@ public final class ReplicaSelector {
   }
 
   private boolean isFaster(ProbeRound.Answer answer, long waitMillis) {
-    long latencyMillis = getLatencyMillis(answer);
+    long latencyMillis = answer.getLatencyMillis();
     long roundTripMillis = getRoundTripMillis(answer.bank());
-    long receiptMillis = latencyMillis - getCallerWaitMillis(answer);
     long marginMillis =
         Math.max(
-                COMPARISON_MARGIN_MILLIS,
-                Math.min(receiptMillis - BUSY_LATENCY_MILLIS, receiptMillis / 2))
-            + getCallerWaitMillis(answer) / BACKLOG_MARGIN_DIVISOR;
+            COMPARISON_MARGIN_MILLIS,
+            Math.min(latencyMillis - BUSY_LATENCY_MILLIS, latencyMillis / 2));
     // In a stall of the cluster, the replica's latency has grown since its answer too.
     long ageMillis = caller.getLoop().getNowMillis() - answer.requestMillis();
-    // A degraded replica has few gateways, so its backlog looks short.
     return isUsable(answer)
         && latencyMillis > 0
-        && !answer.response().getView().getDegraded()
+        && !answer.isDegraded()
         && waitMillis > Math.max(Limits.SLOW_WAIT_MILLIS, roundTripMillis)
         && waitMillis - Math.max(roundTripMillis, ageMillis) > latencyMillis + marginMillis;
   }
 
-  /** Includes the wait at the replica's gateways. Returns 0 if the replica has no receipts. */
-  private static long getLatencyMillis(ProbeRound.Answer answer) {
-    long receiptMillis = Integer.toUnsignedLong(answer.response().getReceiptLatencyMillis());
-    return receiptMillis == 0 ? 0 : receiptMillis + getCallerWaitMillis(answer);
-  }
-
-  private static long getCallerWaitMillis(ProbeRound.Answer answer) {
-    return Integer.toUnsignedLong(answer.response().getCallerWaitMillis());
-  }
-
-  /** An overloaded replica delivers receipts so rarely that it often has no latency to report. */
-  private static long getWaitMillis(ProbeRound.Answer answer) {
-    long oldestMillis = Integer.toUnsignedLong(answer.response().getOldestWaitMillis());
-    return Math.max(getLatencyMillis(answer), oldestMillis + getCallerWaitMillis(answer));
+  /** A degraded replica has few gateways, so its backlog only looks short. */
+  private boolean hasShorterBacklog(ProbeRound.Answer answer, long ageMillis) {
+    long waitMillis = answer.getWaitMillis();
+    return isUsable(answer)
+        && !answer.isDegraded()
+        && ageMillis > waitMillis + BUSY_LATENCY_MILLIS + waitMillis / BACKLOG_MARGIN_DIVISOR;
   }
 
   private boolean isIdle(ProbeRound.Answer answer) {
-    return isUsable(answer) && getWaitMillis(answer) == 0;
+    return isUsable(answer) && answer.getWaitMillis() == 0;
   }
 
   private boolean isCaughtUp(ProbeRound.Answer answer, long receiptHeight) {

@@ -21,21 +21,22 @@ final class BacklogTrend {
   private long startAgeMillis;
   private long backlogMillis = Long.MIN_VALUE / 2;
   private boolean hasQueueReport;
-  private boolean isStagnant;
 
   void startInterval(long ageMillis, long nowMillis) {
     startMillis = nowMillis;
     startAgeMillis = ageMillis;
     hasQueueReport = false;
-    isStagnant = false;
   }
 
   /**
-   * @param ageMillis that of the oldest entry, or 0 if no entry waits for the window
+   * Returns true at the end of an interval in which the replica's queue has kept the backlog from
+   * shrinking.
+   *
+   * @param ageMillis that of the oldest entry, or 0 without a backlog
    * @param isQueueFull whether the replica's report of its queue limits the window
    */
-  void recordAge(long ageMillis, boolean isQueueFull, long nowMillis) {
-    backlogMillis = ageMillis > Outbox.BACKLOG_AGE_MILLIS ? nowMillis : backlogMillis;
+  boolean pollStagnation(long ageMillis, boolean isQueueFull, long nowMillis) {
+    backlogMillis = ageMillis > 0 ? nowMillis : backlogMillis;
     hasQueueReport |= isQueueFull;
     long elapsedMillis = nowMillis - startMillis;
     if (ageMillis == 0 || elapsedMillis >= INTERVAL_MILLIS) {
@@ -43,19 +44,13 @@ final class BacklogTrend {
           Math.max(STAGNANT_AGE_MILLIS, startAgeMillis - elapsedMillis / DECREASE_DIVISOR);
       boolean hasStagnated = hasQueueReport && ageMillis > limitMillis;
       startInterval(ageMillis, nowMillis);
-      isStagnant = hasStagnated;
+      return hasStagnated;
     }
+    return false;
   }
 
   /** Returns whether the client has had a backlog, so that a wait in a queue is no fault. */
   boolean isRecent(long nowMillis) {
     return nowMillis - backlogMillis < RECENT_MILLIS;
-  }
-
-  /**
-   * Returns whether the replica's queue has kept the backlog from shrinking in the last interval.
-   */
-  boolean isStagnant() {
-    return isStagnant;
   }
 }

@@ -228,10 +228,12 @@ final class EntrySender implements ReplicaSelector.Handler, RequestScheduler.Han
     pool.requeueAbandonedEntries(nowMillis);
     SubmitStream primary = pool.findPrimary();
     if (primary != null && primary.isWritable) {
-      trend.recordAge(
-          outbox.getBacklogAgeMillis(nowMillis),
-          !outbox.rate.isBusy() && primary.window.isQueueFull(),
-          nowMillis);
+      long ageMillis = outbox.getBacklogAgeMillis(nowMillis);
+      // A busy client adds streams instead.
+      boolean isLimited = !outbox.rate.isBusy() && primary.window.isQueueFull();
+      if (trend.pollStagnation(ageMillis, isLimited, nowMillis)) {
+        selector.searchShorterBacklog(primary.bank, ageMillis, nowMillis);
+      }
       selector.searchFaster(
           primary.bank, () -> getSlowWaitMillis(primary), timeouts.baseMillis, nowMillis);
     }
@@ -255,11 +257,9 @@ final class EntrySender implements ReplicaSelector.Handler, RequestScheduler.Han
   private long getSlowWaitMillis(SubmitStream stream) {
     long nowMillis = caller.getLoop().getNowMillis();
     long waitMillis = outbox.getWaitMillis(stream, nowMillis);
-    return Math.max(
-        trend.isStagnant() ? outbox.getBacklogAgeMillis(nowMillis) : 0,
-        backlog.isRecent(nowMillis) || trend.isRecent(nowMillis)
-            ? Math.min(waitMillis, nowMillis - stream.lastReceiptMillis)
-            : Math.max(waitMillis, Integer.toUnsignedLong(stream.view.getLagMillis())));
+    return backlog.isRecent(nowMillis) || trend.isRecent(nowMillis)
+        ? Math.min(waitMillis, nowMillis - stream.lastReceiptMillis)
+        : Math.max(waitMillis, Integer.toUnsignedLong(stream.view.getLagMillis()));
   }
 
   private void followEpoch() {
@@ -286,7 +286,7 @@ final class EntrySender implements ReplicaSelector.Handler, RequestScheduler.Han
     try {
       caller.acceptView(stream.bank, response.getView());
       outbox.horizon.acceptResponse(response);
-      stream.recordQueue(Integer.toUnsignedLong(response.getQueuedCount()));
+      stream.recordResponse(Integer.toUnsignedLong(response.getQueuedCount()), nowMillis);
       acceptReceipts(stream, successors.splitResponse(stream, response), nowMillis);
       acceptFinalProofs(response);
       List<EntryId> deferredIds = WireCodec.decodeIds(response.getDeferredIds());

@@ -47,7 +47,7 @@ final class Outbox {
 
   private static final long SUSPENSION_RETRY_MILLIS = 1_000;
 
-  static final long BACKLOG_AGE_MILLIS = 2_000;
+  private static final long BACKLOG_AGE_MILLIS = 1_000;
 
   /** Each call passes a submission that has left the outbox. */
   interface Handler {
@@ -154,15 +154,16 @@ final class Outbox {
         : 0;
   }
 
-  /** Returns how long the oldest entry has been in the outbox, or 0 if none is unsent. */
+  /** Returns how long the oldest entry has been in the outbox, or 0 without a backlog. */
   long getBacklogAgeMillis(long nowMillis) {
     TrackedSubmission first = entries.findFirst();
-    return first == null || entries.getUnsentCount() == 0 ? 0 : nowMillis - first.queuedMillis;
+    return first == null || !hasBacklog(nowMillis) ? 0 : nowMillis - first.queuedMillis;
   }
 
-  /** Returns whether entries have waited for the windows much longer than a receipt takes. */
+  /** Returns whether the next entry has waited for the windows longer than a receipt takes. */
   boolean hasBacklog(long nowMillis) {
-    return getBacklogAgeMillis(nowMillis) > BACKLOG_AGE_MILLIS;
+    TrackedSubmission next = entries.findNeverSent();
+    return next != null && nowMillis - next.queuedMillis > BACKLOG_AGE_MILLIS;
   }
 
   boolean hasLookups() {

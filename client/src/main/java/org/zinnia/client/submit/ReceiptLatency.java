@@ -23,6 +23,14 @@ final class ReceiptLatency {
         Math.max(sampleMillis, peakMillis + (sampleMillis - peakMillis) / SMOOTHING_DIVISOR);
   }
 
+  /**
+   * Moves a higher mean towards {@code usualMillis}. A stream that was slow once would otherwise
+   * never get the entries that show its recovery.
+   */
+  void decayMean(long usualMillis) {
+    meanMillis -= Math.max(0, meanMillis - usualMillis) / SMOOTHING_DIVISOR;
+  }
+
   boolean hasSample() {
     return meanMillis >= 0;
   }

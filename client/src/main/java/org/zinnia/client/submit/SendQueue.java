@@ -95,6 +95,11 @@ final class SendQueue {
     return requeued.isEmpty() ? cursor : requeued.first();
   }
 
+  /** Returns the first submission that has not been in flight from this queue, or null. */
+  @Nullable TrackedSubmission findNeverSent() {
+    return cursor;
+  }
+
   /** {@code submission} must be the result of {@link #findUnsent}. */
   void markInFlight(TrackedSubmission submission, SentGroup group) {
     takeUnsent(submission);

@@ -29,8 +29,10 @@ final class SendWindow {
   private static final long THROTTLING_GAP_MILLIS = 2_000;
 
   private int size = INITIAL_SIZE;
-  private int threshold = Limits.MAXIMUM_GATEWAY_PENDING_COUNT;
   private int receiptCount;
+
+  /** Whether a recent refusal slows the growth. */
+  private boolean isThrottled;
 
   /** The queued entries beyond the target, less the receipts since their report. */
   private int excessQueuedCount;
@@ -38,7 +40,7 @@ final class SendWindow {
   /** Whether the last report was above the target. */
   private boolean isQueueFull;
 
-  /** Whether the replica's queue keeps the window below {@link #BUSY_SIZE}. */
+  /** Whether the replica's queue or its refusals keep the window below {@link #BUSY_SIZE}. */
   private boolean isQueueLimited;
 
   /** The lowest latency since the window has been above {@link #BUSY_SIZE}. */
@@ -50,9 +52,9 @@ final class SendWindow {
   /** Keeps the size through an outage, and forgets the refusals. */
   void restartGrowth() {
     size = Math.max(size, INITIAL_SIZE);
-    threshold = Limits.MAXIMUM_GATEWAY_PENDING_COUNT;
     resumeMillis = 0;
     isQueueLimited = false;
+    isThrottled = false;
     throttledSinceMillis = -1;
   }
 
@@ -90,18 +92,19 @@ final class SendWindow {
 
   private void raiseUnlessOverloaded(int minimumSize) {
     if (!isQueueLimited) {
-      raiseSize(Math.min(minimumSize, threshold));
+      raiseSize(minimumSize);
     }
   }
 
   /**
-   * Call this before the receipts of the same response. A false claim only slows its own stream.
+   * Call this before the receipts of each response. A false claim only slows its own stream.
    *
    * @param queuedCount how many of the {@code inFlightCount} entries wait for a batch
    */
-  void recordQueue(long queuedCount, int inFlightCount) {
+  void recordResponse(long queuedCount, int inFlightCount, long nowMillis) {
+    isThrottled &= nowMillis - resumeMillis <= THROTTLING_GAP_MILLIS;
     int targetCount = Math.max(MINIMUM_QUEUED_COUNT, inFlightCount / QUEUED_DIVISOR);
-    excessQueuedCount = Math.clamp(queuedCount - targetCount, 0, inFlightCount);
+    excessQueuedCount = Math.max(0, (int) Math.min(queuedCount, inFlightCount) - targetCount);
     isQueueFull = excessQueuedCount > 0;
     if (excessQueuedCount > 0) {
       size = Math.min(size, inFlightCount);
@@ -119,7 +122,8 @@ final class SendWindow {
   }
 
   /**
-   * Above the threshold or {@link #BUSY_SIZE}, the window grows by a quarter for each round trip.
+   * While it is throttled or above {@link #BUSY_SIZE}, the window grows by a quarter for each round
+   * trip.
    *
    * @param isLimiting whether submissions wait for the window
    */
@@ -131,10 +135,10 @@ final class SendWindow {
     boolean isFourth = ++receiptCount % 4 == 0;
     if (excessQueuedCount > 0) {
       excessQueuedCount--;
-      size = Math.max(size - 1, MINIMUM_SIZE);
+      size = Math.max(size - 1, Math.min(size, MINIMUM_QUEUED_COUNT));
     } else if (latencyMillis - baseLatencyMillis > TARGET_QUEUE_MILLIS) {
       size -= isFourth ? 1 : 0;
-    } else if (isLimiting && !isQueueFull && (size < Math.min(threshold, BUSY_SIZE) || isFourth)) {
+    } else if (isLimiting && !isQueueFull && (isFourth || (size < BUSY_SIZE && !isThrottled))) {
       size = Math.min(size + 1, Limits.MAXIMUM_GATEWAY_PENDING_COUNT);
     }
   }
@@ -145,7 +149,8 @@ final class SendWindow {
     if (nowMillis >= resumeMillis) {
       if (isCongestion) {
         size = Math.max(size / 2, MINIMUM_SIZE);
-        threshold = size;
+        isQueueLimited = true;
+        isThrottled = true;
       }
       long pauseMillis = Math.clamp(retryAfterMillis, MINIMUM_PAUSE_MILLIS, MAXIMUM_PAUSE_MILLIS);
       if (nowMillis - resumeMillis > THROTTLING_GAP_MILLIS || throttledSinceMillis < 0) {

@@ -31,8 +31,8 @@ final class StreamPool {
   /** A finishing stream keeps its entries while its last receipt is more recent than this. */
   private static final long FINISHING_SILENCE_MILLIS = 1_500;
 
-  /** It keeps no group for longer than this after it was abandoned. */
-  private static final long FINISHING_TIMEOUT_MILLIS = 3_000;
+  /** It keeps no group that has waited for longer than this. */
+  private static final long FINISHING_TIMEOUT_MILLIS = 6_000;
 
   private static final int LEADER_COST_FACTOR = 3;
   private static final int DEGRADED_COST_FACTOR = 32;
@@ -42,6 +42,9 @@ final class StreamPool {
    * could otherwise refuse it in turns.
    */
   private static final int MAXIMUM_SPREAD_SEND_COUNT = 3;
+
+  /** An outage repeats whole windows, and all later entries would wait for the primary one. */
+  private static final int BACKLOG_SPREAD_SEND_COUNT = 8;
 
   private static final double RESENDS_PER_RECEIPT = 0.1;
   private static final int MINIMUM_RESEND_CAPACITY = 256;
@@ -119,7 +122,7 @@ final class StreamPool {
    */
   @Nullable SubmitStream selectStream(long nowMillis) {
     SubmitStream best = primary != null && primary.acceptsEntries() ? primary : null;
-    if (streams.size() > 1 && outbox.getNextSendCount() < MAXIMUM_SPREAD_SEND_COUNT) {
+    if (streams.size() > 1 && canSpreadNextEntry(nowMillis)) {
       long usualMillis = getMedianLatencyMillis(nowMillis);
       double bestCost = Double.POSITIVE_INFINITY;
       for (SubmitStream stream : streams) {
@@ -138,11 +141,19 @@ final class StreamPool {
     return best;
   }
 
-  /** Returns that of the usable streams that have delivered a receipt, or 0 without any. */
+  /**
+   * Returns that of the usable streams that have delivered a receipt, or 0 without any. During a
+   * backlog the others' waits count too, or the first receipts would make most streams look late.
+   */
   long getMedianLatencyMillis(long nowMillis) {
+    boolean hasBacklog = outbox.hasBacklog(nowMillis);
     long[] latencies =
         streams.stream()
-            .filter(stream -> isUsable(stream) && stream.latency.hasSample())
+            .filter(this::isUsable)
+            .filter(
+                stream ->
+                    stream.latency.hasSample()
+                        || (hasBacklog && stream.groups.getSignedInFlightCount() > 0))
             .mapToLong(stream -> stream.estimateLatencyMillis(0, nowMillis))
             .sorted()
             .toArray();
@@ -164,6 +175,7 @@ final class StreamPool {
         outbox.hasBacklog(nowMillis) ? outbox.getUnsentCount() / BACKLOG_PER_STREAM : 0;
     int targetCount = Math.max(usualCount, Math.min(usualCount + backlogCount, candidates.size()));
     windowShare = (double) usualCount / targetCount;
+    long usualMillis = getMedianLatencyMillis(nowMillis);
     int readyCount = 0;
     int connectingCount = 0;
     for (int bank : candidates) {
@@ -174,6 +186,9 @@ final class StreamPool {
       if (stream != null && !stream.isAbandoned && readyCount < targetCount) {
         stream.select(nowMillis);
         stream.window.raiseForBusyClient(windowShare);
+        if (stream.groups.getInFlightCount() == 0) {
+          stream.latency.decayMean(usualMillis);
+        }
         readyCount += stream.isReady() && !stream.view.getDegraded() ? 1 : 0;
         connectingCount +=
             !stream.hasResponded && nowMillis - stream.openMillis < CONNECT_GRACE_MILLIS ? 1 : 0;
@@ -214,7 +229,7 @@ final class StreamPool {
     for (SubmitStream stream : streams) {
       stream.isFinishing &=
           nowMillis - stream.lastReceiptMillis < FINISHING_SILENCE_MILLIS
-              && nowMillis - stream.lastUseMillis < FINISHING_TIMEOUT_MILLIS;
+              && stream.getWaitMillis(nowMillis) < FINISHING_TIMEOUT_MILLIS;
       for (SentGroup group = stream.groups.findGroupToRequeue();
           stream.isAbandoned
               && !stream.isFinishing
@@ -235,6 +250,11 @@ final class StreamPool {
   /** A claim can only make its own replica less attractive. */
   private static int getCostFactor(Wire.ReplicaView view) {
     return view.getDegraded() ? DEGRADED_COST_FACTOR : view.getLeading() ? LEADER_COST_FACTOR : 1;
+  }
+
+  private boolean canSpreadNextEntry(long nowMillis) {
+    return outbox.getNextSendCount()
+        < (outbox.hasBacklog(nowMillis) ? BACKLOG_SPREAD_SEND_COUNT : MAXIMUM_SPREAD_SEND_COUNT);
   }
 
   private boolean isOvertaken(SentGroup group, long nowMillis) {

@@ -73,7 +73,6 @@ final class StreamTimeouts {
     boolean isDraining =
         outbox.rate.isBusy()
             && (backlog.isCatchingUp(nowMillis) || outbox.hasBacklog(nowMillis))
-            && nowMillis - lastReceiptMillis < baseMillis
             && (waitMillis <= medianMillis + baseMillis / 2
                 || (stream.receiptCount > 0 && nowMillis - stream.lastReceiptMillis < baseMillis));
     if (waitMillis > (isDraining ? getLongestMillis() : baseMillis / 2)
@@ -100,9 +99,18 @@ final class StreamTimeouts {
         medianMillis > 0
             && !backlog.isRecent(nowMillis)
             && groupMillis > Limits.SLOW_WAIT_MILLIS
-            && groupMillis
-                > medianMillis + (outbox.hasBacklog(nowMillis) ? baseMillis / 2 : medianMillis / 2);
+            && groupMillis > medianMillis + getMarginMillis(stream, medianMillis, nowMillis);
     return wasLate && stream.wasLate ? "other replicas deliver receipts much sooner" : null;
+  }
+
+  /**
+   * During a backlog the queues differ, and a client that left streams would fall behind others.
+   */
+  private long getMarginMillis(SubmitStream stream, long medianMillis, long nowMillis) {
+    if (!outbox.hasBacklog(nowMillis)) {
+      return medianMillis / 2;
+    }
+    return nowMillis - stream.lastReceiptMillis < baseMillis / 2 ? baseMillis : baseMillis / 2;
   }
 
   private boolean areLookupsLate(SubmitStream stream, long nowMillis) {

@@ -144,8 +144,8 @@ final class SubmitStream {
   }
 
   /** The entries that a replica holds during a replay say nothing about its capacity. */
-  void recordQueue(long queuedCount) {
-    window.recordQueue(isWritable ? queuedCount : 0, groups.getSignedInFlightCount());
+  void recordResponse(long queuedCount, long nowMillis) {
+    window.recordResponse(isWritable ? queuedCount : 0, groups.getSignedInFlightCount(), nowMillis);
   }
 
   void setOrdered(boolean value) {

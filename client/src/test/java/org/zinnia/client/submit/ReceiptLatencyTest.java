@@ -28,6 +28,17 @@ class ReceiptLatencyTest {
     assertThat(latency.getPeakMillis()).isLessThan(433);
   }
 
+  @Test
+  void decaysTheMeanToTheUsualLatencyAndNoFurther() {
+    recordSamples(3_000, 1);
+
+    for (int index = 0; index < 100; index++) {
+      latency.decayMean(400);
+    }
+
+    assertThat(latency.getMeanMillis()).isBetween(400L, 410L);
+  }
+
   private void recordSamples(long sampleMillis, int count) {
     for (int index = 0; index < count; index++) {
       latency.recordSample(sampleMillis);

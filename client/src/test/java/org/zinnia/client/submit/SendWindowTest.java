@@ -51,6 +51,30 @@ class SendWindowTest {
     assertThat(window.isPaused(199)).isTrue();
   }
 
+  @Test
+  void shrinksByTheQueuedEntriesBeyondAQuarterAndIsNotRaisedAgain() {
+    window.raiseForBusyClient(/* share= */ 1);
+    window.recordResponse(/* queuedCount= */ 400, /* inFlightCount= */ 800, /* nowMillis= */ 0);
+
+    recordRoundTrip(BASE_LATENCY_MILLIS);
+    window.raiseForBusyClient(/* share= */ 1);
+
+    assertThat(window.getSize()).isEqualTo(600);
+  }
+
+  @Test
+  void growsSlowlyForOnlyTwoSecondsAfterARefusal() {
+    window.recordRefusal(/* isCongestion= */ true, 200, 0, new SplittableRandom(1));
+
+    window.recordResponse(/* queuedCount= */ 0, window.getSize(), /* nowMillis= */ 2_000);
+    recordRoundTrip(BASE_LATENCY_MILLIS);
+    assertThat(window.getSize()).isEqualTo(40);
+
+    window.recordResponse(/* queuedCount= */ 0, window.getSize(), /* nowMillis= */ 2_400);
+    recordRoundTrip(BASE_LATENCY_MILLIS);
+    assertThat(window.getSize()).isEqualTo(80);
+  }
+
   private void recordRoundTrip(long latencyMillis) {
     for (int count = window.getSize(); count > 0; count--) {
       window.recordReceipt(/* isLimiting= */ true, latencyMillis);

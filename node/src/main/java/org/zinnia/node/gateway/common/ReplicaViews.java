@@ -32,6 +32,9 @@ public final class ReplicaViews {
    */
   private static final long DEGRADED_MILLIS = 30_000;
 
+  /** The mark outlasts any slowness by this time. */
+  private static final long TRAILING_DEGRADED_MILLIS = 1_000;
+
   private record EncodedRecords(EpochHistory history, List<ByteString> records) {}
 
   private final ReplicaHost host;
@@ -98,12 +101,13 @@ public final class ReplicaViews {
   /** Returns whether the views have changed. One thread only. */
   public boolean recordDegradation(boolean isSlow, long nowMillis) {
     long gapMillis = nowMillis - slowMillis;
-    if (isSlow && gapMillis >= FIRST_DEGRADED_MILLIS && gapMillis < DEGRADED_MILLIS) {
-      holdEndMillis = nowMillis + DEGRADED_MILLIS;
+    if (isSlow && gapMillis >= FIRST_DEGRADED_MILLIS) {
+      holdEndMillis =
+          nowMillis + (gapMillis < DEGRADED_MILLIS ? DEGRADED_MILLIS : FIRST_DEGRADED_MILLIS);
     }
     slowMillis = isSlow ? nowMillis : slowMillis;
     boolean wasDegraded = isDegraded;
-    isDegraded = nowMillis < Math.max(slowMillis + FIRST_DEGRADED_MILLIS, holdEndMillis);
+    isDegraded = nowMillis < Math.max(slowMillis + TRAILING_DEGRADED_MILLIS, holdEndMillis);
     if (isDegraded != wasDegraded) {
       LOGGER
           .atInfo()

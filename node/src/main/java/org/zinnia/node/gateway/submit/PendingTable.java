@@ -119,7 +119,7 @@ final class PendingTable {
   /** The entries that the first gateway of the first bank may still promote in its turn. */
   private int remainingRunCount;
 
-  private TurnPolicy turnPolicy = TurnPolicy.EQUAL;
+  private TurnPolicy turnPolicy = TurnPolicy.INITIAL;
 
   /** Any thread may read it. */
   private volatile boolean hasEntries;
@@ -219,8 +219,9 @@ final class PendingTable {
       if (isQueued) {
         BankEntries local = byBank.get(turnPolicy.localBank());
         int localCount = local == null ? 0 : local.turns.size();
-        bank.owedCost += turnPolicy.computeBankCost(group, bank.turns.size(), localCount);
-        entries.owedCost += turnPolicy.computeGatewayCost(group);
+        bank.owedCost +=
+            turnPolicy.computeBankCost(group, bank.turns.size(), localCount, nowMillis);
+        entries.owedCost += turnPolicy.computeGatewayCost(group, nowMillis);
         remainingRunCount -= group.getSize();
         moveGroup(group, Stage.BATCHED, nowMillis);
       }

@@ -4,12 +4,14 @@ import java.util.Map;
 import org.zinnia.protocol.entry.Ids;
 
 /**
- * How many turns a queued entry costs, so that a backlog is served oldest first. A gateway's wait
- * is only a claim. So it changes the gateway's share within its bank by a bounded factor, and gives
- * no other bank more than an equal share. journal/backlog-order.md has the reasons.
+ * What a queued group costs its gateway and its bank, which pay one run's entries in each turn. So
+ * a backlog is served oldest first. A gateway's wait is only a claim: it changes the gateway's
+ * share within its bank by a bounded factor, and gives no other bank more than an equal share.
+ * journal/backlog-order.md has the reasons.
  *
  * @param localBank the bank of this replica, or -1
- * @param medianWaitMillis the median wait that the gateways of {@code localBank} claim
+ * @param medianWaitMillis the usual wait at this replica's gateways, for comparing the banks
+ * @param medianWaitsByBank the same for comparing the gateways of each bank
  * @param runEntryCount the entries that a gateway can promote in one turn
  */
 record TurnPolicy(
@@ -17,7 +19,7 @@ record TurnPolicy(
     int medianWaitMillis,
     Map<Integer, Integer> medianWaitsByBank,
     int runEntryCount) {
-  static final TurnPolicy EQUAL = new TurnPolicy(-1, 0, Map.of(), 1);
+  static final TurnPolicy INITIAL = new TurnPolicy(-1, 0, Map.of(), 1);
 
   /**
    * A block's proofs cost each of its gateways several packets, however few of its entries they
@@ -35,29 +37,29 @@ record TurnPolicy(
     this(localBank, medianWaitMillis, medianWaitsByBank, RUN_ENTRY_COUNT);
   }
 
-  /** Returns the turns that {@code group} takes among the gateways of its bank. */
-  int computeGatewayCost(PendingGroup group) {
-    return computeCost(
-        group, medianWaitsByBank.getOrDefault(Ids.getGatewayBank(group.gatewayId), 0));
-  }
-
-  private static int computeCost(PendingGroup group, int referenceMillis) {
-    int stepCount = (group.callerWaitMillis - referenceMillis) / WAIT_STEP_MILLIS;
-    int halvingCount = Math.clamp(stepCount, -1, MAXIMUM_HALVING_COUNT);
-    return group.getSize() << (MAXIMUM_HALVING_COUNT - halvingCount);
+  /** Returns the cost of {@code group} among the gateways of its bank. */
+  int computeGatewayCost(PendingGroup group, long nowMillis) {
+    int bank = Ids.getGatewayBank(group.gatewayId);
+    return computeCost(group, medianWaitsByBank.getOrDefault(bank, 0), nowMillis);
   }
 
   /**
-   * Returns the turns that {@code group} takes among the banks. A bank with fewer queued gateways
-   * than the local one pays more, because each of them would otherwise overtake the local ones.
+   * Returns the cost of {@code group} among the banks. A bank with fewer queued gateways than the
+   * local one pays more, because each of them would otherwise overtake the local ones.
    */
-  int computeBankCost(PendingGroup group, int gatewayCount, int localGatewayCount) {
-    return Ids.getGatewayBank(group.gatewayId) == localBank
-        ? group.getSize()
-        : Math.max(
-            group.getSize(),
-            computeCost(group, medianWaitMillis)
-                * localGatewayCount
-                / (MEDIAN_COST * gatewayCount));
+  int computeBankCost(PendingGroup group, int gatewayCount, int localGatewayCount, long nowMillis) {
+    if (Ids.getGatewayBank(group.gatewayId) == localBank) {
+      return group.getSize();
+    }
+    int cost = computeCost(group, medianWaitMillis, nowMillis);
+    return Math.max(group.getSize(), cost * localGatewayCount / (MEDIAN_COST * gatewayCount));
+  }
+
+  /** The time in the queue counts too, less the one step that is usual. */
+  private static int computeCost(PendingGroup group, int referenceMillis, long nowMillis) {
+    long waitMillis = group.callerWaitMillis + nowMillis - group.arrivalMillis;
+    long stepCount = Math.floorDiv(waitMillis - referenceMillis, WAIT_STEP_MILLIS) - 1;
+    int halvingCount = Math.clamp(stepCount, -1, MAXIMUM_HALVING_COUNT);
+    return group.getSize() << (MAXIMUM_HALVING_COUNT - halvingCount);
   }
 }

@@ -175,6 +175,47 @@ class SessionTableTest {
   }
 
   @Test
+  void endsTheDegradedMarkOneSecondAfterALongSlowness() {
+    var views = new ReplicaViews(cluster.getHost(0));
+    views.recordDegradation(true, 0);
+    for (long nowMillis = 10_000; nowMillis <= 50_000; nowMillis += 100) {
+      views.recordDegradation(nowMillis % 2_000 == 0 || nowMillis % 2_000 > 500, nowMillis);
+    }
+
+    assertThat(views.recordDegradation(false, 50_900)).isFalse();
+    assertThat(views.recordDegradation(false, 51_000)).isTrue();
+  }
+
+  @Test
+  void reportsTheQueuedEntriesOfEachStream() {
+    var stream = new TestStream();
+    var session = openSession(stream);
+    var pending = new PendingTable();
+    pending.addGroup(TestGroups.createGroup(session, 0, 5), PendingEntry.Stage.QUEUED, 0);
+    pending.addGroup(TestGroups.createGroup(session, 5, 7), PendingEntry.Stage.QUEUED, 0);
+    pending.promoteQueuedGroup(0, 0);
+
+    table.sendResponses(cluster.getHost(0).getHead(), ReplicaState.ACTIVE, false);
+
+    assertThat(stream.lastResponse.getQueuedCount()).isEqualTo(7);
+  }
+
+  @Test
+  void takesTheMedianWaitOfItsOwnBanksGateways() {
+    table.updateCapacity(/* newLocalBank= */ 0, /* newCapacity= */ 64);
+    for (int index = 1; index <= 9; index++) {
+      var session = openSession(new TestStream(), index <= 3 ? 0 : 1, index);
+      session.recordRequest(TestGroups.createRequest(index < 3 ? 1_000 * index : 60_000));
+      session.addPendingCount(1);
+    }
+
+    TurnPolicy policy = table.createTurnPolicy();
+
+    assertThat(policy.medianWaitMillis()).isEqualTo(2_000);
+    assertThat(policy.medianWaitsByBank()).isEqualTo(Map.of(0, 2_000, 1, 60_000));
+  }
+
+  @Test
   void admitsAStreamOfAnotherBankWhileOneBankHoldsAll() {
     for (int index = 0; index < 16_384; index++) {
       openSession(new TestStream(), 0, 1 + index / 8);

@@ -1,6 +1,8 @@
 package org.zinnia.node.gateway.submit;
 
+import com.google.protobuf.ByteString;
 import java.util.stream.LongStream;
+import org.zinnia.client.grpc.Wire;
 import org.zinnia.client.grpc.WireCodec;
 import org.zinnia.node.TestNetwork;
 import org.zinnia.node.gateway.common.Principal;
@@ -18,11 +20,22 @@ final class TestGroups {
   private long nextNumber;
 
   PendingGroup createGroup(int gatewayId, int entryCount) {
+    return createGroup(gatewayId, entryCount, /* waitMillis= */ 0);
+  }
+
+  PendingGroup createGroup(int gatewayId, int entryCount, int waitMillis) {
+    var session = new SubmitSession(new Principal(gatewayId, KEY), null, null);
+    session.recordRequest(createRequest(waitMillis));
     nextNumber += entryCount;
-    return createGroup(
-        new SubmitSession(new Principal(gatewayId, KEY), null, null),
-        nextNumber - entryCount,
-        entryCount);
+    return createGroup(session, nextNumber - entryCount, entryCount);
+  }
+
+  /** Returns a request that claims {@code waitMillis}, and whose groups are not decodable. */
+  static Wire.SubmitRequest createRequest(int waitMillis) {
+    return Wire.SubmitRequest.newBuilder()
+        .setGroups(ByteString.copyFrom(new byte[1]))
+        .setWaitMillis(waitMillis)
+        .build();
   }
 
   static PendingGroup createGroup(SubmitSession session, long firstNumber, int entryCount) {
