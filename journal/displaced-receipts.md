@@ -73,7 +73,7 @@ Seconds from the resumption of writes until the last receipt is replaced. Four r
 | 31 machines, 60 s at 300,000, other hosts | 4.6 and 4.4 million | 103 | 47, of which 30 are the pause |
 
 One machine does not show the collapse: a pass there takes 2 s, and the load generator's loops, at 9 µs a receipt, use most of the time. The sweep's threads took 4 core-seconds for 350,000 receipts, 30 to 45% of it in the payment index.
-**Left:** looking the ids of a request up as one batch, and outlines for the replay's blocks, which would save most of the hashing.
+**Left:** outlines for the replay's blocks, which would save most of the hashing. [A later entry](receipts-after-a-fork.md) looks the ids of a request up together.
 
 Two changes in the gateway came from its profile, and were not timed apart. Each final proof made it check all its blocks, 16% of its loops' samples during a fork of 130 s. An epoch change sorted all open submissions, for 2 s of those loops just before the backlog.
 

@@ -16,6 +16,8 @@ import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 import org.zinnia.client.grpc.Wire;
 import org.zinnia.client.grpc.WireCodec;
 import org.zinnia.consensus.api.ReplicaState;
@@ -94,6 +96,20 @@ class BulkLookupsTest {
     assertThat(listReceipts(first)).containsExactly(0L, 1L, 2L);
     assertThat(listReceipts(second)).containsExactly(1L);
     assertThat(first.responses.getLast().getBlocks(1).getSharedProofLength()).isGreaterThan(3 * 64);
+  }
+
+  /** Release 0.4.0 does not know the masks. */
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void sendsWordMasksOnlyToACallerThatAsksForThem(boolean withWordMasks) {
+    var stream = new RecordingStream();
+
+    lookups.addRequest(openSession(stream, withWordMasks), encodeIds(0, 1, 2));
+    runTasks();
+
+    assertThat(listReceipts(stream)).containsExactly(0L, 1L, 2L);
+    assertThat(stream.responses.getLast().getBlocks(1).getSharedWordMask().isEmpty())
+        .isNotEqualTo(withWordMasks);
   }
 
   @Test
@@ -181,11 +197,18 @@ class BulkLookupsTest {
   }
 
   private SubmitSession openSession(RecordingStream stream) {
+    return openSession(stream, /* withWordMasks= */ false);
+  }
+
+  private SubmitSession openSession(RecordingStream stream, boolean withWordMasks) {
     var key = cluster.network.banks().getFirst().gatewayKey().getPublicKey();
     var session = new SubmitSession(new Principal(GATEWAY_ID, key), stream, null);
     sessions.addSession(session);
     session.recordRequest(
-        SubmitMessages.createRequest(List.of()).setLookupIds(encodeIds(0)).build());
+        SubmitMessages.createRequest(List.of())
+            .setLookupIds(encodeIds(0))
+            .setWithWordMasks(withWordMasks)
+            .build());
     return session;
   }
 
