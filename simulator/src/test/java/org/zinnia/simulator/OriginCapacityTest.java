@@ -11,6 +11,7 @@ import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.EnumSource;
 import org.zinnia.consensus.api.Environment.LinkCounts;
 import org.zinnia.consensus.api.ReplicaConfig;
 import org.zinnia.consensus.api.ReplicaStatus;
@@ -19,6 +20,8 @@ import org.zinnia.consensus.message.OrderingMessage;
 import org.zinnia.protocol.committee.BankSet;
 import org.zinnia.protocol.entry.Batch;
 import org.zinnia.protocol.evidence.Proof;
+import org.zinnia.simulator.adversary.AdversaryCommand;
+import org.zinnia.simulator.adversary.MisbehaviorMode;
 import org.zinnia.simulator.world.ClusterOptions;
 import org.zinnia.simulator.world.Host;
 import org.zinnia.simulator.world.MemoryDisk;
@@ -134,22 +137,28 @@ class OriginCapacityTest {
       new OriginLoad(simulation, bank, originRate, 1);
     }
     simulation.runFor(3_000);
-    long endMillis = simulation.getTimeMillis() + pauseMillis;
-    simulation
-        .getNetwork()
-        .addFilter(
-            (sender, _, message) ->
-                sender.getBank() == LEADER
-                        && message instanceof OrderingMessage.Proposal
-                        && simulation.getTimeMillis() < endMillis
-                    ? MessageFilter.Verdict.HOLD
-                    : MessageFilter.Verdict.DELIVER);
 
-    simulation.runFor(pauseMillis);
-    simulation.getNetwork().releaseHeldMessages();
-    simulation.runFor(1_000);
+    pauseProposals(pauseMillis);
 
     assertThat(simulation.getStatus(ORIGIN).leader() == LEADER).isEqualTo(isLeaderKept);
+  }
+
+  /** The voters check 3,000 entries a second, so junk delays the honest acknowledgements. */
+  @ParameterizedTest
+  @EnumSource(names = {"JUNK_BATCHES", "WITHHELD_JUNK"})
+  void doesNotExtendTheDeadlineForAnOverloadByJunk(MisbehaviorMode mode) {
+    new BatchBandwidthModel(simulation, 100_000);
+    simulation.getCluster().getHosts().forEach(host -> host.setSignaturesPerSecond(3_000));
+    for (int bank = 0; bank < 5; bank++) {
+      new OriginLoad(simulation, bank, 200, 1);
+    }
+    simulation.setMisbehavior(FAULTY, new AdversaryCommand.Misbehave(mode).withAccomplices(FAULTY));
+    simulation.runFor(3_000);
+    assertThat(simulation.getStatus(ORIGIN).leader()).isEqualTo(LEADER);
+
+    pauseProposals(2_000);
+
+    assertThat(simulation.getStatus(ORIGIN).leader()).isNotEqualTo(LEADER);
   }
 
   @Test
@@ -226,6 +235,22 @@ class OriginCapacityTest {
 
     assertThat(droppedBatches).hasSize(100);
     assertThat(copies).hasSizeBetween(95, 110);
+  }
+
+  private void pauseProposals(int pauseMillis) {
+    long endMillis = simulation.getTimeMillis() + pauseMillis;
+    simulation
+        .getNetwork()
+        .addFilter(
+            (sender, _, message) ->
+                sender.getBank() == LEADER
+                        && message instanceof OrderingMessage.Proposal
+                        && simulation.getTimeMillis() < endMillis
+                    ? MessageFilter.Verdict.HOLD
+                    : MessageFilter.Verdict.DELIVER);
+    simulation.runFor(pauseMillis);
+    simulation.getNetwork().releaseHeldMessages();
+    simulation.runFor(1_000);
   }
 
   private static Simulation startSimulation(BankSet faulty) {

@@ -4,7 +4,7 @@ package org.zinnia.consensus.api;
  * Local timing and size choices. Replicas need not agree on them, except that voters time out a
  * leader whose view or whose pauses are much longer than their own.
  *
- * @param blockIntervalMillis the least time between two proposals, unless the first is full
+ * @param blockIntervalMillis the time between two proposals, unless a block fills sooner
  * @param idleBlockIntervalMillis the time between empty proposals
  * @param viewDurationMillis when a leader ends its view and starts its next; 0 gives one block for
  *     each view

@@ -54,7 +54,7 @@ public final class BatchPool {
     acknowledgements = new Acknowledgements(context, this::onHoldersChanged);
     quotas = new BatchQuotas(context.getConfig().maximumPoolBytes());
     throughput = new OriginThroughput(context);
-    window = new SubmissionWindow(context);
+    window = new SubmissionWindow(context, () -> countHeavyOrigins() > 0);
     limiter = new HeavyOriginLimiter(context, throughput, window);
     signatureQueue = new SignatureQueue(context, limiter, this::finishCheck);
   }
@@ -331,8 +331,8 @@ public final class BatchPool {
     return signatureQueue;
   }
 
-  HeavyOriginLimiter getLimiter() {
-    return limiter;
+  int countHeavyOrigins() {
+    return context.getCommittee().getBanks().filter(limiter::isHeavy).size();
   }
 
   OriginThroughput getThroughput() {

@@ -85,9 +85,7 @@ public final class Dissemination {
       values.merge(pooled.getStageMetric(), (long) pooled.batch.getEntryCount(), Long::sum);
     }
     values.put(FlowMetric.MISSING_BATCHES, (long) fetcher.getItemCount());
-    values.put(
-        FlowMetric.HEAVY_ORIGINS,
-        (long) context.getCommittee().getBanks().filter(pool.getLimiter()::isHeavy).size());
+    values.put(FlowMetric.HEAVY_ORIGINS, (long) pool.countHeavyOrigins());
   }
 
   public void onBatch(Peer peer, Batch batch, @Nullable Digest predecessor) {

@@ -3,6 +3,7 @@ package org.zinnia.consensus.batch;
 import java.util.LinkedHashMap;
 import java.util.Map;
 import java.util.SequencedMap;
+import java.util.function.BooleanSupplier;
 import org.zinnia.consensus.api.FlowMetric;
 import org.zinnia.consensus.context.ReplicaContext;
 import org.zinnia.consensus.context.Timeouts;
@@ -33,6 +34,7 @@ final class SubmissionWindow {
 
   private final ReplicaContext context;
   private final SequencedMap<Digest, Flight> flights = new LinkedHashMap<>();
+  private final BooleanSupplier hasHeavyOrigin;
   private final UplinkRateLimit rateLimit;
   private int limit = BatchWeight.ORIGIN_SHARE;
 
@@ -49,7 +51,8 @@ final class SubmissionWindow {
   private long nextBatchMillis = Long.MIN_VALUE;
   private volatile int capacity = limit;
 
-  SubmissionWindow(ReplicaContext context) {
+  SubmissionWindow(ReplicaContext context, BooleanSupplier hasHeavyOrigin) {
+    this.hasHeavyOrigin = hasHeavyOrigin;
     this.context = context;
     rateLimit = new UplinkRateLimit(context);
   }
@@ -138,9 +141,10 @@ final class SubmissionWindow {
         overloadEndMillis =
             finishMillis + OVERLOAD_DEADLINE_COUNT * context.getTimeouts().getDeadlineMillis(0);
         long excessMillis = delayMillis - context.getTimeouts().getTargetQueueMillis();
-        // A longer delay is a lost batch or an outage.
+        // A longer delay is a lost batch or an outage. Junk must not protect a faulty leader.
         if (excessMillis >= getQuorumDelayMillis()
-            && delayMillis < context.getTimeouts().getDeadlineMillis(0)) {
+            && delayMillis < context.getTimeouts().getDeadlineMillis(0)
+            && !hasHeavyOrigin.getAsBoolean()) {
           peakExcessMillis = excessMillis;
           peakEndMillis = overloadEndMillis;
         }

@@ -59,7 +59,7 @@ final class LocalDelay {
     }
     // A median would follow a disk that has just become slow only after the deadline.
     long ownMillis = Math.max(SYNC_COUNT * signer.getMeanSyncMillis(), computeQuorumSyncMillis());
-    // Neither the leader nor the faulty seats can delay a quorum's acknowledgements.
+    // A leader cannot delay a quorum's acknowledgements, and a delay beside junk does not count.
     ownMillis +=
         Math.min(
             QUORUM_DELAY_COUNT * context.getQuorumDelayMillis(),
