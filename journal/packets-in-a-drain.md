@@ -46,3 +46,11 @@ On the machines, the rate was at the tunnel's limit 3 s after the pauses had end
 
 At `90725dec`, three lagging replicas fetched only 3 to 15 MB/s for 5 to 10 s after the pauses. The two whose links were examined had windows of about 1 MB, so those were not the cause.
 The 19 origins each sent about 50 MB/s of batches, and their bulk rate left about 1 MB/s for a peer. The replicas that had been paused served almost nothing for 5 s, and then 7 MB/s each at once. Requesters avoid a peer that reports itself slow, which probably explains that wait.
+
+## After a restart
+
+In the first two seconds after all 31 had restarted, the peer threads took about 100 µs for each packet that they sent or received, and then sockets overflowed. The JDK uses the processor's AES instructions only in optimized code, and that compiler was busy.
+On one machine, a packet's encryption took 90 µs without that compiler, and 1 µs with it.
+
+A node with four cores or more now encrypts 40,000 packets while it loads its state, for about 0.2 s of one thread. In a new JVM with an idle compiler, the next 2,000 packets then took 1.6, 2.4 and 2.5 µs each, against 22.7, 21.3 and 26.3 in alternating runs.
+The gain in a restart of 31 machines was not measured by itself.

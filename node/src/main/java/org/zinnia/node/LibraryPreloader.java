@@ -11,12 +11,16 @@ import org.zinnia.protocol.crypto.PublicKey;
 import org.zinnia.protocol.crypto.SigningKey;
 import org.zinnia.protocol.crypto.SoftwareSigningKey;
 import org.zinnia.protocol.document.Documents;
+import org.zinnia.transport.datagram.PacketCipher;
 
 /**
  * Initializes the large libraries at the same time, while the main thread parses its arguments and
  * files. It changes no result. A failure recurs where the library is used.
  */
 public final class LibraryPreloader {
+  /** With fewer, a warm-up would delay the start. */
+  private static final int MINIMUM_WARM_UP_CORE_COUNT = 4;
+
   private static volatile CompletableFuture<?> network = CompletableFuture.completedFuture(true);
   private static volatile CompletableFuture<?> verifier = CompletableFuture.completedFuture(true);
 
@@ -37,6 +41,9 @@ public final class LibraryPreloader {
   public static void startForNode() {
     // Only one task may use the logger: events during its initialization cause a warning.
     verifier = startTask(() -> FixedKeyVerifier.create().warmUp(Duration.ZERO));
+    if (Runtime.getRuntime().availableProcessors() >= MINIMUM_WARM_UP_CORE_COUNT) {
+      startTask(PacketCipher::warmUp);
+    }
     CompletableFuture<SigningKey> key = startSupplier(LibraryPreloader::createKey);
     network =
         startTask(

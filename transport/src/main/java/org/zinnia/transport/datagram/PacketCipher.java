@@ -11,6 +11,7 @@ import javax.crypto.spec.GCMParameterSpec;
 import javax.crypto.spec.HKDFParameterSpec;
 import javax.crypto.spec.SecretKeySpec;
 import org.jspecify.annotations.Nullable;
+import org.zinnia.transport.stream.Frames;
 
 /**
  * AES-128-GCM for one direction of one connection. A datagram is the packet number, which is the
@@ -32,6 +33,14 @@ public final class PacketCipher {
   private static final byte[] START_LABEL =
       "zinnia first packet".getBytes(StandardCharsets.US_ASCII);
 
+  /** Several times the threshold of the optimizing compiler, which rises while that is busy. */
+  private static final int WARM_UP_PACKET_COUNT = 40_000;
+
+  private static final int WARM_UP_SHORT_LENGTH = 100;
+
+  /** Without any long packet, the first one would invalidate the compiled code. */
+  private static final int WARM_UP_LONG_PERIOD = 32;
+
   private final long firstPacketNumber;
   private final SecretKey secret;
   private final Cipher cipher;
@@ -50,6 +59,26 @@ public final class PacketCipher {
           ByteBuffer.wrap(start).getLong() >>> (KEY_PHASE_SHIFT + 2) << KEY_PHASE_SHIFT;
     } catch (GeneralSecurityException exception) {
       throw new IllegalStateException("the JDK lacks AES-GCM or HKDF", exception);
+    }
+  }
+
+  /**
+   * Has AES-GCM compiled before the first peer connects. Only optimized code uses the processor's
+   * instructions for it; any other takes 90 times as long. journal/packets-in-a-drain.md has the
+   * measurements.
+   */
+  public static void warmUp() {
+    PacketCipher sender = new PacketCipher(new byte[SECRET_LENGTH]);
+    PacketCipher receiver = new PacketCipher(new byte[SECRET_LENGTH]);
+    byte[] packet = new byte[Frames.MAXIMUM_PACKET_LENGTH];
+    byte[] datagram = new byte[HEADER_LENGTH + packet.length + TAG_LENGTH];
+    for (int number = 0; number < WARM_UP_PACKET_COUNT; number++) {
+      int length =
+          number % WARM_UP_LONG_PERIOD == 0 ? packet.length : number % WARM_UP_SHORT_LENGTH;
+      int datagramLength = sender.encryptPacket(number, packet, length, datagram);
+      if (receiver.decryptPacket(number, datagram, datagramLength, packet) != length) {
+        throw new IllegalStateException("cannot decrypt the warm-up's packet number=" + number);
+      }
     }
   }
 

@@ -1,6 +1,7 @@
 package org.zinnia.transport.datagram;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatNoException;
 
 import java.nio.ByteBuffer;
 import java.nio.charset.StandardCharsets;
@@ -15,6 +16,11 @@ import javax.crypto.spec.SecretKeySpec;
 import org.junit.jupiter.api.Test;
 
 class PacketProtectionTest {
+  @Test
+  void decryptsEveryPacketOfTheWarmUp() {
+    assertThatNoException().isThrownBy(PacketCipher::warmUp);
+  }
+
   /**
    * The expected datagram is computed from the package comment, with HMAC in place of the JDK's
    * HKDF.
