@@ -36,11 +36,11 @@ These follow from profiles or from the code, and were not timed apart:
 - **Deferred entries are kept in packed batches,** at 69 bytes each instead of 170. Beyond 262,144 of them, each of up to eight retry passes read the displaced blocks again, without a prefetch.
   The same 45 MB now hold 650,000, and a larger heap gives them up to 1%.
 - **The winning side could keep a copy without its own keys.** If its first plan displaced only a few blocks, it never loaded them, and each shared entry cost 8 µs in the index. `LongForkTest` shows that. We do not know whether a run had it.
-- **The signatures wait for three times the outage,** instead of two, and still at most 30 s. A backlog has taken 2.7 times its outage, and a shorter recovery starts them sooner.
+- **The signatures wait for three times the outage,** instead of two, and up to 60 s instead of 30, as the feeds do. Backlogs have taken 2.7 and 3.6 times their outage. In the latter, the signatures were a tenth of the traffic for 22 s.
 
 ## Wrong guesses
 
 - **Release 0.5.0 had made the replay slower.** `RecoveryBenchmark` took 1,155 to 1,238 ms with 0.4.0 and 1,177 to 1,318 ms with 0.5.0, three rounds each. The winner's execution did not differ either.
-- **The signatures compete with the backlog.** They began 14 s after it had cleared, and took 5 MB/s. The submission window showed no overload during the backlog, so it cannot pace them.
+- **The submission window could pace the signatures.** It showed no overload on most replicas while the backlog drained.
 - **The prefetch of accounts has cheap gains.** It is over half of the winner's execution. Omitting the undo log for slots that need no record, and steps of 256 entries, changed nothing beyond the noise of 20%. Without any prefetch, execution takes 1.7 times as long.
 - **Shorter scheduler slices would help the recovery threads.** During the fetch the core has them, and waits for a processor as long as the others.

@@ -13,7 +13,7 @@ import org.zinnia.protocol.epoch.EpochRecord;
  * signatures that a recovery left out, and fetches again the blocks that turn out to be damaged.
  */
 public final class Backfill {
-  private static final long MAXIMUM_SIGNATURE_DELAY_MILLIS = 30_000;
+  private static final long MAXIMUM_SIGNATURE_DELAY_MILLIS = 60_000;
 
   /** The whole blocks of this much content are too few to delay the backlog. */
   private static final long NEGLIGIBLE_CONTENT_BYTES = 1 << 20;
