@@ -32,6 +32,9 @@ final class KeyQuery {
 
   private @Nullable SharedFilter selectingFilter;
 
+  /** Read before the selection, which can lack the keys of a run that has joined since. */
+  private int selectingGeneration;
+
   KeyQuery(KeyList keys, KeyHasher hasher) {
     this.keys = keys;
     hashes = hasher.hashKeys(keys, 0);
@@ -51,7 +54,9 @@ final class KeyQuery {
       for (int index = 0; index < hashes.length; index++) {
         selectKey(index);
       }
-    } else if (filter != null && !filter.equals(selectingFilter)) {
+    } else if (filter != null
+        && (!filter.equals(selectingFilter) || filter.getGeneration() != selectingGeneration)) {
+      selectingGeneration = filter.getGeneration();
       selectedCount = 0;
       filter.selectKeys(this);
     }

@@ -17,8 +17,8 @@ final class Run implements KeySource {
   private final RunSummary summary;
   private final PaymentRunStore.Descriptor descriptor;
 
-  private final @Nullable SharedFilter sharedFilter;
-  private final Runnable onClosed;
+  private volatile @Nullable SharedFilter sharedFilter;
+  private volatile Runnable onClosed;
 
   Run(Disk disk, Path path, RunFooter footer, RunSummary summary) {
     this(disk, path, footer, summary, null, () -> {});
@@ -64,6 +64,13 @@ final class Run implements KeySource {
 
   @Nullable SharedFilter getSharedFilter() {
     return sharedFilter;
+  }
+
+  /** For a run without one. {@code filter} must have got every key of the run. */
+  void setSharedFilter(SharedFilter filter, Runnable release) {
+    onClosed = release;
+    filter.advanceGeneration();
+    sharedFilter = filter;
   }
 
   PaymentRunStore.Descriptor getDescriptor() {

@@ -24,7 +24,29 @@ record RunBuilder(RunFiles files, ChainScanner scanner) {
     state.takeRetiredRuns().forEach(files::deleteRun);
     boolean hasMerged =
         state.getView().coverage().parts().size() >= MAXIMUM_UNMERGED_PART_COUNT && mergeRuns();
-    return hasMerged || fillGap() || mergeRuns() || interleaveFilters();
+    return hasMerged || fillGap() || shareFilter() || mergeRuns() || interleaveFilters();
+  }
+
+  /** Until then, each loaded or fetched run costs every lookup a cache miss for each key. */
+  private boolean shareFilter() throws IOException {
+    IndexState state = scanner.state();
+    for (Run run : state.getView().coverage().listRuns().reversed()) {
+      try {
+        if (run.getSharedFilter() == null && files.tryShareFilter(run, state::isClosing)) {
+          return true;
+        }
+      } catch (CorruptRunException exception) {
+        removeCorruptRun(run, exception);
+        return true;
+      }
+    }
+    return false;
+  }
+
+  private void removeCorruptRun(Run run, CorruptRunException exception) {
+    if (scanner.state().removeRun(run)) {
+      files.reportDamage(exception);
+    }
   }
 
   /** Only this thread closes a run that has been in use. */
@@ -83,8 +105,8 @@ record RunBuilder(RunFiles files, ChainScanner scanner) {
             () -> state.addRun(files.mergeRuns(parts, state::isClosing), view.getGeneration()));
       } catch (CorruptRunException exception) {
         for (Run run : runs) {
-          if (run.getPath().equals(exception.getPath()) && state.removeRun(run)) {
-            files.reportDamage(exception);
+          if (run.getPath().equals(exception.getPath())) {
+            removeCorruptRun(run, exception);
           }
         }
       }

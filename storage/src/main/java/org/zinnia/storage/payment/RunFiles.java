@@ -1,6 +1,7 @@
 package org.zinnia.storage.payment;
 
 import java.io.IOException;
+import java.io.InterruptedIOException;
 import java.io.UncheckedIOException;
 import java.lang.foreign.Arena;
 import java.nio.file.Files;
@@ -196,6 +197,28 @@ public final class RunFiles {
       release.run();
       throw exception;
     }
+  }
+
+  /** Adds the keys of {@code run} to its shared filter. Returns false if it can have none. */
+  boolean tryShareFilter(Run run, BooleanSupplier isCancelled) throws IOException {
+    SharedFilter shared = sharedFilters.acquireFilter(run.getRange(), run.getKeyCount());
+    if (shared == null) {
+      return false;
+    }
+    Runnable release = () -> sharedFilters.releaseFilter(shared);
+    try (RunReader reader = run.openReader()) {
+      while (reader.readPage()) {
+        if (isCancelled.getAsBoolean()) {
+          throw new InterruptedIOException("the payment index is closed");
+        }
+        shared.addHashes(hasher.hashKeys(reader.getKeys(), 0));
+      }
+    } catch (IOException | UncheckedIOException exception) {
+      release.run();
+      throw exception;
+    }
+    run.setSharedFilter(shared, release);
+    return true;
   }
 
   /** Two runs of one range get different names, so deleting one never deletes the other. */

@@ -2,17 +2,20 @@ package org.zinnia.storage.payment;
 
 import java.lang.foreign.MemorySegment;
 import java.nio.LongBuffer;
+import java.util.concurrent.atomic.AtomicInteger;
 
 /**
  * A coarse Bloom filter over the keys of several runs, so that one probe replaces one for each run.
  * A key sets four bits of one word. When the filter is full, one absent key in 30 passes.
  *
  * <p>Bits are never cleared, so it stays valid through rollbacks and merges. A run's keys are added
- * before the run is published, so lookups take no lock.
+ * before the run names this filter, so lookups take no lock.
  */
 final class SharedFilter {
   private final LongBuffer words;
   private final int indexShift;
+
+  private final AtomicInteger generation = new AtomicInteger();
 
   /** Written so that the compiler keeps the loads of {@link #addHashes}. */
   @SuppressWarnings("UnusedVariable")
@@ -26,6 +29,15 @@ final class SharedFilter {
 
   long getByteCount() {
     return (long) words.capacity() * Long.BYTES;
+  }
+
+  /** Changes when a run that lookups can already see begins to use this filter. */
+  int getGeneration() {
+    return generation.get();
+  }
+
+  void advanceGeneration() {
+    generation.incrementAndGet();
   }
 
   synchronized void addHashes(long[] hashes) {

@@ -8,7 +8,7 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Owns a {@link SharedFilter} for each half of a cell of the highest level, while a run within that
- * half uses it. They are not saved: a loaded or fetched run has none until it is merged.
+ * half uses it. They are not saved: the builder reads a loaded or fetched run to add its keys.
  */
 final class SharedFilters {
   private static final class Entry {

@@ -220,6 +220,30 @@ class PaymentIndexerTest {
   }
 
   @Test
+  void addsLoadedRunsToASharedFilterAlsoForALookupThatIsUnderWay() throws IOException {
+    for (int height = 0; height < 3; height++) {
+      Batch batch = PaymentBlocks.createBatch(224L * height, 224, false);
+      commitBlock(PaymentBlocks.createBlock(chain.getTipHeader(), List.of(batch)));
+    }
+    reopenIndexer();
+    var index = (FilePaymentIndex) indexer.getIndex();
+    List<Run> runs = index.state().getView().coverage().listRuns();
+    KeyList keys = new KeyList(1);
+    keys.addId(getFirstBatch(), 0, 0);
+    KeyQuery query = new KeyQuery(keys, index.files().getHasher());
+    assertThat(index.files().tryShareFilter(runs.getLast(), () -> false)).isTrue();
+    runs.getLast().findKeys(query, 2);
+    assertThat(query.selectedCount).isZero();
+
+    assertComplete();
+    runs.getFirst().findKeys(query, 2);
+
+    assertThat(query.positions[0]).isNotEqualTo(KeyQuery.ABSENT);
+    assertThat(runs).hasSize(3).allMatch(run -> run.getSharedFilter() != null);
+    assertThat(indexer.getUsage().sharedFilterBytes()).isEqualTo(4096);
+  }
+
+  @Test
   void repairsAFlippedBitAnywhereInItsFiles() throws IOException {
     commitBlock(PaymentBlocks.createBlock(null, List.of()));
     commitLargeBlock();
