@@ -96,7 +96,7 @@ A billion keys were run twice on the shared Xeon, whose 32 cores other tests ove
 | Its load average | 85 | 47 | 29 | 32 | 43 | 33 | 46 | 84 | 104 | 115 |
 
 A key took 2.94 bytes of memory at the end, and more than 3 in most earlier tenths. The first version's 2.3 µs was measured at load averages of 6 to 26, so a quiet run is still needed.
-Each further large run added about 0.07 µs. The default retention has 16 of them, so it will miss 1.5 µs even on a quiet machine. After a restart, the small runs have no shared filter until their next merge, and cost what they did before.
+Each further large run added about 0.07 µs. The default retention has 16 of them, so it will miss 1.5 µs even on a quiet machine. After a restart, the small runs had no shared filter until their next merge; [now they get one](start-up.md#all-31-restart-at-300000-a-second).
 
 A profile of a replica at 290,000 transfers a second on an EPYC then showed 30% of the two background threads' samples in the sort of a table. The JVM's vectorized sort had hidden that on the Xeon.
 With that intrinsic off, a counting sort before the comparisons takes 29 to 34 ns a key instead of 84 to 91 (three alternating runs), and the total at 50 million keys fell from 880 to 748 ns (one run).

@@ -70,3 +70,30 @@ A node with 10 million accounts, 4,000 gateways and 3.9 million entries above it
 
 Not built: loading the index's filters beside the execution. They have 2.3 GB for 765 million keys, so a start with a cold page cache waits for that much disk.
 Peers still connect after the gateway API has started, because its listeners must see every event.
+
+## All 31 restart at 300,000 a second
+
+The stall was 9.7 s, of which 2 s pass before the processes start. One run before and one after the first three changes below, in seconds for the median replica. The hosts withheld 0.3 and 0.5 of 8 cores, and the kill fell at another distance from the last saved state.
+
+| Step | Before | After |
+|---|---|---|
+| From the start of the JVM until the replica is loaded | 2.9 | 3.5: libraries and genesis 1.5, store 0.6, ledger 1.4 |
+| Until it listens | 0.40 | 0.23 |
+| From when the 21st replica listens until it has 20 peers | 0.75 | 0.70 |
+| Until enough peers have answered, with the grace for late ones | 0.8 | 1.2 |
+| The whole stall | 9.7 | 9.4 |
+
+So the stall did not change beyond the noise.
+
+| Change | Gain by itself |
+|---|---|
+| gRPC and the protocol's descriptors are initialized while the replica loads | 0.17 s, in the second row above |
+| A lost peer is dialed every 200 ms for 10 s, instead of every second | 0.3 s by calculation; the third row shows only 0.05 |
+| The snapshot is read while the log is recovered | Up to the 0.4 s that the read took before, by calculation. Not timed apart, and not visible in the first row. |
+| **Loaded runs of the payment index join a shared filter,** in the background | Their filters were 12% of a replica's processor time in the backlog. With 13 runs and 19 million transfers, a transfer's lookups fell from 1,300 to 100 ns, for 1.3 s of processor time once. One run, on a busy machine; not run on 31. |
+
+What remains:
+
+- The execution of up to 5 s of blocks above the last *certified* state, in code that is not compiled yet. A quarter of it fills the table of recent keys.
+- A handshake takes three round trips, and begins only after the load.
+- A replica waits up to 0.9 s for every connected peer's answer, and late peers keep connecting. Waiting only for the earlier ones would save up to 1 s, but detect an old disk less often, so it was not changed.
