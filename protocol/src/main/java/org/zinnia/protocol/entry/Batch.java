@@ -245,15 +245,6 @@ public final class Batch implements Encodable {
     return ByteReader.decode(BatchCodec.encodeLegacyEntries(this, index, 1), Entry::read);
   }
 
-  /** Returns a batch of that one entry. It keeps its signature only in a legacy batch. */
-  public Batch copyEntry(int index) {
-    if (isLegacy && groups != null) {
-      return decodeLegacyEntries(epoch, origin, BatchCodec.encodeLegacyEntries(this, index, 1));
-    }
-    byte[] item = Arrays.copyOfRange(items, index * ITEM_LENGTH, (index + 1) * ITEM_LENGTH);
-    return new Batch(epoch, origin, isLegacy, item, new int[] {gatewayIds[index]}, null);
-  }
-
   /** Compares the encodings, apart from the epoch and the origin of the batches themselves. */
   public boolean hasSameEntries(Batch other) {
     if (isLegacy || other.isLegacy) {

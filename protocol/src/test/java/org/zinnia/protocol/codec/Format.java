@@ -113,7 +113,9 @@ record Format<T extends Encodable>(
     formats.add(createAccountProofFormat());
     Batch batch = PaymentFork.WINNER.block().batches().getFirst();
     formats.add(new Format<>(batch, Batch::read, (value, _) -> value.getGroup(0)));
-    formats.add(new Format<>(batch.copyEntry(0), Batch::read, (value, _) -> value.getGroup(0)));
+    formats.add(
+        new Format<>(
+            PaymentFork.createUnsignedBatch(), Batch::read, (value, _) -> value.getGroup(0)));
     formats.add(new Format<>(batch.getGroup(0), Group::read, (_, _) -> {}));
     return formats;
   }

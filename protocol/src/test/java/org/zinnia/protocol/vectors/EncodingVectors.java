@@ -154,7 +154,7 @@ final class EncodingVectors {
     Group several = batch.getGroup(0);
     Group single = batch.getGroup(2);
     EntryContent content = batch.getContent(0);
-    Batch unsigned = batch.copyEntry(0);
+    Batch unsigned = PaymentFork.createUnsignedBatch();
     Genesis genesis = CONSORTIUM.getHistory().getGenesis();
     var retention = new Retention(3_600_000, 1 << 20);
     var withRetention =
