@@ -84,6 +84,16 @@ final class PendingGroup {
     return entries.length;
   }
 
+  /** Returns whether any of its entries waits for a batch. */
+  boolean isQueued() {
+    for (PendingEntry entry : entries) {
+      if (entry.stage == PendingEntry.Stage.QUEUED) {
+        return true;
+      }
+    }
+    return false;
+  }
+
   void write(ByteWriter writer) {
     writer.writeBytes(encoding);
   }

@@ -52,15 +52,6 @@ final class PendingTable {
   static class StageCounts {
     final int[] countsByStage = new int[Stage.values().length];
 
-    /** The cost of its last groups under the {@link TurnPolicy} that it has not paid yet. */
-    int owedCost;
-
-    /** Pays up to {@code amount}. Returns whether it still owes, and so must pass this turn. */
-    boolean payTurn(int amount) {
-      owedCost = Math.max(0, owedCost - amount);
-      return owedCost > 0;
-    }
-
     int getCount(Stage stage) {
       return countsByStage[stage.ordinal()];
     }
@@ -77,12 +68,9 @@ final class PendingTable {
 
   /** A pending group refers to those of its gateway. */
   static final class GatewayEntries extends StageCounts {
-    private final BankEntries bank;
+    private final StageCounts bank;
 
-    /** In order of arrival. It can still hold groups that have been answered. */
-    final Queue<PendingGroup> queue = new ArrayDeque<>();
-
-    private GatewayEntries(BankEntries bank) {
+    private GatewayEntries(StageCounts bank) {
       this.bank = bank;
     }
 
@@ -91,17 +79,10 @@ final class PendingTable {
     }
   }
 
-  private static final class BankEntries extends StageCounts {
-    /** Each gateway whose queue is not empty, once. */
-    final Queue<GatewayEntries> turns = new ArrayDeque<>();
-  }
-
   private final PendingIndex index = new PendingIndex();
-  private final Int2ObjectOpenHashMap<BankEntries> byBank = new Int2ObjectOpenHashMap<>();
+  private final Int2ObjectOpenHashMap<StageCounts> byBank = new Int2ObjectOpenHashMap<>();
   private final Int2ObjectOpenHashMap<GatewayEntries> byGateway = new Int2ObjectOpenHashMap<>();
-
-  /** Each bank that has a gateway in its turns, once. */
-  private final Queue<BankEntries> turns = new ArrayDeque<>();
+  private final TurnQueue queue = new TurnQueue();
 
   /** The banks with queued or batched entries. */
   private int activeBankCount;
@@ -115,11 +96,6 @@ final class PendingTable {
   private int previousReceiptCount;
   private int batchBudget = Integer.MAX_VALUE;
   private boolean acceptsBurst;
-
-  /** The entries that the first gateway of the first bank may still promote in its turn. */
-  private int remainingRunCount;
-
-  private TurnPolicy turnPolicy = TurnPolicy.INITIAL;
 
   /** Any thread may read it. */
   private volatile boolean hasEntries;
@@ -151,11 +127,11 @@ final class PendingTable {
     }
     return totals.getWaitingCount() < MAXIMUM_WAITING_COUNT
         || Ids.getGatewayIndex(group.gatewayId) == 0
-        || getBankEntries(group.gatewayId).getWaitingCount() < BANK_WAITING_COUNT;
+        || getBankCounts(group.gatewayId).getWaitingCount() < BANK_WAITING_COUNT;
   }
 
   void setTurnPolicy(TurnPolicy turnPolicy) {
-    this.turnPolicy = turnPolicy;
+    queue.setPolicy(turnPolicy);
   }
 
   /**
@@ -178,7 +154,7 @@ final class PendingTable {
    */
   @Nullable Stage selectStage(int gatewayId, int shareCount) {
     GatewayEntries entries = byGateway.get(gatewayId);
-    BankEntries bank = getBankEntries(gatewayId);
+    StageCounts bank = getBankCounts(gatewayId);
     if ((entries != null && entries.getUnorderedCount() >= Limits.MAXIMUM_GATEWAY_PENDING_COUNT)
         || (getCount(Stage.BATCHED) + getCount(Stage.QUEUED) >= MAXIMUM_ENTRY_COUNT
             && bank.getSubmittedCount() >= computeBankShare(bank, MAXIMUM_ENTRY_COUNT))) {
@@ -199,7 +175,9 @@ final class PendingTable {
             : Math.clamp(entryLimit, MINIMUM_QUEUE_LIMIT, MAXIMUM_QUEUE_LIMIT);
     // Only the longest queues of a bank cause refusals.
     boolean isQueueShort =
-        queuedCount < computeBankShare(bank, queueLimit) / (bank.turns.size() + 1)
+        queuedCount
+                < computeBankShare(bank, queueLimit)
+                    / (queue.countGateways(Ids.getGatewayBank(gatewayId)) + 1)
             && getCount(Stage.QUEUED) < 2L * queueLimit;
     return isBelowShare || isQueueShort || hasCapacity(bank, Stage.QUEUED, queueLimit)
         ? Stage.QUEUED
@@ -211,74 +189,20 @@ final class PendingTable {
    * is none, no capacity, or a budget of at most {@code reservedCount}.
    */
   @Nullable PendingGroup promoteQueuedGroup(int reservedCount, long nowMillis) {
-    while (batchBudget > reservedCount && (canContinueTurn() || startTurn())) {
-      GatewayEntries entries = turns.element().turns.element();
-      BankEntries bank = entries.bank;
-      PendingGroup group = entries.queue.remove();
-      boolean isQueued = isQueued(group);
-      if (isQueued) {
-        BankEntries local = byBank.get(turnPolicy.localBank());
-        int localCount = local == null ? 0 : local.turns.size();
-        bank.owedCost +=
-            turnPolicy.computeBankCost(group, bank.turns.size(), localCount, nowMillis);
-        entries.owedCost += turnPolicy.computeGatewayCost(group, nowMillis);
-        remainingRunCount -= group.getSize();
-        moveGroup(group, Stage.BATCHED, nowMillis);
-      }
-      if (remainingRunCount <= 0 || entries.queue.isEmpty()) {
-        endTurn();
-      }
-      if (isQueued) {
-        return group;
-      }
+    PendingGroup group =
+        batchBudget > reservedCount
+            ? queue.pollGroup(bank -> hasBatchCapacity(byBank.get(bank)), nowMillis)
+            : null;
+    if (group != null) {
+      moveGroup(group, Stage.BATCHED, nowMillis);
     }
-    return null;
-  }
-
-  private boolean canContinueTurn() {
-    if (remainingRunCount > 0 && !hasBatchCapacity(turns.element())) {
-      endTurn();
-    }
-    return remainingRunCount > 0;
-  }
-
-  /** Rotates the turns until the first gateway of the first bank owes none. */
-  private boolean startTurn() {
-    int fullBankCount = 0;
-    while (fullBankCount < turns.size()) {
-      BankEntries bank = turns.element();
-      if (!hasBatchCapacity(bank)) {
-        fullBankCount++;
-      } else if (bank.payTurn(turnPolicy.runEntryCount())) {
-        fullBankCount = 0;
-      } else {
-        while (bank.turns.element().payTurn(turnPolicy.runEntryCount())) {
-          bank.turns.add(bank.turns.remove());
-        }
-        remainingRunCount = turnPolicy.runEntryCount();
-        return true;
-      }
-      turns.add(turns.remove());
-    }
-    return false;
-  }
-
-  private void endTurn() {
-    remainingRunCount = 0;
-    BankEntries bank = turns.remove();
-    GatewayEntries entries = bank.turns.remove();
-    if (!entries.queue.isEmpty()) {
-      bank.turns.add(entries);
-    }
-    if (!bank.turns.isEmpty()) {
-      turns.add(bank);
-    }
+    return group;
   }
 
   void addGroup(PendingGroup group, Stage stage, long nowMillis) {
     GatewayEntries entries =
         byGateway.computeIfAbsent(
-            group.gatewayId, _ -> new GatewayEntries(getBankEntries(group.gatewayId)));
+            group.gatewayId, _ -> new GatewayEntries(getBankCounts(group.gatewayId)));
     group.gatewayEntries = entries;
     for (PendingEntry entry : group.entries) {
       index.addEntry(entry);
@@ -286,14 +210,7 @@ final class PendingTable {
     }
     group.session.addPendingCount(group.getSize());
     if (stage == Stage.QUEUED) {
-      if (entries.queue.isEmpty()) {
-        BankEntries bank = entries.bank;
-        if (bank.turns.isEmpty()) {
-          turns.add(bank);
-        }
-        bank.turns.add(entries);
-      }
-      entries.queue.add(group);
+      queue.addGroup(group);
     }
   }
 
@@ -316,7 +233,7 @@ final class PendingTable {
 
   /** Frees the slot of a batched entry. Returns false if its bank has too many late entries. */
   boolean markLate(PendingEntry entry) {
-    if (getBankEntries(entry.group.gatewayId).getCount(Stage.LATE) >= BANK_WAITING_COUNT) {
+    if (getBankCounts(entry.group.gatewayId).getCount(Stage.LATE) >= BANK_WAITING_COUNT) {
       return false;
     }
     markWaiting(entry, Stage.LATE);
@@ -374,10 +291,7 @@ final class PendingTable {
   }
 
   List<PendingGroup> listQueuedGroups(int gatewayId) {
-    GatewayEntries entries = byGateway.get(gatewayId);
-    return entries == null || entries.getCount(Stage.QUEUED) == 0
-        ? List.of()
-        : entries.queue.stream().filter(PendingTable::isQueued).toList();
+    return queue.listGroups(gatewayId);
   }
 
   List<PendingEntry> listEntries(Predicate<PendingEntry> filter) {
@@ -406,14 +320,7 @@ final class PendingTable {
 
   /** Frees the memory of answered entries and idle gateways. */
   void removeAnsweredEntries() {
-    if (remainingRunCount > 0) {
-      endTurn();
-    }
-    for (BankEntries bank : turns) {
-      bank.turns.forEach(entries -> entries.queue.removeIf(group -> !isQueued(group)));
-      bank.turns.removeIf(entries -> entries.queue.isEmpty());
-    }
-    turns.removeIf(bank -> bank.turns.isEmpty());
+    queue.removeAnsweredGroups();
     byGateway
         .values()
         .removeIf(entries -> entries.getUnorderedCount() + entries.getWaitingCount() == 0);
@@ -446,7 +353,7 @@ final class PendingTable {
     gateway.countsByStage[stageIndex] += difference;
     totals.countsByStage[stageIndex] += difference;
     entry.group.session.addQueuedCount(entry.stage == Stage.QUEUED ? difference : 0);
-    BankEntries bank = gateway.bank;
+    StageCounts bank = gateway.bank;
     activeBankCount -= Integer.signum(bank.getSubmittedCount());
     bank.countsByStage[stageIndex] += difference;
     activeBankCount += Integer.signum(bank.getSubmittedCount());
@@ -456,33 +363,24 @@ final class PendingTable {
     }
   }
 
-  private BankEntries getBankEntries(int gatewayId) {
-    return byBank.computeIfAbsent(Ids.getGatewayBank(gatewayId), _ -> new BankEntries());
+  private StageCounts getBankCounts(int gatewayId) {
+    return byBank.computeIfAbsent(Ids.getGatewayBank(gatewayId), _ -> new StageCounts());
   }
 
-  private boolean hasBatchCapacity(BankEntries bank) {
+  private boolean hasBatchCapacity(StageCounts bank) {
     return hasCapacity(
         bank, Stage.BATCHED, Math.max(entryLimit, acceptsBurst ? BURST_ENTRY_LIMIT : 0));
   }
 
-  private boolean hasCapacity(BankEntries bank, Stage stage, int limit) {
+  private boolean hasCapacity(StageCounts bank, Stage stage, int limit) {
     return getCount(stage) < limit || bank.getCount(stage) < computeBankShare(bank, limit);
   }
 
-  private int computeBankShare(BankEntries bank, int limit) {
+  private int computeBankShare(StageCounts bank, int limit) {
     return limit / (activeBankCount + (bank.getSubmittedCount() == 0 ? 1 : 0));
   }
 
   private int getCount(Stage stage) {
     return totals.getCount(stage);
-  }
-
-  private static boolean isQueued(PendingGroup group) {
-    for (PendingEntry entry : group.entries) {
-      if (entry.stage == Stage.QUEUED) {
-        return true;
-      }
-    }
-    return false;
   }
 }

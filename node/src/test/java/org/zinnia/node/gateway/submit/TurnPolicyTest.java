@@ -73,6 +73,18 @@ class TurnPolicyTest {
         .hasSize(15 * RUN_ENTRY_COUNT);
   }
 
+  @Test
+  void givesABankWithShortQueuesAWholeRun() {
+    queueEntries(Ids.createGatewayId(1, 1), 0);
+    for (int index = 1; index <= RUN_ENTRY_COUNT; index++) {
+      table.addGroup(groups.createGroup(Ids.createGatewayId(2, index), 1), Stage.QUEUED, 0);
+    }
+
+    assertThat(promoteEntries(2 * RUN_ENTRY_COUNT))
+        .filteredOn(gatewayId -> Ids.getGatewayBank(gatewayId) == 2)
+        .hasSize(RUN_ENTRY_COUNT);
+  }
+
   private void queueEntries(int gatewayId, int waitMillis) {
     for (int index = 0; index < 1_000; index++) {
       table.addGroup(groups.createGroup(gatewayId, 1, waitMillis), Stage.QUEUED, 0);
