@@ -25,11 +25,13 @@ The alignment of a small array is chance, and changes a ratio by up to 0.05.
 | Registers that start a cache line | 0.852 |
 | All entries of a group are copied in one pass, after the preload | **0.833, 0.825, 0.882, 0.829, 0.832** |
 
-| Other conditions, one JVM each | Time ratio |
+| Other conditions | Time ratio |
 |---|---|
 | Without enlarged tables | 0.86 |
 | The same on the Parallel collector, which aligns no array: one load; both words | 1.10 and 1.16; **0.94** |
 | AVX2 | 0.99 |
+| Three JVMs at once | 0.83, 0.83, 0.89 |
+| Another machine, a Zen 3 with AVX2: alone; six JVMs at once | 0.99; 0.96 to 1.00 |
 | The scalar kernel | **1.12** |
 
 So the kernel reads both words unless G1 aligns the slabs. The tables take a third less heap. The fuzzer compared 15,512 signatures with the library, and found no difference.
