@@ -39,6 +39,9 @@ So the kernel reads both words unless G1 aligns the slabs. The tables take a thi
 **On 31 machines the gain is not isolated.** At `90725dec` the workers took 3.8 µs a transfer, against 3.3 before, but the hosts withheld 0.7 cores instead of 0.2, and SHA-512, whose code is unchanged, took 1.7 times as long.
 In two profiles of each run, a signature took 11.2 and 9.4 times its own hashing and recoding, against 12.5 and 12.7. The wait for entries fell from 27 and 31% of the workers' time to 19 and 16%.
 
+**Without AVX-512, signatures are the limit.** On 31 Zen 3 machines the workers took 8.4 µs a transfer, and `slow-quorum` drained at 320,000 to 390,000 a second with one idle core. In one profile, two thirds of their time was multiplication, and 7% waited for entries.
+Unsigned carries would save about 15 of that multiplication's 285 operations, but need new limb bounds. They were not built.
+
 ## Not kept
 
 | Option | Result |
