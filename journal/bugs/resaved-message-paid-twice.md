@@ -37,3 +37,5 @@
 **What no reader can detect.** A conversion that drops the letter, or writes `u` for `ü`, gives an ordinary identifier.
 
 **Tests.** `PaymentFileTest.paysNoWronglyDecodedCopyOfAMessageAndReportsItsOriginal` and `paysAUetrOnceInAnyEncodingAndCancelsNoWronglyDecodedCopy`, and `PaymentReadersTest.marksAnIdentifierThatWasMisreadInAnyCodePage`. They replace the reader's tests above, which expected a refusal before the lookup.
+
+**The second fix paid the copy of a cancelled message.** An independent test cancelled a message with a UETR and `Müller`, and its copy with `MÃ¼ller` was paid, because only an applied transfer uses its reference. The first fix had refused it. So its test of the text is back, for an unused key that has a reference (`paysNoWronglyDecodedCopyOfACancelledMessageWithAUetr`). Its comparison of legacy encodings is not. A copy with a `?` or from another code page still pays (`paysNoCopyOfACancelledMessageWithAUetrInAnyOtherCodePage`, an expected failure). Refusing every such identifier would end that, but also every payment and return that correctly has one.

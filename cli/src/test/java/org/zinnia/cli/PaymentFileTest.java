@@ -40,6 +40,7 @@ import org.zinnia.client.grpc.Wire;
 import org.zinnia.protocol.document.Documents;
 import org.zinnia.protocol.document.KeyFiles;
 import org.zinnia.protocol.entry.Ids;
+import org.zinnia.testing.ExpectedFailure;
 import picocli.CommandLine;
 import tools.jackson.databind.JsonNode;
 
@@ -124,6 +125,38 @@ class PaymentFileTest {
 
     bank.assertStatuses("RJCT AM05");
     bank.assertBalance(750);
+  }
+
+  @Test
+  void paysNoWronglyDecodedCopyOfACancelledMessageWithAUetr() throws IOException {
+    cancelMessageWithUetr("M\u00fcller");
+
+    for (String copy :
+        List.of("M\u00c3\u00bcller", "M\u251c\u255dller", "Mu\u0308ller", "M\ufffdller")) {
+      bank.writeMessage(PayingBank.createMessageWithOneUetr(copy));
+      banks.assertError(1, SUBMIT_XML + CALLER, "wrongly decoded copy of a cancelled");
+    }
+    bank.assertBalance(1000);
+  }
+
+  @Test
+  @ExpectedFailure("the copy has paid")
+  void paysNoCopyOfACancelledMessageWithAUetrInAnyOtherCodePage() throws IOException {
+    cancelMessageWithUetr("M\u00fcller");
+    bank.writeMessage(PayingBank.createMessageWithOneUetr("M\u0623\u00bcller"));
+
+    assertThat(CommandRun.execute(directory, SUBMIT_XML + CALLER).exitCode())
+        .as("the copy has paid")
+        .isOne();
+  }
+
+  private void cancelMessageWithUetr(String identifier) throws IOException {
+    bank.writeMessage(PayingBank.createMessageWithOneUetr(identifier));
+    String key =
+        CommandRun.execute(directory, "transfer cancel" + XML + CALLER)
+            .errorOutput()
+            .replaceFirst("(?s).*(pacs\\.008:[0-9a-f]+).*", "$1");
+    banks.runJson(0, "transfer cancel --timeout 120 --idempotency-key " + key + CALLER);
   }
 
   private int submitMessageInTimeZone(String zone) throws IOException, InterruptedException {

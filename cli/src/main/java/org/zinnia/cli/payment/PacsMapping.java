@@ -7,6 +7,7 @@ import java.nio.charset.StandardCharsets;
 import java.time.LocalDate;
 import java.time.format.DateTimeFormatter;
 import java.time.format.DateTimeParseException;
+import java.util.Comparator;
 import java.util.Currency;
 import java.util.List;
 import java.util.Locale;
@@ -237,7 +238,7 @@ record PacsMapping(
                 identification.transactionId(),
                 kind.isReturn() ? transaction.findIdentifier("OrgnlTxId") : null)
             .filter(text -> text != null && ENCODING_DEPENDENT.matchesAnyOf(text))
-            .findFirst()
+            .max(Comparator.comparing(IdentifierEncoding::hasConversionError))
             .orElse(null));
   }
 

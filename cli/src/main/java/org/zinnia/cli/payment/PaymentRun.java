@@ -299,21 +299,29 @@ public final class PaymentRun {
   }
 
   /**
-   * Throws if an unused key can be the wrongly decoded form of a used one. No test of the text
-   * detects that. A reference prevents the second payment, but not a cancel of the wrong key.
+   * Throws if an unused key can be the wrongly decoded form of a used one. A reference prevents the
+   * second payment, but neither a cancel of the wrong key nor the payment of a cancelled order. So
+   * a payment with a reference is refused if its identifier shows a conversion error.
    */
   public void checkIdentifiers(boolean isCancel) {
     for (Row row : rows) {
       Payment payment = row.payment;
-      if (row.earlierReceipt == null
-          && payment.encodingDependentId() != null
-          && (isCancel || payment.transfer().reference().equals(Payment.NO_REFERENCE))) {
+      String identifier = payment.encodingDependentId();
+      if (row.earlierReceipt != null || identifier == null) {
+        continue;
+      }
+      if (isCancel || payment.transfer().reference().equals(Payment.NO_REFERENCE)) {
         throw new InvalidDataException(
             "the identifier \"%s\" has a \"?\" or is not ASCII, and no replica finds its key %s, so it can be a wrongly decoded copy of a paid order; nothing was sent. If the message was submitted before, use the unchanged original file, and if that is refused too, cancel its key with 'zinnia transfer cancel --idempotency-key'.%s"
                 .formatted(
-                    payment.encodingDependentId(),
+                    identifier,
                     payment.idempotencyKey(),
                     isCancel ? "" : " If it is new, add a UETR or change the identifier."));
+      }
+      if (IdentifierEncoding.hasConversionError(identifier)) {
+        throw new InvalidDataException(
+            "the identifier \"%s\" is UTF-8 that was decoded in another encoding, has U+FFFD, or is not in Unicode normalization form C, and no replica finds its key %s, so it can be a wrongly decoded copy of a cancelled or rejected order; nothing was sent. If the message was submitted before, use the unchanged original file. If it is new, correct the identifier."
+                .formatted(identifier, payment.idempotencyKey()));
       }
     }
   }
