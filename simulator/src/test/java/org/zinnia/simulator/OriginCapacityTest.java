@@ -128,9 +128,15 @@ class OriginCapacityTest {
    * The voters check 20,000 entries a second. The leader's proposals stop for {@code pauseMillis}.
    */
   @ParameterizedTest
-  @CsvSource({"1000, 2000, false", "8000, 2000, true", "8000, 4000, false"})
-  void extendsTheDeadlineOnlyWhileTheQuorumIsOverloaded(
-      int originRate, int pauseMillis, boolean isLeaderKept) {
+  @CsvSource({
+    "1000, 3, 2000, false",
+    "8000, 2, 2000, false",
+    "8000, 3, 2000, true",
+    "8000, 3, 4000, false"
+  })
+  void extendsTheDeadlineOnlyWhileEveryQuorumIsOverloadedAndHasASlowSeat(
+      int originRate, int slowSeatCount, int pauseMillis, boolean isLeaderKept) {
+    slowDownSeats(slowSeatCount);
     new BatchBandwidthModel(simulation, 100_000);
     simulation.getCluster().getHosts().forEach(host -> host.setSignaturesPerSecond(20_000));
     for (int bank = 0; bank < 5; bank++) {
@@ -147,6 +153,7 @@ class OriginCapacityTest {
   @ParameterizedTest
   @EnumSource(names = {"JUNK_BATCHES", "WITHHELD_JUNK"})
   void doesNotExtendTheDeadlineForAnOverloadByJunk(MisbehaviorMode mode) {
+    slowDownSeats(3);
     new BatchBandwidthModel(simulation, 100_000);
     simulation.getCluster().getHosts().forEach(host -> host.setSignaturesPerSecond(3_000));
     for (int bank = 0; bank < 5; bank++) {
@@ -235,6 +242,14 @@ class OriginCapacityTest {
 
     assertThat(droppedBatches).hasSize(100);
     assertThat(copies).hasSizeBetween(95, 110);
+  }
+
+  /** Pauses the last {@code seatCount} seats for 70 ms in every 120 ms. */
+  private void slowDownSeats(int seatCount) {
+    for (int bank = 7 - seatCount; bank < 7; bank++) {
+      simulation.getHost(bank).pauseReplica(70);
+    }
+    simulation.getCluster().getScheduler().scheduleAfter(120, () -> slowDownSeats(seatCount));
   }
 
   private void pauseProposals(int pauseMillis) {

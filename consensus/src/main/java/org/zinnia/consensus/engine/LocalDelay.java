@@ -7,6 +7,7 @@ import org.zinnia.consensus.context.Timeouts;
 import org.zinnia.consensus.signer.Signer;
 import org.zinnia.protocol.block.Block;
 import org.zinnia.protocol.chain.BlockHeader;
+import org.zinnia.protocol.committee.BankSet;
 import org.zinnia.protocol.committee.Thresholds;
 
 /** The part of a wait that the disks and processors of this replica and of a quorum explain. */
@@ -59,11 +60,7 @@ final class LocalDelay {
     }
     // A median would follow a disk that has just become slow only after the deadline.
     long ownMillis = Math.max(SYNC_COUNT * signer.getMeanSyncMillis(), computeQuorumSyncMillis());
-    // A leader cannot delay a quorum's acknowledgements, and a delay beside junk does not count.
-    ownMillis +=
-        Math.min(
-            QUORUM_DELAY_COUNT * context.getQuorumDelayMillis(),
-            context.getTimeouts().getDeadlineMillis(0));
+    ownMillis += computeQuorumQueueMillis();
     int weight = 0;
     for (Execution execution : executions) {
       if (weight >= getWeightLimit()) {
@@ -94,6 +91,21 @@ final class LocalDelay {
       syncMillis -= timeouts.unitMillis();
     }
     return syncMillis;
+  }
+
+  /**
+   * Faulty origins can load the quorum, so its delay counts only while a correct seat also reports
+   * that its machine is slow. Every quorum then has a slow seat.
+   */
+  private long computeQuorumQueueMillis() {
+    BankSet slowSeats =
+        context.getPeers().findSeats(peer -> peer.getState() != null && peer.getState().isSlow());
+    int slowCount = slowSeats.size() + (context.getSlowness().isSlow() ? 1 : 0);
+    return slowCount > Thresholds.getFaultBound(context.getCommittee().getSize())
+        ? Math.min(
+            QUORUM_DELAY_COUNT * context.getQuorumDelayMillis(),
+            context.getTimeouts().getDeadlineMillis(0))
+        : 0;
   }
 
   private int countSlowDisks(long syncMillis) {
