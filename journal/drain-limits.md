@@ -5,7 +5,7 @@
 After a fault, 31 machines drained at 310,000 to 410,000 singly signed transfers a second, with about two of eight cores idle. No metric showed which limit was in force.
 So each node now exports its window, its queues and its bytes by message type, and the testbed samples them every 2 s.
 
-Each figure from 31 machines is of one run. Run A is `1ce26ba7`. Run B has the first four changes below, but also other changes and slower hosts, so it isolates none.
+Each figure from 31 machines is of one run. Run A is `1ce26ba7`. Run B lacks the larger limit on unprepared batches, and run C has it. Both have other changes too, and slower hosts, so they isolate none. C's processors have no AVX-512.
 The simulator's figures are from a scratch build whose limits were divided by 16, with a cost model for checks and execution, one seed each.
 
 ## What run A showed
@@ -27,7 +27,7 @@ The simulator's figures are from a scratch build whose limits were divided by 16
 | An epoch change keeps the window, and a replay keeps the origins' throughput | Run A: a window of 1,570 | Run B: 14,450 |
 | A started node defers larger signature tables and the recovery's warm-up until its backlog clears | Run A: they took 0.6 to 0.7 cores for 12 s. 116,000, 325,000 and 327,000 a second in the first periods of 4 s. | Run B: 65,000, 300,000 and 458,000 |
 | An overloaded window opens by whole batches, and a replica waits for up to 200 ms before it fetches a copy | Run A: batches of about 360 entries while 12 replicas were slow; 1,520 bytes of requests a second in the drain | Simulated: over 490 entries. Run B: 360 bytes, at a lower rate. No gain in the rate was shown. |
-| A leader may keep 2.5Δ of an origin's throughput unprepared, not 1.5Δ | Run B: prepare rounds of 420 to 490 ms; 250,000 to 450,000 due entries waited. Simulated, with such rounds: 63,000 of 100,000 a second. | Simulated: over 90,000 |
+| A leader may keep 2.5Δ of an origin's throughput unprepared, not 1.5Δ | Run B: prepare rounds of 420 to 490 ms; 250,000 to 450,000 due entries waited. Simulated, with such rounds: 63,000 of 100,000 a second. | Simulated: over 90,000. Run C: about 15,000 due entries waited in the same scenario. |
 
 The last limit hid itself: a rate can rise only by the limit's time divided by the prepare round. Run A's rounds took 306 ms, so only slower hosts showed it.
 Under valid entries of five faulty origins of 16, the honest origins' longest latency was the same with both limits: 480 ms, and 660 ms without the faulty votes.
@@ -54,7 +54,9 @@ On those simulated machines `unequal-junk` removes an honest leader, with or wit
 
 ## What remains
 
+**The target of 500,000 singly signed transfers a second was not shown.** Run C drained 320,000 to 370,000, and the machines around the 21st had 0.5 to 0.9 idle cores.
+
 - The processor time of a transfer on the 21st machine, 14.7 µs with the load and the tunnel. Signature checks are 3 µs of it, so a slow replica gains little by skipping them.
-- In groups, the leader's core thread: 9 ms for a full block on a quiet machine, and 16 ms on a busy one.
+- In groups, the leader's core thread: 9 ms for a full block on a quiet machine, and 16 ms on a busy one. After run C's fork it ran for 63% of the time and waited for a processor for 30%, while up to 670,000 due entries waited.
 - The end of each view pauses the proposals for one prepare round, 240 to 680 ms in every 10 s of a drain.
 - After a restart of all, the quorum listens after 4 s and commits 2 to 3 s later. The compiler then takes 1.5 cores, and falls to 0.4 only after 8 s.
