@@ -34,7 +34,7 @@ A replica that claims a queue holds a quiet client to 32 entries in flight, for 
 
 Seven real replicas on five shared cores showed the effect, a longest wait of 28.6 s against 17.3 s in order, but other work on the machine made such runs incomparable.
 So a temporary model ran the real client and the real admission tables in simulated time, with 31 origins and a quarter of the gateways. Consensus was one server with fair queueing, pauses and the real rule for the origins' windows.
-It saved 225,000 a second for 40 s, and then 480,000. Counts are scaled to 4,000 gateways. It has no cost for packets, handshakes or lookups.
+The server took 225,000 a second for 40 s, and then 480,000. Counts are scaled to 4,000 gateways. It has no cost for packets, handshakes or lookups.
 
 | Slow quorum | Longest wait, s | In order, s | Repeats batched | Refusals, millions | New streams |
 |---|---|---|---|---|---|
@@ -60,12 +60,16 @@ The decay has no gain there. It stays because of a trace: 30 s after a fork, one
 
 One run each, with other changes to the replicas in between, so no row isolates this one.
 
-| | Before | First version |
+| | Before | First version (`90725dec`) |
 |---|---|---|
 | `slow-quorum`: refusals a second | 50,000 to 200,000 | Under 400 after the first 8 s |
 | TCP packets a second on each machine in its drain | 15,400 | 4,400 |
 | Its longest wait, s | 60, in an earlier run | 18.8, with a p99 of 7.1, but at 280,000 a second |
 | Restart of all: stall and longest wait, s | 8.8 and 16.2 | 9.4 and 20.4 |
+
+The second version ran only on hosts that were about 1.3 times slower, and whose processors were full. In `slow-quorum` they saved 175,000 a second, so the wait in order was about 18 s.
+The p99 was 24.1 s and the longest wait 38.4 s, in the one bank whose replica fell behind afterwards. The other banks' p99 was 17.5 to 25.6 s. Seven seconds after the slowness, 29 origins each sent about 12,000 a second.
+After a fork with a stall of 13.7 s, the p99 of the busy banks' machines was 17.1 to 18.0 s. That drain was limited by the leader: 500,000 acknowledged entries waited in the pools.
 
 ## Wrong guesses
 
@@ -78,4 +82,5 @@ One run each, with other changes to the replicas in between, so no row isolates 
 
 - After a restart, the cold replicas save less than the load for about 10 s more, so even the wait in order exceeds the stall by 5 s in the model.
 - The first windows after an outage are sent before any report. They fill a cold replica's queue for several seconds.
+- A gateway leaves a replica that still delivers only when its backlog is a quarter and 1 s longer than the others'. That probably caused the 38.4 s above. An eighth gained 0.7 s in the model, which is within its noise, for 14% more streams.
 - Two busy banks get equal shares, so the larger one finishes later.
