@@ -21,6 +21,9 @@ public final class StreamSelector implements AutoCloseable {
   /** For a replica whose defect a probe cannot see, because it claims to be current. */
   private static final long HIDDEN_DEFECT_RETURN_MILLIS = 60_000;
 
+  /** The load that has decided a race does not last, and a far link stays slow. */
+  private static final long RACE_RETURN_MILLIS = 20_000;
+
   private final FeedTransport transport;
   private final Supplier<List<Integer>> listBanks;
   private final FeedTracker tracker;
@@ -220,8 +223,8 @@ public final class StreamSelector implements AutoCloseable {
     leaveReplica(
         fasterBank,
         "replica %d: the feed catches up faster at another".formatted(bank),
-        HIDDEN_DEFECT_RETURN_MILLIS);
-    closeReturnProbe(HIDDEN_DEFECT_RETURN_MILLIS);
+        RACE_RETURN_MILLIS);
+    closeReturnProbe(RACE_RETURN_MILLIS);
     return true;
   }
 

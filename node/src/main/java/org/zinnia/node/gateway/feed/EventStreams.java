@@ -173,6 +173,7 @@ public final class EventStreams implements ReplicaListener, AutoCloseable {
     private final AtomicBoolean isSuspended = new AtomicBoolean();
     private volatile boolean isEvicted;
     private int unreadBytes;
+    private boolean isDeferred;
     private long lastReadMillis = getNowMillis() - MAXIMUM_BACKLOG_DELAY_MILLIS;
 
     EventStream(
@@ -229,8 +230,10 @@ public final class EventStreams implements ReplicaListener, AutoCloseable {
 
     /** Requires a ready stream. Returns the milliseconds until its next turn. */
     private long sendBatches() {
-      if (backlog.isDeferringReads()
-          && idleShares.applyAsDouble(getNowMillis()) < MINIMUM_IDLE_SHARE) {
+      isDeferred =
+          backlog.isDeferringReads()
+              && idleShares.applyAsDouble(getNowMillis()) < MINIMUM_IDLE_SHARE;
+      if (isDeferred) {
         return sendDeferredBatch();
       }
       long endMillis = getNowMillis() + TURN_MILLIS;
@@ -311,7 +314,10 @@ public final class EventStreams implements ReplicaListener, AutoCloseable {
         return batch;
       }
       catchingUpStreams.add(this);
-      return batch.toBuilder().setCatchingUpFeedCount(catchingUpStreams.size()).build();
+      // A count starts races, which even the slowest link would win against a deferred stream.
+      return isDeferred
+          ? batch
+          : batch.toBuilder().setCatchingUpFeedCount(catchingUpStreams.size()).build();
     }
 
     private void checkCapacity() {

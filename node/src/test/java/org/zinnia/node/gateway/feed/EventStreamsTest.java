@@ -135,6 +135,11 @@ class EventStreamsTest {
     waitUntil("the tip", () -> call.lastBatch.getCatchingUpFeedCount() == 0);
 
     assertThat(readFirstBatch(3).lastBatch.getCatchingUpFeedCount()).isEqualTo(2);
+
+    idleShare = 0;
+    backlog.recordUnwritable(true, 0);
+    backlog.recordWritable(1, 5_000);
+    assertThat(readFirstBatch(1).lastBatch.getCatchingUpFeedCount()).isZero();
   }
 
   private TestCall readFirstBatch(int bank) {
