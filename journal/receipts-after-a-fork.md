@@ -21,7 +21,7 @@ So the uplink decides, and the successors can be complete 20 to 30 s after the b
 
 | Cause | Change | Its own gain |
 |---|---|---|
-| Each id opened a run's file and waited for every filter alone. That was two thirds of the sweep's time. | A request's ids are one query. | 8.4 to 2.1 core-seconds at one replica of `growth-fork`, one run each |
+| Each id opened a run's file and waited for every filter alone. That was two thirds of the sweep's time. | A request's ids are one query. | 8.4 to 2.1 core-seconds at one replica of `growth-fork`; one run each, on different hosts |
 | A near replica sends successors faster than a loop verifies them. New receipts waited behind them, on every stream of that loop. | `SuccessorQueue` keeps them unverified, and the loop takes them when it has nothing else. | See below |
 | The audit completed all resolved blocks in one task: 540,000 submissions of a busy gateway. | Background tasks of 1,024. | None shown, with at most 9,000 for each gateway. It stays for the busy ones. |
 | A proof repeated the certified header, which precedes the shared suffix. | `shared_word_mask`, if the caller asks for it. | With 10 transfers a second for each gateway, 29% of the bytes of kept receipts and 1 to 2% of replayed ones |
@@ -44,6 +44,21 @@ Four replicas and the load shared four cores of a busy machine. 130 gateways on 
 
 **Wrong guess:** that short tasks suffice. With a timer for each client, one turn of the loop still ran 130 of them, and a transfer needs several turns.
 Above 3 s a gateway leaves its replica, and then repeats its lookups elsewhere.
+
+## On 31 machines
+
+`growth-fork`, one run each on different hosts, in seconds from the heal. Every row has other changes too, and the last had slower processors.
+
+| | Backlog cleared | Receipts replaced | The sweep at one replica, core-seconds |
+|---|---|---|---|
+| Before | 26.3 | 39.3 | 13.3 |
+| Without the background queue | 66.8 | 58.2 | 4.9, in a profile that ended before the sweep did |
+| With it | 39.6 | 50.1 | 8.4 |
+
+In the last two the backlog took longer, so the sweep paused for all of its 30 s or nearly so, and then needed 5 to 15 s. **Both times the leader declined about 2 s after it began.** In the last, the feeds began with it, and the log fell to 185,000 to 264,000 a second for 12 s.
+The sweep took about two cores there. It now runs one task at a time unless 40% of the machine is idle, which has not run at that scale.
+
+**The fork of ten minutes has not run with these changes.** If a pause of 30 s precedes its sweep, the gateways' timeout of 48 s can expire at honest replicas, and they then repeat their remaining lookups elsewhere.
 
 ## Rejected
 

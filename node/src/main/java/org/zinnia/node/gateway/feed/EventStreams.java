@@ -25,6 +25,7 @@ import org.zinnia.node.gateway.common.ChainAccess;
 import org.zinnia.node.gateway.common.FairPool;
 import org.zinnia.node.gateway.common.FairQueue;
 import org.zinnia.node.gateway.common.GatewayThreads;
+import org.zinnia.node.gateway.common.IdleProcessors;
 import org.zinnia.node.gateway.common.Principal;
 import org.zinnia.node.gateway.common.ReplicaViews;
 import org.zinnia.node.host.ReplicaHost;

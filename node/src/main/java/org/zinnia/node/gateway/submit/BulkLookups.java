@@ -11,6 +11,7 @@ import java.util.Objects;
 import java.util.Optional;
 import java.util.concurrent.Executor;
 import java.util.function.BooleanSupplier;
+import java.util.function.DoubleSupplier;
 import java.util.function.Supplier;
 import org.zinnia.client.grpc.Limits;
 import org.zinnia.client.grpc.Wire;
@@ -50,11 +51,18 @@ final class BulkLookups {
 
   private static final long MAXIMUM_STREAM_UNREAD_BYTES = 8 << 20;
 
+  /**
+   * With less of the machine idle, the sweep takes only one processor. More made the leader
+   * decline; see journal/receipts-after-a-fork.md.
+   */
+  private static final double PARALLEL_IDLE_SHARE = 0.4;
+
   private final BulkReader reader;
   private final SessionTable sessions;
   private final Responder responder;
   private final LookupPacer pacer;
   private final BooleanSupplier isPaused;
+  private final DoubleSupplier idleShare;
   private final Executor readerThreads;
   private final FairQueue indexTasks;
   private final Executor intakeThread;
@@ -73,13 +81,18 @@ final class BulkLookups {
   private int taskCount;
   private int unlocatedRequestCount;
 
-  /** While {@code isPaused}, ids are only located, and no block is read. */
+  /**
+   * While {@code isPaused}, ids are only located, and no block is read.
+   *
+   * @param idleShare gives the recent idle share of the machine's processors
+   */
   BulkLookups(
       BulkReader reader,
       SessionTable sessions,
       Responder responder,
       LookupPacer pacer,
       BooleanSupplier isPaused,
+      DoubleSupplier idleShare,
       Executor readerThreads,
       int threadCount,
       Executor intakeThread) {
@@ -88,6 +101,7 @@ final class BulkLookups {
     this.responder = responder;
     this.pacer = pacer;
     this.isPaused = isPaused;
+    this.idleShare = idleShare;
     this.readerThreads = readerThreads;
     this.intakeThread = intakeThread;
     indexTasks = new FairQueue(readerThreads, threadCount);
@@ -161,10 +175,10 @@ final class BulkLookups {
   }
 
   private void startTasks() {
-    while (taskCount < maximumTaskCount
-        && sweep.getBlockCount() > 0
+    while (sweep.getBlockCount() > 0
         && !pacer.isFull()
-        && !isPaused.getAsBoolean()) {
+        && !isPaused.getAsBoolean()
+        && taskCount < (idleShare.getAsDouble() < PARALLEL_IDLE_SHARE ? 1 : maximumTaskCount)) {
       List<LookupSweep.Step<Run>> steps = takeSteps();
       if (!steps.isEmpty()) {
         taskCount++;

@@ -29,6 +29,7 @@ import org.zinnia.io.NettyTransport;
 import org.zinnia.node.gateway.common.BacklogPhase;
 import org.zinnia.node.gateway.common.ChainAccess;
 import org.zinnia.node.gateway.common.GatewayThreads;
+import org.zinnia.node.gateway.common.IdleProcessors;
 import org.zinnia.node.gateway.common.ReplicaViews;
 import org.zinnia.node.gateway.submit.RequestQueue.QueuedRequest;
 import org.zinnia.node.host.ReplicaHost;
@@ -124,6 +125,7 @@ public final class Intake implements ReplicaListener, AutoCloseable {
     blockAnswers = new BlockAnswers(pending, sessions, responder, repeats);
     int sweepThreadCount = Math.clamp(host.getConfig().workerThreads() / 2, 2, 4);
     sweepThreads = GatewayThreads.createScheduler("zinnia-gateway-sweep", sweepThreadCount);
+    IdleProcessors idleProcessors = new IdleProcessors(IdleProcessors.STAT_FILE);
     BulkLookups bulkLookups =
         new BulkLookups(
             new BulkReader(host, chain),
@@ -131,6 +133,7 @@ public final class Intake implements ReplicaListener, AutoCloseable {
             responder,
             new LookupPacer(new PacerEnvironment()),
             () -> backlog.isPausingLookups(getTimeMillis()),
+            () -> idleProcessors.measureIdleShare(getTimeMillis()),
             sweepThreads,
             sweepThreadCount,
             this::executeAfterPoll);

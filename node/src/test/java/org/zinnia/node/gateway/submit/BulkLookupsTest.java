@@ -45,6 +45,7 @@ class BulkLookupsTest {
   private final SimulatedUplink uplink = new SimulatedUplink();
   private final LookupPacer pacer = new LookupPacer(uplink);
   private boolean isPaused;
+  private double idleShare = 1;
   private final BulkLookups lookups =
       new BulkLookups(
           new BulkReader(host, new ChainAccess(host)),
@@ -52,6 +53,7 @@ class BulkLookupsTest {
           new Responder(host, new PendingTable(), sessions, new FinalProofSender(sessions)),
           pacer,
           () -> isPaused,
+          () -> idleShare,
           tasks::add,
           1,
           tasks::add);
@@ -180,6 +182,28 @@ class BulkLookupsTest {
     runTasks();
 
     assertThat(listReceipts(stream)).containsExactly(0L, 1L);
+  }
+
+  @Test
+  void runsASecondTaskOnlyWhileProcessorsAreIdle() {
+    var stream = new RecordingStream();
+    idleShare = 0.2;
+    isPaused = true;
+    lookups.addRequest(openSession(stream), encodeIds(0));
+    runTasks();
+    isPaused = false;
+    lookups.resumeSweep();
+    Runnable firstTask = tasks.remove();
+    lookups.addRequest(openSession(stream), encodeIds(1));
+    runTasks();
+    assertThat(listReceipts(stream)).isEmpty();
+
+    idleShare = 0.5;
+    lookups.resumeSweep();
+    tasks.add(firstTask);
+    runTasks();
+
+    assertThat(listReceipts(stream)).containsExactly(1L, 0L);
   }
 
   @Test

@@ -1,4 +1,4 @@
-package org.zinnia.node.gateway.feed;
+package org.zinnia.node.gateway.common;
 
 import com.google.common.base.Splitter;
 import java.io.BufferedReader;
@@ -12,8 +12,8 @@ import java.util.Objects;
  * the JDK's processor load, it does not count the time that a hypervisor withholds as idle.
  * Thread-safe.
  */
-final class IdleProcessors {
-  static final Path STAT_FILE = Path.of("/proc/stat");
+public final class IdleProcessors {
+  public static final Path STAT_FILE = Path.of("/proc/stat");
 
   private static final long SAMPLE_INTERVAL_MILLIS = 100;
   private static final double AVERAGING_MILLIS = 1_000;
@@ -30,12 +30,12 @@ final class IdleProcessors {
   private long totalTicks;
   private double idleShare;
 
-  IdleProcessors(Path statFile) {
+  public IdleProcessors(Path statFile) {
     this.statFile = statFile;
   }
 
   /** Returns 0 without a readable file. It rises from 0 after a second without a call. */
-  synchronized double measureIdleShare(long nowMillis) {
+  public synchronized double measureIdleShare(long nowMillis) {
     long elapsedMillis = nowMillis - sampleMillis;
     if (hasSample && elapsedMillis < SAMPLE_INTERVAL_MILLIS) {
       return idleShare;

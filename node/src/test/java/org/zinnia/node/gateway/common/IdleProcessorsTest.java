@@ -1,4 +1,4 @@
-package org.zinnia.node.gateway.feed;
+package org.zinnia.node.gateway.common;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
