@@ -59,9 +59,11 @@ That run had slower hosts and many other changes, so the feeds' share is unknown
 **A race against a deferred stream.** In the next run, with the test of the idle time, the backlog cleared after 39.6 s. The feeds of banks 3 and 4 then received under 60 Mbit/s for 24 s or more. They had probably moved over a lossy link, which beat two batches a second.
 So a deferred stream now starts no race, and a feed returns to the nearest replica 20 s after a move. Neither has run on 31 machines.
 
+**A second backlog.** In the same run, feeds and lookups were released together, and the log fell to 185,000 to 264,000 a second for 12 s, under three changes of leader. So a feed that catches up after a fork now pauses for twice the time of each turn while under 20% of the machine is idle. That has not been timed.
+
 ## What is left
 
-**The target is missed.** In that run, 24 feeds were current after 43 to 70 s, which is 4 to 30 s after the backlog. Seven were not current when the load ended after 70 s, among them banks 0 and 1. Bank 1 received up to 283 Mbit/s instead of 156, with half of the bytes for each event.
+**The target is missed.** The hosts of that run were about 1.3 times slower than those of the first, so the two do not compare directly. In it, 24 feeds were current after 43 to 70 s, which is 4 to 30 s after the backlog. Seven were not current when the load ended after 70 s, among them banks 0 and 1. Bank 1 received up to 283 Mbit/s instead of 156, with half of the bytes for each event.
 
 - A backlog at 300,000 a second leaves about 2.4 cores idle, so most feeds still start when it ends.
 - The replicas then have about one idle core. On a replica that still served feeds after the load, reading ahead took 2.2 to 2.8 cores, and the feeds' own threads 0.6 to 0.7. Two thirds of the former rebuild results trees.

@@ -62,6 +62,12 @@ public final class EventStreams implements ReplicaListener, AutoCloseable {
    */
   private static final double MINIMUM_IDLE_SHARE = 0.4;
 
+  /**
+   * After that backlog, while less is idle, a stream that catches up runs for a third of the time.
+   * Otherwise all feeds together cause a second backlog.
+   */
+  private static final double MINIMUM_CATCH_UP_IDLE_SHARE = 0.2;
+
   /** The library looks for another replica after a second without a batch. */
   private static final long MAXIMUM_BACKLOG_DELAY_MILLIS = 500;
 
@@ -175,6 +181,7 @@ public final class EventStreams implements ReplicaListener, AutoCloseable {
     private volatile boolean isEvicted;
     private int unreadBytes;
     private boolean isDeferred;
+    private boolean isCatchingUpAfterFork;
     private long lastReadMillis = getNowMillis() - MAXIMUM_BACKLOG_DELAY_MILLIS;
 
     EventStream(
@@ -237,7 +244,8 @@ public final class EventStreams implements ReplicaListener, AutoCloseable {
       if (isDeferred) {
         return sendDeferredBatch();
       }
-      long endMillis = getNowMillis() + TURN_MILLIS;
+      long startMillis = getNowMillis();
+      long endMillis = startMillis + TURN_MILLIS;
       boolean isRateLimited = backlog.isDeferringReads() && !isOfLocalBank();
       long delayMillis;
       do {
@@ -248,7 +256,15 @@ public final class EventStreams implements ReplicaListener, AutoCloseable {
               Math.max(delayMillis, backlogLimiter.recordSend(unreadBytes, getNowMillis()));
         }
       } while (delayMillis == 0 && getNowMillis() < endMillis && responses.isReady());
-      return delayMillis;
+      return Math.max(delayMillis, computePauseMillis(startMillis));
+    }
+
+    private long computePauseMillis(long turnStartMillis) {
+      long nowMillis = getNowMillis();
+      return isCatchingUpAfterFork
+              && idleShares.applyAsDouble(nowMillis) < MINIMUM_CATCH_UP_IDLE_SHARE
+          ? Math.min(2 * (nowMillis - turnStartMillis), MAXIMUM_BACKLOG_DELAY_MILLIS)
+          : 0;
     }
 
     /** Returns a short delay, so that the stream soon notices idle processors. */
@@ -297,19 +313,23 @@ public final class EventStreams implements ReplicaListener, AutoCloseable {
           lastReadMillis,
           this::checkCapacity,
           batch -> {
-            Wire.EventBatch counted = addCatchingUpCount(batch);
+            Wire.EventBatch counted = recordCatchUp(batch);
             Wire.EventBatch message = deltas == null ? counted : deltas.encodeBatch(counted);
             setUnreadBytes(message.getSerializedSize());
             responses.onNext(message);
           });
     }
 
-    private Wire.EventBatch addCatchingUpCount(Wire.EventBatch batch) {
+    /** Returns {@code batch} with its {@code catching_up_feed_count}. */
+    private Wire.EventBatch recordCatchUp(Wire.EventBatch batch) {
       boolean isCatchingUp =
           batch.hasPassedBlock()
               || (batch.getHasMoreBlocks()
                   && batch.getCursor().getHeight() + CATCH_UP_BLOCK_COUNT
                       < batch.getView().getHeight());
+      isCatchingUpAfterFork =
+          isCatchingUp
+              && source.chain().getResults().isAboveRecentFork(batch.getView().getHeight());
       if (!isCatchingUp || isOfLocalBank()) {
         catchingUpStreams.remove(this);
         return batch;
