@@ -63,7 +63,14 @@ So a deferred stream now starts no race, and a feed returns to the nearest repli
 
 ## What is left
 
-**The target is missed.** The hosts of that run were about 1.3 times slower than those of the first, so the two do not compare directly. In it, 24 feeds were current after 43 to 70 s, which is 4 to 30 s after the backlog. Seven were not current when the load ended after 70 s, among them banks 0 and 1. Bank 1 received up to 283 Mbit/s instead of 156, with half of the bytes for each event.
+**The target is missed.** The hosts of that run were about 1.3 times slower than those of the first. Release 0.4.0 then ran on the same hosts. One run each, in seconds from the heal, with the other changes of that day:
+
+| | Backlog cleared | First feed | Median feed | Never current under load |
+|---|---|---|---|---|
+| 0.4.0 | 42.7 | 57.3 | 65.4 | Bank 0, and the six of us-west |
+| Before the last two changes above | 39.6 | 43.4 | 61.7 | Banks 0, 1, 3, 4, 7, 24 and 25 |
+
+Five of the six feeds of us-west became current, after 58 to 69 s. But five others were late that 0.4.0 had served in 64 to 74 s, and the causes for banks 7, 24 and 25 were not found.
 
 - A backlog at 300,000 a second leaves about 2.4 cores idle, so most feeds still start when it ends.
 - The replicas then have about one idle core. On a replica that still served feeds after the load, reading ahead took 2.2 to 2.8 cores, and the feeds' own threads 0.6 to 0.7. Two thirds of the former rebuild results trees.
