@@ -20,6 +20,7 @@ Start with [the recovery's design](recovery-design.md), [the leader rules](leade
 | [Heavy origins](heavy-origins.md) | Origins far above the median share one rate of acknowledgements. | Holds for junk |
 | [Origin throughput](origin-throughput.md) | An origin's limits grow with the entries that it executes. Batches store shared bytes once. | Holds |
 | [Overloaded uplinks](link-overload.md) | An origin stays just below its uplink's rate, and a late batch is fetched from one holder. | Holds |
+| [Limits of a drain](drain-limits.md) | Blocks are paced by their fill time, and a slow quorum extends the leader's deadline. | Holds |
 
 ### Recovery and governance
 
@@ -38,6 +39,7 @@ Start with [the recovery's design](recovery-design.md), [the leader rules](leade
 | [Governance](governance.md) | The running node signs its readiness, and replicas relay offline admin signatures. | Holds |
 | [Staged upgrades](staged-upgrades.md) | An admin quorum's document makes every node restart into a warm process of the next release. | Holds, except how the seats agree |
 | [Ordering an upgrade](ordering-upgrades.md) | Seats agree on an approval by reliable broadcast, whose first round excludes a committee change. | Holds |
+| [Recovery pipeline](recovery-pipeline.md) | Other threads add the winner's keys and derive the replay. | Holds |
 
 ### Paying once
 
@@ -71,6 +73,7 @@ Start with [the recovery's design](recovery-design.md), [the leader rules](leade
 | [Unavailable data](unavailable-data.md) | A read distinguishes absent from unavailable data, and the store lists what needs repair. | Holds |
 | [Older ledger rules](older-ledger-rules.md) | Stored blocks of versions 1 to 3 execute under the rules that they were made with. | Holds |
 | [Format versions](format-versions.md) | A format gets a new version only where an old reader would misjudge it. | Describes 0.2.0; see [the formats](../docs/formats.md) |
+| [Slow disks](slow-disks.md) | Background writes use the time that the log leaves, and votes follow block by block. | Holds |
 
 ### Network and processor
 
@@ -89,6 +92,8 @@ Start with [the recovery's design](recovery-design.md), [the leader rules](leade
 | [JVM options](jvm-options.md) | Less inlining, and the Parallel collector, for replicas that share a machine. | Holds |
 | [Start-up](start-up.md) | An ahead-of-time cache, and only the first compiler for short commands. | Holds |
 | [Hardware keys](hardware-keys.md) | PKCS#11 through the foreign function API, and votes signed on the sync thread. | Holds |
+| [Table entries](one-line-table-entries.md) | An entry of a signature table fits one cache line. | Holds |
+| [Packets in a drain](packets-in-a-drain.md) | Parity covers more segments on a link with little loss. | Holds |
 
 ### Gateways and audit
 
@@ -112,6 +117,9 @@ Start with [the recovery's design](recovery-design.md), [the leader rules](leade
 | [Omitted epoch records](omitted-epoch-records.md) | After epoch 8, documents and anchors have a hash of the records, which are loaded when a rule needs them. | Holds |
 | [Documents of a closed epoch](closed-epoch-documents.md) | They get a verdict of their own, and no rejection. | Holds |
 | [Second verifier](second-verifier.md) | A TypeScript verifier is written from the format document alone. | Holds |
+| [Backlog order](backlog-order.md) | Backpressure replaces refusals, and older backlogs get more turns. | Holds |
+| [Receipts after a fork](receipts-after-a-fork.md) | The successors of displaced receipts are verified behind new transfers. | Holds |
+| [Feeds that catch up](feed-catch-up.md) | Compact batches, and a catch-up that uses only idle processors. | Holds |
 
 ### Code and tests
 
@@ -163,6 +171,7 @@ Each file starts with the cause and what prevents it. Its sections are the singl
 | [Roofline](roofline.md) | A transfer's CPU time against its lower bound |
 | [One machine](one-machine.md) | 31 replicas on 32 cores, and a regression in the cold start |
 | [Runs on 31 machines](growth-runs.md) | What limited 300,000 transfers a second, run by run |
+| [Headroom after a fault](headroom-runs.md) | Where the time of a drain goes, before and after release 0.5.0 |
 | [Displaced receipts](displaced-receipts.md) | Gateways look their new receipts up by id, in one shared sweep |
 | [Where the time goes](where-the-time-goes.md) | The phases of a transfer and of a recovery, beside their limits |
 | [Wide-area bottlenecks](wide-area-bottlenecks.md) | The first runs on a real network |
