@@ -9,6 +9,7 @@ import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.extension.RegisterExtension;
+import org.zinnia.client.grpc.Wire;
 
 /**
  * A client submits 200 transfers a second, and each takes 640 ms of simulated time. Its own replica
@@ -61,6 +62,42 @@ class BackpressureTest {
     assertThat(countSavedTransfers()).isEqualTo(submissions.size());
     assertThat(cluster.replicas.stream().mapToInt(replica -> replica.entryCount.get()).sum())
         .isEqualTo(submissions.size());
+  }
+
+  @Test
+  void leavesAReplicaThatClaimsAQueueOnlyBetweenTwoEmptyResponses() {
+    process.mapReceiptResponse =
+        response -> {
+          var empty = Wire.SubmitResponse.newBuilder().setView(response.getView()).build();
+          return List.of(empty, response, empty);
+        };
+
+    submitTransfers(12_000);
+
+    assertThat(client.getStatus().bank()).isPositive();
+  }
+
+  @Test
+  void leavesASlowReplicaWhoseRareRefusalsKeepTheBacklog() {
+    submitTransfers(2_500);
+    home.queuedCount = 0;
+    // Each receipt has its own delay, so the replica is never silent.
+    process.mapReceiptResponse =
+        response ->
+            response.getBlocksList().stream()
+                .map(block -> response.toBuilder().clearBlocks().addBlocks(block).build())
+                .toList();
+    process.receiptJitterMillis = 1_500;
+    home.onEntry = _ -> process.execute(() -> home.behavior = MockReplica.Behavior.HONEST);
+
+    for (int step = 0; step < 100 && client.getStatus().bank() == 0; step++) {
+      if (step % 25 == 0) {
+        home.behavior = MockReplica.Behavior.CLAIM_OVERLOAD;
+      }
+      submitTransfers(100);
+    }
+
+    assertThat(client.getStatus().bank()).isPositive();
   }
 
   @Test

@@ -23,6 +23,7 @@ import java.util.Queue;
 import java.util.SplittableRandom;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BooleanSupplier;
+import java.util.function.Function;
 import java.util.function.UnaryOperator;
 import java.util.random.RandomGenerator;
 import org.zinnia.client.grpc.GatewayServiceGrpc;
@@ -43,6 +44,12 @@ final class SimulatedProcess implements ClientLoop, ClientTransport, AutoCloseab
 
   /** Added to each response with receipts on a submit stream, as by a slow cluster. */
   long receiptDelayMillis;
+
+  /** If positive, each such response has a further random delay below this. */
+  int receiptJitterMillis;
+
+  /** Gives the responses that the client gets instead of one with receipts. */
+  Function<Wire.SubmitResponse, List<Wire.SubmitResponse>> mapReceiptResponse = List::of;
 
   private final MockCluster cluster;
   private final Queue<Task> tasks =
@@ -257,13 +264,20 @@ final class SimulatedProcess implements ClientLoop, ClientTransport, AutoCloseab
             public void sendHeaders(Metadata responseHeaders) {}
 
             @Override
+            @SuppressWarnings("unchecked")
             public void sendMessage(ResponseT response) {
-              boolean hasReceipts =
-                  response instanceof Wire.SubmitResponse submitted
-                      && submitted.getBlocksCount() > 0;
-              scheduleAt(
-                  nowMillis + DELAY_MILLIS + (hasReceipts ? receiptDelayMillis : 0),
-                  () -> listener.onMessage(response));
+              if (response instanceof Wire.SubmitResponse submitted
+                  && submitted.getBlocksCount() > 0) {
+                for (Wire.SubmitResponse mapped : mapReceiptResponse.apply(submitted)) {
+                  int jitterMillis =
+                      receiptJitterMillis > 0 ? random.nextInt(receiptJitterMillis) : 0;
+                  scheduleAt(
+                      nowMillis + DELAY_MILLIS + receiptDelayMillis + jitterMillis,
+                      () -> listener.onMessage((ResponseT) mapped));
+                }
+              } else {
+                deliver(() -> listener.onMessage(response));
+              }
             }
 
             @Override

@@ -20,29 +20,29 @@ final class BacklogTrend {
   private long startMillis;
   private long startAgeMillis;
   private long backlogMillis = Long.MIN_VALUE / 2;
-  private boolean hasQueueReport;
+  private boolean hasBackpressure;
 
   void startInterval(long ageMillis, long nowMillis) {
     startMillis = nowMillis;
     startAgeMillis = ageMillis;
-    hasQueueReport = false;
+    hasBackpressure = false;
   }
 
   /**
-   * Returns true at the end of an interval in which the replica's queue has kept the backlog from
-   * shrinking.
+   * Returns true at the end of an interval in which the replica's backpressure has kept the backlog
+   * from shrinking.
    *
    * @param ageMillis that of the oldest entry, or 0 without a backlog
-   * @param isQueueFull whether the replica's report of its queue limits the window
+   * @param isLimited the result of {@link SendWindow#pollBackpressure}
    */
-  boolean pollStagnation(long ageMillis, boolean isQueueFull, long nowMillis) {
+  boolean pollStagnation(long ageMillis, boolean isLimited, long nowMillis) {
     backlogMillis = ageMillis > 0 ? nowMillis : backlogMillis;
-    hasQueueReport |= isQueueFull;
+    hasBackpressure |= isLimited;
     long elapsedMillis = nowMillis - startMillis;
     if (ageMillis == 0 || elapsedMillis >= INTERVAL_MILLIS) {
       long limitMillis =
           Math.max(STAGNANT_AGE_MILLIS, startAgeMillis - elapsedMillis / DECREASE_DIVISOR);
-      boolean hasStagnated = hasQueueReport && ageMillis > limitMillis;
+      boolean hasStagnated = hasBackpressure && ageMillis > limitMillis;
       startInterval(ageMillis, nowMillis);
       return hasStagnated;
     }

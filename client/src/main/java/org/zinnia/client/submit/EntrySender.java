@@ -230,7 +230,7 @@ final class EntrySender implements ReplicaSelector.Handler, RequestScheduler.Han
     if (primary != null && primary.isWritable) {
       long ageMillis = outbox.getBacklogAgeMillis(nowMillis);
       // A busy client adds streams instead.
-      boolean isLimited = !outbox.rate.isBusy() && primary.window.isQueueFull();
+      boolean isLimited = primary.window.pollBackpressure() && !outbox.rate.isBusy();
       if (trend.pollStagnation(ageMillis, isLimited, nowMillis)) {
         selector.searchShorterBacklog(primary.bank, ageMillis, nowMillis);
       }

@@ -43,6 +43,9 @@ final class SendWindow {
   /** Whether the replica's queue or its refusals keep the window below {@link #BUSY_SIZE}. */
   private boolean isQueueLimited;
 
+  /** Whether a report or a refusal has limited the window since {@link #pollBackpressure}. */
+  private boolean hasBackpressure;
+
   /** The lowest latency since the window has been above {@link #BUSY_SIZE}. */
   private long baseLatencyMillis;
 
@@ -108,13 +111,19 @@ final class SendWindow {
     isQueueFull = excessQueuedCount > 0;
     if (excessQueuedCount > 0) {
       size = Math.min(size, inFlightCount);
+      hasBackpressure = true;
     }
     isQueueLimited = isQueueFull || (isQueueLimited && size < BUSY_SIZE);
   }
 
-  /** Returns whether the replica's last report of its queue stops the growth. */
-  boolean isQueueFull() {
-    return isQueueFull;
+  /**
+   * Returns whether the replica's reports of its queue or its refusals have limited the window
+   * since the last call. Its last report alone would not show an earlier one.
+   */
+  boolean pollBackpressure() {
+    boolean wasLimited = hasBackpressure;
+    hasBackpressure = isQueueFull;
+    return wasLimited;
   }
 
   boolean isPaused(long nowMillis) {
@@ -151,6 +160,7 @@ final class SendWindow {
         size = Math.max(size / 2, MINIMUM_SIZE);
         isQueueLimited = true;
         isThrottled = true;
+        hasBackpressure = true;
       }
       long pauseMillis = Math.clamp(retryAfterMillis, MINIMUM_PAUSE_MILLIS, MAXIMUM_PAUSE_MILLIS);
       if (nowMillis - resumeMillis > THROTTLING_GAP_MILLIS || throttledSinceMillis < 0) {
