@@ -96,6 +96,23 @@ class SubmitStreamTest {
     receipts.forEach(receipt -> receipt.verify(cluster.getHost(0).getHead().history()));
   }
 
+  /** A gateway returns only to a replica that reports a short wait. */
+  @Test
+  void reportsNoWaitThatAGatewayOfAnotherBankClaims() throws Exception {
+    Credentials foreignGateway = gateways.getGateway(1);
+    try (var foreignStream = new RawStream(cluster.network, 0, foreignGateway)) {
+      for (int number = 0; number < 30; number++) {
+        Group group = gateways.signGroup(foreignGateway, number, CANCEL);
+        foreignStream.call.write(
+            SubmitMessages.createRequest(List.of(group)).setWaitMillis(Integer.MAX_VALUE).build());
+        foreignStream.readAnswer();
+
+        var status = stream.stub.getStatus(Wire.GetStatusRequest.getDefaultInstance());
+        assertThat(status.getCallerWaitMillis()).isZero();
+      }
+    }
+  }
+
   @Test
   void answersTheRepeatOfAnotherGatewayWithoutABatch() throws Exception {
     Credentials sibling = gateways.registerGateway(cluster, 0, 2, 0);

@@ -455,7 +455,7 @@ public final class Intake implements ReplicaListener, AutoCloseable {
   private void updateTurnPolicy() {
     TurnPolicy policy = sessions.createTurnPolicy();
     pending.setTurnPolicy(policy);
-    callerWaitMillis = policy.medianWaitMillis();
+    callerWaitMillis = policy.getLocalWaitMillis();
   }
 
   private void handleRequest(QueuedRequest queued, Batcher.Mode mode, int epoch, long nowMillis) {

@@ -37,6 +37,14 @@ record TurnPolicy(
     this(localBank, medianWaitMillis, medianWaitsByBank, RUN_ENTRY_COUNT);
   }
 
+  /**
+   * Returns the median wait at the local bank's gateways, or 0 if none submits. Callers select
+   * replicas by it, so the claims of other banks must not count.
+   */
+  int getLocalWaitMillis() {
+    return medianWaitsByBank.getOrDefault(localBank, 0);
+  }
+
   /** Returns the cost of {@code group} among the gateways of its bank. */
   int computeGatewayCost(PendingGroup group, long nowMillis) {
     int bank = Ids.getGatewayBank(group.gatewayId);
