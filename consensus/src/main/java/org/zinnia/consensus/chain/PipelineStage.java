@@ -12,7 +12,7 @@ final class PipelineStage<T> {
   private final Consumer<T> action;
   private final Queue<T> items = new ConcurrentLinkedQueue<>();
   private final Lock lock = new ReentrantLock();
-  private @Nullable RuntimeException failure;
+  private @Nullable Throwable failure;
 
   PipelineStage(Consumer<T> action) {
     this.action = action;
@@ -33,13 +33,16 @@ final class PipelineStage<T> {
     }
   }
 
-  /** Processes the remaining items, and throws the first exception of the action on any thread. */
+  /** Processes the remaining items, and throws the first failure of the action on any thread. */
   void finishItems() {
     lock.lock();
     try {
       processItems();
-      if (failure != null) {
-        throw failure;
+      if (failure instanceof Error error) {
+        throw error;
+      }
+      if (failure instanceof RuntimeException exception) {
+        throw exception;
       }
     } finally {
       lock.unlock();
@@ -53,7 +56,7 @@ final class PipelineStage<T> {
           action.accept(item);
         }
       }
-    } catch (RuntimeException exception) {
+    } catch (RuntimeException | Error exception) {
       failure = exception;
     }
   }

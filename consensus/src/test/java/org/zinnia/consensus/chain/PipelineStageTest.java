@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import java.util.ArrayList;
 import java.util.List;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ForkJoinPool;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
@@ -37,5 +38,19 @@ class PipelineStageTest {
 
     assertThatThrownBy(stage::finishItems).isInstanceOf(ArithmeticException.class);
     assertThat(processed).containsExactly(1);
+  }
+
+  @Test
+  void throwsAnotherThreadsErrorAtTheEnd() {
+    var stage =
+        new PipelineStage<Integer>(
+            item -> {
+              throw new StackOverflowError();
+            });
+    stage.addItem(1);
+
+    CompletableFuture.runAsync(stage::tryProcessItems).exceptionally(error -> null).join();
+
+    assertThatThrownBy(stage::finishItems).isInstanceOf(StackOverflowError.class);
   }
 }
