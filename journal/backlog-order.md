@@ -18,7 +18,7 @@ If each receipt went to the oldest waiting transfer, the longest wait would foll
 
 | Decision | Rejected, and why |
 |---|---|
-| A response has the stream's queued entries. The window shrinks while they exceed 32 and a quarter of those in flight. A queued entry expires after 6 s instead of 2 s. | Queuing the whole backlog at the replica: a failover would repeat it all. A window that follows the latency: a slow leader raises that too. |
+| A response has the stream's queued entries. The window shrinks while they exceed 32 and a quarter of those in flight. | A queue timeout of 6 s instead of 2 s: the runs below had it, but the manual promises a refusal after 2 s. Queuing the whole backlog at the replica: a failover would repeat it all. A window that follows the latency: a slow leader raises that too. |
 | A request has its entries' wait. A gateway gets from half to four times the share of its bank's median gateway. | Strictly oldest first, or half of the turns by age: one false claim would take all of that. |
 | Another bank's gateway gets the share of a local one, and its bank at most an equal share. So only the replica's own bank gains. | Shares by the number of gateways: a faulty bank can have 16,384. |
 | A turn is a run of 24 entries. A bank's run continues with its next gateway. | |

@@ -26,11 +26,8 @@ final class PendingEntry {
     LOOKUP
   }
 
-  /**
-   * The queue's length follows the commit rate, so only a stall causes such a wait. It is below the
-   * 9 s after which the client library leaves a replica that omits an entry.
-   */
-  static final long QUEUE_TIMEOUT_MILLIS = 6_000;
+  /** The manual promises a refusal after this wait in an overload. */
+  static final long QUEUE_TIMEOUT_MILLIS = 2_000;
 
   private static final long ANSWER_TIMEOUT_MILLIS = 8_000;
 

@@ -36,8 +36,8 @@ class PendingTableTest {
     assertThat(promoted).isSameAs(entries.get(ENTRY_LIMIT + 1));
     assertThat(promoteEntry(1_000)).isNull();
     assertThat(promoted.hasExpired(new BacklogPhase(), 9_000)).isFalse();
-    assertThat(entries.getLast().hasExpired(new BacklogPhase(), 6_000)).isFalse();
-    assertThat(entries.getLast().hasExpired(new BacklogPhase(), 6_001)).isTrue();
+    assertThat(entries.getLast().hasExpired(new BacklogPhase(), 2_000)).isFalse();
+    assertThat(entries.getLast().hasExpired(new BacklogPhase(), 2_001)).isTrue();
   }
 
   @Test
