@@ -135,3 +135,23 @@ Three runs of 40 s offered 10,000 a second while the ten best-connected replicas
 
 The targets at the peak are a p99 of 600 ms and 9 µs. The first version held the peak at a p99 of about 600 ms, so this is a regression. Without AVX-512 a signature costs about twice as much,
 and neither version held the peak on such a machine. [The journal](one-machine.md) has the profile and further runs.
+
+## The figures of 0.4.0 that 0.5.0 replaced
+
+They are of `4a26ea51`. The first three rows are `growth`, and the others `growth-concentrated`.
+
+| Scenario | Saved a second | p50 / p99 / worst bank's p99, ms | p99 to final | µs for a transfer | Mean group | Withheld |
+|---|---|---|---|---|---|---|
+| Three runs of 60 s | 300,031 | 597 / **1,157** / **1,993** | **1,464** | **9.5** | 1 | 1.0; 3.5 |
+| | 299,246 | 560 / **902** / **1,416** | **1,260** | **9.5** | 1 | 0.8; 4.2 |
+| | 300,027 | 591 / **1,047** / **1,650** | **1,378** | **9.9** | 1 | 0.7; 2.8 |
+| Three runs of 40 s | 299,838 | 438 / 677 / **1,437** | 960 | 5.6 | 6.2 | 1.0; 3.5 |
+| | 300,085 | 434 / 746 / **1,608** | 1,010 | 5.6 | 6.3 | 0.8; 4.2 |
+| | 300,699 | 468 / 777 / **1,105** | 1,062 | 5.7 | 6.3 | 1.2; 3.8 |
+
+| Fork, with the targets of that time | Writes resume | Backlog cleared | Receipts replaced | All feeds current |
+|---|---|---|---|---|
+| 300,000 a second | **18.1** (15) | 44.6 (60) | 55 | **21 of 31 within 73** |
+| Ten minutes at 60,000 a second | **37.7** (30) | **87** (60) | 196 | **15 of 31 within 124** (120) |
+
+Both forks failed the check of the feeds.

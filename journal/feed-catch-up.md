@@ -57,9 +57,9 @@ That run had slower hosts and many other changes, so the feeds' share is unknown
 **A race without a return.** In that run, bank 1's feed left replica 26 while the rate limit made any empty replica faster. It then stayed at 123 Mbit/s, also once the cluster was idle. So a feed that is alone now races the nearer replicas.
 
 **A race against a deferred stream.** In the next run, with the test of the idle time, the backlog cleared after 39.6 s. The feeds of banks 3 and 4 then received under 60 Mbit/s for 24 s or more. They had probably moved over a lossy link, which beat two batches a second.
-So a deferred stream now starts no race, and a feed returns to the nearest replica 20 s after a move. Neither has run on 31 machines.
+So a deferred stream now starts no race, and a feed returns to the nearest replica 20 s after a move. Both are in [the later runs](headroom-runs.md).
 
-**A second backlog.** In the same run, feeds and lookups were released together, and the log fell to 185,000 to 264,000 a second for 12 s, under three changes of leader. So a feed that catches up after a fork now pauses for twice the time of each turn while under 20% of the machine is idle. That has not been timed.
+**A second backlog.** In the same run, feeds and lookups were released together, and the log fell to 185,000 to 264,000 a second for 12 s, under three changes of leader. So a feed that catches up after a fork now pauses for twice the time of each turn while under 20% of the machine is idle. In [the later runs](headroom-runs.md), the log kept its rate.
 
 ## What is left
 
@@ -75,7 +75,7 @@ Five of the six feeds of us-west became current, after 58 to 69 s. But five othe
 - A backlog at 300,000 a second leaves about 2.4 cores idle, so most feeds still start when it ends.
 - The replicas then have about one idle core. On a replica that still served feeds after the load, reading ahead took 2.2 to 2.8 cores, and the feeds' own threads 0.6 to 0.7. Two thirds of the former rebuild results trees.
 - Feeds that have moved, or have advanced during the backlog, no longer reach a block together, so each probably pays for its own pass. Keeping the trees, or one pass for all feeds of a replica, is the next step.
-- `peak-fork-long` has not run with these changes.
+- `peak-fork-long` is among [the later runs](headroom-runs.md).
 
 ## Not built
 

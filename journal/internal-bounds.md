@@ -119,8 +119,8 @@ of its gateway that holds most. There, all addresses without a token count as on
 | Batched entries of all gateways | Those answered in the last 1 to 2 s, from 256 to 131,072; at least 24,576 while receipts take under 1 s. Each bank keeps an equal share, and each gateway an equal part of that. | The entry is queued. Banks, and then their gateways, take turns by the entry. |
 | Batched entries that a quorum has not acknowledged | What it [acknowledges](../docs/network.md#overload) in its round trip and 380 ms, at least 32; and the rate of a full uplink | The entry is queued. |
 | Uncommitted admin entries of one bank from `SubmitGovernance` | 16 | A later call submits the others. |
-| Queued entries | As many again, from 2,048 to 65,536, or the latter while receipts take under 1 s; for 6 s each; 262,144 with the batched ones. Each bank keeps an equal share of both, and only its longest queues are refused. | `OVERLOADED` |
-| Queued entries [after an outage](../docs/gateway.md#after-an-outage) | 65,536 and each gateway's share, for 6 s from the end of the outage | `OVERLOADED` |
+| Queued entries | As many again, from 2,048 to 65,536, or the latter while receipts take under 1 s; for 2 s each; 262,144 with the batched ones. Each bank keeps an equal share of both, and only its longest queues are refused. | `OVERLOADED` |
+| Queued entries [after an outage](../docs/gateway.md#after-an-outage) | 65,536 and each gateway's share, for 2 s from the end of the outage | `OVERLOADED` |
 | Batched entries after an outage | 512 before the replay commits; then 128 in the first batch interval, doubling; 24,576 in all, or the usual limit if that is higher | The entry is queued. |
 | Waiting `lookup_ids` | One for each 800 bytes of heap; 32,768 for each bank regardless | `OVERLOADED` |
 | Reads during a recovery's backlog | Two batches a second for each feed, for at most three times the outage, or 60 s; no block for `lookup_ids`, for at most 30 s | They wait. |

@@ -57,9 +57,9 @@ Above 3 s a gateway leaves its replica, and then repeats its lookups elsewhere.
 | Release 0.4.0, on the machines of the previous row | 42.7 | 54 | |
 
 In the second and third the backlog took longer, so the sweep paused for all of its 30 s or nearly so, and then needed 5 to 15 s. **Both times the leader declined about 2 s after it began.** In the third, the feeds began with it, and the log fell to 185,000 to 264,000 a second for 12 s.
-The sweep took about two cores there. It now runs one task at a time unless 40% of the machine is idle, which has not run at that scale. On four replicas, the receipts then took 7.1 s from the resumption of writes, in one run.
+The sweep took about two cores there. It now runs one task at a time unless 40% of the machine is idle, as in [the later runs](headroom-runs.md). On four replicas, the receipts then took 7.1 s from the resumption of writes, in one run.
 
-**The fork of ten minutes has not run with these changes.** If a pause of 30 s precedes its sweep, the gateways' timeout of 48 s can expire at honest replicas, and they then repeat their remaining lookups elsewhere.
+The fork of ten minutes is among [the later runs](headroom-runs.md). If a pause of 30 s precedes its sweep, the gateways' timeout of 48 s can expire at honest replicas, and they then repeat their remaining lookups elsewhere.
 
 ## Rejected
 

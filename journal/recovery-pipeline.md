@@ -68,4 +68,4 @@ The quorum needs three replicas of the losing side, and each needs 7 to 8 s of o
 - **The replay takes 3.5 to 4 s on that thread.** A third is the accounts' cache misses, and 29% the table of the replay's own keys.
 - **The fetch** kept the test network's tunnel 80 to 95% busy. The holders sent 8% more content than was stored, probably for repeated requests.
 
-The fork of ten minutes has not run on 31 machines since these changes.
+The fork of ten minutes is among [the later runs](headroom-runs.md).
