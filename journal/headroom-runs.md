@@ -35,9 +35,9 @@ In B, two load shards started too late, which voids the run. In C the processors
 
 **Wrong guess:** the machines mostly wait for each other. Before the changes, the tunnels were full. Refusals, repeats and gateways on other replicas added 40% to the bytes of a transfer.
 
-**What stands in the way.** In the last run the drain reached 424,000 to 450,000 a second. Six replicas were then 116 to 506 blocks behind, and they were the last to commit. Three had been slow, and the hosts of the others withheld 1.3 to 3.5 cores.
-The other 25 sent for all 31 banks, with tunnels at 85% or more. [500,000 a second](packets-in-a-drain.md) needs about all 31 origins.
-More replicas lag, and for longer, than before the changes: six against two on these machines. The likely cause is that the quorum now leaves them further behind. That was not examined.
+**What stands in the way.** In the last run the drain reached 424,000 to 450,000 a second. Six replicas were then 116 to 506 blocks behind, and they were the last to commit. Four had been slow, and the hosts of the other two withheld 1.3 and 3.5 cores.
+The other 25 sent for all 31 banks, with tunnels at about 85%. [500,000 a second](packets-in-a-drain.md) needs about all 31 origins.
+More replicas lag than before the changes: six against two at that time of the run, on these machines. The likely cause is that the quorum now leaves them further behind. That was not examined.
 
 ## How long does a restart of all take?
 
