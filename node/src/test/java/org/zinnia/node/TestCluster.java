@@ -118,6 +118,15 @@ public final class TestCluster implements AutoCloseable {
         "the commit of " + content, () -> findReceipt(index, content.getKey()) != null);
   }
 
+  /** Waits until every running node has executed the registration of {@code gatewayId}. */
+  public void waitForGatewayKey(int gatewayId) {
+    for (int index : nodes.keySet()) {
+      TestNetwork.waitUntil(
+          "the key of gateway " + Ids.formatGatewayId(gatewayId) + " on node " + index,
+          () -> getHost(index).getGatewayKeys().getKey(gatewayId) != null);
+    }
+  }
+
   /** Returns the receipt that node {@code index} has for {@code key}, or null. */
   public Receipt findReceipt(int index, EntryKey key) {
     return new ChainReader(getHost(index).getStore(), getHost(index).getHead()).findReceipt(key);

@@ -81,13 +81,14 @@ record Gateways(TestNetwork network) {
         sender, 0, Horizon.ZERO, List.of(new Group.Item(EntryId.ofSequence(sequence), operation)));
   }
 
-  /** Registers a gateway with the admin's {@code sequence}, and waits until node 0 knows it. */
+  /** Registers a gateway with the admin's {@code sequence}, and waits until all nodes know it. */
   Credentials registerGateway(TestCluster cluster, int bank, int index, long sequence) {
     var credentials =
         new Credentials(Ids.createGatewayId(bank, index), SoftwareSigningKey.generate());
     var registration =
         new Operation.RegisterGateway(credentials.gatewayId(), credentials.key().getPublicKey());
     cluster.commitEntry(0, new EntryContent(Ids.createAdminId(bank), sequence, registration));
+    cluster.waitForGatewayKey(credentials.gatewayId());
     return credentials;
   }
 

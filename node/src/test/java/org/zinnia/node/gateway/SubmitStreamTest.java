@@ -134,9 +134,6 @@ class SubmitStreamTest {
   @Test
   void givesTheFirstReceiptToEveryStreamThatWaitsForAnId() throws Exception {
     Credentials sibling = gateways.registerGateway(cluster, 0, 2, 0);
-    TestNetwork.waitUntil(
-        "the key on node 1",
-        () -> cluster.getHost(1).getGatewayKeys().getKey(sibling.gatewayId()) != null);
     List<Credentials> senders = List.of(payer, payer, sibling, sibling);
     List<RawStream> streams =
         senders.stream().map(sender -> new RawStream(cluster.network, 0, sender)).toList();
