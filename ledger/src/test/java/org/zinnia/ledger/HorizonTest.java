@@ -443,14 +443,11 @@ class HorizonTest {
 
   /** Each block adds a mark, so its undo action references another copy of the list of marks. */
   @Test
-  @ExpectedFailure("the number of horizon states in the undo log")
-  void discardsTheHorizonStatesOfOldFinalBlocks() {
+  void discardsTheHorizonStatesOfOldBlocks() {
     var retention = new Retention(Duration.ofMinutes(5).toMillis(), 1);
     TestChain shortChain = new TestChain(createTwoGatewayGenesis(retention));
     for (int height = 1; height <= 3 * UndoLog.RETAINED_BLOCK_COUNT; height++) {
       executeCancels(shortChain, height * 2000L, 1);
-      shortChain.setFinalHeight(height);
-      shortChain.paymentIndex.setCheckpointHeight(height);
     }
 
     assertThat(shortChain.ledger.getForgottenHeight()).isGreaterThan(UndoLog.RETAINED_BLOCK_COUNT);

@@ -147,7 +147,7 @@ public final class PaymentState {
     horizon =
         previous.advance(new HorizonState.Mark(height, entryCount, timeMillis), retention, rules);
     if (!horizon.equals(previous)) {
-      undoLog.addAction(() -> horizon = previous);
+      undoLog.addLargeAction(() -> horizon = previous);
     }
   }
 }

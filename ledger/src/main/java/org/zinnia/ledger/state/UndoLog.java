@@ -15,12 +15,15 @@ public final class UndoLog {
   /** The newest blocks with actions that always stay. It exceeds the uncommitted ones. */
   public static final int RETAINED_BLOCK_COUNT = 320;
 
-  private record Action(int position, Runnable restoration) {}
+  /** A large action counts as so many, which bounds them at {@link #RETAINED_BLOCK_COUNT}. */
+  private static final int LARGE_ACTION_WEIGHT = RETAINED_ACTION_COUNT / RETAINED_BLOCK_COUNT;
+
+  private record Action(int position, int weight, Runnable restoration) {}
 
   private record BlockActions(long height, List<Action> actions) {}
 
   private final ArrayDeque<BlockActions> blocks = new ArrayDeque<>();
-  private int actionCount;
+  private long totalWeight;
   private long discardedHeight;
   private long discardLimitHeight = Long.MAX_VALUE;
   private long height;
@@ -50,19 +53,28 @@ public final class UndoLog {
     return discardLimitHeight == Long.MAX_VALUE;
   }
 
+  /** For a {@code restoration} that references kilobytes. */
+  public void addLargeAction(Runnable restoration) {
+    addAction(LARGE_ACTION_WEIGHT, restoration);
+  }
+
   public void addAction(Runnable restoration) {
+    addAction(1, restoration);
+  }
+
+  private void addAction(int weight, Runnable restoration) {
     if (blocks.isEmpty() || blocks.getLast().height != height) {
-      while (actionCount > RETAINED_ACTION_COUNT
+      while (totalWeight > RETAINED_ACTION_COUNT
           && blocks.size() > RETAINED_BLOCK_COUNT
           && blocks.getFirst().height <= discardLimitHeight) {
         BlockActions oldest = blocks.removeFirst();
-        actionCount -= oldest.actions.size();
+        totalWeight -= oldest.actions.stream().mapToLong(Action::weight).sum();
         discardedHeight = oldest.height;
       }
       blocks.addLast(new BlockActions(height, new ArrayList<>()));
     }
-    blocks.getLast().actions.add(new Action(position, restoration));
-    actionCount++;
+    blocks.getLast().actions.add(new Action(position, weight, restoration));
+    totalWeight += weight;
   }
 
   /**
@@ -75,8 +87,9 @@ public final class UndoLog {
       return;
     }
     while (!block.actions.isEmpty() && block.actions.getLast().position >= entryPosition) {
-      block.actions.removeLast().restoration.run();
-      actionCount--;
+      Action action = block.actions.removeLast();
+      action.restoration.run();
+      totalWeight -= action.weight;
     }
     if (block.actions.isEmpty()) {
       blocks.removeLast();
@@ -90,6 +103,6 @@ public final class UndoLog {
 
   public void clear() {
     blocks.clear();
-    actionCount = 0;
+    totalWeight = 0;
   }
 }
