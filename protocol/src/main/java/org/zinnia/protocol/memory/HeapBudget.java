@@ -1,0 +1,108 @@
+package org.zinnia.protocol.memory;
+
+import java.util.Arrays;
+import java.util.EnumMap;
+import java.util.Map;
+
+/**
+ * Divides a heap among the collector, the ledger's state and every {@link HeapShare}. The shares
+ * get their minimums first, then the state is subtracted, and the shares divide the rest.
+ */
+public final class HeapBudget {
+  /** What -Xmx256m leaves with any collector. */
+  public static final long MINIMUM_HEAP_BYTES = 224 << 20;
+
+  /** The collector keeps a tenth of the heap, and at most this. */
+  private static final long MAXIMUM_COLLECTOR_BYTES = 1 << 30;
+
+  private static final long MINIMUM_SHARE_BYTES = sumShares(0);
+
+  /** What a node needs beside its state, if no share is above its minimum and few are full. */
+  private static final long PROCESS_BYTES = 192 << 20;
+
+  /** The least that a second ledger needs for its keys and registries. */
+  private static final long SECOND_LEDGER_BYTES = 32 << 20;
+
+  private static volatile HeapBudget current =
+      new HeapBudget(Runtime.getRuntime().maxMemory(), StateSize.EMPTY);
+
+  private final long heapBytes;
+  private final StateSize state;
+  private final Map<HeapShare, Long> shareBytes = new EnumMap<>(HeapShare.class);
+  private final long stateLimitBytes;
+
+  public HeapBudget(long heapBytes, StateSize state) {
+    this.heapBytes = heapBytes;
+    this.state = state;
+    long usableBytes = heapBytes - Math.min(heapBytes / 10, MAXIMUM_COLLECTOR_BYTES);
+    long spareBytes = usableBytes - MINIMUM_SHARE_BYTES - state.getTotalBytes();
+    long firstCopyBytes = Math.clamp(spareBytes / 2, 0, state.balanceBytes());
+    long bytesPerWeight = findBytesPerWeight(MINIMUM_SHARE_BYTES + spareBytes - firstCopyBytes);
+    for (HeapShare share : HeapShare.values()) {
+      shareBytes.put(share, share.computeBytes(bytesPerWeight));
+    }
+    long copyBytes = shareBytes.merge(HeapShare.STATE_COPIES, firstCopyBytes, Long::sum);
+    stateLimitBytes = copyBytes + Math.max(0, state.balanceBytes() + Math.min(0, spareBytes));
+  }
+
+  /** Returns the budget of this process. Any thread. */
+  public static HeapBudget getCurrent() {
+    return current;
+  }
+
+  /** Divides the process's heap again. A node calls this as its state grows. */
+  public static void setStateSize(StateSize state) {
+    current = new HeapBudget(Runtime.getRuntime().maxMemory(), state);
+  }
+
+  public long getHeapBytes() {
+    return heapBytes;
+  }
+
+  public StateSize getStateSize() {
+    return state;
+  }
+
+  public long getBytes(HeapShare share) {
+    return shareBytes.getOrDefault(share, 0L);
+  }
+
+  /** Returns the heap for all arrays of balances and all reserved keys together. */
+  public long getStateLimitBytes() {
+    return stateLimitBytes;
+  }
+
+  /** Returns whether a second ledger fits, even if it changes every page. */
+  public boolean canCopyState() {
+    return getBytes(HeapShare.STATE_COPIES) >= state.balanceBytes() + SECOND_LEDGER_BYTES;
+  }
+
+  /** Returns what {@link HeapShare#STATE_COPIES} leaves for keys beside a second ledger. */
+  public long getForkKeyBytes() {
+    return Math.max(0, getBytes(HeapShare.STATE_COPIES) - state.balanceBytes());
+  }
+
+  /**
+   * Returns the least heap with which a node starts. It counts half of the balances' arrays, which
+   * with the other bytes is about 8.5 for each account.
+   */
+  public long getRequiredHeapBytes() {
+    return Math.max(
+        MINIMUM_HEAP_BYTES, PROCESS_BYTES + state.otherBytes() + state.balanceBytes() / 2);
+  }
+
+  /** Returns the highest value whose shares fit in {@code totalBytes}, or 0. */
+  private static long findBytesPerWeight(long totalBytes) {
+    long bytesPerWeight = 0;
+    for (long step = 1L << 40; step > 0; step /= 2) {
+      bytesPerWeight += sumShares(bytesPerWeight + step) <= totalBytes ? step : 0;
+    }
+    return bytesPerWeight;
+  }
+
+  private static long sumShares(long bytesPerWeight) {
+    return Arrays.stream(HeapShare.values())
+        .mapToLong(share -> share.computeBytes(bytesPerWeight))
+        .sum();
+  }
+}

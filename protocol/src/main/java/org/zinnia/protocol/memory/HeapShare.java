@@ -1,0 +1,73 @@
+package org.zinnia.protocol.memory;
+
+/**
+ * The uses of a node's heap beside one copy of its state. {@link HeapBudget} sizes them in
+ * proportion to their weights, within their bounds.
+ */
+public enum HeapShare {
+  /** Everything that has no limit of its own in bytes, such as headers, votes and connections. */
+  OTHER(32, 8, 256),
+
+  /** The maximum has the enlarged tables of 4,000 gateways. */
+  SIGNATURE_TABLES(8, 16, 800),
+
+  /** A very large heap also enlarges those of more gateways. */
+  FURTHER_SIGNATURE_TABLES(0, 2, 3_200),
+
+  /** The ledger's table of the newest ids and references. */
+  RECENT_KEYS(12, 10, 82),
+
+  /** The open table of the payment index and those that wait for their write. */
+  INDEX_TABLES(44, 10, 340),
+
+  QUEUED_LOG(4, 3, 64),
+  WRITTEN_BLOCKS(4, 2, 8),
+  READ_BLOCKS(3, 2, 8),
+  CONTENT_BLOCKS(2, 4, 256),
+  UNCOMMITTED_BLOCKS(4, 4, 128),
+  PREFETCHED_BLOCKS(4, 3, 32),
+  BATCH_LOCATIONS(1, 1, 8),
+  SEQUENCE_PAGES(1, 1, 8),
+
+  /** Blocks with their results trees, for receipts and feeds. */
+  READ_RESULTS(7, 4, 50),
+
+  TIP_RESULTS(4, 2, 13),
+  RESULT_OUTLINES(2, 2, 24),
+
+  /** The blocks of the last fork, which every feed and many lookups read. */
+  FORK_RESULTS(2, 8, 4_096),
+
+  WAITING_LOOKUPS(4, 2, 2_048),
+  WAITING_REQUESTS(8, 2, 512),
+  PEER_BUFFERS(32, 20, 512),
+  BATCH_POOL(16, 6, 512),
+
+  /** Derived replay blocks that are not committed. */
+  REPLAY_BLOCKS(24, 12, 1_200),
+
+  /**
+   * The balances that only a checkpoint or a second ledger has, and the keys of a fork's branches.
+   * This share also gets one copy of the balances first, or half of the spare heap if that is less.
+   */
+  STATE_COPIES(4, 36, Integer.MAX_VALUE);
+
+  private final long minimumBytes;
+  private final int weight;
+  private final long maximumBytes;
+
+  HeapShare(long minimumMebibytes, int weight, long maximumMebibytes) {
+    minimumBytes = minimumMebibytes << 20;
+    this.weight = weight;
+    maximumBytes = maximumMebibytes << 20;
+  }
+
+  /** Returns the size in the process's budget, which falls while the state grows. Any thread. */
+  public long getBytes() {
+    return HeapBudget.getCurrent().getBytes(this);
+  }
+
+  long computeBytes(long bytesPerWeight) {
+    return Math.clamp(bytesPerWeight * weight, minimumBytes, maximumBytes);
+  }
+}
