@@ -42,6 +42,8 @@ A replica's own time explained only its own disk and processor. So the fast repl
 | Four times a quorum's recent delay in acknowledging counts as own time, up to 5Δ | Run A, 12 slow replicas: 2 leaders missed the deadline, and 5 declined during the slowness | Run B: 0 and 1 |
 | A distant leader stays while every quorum has a slow seat | Run A: one such change in the restart's drain left 385,000 due entries | Run B: none |
 
+**The first two rules [were removed](bugs/slow-reports-extended-a-faulty-leader.md),** because they weakened the bound on a pause.
+
 **Wrong guess:** the faulty seats cannot delay a quorum's acknowledgements. On simulated machines that check 3,000 entries a second, junk did, and a leader survived a pause of 2 s. Valid entries could do the same.
 So the delay now counts only while no origin is heavy and `f + 1` seats report slow machines. Run B had neither condition. The extension thus needs a slow correct seat, and acknowledgements later than the bound on a pause assumes.
 On those simulated machines `unequal-junk` removes an honest leader, with or without this rule.

@@ -124,18 +124,10 @@ class OriginCapacityTest {
         .isGreaterThan(12_000);
   }
 
-  /**
-   * The voters check 20,000 entries a second. The leader's proposals stop for {@code pauseMillis}.
-   */
+  /** The voters check 20,000 entries a second. The third slow seat is a correct one. */
   @ParameterizedTest
-  @CsvSource({
-    "1000, 3, 2000, false",
-    "8000, 2, 2000, false",
-    "8000, 3, 2000, true",
-    "8000, 3, 4000, false"
-  })
-  void extendsTheDeadlineOnlyWhileEveryQuorumIsOverloadedAndHasASlowSeat(
-      int originRate, int slowSeatCount, int pauseMillis, boolean isLeaderKept) {
+  @CsvSource({"1000, 3", "8000, 2", "8000, 3"})
+  void doesNotExtendTheDeadlineForAnOverloadAndSlowSeats(int originRate, int slowSeatCount) {
     slowDownSeats(slowSeatCount);
     new BatchBandwidthModel(simulation, 100_000);
     simulation.getCluster().getHosts().forEach(host -> host.setSignaturesPerSecond(20_000));
@@ -144,9 +136,9 @@ class OriginCapacityTest {
     }
     simulation.runFor(3_000);
 
-    pauseProposals(pauseMillis);
+    pauseProposals(2_000);
 
-    assertThat(simulation.getStatus(ORIGIN).leader() == LEADER).isEqualTo(isLeaderKept);
+    assertThat(simulation.getStatus(ORIGIN).leader()).isNotEqualTo(LEADER);
   }
 
   /** The voters check 3,000 entries a second, so junk delays the honest acknowledgements. */

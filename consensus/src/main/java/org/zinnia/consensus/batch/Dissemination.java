@@ -226,7 +226,7 @@ public final class Dissemination {
     }
     pool.getWindow().publishCapacity();
     context.setPacingMillis(pool.getWindow().getPacingMillis());
-    context.setQuorumDelayMillis(pool.getWindow().getQuorumDelayMillis());
+    context.setQuorumOverloaded(pool.getWindow().isQuorumOverloaded());
     boolean hasBacklog = lateArrivals.hasBacklog();
     // Full uplinks and overloaded origins delay packets, and copies would add to that.
     boolean isSaturated = pool.getWindow().isUplinkSaturated();

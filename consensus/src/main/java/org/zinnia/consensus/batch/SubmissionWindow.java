@@ -45,8 +45,7 @@ final class SubmissionWindow {
   private int inFlightCount;
   private long delayMillis;
   private long finishMillis;
-  private long peakExcessMillis;
-  private long peakEndMillis = Long.MIN_VALUE;
+  private long quorumOverloadEndMillis = Long.MIN_VALUE;
   private long overloadEndMillis = Long.MIN_VALUE;
   private long nextBatchMillis = Long.MIN_VALUE;
   private volatile int capacity = limit;
@@ -80,12 +79,9 @@ final class SubmissionWindow {
             delayMillis - timeouts.getTargetQueueMillis(), 0, timeouts.getMaximumPacingMillis());
   }
 
-  /**
-   * Returns the longest time beyond the target for which an own batch has recently waited for a
-   * quorum's acknowledgements. It outlasts a pause of the commits, during which the queues empty.
-   */
-  long getQuorumDelayMillis() {
-    return context.getTimeMillis() < peakEndMillis ? peakExcessMillis : 0;
+  /** Like {@link #hasRecentOverload}, but ignores junk, lost batches and outages. */
+  boolean isQuorumOverloaded() {
+    return context.getTimeMillis() < quorumOverloadEndMillis;
   }
 
   /** Returns whether {@link #getPacingMillis} has recently been positive. */
@@ -140,13 +136,9 @@ final class SubmissionWindow {
       if (getPacingMillis() > 0) {
         overloadEndMillis =
             finishMillis + OVERLOAD_DEADLINE_COUNT * context.getTimeouts().getDeadlineMillis(0);
-        long excessMillis = delayMillis - context.getTimeouts().getTargetQueueMillis();
-        // A longer delay is a lost batch or an outage. Junk must not protect a faulty leader.
-        if (excessMillis >= getQuorumDelayMillis()
-            && delayMillis < context.getTimeouts().getDeadlineMillis(0)
+        if (delayMillis < context.getTimeouts().getDeadlineMillis(0)
             && !hasHeavyOrigin.getAsBoolean()) {
-          peakExcessMillis = excessMillis;
-          peakEndMillis = overloadEndMillis;
+          quorumOverloadEndMillis = overloadEndMillis;
         }
       }
       updateLimit(flight.totalEntryCount);
@@ -172,7 +164,7 @@ final class SubmissionWindow {
     flights.clear();
     inFlightCount = 0;
     delayMillis = 0;
-    peakEndMillis = Long.MIN_VALUE;
+    quorumOverloadEndMillis = Long.MIN_VALUE;
     overloadEndMillis = Long.MIN_VALUE;
   }
 

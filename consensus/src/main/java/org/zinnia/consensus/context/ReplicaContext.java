@@ -32,7 +32,7 @@ public final class ReplicaContext {
   private boolean isDeclineRequested;
   private boolean isBacklogged;
   private long pacingMillis;
-  private long quorumDelayMillis;
+  private boolean isQuorumOverloaded;
 
   public ReplicaContext(ReplicaSetup setup) {
     this.setup = setup;
@@ -133,13 +133,13 @@ public final class ReplicaContext {
     pacingMillis = millis;
   }
 
-  /** Returns by how much an overload has recently delayed a quorum's acknowledgements, or 0. */
-  public long getQuorumDelayMillis() {
-    return quorumDelayMillis;
+  /** Returns whether an overload has recently delayed a quorum's acknowledgements. */
+  public boolean isQuorumOverloaded() {
+    return isQuorumOverloaded;
   }
 
-  public void setQuorumDelayMillis(long millis) {
-    quorumDelayMillis = millis;
+  public void setQuorumOverloaded(boolean isOverloaded) {
+    isQuorumOverloaded = isOverloaded;
   }
 
   public boolean isDeclineRequested() {

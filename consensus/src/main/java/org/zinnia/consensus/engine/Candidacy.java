@@ -66,7 +66,7 @@ final class Candidacy {
 
   private boolean isQuorumOverloaded() {
     BankSet slowSeats = context.getPeers().findSeats(this::isSlow);
-    return context.getQuorumDelayMillis() > 0
+    return context.isQuorumOverloaded()
         || slowSeats.size() > Thresholds.getFaultBound(context.getCommittee().getSize());
   }
 

@@ -3,23 +3,20 @@ package org.zinnia.consensus.engine;
 import java.util.ArrayDeque;
 import org.zinnia.consensus.batch.BatchWeight;
 import org.zinnia.consensus.context.ReplicaContext;
-import org.zinnia.consensus.context.Timeouts;
 import org.zinnia.consensus.signer.Signer;
 import org.zinnia.protocol.block.Block;
 import org.zinnia.protocol.chain.BlockHeader;
-import org.zinnia.protocol.committee.BankSet;
-import org.zinnia.protocol.committee.Thresholds;
 
-/** The part of a wait that the disks and processors of this replica and of a quorum explain. */
+/**
+ * The part of a wait that this replica's own disk and processor explain. Reports of other seats do
+ * not count: the faulty seats and one slow correct seat would extend a faulty leader's deadline.
+ */
 final class LocalDelay {
   /**
    * A batch that misses a last block waits for that proposal and its prepare votes, and then for
    * its own proposal and two votes. Each of the five can also wait for a sync that is under way.
    */
   private static final int SYNC_COUNT = 10;
-
-  /** A new leader needs the slowest seat of a quorum for its view, two votes and the backlog. */
-  private static final int QUORUM_DELAY_COUNT = 4;
 
   private static final int MAXIMUM_EXECUTION_COUNT = 4_096;
 
@@ -59,8 +56,7 @@ final class LocalDelay {
       executions.removeFirst();
     }
     // A median would follow a disk that has just become slow only after the deadline.
-    long ownMillis = Math.max(SYNC_COUNT * signer.getMeanSyncMillis(), computeQuorumSyncMillis());
-    ownMillis += computeQuorumQueueMillis();
+    long ownMillis = SYNC_COUNT * signer.getMeanSyncMillis();
     int weight = 0;
     for (Execution execution : executions) {
       if (weight >= getWeightLimit()) {
@@ -77,43 +73,6 @@ final class LocalDelay {
     long stepMillis = context.getTimeouts().minimumUnitMillis();
     long syncMillis = SYNC_COUNT * signer.getMeanSyncMillis() + signer.getSyncAgeMillis();
     return Math.clamp(syncMillis - syncMillis % stepMillis, 0, Integer.MAX_VALUE);
-  }
-
-  /**
-   * Every quorum has a seat whose disk is at least this slow, and so has one correct seat. The
-   * limit keeps one stalled disk from protecting a leader for which the faulty seats vote.
-   */
-  private long computeQuorumSyncMillis() {
-    Timeouts timeouts = context.getTimeouts();
-    int faultBound = Thresholds.getFaultBound(context.getCommittee().getSize());
-    long syncMillis = 2 * timeouts.getDeadlineMillis(0);
-    while (syncMillis > 0 && countSlowDisks(syncMillis) <= faultBound) {
-      syncMillis -= timeouts.unitMillis();
-    }
-    return syncMillis;
-  }
-
-  /**
-   * Faulty origins can load the quorum, so its delay counts only while a correct seat also reports
-   * that its machine is slow. Every quorum then has a slow seat.
-   */
-  private long computeQuorumQueueMillis() {
-    BankSet slowSeats =
-        context.getPeers().findSeats(peer -> peer.getState() != null && peer.getState().isSlow());
-    int slowCount = slowSeats.size() + (context.getSlowness().isSlow() ? 1 : 0);
-    return slowCount > Thresholds.getFaultBound(context.getCommittee().getSize())
-        ? Math.min(
-            QUORUM_DELAY_COUNT * context.getQuorumDelayMillis(),
-            context.getTimeouts().getDeadlineMillis(0))
-        : 0;
-  }
-
-  private int countSlowDisks(long syncMillis) {
-    return context
-        .getPeers()
-        .findSeats(
-            peer -> peer.getState() != null && peer.getState().syncDelayMillis() >= syncMillis)
-        .size();
   }
 
   private int getWeightLimit() {

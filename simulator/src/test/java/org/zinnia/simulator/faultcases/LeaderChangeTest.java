@@ -184,10 +184,13 @@ class LeaderChangeTest {
   }
 
   /**
-   * Every quorum needs one of the three slow disks, and the other seats could remove the leader.
+   * Every quorum needs one of the three slow disks. The other seats cannot tell them from two
+   * faulty seats and one slow disk, so they replace the leader if its commits miss the deadline.
    */
-  @Test
-  void keepsTheLeaderWhileTheDisksOfMoreSeatsThanTheFaultBoundAreSlow() {
+  @ParameterizedTest
+  @CsvSource({"280, true", "700, false"})
+  void commitsWhileTheDisksOfMoreSeatsThanTheFaultBoundAreSlow(
+      int syncMillis, boolean isLeaderKept) {
     script.hideDistances();
     script.runUnderLoad(5);
     long height = script.getHeight(WITNESS);
@@ -195,31 +198,39 @@ class LeaderChangeTest {
 
     script.simulation.tryRunUntil(
         () -> {
-          slowHosts.forEach(host -> host.getDisk().stallNextSync(700));
+          slowHosts.forEach(host -> host.getDisk().stallNextSync(syncMillis));
           return false;
         },
         8_000);
 
     assertThat(script.getHeight(WITNESS)).isGreaterThan(height + 10);
-    assertNoHonestTimeout();
+    assertThat(script.listHonestVotes(vote -> vote.kind() == StatementKind.TIMEOUT).isEmpty())
+        .isEqualTo(isLeaderKept);
   }
 
-  /** With the third seat, a correct one reports a stalled disk too. */
+  /** With {@code syncMillis} above 0, one correct seat reports a slow disk too, and truthfully. */
   @ParameterizedTest
-  @CsvSource({"false, 2400", "true, 4800"})
-  void replacesALeaderAlthoughTheFaultySeatsReportStalledDisks(
-      boolean hasThirdSeat, long timeoutMillis) {
+  @ValueSource(ints = {0, 200, 60_000})
+  void replacesALeaderWithinTheBoundAlthoughTheFaultySeatsReportStalledDisks(int syncMillis) {
     script.hideDistances();
     script.rewriteMessages(
-        hasThirdSeat ? MALICIOUS.add(LEADERS[5]) : MALICIOUS,
+        MALICIOUS,
         message -> message instanceof Heartbeat sent ? reportStalledDisk(sent) : message);
     script.runUnderLoad(5);
     script.cluster.setTransferRate(20);
+    MemoryDisk slowDisk = script.getHost(LEADERS[5]).getDisk();
+    script.simulation.tryRunUntil(
+        () -> {
+          slowDisk.stallNextSync(syncMillis);
+          return false;
+        },
+        4_000);
+
     script.dropMessages(
         (sender, _, message) ->
             sender.getBank() == LEADER && message instanceof OrderingMessage.Proposal);
 
-    assertLeaderIsReplacedWithin(timeoutMillis);
+    assertLeaderIsReplacedWithin(TIMEOUTS.computeCommitBoundMillis(0));
   }
 
   @Test
