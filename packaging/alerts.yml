@@ -105,11 +105,11 @@ groups:
           summary: "The payment index lacks {{ $value }} blocks, so the node prepares none."
           runbook: payment-index
       - alert: ZinniaPaymentIndexMemory
-        expr: zinnia_payment_index_memory_bytes > 0.5 * zinnia_payment_index_memory_limit_bytes
+        expr: zinnia_payment_index_memory_bytes > 0.6 * zinnia_payment_index_memory_limit_bytes
         for: 5m
         labels: {severity: ticket}
         annotations:
-          summary: The payment index uses over half of the memory outside the heap.
+          summary: The payment index nears its memory limit, at which lookups become slower.
           runbook: payment-index
       - alert: ZinniaUpgradePending
         expr: zinnia_upgrade_pending == 1

@@ -1,9 +1,7 @@
 package org.zinnia.node.operator;
 
-import com.sun.management.OperatingSystemMXBean;
 import io.prometheus.metrics.core.metrics.GaugeWithCallback;
 import io.prometheus.metrics.model.registry.PrometheusRegistry;
-import java.lang.management.ManagementFactory;
 import java.util.function.DoubleSupplier;
 import org.zinnia.consensus.api.ReplicaStatus;
 import org.zinnia.node.host.ReplicaHost;
@@ -29,10 +27,8 @@ record PaymentIndexMetrics(PrometheusRegistry registry, ReplicaHost host) {
         () -> getUsage().getMemoryBytes());
     addGauge(
         "memory_limit_bytes",
-        "Memory of the machine or container, less the maximum heap.",
-        () ->
-            ManagementFactory.getPlatformMXBean(OperatingSystemMXBean.class).getTotalMemorySize()
-                - Runtime.getRuntime().maxMemory());
+        "The most that the filters take. Above three quarters of it, they are reduced.",
+        PaymentIndexer::getMemoryLimitBytes);
   }
 
   private long countMissingBlocks() {

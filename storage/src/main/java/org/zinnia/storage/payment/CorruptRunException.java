@@ -2,9 +2,13 @@ package org.zinnia.storage.payment;
 
 import java.io.IOException;
 import java.nio.file.Path;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+import org.zinnia.storage.disk.Disk;
 
 /** A file of the payment index is missing, unreadable, truncated or has a wrong checksum. */
 final class CorruptRunException extends IOException {
+  private static final Logger LOGGER = LoggerFactory.getLogger(CorruptRunException.class);
   private static final long serialVersionUID = 1;
 
   private final transient Path path;
@@ -16,5 +20,10 @@ final class CorruptRunException extends IOException {
 
   Path getPath() {
     return path;
+  }
+
+  void reportDamage(Disk disk) {
+    disk.getMetrics().corruptionCount.increment();
+    LOGGER.error("{}; that part of the payment index is replaced", getMessage());
   }
 }

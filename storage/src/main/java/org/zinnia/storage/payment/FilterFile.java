@@ -3,13 +3,10 @@ package org.zinnia.storage.payment;
 import java.io.IOException;
 import java.io.OutputStream;
 import java.lang.foreign.Arena;
-import java.lang.foreign.MemorySegment;
-import java.lang.foreign.ValueLayout;
 import java.nio.ByteBuffer;
 import java.nio.file.Path;
 import java.util.Arrays;
 import java.util.List;
-import org.jspecify.annotations.Nullable;
 import org.zinnia.consensus.index.PaymentRunStore;
 import org.zinnia.protocol.codec.ByteReader;
 import org.zinnia.protocol.codec.ByteWriter;
@@ -20,24 +17,27 @@ import org.zinnia.storage.disk.Disk;
 /** The saved {@link RunSummary} of a large run, which spares a start the read of that run. */
 record FilterFile(Disk disk, Path path, RunFooter footer) {
   private static final int FORMAT_VERSION = 4;
-  private static final int FRAME_BYTES = 128 << 10;
 
-  private record Header(
-      KeyHasher hasher, long filterBytes, long fenceBytes, List<Digest> digests) {}
+  /** The other bits of the first byte are the reduction. */
+  private static final int VERSION_BITS = 3;
 
-  @FunctionalInterface
-  private interface ByteSource {
-    void copyBytes(long offset, byte[] target, int length);
+  private static final int FRAME_BUFFER_BYTES = RunSummary.FRAME_BYTES + Checksums.LENGTH;
+
+  private record Header(KeyHasher hasher, SummarySize size, List<Digest> digests) {}
+
+  static FilterFile forRun(Disk disk, Path runPath, RunFooter footer) {
+    return new FilterFile(disk, RunFiles.getFilterPath(runPath), footer);
   }
 
   void saveSummary(RunSummary summary) throws IOException {
+    SummarySize size = summary.size();
     ByteWriter writer =
         new ByteWriter()
-            .writeByte(FORMAT_VERSION)
+            .writeByte(size.reduction() << VERSION_BITS | FORMAT_VERSION)
             .writeBytes(footer.encode())
             .write(summary.hasher())
-            .writeLong(summary.filter().getByteCount())
-            .writeLong(summary.fences().byteSize());
+            .writeLong(size.fullFilterBytes())
+            .writeLong(size.pageCount() * SummarySize.FENCE_BYTES);
     summary.chunkDigests().forEach(writer::write);
     byte[] header = writer.writeInt(0).toBytes();
     Checksums.writeTrailer(0, header, 0, header.length);
@@ -45,22 +45,17 @@ record FilterFile(Disk disk, Path path, RunFooter footer) {
         path,
         output -> {
           output.write(header);
-          KeyFilter filter = summary.filter();
-          MemorySegment fences = summary.fences();
-          long offset =
-              writeFrames(
-                  output,
-                  summary.hasher(),
-                  header.length,
-                  filter.getByteCount(),
-                  filter::copyBytes);
-          writeFrames(
-              output,
-              summary.hasher(),
-              offset,
-              fences.byteSize(),
-              (start, frame, length) ->
-                  MemorySegment.copy(fences, ValueLayout.JAVA_BYTE, start, frame, 0, length));
+          byte[] frame = new byte[FRAME_BUFFER_BYTES];
+          RunSummary.visitFrames(
+              size.getFilterBytes(),
+              frame,
+              createFrameWriter(
+                  output, summary.hasher(), header.length, summary.filter()::copyBytes));
+          RunSummary.visitFrames(
+              size.getFenceBytes(),
+              frame,
+              createFrameWriter(
+                  output, summary.hasher(), getFenceOffset(size), summary::copyFenceBytes));
         });
   }
 
@@ -70,25 +65,46 @@ record FilterFile(Disk disk, Path path, RunFooter footer) {
     }
   }
 
-  /** The caller closes {@code arena} after a failure. */
-  RunSummary loadSummary(Arena arena) throws IOException {
+  int readReduction() throws IOException {
+    try (FileInput input = FileInput.open(disk, path)) {
+      return readHeader(input).size.reduction();
+    }
+  }
+
+  /** Reduces the summary while it is read. The caller closes {@code arena} after a failure. */
+  RunSummary loadSummary(Arena arena, MemoryBudget budget, int minimumReduction)
+      throws IOException {
     try (FileInput input = FileInput.open(disk, path)) {
       Header header = readHeader(input);
-      KeyFilter filter = new KeyFilter(arena, header.filterBytes);
-      MemorySegment fences = NativeMemory.allocateBytes(arena, header.fenceBytes);
-      long offset =
-          readFrames(
-              input, header.hasher, getHeaderLength(), header.filterBytes, filter.getBlocks());
-      readFrames(input, header.hasher, offset, header.fenceBytes, fences);
-      return new RunSummary(arena, header.hasher, filter, fences, header.digests);
+      SummarySize preferred =
+          header.size.withReduction(Math.max(minimumReduction, header.size.reduction()));
+      RunSummary summary =
+          RunSummary.allocateSummary(
+              arena,
+              budget.reservePlannedSummary(arena, preferred).getSize(),
+              header.hasher,
+              header.digests);
+      summary.importFrames(
+          header.size,
+          new byte[FRAME_BUFFER_BYTES],
+          createFrameReader(input, header.hasher, getHeaderLength()),
+          createFrameReader(input, header.hasher, getFenceOffset(header.size)));
+      return summary;
     }
   }
 
   void verifyFrames() throws IOException {
     try (FileInput input = FileInput.open(disk, path)) {
       Header header = readHeader(input);
-      long offset = readFrames(input, header.hasher, getHeaderLength(), header.filterBytes, null);
-      readFrames(input, header.hasher, offset, header.fenceBytes, null);
+      byte[] frame = new byte[FRAME_BUFFER_BYTES];
+      RunSummary.visitFrames(
+          header.size.getFilterBytes(),
+          frame,
+          createFrameReader(input, header.hasher, getHeaderLength()));
+      RunSummary.visitFrames(
+          header.size.getFenceBytes(),
+          frame,
+          createFrameReader(input, header.hasher, getFenceOffset(header.size)));
     }
   }
 
@@ -107,57 +123,51 @@ record FilterFile(Disk disk, Path path, RunFooter footer) {
 
   private Header readHeader(FileInput input) throws IOException {
     byte[] bytes = input.readBytes(0, getHeaderLength());
-    ByteReader reader = new ByteReader(ByteBuffer.wrap(bytes));
+    ByteReader reader = new ByteReader(ByteBuffer.wrap(bytes).position(1));
+    int firstByte = Byte.toUnsignedInt(bytes[0]);
     input.requireIntact(
         Checksums.hasValidTrailer(0, bytes, 0, bytes.length)
-            && reader.readByte() == FORMAT_VERSION
+            && firstByte % (1 << VERSION_BITS) == FORMAT_VERSION
             && Arrays.equals(reader.readBytes(RunFooter.LENGTH), footer.encode()),
         0);
     return new Header(
         KeyHasher.read(reader),
-        reader.readLong(),
-        reader.readLong(),
+        new SummarySize(
+            reader.readLong(),
+            reader.readLong() / SummarySize.FENCE_BYTES,
+            firstByte >>> VERSION_BITS),
         reader.readElements(getChunkCount(), Digest::read));
   }
 
-  /** Returns the file offset after the frames. */
-  private long writeFrames(
-      OutputStream output, KeyHasher hasher, long fileOffset, long byteCount, ByteSource source)
-      throws IOException {
-    byte[] frame = new byte[FRAME_BYTES + Checksums.LENGTH];
-    for (long start = 0; start < byteCount; start += FRAME_BYTES) {
-      int length = (int) Math.min(FRAME_BYTES, byteCount - start);
-      source.copyBytes(start, frame, length);
-      Checksums.writeTrailer(
-          getChecksumSeed(hasher, fileOffset), frame, 0, length + Checksums.LENGTH);
-      output.write(frame, 0, length + Checksums.LENGTH);
-      fileOffset += length + Checksums.LENGTH;
-    }
-    return fileOffset;
+  private long getFenceOffset(SummarySize size) {
+    return getHeaderLength() + addChecksumBytes(size.getFilterBytes());
   }
 
-  /** Returns the file offset after the frames. */
-  private long readFrames(
-      FileInput input,
-      KeyHasher hasher,
-      long fileOffset,
-      long byteCount,
-      @Nullable MemorySegment target)
-      throws IOException {
-    byte[] frame = new byte[FRAME_BYTES + Checksums.LENGTH];
-    for (long start = 0; start < byteCount; start += FRAME_BYTES) {
-      int length = (int) Math.min(FRAME_BYTES, byteCount - start);
+  /** Returns the length in the file of the frames that have {@code byteCount} of content. */
+  private static long addChecksumBytes(long byteCount) {
+    return byteCount + Math.ceilDiv(byteCount, RunSummary.FRAME_BYTES) * Checksums.LENGTH;
+  }
+
+  private RunSummary.FrameCopier createFrameWriter(
+      OutputStream output, KeyHasher hasher, long firstOffset, RunSummary.FrameCopier source) {
+    return (offset, frame, length) -> {
+      source.copyFrame(offset, frame, length);
+      long seed = getChecksumSeed(hasher, firstOffset + addChecksumBytes(offset));
+      Checksums.writeTrailer(seed, frame, 0, length + Checksums.LENGTH);
+      output.write(frame, 0, length + Checksums.LENGTH);
+    };
+  }
+
+  private RunSummary.FrameCopier createFrameReader(
+      FileInput input, KeyHasher hasher, long firstOffset) {
+    return (offset, frame, length) -> {
+      long fileOffset = firstOffset + addChecksumBytes(offset);
       input.readBytes(fileOffset, frame, length + Checksums.LENGTH);
       input.requireIntact(
           Checksums.hasValidTrailer(
               getChecksumSeed(hasher, fileOffset), frame, 0, length + Checksums.LENGTH),
           fileOffset);
-      if (target != null) {
-        MemorySegment.copy(frame, 0, target, ValueLayout.JAVA_BYTE, start, length);
-      }
-      fileOffset += length + Checksums.LENGTH;
-    }
-    return fileOffset;
+    };
   }
 
   /** Makes an intact frame of another run or another secret invalid. */

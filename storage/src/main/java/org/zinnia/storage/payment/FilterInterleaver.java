@@ -25,9 +25,11 @@ final class FilterInterleaver {
    * about one filter's memory more. Returns false if there is nothing to do.
    *
    * @param filters none may be closed during the call
+   * @param spareBytes adding a filter must need no more memory
    */
-  static boolean runStep(List<KeyFilter> filters, BooleanSupplier isCancelled) throws IOException {
-    List<KeyFilter> group = planGroup(filters);
+  static boolean runStep(List<KeyFilter> filters, long spareBytes, BooleanSupplier isCancelled)
+      throws IOException {
+    List<KeyFilter> group = planGroup(filters, spareBytes);
     if (group.isEmpty()) {
       return false;
     }
@@ -40,7 +42,7 @@ final class FilterInterleaver {
     return true;
   }
 
-  private static List<KeyFilter> planGroup(List<KeyFilter> filters) {
+  private static List<KeyFilter> planGroup(List<KeyFilter> filters, long spareBytes) {
     // The last shard moves last, so a step that has failed is planned again.
     Map<FilterShard.Memory, List<KeyFilter>> groups = new LinkedHashMap<>();
     for (KeyFilter filter : filters) {
@@ -53,7 +55,9 @@ final class FilterInterleaver {
         return group;
       }
       for (List<KeyFilter> earlier : openGroups) {
-        if (group.size() == 1 && earlier.getFirst().getWordCount() == first.getWordCount()) {
+        if (group.size() == 1
+            && earlier.getFirst().hasSameIndexes(first)
+            && countCopyBytes(first, earlier.size() + 1) <= spareBytes) {
           earlier.add(first);
           return earlier;
         }
@@ -63,6 +67,12 @@ final class FilterInterleaver {
       }
     }
     return List.of();
+  }
+
+  /** The added filter is freed only after its last shard has moved. */
+  private static long countCopyBytes(KeyFilter added, int groupSize) {
+    long shardBytes = Math.min(added.getByteCount(), (long) FilterShard.WORD_COUNT * Long.BYTES);
+    return added.getByteCount() + groupSize * shardBytes;
   }
 
   private static FilterShard getLastShard(KeyFilter filter) {

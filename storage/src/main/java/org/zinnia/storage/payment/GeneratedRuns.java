@@ -47,7 +47,7 @@ public final class GeneratedRuns {
       throws IOException {
     Disk disk = new Disk(FaultInjector.NONE);
     disk.createDirectory(directory);
-    files = new RunFiles(disk, directory, layout);
+    files = new RunFiles(disk, directory, layout, Long.MAX_VALUE);
     this.layout = layout;
     this.headers = headers;
     this.generator = generator;

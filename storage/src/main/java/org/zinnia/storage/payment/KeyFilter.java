@@ -3,6 +3,7 @@ package org.zinnia.storage.payment;
 import java.io.IOException;
 import java.lang.foreign.Arena;
 import java.lang.foreign.MemorySegment;
+import java.lang.foreign.ValueLayout;
 import java.nio.ByteBuffer;
 import java.nio.LongBuffer;
 import java.util.Arrays;
@@ -13,6 +14,8 @@ import java.util.Arrays;
  *
  * <p>Each method first loads the first word of every key. No branch or address in that loop depends
  * on a loaded word, so the cache misses of consecutive keys overlap.
+ *
+ * <p>A <i>folded</i> filter stores the bitwise OR of adjacent words, so it passes more keys.
  *
  * <p>One thread fills the filter. Afterwards {@link FilterInterleaver} can move its shards.
  */
@@ -26,6 +29,8 @@ final class KeyFilter {
 
   private final MemorySegment blocks;
   private final LongBuffer words;
+  private final int fullWordCount;
+  private final int foldBits;
 
   /** Replaced as a whole. */
   private volatile FilterShard[] shards;
@@ -35,9 +40,10 @@ final class KeyFilter {
   private long prefetchSum;
 
   /** Allocates an empty filter. Closing {@code arena} frees it. */
-  @SuppressWarnings("restricted") // The launcher enables native access.
-  KeyFilter(Arena arena, long byteCount) throws IOException {
-    int wordCount = Math.toIntExact(byteCount / Long.BYTES);
+  KeyFilter(Arena arena, SummarySize size) throws IOException {
+    fullWordCount = Math.toIntExact(size.fullFilterBytes() / Long.BYTES);
+    foldBits = size.getFoldBits();
+    int wordCount = Math.toIntExact(size.getFilterBytes() / Long.BYTES);
     FilterShard[] initial = new FilterShard[Math.ceilDiv(wordCount, FilterShard.WORD_COUNT)];
     FilterShard.Memory memory = FilterShard.Memory.allocateWords(wordCount, initial.length);
     blocks = memory.bytes();
@@ -45,7 +51,7 @@ final class KeyFilter {
     Arrays.setAll(
         initial, index -> new FilterShard(memory, words, index * FilterShard.WORD_COUNT, 1));
     shards = initial;
-    MemorySegment _ = MemorySegment.NULL.reinterpret(arena, _ -> releaseShards());
+    NativeMemory.addCloseAction(arena, this::releaseShards);
   }
 
   /** Only for filling the filter. */
@@ -55,6 +61,11 @@ final class KeyFilter {
 
   int getWordCount() {
     return words.capacity();
+  }
+
+  /** Returns whether each key has the same word indexes in both filters. */
+  boolean hasSameIndexes(KeyFilter other) {
+    return fullWordCount == other.fullWordCount && foldBits == other.foldBits;
   }
 
   long getByteCount() {
@@ -89,20 +100,32 @@ final class KeyFilter {
     }
   }
 
+  /** Fills the filter with words from {@code offset} of one that is folded by no more bits. */
+  void addWords(int sourceFoldBits, long offset, byte[] source, int length) {
+    int shift = foldBits - sourceFoldBits;
+    if (shift == 0) {
+      MemorySegment.copy(source, 0, blocks, ValueLayout.JAVA_BYTE, offset, length);
+      return;
+    }
+    ByteBuffer buffer = ByteBuffer.wrap(source, 0, length).order(NativeMemory.WORD.order());
+    for (int index = (int) (offset / Long.BYTES); buffer.hasRemaining(); index++) {
+      words.put(index >>> shift, words.get(index >>> shift) | buffer.getLong());
+    }
+  }
+
   static long computeFirstMask(long hash) {
     return computeMask(hash * FIRST_FACTOR);
   }
 
   void addHashes(long[] hashes) {
-    int wordCount = words.capacity();
     long sum = 0;
     for (long hash : hashes) {
-      sum += words.get(findFirstWord(hash, wordCount));
+      sum += words.get(findFirstWord(hash));
     }
     prefetchSum = sum;
     for (long hash : hashes) {
-      int first = findFirstWord(hash, wordCount);
-      int second = findSecondWord(hash, first);
+      int first = findFirstWord(hash);
+      int second = findSecondWord(hash);
       words.put(first, words.get(first) | computeFirstMask(hash));
       words.put(second, words.get(second) | computeMask(hash * SECOND_FACTOR));
     }
@@ -131,7 +154,7 @@ final class KeyFilter {
     long[] secondWords = query.loadedWords;
     for (int rank = 0; rank < passedCount; rank++) {
       long hash = query.selectedHashes[candidates[rank]];
-      int index = findSecondWord(hash, findFirstWord(hash, getWordCount()));
+      int index = findSecondWord(hash);
       secondWords[rank] = current[index >>> FilterShard.INDEX_BITS].getWord(index);
     }
     int count = 0;
@@ -148,7 +171,7 @@ final class KeyFilter {
   private int testFirstWords(FilterShard[] current, KeyQuery query) {
     if (query.selectedCount == query.hashes.length && RowProbe.isInterleaved(current)) {
       if (query.rowProbe == null || !query.rowProbe.hasRowsOf(current)) {
-        query.rowProbe = new RowProbe(current, getWordCount(), query);
+        query.rowProbe = new RowProbe(current, this, query);
       }
       return query.rowProbe.selectKeys(current[0].offset(), query.candidates);
     }
@@ -167,9 +190,8 @@ final class KeyFilter {
   }
 
   private void loadFirstWords(FilterShard[] current, long[] hashes, int count, long[] target) {
-    int wordCount = getWordCount();
     for (int index = 0; index < count; index++) {
-      int wordIndex = findFirstWord(hashes[index], wordCount);
+      int wordIndex = findFirstWord(hashes[index]);
       target[index] = current[wordIndex >>> FilterShard.INDEX_BITS].getWord(wordIndex);
     }
   }
@@ -180,13 +202,17 @@ final class KeyFilter {
     }
   }
 
-  static int findFirstWord(long hash, int wordCount) {
-    return (int) (((hash >>> Integer.SIZE) * wordCount) >>> Integer.SIZE);
+  int findFirstWord(long hash) {
+    return findFullIndex(hash) >>> foldBits;
   }
 
   /** Returns a word in the other half of the first one's block. */
-  private static int findSecondWord(long hash, int firstWord) {
-    return firstWord ^ (4 | ((int) hash >>> 30));
+  private int findSecondWord(long hash) {
+    return (findFullIndex(hash) ^ (4 | ((int) hash >>> 30))) >>> foldBits;
+  }
+
+  private int findFullIndex(long hash) {
+    return (int) (((hash >>> Integer.SIZE) * fullWordCount) >>> Integer.SIZE);
   }
 
   /** Uses the high 30 bits of {@code product}. */

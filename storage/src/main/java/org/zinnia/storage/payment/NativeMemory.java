@@ -1,6 +1,7 @@
 package org.zinnia.storage.payment;
 
 import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.lang.foreign.Arena;
 import java.lang.foreign.FunctionDescriptor;
 import java.lang.foreign.Linker;
@@ -9,6 +10,7 @@ import java.lang.foreign.ValueLayout;
 import java.lang.invoke.MethodHandle;
 import java.nio.ByteOrder;
 import java.nio.LongBuffer;
+import org.jspecify.annotations.Nullable;
 
 /** Allocates the filters outside the heap, and outside the limit of direct buffers. */
 final class NativeMemory {
@@ -17,12 +19,29 @@ final class NativeMemory {
 
   private static final long HUGE_PAGE_BYTES = 2 << 20;
 
+  @FunctionalInterface
+  interface ArenaTask<T extends @Nullable Object> {
+    T runTask(Arena arena) throws IOException;
+  }
+
   private NativeMemory() {}
+
+  /** The result owns the arena, which a failure closes. */
+  @SuppressWarnings("MustBeClosedChecker")
+  static <T extends @Nullable Object> T runWithArena(ArenaTask<T> task) throws IOException {
+    Arena arena = Arena.ofShared();
+    try {
+      return task.runTask(arena);
+    } catch (IOException | UncheckedIOException exception) {
+      arena.close();
+      throw exception;
+    }
+  }
 
   /** Returns zeros that begin at a cache line. Closing {@code arena} frees them. */
   static MemorySegment allocateBytes(Arena arena, long byteCount) throws IOException {
     try {
-      return byteCount >= HUGE_PAGE_BYTES / 2 && System.getProperty("os.name").equals("Linux")
+      return usesHugePages(byteCount)
           ? HugePages.mapBytes(arena, byteCount)
           : arena.allocate(byteCount, KeyFilter.BLOCK_BYTES);
     } catch (OutOfMemoryError error) {
@@ -30,9 +49,26 @@ final class NativeMemory {
     }
   }
 
+  static long countResidentBytes(long byteCount) {
+    return usesHugePages(byteCount) ? alignUp(byteCount) : byteCount;
+  }
+
+  @SuppressWarnings("restricted") // The launcher enables native access.
+  static void addCloseAction(Arena arena, Runnable action) {
+    MemorySegment _ = MemorySegment.NULL.reinterpret(arena, _ -> action.run());
+  }
+
   /** The node's limits on inlining make a segment's accessors twice as slow as a buffer's. */
   static LongBuffer viewWords(MemorySegment segment) {
     return segment.asByteBuffer().order(WORD.order()).asLongBuffer();
+  }
+
+  private static boolean usesHugePages(long byteCount) {
+    return byteCount >= HUGE_PAGE_BYTES / 2 && System.getProperty("os.name").equals("Linux");
+  }
+
+  private static long alignUp(long value) {
+    return Math.ceilDiv(value, HUGE_PAGE_BYTES) * HUGE_PAGE_BYTES;
   }
 
   /** With small pages, each probe of a filter also misses the TLB. See journal/payment-index.md. */
@@ -63,10 +99,6 @@ final class NativeMemory {
       callFunction(MADVISE, alignUp(address), usedBytes, MADV_HUGEPAGE);
       return MemorySegment.ofAddress(alignUp(address))
           .reinterpret(byteCount, arena, _ -> callFunction(MUNMAP, address, mappedBytes));
-    }
-
-    private static long alignUp(long value) {
-      return Math.ceilDiv(value, HUGE_PAGE_BYTES) * HUGE_PAGE_BYTES;
     }
 
     private static MethodHandle findFunction(String name, FunctionDescriptor descriptor) {

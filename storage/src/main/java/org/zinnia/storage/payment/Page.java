@@ -108,6 +108,13 @@ final class Page {
     return key.hasSameKey(0, bound, 0) ? key.getPosition(0) : KeyQuery.ABSENT;
   }
 
+  /** Returns whether this intact page begins after the first key of {@code bound}. */
+  boolean startsAfter(KeyList bound) {
+    KeyList key = new KeyList(1);
+    decodeKeys(0, 1, key);
+    return key.compareKey(0, bound, 0) > 0;
+  }
+
   /** Replaces the content of {@code keys}. The page is intact. */
   void decodeKeys(KeyList keys) {
     decodeKeys(0, getKeyCount(), keys);

@@ -83,11 +83,16 @@ public final class PaymentIndexer implements Closeable {
    */
   public static PaymentIndexer open(Disk disk, Path directory, Chain chain, @Nullable Log log)
       throws IOException {
-    return open(disk, directory, chain, log, RunLayout.STANDARD);
+    return open(disk, directory, chain, log, RunLayout.STANDARD, getMemoryLimitBytes());
   }
 
   static PaymentIndexer open(
-      Disk disk, Path directory, Chain chain, @Nullable Log log, RunLayout layout)
+      Disk disk,
+      Path directory,
+      Chain chain,
+      @Nullable Log log,
+      RunLayout layout,
+      long memoryLimitBytes)
       throws IOException {
     DirectoryLock lock = null;
     if (log != null) {
@@ -95,7 +100,7 @@ public final class PaymentIndexer implements Closeable {
       lock = DirectoryLock.acquireLock(directory, "LOCK", "process that builds the payment index");
     }
     try {
-      RunFiles files = new RunFiles(disk, directory, layout);
+      RunFiles files = new RunFiles(disk, directory, layout, memoryLimitBytes);
       IndexState state = new IndexState(chain.tipHeight, files.openRuns(log != null));
       PaymentIndexer indexer =
           new PaymentIndexer(files, new ChainScanner(chain.blocks, layout, state), lock, log);
@@ -113,6 +118,11 @@ public final class PaymentIndexer implements Closeable {
     }
   }
 
+  /** Returns the most that an index of this process takes outside the heap. */
+  public static long getMemoryLimitBytes() {
+    return MemoryBudget.computeMachineLimit();
+  }
+
   public PaymentIndex getIndex() {
     return new FilePaymentIndex(files, state, this::scheduleBuilder);
   }
@@ -127,7 +137,7 @@ public final class PaymentIndexer implements Closeable {
     return new Usage(
         runs.size(),
         runs.stream().mapToLong(run -> run.getFooter().getFileLength()).sum(),
-        runs.stream().mapToLong(run -> run.getSummary().getByteCount()).sum(),
+        runs.stream().mapToLong(run -> run.getSummary().size().getMemoryBytes()).sum(),
         runs.stream()
             .map(Run::getSharedFilter)
             .filter(Objects::nonNull)
@@ -282,17 +292,13 @@ public final class PaymentIndexer implements Closeable {
         run.readChunk(index);
       }
       if (threads != null) {
-        files.repairFilter(run);
+        files.getSummaries().repairFilterFile(run);
       }
     } catch (CorruptRunException exception) {
       // A merge can have replaced the run since it was listed.
       if (state.removeRun(run)) {
         files.reportDamage(exception);
         scheduleBuilder();
-        throw exception;
-      }
-    } catch (IllegalStateException exception) {
-      if (!run.isClosed()) {
         throw exception;
       }
     }

@@ -20,13 +20,13 @@ final class RowProbe {
   private long prefetchSum;
 
   /** {@code query} has selected all keys, and {@code shards} {@link #isInterleaved}. */
-  RowProbe(FilterShard[] shards, int wordCount, KeyQuery query) {
+  RowProbe(FilterShard[] shards, KeyFilter filter, KeyQuery query) {
     this.shards = shards;
     int count = query.selectedCount;
     passedOffsets = new int[count];
     int[] wordIndexes = new int[count];
     for (int index = 0; index < count; index++) {
-      wordIndexes[index] = KeyFilter.findFirstWord(query.selectedHashes[index], wordCount);
+      wordIndexes[index] = filter.findFirstWord(query.selectedHashes[index]);
     }
     for (int start = 0; start < count; start += PREFETCH_KEY_COUNT) {
       int end = Math.min(count, start + PREFETCH_KEY_COUNT);

@@ -8,15 +8,17 @@ import org.zinnia.storage.disk.Disk;
 
 /**
  * An immutable file with the sorted keys of a range of blocks. Its bytes depend only on those
- * blocks. A lookup reads one page, and only if the filter passes the key. Any thread may call it.
+ * blocks. A lookup reads one page unless the fences are reduced, and only if the filter passes the
+ * key. Any thread may call it. Its monitor keeps the summary open, and guards the filter file.
  */
 final class Run implements KeySource {
   private final Disk disk;
   private final Path path;
   private final RunFooter footer;
-  private final RunSummary summary;
   private final PaymentRunStore.Descriptor descriptor;
 
+  private volatile RunSummary summary;
+  private volatile boolean isClosed;
   private volatile @Nullable SharedFilter sharedFilter;
   private volatile Runnable onClosed;
 
@@ -62,6 +64,13 @@ final class Run implements KeySource {
     return summary;
   }
 
+  /** Frees the previous summary without waiting for its readers, who start again. */
+  synchronized void replaceSummary(RunSummary next) {
+    RunSummary previous = summary;
+    summary = next;
+    previous.arena().close();
+  }
+
   @Nullable SharedFilter getSharedFilter() {
     return sharedFilter;
   }
@@ -86,7 +95,21 @@ final class Run implements KeySource {
   @Override
   public void findKeys(KeyQuery query, long maximumHeight) throws IOException {
     query.selectKeys(sharedFilter);
-    int candidateCount = summary.filter().selectCandidates(query);
+    while (true) {
+      RunSummary current = summary;
+      try {
+        findKeys(current, query, maximumHeight);
+        return;
+      } catch (IllegalStateException exception) {
+        if (current.equals(summary)) {
+          throw exception;
+        }
+      }
+    }
+  }
+
+  private void findKeys(RunSummary current, KeyQuery query, long maximumHeight) throws IOException {
+    int candidateCount = current.filter().selectCandidates(query);
     if (candidateCount == 0) {
       return;
     }
@@ -102,10 +125,8 @@ final class Run implements KeySource {
             keys.getHigh(index),
             keys.getLow(index),
             KeyList.getLastPosition(maximumHeight));
-        int pageIndex = query.positions[index] == KeyQuery.ABSENT ? summary.findPage(bound) : -1;
-        if (pageIndex >= 0) {
-          readPage(input, pageIndex, page);
-          query.positions[index] = page.findPosition(bound);
+        if (query.positions[index] == KeyQuery.ABSENT) {
+          query.positions[index] = findPosition(current, input, page, bound);
         }
       }
     }
@@ -131,23 +152,38 @@ final class Run implements KeySource {
   }
 
   boolean isClosed() {
-    return !summary.arena().scope().isAlive();
+    return isClosed;
   }
 
   /** Frees the memory. Call it once. */
-  void close() {
+  synchronized void close() {
+    isClosed = true;
     summary.arena().close();
     onClosed.run();
   }
 
-  private void readPage(FileInput input, int pageIndex, Page page) throws IOException {
-    long offset = summary.getPageOffset(pageIndex);
+  /** Searches the last page that does not begin after {@code bound}. */
+  private long findPosition(RunSummary current, FileInput input, Page page, KeyList bound)
+      throws IOException {
+    int fence = current.findFence(bound);
+    if (fence < 0) {
+      return KeyQuery.ABSENT;
+    }
     long endOffset =
-        pageIndex + 1 < summary.getPageCount()
-            ? summary.getPageOffset(pageIndex + 1)
-            : footer.pageBytes();
-    input.readBytes(offset, page.getBytes(), (int) (endOffset - offset));
-    input.requireIntact(page.getLength() == endOffset - offset && page.isIntact(offset), offset);
-    disk.getMetrics().paymentPageReadCount.increment();
+        fence + 1 < current.getFenceCount() ? current.getPageOffset(fence + 1) : footer.pageBytes();
+    long position = KeyQuery.ABSENT;
+    for (long offset = current.getPageOffset(fence);
+        offset < endOffset;
+        offset += page.getLength()) {
+      int length = (int) Math.min(Page.BUFFER_BYTES, endOffset - offset);
+      input.readBytes(offset, page.getBytes(), length);
+      input.requireIntact(page.getLength() <= length && page.isIntact(offset), offset);
+      disk.getMetrics().paymentPageReadCount.increment();
+      if (page.startsAfter(bound)) {
+        break;
+      }
+      position = page.findPosition(bound);
+    }
+    return position;
   }
 }

@@ -6,7 +6,8 @@ import org.zinnia.consensus.index.PaymentRunStore.Gap;
 import org.zinnia.storage.disk.DeferrableWrites;
 
 /**
- * Brings the runs toward the layout: it fills gaps from blocks, merges, interleaves and deletes.
+ * Brings the runs toward the layout: it fills gaps from blocks, merges, deletes, and resizes and
+ * interleaves their filters.
  */
 record RunBuilder(RunFiles files, ChainScanner scanner) {
   /** With fewer parts, gaps come before merges, because a vote waits only for the gaps. */
@@ -22,9 +23,33 @@ record RunBuilder(RunFiles files, ChainScanner scanner) {
     IndexState state = scanner.state();
     scanner.confirmRuns();
     state.takeRetiredRuns().forEach(files::deleteRun);
+    // These two free memory: first that of closed filters within a group.
+    if (interleaveFilters(0) || files.getSummaries().reduceSummary()) {
+      return true;
+    }
     boolean hasMerged =
         state.getView().coverage().parts().size() >= MAXIMUM_UNMERGED_PART_COUNT && mergeRuns();
-    return hasMerged || fillGap() || shareFilter() || mergeRuns() || interleaveFilters();
+    return hasMerged
+        || fillGap()
+        || shareFilter()
+        || enlargeSummary()
+        || mergeRuns()
+        || interleaveFilters(files.getSummaries().getBudget().getFreeBytes() / 2);
+  }
+
+  private boolean enlargeSummary() throws IOException {
+    IndexState state = scanner.state();
+    RunSummaries.Resize resize =
+        files.getSummaries().planEnlargement(state.getView().coverage().listRuns());
+    if (resize == null) {
+      return false;
+    }
+    try {
+      return files.getSummaries().enlargeSummary(resize, state::isClosing);
+    } catch (CorruptRunException exception) {
+      removeCorruptRun(resize.run(), exception);
+      return true;
+    }
   }
 
   /** Until then, each loaded or fetched run costs every lookup a cache miss for each key. */
@@ -50,12 +75,13 @@ record RunBuilder(RunFiles files, ChainScanner scanner) {
   }
 
   /** Only this thread closes a run that has been in use. */
-  private boolean interleaveFilters() throws IOException {
+  private boolean interleaveFilters(long spareBytes) throws IOException {
     return FilterInterleaver.runStep(
         scanner.state().getView().coverage().listRuns().stream()
             .filter(run -> scanner.layout().isOfHighestLevel(run.getRange()))
             .map(run -> run.getSummary().filter())
             .toList(),
+        spareBytes,
         scanner.state()::isClosing);
   }
 

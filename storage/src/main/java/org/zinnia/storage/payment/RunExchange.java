@@ -154,7 +154,7 @@ record RunExchange(RunFiles files, IndexState state, Runnable onChange) implemen
 
     private Run openRun() throws IOException {
       try {
-        return files.openRun(path, true);
+        return files.openFetchedRun(path);
       } catch (IOException exception) {
         Files.deleteIfExists(path);
         throw exception;

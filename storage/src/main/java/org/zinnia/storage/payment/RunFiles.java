@@ -3,7 +3,6 @@ package org.zinnia.storage.payment;
 import java.io.IOException;
 import java.io.InterruptedIOException;
 import java.io.UncheckedIOException;
-import java.lang.foreign.Arena;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
@@ -13,6 +12,7 @@ import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.BooleanSupplier;
 import java.util.function.Predicate;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -25,30 +25,25 @@ public final class RunFiles {
   private static final String RUN_SUFFIX = ".run";
   private static final String FILTER_SUFFIX = ".filter";
 
-  /** A start reads a smaller run in a few milliseconds, so it has no filter file. */
-  private static final int MINIMUM_FILTER_FILE_KEY_COUNT = 1 << 16;
-
   @FunctionalInterface
   interface KeyWriter {
     void writeKeys(RunWriter writer) throws IOException;
-  }
-
-  @FunctionalInterface
-  private interface RunFactory {
-    Run createRun(Arena arena) throws IOException;
   }
 
   private final Disk disk;
   private final Path directory;
   private final KeyHasher hasher;
   private final SharedFilters sharedFilters;
+  private final RunSummaries summaries;
 
   /** Uses the secret of the largest run's filter file, or a new one. */
-  RunFiles(Disk disk, Path directory, RunLayout layout) throws IOException {
-    sharedFilters = new SharedFilters(layout);
+  RunFiles(Disk disk, Path directory, RunLayout layout, long memoryLimitBytes) throws IOException {
+    MemoryBudget budget = new MemoryBudget(memoryLimitBytes);
+    sharedFilters = new SharedFilters(layout, budget);
     this.disk = disk;
     this.directory = directory;
     hasher = selectHasher();
+    summaries = new RunSummaries(disk, hasher, budget);
   }
 
   /** Returns the runs and the filter files in {@code directory}. */
@@ -66,7 +61,7 @@ public final class RunFiles {
         }
       }
       if (Files.exists(getFilterPath(path))) {
-        new FilterFile(disk, getFilterPath(path), footer).verifyFrames();
+        FilterFile.forRun(disk, path, footer).verifyFrames();
       }
     }
   }
@@ -83,15 +78,22 @@ public final class RunFiles {
     return hasher;
   }
 
+  RunSummaries getSummaries() {
+    return summaries;
+  }
+
   /** Opens every intact run. If {@code isWritable}, it deletes the other files. */
   List<Run> openRuns(boolean isWritable) throws IOException {
     List<Run> runs = new ArrayList<>();
     AtomicReference<@Nullable IOException> failure = new AtomicReference<>();
-    listRuns(directory).parallelStream()
+    List<Path> paths = listRuns(directory);
+    int[] reductions = planReductions(paths);
+    IntStream.range(0, paths.size())
+        .parallel()
         .forEach(
-            path -> {
+            index -> {
               try {
-                Run run = openRun(path, isWritable);
+                Run run = openRun(paths.get(index), isWritable, reductions[index]);
                 synchronized (runs) {
                   runs.add(run);
                 }
@@ -116,22 +118,28 @@ public final class RunFiles {
     return runs;
   }
 
+  Run openFetchedRun(Path path) throws IOException {
+    SummarySize size = SummarySize.forKeyCount(readFooter(disk, path).keyCount());
+    return openRun(path, true, summaries.getBudget().fitNewSize(size).reduction());
+  }
+
   /** Loads the run's filter file, or else reads the run. */
-  Run openRun(Path path, boolean isWritable) throws IOException {
+  private Run openRun(Path path, boolean isWritable, int minimumReduction) throws IOException {
     RunFooter footer = readFooter(disk, path);
-    FilterFile filterFile = new FilterFile(disk, getFilterPath(path), footer);
     try {
-      if (Files.exists(filterFile.path()) && filterFile.readHasher().equals(hasher)) {
-        return createRun(arena -> new Run(disk, path, footer, filterFile.loadSummary(arena)));
+      RunSummary saved = summaries.loadSummary(path, footer, minimumReduction);
+      if (saved != null) {
+        return summaries.registerRun(new Run(disk, path, footer, saved));
       }
     } catch (CorruptRunException exception) {
       reportDamage(exception);
     }
-    Run run = createRun(arena -> new Run(disk, path, footer, scanRun(arena, path, footer)));
+    Run run =
+        new Run(disk, path, footer, summaries.scanRun(path, footer, minimumReduction, () -> false));
     if (isWritable) {
-      trySaveFilter(run);
+      summaries.trySaveSummary(run);
     }
-    return run;
+    return summaries.registerRun(run);
   }
 
   /** Writes a durable run with the keys of {@code parts}, whose sources are runs. */
@@ -165,12 +173,11 @@ public final class RunFiles {
     Path path = createPath(range.firstHeight(), range.getLastHeight());
     SharedFilter shared = sharedFilters.acquireFilter(range, maximumKeyCount);
     Runnable release = () -> sharedFilters.releaseFilter(shared);
-    RunFactory factory =
+    NativeMemory.ArenaTask<Run> factory =
         arena -> {
           RunSummary.Builder summary =
-              new RunSummary.Builder(
+              summaries.createBuilder(
                   arena,
-                  hasher,
                   maximumKeyCount,
                   shared == null || hasAllKeys.test(shared) ? null : shared);
           List<RunFooter> footer = new ArrayList<>(1);
@@ -190,9 +197,9 @@ public final class RunFiles {
               release);
         };
     try {
-      Run run = createRun(factory);
-      trySaveFilter(run);
-      return run;
+      Run run = NativeMemory.runWithArena(factory);
+      summaries.trySaveSummary(run);
+      return summaries.registerRun(run);
     } catch (IOException | UncheckedIOException exception) {
       release.run();
       throw exception;
@@ -229,22 +236,6 @@ public final class RunFiles {
                 firstHeight, lastHeight, ThreadLocalRandom.current().nextLong(), RUN_SUFFIX));
   }
 
-  /** Replaces a missing or corrupt filter file. */
-  void repairFilter(Run run) throws IOException {
-    if (run.getKeyCount() >= MINIMUM_FILTER_FILE_KEY_COUNT) {
-      FilterFile file = new FilterFile(disk, getFilterPath(run.getPath()), run.getFooter());
-      try {
-        file.verifyFrames();
-      } catch (CorruptRunException exception) {
-        // A run is closed before its files are deleted.
-        if (!run.isClosed()) {
-          reportDamage(exception);
-          file.saveSummary(run.getSummary());
-        }
-      }
-    }
-  }
-
   /** Frees the run's memory too. The next start deletes a file that remains. */
   void deleteRun(Run run) {
     run.close();
@@ -257,8 +248,7 @@ public final class RunFiles {
   }
 
   void reportDamage(CorruptRunException exception) {
-    disk.getMetrics().corruptionCount.increment();
-    LOGGER.error("{}; that part of the payment index is replaced", exception.getMessage());
+    exception.reportDamage(disk);
   }
 
   private KeyHasher selectHasher() throws IOException {
@@ -267,7 +257,7 @@ public final class RunFiles {
     paths.sort(Comparator.comparingLong(path -> -path.toFile().length()));
     for (Path path : paths) {
       try {
-        return new FilterFile(disk, getFilterPath(path), readFooter(disk, path)).readHasher();
+        return FilterFile.forRun(disk, path, readFooter(disk, path)).readHasher();
       } catch (CorruptRunException _) {
         // Opening the run reports it.
       }
@@ -275,26 +265,19 @@ public final class RunFiles {
     return KeyHasher.createRandom();
   }
 
-  private RunSummary scanRun(Arena arena, Path path, RunFooter footer) throws IOException {
-    RunSummary.Builder summary = new RunSummary.Builder(arena, hasher, footer.keyCount(), null);
-    try (RunReader reader = new RunReader(disk, path, footer)) {
-      while (reader.readPage()) {
-        summary.addPage(reader.getKeys(), reader.getPage());
+  /** Without a plan, the first runs to open would take all the memory. */
+  private int[] planReductions(List<Path> paths) throws IOException {
+    List<SummarySize> sizes = new ArrayList<>();
+    for (Path path : paths) {
+      try {
+        sizes.add(SummarySize.forKeyCount(readFooter(disk, path).keyCount()));
+      } catch (CorruptRunException _) {
+        // Opening the run reports it.
+        sizes.add(SummarySize.forKeyCount(0));
       }
     }
-    return summary.buildSummary(footer);
-  }
-
-  /** Without the file, only the next start is slower. */
-  private void trySaveFilter(Run run) {
-    try {
-      if (run.getKeyCount() >= MINIMUM_FILTER_FILE_KEY_COUNT) {
-        new FilterFile(disk, getFilterPath(run.getPath()), run.getFooter())
-            .saveSummary(run.getSummary());
-      }
-    } catch (IOException exception) {
-      LOGGER.warn("cannot save the filter of {}: {}", run.getPath(), exception.toString());
-    }
+    return new ReductionPlanner(summaries.getBudget().getLimitBytes(), 0)
+        .planMinimumReductions(sizes);
   }
 
   private void deleteOtherFiles(List<Run> runs) throws IOException {
@@ -308,18 +291,6 @@ public final class RunFiles {
     Disk.deleteTemporaryFiles(directory);
   }
 
-  /** The run owns the arena. */
-  @SuppressWarnings("MustBeClosedChecker")
-  private static Run createRun(RunFactory factory) throws IOException {
-    Arena arena = Arena.ofShared();
-    try {
-      return factory.createRun(arena);
-    } catch (IOException | UncheckedIOException exception) {
-      arena.close();
-      throw exception;
-    }
-  }
-
   private static RunFooter readFooter(Disk disk, Path path) throws IOException {
     try (FileInput input = FileInput.open(disk, path)) {
       return RunFooter.read(input);
@@ -330,7 +301,7 @@ public final class RunFiles {
     return Disk.listFiles(directory, NAME_PATTERN + "\\.run");
   }
 
-  private static Path getFilterPath(Path runPath) {
+  static Path getFilterPath(Path runPath) {
     return runPath.resolveSibling(
         runPath.getFileName().toString().replace(RUN_SUFFIX, FILTER_SUFFIX));
   }

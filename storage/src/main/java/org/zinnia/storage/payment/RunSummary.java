@@ -1,9 +1,9 @@
 package org.zinnia.storage.payment;
 
-import it.unimi.dsi.fastutil.longs.LongArrayList;
 import java.io.IOException;
 import java.lang.foreign.Arena;
 import java.lang.foreign.MemorySegment;
+import java.lang.foreign.ValueLayout;
 import java.security.MessageDigest;
 import java.util.ArrayList;
 import java.util.List;
@@ -15,70 +15,143 @@ import org.zinnia.protocol.hash.Digest;
  * What a replica keeps in memory for one run. Closing {@code arena} frees it, and makes a
  * concurrent access throw {@link IllegalStateException}.
  *
- * @param fences four words for each page: its first key's namespace with the page's file offset,
- *     and that key's high word, low word and position
+ * @param fences four words for each page that {@code size} selects: its first key's namespace with
+ *     the page's file offset, and that key's high word, low word and position
  */
 record RunSummary(
     Arena arena,
+    SummarySize size,
     KeyHasher hasher,
     KeyFilter filter,
     MemorySegment fences,
     List<Digest> chunkDigests) {
-  private static final int FENCE_WORD_COUNT = 4;
+  /** A summary is copied and saved in parts of this length. */
+  static final int FRAME_BYTES = 128 << 10;
+
+  private static final int FENCE_WORD_COUNT = SummarySize.FENCE_BYTES / Long.BYTES;
   private static final int OFFSET_BITS = 48;
 
-  long getByteCount() {
-    return filter.getByteCount() + fences.byteSize();
+  /** Transfers one frame between the start of {@code frame} and that offset of a summary's part. */
+  @FunctionalInterface
+  interface FrameCopier {
+    void copyFrame(long offset, byte[] frame, int length) throws IOException;
   }
 
-  int getPageCount() {
-    return (int) (fences.byteSize() / (FENCE_WORD_COUNT * Long.BYTES));
+  /** Returns an empty summary. */
+  static RunSummary allocateSummary(
+      Arena arena, SummarySize size, KeyHasher hasher, List<Digest> chunkDigests)
+      throws IOException {
+    return new RunSummary(
+        arena,
+        size,
+        hasher,
+        new KeyFilter(arena, size),
+        NativeMemory.allocateBytes(arena, size.getFenceBytes()),
+        chunkDigests);
   }
 
-  long getPageOffset(int page) {
-    return getFenceWord(page, 0) & (1L << OFFSET_BITS) - 1;
+  /** {@code newSize} has no lower reduction than this summary. */
+  RunSummary createReducedCopy(Arena newArena, SummarySize newSize) throws IOException {
+    RunSummary copy = allocateSummary(newArena, newSize, hasher, chunkDigests);
+    byte[] frame = new byte[FRAME_BYTES];
+    copy.importFrames(size, frame, filter::copyBytes, this::copyFenceBytes);
+    return copy;
   }
 
-  /** Returns the last page that does not begin after the first key of {@code keys}, or -1. */
-  int findPage(KeyList keys) {
+  /** Fills an empty summary from one of {@code sourceSize}, which has no higher reduction. */
+  void importFrames(
+      SummarySize sourceSize, byte[] frame, FrameCopier filterSource, FrameCopier fenceSource)
+      throws IOException {
+    visitFrames(
+        sourceSize.getFilterBytes(),
+        frame,
+        (offset, _, length) -> {
+          filterSource.copyFrame(offset, frame, length);
+          filter.addWords(sourceSize.getFoldBits(), offset, frame, length);
+        });
+    visitFrames(
+        sourceSize.getFenceBytes(),
+        frame,
+        (offset, _, length) -> {
+          fenceSource.copyFrame(offset, frame, length);
+          addFences(size.getFenceBits() - sourceSize.getFenceBits(), offset, frame, length);
+        });
+  }
+
+  static void visitFrames(long byteCount, byte[] frame, FrameCopier visitor) throws IOException {
+    for (long offset = 0; offset < byteCount; offset += FRAME_BYTES) {
+      visitor.copyFrame(offset, frame, (int) Math.min(FRAME_BYTES, byteCount - offset));
+    }
+  }
+
+  void copyFenceBytes(long offset, byte[] target, int length) {
+    MemorySegment.copy(fences, ValueLayout.JAVA_BYTE, offset, target, 0, length);
+  }
+
+  int getFenceCount() {
+    return (int) (fences.byteSize() / SummarySize.FENCE_BYTES);
+  }
+
+  long getPageOffset(int fence) {
+    return getFenceWord(fence, 0) & (1L << OFFSET_BITS) - 1;
+  }
+
+  /** Returns the last fence that is not after the first key of {@code keys}, or -1. */
+  int findFence(KeyList keys) {
     int end = 0;
-    for (int limit = getPageCount(); end < limit; ) {
-      int page = (end + limit) >>> 1;
-      int namespace = (int) (getFenceWord(page, 0) >>> OFFSET_BITS);
+    for (int limit = getFenceCount(); end < limit; ) {
+      int fence = (end + limit) >>> 1;
+      int namespace = (int) (getFenceWord(fence, 0) >>> OFFSET_BITS);
       if (keys.compareKey(
-              0, namespace, getFenceWord(page, 1), getFenceWord(page, 2), getFenceWord(page, 3))
+              0, namespace, getFenceWord(fence, 1), getFenceWord(fence, 2), getFenceWord(fence, 3))
           >= 0) {
-        end = page + 1;
+        end = fence + 1;
       } else {
-        limit = page;
+        limit = fence;
       }
     }
     return end - 1;
   }
 
-  private long getFenceWord(int page, int word) {
-    return fences.getAtIndex(NativeMemory.WORD, (long) FENCE_WORD_COUNT * page + word);
+  /** Keeps the fences whose index has zeros in its {@code skippedBits} low bits. */
+  private void addFences(int skippedBits, long sourceOffset, byte[] frame, int length) {
+    for (int start = 0; start < length; start += SummarySize.FENCE_BYTES) {
+      long fence = (sourceOffset + start) / SummarySize.FENCE_BYTES;
+      if (Long.numberOfTrailingZeros(fence) >= skippedBits) {
+        long offset = (fence >>> skippedBits) * SummarySize.FENCE_BYTES;
+        MemorySegment.copy(
+            frame, start, fences, ValueLayout.JAVA_BYTE, offset, SummarySize.FENCE_BYTES);
+      }
+    }
+  }
+
+  private long getFenceWord(int fence, int word) {
+    return fences.getAtIndex(NativeMemory.WORD, (long) FENCE_WORD_COUNT * fence + word);
   }
 
   /** Takes the pages of a run in order. The caller closes the arena after a failure. */
   static final class Builder {
-    private final Arena arena;
-    private final KeyHasher hasher;
-    private final KeyFilter filter;
+    private final MemoryBudget.Reservation reservation;
+
+    /** Has room for the fences of the highest possible page count. */
+    private final RunSummary target;
+
     private final @Nullable SharedFilter sharedFilter;
-    private final LongArrayList fenceWords = new LongArrayList();
     private final List<Digest> chunkDigests = new ArrayList<>();
     private final MessageDigest chunkHasher = Digest.createHasher();
+    private long pageCount;
     private long byteCount;
 
     /** The keys are added to {@code sharedFilter} too. */
     Builder(
-        Arena arena, KeyHasher hasher, long maximumKeyCount, @Nullable SharedFilter sharedFilter)
+        Arena arena,
+        KeyHasher hasher,
+        MemoryBudget.Reservation reservation,
+        @Nullable SharedFilter sharedFilter)
         throws IOException {
       this.sharedFilter = sharedFilter;
-      this.arena = arena;
-      this.hasher = hasher;
-      filter = new KeyFilter(arena, KeyFilter.computeByteCount(maximumKeyCount));
+      this.reservation = reservation;
+      target = allocateSummary(arena, reservation.getSize(), hasher, List.of());
     }
 
     long getByteCount() {
@@ -86,27 +159,41 @@ record RunSummary(
     }
 
     void addPage(KeyList keys, Page page) {
-      fenceWords.add((long) keys.getNamespace(0) << OFFSET_BITS | byteCount);
-      fenceWords.add(keys.getHigh(0));
-      fenceWords.add(keys.getLow(0));
-      fenceWords.add(keys.getPosition(0));
-      long[] hashes = hasher.hashKeys(keys, 0);
-      filter.addHashes(hashes);
+      int fenceBits = target.size.getFenceBits();
+      if (Long.numberOfTrailingZeros(pageCount) >= fenceBits) {
+        long index = FENCE_WORD_COUNT * (pageCount >>> fenceBits);
+        setFenceWord(index, (long) keys.getNamespace(0) << OFFSET_BITS | byteCount);
+        setFenceWord(index + 1, keys.getHigh(0));
+        setFenceWord(index + 2, keys.getLow(0));
+        setFenceWord(index + 3, keys.getPosition(0));
+      }
+      pageCount++;
+      long[] hashes = target.hasher.hashKeys(keys, 0);
+      target.filter.addHashes(hashes);
       if (sharedFilter != null) {
         sharedFilter.addHashes(hashes);
       }
       hashBytes(page.getBytes(), page.getLength());
     }
 
-    RunSummary buildSummary(RunFooter footer) throws IOException {
+    RunSummary buildSummary(RunFooter footer) {
       hashBytes(footer.encode(), RunFooter.LENGTH);
       if (byteCount % PaymentRunStore.CHUNK_BYTES != 0) {
         finishChunk();
       }
-      MemorySegment fences =
-          NativeMemory.allocateBytes(arena, (long) Long.BYTES * fenceWords.size());
-      MemorySegment.copy(fenceWords.elements(), 0, fences, NativeMemory.WORD, 0, fenceWords.size());
-      return new RunSummary(arena, hasher, filter, fences, List.copyOf(chunkDigests));
+      reservation.setPageCount(pageCount);
+      SummarySize size = reservation.getSize();
+      return new RunSummary(
+          target.arena,
+          size,
+          target.hasher,
+          target.filter,
+          target.fences.asSlice(0, size.getFenceBytes()),
+          List.copyOf(chunkDigests));
+    }
+
+    private void setFenceWord(long index, long word) {
+      target.fences.setAtIndex(NativeMemory.WORD, index, word);
     }
 
     private void hashBytes(byte[] bytes, int length) {

@@ -24,6 +24,10 @@ final class SharedFilters {
     }
   }
 
+  /** Together they take at most the budget's limit divided by this. */
+  private static final int MAXIMUM_SHARE_DIVISOR = 4;
+
+  private final MemoryBudget budget;
   private final int halfCellBits;
 
   /** A chain with fewer keys in each run is too quiet to be worth the memory. */
@@ -31,7 +35,8 @@ final class SharedFilters {
 
   private final List<Entry> entries = new ArrayList<>();
 
-  SharedFilters(RunLayout layout) {
+  SharedFilters(RunLayout layout, MemoryBudget budget) {
+    this.budget = budget;
     halfCellBits = layout.levelBits().getLast() - 1;
     minimumKeyCount = 1L << (layout.levelBits().getFirst() - 1);
   }
@@ -46,10 +51,10 @@ final class SharedFilters {
     Entry entry =
         entries.stream().filter(other -> other.halfCellIndex == index).findAny().orElse(null);
     if (entry == null) {
-      if (keyCount < minimumKeyCount) {
+      entry = keyCount < minimumKeyCount ? null : tryCreateEntry(index);
+      if (entry == null) {
         return null;
       }
-      entry = createEntry(index);
       entries.add(entry);
     }
     entry.referenceCount++;
@@ -66,13 +71,21 @@ final class SharedFilters {
     }
   }
 
-  /** Each offset has at most two keys. */
-  @SuppressWarnings("MustBeClosedChecker")
-  private Entry createEntry(long halfCellIndex) throws IOException {
-    Arena arena = Arena.ofShared();
-    return new Entry(
-        halfCellIndex,
-        arena,
-        new SharedFilter(NativeMemory.allocateBytes(arena, 2L << halfCellBits)));
+  /** Returns null if the budget has no room for it. */
+  private @Nullable Entry tryCreateEntry(long halfCellIndex) throws IOException {
+    // Each offset has at most two keys.
+    long byteCount = 2L << halfCellBits;
+    if ((entries.size() + 1) * byteCount > budget.getLimitBytes() / MAXIMUM_SHARE_DIVISOR) {
+      return null;
+    }
+    return NativeMemory.<@Nullable Entry>runWithArena(
+        arena -> {
+          if (!budget.tryReserveBytes(arena, byteCount)) {
+            arena.close();
+            return null;
+          }
+          return new Entry(
+              halfCellIndex, arena, new SharedFilter(NativeMemory.allocateBytes(arena, byteCount)));
+        });
   }
 }

@@ -12,10 +12,10 @@
  * (1), the first height (8), the last block id, the offsets of the first, the last and the next
  * block (8 each), the key count (8), and a checksum at its file offset.
  *
- * <p><b>Filter file:</b> version (1, value 4), the run's footer, the hash's secret (40), the
- * lengths of the filter (8) and of the page list (8), the SHA-256 of each 256 KiB of the run, and a
- * checksum at position 0. The filter and the page list follow as little-endian words, with a
- * checksum after each 128 KiB.
+ * <p><b>Filter file:</b> the version 4 plus 8 times the {@link SummarySize reduction} (1), the
+ * run's footer, the hash's secret (40), the lengths of the filter (8) and of the page list (8)
+ * before that reduction, the SHA-256 of each 256 KiB of the run, and a checksum at position 0. The
+ * filter and the page list follow as little-endian words, with a checksum after each 128 KiB.
  */
 @NullMarked
 package org.zinnia.storage.payment;

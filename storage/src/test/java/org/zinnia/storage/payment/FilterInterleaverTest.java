@@ -93,7 +93,8 @@ class FilterInterleaverTest {
     byte[] expected = filter.getBlocks().toArray(ValueLayout.JAVA_BYTE);
     var shardCount = new AtomicInteger();
 
-    FilterInterleaver.runStep(listFilters(), () -> shardCount.getAndIncrement() == 1);
+    FilterInterleaver.runStep(
+        listFilters(), Long.MAX_VALUE, () -> shardCount.getAndIncrement() == 1);
     assertThat(listStrides()).containsExactly(1, 1);
     assertOwnKeysPass();
     interleaveFilters();
@@ -112,14 +113,14 @@ class FilterInterleaverTest {
         keys.addKey(0, members.size(), index, 0);
       }
       Arena arena = Arena.ofShared();
-      var filter = new KeyFilter(arena, byteCount);
+      var filter = new KeyFilter(arena, new SummarySize(byteCount, 0, 0));
       filter.addHashes(hasher.hashKeys(keys, 0));
       members.add(new Member(arena, filter, keys));
     }
   }
 
   private void interleaveFilters() throws IOException {
-    while (FilterInterleaver.runStep(listFilters(), () -> false)) {
+    while (FilterInterleaver.runStep(listFilters(), Long.MAX_VALUE, () -> false)) {
       assertOwnKeysPass();
     }
   }

@@ -22,6 +22,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 import org.zinnia.consensus.index.PaymentRunStore;
 import org.zinnia.ledger.api.BatchLookup;
@@ -69,8 +70,10 @@ class PaymentIndexerTest {
   }
 
   @ParameterizedTest
-  @ValueSource(longs = {1, 2, 3, 4})
-  void matchesTheModelAfterRandomChanges(long seed) throws IOException {
+  @CsvSource({"1, 30", "2, 30", "3, 30", "4, 30", "5, 15", "6, 13", "7, 9"})
+  void matchesTheModelAfterRandomChanges(long seed, int memoryLimitBits) throws IOException {
+    chain.memoryLimitBytes = 1L << memoryLimitBits;
+    reopenIndexer();
     random = new Random(seed);
     commitBlocks(1);
     for (int step = 0; step < 120; step++) {

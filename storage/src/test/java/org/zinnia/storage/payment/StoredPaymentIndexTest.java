@@ -7,7 +7,6 @@ import static org.zinnia.storage.TestData.CHAIN_ID;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.LongStream;
@@ -29,7 +28,6 @@ import org.zinnia.storage.StoreOptions;
 import org.zinnia.storage.TestData;
 import org.zinnia.storage.archive.ArchiveLocation;
 import org.zinnia.storage.disk.Disk;
-import org.zinnia.testing.ExpectedFailure;
 
 /** The payment index as a part of a data directory. */
 @Timeout(300)
@@ -125,33 +123,6 @@ class StoredPaymentIndexTest {
         Thread.onSpinWait();
       }
       assertPayments(store, BLOCK_COUNT);
-    }
-  }
-
-  /** Extrapolates one run to 24 hours at 60,000 a second, for which the manual advises 16 GiB. */
-  @Test
-  @ExpectedFailure("the extrapolated bytes outside the heap")
-  void fitsTheDefaultRetentionIntoTheAdvisedMemory() throws IOException {
-    int batchSize = 500;
-    blocks.subList(1, BLOCK_COUNT).clear();
-    for (int height = 1; height <= BLOCK_COUNT; height++) {
-      blocks.add(
-          PaymentBlocks.createBlock(
-              blocks.getLast().getHeader(),
-              List.of(PaymentBlocks.createBatch((long) height * batchSize, batchSize, false))));
-    }
-    try (var store = FileChainStore.open(data, CHAIN_ID)) {
-      commitBlocks(store, 0, blocks.size());
-      store.sync();
-      store.getPayments().saveOpenTable();
-      store.getPayments().awaitIdle();
-      PaymentIndexer.Usage usage = store.getPayments().getUsage();
-      long retainedTransferCount = 60_000 * Duration.ofHours(24).toSeconds();
-
-      assertThat(usage.runCount()).isOne();
-      assertThat(usage.getMemoryBytes() * retainedTransferCount / (BLOCK_COUNT * batchSize))
-          .as("the extrapolated bytes outside the heap")
-          .isLessThan(16L << 30);
     }
   }
 

@@ -24,6 +24,7 @@ final class TestChain implements BlockSource {
   final Set<BlockId> damagedIds = ConcurrentHashMap.newKeySet();
   final AtomicLong readCount = new AtomicLong();
   volatile long lowestHeight;
+  long memoryLimitBytes = PaymentIndexer.getMemoryLimitBytes();
 
   PaymentIndexer openIndexer(Disk disk, Path directory, RunLayout layout) throws IOException {
     return PaymentIndexer.open(
@@ -31,7 +32,8 @@ final class TestChain implements BlockSource {
         directory,
         new PaymentIndexer.Chain(this, getTipHeight(), _ -> true),
         new PaymentIndexer.Log(new FailureLatch(directory), () -> {}),
-        layout);
+        layout,
+        memoryLimitBytes);
   }
 
   BlockId commitHeader(BlockHeader header) {
