@@ -6,9 +6,12 @@ import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Random;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 import org.zinnia.client.feed.FeedMode;
 import org.zinnia.client.feed.FeedTracker;
 import org.zinnia.client.grpc.Wire;
@@ -83,8 +86,8 @@ class FeedRaceTest {
   }
 
   @Test
-  void startsNoRaceAloneAtOneOfTheNearestReplicas() throws Exception {
-    setLoad(1, 1, 100);
+  void startsNoRaceInAShortCatchUpAloneAtOneOfTheNearestReplicas() throws Exception {
+    setLoad(1, 1, 60);
 
     readBacklog(List.of(1, 2, 3));
 
@@ -92,12 +95,95 @@ class FeedRaceTest {
   }
 
   @Test
-  void startsNoRaceAtTheOwnReplica() throws Exception {
-    setLoad(0, 5, 100);
+  void startsNoRaceInAShortCatchUpAtTheOwnReplica() throws Exception {
+    setLoad(0, 5, 60);
 
     readBacklog(List.of(0, 1, 2, 3));
 
     assertThat(replicas.callCount).isOne();
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {0, 1})
+  void leavesASlowReplicaAtWhichItIsAloneAndDoesNotReturnToCatchUp(int slowBank) throws Exception {
+    setLoad(slowBank, 1, 800);
+    setLoad(2, 1, 200);
+
+    readBacklog(List.of(slowBank, 2));
+
+    assertThat(batches).map(EventFeed.Batch::replicaBank).isSorted().endsWith(2);
+    assertThat(replicas.getTimeMillis()).isLessThan(45_000);
+  }
+
+  @Test
+  void staysAtTheOwnReplicaUnlessAnotherIsTwiceAsFast() throws Exception {
+    setLoad(0, 1, 160);
+    setLoad(1, 1, 100);
+
+    readBacklog(List.of(0, 1));
+
+    assertThat(replicas.callCount).isGreaterThan(1);
+    assertThat(batches).allMatch(batch -> batch.replicaBank() == 0);
+  }
+
+  @Test
+  void returnsToTheOwnReplicaOnceItHasCaughtUp() throws Exception {
+    setLoad(0, 1, 800);
+    setLoad(1, 1, 100);
+    EventFeed feed = readBacklog(List.of(0, 1));
+    assertThat(batches.getLast().replicaBank()).isOne();
+    assertThat(batches.getLast().completeHeight()).isLessThan(EVENT_COUNT);
+    setLoad(0, 0, 20);
+    setLoad(1, 0, 100);
+
+    EventFeed.Batch batch = readUntil(feed, replicas.getTimeMillis() + 15_000);
+
+    assertThat(batch.replicaBank()).isZero();
+    assertThat(batch.completeHeight()).isEqualTo(EVENT_COUNT);
+  }
+
+  @Test
+  void leavesTheWinnerOfARaceThatClaimsAnEndlessCatchUp() throws Exception {
+    setLoad(0, 1, 800);
+    setLoad(1, 1, 100);
+    EventFeed feed = readBacklog(List.of(0, 1));
+    setLoad(0, 0, 100);
+
+    while (replicas.getTimeMillis() < 150_000) {
+      replicas.addTransfers(1);
+      batches.add(readUntil(feed, replicas.getTimeMillis() + 10_000));
+    }
+
+    assertThat(batches.getLast().replicaBank()).isZero();
+  }
+
+  /** Replicas 1 and 2 are near. All are equally slow, until the other feeds of 2 have finished. */
+  @Test
+  void racesANearReplicaAgainBeforeItHasTriedAllFarOnes() throws Exception {
+    List<Integer> banks = IntStream.rangeClosed(1, 17).boxed().toList();
+    banks.forEach(bank -> setLoad(bank, bank == 1 ? 3 : 2, 400));
+    replicas.onCall =
+        (_, _) -> {
+          if (replicas.getTimeMillis() > 8_000) {
+            setLoad(2, 1, 40);
+          }
+        };
+
+    readBacklog(banks);
+
+    assertThat(batches.getLast().replicaBank()).isEqualTo(2);
+    assertThat(replicas.getTimeMillis()).isLessThan(25_000);
+  }
+
+  @Test
+  void findsAFarReplicaIfAllNearOnesAreSlow() throws Exception {
+    List<Integer> banks = IntStream.rangeClosed(1, 7).boxed().toList();
+    banks.forEach(bank -> setLoad(bank, 2, 400));
+    setLoad(7, 1, 40);
+
+    readBacklog(banks);
+
+    assertThat(batches.getLast().replicaBank()).isEqualTo(7);
   }
 
   @Test
@@ -125,7 +211,15 @@ class FeedRaceTest {
     return new EventFeed(replicas, () -> banks, tracker, FeedMode.SAVED);
   }
 
-  private void readBacklog(List<Integer> banks) throws InterruptedException {
+  private EventFeed.Batch readUntil(EventFeed feed, long endMillis) throws InterruptedException {
+    EventFeed.Batch batch;
+    do {
+      batch = feed.readBatch();
+    } while (replicas.getTimeMillis() < endMillis);
+    return batch;
+  }
+
+  private EventFeed readBacklog(List<Integer> banks) throws InterruptedException {
     EventFeed feed = openFeed(banks);
     do {
       batches.add(feed.readBatch());
@@ -134,5 +228,6 @@ class FeedRaceTest {
         .flatMap(EventFeed.Batch::transfers)
         .hasSize(EVENT_COUNT)
         .doesNotHaveDuplicates();
+    return feed;
   }
 }

@@ -1,35 +1,60 @@
 package org.zinnia.client.feed;
 
+import java.util.ArrayDeque;
 import java.util.List;
+import java.util.Queue;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import org.zinnia.client.UnavailableException;
 import org.zinnia.client.grpc.Wire;
 
 /**
- * Finds a faster replica for a feed that catches up at another bank's replica. After a fork, all
- * excluded banks of a region otherwise share the link of their nearest replica. A candidate must
- * have fewer such feeds, or none if it is nearer. Its count is only a claim, so verified events
- * decide. Not thread-safe.
+ * Finds a faster replica for a feed that catches up. After a fork, all excluded banks of a region
+ * otherwise share their nearest replica, and a feed on a slow machine does not gain on the log. A
+ * candidate must have fewer feeds that catch up, or no other. Its count is only a claim, so
+ * verified events decide. Not thread-safe.
  */
 final class ReplicaRace implements AutoCloseable {
-  /** How long the feed measures its own stream before a race, and again after one. */
+  /** How long the feed measures its own stream before a round. */
   private static final long SAMPLE_MILLIS = 1_000;
 
   /** The time after a probe's first batch in which its TCP window grows. */
   private static final long WARM_UP_MILLIS = 500;
 
   private static final long RACE_MILLIS = 1_500;
-  private static final long ROUND_INTERVAL_MILLIS = 3_000;
+  private static final long MINIMUM_ROUND_INTERVAL_MILLIS = 3_000;
+
+  /** The interval is this fraction of the catch-up so far, so that a long one has few races. */
+  private static final int ROUND_INTERVAL_DIVISOR = 3;
+
+  /** Loads change within seconds, so each round has these, and one farther replica in turn. */
+  private static final int NEAR_CANDIDATE_COUNT = 4;
+
+  /**
+   * A fast machine serves a fork of a minute in about this time. After it, a feed also races if it
+   * is alone at the nearest replica, or is at its own.
+   */
+  private static final long LONG_CATCH_UP_MILLIS = 10_000;
+
+  /** A catch-up has single batches without a count, as between its reversals and its transfers. */
+  private static final long MAXIMUM_GAP_MILLIS = 3_000;
 
   /** A move costs the batches in flight, and the results trees that the feeds have shared. */
   private static final double MINIMUM_SPEEDUP = 1.3;
+
+  /** The bank's own replica must audit what another one has supplied. */
+  private static final double MINIMUM_OWN_SPEEDUP = 2;
 
   private record Sample(long timeMillis, long waitMillis, long eventCount, long probeEventCount) {}
 
   private final FeedTransport transport;
   private final Supplier<List<Integer>> listBanks;
+  private final int ownBank;
   private final FeedMode mode;
+
+  /** The replicas that remain in the current round. */
+  private final Queue<Integer> candidates = new ArrayDeque<>();
+
   private @Nullable EventStream probe;
 
   /** The start of the current measurement. With a probe, it is null until its warm-up has ended. */
@@ -38,45 +63,61 @@ final class ReplicaRace implements AutoCloseable {
   /** Null until the probe's first batch. */
   private @Nullable Long warmUpEndMillis;
 
-  /** The index of the next probe among the other replicas. */
-  private int candidateIndex;
-
+  private int roundCount;
   private long nextRoundMillis = Long.MIN_VALUE;
+  private long catchUpStartMillis;
+  private long lastCatchUpMillis = Long.MIN_VALUE / 2;
 
   /** {@code listBanks} gives the replicas, nearest first. */
-  ReplicaRace(FeedTransport transport, Supplier<List<Integer>> listBanks, FeedMode mode) {
+  ReplicaRace(
+      FeedTransport transport, Supplier<List<Integer>> listBanks, int ownBank, FeedMode mode) {
     this.transport = transport;
     this.listBanks = listBanks;
+    this.ownBank = ownBank;
     this.mode = mode;
+  }
+
+  /** Returns whether the feed's replica has just reported that the feed catches up. */
+  boolean isCatchingUp() {
+    return transport.getTimeMillis() - lastCatchUpMillis <= MAXIMUM_GAP_MILLIS;
   }
 
   /** Returns the bank of a faster replica, or null. Does not block. */
   @Nullable Integer pollRace(EventStream current, Wire.EventCursor position) {
     if (current.getCatchingUpFeedCount() <= 0) {
-      close();
+      endRound();
       return null;
     }
+    long nowMillis = transport.getTimeMillis();
+    if (!isCatchingUp()) {
+      catchUpStartMillis = nowMillis;
+      nextRoundMillis = nowMillis;
+    }
+    lastCatchUpMillis = nowMillis;
     if (probe != null) {
       return pollProbe(current, probe);
     }
-    Sample end = new Sample(transport.getTimeMillis(), current.getTotalWaitMillis(), 0, 0);
-    if (start == null) {
-      start = end;
-    } else if (end.timeMillis >= Math.max(start.timeMillis + SAMPLE_MILLIS, nextRoundMillis)) {
-      // Another replica cannot help a reader that is the slow part.
-      boolean hasWaited =
-          2 * (end.waitMillis - start.waitMillis) >= end.timeMillis - start.timeMillis;
-      start = null;
-      if (hasWaited) {
-        startProbe(current, position);
-      }
+    if (candidates.isEmpty()) {
+      pollNextRound(current, nowMillis);
+    } else {
+      probe = new EventStream(transport, candidates.remove(), position, mode);
     }
     return null;
   }
 
-  /** Ends the current race or measurement. */
+  /** Call this when the feed's stream ends. The next one begins another catch-up. */
   @Override
   public void close() {
+    endRound();
+    lastCatchUpMillis = Long.MIN_VALUE / 2;
+  }
+
+  private void endRound() {
+    candidates.clear();
+    endRace();
+  }
+
+  private void endRace() {
     if (probe != null) {
       probe.close();
     }
@@ -85,21 +126,41 @@ final class ReplicaRace implements AutoCloseable {
     warmUpEndMillis = null;
   }
 
-  private void startProbe(EventStream current, Wire.EventCursor position) {
-    List<Integer> banks =
-        listBanks.get().stream().filter(bank -> isCandidate(bank, current)).toList();
-    if (candidateIndex < banks.size()) {
-      probe = new EventStream(transport, banks.get(candidateIndex++), position, mode);
-    } else {
-      candidateIndex = 0;
-      nextRoundMillis = transport.getTimeMillis() + ROUND_INTERVAL_MILLIS;
+  private void pollNextRound(EventStream current, long nowMillis) {
+    Sample end = new Sample(nowMillis, current.getTotalWaitMillis(), 0, 0);
+    if (start == null) {
+      start = end;
+    } else if (nowMillis >= Math.max(start.timeMillis + SAMPLE_MILLIS, nextRoundMillis)) {
+      // Another replica cannot help a reader that is the slow part.
+      boolean hasWaited = 2 * (end.waitMillis - start.waitMillis) >= nowMillis - start.timeMillis;
+      start = null;
+      if (hasWaited) {
+        startRound(current, nowMillis);
+      }
     }
   }
 
+  private void startRound(EventStream current, long nowMillis) {
+    long catchUpMillis = nowMillis - catchUpStartMillis;
+    List<Integer> banks =
+        listBanks.get().stream()
+            .filter(bank -> bank != current.getReplicaBank())
+            .filter(
+                bank -> catchUpMillis >= LONG_CATCH_UP_MILLIS || isEarlyCandidate(bank, current))
+            .toList();
+    int nearCount = Math.min(banks.size(), NEAR_CANDIDATE_COUNT);
+    candidates.addAll(banks.subList(0, nearCount));
+    if (banks.size() > nearCount) {
+      candidates.add(banks.get(nearCount + roundCount++ % (banks.size() - nearCount)));
+    }
+    nextRoundMillis =
+        nowMillis + Math.max(MINIMUM_ROUND_INTERVAL_MILLIS, catchUpMillis / ROUND_INTERVAL_DIVISOR);
+  }
+
   /** One TCP connection carries about 2 MB in a round trip, so a far replica limits a busy feed. */
-  private boolean isCandidate(int bank, EventStream current) {
+  private boolean isEarlyCandidate(int bank, EventStream current) {
     int currentBank = current.getReplicaBank();
-    return bank != currentBank
+    return currentBank != ownBank
         && (current.getCatchingUpFeedCount() > 1
             || transport.sortByDistance(List.of(currentBank, bank)).getFirst() == bank);
   }
@@ -112,12 +173,12 @@ final class ReplicaRace implements AutoCloseable {
       }
       candidate.discardBatches();
     } catch (UnavailableException exception) {
-      close();
+      endRace();
       return null;
     }
     if (candidate.isSilent()
         || candidate.getCatchingUpFeedCount() >= Math.max(2, current.getCatchingUpFeedCount())) {
-      close();
+      endRace();
       return null;
     }
     if (warmUpEndMillis == null || nowMillis < warmUpEndMillis) {
@@ -129,12 +190,11 @@ final class ReplicaRace implements AutoCloseable {
     if (nowMillis < first.timeMillis + RACE_MILLIS) {
       return null;
     }
-    close();
-    if (end.probeEventCount - first.probeEventCount
-        <= MINIMUM_SPEEDUP * (end.eventCount - first.eventCount)) {
-      return null;
-    }
-    candidateIndex = 0;
-    return candidate.getReplicaBank();
+    endRace();
+    double speedup = current.getReplicaBank() == ownBank ? MINIMUM_OWN_SPEEDUP : MINIMUM_SPEEDUP;
+    return end.probeEventCount - first.probeEventCount
+            > speedup * (end.eventCount - first.eventCount)
+        ? candidate.getReplicaBank()
+        : null;
   }
 }

@@ -21,8 +21,11 @@ public final class StreamSelector implements AutoCloseable {
   /** For a replica whose defect a probe cannot see, because it claims to be current. */
   private static final long HIDDEN_DEFECT_RETURN_MILLIS = 60_000;
 
-  /** The load that has decided a race does not last, and a far link stays slow. */
-  private static final long RACE_RETURN_MILLIS = 20_000;
+  /**
+   * Until it has caught up, a feed leaves the winner of a race only for the winner of another. That
+   * replica's claim of a catch-up counts for this long.
+   */
+  private static final long RACE_HOLD_MILLIS = 120_000;
 
   private final FeedTransport transport;
   private final Supplier<List<Integer>> listBanks;
@@ -44,6 +47,7 @@ public final class StreamSelector implements AutoCloseable {
 
   private @Nullable EventStream returnProbe;
   private long returnProbeMillis;
+  private long raceHoldEndMillis = Long.MIN_VALUE;
   private @Nullable String failoverReason;
 
   /** {@code listBanks} gives the replicas of the newest epoch, with the bank's own first. */
@@ -58,7 +62,7 @@ public final class StreamSelector implements AutoCloseable {
     this.mode = mode;
     ownBank = tracker.getDeliveredPosition().getBank();
     probes = new FailoverProbes(transport, this::sortBanks, mode);
-    race = new ReplicaRace(transport, this::sortBanks, mode);
+    race = new ReplicaRace(transport, this::sortBanks, ownBank, mode);
     epoch = transport.getHistory().getEpoch();
     banks = listBanks.get();
     bank = banks.getFirst();
@@ -214,17 +218,22 @@ public final class StreamSelector implements AutoCloseable {
     closeReturnProbe(0);
   }
 
-  /** Returns whether the feed has moved. A bank with a seat would have to audit the events. */
+  /** Returns whether the feed has moved. */
   private boolean moveToFasterReplica(EventStream current, Wire.EventCursor position) {
-    Integer fasterBank = banks.contains(ownBank) ? null : race.pollRace(current, position);
+    if (tracker.isPinned()) {
+      race.close();
+      return false;
+    }
+    Integer fasterBank = race.pollRace(current, position);
     if (fasterBank == null) {
       return false;
     }
     leaveReplica(
         fasterBank,
         "replica %d: the feed catches up faster at another".formatted(bank),
-        RACE_RETURN_MILLIS);
-    closeReturnProbe(RACE_RETURN_MILLIS);
+        RETURN_INTERVAL_MILLIS);
+    closeReturnProbe(RETURN_INTERVAL_MILLIS);
+    raceHoldEndMillis = transport.getTimeMillis() + RACE_HOLD_MILLIS;
     return true;
   }
 
@@ -260,6 +269,7 @@ public final class StreamSelector implements AutoCloseable {
   private void moveStream(int nextBank) {
     resetStream();
     bank = nextBank;
+    raceHoldEndMillis = Long.MIN_VALUE;
     if (bank == banks.getFirst()) {
       closeReturnProbe(RETURN_INTERVAL_MILLIS);
     }
@@ -269,7 +279,9 @@ public final class StreamSelector implements AutoCloseable {
   private boolean isFirstReplicaReady() {
     EventStream probe = returnProbe;
     if (probe == null) {
-      if (transport.getTimeMillis() >= returnProbeMillis) {
+      long nowMillis = transport.getTimeMillis();
+      if (nowMillis >= returnProbeMillis
+          && (nowMillis >= raceHoldEndMillis || !race.isCatchingUp())) {
         closeReturnProbe(RETURN_INTERVAL_MILLIS);
         banks = sortBanks();
         returnProbe = bank == banks.getFirst() ? null : openStream(banks.getFirst());

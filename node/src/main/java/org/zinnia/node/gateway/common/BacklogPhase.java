@@ -2,8 +2,9 @@ package org.zinnia.node.gateway.common;
 
 /**
  * The time from the start of a write outage until the entries that gateways accumulated in it have
- * been admitted. If the outage closed an epoch, feeds yield to those entries. Only {@link
- * #isDeferringReads} is thread-safe; the intake thread calls the other methods.
+ * been admitted. If the outage closed an epoch, feeds yield to those entries, and then to the new
+ * ones, for 60 s in all. Only {@link #isDeferringReads}, {@link #hasLowReadPriority} and {@link
+ * #hasLateReceipts} are thread-safe; the intake thread calls the other methods.
  */
 public final class BacklogPhase {
   /** Gateways send in round trips, so a queue that is empty for a shorter time may fill again. */
@@ -42,11 +43,24 @@ public final class BacklogPhase {
   private long lastBusyMillis;
   private long batchLimit = Integer.MAX_VALUE;
   private boolean hasEarlyBatch;
+  private long lowPriorityEndMillis = Long.MIN_VALUE;
   private volatile boolean isDeferringReads;
+  private volatile boolean hasLowReadPriority;
+  private volatile boolean hasLateReceipts;
 
   /** Returns whether feeds must slow down. */
   public boolean isDeferringReads() {
     return isDeferringReads;
+  }
+
+  /** Returns whether feeds that catch up must leave the processors to the log. */
+  public boolean hasLowReadPriority() {
+    return hasLowReadPriority;
+  }
+
+  /** Returns whether the recent receipts took longer than {@link #BUSY_LATENCY_MILLIS}. */
+  public boolean hasLateReceipts() {
+    return hasLateReceipts;
   }
 
   /** Returns whether the lookups of displaced receipts must wait. */
@@ -87,6 +101,10 @@ public final class BacklogPhase {
               + Math.min(DRAIN_FACTOR * (nowMillis - outageStartMillis), MAXIMUM_DRAIN_MILLIS);
       batchLimit = FIRST_BATCH_LIMIT;
       isDeferringReads = epoch != writableEpoch;
+      if (isDeferringReads) {
+        lowPriorityEndMillis = nowMillis + MAXIMUM_DRAIN_MILLIS;
+        hasLowReadPriority = true;
+      }
     }
     writableEpoch = epoch;
   }
@@ -102,7 +120,9 @@ public final class BacklogPhase {
    * @param latencyMillis that of recent receipts, which also shows the backlog of other replicas
    */
   public void recordLoad(boolean hasQueuedEntries, long latencyMillis, long nowMillis) {
-    if (hasQueuedEntries || latencyMillis > BUSY_LATENCY_MILLIS) {
+    hasLateReceipts = latencyMillis > BUSY_LATENCY_MILLIS;
+    hasLowReadPriority = nowMillis < lowPriorityEndMillis;
+    if (hasQueuedEntries || hasLateReceipts) {
       lastBusyMillis = nowMillis;
     }
     if (state == State.DRAINING

@@ -42,6 +42,15 @@ public final class GatewayThreads {
         threadCount);
   }
 
+  /** The same at the priority of the threads that check signatures. */
+  public static ScheduledThreadPoolExecutor createWorkerScheduler(
+      String threadName, int threadCount) {
+    return createScheduler(
+        ThreadScheduling.createLowPriorityFactory(
+            threadName, ThreadScheduling.WORKER_NICE_INCREMENT),
+        threadCount);
+  }
+
   static ScheduledThreadPoolExecutor createScheduler(ThreadFactory factory, int threadCount) {
     ScheduledThreadPoolExecutor scheduler =
         new ScheduledThreadPoolExecutor(

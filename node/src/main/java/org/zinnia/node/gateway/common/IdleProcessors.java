@@ -5,73 +5,82 @@ import java.io.BufferedReader;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.Objects;
+import java.util.function.LongSupplier;
 
 /**
- * Measures the share of the machine's processor time that was idle in about the last second. Unlike
- * the JDK's processor load, it does not count the time that a hypervisor withholds as idle.
+ * Measures the share of this process's processors that was idle in about the last second. That is
+ * the time which the host has left idle, as far as a container's limit lets the process use it.
+ * Unlike the JDK's processor load, it does not count the time that a hypervisor withholds as idle.
  * Thread-safe.
  */
 public final class IdleProcessors {
-  public static final Path STAT_FILE = Path.of("/proc/stat");
-
   private static final long SAMPLE_INTERVAL_MILLIS = 100;
   private static final double AVERAGING_MILLIS = 1_000;
 
-  // The counters after "cpu": user, nice, system, idle, iowait, irq, softirq and steal.
-  private static final int COUNTER_COUNT = 8;
-  private static final int IDLE_INDEX = 3;
-  private static final int IO_WAIT_INDEX = 4;
+  /** The unit of /proc/stat. */
+  private static final long TICK_MILLIS = 10;
+
+  /** The fields "cpu", user, nice and system precede idle and iowait. */
+  private static final int IDLE_INDEX = 4;
+
+  private record Sample(long timeMillis, long hostIdleMillis, long processMillis) {}
 
   private final Path statFile;
-  private boolean hasSample;
-  private long sampleMillis;
-  private long idleTicks;
-  private long totalTicks;
+  private final int processorCount;
+  private final LongSupplier processMillis;
+  private Sample last = new Sample(Long.MIN_VALUE / 2, 0, 0);
   private double idleShare;
 
-  public IdleProcessors(Path statFile) {
+  public IdleProcessors() {
+    this(
+        Path.of("/proc/stat"),
+        Runtime.getRuntime().availableProcessors(),
+        () -> ProcessHandle.current().info().totalCpuDuration().orElse(Duration.ZERO).toMillis());
+  }
+
+  /** {@code processMillis} gives the processor time of this process. */
+  IdleProcessors(Path statFile, int processorCount, LongSupplier processMillis) {
     this.statFile = statFile;
+    this.processorCount = processorCount;
+    this.processMillis = processMillis;
   }
 
   /** Returns 0 without a readable file. It rises from 0 after a second without a call. */
   public synchronized double measureIdleShare(long nowMillis) {
-    long elapsedMillis = nowMillis - sampleMillis;
-    if (hasSample && elapsedMillis < SAMPLE_INTERVAL_MILLIS) {
+    long elapsedMillis = nowMillis - last.timeMillis;
+    if (elapsedMillis < SAMPLE_INTERVAL_MILLIS) {
       return idleShare;
     }
-    long[] ticks = readTicks();
-    long idle = ticks[IDLE_INDEX] + ticks[IO_WAIT_INDEX];
-    long total = 0;
-    for (long count : ticks) {
-      total += count;
-    }
-    if (!hasSample || elapsedMillis > AVERAGING_MILLIS || total <= totalTicks) {
+    Sample next = new Sample(nowMillis, readHostIdleMillis(), processMillis.getAsLong());
+    if (elapsedMillis > AVERAGING_MILLIS) {
       idleShare = 0;
     } else {
-      double share = (double) (idle - idleTicks) / (total - totalTicks);
+      double capacityMillis = (double) elapsedMillis * processorCount;
+      double idleMillis =
+          Math.min(
+              (double) (next.hostIdleMillis - last.hostIdleMillis),
+              capacityMillis - (next.processMillis - last.processMillis));
+      double share = Math.max(0, idleMillis) / capacityMillis;
       idleShare += (share - idleShare) * elapsedMillis / AVERAGING_MILLIS;
     }
-    hasSample = true;
-    sampleMillis = nowMillis;
-    idleTicks = idle;
-    totalTicks = total;
+    last = next;
     return idleShare;
   }
 
-  private long[] readTicks() {
+  private long readHostIdleMillis() {
     try (BufferedReader reader = Files.newBufferedReader(statFile)) {
-      long[] ticks =
-          Splitter.on(' ')
+      return TICK_MILLIS
+          * Splitter.on(' ')
               .omitEmptyStrings()
               .splitToStream(Objects.requireNonNullElse(reader.readLine(), ""))
-              .skip(1)
-              .limit(COUNTER_COUNT)
+              .skip(IDLE_INDEX)
+              .limit(2)
               .mapToLong(Long::parseLong)
-              .toArray();
-      return ticks.length == COUNTER_COUNT ? ticks : new long[COUNTER_COUNT];
+              .sum();
     } catch (IOException | NumberFormatException exception) {
-      return new long[COUNTER_COUNT];
+      return 0;
     }
   }
 }

@@ -2,11 +2,10 @@ package org.zinnia.node.gateway.common;
 
 import java.util.concurrent.Executor;
 import java.util.concurrent.ScheduledThreadPoolExecutor;
-import org.zinnia.node.host.ThreadScheduling;
 
 /**
- * Decodes and hashes blocks for scans, at the priority of the workers, and below that during a
- * backlog. Thread-safe.
+ * Decodes and hashes blocks for scans, at the priority of the workers, and below that after a
+ * recovery. Thread-safe.
  */
 public final class ReadAheadThreads implements Executor, AutoCloseable {
   /** Half of the processors, so that the others remain for new transfers. */
@@ -15,10 +14,7 @@ public final class ReadAheadThreads implements Executor, AutoCloseable {
 
   private final BacklogPhase backlog;
   private final ScheduledThreadPoolExecutor threads =
-      GatewayThreads.createScheduler(
-          ThreadScheduling.createLowPriorityFactory(
-              "zinnia-gateway-read-ahead", ThreadScheduling.WORKER_NICE_INCREMENT),
-          THREAD_COUNT);
+      GatewayThreads.createWorkerScheduler("zinnia-gateway-read-ahead", THREAD_COUNT);
   private final ScheduledThreadPoolExecutor lowPriorityThreads =
       GatewayThreads.createLowPriorityScheduler("zinnia-gateway-read-ahead-low", THREAD_COUNT);
 
@@ -29,7 +25,7 @@ public final class ReadAheadThreads implements Executor, AutoCloseable {
 
   @Override
   public void execute(Runnable task) {
-    (backlog.isDeferringReads() ? lowPriorityThreads : threads).execute(task);
+    (backlog.hasLowReadPriority() ? lowPriorityThreads : threads).execute(task);
   }
 
   @Override

@@ -56,21 +56,6 @@ public final class EventStreams implements ReplicaListener, AutoCloseable {
    */
   private static final long BACKLOG_BYTES_PER_MILLISECOND = 20_000;
 
-  /**
-   * While a backlog is admitted and less of the machine is idle, a stream only advances enough to
-   * keep its caller. A low priority does not suffice, because collections stop all threads.
-   */
-  private static final double MINIMUM_IDLE_SHARE = 0.4;
-
-  /**
-   * After that backlog, while less is idle, a stream that catches up runs for a third of the time.
-   * Otherwise all feeds together cause a second backlog.
-   */
-  private static final double MINIMUM_CATCH_UP_IDLE_SHARE = 0.2;
-
-  /** The library looks for another replica after a second without a batch. */
-  private static final long MAXIMUM_BACKLOG_DELAY_MILLIS = 500;
-
   private static final long MAXIMUM_BANK_UNREAD_BYTES = 16 << 20;
 
   /**
@@ -81,18 +66,18 @@ public final class EventStreams implements ReplicaListener, AutoCloseable {
 
   private final FeedSession.Source source;
   private final BacklogPhase backlog;
-  private final LongToDoubleFunction idleShares;
+  private final FeedThrottle throttle;
   private final ScheduledThreadPoolExecutor threads =
       GatewayThreads.createScheduler("zinnia-gateway-events", THREAD_COUNT);
   private final FairQueue turns = new FairQueue(threads, THREAD_COUNT);
 
-  /** These serve the streams while a backlog is admitted. */
+  /** These serve all streams while a backlog is admitted, and then those that catch up. */
   private final ScheduledThreadPoolExecutor lowPriorityThreads =
       GatewayThreads.createLowPriorityScheduler("zinnia-gateway-events-low", THREAD_COUNT);
 
   private final FairQueue lowPriorityTurns = new FairQueue(lowPriorityThreads, THREAD_COUNT);
   private final SendRateLimiter backlogLimiter =
-      new SendRateLimiter(BACKLOG_BYTES_PER_MILLISECOND, MAXIMUM_BACKLOG_DELAY_MILLIS);
+      new SendRateLimiter(BACKLOG_BYTES_PER_MILLISECOND, FeedThrottle.MAXIMUM_DELAY_MILLIS);
 
   /** Has a scope for each party, and is guarded by its own monitor. */
   private final FairPool<EventStream> streams =
@@ -100,7 +85,6 @@ public final class EventStreams implements ReplicaListener, AutoCloseable {
 
   private final AtomicInteger streamCount = new AtomicInteger();
 
-  /** The streams of other banks that catch up. */
   private final Set<EventStream> catchingUpStreams = ConcurrentHashMap.newKeySet();
 
   private final AtomicLongMap<String> bankUnreadBytes = AtomicLongMap.create();
@@ -114,14 +98,14 @@ public final class EventStreams implements ReplicaListener, AutoCloseable {
     this(
         new FeedSession.Source(host, views, chain, branches),
         backlog,
-        new IdleProcessors(IdleProcessors.STAT_FILE)::measureIdleShare);
+        new IdleProcessors()::measureIdleShare);
   }
 
   /** {@code idleShares} gives {@link IdleProcessors#measureIdleShare} for a time. */
   EventStreams(FeedSession.Source source, BacklogPhase backlog, LongToDoubleFunction idleShares) {
     this.source = source;
     this.backlog = backlog;
-    this.idleShares = idleShares;
+    throttle = new FeedThrottle(backlog, idleShares);
   }
 
   public void openStream(
@@ -181,8 +165,8 @@ public final class EventStreams implements ReplicaListener, AutoCloseable {
     private volatile boolean isEvicted;
     private int unreadBytes;
     private boolean isDeferred;
-    private boolean isCatchingUpAfterFork;
-    private long lastReadMillis = getNowMillis() - MAXIMUM_BACKLOG_DELAY_MILLIS;
+    private volatile boolean isCatchingUp;
+    private long lastReadMillis = getNowMillis() - FeedThrottle.MAXIMUM_DELAY_MILLIS;
 
     EventStream(
         FeedSession session,
@@ -197,7 +181,7 @@ public final class EventStreams implements ReplicaListener, AutoCloseable {
     }
 
     void queueTurn() {
-      (backlog.isDeferringReads() ? lowPriorityTurns : turns).addTask(party, this);
+      (throttle.hasLowPriority(isCatchingUp) ? lowPriorityTurns : turns).addTask(party, this);
     }
 
     void evictStream() {
@@ -238,9 +222,7 @@ public final class EventStreams implements ReplicaListener, AutoCloseable {
 
     /** Requires a ready stream. Returns the milliseconds until its next turn. */
     private long sendBatches() {
-      isDeferred =
-          backlog.isDeferringReads()
-              && idleShares.applyAsDouble(getNowMillis()) < MINIMUM_IDLE_SHARE;
+      isDeferred = throttle.isDeferred(getNowMillis());
       if (isDeferred) {
         return sendDeferredBatch();
       }
@@ -256,20 +238,15 @@ public final class EventStreams implements ReplicaListener, AutoCloseable {
               Math.max(delayMillis, backlogLimiter.recordSend(unreadBytes, getNowMillis()));
         }
       } while (delayMillis == 0 && getNowMillis() < endMillis && responses.isReady());
-      return Math.max(delayMillis, computePauseMillis(startMillis));
-    }
-
-    private long computePauseMillis(long turnStartMillis) {
       long nowMillis = getNowMillis();
-      return isCatchingUpAfterFork
-              && idleShares.applyAsDouble(nowMillis) < MINIMUM_CATCH_UP_IDLE_SHARE
-          ? Math.min(2 * (nowMillis - turnStartMillis), MAXIMUM_BACKLOG_DELAY_MILLIS)
-          : 0;
+      return Math.max(
+          delayMillis,
+          throttle.computePauseMillis(isCatchingUp, nowMillis - startMillis, nowMillis));
     }
 
     /** Returns a short delay, so that the stream soon notices idle processors. */
     private long sendDeferredBatch() {
-      if (getNowMillis() - lastReadMillis >= MAXIMUM_BACKLOG_DELAY_MILLIS) {
+      if (getNowMillis() - lastReadMillis >= FeedThrottle.MAXIMUM_DELAY_MILLIS) {
         setUnreadBytes(0);
         sendBatch();
       }
@@ -322,21 +299,21 @@ public final class EventStreams implements ReplicaListener, AutoCloseable {
 
     /** Returns {@code batch} with its {@code catching_up_feed_count}. */
     private Wire.EventBatch recordCatchUp(Wire.EventBatch batch) {
-      boolean isCatchingUp =
+      isCatchingUp =
           batch.hasPassedBlock()
               || (batch.getHasMoreBlocks()
                   && batch.getCursor().getHeight() + CATCH_UP_BLOCK_COUNT
                       < batch.getView().getHeight());
-      isCatchingUpAfterFork =
-          isCatchingUp
-              && source.chain().getResults().isAboveRecentFork(batch.getView().getHeight());
-      if (!isCatchingUp || isOfLocalBank()) {
+      if (!isCatchingUp) {
         catchingUpStreams.remove(this);
         return batch;
       }
       catchingUpStreams.add(this);
-      // A count starts races, which even the slowest link would win against a deferred stream.
+      // A count starts races, which even the slowest link would win against a deferred stream. The
+      // bank's own feed would have to read the events here again, which only a fork justifies.
       return isDeferred
+              || (isOfLocalBank()
+                  && !source.chain().getResults().isAboveRecentFork(batch.getView().getHeight()))
           ? batch
           : batch.toBuilder().setCatchingUpFeedCount(catchingUpStreams.size()).build();
     }

@@ -11,7 +11,6 @@ import java.util.Objects;
 import java.util.Optional;
 import java.util.concurrent.Executor;
 import java.util.function.BooleanSupplier;
-import java.util.function.DoubleSupplier;
 import java.util.function.Supplier;
 import org.zinnia.client.grpc.Limits;
 import org.zinnia.client.grpc.Wire;
@@ -51,18 +50,12 @@ final class BulkLookups {
 
   private static final long MAXIMUM_STREAM_UNREAD_BYTES = 8 << 20;
 
-  /**
-   * With less of the machine idle, the sweep takes only one processor. More made the leader
-   * decline; see journal/receipts-after-a-fork.md.
-   */
-  private static final double PARALLEL_IDLE_SHARE = 0.4;
-
   private final BulkReader reader;
   private final SessionTable sessions;
   private final Responder responder;
   private final LookupPacer pacer;
   private final BooleanSupplier isPaused;
-  private final DoubleSupplier idleShare;
+  private final BooleanSupplier hasLateReceipts;
   private final Executor readerThreads;
   private final FairQueue indexTasks;
   private final Executor intakeThread;
@@ -82,9 +75,8 @@ final class BulkLookups {
   private int unlocatedRequestCount;
 
   /**
-   * While {@code isPaused}, ids are only located, and no block is read.
-   *
-   * @param idleShare gives the recent idle share of the machine's processors
+   * While {@code isPaused}, ids are only located, and no block is read. While {@code
+   * hasLateReceipts}, the sweep takes only one processor.
    */
   BulkLookups(
       BulkReader reader,
@@ -92,7 +84,7 @@ final class BulkLookups {
       Responder responder,
       LookupPacer pacer,
       BooleanSupplier isPaused,
-      DoubleSupplier idleShare,
+      BooleanSupplier hasLateReceipts,
       Executor readerThreads,
       int threadCount,
       Executor intakeThread) {
@@ -101,7 +93,7 @@ final class BulkLookups {
     this.responder = responder;
     this.pacer = pacer;
     this.isPaused = isPaused;
-    this.idleShare = idleShare;
+    this.hasLateReceipts = hasLateReceipts;
     this.readerThreads = readerThreads;
     this.intakeThread = intakeThread;
     indexTasks = new FairQueue(readerThreads, threadCount);
@@ -178,7 +170,7 @@ final class BulkLookups {
     while (sweep.getBlockCount() > 0
         && !pacer.isFull()
         && !isPaused.getAsBoolean()
-        && taskCount < (idleShare.getAsDouble() < PARALLEL_IDLE_SHARE ? 1 : maximumTaskCount)) {
+        && taskCount < (hasLateReceipts.getAsBoolean() ? 1 : maximumTaskCount)) {
       List<LookupSweep.Step<Run>> steps = takeSteps();
       if (!steps.isEmpty()) {
         taskCount++;

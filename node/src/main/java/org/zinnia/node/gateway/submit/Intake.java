@@ -29,7 +29,6 @@ import org.zinnia.io.NettyTransport;
 import org.zinnia.node.gateway.common.BacklogPhase;
 import org.zinnia.node.gateway.common.ChainAccess;
 import org.zinnia.node.gateway.common.GatewayThreads;
-import org.zinnia.node.gateway.common.IdleProcessors;
 import org.zinnia.node.gateway.common.ReplicaViews;
 import org.zinnia.node.gateway.submit.RequestQueue.QueuedRequest;
 import org.zinnia.node.host.ReplicaHost;
@@ -124,8 +123,7 @@ public final class Intake implements ReplicaListener, AutoCloseable {
         new RepeatResolver(host, pending, responder, lookup, this::executeTask);
     blockAnswers = new BlockAnswers(pending, sessions, responder, repeats);
     int sweepThreadCount = Math.clamp(host.getConfig().workerThreads() / 2, 2, 4);
-    sweepThreads = GatewayThreads.createScheduler("zinnia-gateway-sweep", sweepThreadCount);
-    IdleProcessors idleProcessors = new IdleProcessors(IdleProcessors.STAT_FILE);
+    sweepThreads = GatewayThreads.createWorkerScheduler("zinnia-gateway-sweep", sweepThreadCount);
     BulkLookups bulkLookups =
         new BulkLookups(
             new BulkReader(host, chain),
@@ -133,7 +131,7 @@ public final class Intake implements ReplicaListener, AutoCloseable {
             responder,
             new LookupPacer(new PacerEnvironment()),
             () -> backlog.isPausingLookups(getTimeMillis()),
-            () -> idleProcessors.measureIdleShare(getTimeMillis()),
+            backlog::hasLateReceipts,
             sweepThreads,
             sweepThreadCount,
             this::executeAfterPoll);

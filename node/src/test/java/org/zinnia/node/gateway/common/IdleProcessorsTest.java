@@ -12,11 +12,12 @@ import org.junit.jupiter.api.io.TempDir;
 class IdleProcessorsTest {
   private Path statFile;
   private IdleProcessors processors;
+  private long processMillis;
 
   @BeforeEach
   void createFile(@TempDir Path directory) {
     statFile = directory.resolve("stat");
-    processors = new IdleProcessors(statFile);
+    processors = new IdleProcessors(statFile, 8, () -> processMillis);
   }
 
   @Test
@@ -25,6 +26,22 @@ class IdleProcessorsTest {
     assertThat(measureShare("cpu  50 50 0 1080 20 0 0 100 0 0", 500)).isEqualTo(0.25);
     assertThat(measureShare("cpu  90 50 0 1080 20 0 0 100 0 0", 550)).isEqualTo(0.25);
     assertThat(measureShare("cpu  450 50 0 1080 20 0 0 100 0 0", 1_000)).isEqualTo(0.125);
+  }
+
+  @Test
+  void reportsNoIdleTimeInAFullContainerOnAnIdleHost() throws IOException {
+    measureShare("cpu  0 0 0 0 0 0 0 0", 0);
+    processMillis = 8_000;
+
+    assertThat(measureShare("cpu  800 0 0 5600 0 0 0 0", 1_000)).isZero();
+  }
+
+  @Test
+  void reportsTheIdleTimeOfAContainerOnALargeAndBusyHost() throws IOException {
+    measureShare("cpu  0 0 0 0 0 0 0 0", 0);
+    processMillis = 2_000;
+
+    assertThat(measureShare("cpu  5400 0 0 1000 0 0 0 0", 1_000)).isEqualTo(0.75);
   }
 
   @Test

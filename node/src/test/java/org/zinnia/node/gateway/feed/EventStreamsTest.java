@@ -118,7 +118,7 @@ class EventStreamsTest {
   }
 
   @Test
-  void countsTheStreamsOfOtherBanksThatCatchUp() {
+  void countsTheStreamsThatCatchUp() {
     waitUntil("100 blocks", () -> cluster.getHost(0).getStatus().committedTip().height() >= 100);
     List<Integer> counts = new ArrayList<>();
     List<TestCall> calls = new ArrayList<>();
@@ -126,7 +126,7 @@ class EventStreamsTest {
       calls.add(readFirstBatch(bank));
       counts.add(calls.getLast().lastBatch.getCatchingUpFeedCount());
     }
-    assertThat(counts).containsExactly(1, 0, 2);
+    assertThat(counts).containsExactly(1, 0, 3);
 
     TestCall call = calls.getFirst();
     call.staysReady = true;
@@ -134,7 +134,7 @@ class EventStreamsTest {
     call.onReadyHandler.run();
     waitUntil("the tip", () -> call.lastBatch.getCatchingUpFeedCount() == 0);
 
-    assertThat(readFirstBatch(3).lastBatch.getCatchingUpFeedCount()).isEqualTo(2);
+    assertThat(readFirstBatch(3).lastBatch.getCatchingUpFeedCount()).isEqualTo(3);
 
     idleShare = 0;
     backlog.recordUnwritable(true, 0);

@@ -45,7 +45,7 @@ class BulkLookupsTest {
   private final SimulatedUplink uplink = new SimulatedUplink();
   private final LookupPacer pacer = new LookupPacer(uplink);
   private boolean isPaused;
-  private double idleShare = 1;
+  private boolean hasLateReceipts;
   private final BulkLookups lookups =
       new BulkLookups(
           new BulkReader(host, new ChainAccess(host)),
@@ -53,7 +53,7 @@ class BulkLookupsTest {
           new Responder(host, new PendingTable(), sessions, new FinalProofSender(sessions)),
           pacer,
           () -> isPaused,
-          () -> idleShare,
+          () -> hasLateReceipts,
           tasks::add,
           1,
           tasks::add);
@@ -185,9 +185,9 @@ class BulkLookupsTest {
   }
 
   @Test
-  void runsASecondTaskOnlyWhileProcessorsAreIdle() {
+  void runsASecondTaskOnlyWhileReceiptsArePrompt() {
     var stream = new RecordingStream();
-    idleShare = 0.2;
+    hasLateReceipts = true;
     isPaused = true;
     lookups.addRequest(openSession(stream), encodeIds(0));
     runTasks();
@@ -198,7 +198,7 @@ class BulkLookupsTest {
     runTasks();
     assertThat(listReceipts(stream)).isEmpty();
 
-    idleShare = 0.5;
+    hasLateReceipts = false;
     lookups.resumeSweep();
     tasks.add(firstTask);
     runTasks();
