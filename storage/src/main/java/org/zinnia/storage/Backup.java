@@ -237,8 +237,7 @@ public final class Backup {
         partialSegments.add(SegmentFiles.parseName(path));
       }
     }
-    SegmentScanner scanner = new SegmentScanner(sourceFiles, openSegment, false);
-    scanner.skipRecords();
+    SegmentScanner scanner = SegmentScanner.scanSegment(sourceFiles, openSegment, false);
     if (scanner.isAtCorruption()) {
       throw new IOException(
           "log in " + source.root() + " is corrupt in " + scanner.describePosition());
@@ -271,8 +270,7 @@ public final class Backup {
           || !isSegmentRepaired(source, files, SegmentFiles.parseName(path))) {
         throw exception;
       }
-      byte[] content = files.archive().readIntactChunks(path);
-      DISK.replaceFile(target, output -> output.write(content));
+      DISK.replaceFile(target, output -> files.archive().copyIntactChunks(path, output));
       return false;
     }
   }

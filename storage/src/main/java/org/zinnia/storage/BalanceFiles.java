@@ -22,6 +22,7 @@ import org.zinnia.protocol.receipt.PastAccounts;
 import org.zinnia.storage.archive.Archive;
 import org.zinnia.storage.disk.Checksums;
 import org.zinnia.storage.disk.Disk;
+import org.zinnia.storage.disk.FileWindow;
 
 /**
  * The accounts of some past checkpoints, at which a statement can stop reading the log. Nothing
@@ -35,7 +36,7 @@ record BalanceFiles(Path directory, Archive archive) {
   private static final int FORMAT_VERSION = 1;
   private static final int ROW_BYTES = Long.BYTES + Integer.BYTES;
 
-  /** About 34 MB, because a move to the archive holds a whole file in memory. */
+  /** About 34 MB. */
   static final int MAXIMUM_PAGE_COUNT = 8_192;
 
   /** So the files have about a 64th of the log's bytes. */
@@ -163,17 +164,24 @@ record BalanceFiles(Path directory, Archive archive) {
   /** Reads a whole file past any cache. Throws {@link InvalidDataException} if it is corrupt. */
   void verifyFile(Path path) throws IOException {
     Part part = Part.parseName(path);
-    byte[] bytes = archive.readFile(path).bytes();
-    ByteReader table = openFrame(part, bytes, 0, 0, part.getTableEnd());
-    table.readVersion("balance file", FORMAT_VERSION);
-    table.readLong();
-    int start = table.readInt();
-    for (int row = 0; row < part.pageCount; row++) {
+    try (FileWindow file = archive.openFile(path)) {
+      ByteReader table = readFrame(part, file, 0, part.getTableEnd());
+      table.readVersion("balance file", FORMAT_VERSION);
       table.readLong();
-      int end = table.readInt();
-      openFrame(part, bytes, 0, start, end);
-      start = end;
+      int start = table.readInt();
+      for (int row = 0; row < part.pageCount; row++) {
+        table.readLong();
+        int end = table.readInt();
+        readFrame(part, file, start, end);
+        start = end;
+      }
     }
+  }
+
+  private static ByteReader readFrame(Part part, FileWindow file, int start, int end)
+      throws IOException {
+    ByteBuffer range = file.readRange(start, end - start);
+    return openFrame(part, range.array(), start - range.position(), start, end);
   }
 
   /** Encodes each page twice, in order not to hold all of them. */

@@ -298,9 +298,7 @@ public final class FileScrubber {
   /** Returns null if the file is lost. */
   private @Nullable SegmentScanner scanSegment(int segment, boolean isSealed) throws IOException {
     try {
-      SegmentScanner scanner = new SegmentScanner(segments, segment, isSealed);
-      scanner.skipRecords();
-      return scanner;
+      return SegmentScanner.scanSegment(segments, segment, isSealed);
     } catch (IOException exception) {
       if (SegmentFiles.isFileLost(exception)) {
         return null;

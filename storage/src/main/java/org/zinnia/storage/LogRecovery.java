@@ -88,10 +88,9 @@ final class LogRecovery {
 
   /** Applies the valid prefix of one segment, and returns the scanner that stopped after it. */
   SegmentScanner replaySegment(int segment, boolean isSealed, Digest chainId) throws IOException {
-    SegmentScanner scanner = new SegmentScanner(files, segment, isSealed);
-    for (LogRecord record = scanner.readRecord(); record != null; record = scanner.readRecord()) {
-      applyRecord(record, chainId);
-    }
+    SegmentScanner scanner =
+        SegmentScanner.scanSegment(
+            files, segment, isSealed, record -> applyRecord(record, chainId));
     if (scanner.getSkippedBlockCount() > 0) {
       disk.getMetrics().corruptionCount.add(scanner.getSkippedBlockCount());
       LOGGER.error(

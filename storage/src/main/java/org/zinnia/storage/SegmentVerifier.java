@@ -28,8 +28,7 @@ final class SegmentVerifier {
   static @Nullable String findTailDamage(DataDirectory backup, SegmentFiles files)
       throws IOException {
     int segment = files.listSegments().last();
-    SegmentScanner scanner = new SegmentScanner(files, segment, false);
-    scanner.skipRecords();
+    SegmentScanner scanner = SegmentScanner.scanSegment(files, segment, false);
     return LogRecord.getOffset(scanner.getEndPosition()) == Files.size(files.getLocalPath(segment))
         ? null
         : "backup " + backup.root() + " is corrupt in " + scanner.describePosition();
@@ -42,8 +41,7 @@ final class SegmentVerifier {
     Map<Integer, Boolean> hasOnlyDamagedBlocks = new TreeMap<>();
     for (int segment : segments.headSet(segments.last())) {
       progress.accept(new Progress("Checking segments", segment, segments.last()));
-      SegmentScanner scanner = new SegmentScanner(files, segment, true);
-      scanner.skipRecords();
+      SegmentScanner scanner = SegmentScanner.scanSegment(files, segment, true);
       if (!scanner.isAtEndMarker() || scanner.getSkippedBlockCount() > 0) {
         hasOnlyDamagedBlocks.put(segment, scanner.isAtEndMarker());
       }

@@ -1,6 +1,7 @@
 package org.zinnia.storage;
 
 import java.io.IOException;
+import java.io.InputStream;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
@@ -23,9 +24,12 @@ final class MemoryObjectStore implements ObjectStore {
   volatile Consumer<byte[]> falsifier = _ -> {};
 
   @Override
-  public void putObject(String name, byte[] content) throws IOException {
+  public void putObject(String name, Content content) throws IOException {
     startRequest();
-    versionsByName.computeIfAbsent(name, _ -> new CopyOnWriteArrayList<>()).add(content.clone());
+    try (InputStream input = content.openStream()) {
+      byte[] bytes = input.readAllBytes();
+      versionsByName.computeIfAbsent(name, _ -> new CopyOnWriteArrayList<>()).add(bytes);
+    }
   }
 
   @Override

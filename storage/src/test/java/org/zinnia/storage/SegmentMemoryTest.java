@@ -1,12 +1,14 @@
 package org.zinnia.storage;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.zinnia.storage.TestData.CHAIN_ID;
 import static org.zinnia.storage.TestData.commitBlocks;
 import static org.zinnia.storage.TestData.getSegmentPath;
 
 import com.sun.management.ThreadMXBean;
 import java.io.IOException;
+import java.io.OutputStream;
 import java.lang.management.ManagementFactory;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -20,11 +22,15 @@ import org.zinnia.storage.archive.ArchiveLocation;
 import org.zinnia.storage.disk.Disk;
 import org.zinnia.storage.disk.FailureLatch;
 import org.zinnia.storage.disk.FaultInjector;
-import org.zinnia.testing.ExpectedFailure;
+import org.zinnia.storage.log.SegmentFiles;
+import org.zinnia.storage.log.SegmentScanner;
 
 /** A full segment is a quarter of the minimum heap, so its readers need a smaller buffer. */
 class SegmentMemoryTest {
   private static final ThreadMXBean THREADS = (ThreadMXBean) ManagementFactory.getThreadMXBean();
+
+  private static final int SEGMENT_BYTES = 24 << 20;
+  private static final int DOCUMENT_BYTES = 32 << 10;
 
   @TempDir Path data;
   private final List<Long> allocatedByteCounts = new ArrayList<>();
@@ -35,8 +41,8 @@ class SegmentMemoryTest {
   void writeSegment() throws IOException {
     try (var store = FileChainStore.open(data, CHAIN_ID)) {
       commitBlocks(store, 1);
-      for (int index = 0; index < 256; index++) {
-        store.putDocument("padding", new byte[32 << 10]);
+      for (int index = 0; index < SEGMENT_BYTES / DOCUMENT_BYTES; index++) {
+        store.putDocument("padding", new byte[DOCUMENT_BYTES]);
       }
       store.sealSegment();
     }
@@ -44,7 +50,6 @@ class SegmentMemoryTest {
   }
 
   @Test
-  @ExpectedFailure("the bytes allocated before the first read")
   void scrubsASegmentWithoutAnArrayOfItsLength() throws IOException {
     try (var store =
         FileChainStore.open(data, CHAIN_ID, StoreOptions.DEFAULTS.withFaultInjector(recorder))) {
@@ -54,7 +59,6 @@ class SegmentMemoryTest {
   }
 
   @Test
-  @ExpectedFailure("the bytes allocated before the first read")
   void uploadsASegmentWithoutAnArrayOfItsLength() throws IOException {
     var archive =
         new Archive(new Disk(recorder), new ArchiveLocation.Bucket(new MemoryObjectStore()));
@@ -62,17 +66,59 @@ class SegmentMemoryTest {
     assertSmallBuffer(() -> archive.prepareMove(segment));
   }
 
+  @Test
+  void downloadsASegmentWithoutAnArrayOfItsLength(@TempDir Path other) throws IOException {
+    var objects = new MemoryObjectStore();
+    var archive = new Archive(new Disk(FaultInjector.NONE), new ArchiveLocation.Bucket(objects));
+    Path original = Files.copy(segment, other.resolve("original"));
+    archive.prepareMove(segment).run();
+    objects.beforeRequest = () -> allocatedByteCounts.add(THREADS.getCurrentThreadAllocatedBytes());
+
+    assertSmallBuffer(() -> archive.exportFile(segment, other.resolve("copy")));
+
+    assertThat(Files.mismatch(original, other.resolve("copy"))).isEqualTo(-1);
+  }
+
+  @Test
+  void rebuildsTheIndexOfASegmentWithoutAnArrayOfItsLength() throws IOException {
+    assertSmallBuffer(
+        () -> {
+          for (Path path : Disk.listFiles(data.resolve("index"), ".*")) {
+            Files.delete(path);
+          }
+          FileChainStore.open(data, CHAIN_ID, StoreOptions.DEFAULTS.withFaultInjector(recorder))
+              .close();
+        });
+  }
+
+  /** The start copies the open segment, which it reads a second time for that. */
+  @Test
+  void refusesToCopyAPrefixThatHasChangedSinceItsScan() throws IOException {
+    var files =
+        new SegmentFiles(new Archive(new Disk(FaultInjector.NONE), null), segment.getParent());
+    SegmentScanner scanner = SegmentScanner.scanSegment(files, 0, true);
+    scanner.writeValidPrefix(OutputStream.nullOutputStream());
+
+    TestData.flipBit(segment, 1 << 20);
+
+    assertThatThrownBy(() -> scanner.writeValidPrefix(OutputStream.nullOutputStream()))
+        .hasMessageContaining("different content");
+  }
+
   private void assertSmallBuffer(FailureLatch.FileTask task) throws IOException {
     // The first run also allocates for class loading.
     task.run();
     allocatedByteCounts.clear();
-    long startBytes = THREADS.getCurrentThreadAllocatedBytes();
+    allocatedByteCounts.add(THREADS.getCurrentThreadAllocatedBytes());
 
     task.run();
 
-    assertThat(allocatedByteCounts.getFirst() - startBytes)
-        .as("the bytes allocated before the first read")
-        .isLessThan(Files.size(segment) / 2);
+    assertThat(allocatedByteCounts).hasSizeGreaterThan(2);
+    for (int index = 1; index < allocatedByteCounts.size(); index++) {
+      assertThat(allocatedByteCounts.get(index) - allocatedByteCounts.get(index - 1))
+          .as("the bytes allocated before read %d", index)
+          .isLessThan(SEGMENT_BYTES / 2);
+    }
   }
 
   /** Records the allocation counter of the creating thread at each of its reads of the segment. */

@@ -36,7 +36,7 @@ class PeerReadExecutorTest {
     var store =
         new ObjectStore() {
           @Override
-          public void putObject(String name, byte[] content) {}
+          public void putObject(String name, Content content) {}
 
           @Override
           public String readRange(String name, String version, long offset, byte[] bytes) {
@@ -57,7 +57,9 @@ class PeerReadExecutorTest {
     var threads = GatewayThreads.createScheduler("test", 2);
     var queue = new FairQueue(threads, 2);
     var reads =
-        Stream.generate(() -> new FutureTask<>(() -> archive.readFile(file))).limit(100).toList();
+        Stream.generate(() -> new FutureTask<>(() -> archive.probeObject(file)))
+            .limit(100)
+            .toList();
     var otherTask = new FutureTask<>(() -> true);
     try {
       reads.forEach(read -> queue.addTask("bank 0", read));
@@ -68,7 +70,7 @@ class PeerReadExecutorTest {
       assertThat(threads.getLargestPoolSize()).isLessThanOrEqualTo(8);
       answer.complete(true);
       for (var read : reads) {
-        assertThat(read.get().bytes()).hasSize(1);
+        assertThat(read.get()).isOne();
       }
     } finally {
       answer.complete(true);
@@ -81,7 +83,7 @@ class PeerReadExecutorTest {
 
     try (var executor = new PeerReadExecutor()) {
       for (int index = 0; index < 100; index++) {
-        executor.execute(new FutureTask<>(() -> archive.readFile(file)));
+        executor.execute(new FutureTask<>(() -> archive.probeObject(file)));
       }
       try {
         assertThat(CompletableFuture.supplyAsync(() -> true, executor).get(50, TimeUnit.SECONDS))

@@ -8,6 +8,7 @@ import com.google.common.util.concurrent.Uninterruptibles;
 import java.io.ByteArrayInputStream;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
+import java.io.InputStream;
 import java.io.UncheckedIOException;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -79,8 +80,10 @@ class ContentTransferTest {
 
   private record MapObjectStore(Map<String, byte[]> contents) implements ObjectStore {
     @Override
-    public void putObject(String name, byte[] content) {
-      contents.put(name, content);
+    public void putObject(String name, Content content) throws IOException {
+      try (InputStream input = content.openStream()) {
+        contents.put(name, input.readAllBytes());
+      }
     }
 
     @Override

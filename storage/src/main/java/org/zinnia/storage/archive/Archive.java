@@ -2,11 +2,11 @@ package org.zinnia.storage.archive;
 
 import java.io.Closeable;
 import java.io.IOException;
+import java.io.OutputStream;
 import java.io.RandomAccessFile;
 import java.nio.file.Files;
 import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
-import java.util.Arrays;
 import java.util.List;
 import java.util.NavigableSet;
 import java.util.Objects;
@@ -15,6 +15,7 @@ import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.zinnia.storage.disk.Disk;
 import org.zinnia.storage.disk.FailureLatch;
+import org.zinnia.storage.disk.FileWindow;
 
 /**
  * Reads the immutable files of a data directory wherever they are, and moves them. A file is named
@@ -28,7 +29,7 @@ public final class Archive implements Closeable {
   /** An empty file that shows that an archive directory is mounted. */
   public static final String MARKER_FILE_NAME = "MOUNTED";
 
-  private static final int MAXIMUM_FILE_BYTES = 512 << 20;
+  private static final int MAXIMUM_REFERENCE_BYTES = 1 << 20;
 
   @FunctionalInterface
   private interface Reader<S, T> {
@@ -52,7 +53,7 @@ public final class Archive implements Closeable {
     this.location = location;
     objects =
         location instanceof ArchiveLocation.Bucket(ObjectStore store)
-            ? new VerifiedObjects(store, disk.getMetrics(), probeFile)
+            ? new VerifiedObjects(store, disk, probeFile)
             : null;
   }
 
@@ -128,7 +129,7 @@ public final class Archive implements Closeable {
           reference -> {
             boolean isWithinFile = length <= reference.length() - offset;
             if (isWithinFile) {
-              getObjects(localPath).readRange(reference, offset, bytes, length);
+              getObjects(localPath).readRange(reference, offset, bytes, 0, length);
             }
             return isWithinFile;
           });
@@ -161,23 +162,24 @@ public final class Archive implements Closeable {
     }
   }
 
-  /** Throws {@link NoSuchFileException} if the file is nowhere. */
-  public Disk.FileContent readFile(Path localPath) throws IOException {
+  /** Reads past any cache. Throws {@link NoSuchFileException} if the file is nowhere. */
+  public FileWindow openFile(Path localPath) throws IOException {
     return readAnywhere(
-        localPath,
-        path -> disk.readFile(path, MAXIMUM_FILE_BYTES),
-        reference -> new Disk.FileContent(getObjects(localPath).downloadObject(reference), true));
+        localPath, disk::openWindow, reference -> getObjects(localPath).openObject(reference));
   }
 
-  /** Returns the intact chunks of a file whose object is damaged, at their offsets. */
-  public byte[] readIntactChunks(Path localPath) throws IOException {
+  /** Writes the intact chunks of a file whose object is damaged, at their offsets. */
+  public void copyIntactChunks(Path localPath, OutputStream output) throws IOException {
     try {
-      return readAnywhere(
+      readAnywhere(
           localPath,
-          path -> disk.readFile(path, MAXIMUM_FILE_BYTES).bytes(),
-          reference -> getObjects(localPath).downloadIntactChunks(reference));
+          path -> copyContent(disk.openWindow(path), output),
+          reference -> {
+            getObjects(localPath).copyIntactChunks(reference, output);
+            return true;
+          });
     } catch (NoSuchFileException | Disk.DefectiveFileException _) {
-      return new byte[0];
+      // The copy ends where the file is lost.
     }
   }
 
@@ -191,8 +193,8 @@ public final class Archive implements Closeable {
             return true;
           },
           reference -> {
-            byte[] content = getObjects(localPath).downloadObject(reference);
-            disk.replaceFile(target, output -> output.write(content));
+            disk.replaceFile(
+                target, output -> copyContent(getObjects(localPath).openObject(reference), output));
             return true;
           });
     } catch (NoSuchFileException _) {
@@ -248,7 +250,7 @@ public final class Archive implements Closeable {
         return fileReader.readSource(path);
       }
       ObjectReference reference =
-          ObjectReference.decode(disk.readFile(path, MAXIMUM_FILE_BYTES).bytes());
+          ObjectReference.decode(disk.readFile(path, MAXIMUM_REFERENCE_BYTES));
       if (reference == null) {
         throw new NoSuchFileException(localPath.toString(), path.toString(), "is corrupt");
       }
@@ -257,15 +259,15 @@ public final class Archive implements Closeable {
   }
 
   private ObjectReference uploadFile(Path path) throws IOException {
-    Disk.FileContent content = readFile(path);
-    ObjectReference reference =
-        Objects.requireNonNull(objects)
-            .uploadObject(path.getFileName().toString(), content.bytes());
-    // Zeros may replace only the pages that stay unreadable.
-    if (!content.isComplete() && !Arrays.equals(content.bytes(), readFile(path).bytes())) {
-      throw new IOException("two reads of " + path + " have returned different content");
+    return Objects.requireNonNull(objects).uploadObject(UploadedFile.hashFile(disk, path));
+  }
+
+  /** Closes {@code file}, and returns true. */
+  private static boolean copyContent(FileWindow file, OutputStream output) throws IOException {
+    try (file) {
+      file.copyBytes(file.getLength(), output);
+      return true;
     }
-    return reference;
   }
 
   private void saveReference(Path localPath, ObjectReference reference) throws IOException {

@@ -1,5 +1,6 @@
 package org.zinnia.storage.archive;
 
+import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.security.MessageDigest;
 import java.util.Arrays;
@@ -8,6 +9,7 @@ import org.zinnia.protocol.codec.ByteReader;
 import org.zinnia.protocol.codec.ByteWriter;
 import org.zinnia.protocol.hash.Digest;
 import org.zinnia.storage.disk.Checksums;
+import org.zinnia.storage.disk.FileWindow;
 
 /**
  * What stays of a file that has moved to the object store. It authenticates any range of chunks.
@@ -23,13 +25,14 @@ record ObjectReference(String name, String version, int length, byte[] chunkDige
   private static final int DIGEST_BYTES = 16;
 
   /** Equal names imply equal content, so an upload never has to replace an object. */
-  static ObjectReference create(String fileName, byte[] content) {
+  static ObjectReference create(String fileName, FileWindow file) throws IOException {
     ByteWriter digests = new ByteWriter();
-    for (int offset = 0; offset < content.length; offset += CHUNK_BYTES) {
-      digests.writeBytes(computeChunkDigest(content, offset), 0, DIGEST_BYTES);
+    for (int offset = 0; offset < file.getLength(); offset += CHUNK_BYTES) {
+      digests.writeBytes(computeDigest(file.readRange(offset, CHUNK_BYTES)), 0, DIGEST_BYTES);
     }
     String name = fileName + "-" + Digest.compute(digests).toHex().substring(0, 2 * DIGEST_BYTES);
-    return new ObjectReference(name, ObjectStore.NEWEST_VERSION, content.length, digests.toBytes());
+    return new ObjectReference(
+        name, ObjectStore.NEWEST_VERSION, file.getLength(), digests.toBytes());
   }
 
   /** Returns null if the bytes are corrupt. */
@@ -67,18 +70,24 @@ record ObjectReference(String name, String version, int length, byte[] chunkDige
   /** Returns whether {@code bytes} are the whole chunks of the file from {@code fileOffset}. */
   boolean matchesChunks(int fileOffset, byte[] bytes) {
     for (int offset = 0; offset < bytes.length; offset += CHUNK_BYTES) {
-      int start = (fileOffset + offset) / CHUNK_BYTES * DIGEST_BYTES;
-      byte[] digest = computeChunkDigest(bytes, offset);
-      if (!Arrays.equals(digest, 0, DIGEST_BYTES, chunkDigests, start, start + DIGEST_BYTES)) {
+      ByteBuffer chunk =
+          ByteBuffer.wrap(bytes, offset, Math.min(CHUNK_BYTES, bytes.length - offset));
+      if (!matchesChunk(fileOffset + offset, chunk)) {
         return false;
       }
     }
     return true;
   }
 
-  private static byte[] computeChunkDigest(byte[] bytes, int offset) {
+  boolean matchesChunk(int fileOffset, ByteBuffer chunk) {
+    int start = fileOffset / CHUNK_BYTES * DIGEST_BYTES;
+    return Arrays.equals(
+        computeDigest(chunk), 0, DIGEST_BYTES, chunkDigests, start, start + DIGEST_BYTES);
+  }
+
+  private static byte[] computeDigest(ByteBuffer chunk) {
     MessageDigest hasher = Digest.getHasher();
-    hasher.update(bytes, offset, Math.min(CHUNK_BYTES, bytes.length - offset));
+    hasher.update(chunk.duplicate());
     return hasher.digest();
   }
 }

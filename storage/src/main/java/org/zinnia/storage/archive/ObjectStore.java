@@ -1,6 +1,8 @@
 package org.zinnia.storage.archive;
 
+import java.io.ByteArrayInputStream;
 import java.io.IOException;
+import java.io.InputStream;
 
 /**
  * Named, immutable objects. No answer is trusted, nothing is listed or deleted, and every call ends
@@ -29,7 +31,28 @@ public interface ObjectStore {
     }
   }
 
-  void putObject(String name, byte[] content) throws IOException;
+  /** The bytes of an upload, which may be read several times. */
+  interface Content {
+    int getLength();
+
+    InputStream openStream() throws IOException;
+
+    static Content wrapBytes(byte[] bytes) {
+      return new Content() {
+        @Override
+        public int getLength() {
+          return bytes.length;
+        }
+
+        @Override
+        public InputStream openStream() {
+          return new ByteArrayInputStream(bytes);
+        }
+      };
+    }
+  }
+
+  void putObject(String name, Content content) throws IOException;
 
   /** Fills {@code bytes} from {@code offset} of an object, and returns the version that it read. */
   String readRange(String name, String version, long offset, byte[] bytes) throws IOException;

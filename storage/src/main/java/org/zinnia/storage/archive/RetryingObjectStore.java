@@ -18,7 +18,7 @@ record RetryingObjectStore(ObjectStore store) implements ObjectStore {
   }
 
   @Override
-  public void putObject(String name, byte[] content) throws IOException {
+  public void putObject(String name, Content content) throws IOException {
     repeatCall(
         () -> {
           store.putObject(name, content);

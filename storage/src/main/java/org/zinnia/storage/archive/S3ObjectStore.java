@@ -1,7 +1,11 @@
 package org.zinnia.storage.archive;
 
-import java.io.ByteArrayInputStream;
+import java.io.Closeable;
 import java.io.IOException;
+import java.io.InputStream;
+import java.io.OutputStream;
+import java.io.UncheckedIOException;
+import java.security.DigestOutputStream;
 import java.security.MessageDigest;
 import java.security.NoSuchAlgorithmException;
 import java.time.Duration;
@@ -15,6 +19,7 @@ import software.amazon.awssdk.awscore.AwsRequestOverrideConfiguration;
 import software.amazon.awssdk.awscore.exception.AwsServiceException;
 import software.amazon.awssdk.core.exception.ApiCallTimeoutException;
 import software.amazon.awssdk.core.sync.RequestBody;
+import software.amazon.awssdk.http.ContentStreamProvider;
 import software.amazon.awssdk.services.s3.S3Client;
 import software.amazon.awssdk.services.s3.model.GetObjectRequest;
 import software.amazon.awssdk.services.s3.model.PutObjectRequest;
@@ -31,6 +36,32 @@ public final class S3ObjectStore implements ObjectStore {
 
   private static final Set<String> MISSING_OBJECT_CODES = Set.of("NoSuchKey", "NoSuchVersion");
 
+  /** The library opens the content for its signature and for each attempt, and closes none. */
+  private static final class UploadStreams implements ContentStreamProvider, Closeable {
+    private final Content content;
+    private InputStream stream = InputStream.nullInputStream();
+
+    UploadStreams(Content content) {
+      this.content = content;
+    }
+
+    @Override
+    public InputStream newStream() {
+      try {
+        stream.close();
+        stream = content.openStream();
+        return stream;
+      } catch (IOException exception) {
+        throw new UncheckedIOException(exception);
+      }
+    }
+
+    @Override
+    public void close() throws IOException {
+      stream.close();
+    }
+  }
+
   private final S3Bucket bucket;
 
   /** Created on first use, because that takes about half a second. */
@@ -42,9 +73,9 @@ public final class S3ObjectStore implements ObjectStore {
 
   /** A bucket with a default retention period refuses an upload without {@code Content-MD5}. */
   @Override
-  public void putObject(String name, byte[] content) throws IOException {
-    AwsRequestOverrideConfiguration options = createCallOptions(content.length);
-    try {
+  public void putObject(String name, Content content) throws IOException {
+    AwsRequestOverrideConfiguration options = createCallOptions(content.getLength());
+    try (UploadStreams streams = new UploadStreams(content)) {
       getClient()
           .putObject(
               PutObjectRequest.builder()
@@ -54,9 +85,7 @@ public final class S3ObjectStore implements ObjectStore {
                   .overrideConfiguration(options)
                   .build(),
               RequestBody.fromContentProvider(
-                  () -> new ByteArrayInputStream(content),
-                  content.length,
-                  "application/octet-stream"));
+                  streams, content.getLength(), "application/octet-stream"));
     } catch (RuntimeException exception) {
       throw convertFailure("write", name, exception);
     }
@@ -152,9 +181,11 @@ public final class S3ObjectStore implements ObjectStore {
     };
   }
 
-  private static String computeMd5(byte[] content) {
-    try {
-      return Base64.getEncoder().encodeToString(MessageDigest.getInstance("MD5").digest(content));
+  private static String computeMd5(Content content) throws IOException {
+    try (InputStream input = content.openStream()) {
+      MessageDigest hasher = MessageDigest.getInstance("MD5");
+      input.transferTo(new DigestOutputStream(OutputStream.nullOutputStream(), hasher));
+      return Base64.getEncoder().encodeToString(hasher.digest());
     } catch (NoSuchAlgorithmException exception) {
       throw new IllegalStateException("the Java runtime has no MD5", exception);
     }

@@ -1,20 +1,25 @@
 package org.zinnia.storage.archive;
 
 import java.io.IOException;
+import java.io.OutputStream;
 import java.nio.charset.StandardCharsets;
-import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.Arrays;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 import org.zinnia.protocol.cache.BoundedCache;
+import org.zinnia.storage.disk.Disk;
+import org.zinnia.storage.disk.FileWindow;
 import org.zinnia.storage.disk.StorageMetrics;
 
 /** Writes and reads objects, and returns only bytes that their reference authenticates. */
 final class VerifiedObjects {
   private static final Logger LOGGER = LoggerFactory.getLogger(VerifiedObjects.class);
   private static final int MAXIMUM_REQUEST_BYTES = 8 << 20;
+
+  /** The download of a whole object holds two such parts at a time. */
+  private static final int DOWNLOAD_PART_BYTES = 4 << 20;
 
   /** Holds the chunks at the ends of a range, which have the neighboring records too. */
   private static final int CACHE_BYTES = 2 << 20;
@@ -36,6 +41,7 @@ final class VerifiedObjects {
   }
 
   private final ObjectStore store;
+  private final Disk disk;
   private final StorageMetrics metrics;
   private final @Nullable Path probeFile;
   private final BoundedCache<ChunkId, byte[]> chunks =
@@ -45,10 +51,11 @@ final class VerifiedObjects {
   private volatile boolean isProbeRefused;
   private volatile boolean isClosed;
 
-  VerifiedObjects(ObjectStore store, StorageMetrics metrics, @Nullable Path probeFile) {
+  VerifiedObjects(ObjectStore store, Disk disk, @Nullable Path probeFile) {
     this.probeFile = probeFile;
     this.store = store;
-    this.metrics = metrics;
+    this.disk = disk;
+    metrics = disk.getMetrics();
   }
 
   /** Ends the reads and uploads in progress after their current request. */
@@ -61,8 +68,8 @@ final class VerifiedObjects {
   }
 
   /** Returns once all of {@code content} has been read back from the store. */
-  ObjectReference uploadObject(String fileName, byte[] content) throws IOException {
-    ObjectReference reference = ObjectReference.create(fileName, content);
+  ObjectReference uploadObject(UploadedFile content) throws IOException {
+    ObjectReference reference = content.reference();
     try {
       // An earlier attempt can have stored it, and a write-once store may refuse a second upload.
       return verifyObject(reference);
@@ -74,8 +81,8 @@ final class VerifiedObjects {
     }
   }
 
-  /** Fills the start of {@code bytes}. The range must lie within the file. */
-  void readRange(ObjectReference reference, int offset, byte[] bytes, int length)
+  /** Fills {@code bytes} from {@code bytesOffset}. The range must lie within the file. */
+  void readRange(ObjectReference reference, int offset, byte[] bytes, int bytesOffset, int length)
       throws ArchiveUnavailableException {
     int end = offset + length;
     for (int position = offset; position < end; ) {
@@ -87,29 +94,33 @@ final class VerifiedObjects {
         range = fetchChunks(reference, start, alignedEnd);
       }
       int byteCount = Math.min(end, start + range.length) - position;
-      System.arraycopy(range, position - start, bytes, position - offset, byteCount);
+      System.arraycopy(range, position - start, bytes, bytesOffset + position - offset, byteCount);
       position += byteCount;
     }
   }
 
   /** Reads the store, not the cache. Later reads of a chunk that it lacks fail too. */
-  byte[] downloadObject(ObjectReference reference) throws ArchiveUnavailableException {
+  FileWindow openObject(ObjectReference reference) {
     for (int offset = 0; offset < reference.length(); offset += ObjectReference.CHUNK_BYTES) {
       chunks.removeValue(new ChunkId(reference.name(), offset));
     }
-    byte[] content = new byte[reference.length()];
-    readRange(reference, 0, content, content.length);
-    return content;
+    return new FileWindow(
+        reference.length(),
+        DOWNLOAD_PART_BYTES,
+        (fileOffset, bytes, offset, length) -> {
+          readRange(reference, fileOffset, bytes, offset, length);
+          return true;
+        },
+        () -> {});
   }
 
-  /** Returns the content before the first missing chunk, with zeros for each wrong chunk. */
-  byte[] downloadIntactChunks(ObjectReference reference) throws ArchiveUnavailableException {
-    byte[] content = new byte[reference.length()];
+  /** Writes the content before the first missing chunk, with zeros for each wrong chunk. */
+  void copyIntactChunks(ObjectReference reference, OutputStream output) throws IOException {
     int requestBytes = MAXIMUM_REQUEST_BYTES;
-    for (int offset = 0; offset < content.length; ) {
+    for (int offset = 0; offset < reference.length(); ) {
       try {
         byte[] range = fetchChunks(reference, offset, offset + requestBytes);
-        System.arraycopy(range, 0, content, offset, range.length);
+        output.write(range);
         offset += range.length;
         requestBytes = Math.min(MAXIMUM_REQUEST_BYTES, 2 * requestBytes);
       } catch (ArchiveUnavailableException exception) {
@@ -118,13 +129,13 @@ final class VerifiedObjects {
         } else if (requestBytes > ObjectReference.CHUNK_BYTES) {
           requestBytes /= 2;
         } else if (exception.getCause() instanceof WrongContentException) {
+          output.write(allocateRange(reference, offset, offset + ObjectReference.CHUNK_BYTES));
           offset += ObjectReference.CHUNK_BYTES;
         } else {
-          return Arrays.copyOf(content, offset);
+          return;
         }
       }
     }
-    return content;
   }
 
   void probeObject(ObjectReference reference) throws ArchiveUnavailableException {
@@ -179,9 +190,7 @@ final class VerifiedObjects {
   private IOException classifyRefusal(ObjectStore.AmbiguousRefusalException refusal) {
     try {
       if (probeFile != null) {
-        verifyObject(
-            ObjectReference.create(
-                probeFile.getFileName().toString(), Files.readAllBytes(probeFile)));
+        verifyObject(UploadedFile.hashFile(disk, probeFile).reference());
         isProbeRefused = false;
         return refusal;
       }

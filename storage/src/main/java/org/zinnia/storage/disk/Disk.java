@@ -29,16 +29,15 @@ public final class Disk {
 
   static final int STREAM_BUFFER_BYTES = 256 << 10;
 
+  /** Above every file that is read through a {@link FileWindow}. */
+  private static final int MAXIMUM_WINDOW_FILE_BYTES = 512 << 20;
+
   private static final String TEMPORARY_SUFFIX = ".tmp";
 
   @FunctionalInterface
   public interface ContentWriter {
     void writeContent(OutputStream output) throws IOException;
   }
-
-  /** {@code isComplete} is false if zeros stand for pages that the device could not read. */
-  @SuppressWarnings("ArrayRecordComponent")
-  public record FileContent(byte[] bytes, boolean isComplete) {}
 
   /** The device cannot open a file, or cannot read a long range of it. */
   public static final class DefectiveFileException extends IOException {
@@ -256,23 +255,27 @@ public final class Disk {
     }
   }
 
-  /** Reads up to {@code maximumLength} bytes from the start of a file. */
-  public FileContent readFile(Path path, int maximumLength) throws IOException {
-    try (RandomAccessFile file = openForReading(path)) {
-      byte[] bytes = new byte[(int) Math.min(file.length(), maximumLength)];
-      boolean isComplete = true;
-      // One large read would allocate a native buffer of the same length.
-      for (int offset = 0; offset < bytes.length; offset += STREAM_BUFFER_BYTES) {
-        isComplete &=
-            salvageBytes(
-                path,
-                file,
-                offset,
-                bytes,
-                offset,
-                Math.min(STREAM_BUFFER_BYTES, bytes.length - offset));
-      }
-      return new FileContent(bytes, isComplete);
+  /** Unreadable pages become zeros. */
+  public FileWindow openWindow(Path path) throws IOException {
+    RandomAccessFile file = openForReading(path);
+    try {
+      return new FileWindow(
+          (int) Math.min(file.length(), MAXIMUM_WINDOW_FILE_BYTES),
+          STREAM_BUFFER_BYTES,
+          (fileOffset, bytes, offset, length) ->
+              salvageBytes(path, file, fileOffset, bytes, offset, length),
+          file);
+    } catch (IOException exception) {
+      file.close();
+      throw exception;
+    }
+  }
+
+  /** Reads up to {@code maximumLength} bytes from the start of a small file. */
+  public byte[] readFile(Path path, int maximumLength) throws IOException {
+    try (FileWindow file = openWindow(path)) {
+      ByteBuffer range = file.readRange(0, maximumLength);
+      return Arrays.copyOf(range.array(), range.limit());
     }
   }
 

@@ -22,6 +22,7 @@ import org.zinnia.storage.archive.Archive;
 import org.zinnia.storage.archive.ArchiveUnavailableException;
 import org.zinnia.storage.disk.Checksums;
 import org.zinnia.storage.disk.Disk;
+import org.zinnia.storage.disk.FileWindow;
 import org.zinnia.storage.log.SegmentFiles;
 
 /**
@@ -142,18 +143,21 @@ public final class SequenceFiles {
 
   /** Reads the file at {@code path} once, and checks the pages that {@code table} has there. */
   public void verifyFile(IndexTable table, Path path) throws IOException {
-    byte[] content = archive.readFile(path).bytes();
-    visitPointers(
-        table,
-        pointer -> {
-          if (getPath(pointer.range, pointer.part).equals(path)
-              && (pointer.length > content.length - pointer.offset
-                  || Checksums.computeChecksum(
-                          pointer.offset, content, pointer.offset, pointer.length)
-                      != pointer.checksum)) {
-            throw new IndexTable.CorruptTableException(path, pointer.offset);
-          }
-        });
+    try (FileWindow file = archive.openFile(path)) {
+      visitPointers(
+          table,
+          pointer -> {
+            if (getPath(pointer.range, pointer.part).equals(path)) {
+              ByteBuffer page = file.readRange(pointer.offset, pointer.length);
+              int offset = page.position();
+              if (page.remaining() < pointer.length
+                  || Checksums.computeChecksum(pointer.offset, page.array(), offset, pointer.length)
+                      != pointer.checksum) {
+                throw new IndexTable.CorruptTableException(path, pointer.offset);
+              }
+            }
+          });
+    }
   }
 
   private static void visitPointers(IndexTable table, PointerVisitor visitor) throws IOException {

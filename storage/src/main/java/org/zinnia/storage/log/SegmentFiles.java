@@ -13,6 +13,7 @@ import org.jspecify.annotations.Nullable;
 import org.zinnia.storage.archive.Archive;
 import org.zinnia.storage.archive.ArchiveUnavailableException;
 import org.zinnia.storage.disk.Disk;
+import org.zinnia.storage.disk.FileWindow;
 
 /** Locates and reads segments. Every segment except the highest is sealed. */
 public record SegmentFiles(Archive archive, Path logDirectory) {
@@ -94,9 +95,9 @@ public record SegmentFiles(Archive archive, Path logDirectory) {
             && unavailable.isObjectLost());
   }
 
-  Disk.FileContent readSegment(int segment) throws IOException {
+  FileWindow openSegment(int segment) throws IOException {
     try {
-      return archive.readFile(getLocalPath(segment));
+      return archive.openFile(getLocalPath(segment));
     } catch (NoSuchFileException exception) {
       throw new IOException(
           "segment %s cannot be read from %s or archive=%s"

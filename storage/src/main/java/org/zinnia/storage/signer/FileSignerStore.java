@@ -106,7 +106,7 @@ public final class FileSignerStore implements Closeable {
     }
     disk.syncPath(path);
     disk.syncPath(path.resolveSibling("."));
-    byte[] content = disk.readFile(path, 2 * SignerSlot.SLOT_BYTES).bytes();
+    byte[] content = disk.readFile(path, 2 * SignerSlot.SLOT_BYTES);
     SignerSlot even = SignerSlot.decodeSlot(content, SignerSlot.getSlotOffset(0));
     SignerSlot odd = SignerSlot.decodeSlot(content, SignerSlot.getSlotOffset(1));
     SignerSlot current = even.isCurrent(odd) ? even : odd.isCurrent(even) ? odd : null;

@@ -67,9 +67,9 @@ class S3ObjectStoreTest {
     handler = exchange -> sendAnswer(exchange, requests.size() == 1 ? 503 : 200, "");
 
     // The length gives each call 10 s, for a loaded machine.
-    store.putObject("name", new byte[8 << 20]);
+    store.putObject("name", ObjectStore.Content.wrapBytes(new byte[8 << 20]));
     writeCredentials("AKIAREPLACED");
-    store.putObject("name", new byte[8 << 20]);
+    store.putObject("name", ObjectStore.Content.wrapBytes(new byte[8 << 20]));
 
     assertThat(requests).hasSize(3);
     assertThat(requests.getFirst().getRequestURI()).hasPath("/bucket/bank0/name");

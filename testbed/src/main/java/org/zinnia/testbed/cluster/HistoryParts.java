@@ -220,7 +220,9 @@ public final class HistoryParts {
 
   private void putObject(String kind, int part, byte[] content) throws IOException {
     byte[] sizedContent = new ByteWriter().writeSizedBytes(content).toBytes();
-    retryUpload(() -> objects.putObject(createName(kind, part), sizedContent));
+    retryUpload(
+        () ->
+            objects.putObject(createName(kind, part), ObjectStore.Content.wrapBytes(sizedContent)));
   }
 
   private byte[] waitForObject(String kind, int part) throws IOException {

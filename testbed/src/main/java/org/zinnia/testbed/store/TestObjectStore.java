@@ -185,7 +185,7 @@ public final class TestObjectStore implements Closeable {
           // An upload would create the bucket without retention.
           client.getObjectLockConfiguration(
               request -> request.bucket(BUCKET_NAME).overrideConfiguration(CALL_OPTIONS));
-          objects.putObject("started-" + host, new byte[4096]);
+          objects.putObject("started-" + host, ObjectStore.Content.wrapBytes(new byte[4096]));
           return;
         } catch (SdkException | IOException exception) {
           if (System.nanoTime() > deadlineNanos || !processes.stream().allMatch(Process::isAlive)) {
