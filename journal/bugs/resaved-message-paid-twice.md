@@ -39,3 +39,19 @@
 **Tests.** `PaymentFileTest.paysNoWronglyDecodedCopyOfAMessageAndReportsItsOriginal` and `paysAUetrOnceInAnyEncodingAndCancelsNoWronglyDecodedCopy`, and `PaymentReadersTest.marksAnIdentifierThatWasMisreadInAnyCodePage`. They replace the reader's tests above, which expected a refusal before the lookup.
 
 **The second fix paid the copy of a cancelled message.** An independent test cancelled a message with a UETR and `Müller`, and its copy with `MÃ¼ller` was paid, because only an applied transfer uses its reference. The first fix had refused it. So its test of the text is back, for an unused key that has a reference (`paysNoWronglyDecodedCopyOfACancelledMessageWithAUetr`). Its comparison of legacy encodings is not. A copy with a `?` or from another code page still pays (`paysNoCopyOfACancelledMessageWithAUetrInAnyOtherCodePage`, an expected failure). Refusing every such identifier would end that, but also every payment and return that correctly has one.
+
+## The third fix: one rule, with or without a UETR
+
+A review found that this check also lacked the first fix's comparison of legacy encodings, so a euro sign of ISO-8859-15 that was read as ISO-8859-1 paid. It also found that one such identifier made a file's whole cancel invalid.
+
+`IdentifierEncoding` is gone again. No unused key with such an identifier is paid. A cancel skips only that transfer, which stays `PDNG`. No key changes, and a used key still gets its receipt.
+
+| Rejected | Why |
+|---|---|
+| One key for all spellings of a UETR's identifiers | The commands of 0.4.0 keep the old key, so they would pay the unchanged file after a cancel of the new key. |
+| Keep the key, and first bind the UETR to one spelling with a further entry | It would pay correct messages. But a cancel by the commands of 0.4.0, which may run after the switch, or by `--idempotency-key`, has only a hash of the key and leaves no binding. Its copy would still pay. |
+| Cancel the unused key anyway | The next run would find that cancel, and report a paid order as `DS02`. |
+
+**Cost.** A new payment with a UETR cannot have such identifiers either, although 0.4.0 paid it. Its sender must replace those characters before the first submission. A return without `OrgnlUETR` can still repeat those of its original, because a misread one finds no original.
+
+**Tests.** In `PaymentFileTest`: `paysNoWronglyDecodedCopyOfACancelledMessageWithAUetr`, which has the former expected failure's copy, and `cancelsTheOtherTransfersOfAFileWithAnIdentifierThatIsNotAscii`. `PaymentReadersTest` expects the refusal and its key again, not only a mark, and has the rows that the second fix had dropped.

@@ -91,72 +91,71 @@ class PaymentFileTest {
   }
 
   /** The command for one key stands for release 0.4.0, which has paid the message. */
-  @Test
-  void paysNoWronglyDecodedCopyOfAMessageAndReportsItsOriginal() throws IOException {
-    String message =
-        PayingBank.createMessageWithOneUetr("M\u00fcller").replaceFirst("<UETR>.*</UETR>", "");
-    bank.writeMessage(message);
-    String error = CommandRun.execute(directory, SUBMIT_XML + CALLER).errorOutput();
-    assertThat(error).contains("add a UETR");
-    String key = error.replaceFirst("(?s).*(pacs\\.008:[0-9a-f]+).*", "$1");
+  @ParameterizedTest(name = "hasUetr={0}")
+  @ValueSource(booleans = {false, true})
+  void paysNoWronglyDecodedCopyOfAMessageAndReportsItsOriginal(boolean hasUetr) throws IOException {
+    String message = PayingBank.createMessageWithOneUetr("M\u00fcller");
+    if (!hasUetr) {
+      message = message.replaceFirst("<UETR>.*</UETR>", "");
+    }
     banks.runJson(
         0,
         "transfer submit --from 0:0 --to 1:0 --amount 250 --timeout 120 --idempotency-key "
-            + key
+            + readKeyOfRefusedMessage(message)
+            + (hasUetr ? " --reference " + REFERENCE : "")
             + CALLER);
 
     assertThat(banks.runJson(0, SUBMIT_XML + CALLER).get("repeated_count").asInt()).isOne();
+    bank.assertStatuses("ACSC");
     for (String copy : List.of("M\u0623\u00bcller", "M?ller")) {
       bank.writeMessage(message.replace("M\u00fcller", copy));
       banks.assertError(1, SUBMIT_XML + CALLER, "wrongly decoded copy");
-      banks.assertError(1, "transfer cancel" + XML + CALLER, "wrongly decoded copy");
+      banks.runJson(3, "transfer cancel" + XML + CALLER);
+      bank.assertStatuses("PDNG NARR");
     }
     bank.assertBalance(750);
   }
 
-  @Test
-  void paysAUetrOnceInAnyEncodingAndCancelsNoWronglyDecodedCopy() throws IOException {
-    bank.writeMessage(PayingBank.createMessageWithOneUetr("M\u00fcller"));
-    banks.runJson(0, SUBMIT_XML + CALLER);
-    bank.writeMessage(PayingBank.createMessageWithOneUetr("M\u0623\u00bcller"));
-
-    banks.assertError(1, "transfer cancel" + XML + CALLER, "wrongly decoded copy");
-    CommandRun.execute(directory, SUBMIT_XML + CALLER);
-
-    bank.assertStatuses("RJCT AM05");
-    bank.assertBalance(750);
-  }
-
+  /** The last copy is a euro sign of ISO-8859-15 that was decoded as ISO-8859-1. */
   @Test
   void paysNoWronglyDecodedCopyOfACancelledMessageWithAUetr() throws IOException {
-    cancelMessageWithUetr("M\u00fcller");
+    String key = readKeyOfRefusedMessage(PayingBank.createMessageWithOneUetr("M\u00fcller"));
+    banks.runJson(0, "transfer cancel --timeout 120 --idempotency-key " + key + CALLER);
+    banks.runJson(1, SUBMIT_XML + CALLER);
+    bank.assertStatuses("RJCT DS02");
 
     for (String copy :
-        List.of("M\u00c3\u00bcller", "M\u251c\u255dller", "Mu\u0308ller", "M\ufffdller")) {
+        List.of(
+            "M\u00c3\u00bcller",
+            "M\u251c\u255dller",
+            "Mu\u0308ller",
+            "M\ufffdller",
+            "M\u0623\u00bcller",
+            "M?ller",
+            "5 \u00a4")) {
       bank.writeMessage(PayingBank.createMessageWithOneUetr(copy));
-      banks.assertError(1, SUBMIT_XML + CALLER, "wrongly decoded copy of a cancelled");
+      banks.assertError(1, SUBMIT_XML + CALLER, "wrongly decoded copy");
     }
     bank.assertBalance(1000);
   }
 
   @Test
-  @ExpectedFailure("the copy has paid")
-  void paysNoCopyOfACancelledMessageWithAUetrInAnyOtherCodePage() throws IOException {
-    cancelMessageWithUetr("M\u00fcller");
-    bank.writeMessage(PayingBank.createMessageWithOneUetr("M\u0623\u00bcller"));
+  void cancelsTheOtherTransfersOfAFileWithAnIdentifierThatIsNotAscii() throws IOException {
+    bank.writeMessage(PayingBank.createMessageWithOneUetr("M\u00fcller", "SECOND"));
 
-    assertThat(CommandRun.execute(directory, SUBMIT_XML + CALLER).exitCode())
-        .as("the copy has paid")
-        .isOne();
+    CommandRun cancel = CommandRun.execute(directory, "transfer cancel" + XML + CALLER);
+
+    assertThat(cancel.exitCode()).isEqualTo(3);
+    assertThat(cancel.errorOutput()).contains("is not cancelled", "its key pacs.008:");
+    bank.assertStatuses("PDNG NARR", "RJCT DS02");
   }
 
-  private void cancelMessageWithUetr(String identifier) throws IOException {
-    bank.writeMessage(PayingBank.createMessageWithOneUetr(identifier));
-    String key =
-        CommandRun.execute(directory, "transfer cancel" + XML + CALLER)
-            .errorOutput()
-            .replaceFirst("(?s).*(pacs\\.008:[0-9a-f]+).*", "$1");
-    banks.runJson(0, "transfer cancel --timeout 120 --idempotency-key " + key + CALLER);
+  private String readKeyOfRefusedMessage(String message) throws IOException {
+    bank.writeMessage(message);
+    CommandRun refusal = CommandRun.execute(directory, SUBMIT_XML + CALLER);
+    assertThat(refusal.exitCode()).isOne();
+    assertThat(refusal.errorOutput()).contains("use only ASCII");
+    return refusal.errorOutput().replaceFirst("(?s).*(pacs\\.008:[0-9a-f]+).*", "$1");
   }
 
   private int submitMessageInTimeZone(String zone) throws IOException, InterruptedException {

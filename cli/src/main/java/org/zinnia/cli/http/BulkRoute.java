@@ -216,7 +216,7 @@ record BulkRoute(LogAccess log, @Nullable Path settlementAccountsFile) {
     } catch (InvalidDataException refusal) {
       throw LogAccess.convertRefusal(refusal);
     }
-    run.checkIdentifiers(/* isCancel= */ false);
+    run.checkIdentifiers();
     if (content.message != null) {
       run.checkSettlementDate(content.message.creationTime());
       if (!hasStatedTime) {

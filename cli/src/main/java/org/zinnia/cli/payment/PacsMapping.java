@@ -39,11 +39,7 @@ record PacsMapping(
   private static final Pattern PLACEHOLDER =
       Pattern.compile("(?i)NOT[ _-]?(PROVIDED|AVAILABLE)|NON?[ _-]?REF|N/?A|NONE|NULL|UNKNOWN|-+");
 
-  /** A conversion writes "?" for a character that its target encoding lacks. */
-  private static final CharMatcher ENCODING_DEPENDENT =
-      CharMatcher.ascii().negate().or(CharMatcher.is('?'));
-
-  private record DerivedKey(String text, @Nullable String encodingDependentId) {}
+  private record DerivedKey(String text, @Nullable EncodingDependentId encodingDependentId) {}
 
   PacsMapping {
     String method = header.getText("SttlmInf/SttlmMtd");
@@ -229,17 +225,24 @@ record PacsMapping(
     boolean hasMessageId = (!isUnique && uetr == null) || needsMessageId;
     String messageId = hasMessageId ? header.getIdentifier("MsgId") : null;
     String key = kind.name() + ":" + hashIdentifiers(messageId, identification, transactionId);
-    return new DerivedKey(
-        key,
-        Stream.of(
-                messageId,
-                identification.instructionId(),
-                identification.endToEndId(),
-                identification.transactionId(),
-                kind.isReturn() ? transaction.findIdentifier("OrgnlTxId") : null)
-            .filter(text -> text != null && ENCODING_DEPENDENT.matchesAnyOf(text))
-            .max(Comparator.comparing(IdentifierEncoding::hasConversionError))
-            .orElse(null));
+    return new DerivedKey(key, findEncodingDependentId(transaction, identification, messageId));
+  }
+
+  /** A return without OrgnlUETR names its original by the identifiers of that payment's key. */
+  private @Nullable EncodingDependentId findEncodingDependentId(
+      XmlFields transaction, Payment.Identification identification, @Nullable String messageId) {
+    EncodingDependentId ownId =
+        EncodingDependentId.findFirst(
+            /* isCheckedWithOriginal= */ false,
+            messageId,
+            kind.isReturn() ? transaction.findIdentifier("RtrId") : null);
+    return ownId != null
+        ? ownId
+        : EncodingDependentId.findFirst(
+            kind.isReturn() && identification.uetr() == null,
+            identification.instructionId(),
+            identification.endToEndId(),
+            kind.isReturn() ? transaction.findIdentifier("OrgnlTxId") : identification.transactionId());
   }
 
   private static String hashIdentifiers(

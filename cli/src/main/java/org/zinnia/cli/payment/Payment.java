@@ -20,7 +20,7 @@ import org.zinnia.protocol.entry.Operation;
  * @param currency the currency that the file states; the log's transfer has that of its accounts
  * @param identification null unless the file is an ISO 20022 message
  * @param returnDetails null unless the file is a pacs.004
- * @param encodingDependentId an identifier in the key that a wrong decoding can change or produce
+ * @param encodingDependentId null unless the key depends on the encoding of the file
  */
 public record Payment(
     String id,
@@ -29,7 +29,7 @@ public record Payment(
     Currency currency,
     @Nullable Identification identification,
     @Nullable ReturnDetails returnDetails,
-    @Nullable String encodingDependentId) {
+    @Nullable EncodingDependentId encodingDependentId) {
   /** The nil UUID, which the ledger lets any number of transfers have. */
   public static final UUID NO_REFERENCE = new UUID(0, 0);
 

@@ -30,7 +30,9 @@ public record PaymentResult(
     /** The ledger may have forgotten the key, so the outcome stays unknown. */
     TOO_OLD,
     /** An equal return is paid under a key without MsgId, which may be this one or another. */
-    AMBIGUOUS_RETURN
+    AMBIGUOUS_RETURN,
+    /** No cancel was sent, because another spelling of an identifier may be paid. */
+    AMBIGUOUS_IDENTIFIER
   }
 
   public static PaymentResult createUnknown(Payment payment) {

@@ -66,6 +66,9 @@ public final class PaymentRun {
     /** {@link #earlierReceipt}, with the payment of its reference if it is a final duplicate. */
     SubmissionResult earlierResult;
 
+    /** Whether the result is {@link PaymentResult.Failure#AMBIGUOUS_IDENTIFIER}. */
+    boolean isExcluded;
+
     /** Null until the row is sent. */
     @Nullable Submission submission;
 
@@ -298,32 +301,30 @@ public final class PaymentRun {
         optionName);
   }
 
+  /** Throws if an unused key can be the wrongly decoded form of a used one. */
+  public void checkIdentifiers() {
+    rows.stream()
+        .filter(row -> row.earlierReceipt == null)
+        .forEach(row -> EncodingDependentId.checkUnusedKey(row.payment));
+  }
+
   /**
-   * Throws if an unused key can be the wrongly decoded form of a used one. A reference prevents the
-   * second payment, but neither a cancel of the wrong key nor the payment of a cancelled order. So
-   * a payment with a reference is refused if its identifier shows a conversion error.
+   * Excludes those keys from a cancel, which would succeed even if the order is paid under another
+   * spelling. Returns one message for each.
    */
-  public void checkIdentifiers(boolean isCancel) {
+  public List<String> excludeAmbiguousIdentifiers() {
+    List<String> messages = new ArrayList<>();
     for (Row row : rows) {
-      Payment payment = row.payment;
-      String identifier = payment.encodingDependentId();
-      if (row.earlierReceipt != null || identifier == null) {
-        continue;
-      }
-      if (isCancel || payment.transfer().reference().equals(Payment.NO_REFERENCE)) {
-        throw new InvalidDataException(
-            "the identifier \"%s\" has a \"?\" or is not ASCII, and no replica finds its key %s, so it can be a wrongly decoded copy of a paid order; nothing was sent. If the message was submitted before, use the unchanged original file, and if that is refused too, cancel its key with 'zinnia transfer cancel --idempotency-key'.%s"
+      EncodingDependentId identifier = row.payment.encodingDependentId();
+      if (row.earlierReceipt == null && identifier != null) {
+        row.isExcluded = true;
+        messages.add(
+            "Transfer \"%s\" is not cancelled, and is PDNG in every run. %s"
                 .formatted(
-                    identifier,
-                    payment.idempotencyKey(),
-                    isCancel ? "" : " If it is new, add a UETR or change the identifier."));
-      }
-      if (IdentifierEncoding.hasConversionError(identifier)) {
-        throw new InvalidDataException(
-            "the identifier \"%s\" is UTF-8 that was decoded in another encoding, has U+FFFD, or is not in Unicode normalization form C, and no replica finds its key %s, so it can be a wrongly decoded copy of a cancelled or rejected order; nothing was sent. If the message was submitted before, use the unchanged original file. If it is new, correct the identifier."
-                .formatted(identifier, payment.idempotencyKey()));
+                    row.payment.id(), identifier.describeAmbiguity(row.payment.idempotencyKey())));
       }
     }
+    return messages;
   }
 
   /** Throws unless the log justifies each return whose key it lacks. */
@@ -362,7 +363,7 @@ public final class PaymentRun {
       Consumer<String> progress,
       BooleanSupplier isAbandoned)
       throws InterruptedException {
-    List<Row> openRows = rows.stream().filter(row -> !row.isClosed).toList();
+    List<Row> openRows = rows.stream().filter(row -> !row.isClosed && !row.isExcluded).toList();
     Iterator<Submission> source =
         Iterators.transform(
             openRows.iterator(),
@@ -422,6 +423,10 @@ public final class PaymentRun {
     if (row.isAmbiguous) {
       return new PaymentResult(
           row.payment, false, SubmissionResult.UNKNOWN, PaymentResult.Failure.AMBIGUOUS_RETURN);
+    }
+    if (row.isExcluded) {
+      return new PaymentResult(
+          row.payment, false, SubmissionResult.UNKNOWN, PaymentResult.Failure.AMBIGUOUS_IDENTIFIER);
     }
     Submission submission = row.submission;
     SubmissionResult result = submission == null ? row.earlierResult : getResult(submission);

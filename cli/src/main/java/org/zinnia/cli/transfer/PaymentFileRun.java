@@ -71,7 +71,10 @@ record PaymentFileRun(
       run =
           PaymentRun.lookUpPayments(
               content.payments(), content.createdAt(), caller.getGatewayId(), lookups);
-      run.checkIdentifiers(action == Action.CANCEL);
+      switch (action) {
+        case SUBMIT -> run.checkIdentifiers();
+        case CANCEL -> run.excludeAmbiguousIdentifiers().forEach(progress);
+      }
       if (content.message() != null) {
         run.checkSettlementDate(content.message().creationTime());
         if (statedTime == null) {
@@ -140,7 +143,7 @@ record PaymentFileRun(
           results.stream().filter(row -> !row.isFinal() && !isAcceptedAsSaved(row)).toList();
       if (!unknownResults.isEmpty()) {
         if (unknownResults.stream()
-            .anyMatch(row -> row.failure() != PaymentResult.Failure.AMBIGUOUS_RETURN)) {
+            .anyMatch(row -> row.failure() == null || row.failure() == PaymentResult.Failure.TOO_OLD)) {
           progress.accept(OrderCommand.describeUnknownOutcome(client, submissions));
         }
         return ExitCodes.UNAVAILABLE;

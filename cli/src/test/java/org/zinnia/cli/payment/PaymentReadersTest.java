@@ -1,6 +1,7 @@
 package org.zinnia.cli.payment;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatNoException;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.google.common.io.ByteSource;
@@ -93,6 +94,10 @@ class PaymentReadersTest {
     "M\u00fcller, ISO-8859-1, ISO-8859-1",
     "M\u00fcller, UTF-16, UTF-16",
     "M&#252;ller, US-ASCII, US-ASCII",
+    "M\u00fcller, utf-8, UTF-8",
+    "V\u00dd\u0160KA, windows-1250, windows-1250",
+    "zvl\u00e1\u0161\u0165, ISO-8859-2, ISO-8859-2",
+    "\u0141\u00f3d\u017a, UTF-16, UTF-16",
     "Wi\u0105zka, ISO-8859-2, ISO-8859-2",
     "\u0421\u0447\u0451\u0442, windows-1251, windows-1251"
   })
@@ -113,21 +118,57 @@ class PaymentReadersTest {
     "false, M\ufffdller, UTF-8, UTF-8",
     "false, M\u00fcller, UTF-8, US-ASCII",
     "false, \u010ceska, ISO-8859-1, ISO-8859-2",
+    "false, Wi\u0105zka, ISO-8859-2, ISO-8859-2",
     "false, \u043c\u0438\u0440, windows-1251, UTF-8",
+    "false, \u043c\u0438\u0440, windows-1251, windows-1251",
     "false, 5 \u20ac, ISO-8859-1, ISO-8859-15"
   })
-  void marksAnIdentifierThatDependsOnItsEncoding(
+  void refusesAnUnusedKeyThatDependsOnItsEncoding(
       boolean hasByteOrderMark, String id, String declared, String actual) throws IOException {
-    assertThat(readEncodedMessage(hasByteOrderMark ? "\ufeff" : "", id, declared, actual))
-        .singleElement()
-        .extracting(Payment::encodingDependentId)
-        .isNotNull();
+    assertRefusal(readEncodedMessage(hasByteOrderMark ? "\ufeff" : "", id, declared, actual));
+  }
+
+  @ParameterizedTest
+  @CsvSource({
+    "pacs.008.xml, InstrId, true, true",
+    "pacs.008.xml, EndToEndId, true, true",
+    "pacs.008.xml, EndToEndId, false, true",
+    "pacs.008.xml, MsgId, true, false",
+    "pacs.008.xml, MsgId, false, true",
+    "pacs.004.xml, RtrId, true, true",
+    "pacs.004.xml, RtrId, false, true",
+    "pacs.004.xml, OrgnlEndToEndId, true, true",
+    "pacs.004.xml, OrgnlEndToEndId, false, false"
+  })
+  void refusesOnlyTheIdentifiersOfTheKeyThatNoOriginalConfirms(
+      String example, String element, boolean hasUetr, boolean isRefused) throws IOException {
+    String message = readExample(example);
+    if (!hasUetr) {
+      message = message.replaceAll("<(Orgnl)?UETR>.*UETR>", "");
+    }
+    assertThat(message).contains("<" + element + ">");
+    readMessage(message).forEach(EncodingDependentId::checkUnusedKey);
+
+    List<Payment> payments =
+        readMessage(message.replace("<" + element + ">", "<" + element + ">\u00fc"));
+
+    if (isRefused) {
+      assertRefusal(payments);
+    } else {
+      assertThatNoException().isThrownBy(() -> payments.forEach(EncodingDependentId::checkUnusedKey));
+    }
+  }
+
+  private static void assertRefusal(List<Payment> payments) {
+    assertThatThrownBy(() -> EncodingDependentId.checkUnusedKey(payments.getFirst()))
+        .isInstanceOf(InvalidDataException.class)
+        .hasMessageContainingAll("wrongly decoded copy", payments.getFirst().idempotencyKey());
   }
 
   @ParameterizedTest
   @ValueSource(
       strings = {"M\u00fcller", "Bucure\u0219ti", "INV \u21165", "\u0411-17", "\u53d1\u7968"})
-  void marksAnIdentifierThatWasMisreadInAnyCodePage(String original) throws IOException {
+  void refusesAnIdentifierThatWasMisreadInAnyCodePage(String original) throws IOException {
     List<Charset> codePages =
         Charset.availableCharsets().values().stream()
             .filter(
@@ -147,9 +188,7 @@ class PaymentReadersTest {
             .isInstanceOf(InvalidDataException.class);
         continue;
       }
-      assertThat(readEncodedMessage("", id, "UTF-8", "UTF-8").getFirst().encodingDependentId())
-          .as(codePage.name())
-          .isNotNull();
+      assertRefusal(readEncodedMessage("", id, "UTF-8", "UTF-8"));
     }
   }
 
@@ -561,6 +600,16 @@ class PaymentReadersTest {
       assertThatThrownBy(() -> readMessage(returned.replaceFirst("<OrgnlUETR>.*", "")))
           .hasMessageContaining("Id is \"" + placeholder + "\"");
     }
+  }
+
+  @Test
+  void readsACreationTimeWithoutAnOffsetAsTheEarliestInstant() throws IOException {
+    Path file =
+        Files.writeString(
+            directory.resolve("file.xml"), readExample("pacs.008.xml").replace(":00Z", ":00"));
+
+    assertThat(new PacsReader(banks).readMessage(file).creationTime().selectTime(null))
+        .isEqualTo(Instant.parse("2025-03-02T19:30:00Z"));
   }
 
   /** Version 0.3.0 printed these keys, and an import finds them only under the same hashes. */
