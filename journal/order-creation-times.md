@@ -47,6 +47,6 @@ A fall that is itself false would make forgotten orders current again. With `f +
 | Restore the old expiry time when block time returns to the false range | A year after the mistake, all orders would be refused for as long as it had lasted. |
 | Keep the falsely dated ids until their time | The index would grow for a year. |
 
-**After a false fall,** [the client restores the expiry time](bugs/false-fall-revived-forgotten-orders.md). That file also has what remains.
+**After a false fall,** [the client restores the expiry time](bugs/false-fall-revived-forgotten-orders.md). The second rejection was [later reversed](bugs/fast-clocks-paid-twice.md): the ledger now keeps those ids until the banks decide otherwise. That file has what remains.
 
 **Cost.** After a fall the index keeps up to one more retention, or a day, of entries.

@@ -18,7 +18,9 @@ The same applies to that header's block time plus two minutes, once the horizon 
 
 **Tests.** The client's `RetentionTest.paysNoForgottenOrderAfterSlowClocksLowerTheExpiryTime`. In `HorizonTest`, `keepsAnOrderExpiredAfterBlockTimeFallsFalsely`, `keepsAnOrderExpiredWhileBlockTimeIsBehindTheClientsClock` and `expiresAnOrderOfFastClocksOnceTheTimeOfTheirLastBlockHasPassed`, whose model of a client now has the rule.
 
-## What remains
+## What remained
+
+[The next fix](fast-clocks-paid-twice.md) has the present state.
 
 A client whose trust anchor is from a later epoch lacks that header, and libraries of 0.4.0 lack the rule.
 

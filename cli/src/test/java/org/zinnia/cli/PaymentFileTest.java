@@ -40,7 +40,6 @@ import org.zinnia.client.grpc.Wire;
 import org.zinnia.protocol.document.Documents;
 import org.zinnia.protocol.document.KeyFiles;
 import org.zinnia.protocol.entry.Ids;
-import org.zinnia.testing.ExpectedFailure;
 import picocli.CommandLine;
 import tools.jackson.databind.JsonNode;
 

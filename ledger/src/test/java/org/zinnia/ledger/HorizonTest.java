@@ -23,6 +23,7 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -152,7 +153,7 @@ class HorizonTest {
     assertThat(follower.takeSnapshot().getStateRoot()).isEqualTo(chain.getStateRoot());
   }
 
-  /** Version 5 leaves a mark up to one retention ahead. */
+  /** Version 5 needs a decision for the marks, and leaves them up to one retention ahead. */
   @ParameterizedTest
   @CsvSource({"VERSION_4, 1", "VERSION_5, 2"})
   void lowersTheMarksAndTheExpiryTimeOfFalseClocks(RuleVersion rules, long markDay) {
@@ -164,8 +165,25 @@ class HorizonTest {
 
     executeCancels(DAY, 0);
     assertThat(chain.ledger.getHorizon()).isEqualTo(new Horizon(1, DAY + HOUR));
+    if (rules == RuleVersion.VERSION_5) {
+      decideRetention(RETENTION);
+    }
     executeCancels((markDay + 1) * DAY + 1, 4);
     assertThat(chain.ledger.getHorizon()).isEqualTo(new Horizon(2, markDay * DAY + HOUR));
+  }
+
+  @Test
+  void keepsTheMarksOfFalseClocksIfTheRetentionChangesOrItsConfirmationIsUndone() {
+    executeCancels(1_000 * DAY, 1);
+    chain.beginEpoch();
+    executeCancels(DAY, 0);
+    decideRetention(RETENTION);
+    chain.rollBackTo(2);
+
+    decideRetention(new Retention(HOUR, 4));
+    executeCancels(999 * DAY, 4);
+
+    assertThat(chain.ledger.getHorizon()).isEqualTo(Horizon.ZERO);
   }
 
   /** The cause can be a fast gateway clock, slow replica clocks, or a copy to another branch. */
@@ -239,24 +257,46 @@ class HorizonTest {
 
   /** The clocks of the gateway and of the replicas were three days ahead. */
   @Test
-  @ExpectedFailure("the order of the fast clocks")
   void expiresAnOrderOfFastClocksBeforeItIsForgotten() {
     chain.timeMillis = 3 * DAY;
     assertThat(chain.executeEntries(signOrder(chain, 3 * DAY))).containsExactly(APPLIED);
-    beginEpoch();
+    chain.beginEpoch();
 
-    for (long timeMillis = 0; timeMillis <= 3 * DAY; timeMillis += HOUR) {
+    for (long timeMillis = 0; timeMillis <= 5 * DAY; timeMillis += HOUR) {
       executeCancels(timeMillis, 4);
+      assertThat(repeatOrder(3 * DAY)).as("the order of the fast clocks").doesNotContain(APPLIED);
+      assertThat(chain.ledger.getHorizon().isExpired(timeMillis)).as("a new order").isFalse();
     }
 
-    assertThat(repeatOrder(3 * DAY)).as("the order of the fast clocks").doesNotContain(APPLIED);
+    assertThat(chain.ledger.getForgottenHeight()).isPositive();
   }
 
+  /** The same clocks stayed ahead until the ledger had forgotten the order. */
+  @Test
+  @ExpectedFailure("the order that was forgotten before the correction")
+  void paysNoOrderAgainThatFastClocksHaveOutlasted() {
+    chain.timeMillis = 10 * DAY;
+    assertThat(chain.executeEntries(signOrder(chain, 10 * DAY))).containsExactly(APPLIED);
+    executeCancels(11 * DAY + 1, 4);
+    executeCancels(13 * DAY, 4);
+    beginEpoch();
+
+    executeCancels(3 * DAY, 0);
+    executeCancels(10 * DAY, 0);
+
+    assertThat(isExpired(10 * DAY, 10 * DAY) ? List.of() : repeatOrder(10 * DAY))
+        .as("the order that was forgotten before the correction")
+        .doesNotContain(APPLIED);
+  }
+
+  /** The banks release the marks, so only the client's rule protects the order. */
   @Test
   void expiresAnOrderOfFastClocksOnceTheTimeOfTheirLastBlockHasPassed() {
     chain.timeMillis = 3 * DAY;
     assertThat(chain.executeEntries(signOrder(chain, 3 * DAY))).containsExactly(APPLIED);
     beginEpoch();
+    chain.timeMillis = 0;
+    decideRetention(RETENTION);
 
     for (long timeMillis = 0; timeMillis <= 3 * DAY; timeMillis += HOUR) {
       executeCancels(timeMillis, 4);
@@ -264,7 +304,7 @@ class HorizonTest {
     }
     executeCancels(3 * DAY + 180_000, 0);
 
-    assertThat(repeatOrder(3 * DAY)).isEmpty();
+    assertThat(isExpired(3 * DAY, chain.timeMillis)).isTrue();
     assertThat(isExpired(chain.timeMillis, chain.timeMillis)).as("a new order").isFalse();
   }
 
@@ -291,12 +331,38 @@ class HorizonTest {
     executeCancels(11 * DAY + 1, 4);
     executeCancels(13 * DAY, 4);
     assertThat(repeatOrder(10 * DAY)).isEmpty();
-    beginEpoch();
+    chain.beginEpoch();
 
     executeCancels(8 * DAY, 0);
+    TestEntry signedMeanwhile = signOrder(chain, 10 * DAY);
     executeCancels(13 * DAY, 0);
 
     assertThat(repeatOrder(10 * DAY)).as("the forgotten order").doesNotContain(APPLIED);
+    assertThat(chain.executeEntries(signedMeanwhile)).containsExactly(SKIPPED_WRONG_HORIZON);
+  }
+
+  @Test
+  void restoresEachLoweredExpiryTimeAMinuteAfterItAlsoFromASnapshot() {
+    executeCancels(1_000 * DAY, 1);
+    executeCancels(1_002 * DAY, 4);
+    chain.beginEpoch();
+    executeCancels(10 * DAY, 0);
+    chain.beginEpoch();
+    executeCancels(DAY, 0);
+    Ledger follower = chain.restoreLedger(chain.ledger.takeSnapshot());
+
+    for (long[] step :
+        new long[][] {
+          {10 * DAY + HOUR + 59_999, DAY + HOUR},
+          {10 * DAY + HOUR + 60_000, 10 * DAY + HOUR},
+          {1_001 * DAY, 1_000 * DAY + HOUR}
+        }) {
+      executeCancels(step[0], 0);
+      follower.executeCertified(chain.chain.getLast());
+      assertThat(follower.getHorizon()).isEqualTo(new Horizon(1, step[1]));
+    }
+
+    assertThat(follower.takeSnapshot().getStateRoot()).isEqualTo(chain.getStateRoot());
   }
 
   @ParameterizedTest
@@ -406,9 +472,9 @@ class HorizonTest {
         .withHorizon(target.ledger.getHorizon().raiseToCreationTime(createdMillis));
   }
 
-  /** Returns no outcome if the order has expired, because a client then does not send it. */
+  /** Returns no outcome if the ledger's own horizon has expired the order. */
   private List<Outcome> repeatOrder(long createdMillis) {
-    return isExpired(createdMillis, chain.timeMillis)
+    return chain.ledger.getHorizon().isExpired(createdMillis)
         ? List.of()
         : chain.executeEntries(signOrder(chain, createdMillis));
   }
@@ -418,6 +484,15 @@ class HorizonTest {
     return new ClosedEpochExpiry(winners)
         .raiseHorizon(chain.ledger.getHorizon(), nowMillis)
         .isExpired(createdMillis);
+  }
+
+  private void decideRetention(Retention retention) {
+    assertThat(
+            chain.executeEntries(
+                Stream.of(createApprovals(0, new Operation.ApproveRetention(retention, 1)))
+                    .map(entry -> signForEpoch(chain.ledger.getEpoch(), entry))
+                    .toList()))
+        .containsOnly(APPLIED);
   }
 
   private void beginEpoch() {

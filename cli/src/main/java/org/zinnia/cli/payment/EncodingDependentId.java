@@ -15,7 +15,8 @@ import org.zinnia.protocol.codec.InvalidDataException;
  */
 public record EncodingDependentId(String text, boolean isCheckedWithOriginal) {
   /** A conversion writes "?" for a character that its target encoding lacks. */
-  private static final CharMatcher CHARACTERS = CharMatcher.ascii().negate().or(CharMatcher.is('?'));
+  private static final CharMatcher CHARACTERS =
+      CharMatcher.ascii().negate().or(CharMatcher.is('?'));
 
   static @Nullable EncodingDependentId findFirst(
       boolean isCheckedWithOriginal, @Nullable String... identifiers) {

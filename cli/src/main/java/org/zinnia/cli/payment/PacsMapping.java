@@ -1,13 +1,11 @@
 package org.zinnia.cli.payment;
 
-import com.google.common.base.CharMatcher;
 import com.google.common.collect.Comparators;
 import java.math.BigDecimal;
 import java.nio.charset.StandardCharsets;
 import java.time.LocalDate;
 import java.time.format.DateTimeFormatter;
 import java.time.format.DateTimeParseException;
-import java.util.Comparator;
 import java.util.Currency;
 import java.util.List;
 import java.util.Locale;
@@ -15,7 +13,6 @@ import java.util.Objects;
 import java.util.UUID;
 import java.util.concurrent.atomic.AtomicReference;
 import java.util.regex.Pattern;
-import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.zinnia.cli.base.Inputs;
 import org.zinnia.protocol.codec.InvalidDataException;
@@ -242,7 +239,9 @@ record PacsMapping(
             kind.isReturn() && identification.uetr() == null,
             identification.instructionId(),
             identification.endToEndId(),
-            kind.isReturn() ? transaction.findIdentifier("OrgnlTxId") : identification.transactionId());
+            kind.isReturn()
+                ? transaction.findIdentifier("OrgnlTxId")
+                : identification.transactionId());
   }
 
   private static String hashIdentifiers(

@@ -143,7 +143,8 @@ record PaymentFileRun(
           results.stream().filter(row -> !row.isFinal() && !isAcceptedAsSaved(row)).toList();
       if (!unknownResults.isEmpty()) {
         if (unknownResults.stream()
-            .anyMatch(row -> row.failure() == null || row.failure() == PaymentResult.Failure.TOO_OLD)) {
+            .anyMatch(
+                row -> row.failure() == null || row.failure() == PaymentResult.Failure.TOO_OLD)) {
           progress.accept(OrderCommand.describeUnknownOutcome(client, submissions));
         }
         return ExitCodes.UNAVAILABLE;

@@ -155,7 +155,8 @@ class PaymentReadersTest {
     if (isRefused) {
       assertRefusal(payments);
     } else {
-      assertThatNoException().isThrownBy(() -> payments.forEach(EncodingDependentId::checkUnusedKey));
+      assertThatNoException()
+          .isThrownBy(() -> payments.forEach(EncodingDependentId::checkUnusedKey));
     }
   }
 

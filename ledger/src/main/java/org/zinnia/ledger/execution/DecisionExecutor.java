@@ -6,6 +6,7 @@ import java.util.List;
 import java.util.Map;
 import org.zinnia.ledger.api.Account;
 import org.zinnia.ledger.api.LedgerLimits;
+import org.zinnia.ledger.api.RuleVersion;
 import org.zinnia.ledger.state.AccountTable;
 import org.zinnia.ledger.state.Bank;
 import org.zinnia.ledger.state.LedgerState;
@@ -108,6 +109,10 @@ final class DecisionExecutor {
         approval,
         payments.getRetentionVersion() < approval.versionMillis(),
         () -> {
+          if (block.rules().isAtLeast(RuleVersion.VERSION_5)
+              && approval.retention().equals(payments.getRetention())) {
+            payments.releaseMarks(block.timeMillis());
+          }
           retentionChanges.add(new RetentionChange(block.height(), payments.getRetention()));
           undoLog.addAction(retentionChanges::removeLast);
           payments.setRetention(approval.retention(), approval.versionMillis());

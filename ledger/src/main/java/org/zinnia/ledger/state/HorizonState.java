@@ -10,6 +10,7 @@ import org.zinnia.protocol.codec.ByteWriter;
 import org.zinnia.protocol.codec.Encodable;
 import org.zinnia.protocol.entry.Horizon;
 import org.zinnia.protocol.entry.Retention;
+import org.zinnia.protocol.epoch.ClosedEpochExpiry;
 
 /**
  * The horizon, and the marks to which it can move.
@@ -17,11 +18,22 @@ import org.zinnia.protocol.entry.Retention;
  * @param forgotten the horizon before its last move
  * @param moveMillis the time of that move
  * @param marks above the horizon, by ascending height. Their times ascend too.
+ * @param loweredExpiries the ascending expiry times that version 5 has lowered and not restored.
+ *     {@link PaymentRecord} encodes them.
  */
 public record HorizonState(
-    Horizon horizon, long horizonEntryCount, Horizon forgotten, long moveMillis, List<Mark> marks)
+    Horizon horizon,
+    long horizonEntryCount,
+    Horizon forgotten,
+    long moveMillis,
+    List<Mark> marks,
+    List<Long> loweredExpiries)
     implements Encodable {
-  static final HorizonState INITIAL = new HorizonState(Horizon.ZERO, 0, Horizon.ZERO, 0, List.of());
+  static final HorizonState INITIAL =
+      new HorizonState(Horizon.ZERO, 0, Horizon.ZERO, 0, List.of(), List.of());
+
+  /** Each takes an epoch change with a fall of block time. The lowest are kept. */
+  static final int MAXIMUM_LOWERED_EXPIRY_COUNT = 64;
 
   private static final int MARKS_PER_RETAINED_COUNT = 128;
 
@@ -54,7 +66,8 @@ public record HorizonState(
         reader.readCounter("horizonEntryCount"),
         Horizon.read(reader),
         reader.readLong(),
-        reader.readList("marks", LedgerLimits.MAXIMUM_MARK_COUNT, Mark::read));
+        reader.readList("marks", LedgerLimits.MAXIMUM_MARK_COUNT, Mark::read),
+        List.of());
   }
 
   @Override
@@ -93,7 +106,10 @@ public record HorizonState(
 
   /** Returns the state after {@code block}, which is no replay block. Usually that is this one. */
   HorizonState advance(Mark block, Retention retention, RuleVersion rules) {
-    return clampTimes(block.timeMillis, retention, rules)
+    return (rules.isAtLeast(RuleVersion.VERSION_5)
+            ? restoreExpiry(block.timeMillis)
+            : lowerMarks(block.timeMillis))
+        .lowerExpiry(block.timeMillis, retention, rules)
         .moveHorizon(block, retention)
         .addMark(block, retention);
   }
@@ -115,26 +131,52 @@ public record HorizonState(
       }
     }
     nextMarks.add(new Mark(winner.height, winner.entryCount, timeMillis));
-    return new HorizonState(
-        horizon, horizonEntryCount, forgotten, moveMillis, List.copyOf(nextMarks));
+    return withMarks(List.copyOf(nextMarks));
   }
 
   /**
-   * Block time falls if a closed epoch had false clocks. A mark from then would stall the horizon,
-   * and an expiry time from then would make clients refuse every order. But the orders of that
-   * epoch can have false times too, so version 5 lowers only what is further ahead than the
-   * retention, or than the default retention if that is longer.
+   * Returns the state in which the horizon no longer waits for the dates of false clocks. The
+   * orders of those blocks can have such dates too, so in version 5 only an admin quorum decides
+   * this.
    */
-  private HorizonState clampTimes(long timeMillis, Retention retention, RuleVersion rules) {
-    long leadMillis = rules.isAtLeast(RuleVersion.VERSION_5) ? computeMarkLead(retention) : 0;
-    long markLimitMillis = timeMillis + leadMillis;
+  HorizonState releaseMarks(long timeMillis, Retention retention) {
+    return lowerMarks(timeMillis + computeMarkLead(retention));
+  }
+
+  HorizonState withLoweredExpiries(List<Long> expiries) {
+    return new HorizonState(horizon, horizonEntryCount, forgotten, moveMillis, marks, expiries);
+  }
+
+  private HorizonState withMarks(List<Mark> nextMarks) {
+    return new HorizonState(
+        horizon, horizonEntryCount, forgotten, moveMillis, nextMarks, loweredExpiries);
+  }
+
+  private HorizonState lowerMarks(long limitMillis) {
+    if (marks.isEmpty() || marks.getLast().timeMillis <= limitMillis) {
+      return this;
+    }
+    return withMarks(
+        marks.stream()
+            .map(
+                mark ->
+                    new Mark(mark.height, mark.entryCount, Math.min(mark.timeMillis, limitMillis)))
+            .toList());
+  }
+
+  /**
+   * Block time falls if a closed epoch had fast clocks, and its expiry time would make clients
+   * refuse every order. Version 5 lowers it only if it is further ahead than a default retention
+   * would leave it, and keeps the old value for {@link #restoreExpiry}.
+   */
+  private HorizonState lowerExpiry(long timeMillis, Retention retention, RuleVersion rules) {
+    boolean isVersion5 = rules.isAtLeast(RuleVersion.VERSION_5);
     long expiryMillis = horizon.height() == 0 ? 0 : horizon.expiryMillis();
-    if (horizon.height() > 0 && isExpiryTooLate(timeMillis, leadMillis)) {
+    if (horizon.height() > 0
+        && isExpiryTooLate(timeMillis, isVersion5 ? computeMarkLead(retention) : 0)) {
       expiryMillis = Math.min(expiryMillis, computeExpiry(timeMillis, retention));
     }
-    if (expiryMillis == horizon.expiryMillis()
-        && moveMillis <= timeMillis
-        && (marks.isEmpty() || marks.getLast().timeMillis <= markLimitMillis)) {
+    if (expiryMillis == horizon.expiryMillis() && moveMillis <= timeMillis) {
       return this;
     }
     return new HorizonState(
@@ -142,19 +184,44 @@ public record HorizonState(
         horizonEntryCount,
         new Horizon(forgotten.height(), Math.min(forgotten.expiryMillis(), expiryMillis)),
         Math.min(moveMillis, timeMillis),
-        marks.stream()
-            .map(
-                mark ->
-                    new Mark(
-                        mark.height, mark.entryCount, Math.min(mark.timeMillis, markLimitMillis)))
-            .toList());
+        marks,
+        isVersion5 && expiryMillis < horizon.expiryMillis()
+            ? Stream.concat(Stream.of(horizon.expiryMillis()), loweredExpiries.stream())
+                .sorted()
+                .limit(MAXIMUM_LOWERED_EXPIRY_COUNT)
+                .toList()
+            : loweredExpiries);
+  }
+
+  /**
+   * The orders up to a lowered expiry time can be forgotten. It applies again once block time has
+   * passed it, which after slow clocks is at their correction, and refuses no new order. The
+   * previous horizon gets it too, so that no group that was signed meanwhile stays valid.
+   */
+  private HorizonState restoreExpiry(long timeMillis) {
+    int count = 0;
+    while (count < loweredExpiries.size()
+        && ClosedEpochExpiry.hasPassed(loweredExpiries.get(count), timeMillis)) {
+      count++;
+    }
+    if (count == 0) {
+      return this;
+    }
+    long expiryMillis = loweredExpiries.get(count - 1);
+    return new HorizonState(
+        new Horizon(horizon.height(), Math.max(horizon.expiryMillis(), expiryMillis)),
+        horizonEntryCount,
+        new Horizon(forgotten.height(), Math.max(forgotten.expiryMillis(), expiryMillis)),
+        moveMillis,
+        marks,
+        List.copyOf(loweredExpiries.subList(count, loweredExpiries.size())));
   }
 
   private boolean isExpiryTooLate(long timeMillis, long markLeadMillis) {
     return horizon.expiryMillis() > timeMillis + markLeadMillis / CLOCK_MARGIN_DIVISOR;
   }
 
-  /** Returns the most by which a mark stays ahead of block time in version 5. */
+  /** Returns the most by which a released mark stays ahead of block time. */
   private static long computeMarkLead(Retention retention) {
     return Math.max(retention.minimumMillis(), Retention.DEFAULT.minimumMillis());
   }
@@ -181,7 +248,8 @@ public record HorizonState(
         target.entryCount,
         horizon,
         block.timeMillis,
-        List.copyOf(marks.subList(count, marks.size())));
+        List.copyOf(marks.subList(count, marks.size())),
+        loweredExpiries);
   }
 
   private HorizonState addMark(Mark block, Retention retention) {
@@ -195,12 +263,7 @@ public record HorizonState(
     if (!isDue || marks.size() == LedgerLimits.MAXIMUM_MARK_COUNT) {
       return this;
     }
-    return new HorizonState(
-        horizon,
-        horizonEntryCount,
-        forgotten,
-        moveMillis,
-        Stream.concat(marks.stream(), Stream.of(block)).toList());
+    return withMarks(Stream.concat(marks.stream(), Stream.of(block)).toList());
   }
 
   private static boolean isEligible(Mark mark, Mark block, Retention retention) {

@@ -34,25 +34,43 @@ public record PaymentRecord(
   }
 
   public static PaymentRecord read(ByteReader reader) {
-    PaymentRecord record =
-        new PaymentRecord(
-            reader.readCounter("upgradeHeight"),
-            BankSet.read(reader),
-            Retention.read(reader),
-            reader.readLong(),
-            reader.readCounter("entryCount"),
-            HorizonState.read(reader),
-            reader.hasRemaining() ? readPageLimits(reader) : List.of());
-    InvalidDataException.require(record.retention.isValid(), "invalid %s", record.retention);
-    return record;
+    long upgradeHeight = reader.readCounter("upgradeHeight");
+    BankSet importingBanks = BankSet.read(reader);
+    Retention retention = Retention.read(reader);
+    InvalidDataException.require(retention.isValid(), "invalid %s", retention);
+    long retentionVersion = reader.readLong();
+    long entryCount = reader.readCounter("entryCount");
+    HorizonState horizon = HorizonState.read(reader);
+    List<Integer> pageLimits = reader.hasRemaining() ? readPageLimits(reader) : List.of();
+    if (reader.hasRemaining()) {
+      horizon = horizon.withLoweredExpiries(readLoweredExpiries(reader));
+    }
+    return new PaymentRecord(
+        upgradeHeight,
+        importingBanks,
+        retention,
+        retentionVersion,
+        entryCount,
+        horizon,
+        pageLimits);
   }
 
   private static List<Integer> readPageLimits(ByteReader reader) {
     List<Integer> limits =
         reader.readList("pageLimits", Ids.MAXIMUM_BANK_COUNT, ByteReader::readInt);
     InvalidDataException.require(
-        !limits.isEmpty() && limits.getLast() != 0, "pageLimits=%s is not canonical", limits);
+        limits.isEmpty() ? reader.hasRemaining() : limits.getLast() != 0,
+        "pageLimits=%s is not canonical",
+        limits);
     return limits;
+  }
+
+  private static List<Long> readLoweredExpiries(ByteReader reader) {
+    List<Long> expiries =
+        reader.readList(
+            "loweredExpiries", HorizonState.MAXIMUM_LOWERED_EXPIRY_COUNT, ByteReader::readLong);
+    InvalidDataException.require(!expiries.isEmpty(), "loweredExpiries is present but empty");
+    return expiries;
   }
 
   @Override
@@ -64,8 +82,12 @@ public record PaymentRecord(
         .writeLong(retentionVersion)
         .writeLong(entryCount)
         .write(horizon);
-    if (!pageLimits.isEmpty()) {
+    List<Long> loweredExpiries = horizon.loweredExpiries();
+    if (!pageLimits.isEmpty() || !loweredExpiries.isEmpty()) {
       writer.writeList(pageLimits, ByteWriter::writeInt);
+    }
+    if (!loweredExpiries.isEmpty()) {
+      writer.writeList(loweredExpiries, ByteWriter::writeLong);
     }
   }
 

@@ -143,9 +143,20 @@ public final class PaymentState {
 
   /** Call this after the entries of each block with payment ids outside a replay. */
   public void advanceHorizon(long height, long timeMillis, RuleVersion rules) {
+    setHorizon(
+        horizon.advance(new HorizonState.Mark(height, entryCount, timeMillis), retention, rules));
+  }
+
+  /**
+   * Lets the horizon pass the blocks that false clocks have dated long after {@code timeMillis}.
+   */
+  public void releaseMarks(long timeMillis) {
+    setHorizon(horizon.releaseMarks(timeMillis, retention));
+  }
+
+  private void setHorizon(HorizonState next) {
     HorizonState previous = horizon;
-    horizon =
-        previous.advance(new HorizonState.Mark(height, entryCount, timeMillis), retention, rules);
+    horizon = next;
     if (!horizon.equals(previous)) {
       undoLog.addLargeAction(() -> horizon = previous);
     }

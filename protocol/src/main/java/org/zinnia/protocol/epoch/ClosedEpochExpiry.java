@@ -40,8 +40,15 @@ public record ClosedEpochExpiry(List<BlockHeader> winners) {
         : new Horizon(horizon.height(), expiryMillis);
   }
 
+  /**
+   * Returns whether a lowered {@code expiryMillis} applies again. The ledger's rules use it too.
+   */
+  public static boolean hasPassed(long expiryMillis, long nowMillis) {
+    return expiryMillis <= nowMillis - DELAY_MILLIS;
+  }
+
   private static long selectExpiry(long currentMillis, long candidateMillis, long nowMillis) {
-    return candidateMillis <= nowMillis - DELAY_MILLIS
+    return hasPassed(candidateMillis, nowMillis)
         ? Math.max(currentMillis, candidateMillis)
         : currentMillis;
   }
