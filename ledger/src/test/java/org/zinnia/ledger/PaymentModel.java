@@ -12,6 +12,7 @@ import static org.zinnia.protocol.entry.Outcome.SKIPPED_WRONG_HORIZON;
 
 import java.util.ArrayList;
 import java.util.List;
+import java.util.TreeSet;
 import java.util.UUID;
 import java.util.stream.Stream;
 import org.zinnia.ledger.api.LedgerLimits;
@@ -37,6 +38,7 @@ final class PaymentModel {
 
   private final Retention retention;
   private final List<Mark> marks = new ArrayList<>();
+  private final TreeSet<Long> loweredExpiries = new TreeSet<>();
   private long expiryMillis;
   private long forgottenExpiryMillis;
   private long blockMillis;
@@ -44,10 +46,7 @@ final class PaymentModel {
   private int markedCount;
   private int epoch;
 
-  /**
-   * {@code retention} must be so small that each block with a result can get a mark. Block time
-   * must fall by less than a day.
-   */
+  /** {@code retention} must be so small that each block with a result can get a mark. */
   PaymentModel(Retention retention) {
     this.retention = retention;
   }
@@ -59,6 +58,7 @@ final class PaymentModel {
     copy.horizonHeight = horizonHeight;
     copy.forgottenHeight = forgottenHeight;
     copy.marks.addAll(marks);
+    copy.loweredExpiries.addAll(loweredExpiries);
     copy.expiryMillis = expiryMillis;
     copy.forgottenExpiryMillis = forgottenExpiryMillis;
     copy.moveMillis = moveMillis;
@@ -71,7 +71,13 @@ final class PaymentModel {
     height++;
     blockMillis = timeMillis;
     var outcomes = entries.stream().map(entry -> recordResult(entry, executeEntry(entry))).toList();
+    while (!loweredExpiries.isEmpty() && loweredExpiries.first() + 60_000 <= timeMillis) {
+      long restoredMillis = loweredExpiries.removeFirst();
+      expiryMillis = Math.max(expiryMillis, restoredMillis);
+      forgottenExpiryMillis = Math.max(forgottenExpiryMillis, restoredMillis);
+    }
     if (expiryMillis > timeMillis + 3_600_000) {
+      loweredExpiries.add(expiryMillis);
       expiryMillis = timeMillis + MARGIN_MILLIS;
       forgottenExpiryMillis = Math.min(forgottenExpiryMillis, expiryMillis);
     }

@@ -1,9 +1,15 @@
 package org.zinnia.simulator.invariant;
 
+import com.google.common.collect.HashMultiset;
+import com.google.common.collect.Multiset;
 import java.util.NavigableMap;
+import java.util.NavigableSet;
 import java.util.TreeMap;
+import java.util.TreeSet;
 import org.zinnia.protocol.chain.BlockHeader;
+import org.zinnia.protocol.committee.Thresholds;
 import org.zinnia.protocol.entry.Horizon;
+import org.zinnia.protocol.entry.Operation;
 import org.zinnia.protocol.entry.Retention;
 import org.zinnia.simulator.world.ClusterOptions;
 
@@ -23,7 +29,7 @@ final class HorizonModel {
    * A block outside a replay, or the winner of an epoch change.
    *
    * @param timeMillis the latest time at which an entry up to the block has executed on any branch,
-   *     but at most a retention or a day after each later block
+   *     but at most a retention or a day after each later decision of the retention
    */
   private record Candidate(long entryCount, long timeMillis) {}
 
@@ -32,6 +38,9 @@ final class HorizonModel {
 
   /** The blocks above the horizon, by height. */
   private final NavigableMap<Long, Candidate> candidates = new TreeMap<>();
+
+  private final NavigableSet<Long> loweredExpiries = new TreeSet<>();
+  private final Multiset<Operation.ApproveRetention> approvals = HashMultiset.create();
 
   private Horizon horizon = Horizon.ZERO;
   private Candidate horizonBlock = new Candidate(0, 0);
@@ -66,6 +75,15 @@ final class HorizonModel {
     }
   }
 
+  /** No run changes the retention, so each decision only lowers the marks. */
+  void applyApproval(BlockHeader header, Operation.ApproveRetention approval) {
+    if (approvals.add(approval, 1) + 1 == Thresholds.getQuorum(options.replicaCount())) {
+      long limitMillis = header.timestampMillis() + Math.max(retention.minimumMillis(), DAY_MILLIS);
+      candidates.replaceAll(
+          (_, block) -> new Candidate(block.entryCount, Math.min(block.timeMillis, limitMillis)));
+    }
+  }
+
   void applyBlock(BlockHeader header) {
     if (header.isLegacy()) {
       return;
@@ -77,12 +95,10 @@ final class HorizonModel {
     }
     long timeMillis = header.timestampMillis();
     if (timeMillis < lastTimeMillis) {
-      long limitMillis = timeMillis + Math.max(retention.minimumMillis(), DAY_MILLIS);
-      candidates.replaceAll(
-          (_, block) -> new Candidate(block.entryCount, Math.min(block.timeMillis, limitMillis)));
       moveMillis = Math.min(moveMillis, timeMillis);
     }
     lastTimeMillis = timeMillis;
+    restoreExpiry(timeMillis);
     if (next.height() != horizon.height()) {
       applyMove(header);
     } else {
@@ -95,11 +111,22 @@ final class HorizonModel {
           header,
           timeMillis - moveMillis <= MOVE_INTERVAL_MILLIS || !hasEligibleMark(header),
           "the horizon moves to an eligible mark");
+      if (!next.equals(horizon)) {
+        loweredExpiries.add(horizon.expiryMillis());
+      }
     }
     horizon = next;
     forgotten =
         new Horizon(forgotten.height(), Math.min(forgotten.expiryMillis(), next.expiryMillis()));
     addCandidate(header, timeMillis);
+  }
+
+  private void restoreExpiry(long timeMillis) {
+    while (!loweredExpiries.isEmpty() && loweredExpiries.first() + LEAD_MILLIS <= timeMillis) {
+      long expiryMillis = loweredExpiries.removeFirst();
+      horizon = new Horizon(horizon.height(), Math.max(horizon.expiryMillis(), expiryMillis));
+      forgotten = new Horizon(forgotten.height(), Math.max(forgotten.expiryMillis(), expiryMillis));
+    }
   }
 
   private boolean isExpiryFarAhead(long timeMillis) {

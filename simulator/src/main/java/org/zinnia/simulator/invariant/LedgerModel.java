@@ -220,6 +220,7 @@ final class LedgerModel {
           readOnlyGateways.add(gatewayId);
         }
       }
+      case Operation.ApproveRetention approval -> horizon.applyApproval(header, approval);
       case Operation.CompleteImport _ -> importingBanks.remove(bank);
       default -> {}
     }

@@ -24,6 +24,7 @@ import org.zinnia.protocol.entry.EntryContent;
 import org.zinnia.protocol.entry.EntryId;
 import org.zinnia.protocol.entry.Group;
 import org.zinnia.protocol.entry.Horizon;
+import org.zinnia.protocol.entry.Ids;
 import org.zinnia.protocol.entry.Operation;
 import org.zinnia.protocol.entry.Outcome;
 import org.zinnia.protocol.entry.Retention;
@@ -126,14 +127,22 @@ class RetentionTest {
   }
 
   @Test
-  void movesTheHorizonPastBlocksThatFalseClocksDatedInTheFuture() {
+  void movesTheHorizonPastBlocksThatFalseClocksDatedInTheFutureOnlyAfterADecision() {
     setClockErrors(1_000 * RETENTION.minimumMillis());
     long height = getHeight(Entries.saveEntry(script, 0, PAYMENT));
     setClockErrors(0);
     script.freezeEpoch();
     script.runUntilWritable(script.cluster.getHonestBanks(), 1);
     script.simulation.runUntilCommitted(2);
-    // The ledger leaves their marks up to a day ahead.
+    advanceClocks(Duration.ofDays(2).toMillis());
+    saveCancels(2 * (int) RETENTION.minimumEntryCount());
+    assertThat(getWindow().horizon().height()).isLessThan(height);
+
+    var approval = new Operation.ApproveRetention(RETENTION, 1);
+    for (int bank = 0; bank < 5; bank++) {
+      Entries.saveEntry(script, 0, new EntryContent(Ids.createAdminId(bank), 0, approval));
+    }
+    // The decision leaves their marks up to a day ahead.
     advanceClocks(Duration.ofDays(1).toMillis());
 
     moveHorizon();
