@@ -55,6 +55,7 @@ import org.zinnia.protocol.epoch.CommitteeChange;
 import org.zinnia.protocol.epoch.EpochHistory;
 import org.zinnia.protocol.epoch.TrustState;
 import org.zinnia.protocol.hash.Digest;
+import org.zinnia.protocol.memory.HeapBudget;
 
 /**
  * Replicas on one thread, where every message, sync and background task takes one step. It is the
@@ -261,6 +262,8 @@ final class LockstepCluster {
     /** While true, no step of a recovery runs in the background. */
     boolean isRecoveryWorkerStalled;
 
+    HeapBudget heapBudget = HeapBudget.UNLIMITED;
+
     final List<Certificate> displacedCommits = new ArrayList<>();
 
     /** The message types of the peer data that this host has rejected. */
@@ -354,6 +357,11 @@ final class LockstepCluster {
     @Override
     public long getWallClockMillis() {
       return timeMillis;
+    }
+
+    @Override
+    public HeapBudget getHeapBudget() {
+      return heapBudget;
     }
 
     @Override

@@ -18,6 +18,8 @@ import org.zinnia.ledger.api.KeyTableLimits;
 import org.zinnia.protocol.chain.Certificate;
 import org.zinnia.protocol.entry.Group;
 import org.zinnia.protocol.entry.Outcome;
+import org.zinnia.protocol.memory.HeapBudget;
+import org.zinnia.protocol.memory.StateSize;
 
 /** The work of a recovery that must not grow faster than the branches. */
 class LongForkTest {
@@ -48,6 +50,25 @@ class LongForkTest {
 
     assertThat(winner.readPayeeBalance()).isEqualTo(120);
     assertThat(winner.store.getPaymentIndex().workerLookupCount).isEqualTo(lookupCount);
+  }
+
+  /** A copy would wait for the stalled worker, and so would the winner's commit. */
+  @Test
+  void commitsTheWinnerWithoutACopyOfTheLedgerIfTheHeapIsShort() {
+    List<Group.Item> shared = createOrders(10);
+    commitOrders(losingSide, shared);
+    commitOrders(losingSide, createOrders(3));
+    commitOrders(winningSide, createOrders(10));
+    commitOrders(winningSide, shared);
+    loser.heapBudget = new HeapBudget(896 << 20, new StateSize(400 << 20, 60 << 20));
+    loser.isRecoveryWorkerStalled = true;
+
+    cluster.connectOnly(honestHosts);
+    cluster.waitForBlock(List.of(loser), winner.getStatus().committedTip());
+    loser.isRecoveryWorkerStalled = false;
+    waitForRecovery();
+
+    assertThat(honestHosts).allMatch(host -> host.readPayeeBalance() == 123);
   }
 
   /** The first plan displaces too few blocks to justify reading the winner's own. */

@@ -213,6 +213,11 @@ public final class Ledger {
     paymentHistory.retainUnindexedKeys();
   }
 
+  /** Lets the table follow a budget that has changed. */
+  public void setKeyLimits(KeyTableLimits keyLimits) {
+    paymentHistory.getRecentKeys().setLimits(keyLimits);
+  }
+
   /** Prepares the table for the keys of so many entries, which later blocks will search. */
   public void reserveKeys(long entryCount) {
     RecentKeys table = paymentHistory.getRecentKeys();

@@ -27,6 +27,7 @@ import org.zinnia.protocol.codec.InvalidDataException;
 import org.zinnia.protocol.committee.Genesis;
 import org.zinnia.protocol.entry.Ids;
 import org.zinnia.protocol.entry.Operation;
+import org.zinnia.protocol.memory.StateBytes;
 
 class SnapshotChangesTest {
   private static final int FIRST_ACCOUNT = 500;
@@ -66,7 +67,8 @@ class SnapshotChangesTest {
     for (int index = 1; index < states.size(); index++) {
       // After a restart, the previous state shares no array with the next one.
       sources.add(
-          states.get(index).encodeChanges(random.nextInt(4) == 0 ? loaded : states.get(index - 1)));
+          encodeChanges(
+              states.get(index), random.nextInt(4) == 0 ? loaded : states.get(index - 1)));
       loaded = decodeChanges(sources);
       assertThat(loaded.getStateRoot()).isEqualTo(states.get(index).getStateRoot());
     }
@@ -79,7 +81,7 @@ class SnapshotChangesTest {
     chain.executeEntries(createEntry(GATEWAY, 0, createTransfer(600, 1200, 1)));
     var after = chain.ledger.takeSnapshot();
 
-    List<byte[]> changes = after.encodeChanges(before);
+    List<byte[]> changes = encodeChanges(after, before);
 
     assertThat(changes).hasSize(after.getChunkCount() - after.getPageCount() + 1);
     assertThat(changes.getLast()).hasSize(2 + 4 * 10);
@@ -96,7 +98,7 @@ class SnapshotChangesTest {
     var before = chain.ledger.takeSnapshot();
     chain.executeEntries(createEntry(GATEWAY, 0, createTransfer(600, 601, 1)));
     var after = chain.ledger.takeSnapshot();
-    List<byte[]> changes = after.encodeChanges(before);
+    List<byte[]> changes = encodeChanges(after, before);
     List<byte[]> extended = listChunks(after);
     extended.add(changes.getLast());
 
@@ -121,7 +123,7 @@ class SnapshotChangesTest {
     var after = chain.ledger.takeSnapshot();
     List<byte[]> chunks = listChunks(before);
 
-    LedgerSnapshot loaded = decodeChanges(List.of(chunks, after.encodeChanges(before)));
+    LedgerSnapshot loaded = decodeChanges(List.of(chunks, encodeChanges(after, before)));
 
     assertThat(loaded.getAccount(512 * 17_000).balance()).isEqualTo(8);
     assertThat(loaded.getStateRoot()).isEqualTo(after.getStateRoot());
@@ -142,6 +144,10 @@ class SnapshotChangesTest {
             FIRST_ACCOUNT + random.nextInt(ACCOUNT_COUNT),
             random.nextInt(FIRST_ACCOUNT + ACCOUNT_COUNT),
             1));
+  }
+
+  private static List<byte[]> encodeChanges(LedgerSnapshot state, LedgerSnapshot previous) {
+    return state.encodeChanges(previous).stream().map(StateBytes::copyBytes).toList();
   }
 
   private static LedgerSnapshot decodeChanges(List<List<byte[]>> sources) {

@@ -32,6 +32,7 @@ import org.zinnia.node.operator.Route;
 import org.zinnia.node.operator.TimeSeries;
 import org.zinnia.node.runner.ArchiveMover;
 import org.zinnia.node.runner.BacklogMonitor;
+import org.zinnia.node.runner.HeapMonitor;
 import org.zinnia.node.runner.NodeKeys;
 import org.zinnia.node.runner.NodeLayout;
 import org.zinnia.node.runner.NodeThreads;
@@ -54,12 +55,15 @@ public final class Node implements AutoCloseable {
 
   private final NodeThreads threads;
   private final ReplicaRunner runner;
+  private final HeapMonitor heapMonitor;
   private final List<AutoCloseable> servers = new ArrayList<>();
   private final AtomicBoolean isClosed = new AtomicBoolean();
   private volatile @Nullable GatewayServer gatewayServer;
   private volatile @Nullable NodeMetrics nodeMetrics;
 
-  private Node(NodeThreads threads, ReplicaRunner runner) {
+  private Node(NodeThreads threads, ReplicaRunner runner, HeapMonitor heapMonitor) {
+    this.heapMonitor = heapMonitor;
+    servers.add(heapMonitor);
     this.threads = threads;
     this.runner = runner;
   }
@@ -72,8 +76,10 @@ public final class Node implements AutoCloseable {
             config, Documents.readAnchor(config.genesisFile(), tables.getVerifier()));
     NodeKeys keys = NodeKeys.read(config);
     LibraryPreloader.awaitNetwork();
+    HeapMonitor heapMonitor = new HeapMonitor(config.dataDirectory(), anchor.getGenesis(), tables);
     NodeThreads threads = NodeThreads.create(config.workerThreads());
-    Node node = new Node(threads, new ReplicaRunner(config, hooks, keys, anchor, threads));
+    Node node =
+        new Node(threads, new ReplicaRunner(config, hooks, keys, anchor, threads), heapMonitor);
     node.runner.addListener(
         new ReplicaListener() {
           @Override
@@ -83,6 +89,7 @@ public final class Node implements AutoCloseable {
         });
     try {
       OperatorServer operatorServer = node.startOperatorServerAndLoad(config, hooks);
+      heapMonitor.startChecks(node.runner::getHead);
       CompletableFuture<?> preparation =
           CompletableFuture.runAsync(
               () -> tables.prepareForLoad(node.runner), threads.maintenanceExecutor());
@@ -266,6 +273,7 @@ public final class Node implements AutoCloseable {
             () -> runner.getStore().getMetrics(),
             gateway::getStatistics,
             runner.link::getSentBytesByType);
+    metrics.addHeapMetrics(heapMonitor::getOverflowBytes);
     nodeMetrics = metrics;
     IncidentService incidents = new IncidentService(runner, () -> runner.getStore().sync());
     servers.add(incidents);

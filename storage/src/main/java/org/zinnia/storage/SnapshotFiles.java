@@ -23,6 +23,7 @@ import org.zinnia.protocol.codec.ByteWriter;
 import org.zinnia.protocol.codec.Encodable;
 import org.zinnia.protocol.codec.InvalidDataException;
 import org.zinnia.protocol.hash.Digest;
+import org.zinnia.protocol.memory.StateBytes;
 import org.zinnia.storage.disk.Checksums;
 import org.zinnia.storage.disk.DataDirectory;
 import org.zinnia.storage.disk.Disk;
@@ -96,10 +97,13 @@ record SnapshotFiles(Path directory, Disk disk) {
   /** Saves how {@code certified} differs from the state of {@code chain}. */
   Chain saveChanges(long position, CertifiedSnapshot certified, Chain chain) throws IOException {
     Path path = directory.resolve(HexFormat.of().toHexDigits(position) + ".changes");
-    List<byte[]> chunks = certified.snapshot().encodeChanges(chain.state.snapshot());
+    List<StateBytes> chunks = certified.snapshot().encodeChanges(chain.state.snapshot());
     Digest previousRoot = chain.state.checkpoint().statement().dataDigest();
     writeFile(
-        path, new ChangesLabel(previousRoot, certified.checkpoint()), chunks.size(), chunks::get);
+        path,
+        new ChangesLabel(previousRoot, certified.checkpoint()),
+        chunks.size(),
+        index -> chunks.get(index).copyBytes());
     Files.deleteIfExists(directory.resolve(RESTART_FILE_NAME));
     return new Chain(
         Stream.concat(chain.paths.stream(), Stream.of(path)).toList(),

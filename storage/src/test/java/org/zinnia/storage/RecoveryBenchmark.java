@@ -49,6 +49,7 @@ import org.zinnia.protocol.entry.ResultsTree;
 import org.zinnia.protocol.epoch.DisplacedSegment;
 import org.zinnia.protocol.hash.Digest;
 import org.zinnia.protocol.hash.MerkleTree;
+import org.zinnia.protocol.memory.HeapBudget;
 
 /**
  * Measures the processor time of each step of a recovery, on one thread, for a replica of the
@@ -237,7 +238,7 @@ public final class RecoveryBenchmark {
             store.getHeader(winnerIds.getLast()), List.of(segment), 0, RuleVersion.CURRENT);
     var index = new ReplayPreparation(plan, store::getHeader, store);
     if (variant.compareTo(Variant.RESERVED) >= 0) {
-      index.reserveKeys(KeyTableLimits.ofHeap(Runtime.getRuntime().maxMemory()));
+      index.reserveKeys(KeyTableLimits.ofBudget(HeapBudget.getCurrent()));
     }
     if (variant.compareTo(Variant.AHEAD) >= 0) {
       index.enableLookups(store.getPaymentIndex(), 0, PREFIX_BLOCK_COUNT);

@@ -5,6 +5,7 @@ import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
 import java.util.function.Consumer;
+import java.util.function.LongSupplier;
 import java.util.stream.Collectors;
 import org.zinnia.io.ThrottledLog;
 import org.zinnia.transport.api.Lane;
@@ -20,9 +21,9 @@ final class SharedLimits {
 
   private final UplinkLimit uplink = new UplinkLimit();
   private final BulkRateLimit bulk = new BulkRateLimit();
-  private final long maximumBufferedBytes;
+  private final LongSupplier maximumBufferedBytes;
 
-  SharedLimits(long maximumBufferedBytes) {
+  SharedLimits(LongSupplier maximumBufferedBytes) {
     this.maximumBufferedBytes = maximumBufferedBytes;
   }
 
@@ -37,7 +38,7 @@ final class SharedLimits {
     }
     // A bank that holds less than an equal share is never closed, whatever the others do.
     while (byBank.values().stream().mapToLong(SharedLimits::sumBytes).sum()
-        > maximumBufferedBytes) {
+        > maximumBufferedBytes.getAsLong()) {
       List<Connection> largest =
           byBank.values().stream()
               .max(Comparator.comparingLong(SharedLimits::sumBytes))

@@ -93,7 +93,7 @@ final class TestEndpoint implements TransportListener<ByteBuffer>, SocketHook, A
                 statement,
                 "",
                 5_000,
-                MAXIMUM_BUFFERED_BYTES,
+                () -> MAXIMUM_BUFFERED_BYTES,
                 this,
                 coreGroup.next(),
                 ioGroup,

@@ -17,6 +17,8 @@ import org.zinnia.cli.consortium.GenesisCommand;
 import org.zinnia.cli.option.ConfigOption;
 import org.zinnia.cli.option.GenesisOption;
 import org.zinnia.node.config.NodeConfig;
+import org.zinnia.node.runner.HeapMonitor;
+import org.zinnia.node.runner.HeapTooSmallException;
 import org.zinnia.node.runner.NodeKeys;
 import org.zinnia.node.runner.NodeLayout;
 import org.zinnia.node.upgrade.FileStamps;
@@ -25,6 +27,7 @@ import org.zinnia.node.upgrade.ParentConnection;
 import org.zinnia.node.upgrade.ReleaseMismatchException;
 import org.zinnia.protocol.document.TrustAnchorDocument;
 import org.zinnia.protocol.file.DurableFiles;
+import org.zinnia.protocol.memory.StateSize;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
@@ -199,9 +202,6 @@ public final class NodeCommand extends BaseCommand {
       },
       footer = "  zinnia node start --config bank0/node.toml")
   static final class Start extends BaseCommand {
-    /** What -Xmx256m leaves with any collector. An overload fills about 200 MiB of buffers. */
-    private static final long MINIMUM_HEAP_BYTES = 224 << 20;
-
     @Mixin private ConfigOption node;
 
     @Option(names = "--observer", description = "Follow the log without loading any replica key.")
@@ -248,7 +248,7 @@ public final class NodeCommand extends BaseCommand {
               }
             };
         Runtime.getRuntime().addShutdownHook(new Thread(shutdown, "zinnia-shutdown"));
-      } catch (ReleaseMismatchException exception) {
+      } catch (ReleaseMismatchException | HeapTooSmallException exception) {
         log.uninstallStream();
         throw new CommandException(ExitCodes.USAGE, String.valueOf(exception.getMessage()));
       } catch (Throwable failure) {
@@ -258,12 +258,10 @@ public final class NodeCommand extends BaseCommand {
     }
 
     private static void checkHeapSize() {
-      long heapBytes = Runtime.getRuntime().maxMemory();
-      if (heapBytes < MINIMUM_HEAP_BYTES) {
-        throw new CommandException(
-            ExitCodes.USAGE,
-            "the heap has %d MiB, which an overload would exhaust; set at least -Xmx256m in ZINNIA_JAVA_OPTS, or add memory"
-                .formatted(heapBytes >> 20));
+      try {
+        HeapMonitor.requireHeap(StateSize.EMPTY);
+      } catch (HeapTooSmallException exception) {
+        throw new CommandException(ExitCodes.USAGE, String.valueOf(exception.getMessage()));
       }
     }
 

@@ -9,6 +9,7 @@ import org.zinnia.consensus.message.Priority;
 import org.zinnia.ledger.api.KeyTableLimits;
 import org.zinnia.protocol.crypto.PublicKey;
 import org.zinnia.protocol.epoch.TrustState;
+import org.zinnia.protocol.memory.HeapBudget;
 
 /**
  * The core's time, randomness, network and background work. The core calls these on its own thread.
@@ -92,6 +93,11 @@ public interface Environment {
   /** Returns how many calls of {@link #runSignatureTask} may be outstanding. */
   default int getSignatureTaskLimit() {
     return 1;
+  }
+
+  /** It changes no result, only how much a replica does ahead and holds in memory. */
+  default HeapBudget getHeapBudget() {
+    return HeapBudget.UNLIMITED;
   }
 
   /** A node derives them from its heap. A short chain exceeds those of a test host. */

@@ -23,6 +23,7 @@ import org.zinnia.protocol.committee.BankSet;
 import org.zinnia.protocol.entry.Batch;
 import org.zinnia.protocol.entry.Outcome;
 import org.zinnia.protocol.hash.Digest;
+import org.zinnia.protocol.memory.HeapShare;
 
 /**
  * The uncommitted batches of the current epoch, and the promises to hold them. A batch is
@@ -52,7 +53,11 @@ public final class BatchPool {
     this.ledgerSource = ledgerSource;
     this.context = context;
     acknowledgements = new Acknowledgements(context, this::onHoldersChanged);
-    quotas = new BatchQuotas(context.getConfig().maximumPoolBytes());
+    quotas =
+        new BatchQuotas(
+            context.getConfig().maximumPoolBytes(),
+            () -> context.getEnvironment().getHeapBudget().getBytes(HeapShare.BATCH_POOL),
+            () -> context.getCommittee().getSize());
     throughput = new OriginThroughput(context);
     window = new SubmissionWindow(context, () -> countHeavyOrigins() > 0);
     limiter = new HeavyOriginLimiter(context, throughput, window);

@@ -2,6 +2,8 @@ package org.zinnia.consensus.batch;
 
 import java.util.HashMap;
 import java.util.Map;
+import java.util.function.IntSupplier;
+import java.util.function.LongSupplier;
 import org.zinnia.protocol.entry.Batch;
 
 /**
@@ -36,31 +38,57 @@ final class BatchQuotas {
 
   record Account(Reason reason, int bank) {}
 
+  /** A quota that holds a few of the largest batches, and a block for a proposal. */
+  private static final long MINIMUM_REDUCED_QUOTA_BYTES = 4 << 20;
+
+  private final LongSupplier shareSource;
+  private final IntSupplier seatCountSource;
   private final long quotaBytes;
+  private long totalUsedBytes;
   private final Map<Account, Long> usedBytes = new HashMap<>();
 
-  BatchQuotas(long quotaBytes) {
+  /** {@code shareSource} returns the heap for all batches. */
+  BatchQuotas(long quotaBytes, LongSupplier shareSource, IntSupplier seatCountSource) {
     this.quotaBytes = quotaBytes;
+    this.shareSource = shareSource;
+    this.seatCountSource = seatCountSource;
   }
 
   boolean tryCharge(Account account, Batch batch) {
     long totalBytes = usedBytes.getOrDefault(account, 0L) + getSize(batch);
-    if (totalBytes > quotaBytes / 4 * account.reason.quarterCount) {
+    if (totalBytes > getCurrentQuotaBytes(account.reason) / 4 * account.reason.quarterCount) {
       return false;
     }
     usedBytes.put(account, totalBytes);
+    totalUsedBytes += getSize(batch);
     return true;
   }
 
   void releaseCharge(PooledBatch pooled) {
     if (pooled.account != null) {
       usedBytes.merge(pooled.account, -getSize(pooled.batch), Long::sum);
+      totalUsedBytes -= getSize(pooled.batch);
       pooled.account = null;
     }
   }
 
   void clear() {
     usedBytes.clear();
+    totalUsedBytes = 0;
+  }
+
+  /**
+   * While the pool exceeds its share of the heap, each seat keeps an equal part of that share. An
+   * origin is limited sooner than its peers, which would otherwise drop its batches.
+   */
+  private long getCurrentQuotaBytes(Reason reason) {
+    long shareBytes = shareSource.getAsLong();
+    if (totalUsedBytes < (reason == Reason.SUBMITTED ? shareBytes / 2 : shareBytes)) {
+      return quotaBytes;
+    }
+    // A correct seat uses half of a quota.
+    long equalBytes = 2 * shareBytes / seatCountSource.getAsInt();
+    return Math.min(quotaBytes, Math.max(MINIMUM_REDUCED_QUOTA_BYTES, equalBytes));
   }
 
   private long getSize(Batch batch) {

@@ -262,6 +262,7 @@ public final class Executor {
   /** Call this once the store has committed the tip, and so has indexed it. */
   void markTipIndexed() {
     if (worker == null) {
+      ledger.setKeyLimits(context.getEnvironment().getKeyTableLimits());
       ledger.setIndexedHeight(committedId.height());
     }
   }
@@ -299,7 +300,7 @@ public final class Executor {
 
   /** Returns how many uncommitted replay blocks this replica derives, proposes and votes for. */
   int getReplayBlockLimit() {
-    return ReplayCopy.getBlockLimit(context.getEnvironment().getKeyTableLimits());
+    return ReplayCopy.getBlockLimit(context.getEnvironment().getHeapBudget());
   }
 
   /** Returns whether deriving a replay block reads the payment index, and so is slow. */
@@ -463,14 +464,15 @@ public final class Executor {
 
   /**
    * Makes the committed block {@code target} the tip by executing forward from {@code checkpoint},
-   * which after a long fork costs less than undoing. Does nothing if it does not, or if a block is
-   * unreadable.
+   * which after a long fork costs less than undoing. Does nothing if it does not, if a block is
+   * unreadable, or if the heap has no room for the pages that this copies.
    */
   void rewindFromCheckpoint(CertifiedSnapshot checkpoint, BlockHeader target) {
     BlockId checkpointId = checkpoint.checkpoint().getBlockId();
     BlockHeader start =
         Branch.isCommitted(store, checkpointId) ? store.getHeader(checkpointId) : null;
     if (start == null
+        || !context.getEnvironment().getHeapBudget().canCopyState()
         || divergence != null
         || start.epoch() != getLedgerEpoch()
         || start.height() > target.height()

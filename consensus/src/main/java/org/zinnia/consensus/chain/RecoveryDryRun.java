@@ -17,6 +17,7 @@ import org.zinnia.protocol.block.FullBlock;
 import org.zinnia.protocol.chain.BlockId;
 import org.zinnia.protocol.codec.ByteReader;
 import org.zinnia.protocol.epoch.DisplacedSegment;
+import org.zinnia.protocol.memory.HeapBudget;
 
 /**
  * Runs the steps of a recovery that cost time for each entry, so that they are compiled before a
@@ -32,12 +33,15 @@ public final class RecoveryDryRun {
   private RecoveryDryRun() {}
 
   /**
-   * Returns the number of replayed entries. Any thread. Throws if a block or the index is
-   * unreadable, or if a block is rolled back meanwhile.
+   * Returns the number of replayed entries, which is 0 if {@code budget} has no room for the copy.
+   * Any thread. Throws if a block or the index is unreadable, or if a block is rolled back
+   * meanwhile.
    */
-  public static long runRecoverySteps(ChainHead head, ChainStore store, GatewayKeys keys) {
+  public static long runRecoverySteps(
+      ChainHead head, ChainStore store, GatewayKeys keys, HeapBudget budget) {
     CertifiedSnapshot checkpoint = head.checkpoint();
     if (checkpoint == null
+        || !budget.canCopyState()
         || head.isStale()
         || checkpoint.snapshot().getUpgradeHeight() == 0
         || checkpoint.snapshot().getEpoch() != head.history().getEpoch()) {

@@ -242,13 +242,18 @@ final class RecoveryPreview {
               current,
               copy.ledger.createCopy(createKeys()),
               createSource(winner),
-              context.getEnvironment().getKeyTableLimits());
+              executor.getReplayBlockLimit());
     }
   }
 
-  /** Returns null if no state below the fork is near enough to gain over undoing. */
+  /**
+   * Returns null if the heap has no room for a copy, or if no state below the fork is near enough
+   * to gain over undoing.
+   */
   private @Nullable WinnerCopy createCopy(ReplayPlan current, Branch winner) {
-    if (executor.isReplaying() || executor.getDivergence() != null) {
+    if (executor.isReplaying()
+        || executor.getDivergence() != null
+        || !context.getEnvironment().getHeapBudget().canCopyState()) {
       return null;
     }
     BlockHeader base = findCheckpointHeader(winner);

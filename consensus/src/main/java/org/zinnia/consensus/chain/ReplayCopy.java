@@ -4,16 +4,16 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
-import org.zinnia.consensus.engine.ReplayWait;
 import org.zinnia.ledger.Ledger;
 import org.zinnia.ledger.ReplayPreparation;
 import org.zinnia.ledger.api.BlockSource;
 import org.zinnia.ledger.api.IndexUnavailableException;
-import org.zinnia.ledger.api.KeyTableLimits;
 import org.zinnia.ledger.api.LedgerLimits;
 import org.zinnia.ledger.api.MissingBlockException;
 import org.zinnia.ledger.api.ReplayPlan;
 import org.zinnia.ledger.state.UndoLog;
+import org.zinnia.protocol.memory.HeapBudget;
+import org.zinnia.protocol.memory.HeapShare;
 
 /** A copy of the ledger that runs the first blocks of an expected replay. One thread at a time. */
 final class ReplayCopy {
@@ -25,8 +25,8 @@ final class ReplayCopy {
   /** Below {@link UndoLog#RETAINED_BLOCK_COUNT}, because a later epoch change undoes them. */
   private static final int MAXIMUM_BLOCK_COUNT = 256;
 
-  /** A derived block takes as much memory as this many keys, or less. */
-  private static final int BLOCK_KEY_COUNT = 4 * LedgerLimits.MAXIMUM_REPLAY_BLOCK_ENTRIES;
+  /** The most that a derived block takes, with its encoding. */
+  private static final int BLOCK_BYTES = 144 * LedgerLimits.MAXIMUM_REPLAY_BLOCK_ENTRIES;
 
   private final int blockLimit;
   private final ReplayPlan plan;
@@ -37,8 +37,8 @@ final class ReplayCopy {
   private int polledCount;
 
   /** {@code ledger} has the state after the winner. Any thread may read {@code source}. */
-  ReplayCopy(ReplayPlan plan, Ledger ledger, BlockSource source, KeyTableLimits limits) {
-    blockLimit = getBlockLimit(limits);
+  ReplayCopy(ReplayPlan plan, Ledger ledger, BlockSource source, int blockLimit) {
+    this.blockLimit = blockLimit;
     this.plan = plan;
     this.ledger = ledger;
     this.source = source;
@@ -46,11 +46,9 @@ final class ReplayCopy {
   }
 
   /** Returns how many uncommitted replay blocks a ledger may derive. */
-  static int getBlockLimit(KeyTableLimits limits) {
-    return Math.clamp(
-        limits.reservableKeyCount() / BLOCK_KEY_COUNT,
-        ReplayWait.WINDOW_BLOCK_COUNT,
-        MAXIMUM_BLOCK_COUNT);
+  static int getBlockLimit(HeapBudget budget) {
+    return (int)
+        Math.min(budget.getBytes(HeapShare.REPLAY_BLOCKS) / BLOCK_BYTES, MAXIMUM_BLOCK_COUNT);
   }
 
   /** Any thread. */

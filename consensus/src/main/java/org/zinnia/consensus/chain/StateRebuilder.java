@@ -11,6 +11,7 @@ import org.zinnia.consensus.context.ReplicaContext;
 import org.zinnia.consensus.sync.BlockFetcher;
 import org.zinnia.ledger.Ledger;
 import org.zinnia.ledger.api.BlockSource;
+import org.zinnia.ledger.api.KeyTableLimits;
 import org.zinnia.ledger.api.MissingBlockException;
 import org.zinnia.ledger.snapshot.LedgerSnapshot;
 import org.zinnia.protocol.block.FullBlock;
@@ -26,6 +27,9 @@ import org.zinnia.protocol.epoch.EpochHistory;
 public final class StateRebuilder {
   /** About 0.1 s. */
   private static final int STEP_ENTRY_COUNT = 400_000;
+
+  /** The copy decides no id, so it keeps the keys of one block at most. */
+  private static final KeyTableLimits UNUSED_KEY_LIMITS = new KeyTableLimits(1 << 15, 1, 2);
 
   private final ReplicaContext context;
   private final Executor executor;
@@ -71,7 +75,8 @@ public final class StateRebuilder {
           Ledger.fromSnapshot(
               start,
               context.getVerifier(),
-              executor.getLedger().getGatewayKeys().createPrivateKeys());
+              executor.getLedger().getGatewayKeys().createPrivateKeys(),
+              UNUSED_KEY_LIMITS);
       ledger = copy;
     }
     List<BlockHeader> headers = listStepHeaders(copy.getHeight() + 1, height);
@@ -143,7 +148,6 @@ public final class StateRebuilder {
       copy.getReplayBatches();
     }
     copy.executeCertified(block);
-    // The copy decides no id, so it need not keep any.
     copy.setIndexedHeight(header.height());
   }
 

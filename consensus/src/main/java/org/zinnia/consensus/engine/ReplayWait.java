@@ -17,7 +17,7 @@ import org.zinnia.protocol.committee.Committee;
 public final class ReplayWait {
   /**
    * The uncommitted replay blocks that can be due. Each replica holds up to 5 MB for one until it
-   * commits, and takes more if its heap allows.
+   * commits, and takes as many as its heap allows.
    */
   public static final int WINDOW_BLOCK_COUNT = 48;
 

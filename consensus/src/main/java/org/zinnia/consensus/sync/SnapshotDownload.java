@@ -14,6 +14,7 @@ import org.zinnia.protocol.codec.InvalidDataException;
 import org.zinnia.protocol.committee.BankSet;
 import org.zinnia.protocol.hash.Digest;
 import org.zinnia.protocol.hash.Merkle;
+import org.zinnia.protocol.memory.StateBytes;
 
 /**
  * The chunks of one manifest. A state root does not bind the number of its leaves, so a manifest
@@ -36,7 +37,7 @@ final class SnapshotDownload {
   private final Peer sender;
   private final SyncMessage.ManifestResponse manifest;
   private final RequestTable<Integer, Integer> requests;
-  private final NavigableMap<Integer, byte[]> chunks = new TreeMap<>();
+  private final NavigableMap<Integer, StateBytes> chunks = new TreeMap<>();
 
   /** The index of the chunk with which each peer has contradicted the manifest. */
   private final Map<Peer, Integer> mismatches = new LinkedHashMap<>();
@@ -72,12 +73,12 @@ final class SnapshotDownload {
    * Takes the chunks of an abandoned download that this manifest lists too, and drops its others.
    */
   void moveChunksFrom(SnapshotDownload abandoned) {
-    Map<Digest, byte[]> chunksByHash = new HashMap<>();
+    Map<Digest, StateBytes> chunksByHash = new HashMap<>();
     abandoned.chunks.forEach(
         (index, chunk) -> chunksByHash.put(abandoned.manifest.chunkHashes().get(index), chunk));
     abandoned.chunks.clear();
     for (int index = 0; index < manifest.chunkHashes().size(); index++) {
-      byte[] chunk = chunksByHash.get(manifest.chunkHashes().get(index));
+      StateBytes chunk = chunksByHash.get(manifest.chunkHashes().get(index));
       if (chunk != null) {
         chunks.put(index, chunk);
       }
@@ -137,7 +138,7 @@ final class SnapshotDownload {
       if (!mismatches.containsKey(peer) && !chunks.containsKey(index)) {
         if (index < manifest.chunkHashes().size()
             && Merkle.hashLeaf(chunk).equals(manifest.chunkHashes().get(index))) {
-          chunks.put(index, chunk);
+          chunks.put(index, new StateBytes(chunk));
           byteCount += chunk.length;
         } else {
           mismatches.put(peer, index);
@@ -210,7 +211,8 @@ final class SnapshotDownload {
    * The download must be complete. Throws {@link InvalidDataException} if the state is malformed.
    */
   LedgerSnapshot createSnapshot() {
-    return LedgerSnapshot.fromChunks(List.copyOf(chunks.values()));
+    return LedgerSnapshot.fromChanges(
+        List.of(chunks.values().stream().map(StateBytes::copyBytes).iterator()));
   }
 
   private static boolean isProgress(long byteCount, int chunkCount) {

@@ -19,7 +19,6 @@ import org.zinnia.ledger.Ledger;
 import org.zinnia.ledger.ReplayPreparation;
 import org.zinnia.ledger.api.BatchLookup;
 import org.zinnia.ledger.api.BlockSource;
-import org.zinnia.ledger.api.KeyTableLimits;
 import org.zinnia.ledger.api.LedgerLimits;
 import org.zinnia.ledger.api.ReplayPlan;
 import org.zinnia.ledger.api.RuleVersion;
@@ -69,11 +68,9 @@ class ReplayCopyTest implements BlockSource {
 
   @Test
   void derivesAsManyBlocksAsTheHeapAllowsAndCanUndoThemAll() {
-    var limits = new KeyTableLimits(1 << 18, 8, 32, BLOCK_LIMIT * 4 * BLOCK_ENTRY_COUNT);
     Ledger ledger =
-        Ledger.fromGenesis(
-            genesis, new CertificateVerifier(chainId, LibraryVerifier.INSTANCE), limits);
-    var copy = new ReplayCopy(createPlan(root, BLOCK_LIMIT + 1), ledger, this, limits);
+        Ledger.fromGenesis(genesis, new CertificateVerifier(chainId, LibraryVerifier.INSTANCE));
+    var copy = new ReplayCopy(createPlan(root, BLOCK_LIMIT + 1), ledger, this, BLOCK_LIMIT);
 
     while (copy.hasMoreWork()) {
       assertThat(copy.tryAdvance(null, Runnable::run)).isTrue();
@@ -103,7 +100,7 @@ class ReplayCopyTest implements BlockSource {
     ReplayPlan plan = createPlan(createHeader(root.computeId(), 2), 3);
     var index = new ReplayPreparation(plan, this::getHeader, this);
     Ledger ledger = winner.createCopy(winner.getGatewayKeys());
-    var copy = new ReplayCopy(plan, ledger, this, KeyTableLimits.DEFAULT);
+    var copy = new ReplayCopy(plan, ledger, this, BLOCK_LIMIT);
 
     assertThat(copy.tryAdvance(index, ForkJoinPool.commonPool()::execute)).isTrue();
 

@@ -6,17 +6,16 @@ import org.zinnia.protocol.block.FullBlock;
 import org.zinnia.protocol.cache.BoundedCache;
 import org.zinnia.protocol.chain.BlockId;
 import org.zinnia.protocol.hash.MerkleTree;
+import org.zinnia.protocol.memory.HeapShare;
 
 /**
  * Keeps an outline of each recent large block, so that the receipt for a repeat needs neither the
  * whole block nor its whole results tree. See journal/packed-receipts.md. Thread-safe.
  */
 public final class RecentResults {
-  /** About four minutes at 300,000 entries a second. */
-  private static final int MAXIMUM_BYTES = 24 << 20;
 
   private final BoundedCache<BlockId, BlockOutline> outlines =
-      new BoundedCache<>(MAXIMUM_BYTES, BlockOutline::estimateHeapBytes);
+      new BoundedCache<>(HeapShare.RESULT_OUTLINES::getBytes, BlockOutline::estimateHeapBytes);
 
   public void addBlock(FullBlock block, MerkleTree results) {
     if (results.getLeafCount() > BlockOutline.SUBTREE_LEAF_COUNT) {

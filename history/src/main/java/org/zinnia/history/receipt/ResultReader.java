@@ -23,18 +23,13 @@ import org.zinnia.protocol.entry.Operation;
 import org.zinnia.protocol.entry.Outcome;
 import org.zinnia.protocol.epoch.DisplacedSegment;
 import org.zinnia.protocol.hash.MerkleTree;
+import org.zinnia.protocol.memory.HeapShare;
 import org.zinnia.protocol.receipt.Receipt;
 
 /** Finds results in stored blocks, through a cache of the blocks that it read last. Thread-safe. */
 public final class ResultReader {
   /** Short, because all scans of a replica share the store's memory for blocks read ahead. */
   private static final int PREFETCH_DISTANCE = 2;
-
-  /** About 55 MB with the results trees. */
-  private static final int MAXIMUM_CACHE_WEIGHT = 1 << 18;
-
-  /** Four full blocks. Every collection of the young generation copies them. */
-  private static final int MAXIMUM_TIP_WEIGHT = 1 << 16;
 
   /** The header, certificate and tables of a block weigh about as much as this many entries. */
   private static final int BLOCK_WEIGHT = 32;
@@ -43,8 +38,8 @@ public final class ResultReader {
 
   private static final int MAXIMUM_REPLAY_INDEX_COUNT = 4;
 
-  /** An eighth of the heap, at about 200 bytes for each result with its share of the tree. */
-  private static final long MAXIMUM_FORK_WEIGHT = Runtime.getRuntime().maxMemory() / 8 / 200;
+  /** With its part of the results tree. */
+  private static final int RESULT_BYTES = 200;
 
   /** So many blocks after a winner, about seven minutes at the peak, its fork stays cached. */
   private static final int FORK_CACHE_BLOCK_COUNT = 8_192;
@@ -112,12 +107,10 @@ public final class ResultReader {
 
   private final ChainStore blocks;
   private final EntryLocator locator;
-  private final BoundedCache<BlockId, BlockResults> cache =
-      new BoundedCache<>(MAXIMUM_CACHE_WEIGHT, ResultReader::computeWeight);
+  private final BoundedCache<BlockId, BlockResults> cache = createCache(HeapShare.READ_RESULTS);
 
   /** Keeps the newest blocks of {@link #references} until the feeds have polled. */
-  private final BoundedCache<BlockId, BlockResults> tipBlocks =
-      new BoundedCache<>(MAXIMUM_TIP_WEIGHT, ResultReader::computeWeight);
+  private final BoundedCache<BlockId, BlockResults> tipBlocks = createCache(HeapShare.TIP_RESULTS);
 
   /**
    * Every block that was read, until the collector frees it. The feeds and lookups after a recovery
@@ -184,11 +177,7 @@ public final class ResultReader {
               .mapToLong(DisplacedSegment::forkHeight)
               .min()
               .orElse(Long.MAX_VALUE);
-      forkCache =
-          new ForkCache(
-              epoch,
-              forkHeight,
-              new BoundedCache<>(MAXIMUM_FORK_WEIGHT, ResultReader::computeWeight));
+      forkCache = new ForkCache(epoch, forkHeight, createCache(HeapShare.FORK_RESULTS));
     }
   }
 
@@ -378,6 +367,10 @@ public final class ResultReader {
   private void putReference(BlockId id, BlockResults results) {
     references.removeValue(id);
     references.putValue(id, new WeakReference<>(results));
+  }
+
+  private static BoundedCache<BlockId, BlockResults> createCache(HeapShare share) {
+    return new BoundedCache<>(() -> share.getBytes() / RESULT_BYTES, ResultReader::computeWeight);
   }
 
   private static int computeWeight(BlockResults block) {

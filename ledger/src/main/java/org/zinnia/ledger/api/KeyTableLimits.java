@@ -1,5 +1,8 @@
 package org.zinnia.ledger.api;
 
+import org.zinnia.protocol.memory.HeapBudget;
+import org.zinnia.protocol.memory.HeapShare;
+
 /**
  * The size of a ledger's table of the newest ids and references. It changes no outcome.
  *
@@ -17,7 +20,7 @@ public record KeyTableLimits(
   public static final int MAXIMUM_SEGMENT_CAPACITY = 1 << 18;
   public static final int MAXIMUM_RESERVABLE_KEY_COUNT = (1 << 27) - 1;
 
-  private static final int KEY_BYTES = 36;
+  public static final int KEY_BYTES = 36;
 
   /** A segment takes 9 MiB. At 600,000 transfers a second, a lookup stays usable for 1.5 s. */
   public static final KeyTableLimits DEFAULT = new KeyTableLimits(MAXIMUM_SEGMENT_CAPACITY, 8, 32);
@@ -31,12 +34,24 @@ public record KeyTableLimits(
         Math.clamp((long) segmentCapacity * maximumSegmentCount, 0, MAXIMUM_RESERVABLE_KEY_COUNT));
   }
 
-  /** Returns the default limits, with reserved segments of up to a sixth of {@code heapBytes}. */
-  public static KeyTableLimits ofHeap(long heapBytes) {
+  /**
+   * A small share makes the segments smaller, so that a lookup stays usable for a shorter time. The
+   * winner of a fork and its replay each get half of {@link HeapBudget#getForkKeyBytes}.
+   */
+  public static KeyTableLimits ofBudget(HeapBudget budget) {
+    // One evicted segment is kept for reuse.
+    long keyCount =
+        budget.getBytes(HeapShare.RECENT_KEYS) / KEY_BYTES / (DEFAULT.retainedSegmentCount + 1);
+    int segmentCapacity = (int) Math.min(Long.highestOneBit(keyCount), MAXIMUM_SEGMENT_CAPACITY);
+    int branchKeyCount =
+        Math.clamp(budget.getForkKeyBytes() / 2 / KEY_BYTES, 0, MAXIMUM_RESERVABLE_KEY_COUNT);
     return new KeyTableLimits(
-        DEFAULT.segmentCapacity,
+        segmentCapacity,
         DEFAULT.retainedSegmentCount,
-        DEFAULT.maximumSegmentCount,
-        Math.clamp(heapBytes / 6 / KEY_BYTES, 0, MAXIMUM_RESERVABLE_KEY_COUNT));
+        Math.clamp(
+            branchKeyCount / segmentCapacity,
+            DEFAULT.retainedSegmentCount,
+            DEFAULT.maximumSegmentCount),
+        branchKeyCount);
   }
 }

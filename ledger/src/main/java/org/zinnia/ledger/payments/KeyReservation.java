@@ -2,6 +2,7 @@ package org.zinnia.ledger.payments;
 
 import org.jspecify.annotations.Nullable;
 import org.zinnia.ledger.api.KeyTableLimits;
+import org.zinnia.protocol.memory.StateMemory;
 
 /**
  * One segment for the keys of a fork's winner or replay. A search reads every segment, which is too
@@ -34,7 +35,9 @@ public final class KeyReservation {
 
   KeySegment getSegment() {
     if (segment == null) {
-      segment = new KeySegment(capacity);
+      segment =
+          StateMemory.getInstance()
+              .trackObject(new KeySegment(capacity), (long) KeyTableLimits.KEY_BYTES * capacity);
     }
     return segment;
   }

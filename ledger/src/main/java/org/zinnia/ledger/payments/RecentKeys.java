@@ -23,7 +23,7 @@ public final class RecentKeys {
 
   private static final int REFERENCE = 1;
 
-  private final KeyTableLimits limits;
+  private KeyTableLimits limits;
 
   /** Oldest first. None is empty. */
   private final List<KeySegment> segments = new ArrayList<>();
@@ -131,6 +131,11 @@ public final class RecentKeys {
 
   public KeyTableLimits getLimits() {
     return limits;
+  }
+
+  /** Applies from the next segment on. */
+  public void setLimits(KeyTableLimits newLimits) {
+    limits = newLimits;
   }
 
   /** Makes the next key start that segment. */

@@ -19,8 +19,11 @@ import org.zinnia.protocol.entry.Outcome;
  * result.
  */
 final class DeferredEntryCache {
-  /** An entry takes 69 bytes, so this is 45 MB. Further entries are read from their blocks. */
-  private static final int MINIMUM_CAPACITY = 650_000;
+  /**
+   * An entry takes 69 bytes, so this is 45 MB. It shrinks with the key segments. Further entries
+   * are read from their blocks.
+   */
+  private static final long STANDARD_CAPACITY = 650_000;
 
   /** A node with a large heap then uses up to 1% of it. */
   private static final int RESERVABLE_KEYS_PER_ENTRY = 32;
@@ -36,7 +39,13 @@ final class DeferredEntryCache {
   private int entryCount;
 
   DeferredEntryCache(KeyTableLimits limits) {
-    capacity = Math.max(MINIMUM_CAPACITY, limits.reservableKeyCount() / RESERVABLE_KEYS_PER_ENTRY);
+    capacity =
+        Math.max(
+            (int)
+                (STANDARD_CAPACITY
+                    * limits.segmentCapacity()
+                    / KeyTableLimits.MAXIMUM_SEGMENT_CAPACITY),
+            limits.reservableKeyCount() / RESERVABLE_KEYS_PER_ENTRY);
   }
 
   /** Passes the entry that {@code pass} has deferred to {@code consumer}, or returns false. */

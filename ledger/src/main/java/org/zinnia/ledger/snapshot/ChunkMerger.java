@@ -102,9 +102,7 @@ final class ChunkMerger {
     return leadingChunks;
   }
 
-  /**
-   * Returns up to {@code maximumCount} pages. A parallel stream reads them on one thread at a time.
-   */
+  /** Returns up to {@code maximumCount} pages. */
   Stream<AccountProof.Page> streamPages(int maximumCount) {
     Spliterator<AccountProof.Page> pages =
         new Spliterators.AbstractSpliterator<>(Long.MAX_VALUE, Spliterator.ORDERED) {

@@ -18,6 +18,7 @@ import org.zinnia.ledger.state.GatewayRecord;
 import org.zinnia.ledger.state.LedgerState;
 import org.zinnia.ledger.state.legacy.ReservationPage;
 import org.zinnia.protocol.codec.ByteReader;
+import org.zinnia.protocol.committee.Genesis;
 import org.zinnia.protocol.entry.Horizon;
 import org.zinnia.protocol.entry.Ids;
 import org.zinnia.protocol.entry.Operation;
@@ -25,6 +26,8 @@ import org.zinnia.protocol.entry.Retention;
 import org.zinnia.protocol.hash.Digest;
 import org.zinnia.protocol.hash.Merkle;
 import org.zinnia.protocol.hash.MerkleTree;
+import org.zinnia.protocol.memory.StateBytes;
+import org.zinnia.protocol.memory.StateSize;
 import org.zinnia.protocol.receipt.AccountProof;
 import org.zinnia.protocol.receipt.BankControls;
 import org.zinnia.protocol.receipt.RegistryProof;
@@ -34,8 +37,10 @@ import org.zinnia.protocol.receipt.RegistryProof;
  * the calling thread; reading an account or a gateway never waits for them.
  */
 public final class LedgerSnapshot {
-  /** The most memory that the balances of one of {@link #getPageCount} pages take. */
-  public static final int PAGE_HEAP_BYTES = AccountPage.HEAP_BYTES;
+  /** A gateway's objects in the ledger and in its snapshots. */
+  private static final int GATEWAY_BYTES = 1024;
+
+  private static final int RESERVATION_PAGE_BYTES = 48 * ReservationPage.SIZE;
 
   /** 400 million accounts, whose pages one thread barely hashes between two checkpoints. */
   private static final int LARGE_STATE_PAGE_COUNT = 780_000;
@@ -67,11 +72,36 @@ public final class LedgerSnapshot {
   }
 
   /** Returns the chunks before the account pages, and then what differs in those pages. */
-  public List<byte[]> encodeChanges(LedgerSnapshot previous) {
+  public List<StateBytes> encodeChanges(LedgerSnapshot previous) {
     return Stream.concat(
-            IntStream.range(0, getFirstPageChunkIndex()).mapToObj(this::getChunk),
+            IntStream.range(0, getFirstPageChunkIndex())
+                .mapToObj(this::getChunk)
+                .map(StateBytes::new),
             PageChanges.encodeChunks(previous.content.pages(), content.pages()).stream())
         .toList();
+  }
+
+  /** Returns about what {@link #estimateSize} will, without loading the state. */
+  public static StateSize estimateGenesisSize(Genesis genesis) {
+    long pageCount =
+        genesis.accounts().stream().mapToLong(Genesis.AccountRange::count).sum() / AccountPage.SIZE;
+    return new StateSize(
+        pageCount * AccountPage.UNIFORM_SIZE.balanceBytes(),
+        pageCount * AccountPage.UNIFORM_SIZE.otherBytes()
+            + (long) GATEWAY_BYTES * genesis.gateways().size());
+  }
+
+  /** Returns the heap of a node with this state. It visits every page. */
+  public StateSize estimateSize() {
+    long balanceBytes = 0;
+    long otherBytes =
+        GATEWAY_BYTES * content.banks().stream().mapToLong(bank -> bank.gateways().size()).sum()
+            + (long) RESERVATION_PAGE_BYTES * content.reservationPages().size();
+    for (AccountPage page : content.pages()) {
+      balanceBytes += page.estimateBalanceBytes();
+      otherBytes += page.estimateOtherBytes();
+    }
+    return new StateSize(balanceBytes, otherBytes);
   }
 
   public int getPageCount() {

@@ -8,6 +8,7 @@ import org.jspecify.annotations.Nullable;
 import org.zinnia.ledger.state.AccountPage;
 import org.zinnia.protocol.codec.ByteWriter;
 import org.zinnia.protocol.codec.InvalidDataException;
+import org.zinnia.protocol.memory.StateBytes;
 import org.zinnia.protocol.receipt.AccountProof;
 
 /**
@@ -23,13 +24,13 @@ final class PageChanges {
 
   private static final int TARGET_CHUNK_BYTES = 64 << 10;
 
-  private final List<byte[]> chunks = new ArrayList<>();
+  private final List<StateBytes> chunks = new ArrayList<>();
   private final long[] balances = new long[AccountPage.SIZE];
   private @Nullable ByteWriter openChunk;
 
   private PageChanges() {}
 
-  static List<byte[]> encodeChunks(List<AccountPage> previousPages, List<AccountPage> pages) {
+  static List<StateBytes> encodeChunks(List<AccountPage> previousPages, List<AccountPage> pages) {
     PageChanges changes = new PageChanges();
     int previousIndex = 0;
     for (AccountPage page : pages) {
@@ -79,7 +80,7 @@ final class PageChanges {
   private void addPage(AccountPage page, @Nullable BitSet changedSlots) {
     if (changedSlots == null) {
       closeChunk();
-      chunks.add(page.toChunk().encode());
+      chunks.add(new StateBytes(page.toChunk().encode()));
     } else if (!changedSlots.isEmpty()) {
       ByteWriter writer = startRecord(page, changedSlots.cardinality());
       for (int slot = -1; (slot = changedSlots.nextSetBit(slot + 1)) >= 0; ) {
@@ -101,7 +102,7 @@ final class PageChanges {
 
   private void closeChunk() {
     if (openChunk != null) {
-      chunks.add(openChunk.toBytes());
+      chunks.add(new StateBytes(openChunk.toBytes()));
       openChunk = null;
     }
   }

@@ -6,6 +6,7 @@ import java.util.Iterator;
 import java.util.List;
 import java.util.ListIterator;
 import java.util.function.Function;
+import java.util.stream.Gatherers;
 import java.util.stream.Stream;
 import org.zinnia.ledger.api.LedgerLimits;
 import org.zinnia.ledger.state.AccountPage;
@@ -45,6 +46,13 @@ public record SnapshotContent(
 
   /** The same for loading, which a replica waits for while its other cores are idle. */
   private static final int MINIMUM_PARALLEL_LOAD_COUNT = 1 << 12;
+
+  /**
+   * The decoded chunks of all tasks take 16 MiB. A parallel stream would read ahead without limit.
+   */
+  private static final int LOAD_TASK_COUNT = 16;
+
+  private static final int LOAD_TASK_PAGE_COUNT = 256;
 
   private static final int FORMAT_VERSION = AccountProof.Page.FORMAT_VERSION;
   private static final int HEADER_TYPE = 1;
@@ -160,7 +168,14 @@ public record SnapshotContent(
     List<AccountPage> pages =
         header.pageCount < MINIMUM_PARALLEL_LOAD_COUNT
             ? chunks.map(AccountPage::fromChunk).toList()
-            : chunks.parallel().map(SnapshotContent::createHashedPage).toList();
+            : chunks
+                .gather(Gatherers.windowFixed(LOAD_TASK_PAGE_COUNT))
+                .gather(
+                    Gatherers.mapConcurrent(
+                        LOAD_TASK_COUNT,
+                        window -> window.stream().map(SnapshotContent::createHashedPage).toList()))
+                .flatMap(List::stream)
+                .toList();
     InvalidDataException.require(pages.size() == header.pageCount, "snapshot lacks a chunk");
     long previousId = -1;
     for (AccountPage page : pages) {

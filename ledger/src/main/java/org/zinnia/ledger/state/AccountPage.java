@@ -1,5 +1,8 @@
 package org.zinnia.ledger.state;
 
+import java.nio.ByteBuffer;
+import java.nio.ByteOrder;
+import java.nio.LongBuffer;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.BitSet;
@@ -11,6 +14,8 @@ import org.zinnia.protocol.codec.InvalidDataException;
 import org.zinnia.protocol.entry.Ids;
 import org.zinnia.protocol.hash.Digest;
 import org.zinnia.protocol.hash.Merkle;
+import org.zinnia.protocol.memory.StateMemory;
+import org.zinnia.protocol.memory.StateSize;
 import org.zinnia.protocol.receipt.AccountProof;
 import org.zinnia.protocol.receipt.AccountProof.Run;
 
@@ -24,7 +29,13 @@ public final class AccountPage {
   public static final int SIZE = AccountProof.Page.SIZE;
 
   /** The memory of the balances of a page that is not sparse. */
-  public static final int HEAP_BYTES = BalanceArrays.LENGTH_WITH_LOG * Long.BYTES;
+  private static final int HEAP_BYTES = BalanceArrays.LENGTH_WITH_LOG * Long.BYTES;
+
+  /** A page's objects and hashes, in the ledger and in about four snapshots. */
+  private static final int OVERHEAD_BYTES = 1024;
+
+  /** The size of a page that is not sparse, and whose accounts all have the same terms. */
+  public static final StateSize UNIFORM_SIZE = new StateSize(HEAP_BYTES, OVERHEAD_BYTES);
 
   private static final ThreadLocal<ByteWriter> CHUNK_WRITERS =
       ThreadLocal.withInitial(ByteWriter::new);
@@ -44,10 +55,13 @@ public final class AccountPage {
 
   private long[] balances;
 
+  /** Replaces {@link #balances} if the heap had no room. No other page shares it. */
+  private @Nullable LongBuffer overflowBalances;
+
   /** Where this version of {@link #balances} ends in their undo log, and its number. */
   private int logPosition = BalanceArrays.NEWEST;
 
-  private long version;
+  private int version;
 
   private AccountTerms uniformTerms;
 
@@ -73,6 +87,12 @@ public final class AccountPage {
     return page;
   }
 
+  private static AccountPage createDense(long firstAccountId, long[] values) {
+    AccountPage page = new AccountPage(firstAccountId, NO_BALANCES, AccountTerms.NOT_OPEN);
+    page.storeBalances(values);
+    return page;
+  }
+
   /** Returns an array in which every slot has {@code balance}. */
   static long[] createBalances(long balance) {
     long[] values = new long[SIZE];
@@ -95,10 +115,7 @@ public final class AccountPage {
     AccountPage page =
         openCount <= SparseAccounts.MAXIMUM_COUNT
             ? createEmpty(chunk.firstAccountId())
-            : new AccountPage(
-                chunk.firstAccountId(),
-                BalanceArrays.createArrayWithLog(chunk.balances()),
-                AccountTerms.NOT_OPEN);
+            : createDense(chunk.firstAccountId(), chunk.balances());
     int start = 0;
     for (Run run : chunk.runs()) {
       AccountTerms terms = new AccountTerms(run.currency(), run.creditLimit());
@@ -128,9 +145,22 @@ public final class AccountPage {
   }
 
   public long getBalance(int slot) {
-    return sparse != null
-        ? sparse.getBalance(slot)
+    if (sparse != null) {
+      return sparse.getBalance(slot);
+    }
+    return overflowBalances != null
+        ? overflowBalances.get(slot)
         : BalanceArrays.getBalance(balances, logPosition, slot);
+  }
+
+  public long estimateBalanceBytes() {
+    return sparse != null ? 0 : HEAP_BYTES;
+  }
+
+  public long estimateOtherBytes() {
+    return OVERHEAD_BYTES
+        + (sparse != null ? sparse.estimateHeapBytes() : 0)
+        + (slotTerms != null ? (long) SIZE * Integer.BYTES : 0);
   }
 
   /** Returns a {@link BalanceArrays} array for any page, so that a prefetch needs no branch. */
@@ -182,7 +212,8 @@ public final class AccountPage {
       setTerms(0, SIZE, slotTerms[0]);
     }
     logPosition = BalanceArrays.getRecordCount(balances);
-    version = BalanceArrays.getVersion(balances);
+    // After an overflow no array has that version, so the successor gets a copy.
+    version = (int) BalanceArrays.getVersion(balances);
   }
 
   AccountPage createWritableCopy() {
@@ -191,13 +222,10 @@ public final class AccountPage {
       copy.sparse = sparse.createCopy();
       return copy;
     }
-    AccountPage copy =
-        new AccountPage(
-            firstAccountId,
-            BalanceArrays.tryStartVersion(balances, version)
-                ? balances
-                : BalanceArrays.copyArray(balances, logPosition),
-            uniformTerms);
+    AccountPage copy = new AccountPage(firstAccountId, balances, uniformTerms);
+    if (!BalanceArrays.tryStartVersion(balances, version)) {
+      copy.storeBalances(copyBalances(CHUNK_BALANCES.get()));
+    }
     copy.slotTerms = slotTerms;
     copy.ownsSlotTerms = false;
     return copy;
@@ -205,7 +233,7 @@ public final class AccountPage {
 
   /** Returns a frozen equal page whose successors need no new array. This page must be frozen. */
   AccountPage allocateArray() {
-    if (sparse != null || BalanceArrays.hasLog(balances)) {
+    if (sparse != null || overflowBalances != null || BalanceArrays.hasLog(balances)) {
       return this;
     }
     AccountPage copy = createWritableCopy();
@@ -241,12 +269,32 @@ public final class AccountPage {
 
   /** The result holds {@code values}, which this fills. */
   private AccountProof.Page toChunk(long[] values) {
+    return new AccountProof.Page(firstAccountId, listRuns(), copyBalances(values));
+  }
+
+  /** Fills and returns {@code values}. */
+  private long[] copyBalances(long[] values) {
     if (sparse != null) {
       sparse.copyBalances(values);
+    } else if (overflowBalances != null) {
+      overflowBalances.get(0, values);
     } else {
-      BalanceArrays.copyBalances(balances, logPosition, values, 0);
+      BalanceArrays.copyBalances(balances, logPosition, values);
     }
-    return new AccountProof.Page(firstAccountId, listRuns(), values);
+    return values;
+  }
+
+  /** Gives this page its own copy of {@code values}. Every copy of the state is allocated here. */
+  private void storeBalances(long[] values) {
+    StateMemory memory = StateMemory.getInstance();
+    ByteBuffer overflow = memory.allocateIfFull(SIZE * Long.BYTES);
+    if (overflow == null) {
+      overflowBalances = null;
+      balances = memory.trackObject(BalanceArrays.createArrayWithLog(values), HEAP_BYTES);
+    } else {
+      overflowBalances = overflow.order(ByteOrder.nativeOrder()).asLongBuffer().put(0, values);
+      balances = NO_BALANCES;
+    }
   }
 
   private List<Run> listRuns() {
@@ -276,13 +324,16 @@ public final class AccountPage {
       return null;
     }
     BitSet slots = new BitSet(SIZE);
-    if (sharesTerms && balances == previous.balances && previous.logPosition <= logPosition) {
+    if (sharesTerms
+        && overflowBalances == null
+        && balances == previous.balances
+        && previous.logPosition <= logPosition) {
       BalanceArrays.markWrittenSlots(balances, previous.logPosition, logPosition, slots);
       BalanceArrays.copyBalances(balances, logPosition, slots, values);
       return slots;
     }
-    long[] oldBalances = previous.toChunk(CHUNK_BALANCES.get()).balances();
-    long[] newBalances = toChunk(values).balances();
+    long[] oldBalances = previous.copyBalances(CHUNK_BALANCES.get());
+    long[] newBalances = copyBalances(values);
     for (int slot = 0; slot < SIZE; slot++) {
       slots.set(slot, oldBalances[slot] != newBalances[slot]);
     }
@@ -302,9 +353,7 @@ public final class AccountPage {
   }
 
   private void expandAccounts(SparseAccounts accounts) {
-    long[] values = new long[SIZE];
-    accounts.copyBalances(values);
-    balances = BalanceArrays.createArray(values);
+    storeBalances(copyBalances(CHUNK_BALANCES.get()));
     slotTerms = new AccountTerms[SIZE];
     Arrays.setAll(slotTerms, accounts::getTerms);
     sparse = null;
@@ -313,10 +362,11 @@ public final class AccountPage {
   private void setBalance(int slot, long balance) {
     if (sparse != null) {
       sparse.setBalance(slot, balance);
-      return;
-    }
-    while (!BalanceArrays.trySetBalance(balances, slot, balance)) {
-      balances = BalanceArrays.copyArray(balances, logPosition);
+    } else if (overflowBalances != null) {
+      overflowBalances.put(slot, balance);
+    } else if (!BalanceArrays.trySetBalance(balances, slot, balance)) {
+      storeBalances(copyBalances(CHUNK_BALANCES.get()));
+      setBalance(slot, balance);
     }
   }
 
@@ -333,7 +383,7 @@ public final class AccountPage {
       slotTerms = slotTerms.clone();
     }
     ownsSlotTerms = true;
-    Arrays.fill(slotTerms, startSlot, endSlot, terms);
+    Arrays.fill(slotTerms, startSlot, endSlot, terms.findEqualInstance(slotTerms));
   }
 
   private int findRunEnd(int startSlot) {

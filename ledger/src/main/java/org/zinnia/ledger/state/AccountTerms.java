@@ -10,6 +10,16 @@ public record AccountTerms(int currency, long creditLimit) {
     return currency != 0;
   }
 
+  /** Returns an equal element of {@code others}, or this, so that accounts share one object. */
+  AccountTerms findEqualInstance(AccountTerms[] others) {
+    for (AccountTerms other : others) {
+      if (equals(other)) {
+        return other;
+      }
+    }
+    return this;
+  }
+
   public boolean isValid() {
     return Currency.isValidCode(currency) && creditLimit >= 0;
   }

@@ -57,13 +57,6 @@ final class BalanceArrays {
     return words;
   }
 
-  /** Returns version 0 of an array with an empty log and the balances at {@code logPosition}. */
-  static long[] copyArray(long[] words, int logPosition) {
-    long[] copy = new long[LENGTH_WITH_LOG];
-    copyBalances(words, logPosition, copy, VALUES_INDEX);
-    return copy;
-  }
-
   static boolean hasLog(long[] words) {
     return words.length != LOG_INDEX;
   }
@@ -132,9 +125,9 @@ final class BalanceArrays {
         : 0;
   }
 
-  static void copyBalances(long[] words, int logPosition, long[] target, int offset) {
-    System.arraycopy(words, VALUES_INDEX, target, offset, SIZE);
-    undoWrites(words, logPosition, target, offset);
+  static void copyBalances(long[] words, int logPosition, long[] target) {
+    System.arraycopy(words, VALUES_INDEX, target, 0, SIZE);
+    undoWrites(words, logPosition, target);
   }
 
   /** The same for {@code slots} alone. Other elements of {@code target} become arbitrary. */
@@ -142,13 +135,13 @@ final class BalanceArrays {
     for (int slot = -1; (slot = slots.nextSetBit(slot + 1)) >= 0; ) {
       target[slot] = words[VALUES_INDEX + slot];
     }
-    undoWrites(words, logPosition, target, 0);
+    undoWrites(words, logPosition, target);
   }
 
-  private static void undoWrites(long[] words, int logPosition, long[] target, int offset) {
+  private static void undoWrites(long[] words, int logPosition, long[] target) {
     VarHandle.loadLoadFence();
     for (int record = getRecordCount(words) - 1; record >= logPosition; record--) {
-      target[offset + getSlot(words, record)] = words[getOldValueIndex(record)];
+      target[getSlot(words, record)] = words[getOldValueIndex(record)];
     }
   }
 

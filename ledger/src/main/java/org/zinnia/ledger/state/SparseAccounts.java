@@ -27,6 +27,11 @@ final class SparseAccounts {
     return slots.length;
   }
 
+  /** Includes one further copy of the balances. */
+  long estimateHeapBytes() {
+    return slots.length * 2L * (Integer.BYTES + Long.BYTES);
+  }
+
   AccountTerms getTerms(int slot) {
     int index = Arrays.binarySearch(slots, slot);
     return index < 0 ? AccountTerms.NOT_OPEN : terms[index];
@@ -57,7 +62,7 @@ final class SparseAccounts {
     System.arraycopy(balances, tailStart, nextBalances, count - tailCount, tailCount);
     if (newTerms.isOpen()) {
       nextSlots[index] = slot;
-      nextTerms[index] = newTerms;
+      nextTerms[index] = newTerms.findEqualInstance(terms);
       nextBalances[index] = balance;
     }
     slots = nextSlots;

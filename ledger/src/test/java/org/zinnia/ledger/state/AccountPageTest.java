@@ -2,6 +2,7 @@ package org.zinnia.ledger.state;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.SplittableRandom;
@@ -10,6 +11,7 @@ import java.util.concurrent.atomic.AtomicReference;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.zinnia.ledger.Fixtures;
+import org.zinnia.protocol.memory.StateMemory;
 
 class AccountPageTest {
   private static final AccountTerms TERMS = new AccountTerms(Fixtures.EUR, 0);
@@ -62,6 +64,43 @@ class AccountPageTest {
     }
 
     versions.forEach(Version::assertBalances);
+  }
+
+  @Test
+  void keepsEveryVersionAndItsChangesWhilePagesLeaveAndReenterTheHeap() {
+    StateMemory.OverflowStore store =
+        byteCount -> random.nextBoolean() ? ByteBuffer.allocateDirect(byteCount) : null;
+    List<Version> versions = new ArrayList<>(List.of(first));
+    StateMemory.getInstance().setOverflowStore(store, () -> 0);
+    try {
+      for (int index = 0; index < 1_000; index++) {
+        Version parent = versions.get(Math.max(0, versions.size() - 1 - random.nextInt(2)));
+        int writeCount = random.nextInt(index % 10 == 0 ? 3 * BalanceArrays.LOG_CAPACITY : 30);
+        Version next = parent.createSuccessor(random, writeCount);
+        versions.add(next);
+
+        long[] values = new long[AccountPage.SIZE];
+        long[] changed = parent.balances.clone();
+        next.page.findChangedSlots(parent.page, values).stream()
+            .forEach(slot -> changed[slot] = values[slot]);
+        assertThat(changed).isEqualTo(next.balances);
+      }
+    } finally {
+      StateMemory.getInstance().removeOverflowStore(store);
+    }
+
+    versions.forEach(Version::assertBalances);
+  }
+
+  @Test
+  void sharesOneObjectAmongAccountsWithEqualTerms() {
+    AccountPage page = AccountPage.createEmpty(0);
+    for (int slot = 0; slot < AccountPage.SIZE; slot++) {
+      page.setAccounts(slot, slot + 1, new AccountTerms(Fixtures.EUR, slot % 2), 0);
+    }
+
+    assertThat(IntStream.range(2, AccountPage.SIZE))
+        .allSatisfy(slot -> assertThat(page.getTerms(slot)).isSameAs(page.getTerms(slot % 2)));
   }
 
   @Test

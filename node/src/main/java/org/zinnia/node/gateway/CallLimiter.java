@@ -2,6 +2,7 @@ package org.zinnia.node.gateway;
 
 import com.google.common.collect.HashMultimap;
 import com.google.common.collect.SetMultimap;
+import java.util.function.LongSupplier;
 import org.zinnia.node.gateway.common.FairPool;
 
 /**
@@ -23,15 +24,17 @@ final class CallLimiter {
     }
   }
 
-  private final FairPool<GuardedCall<?, ?>> calls = createPool(MAXIMUM_CALL_COUNT);
+  private final FairPool<GuardedCall<?, ?>> calls = createPool(() -> MAXIMUM_CALL_COUNT);
   private final FairPool<GuardedCall<?, ?>> requestBytes;
   private final FairPool<GuardedCall<?, ?>> responseBytes;
   private final SetMultimap<Scope, GuardedCall<?, ?>> anonymousCalls = HashMultimap.create();
 
-  /** {@code memoryBytes} is the limit of the heap, and by default that of the direct memory. */
-  CallLimiter(long memoryBytes) {
-    requestBytes = createPool(memoryBytes / 8);
-    responseBytes = createPool(memoryBytes / 4);
+  /**
+   * {@code memoryBytes} is the heap without the state. The direct memory has at least that limit.
+   */
+  CallLimiter(LongSupplier memoryBytes) {
+    requestBytes = createPool(() -> memoryBytes.getAsLong() / 8);
+    responseBytes = createPool(() -> memoryBytes.getAsLong() / 4);
   }
 
   void addCall(GuardedCall<?, ?> call) {
@@ -71,7 +74,7 @@ final class CallLimiter {
     responseBytes.removeHolder(call);
   }
 
-  private static FairPool<GuardedCall<?, ?>> createPool(long capacity) {
+  private static FairPool<GuardedCall<?, ?>> createPool(LongSupplier capacity) {
     return new FairPool<>(capacity, FairPool.TieBreak.EVICT_REQUESTER);
   }
 }

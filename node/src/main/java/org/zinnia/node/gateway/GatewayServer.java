@@ -18,6 +18,7 @@ import java.io.IOException;
 import java.net.InetSocketAddress;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Function;
+import java.util.function.LongSupplier;
 import org.zinnia.client.grpc.BoundedParser;
 import org.zinnia.client.grpc.GatewayServiceGrpc;
 import org.zinnia.client.grpc.Limits;
@@ -30,6 +31,7 @@ import org.zinnia.node.gateway.common.GatewayThreads;
 import org.zinnia.node.gateway.submit.SubmitConnection;
 import org.zinnia.node.host.GatewayStatistics;
 import org.zinnia.node.host.ReplicaHost;
+import org.zinnia.protocol.memory.HeapBudget;
 
 /** The gateway API of one replica. */
 public final class GatewayServer implements AutoCloseable {
@@ -71,12 +73,13 @@ public final class GatewayServer implements AutoCloseable {
         host,
         host.getConfig().gatewayListenAddress(),
         ConnectionLimiter.computeTotalLimit(),
-        Runtime.getRuntime().maxMemory());
+        () -> HeapBudget.getCurrent().getWorkingBytes());
   }
 
   /** The limits on buffered bytes are fractions of {@code memoryBytes}. */
   static GatewayServer start(
-      ReplicaHost host, String address, int connectionLimit, long memoryBytes) throws IOException {
+      ReplicaHost host, String address, int connectionLimit, LongSupplier memoryBytes)
+      throws IOException {
 
     InetSocketAddress socketAddress = SocketAddresses.resolveAddress(address);
     SslContext tlsContext = TlsIdentity.create(host.getTransportKey()).createGrpcServerContext();
@@ -89,7 +92,7 @@ public final class GatewayServer implements AutoCloseable {
     CallGuard guard = new CallGuard(host, ioLoop, limiter, new CallLimiter(memoryBytes));
     ioLoop.scheduleWithFixedDelay(guard::enforceLimits, 1, 1, TimeUnit.SECONDS);
     FairPool<SubmitConnection> submitBytes =
-        new FairPool<>(memoryBytes / 8, FairPool.TieBreak.EVICT_REQUESTER);
+        new FairPool<>(() -> memoryBytes.getAsLong() / 8, FairPool.TieBreak.EVICT_REQUESTER);
     Function<Channel, SubmitConnection> submitHandlerFactory =
         channel ->
             new SubmitConnection(

@@ -14,6 +14,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.concurrent.atomic.LongAdder;
 import java.util.function.DoubleSupplier;
+import java.util.function.LongSupplier;
 import java.util.function.Supplier;
 import java.util.function.ToDoubleFunction;
 import java.util.stream.Stream;
@@ -29,6 +30,7 @@ import org.zinnia.node.host.ReplicaHost;
 import org.zinnia.protocol.block.FullBlock;
 import org.zinnia.protocol.crypto.PublicKey;
 import org.zinnia.protocol.hash.MerkleTree;
+import org.zinnia.protocol.memory.HeapBudget;
 import org.zinnia.storage.disk.StorageMetrics;
 import org.zinnia.transport.api.TransportCounters;
 
@@ -102,6 +104,19 @@ public final class NodeMetrics implements ReplicaListener {
         "Java heap in use.",
         _ -> Runtime.getRuntime().totalMemory() - Runtime.getRuntime().freeMemory());
     host.addListener(this);
+  }
+
+  public void addHeapMetrics(LongSupplier overflowBytes) {
+    addGauge(
+        "heap_limit_bytes", "Size of the Java heap.", _ -> HeapBudget.getCurrent().getHeapBytes());
+    addGauge(
+        "heap_required_bytes",
+        "Least heap with which the node starts with its present state.",
+        _ -> HeapBudget.getCurrent().getRequiredHeapBytes());
+    addCounter(
+        "heap_overflow_bytes",
+        "Balances that went to files because the heap was short.",
+        overflowBytes::getAsLong);
   }
 
   Response scrapeMetrics() throws IOException {

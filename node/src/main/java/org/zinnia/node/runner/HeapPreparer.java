@@ -5,10 +5,7 @@ import java.lang.management.ManagementFactory;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
-import org.zinnia.consensus.api.CertifiedSnapshot;
-import org.zinnia.consensus.api.ChainHead;
-import org.zinnia.ledger.snapshot.LedgerSnapshot;
-import org.zinnia.protocol.receipt.AccountProof;
+import org.zinnia.protocol.memory.HeapBudget;
 
 /**
  * Sizes the heap for the ledger's state, and has it backed with memory. The launcher lets the heap
@@ -37,8 +34,8 @@ final class HeapPreparer {
   private @Nullable Thread thread;
 
   /** Uses a thread of its own, because the pauses would delay the other maintenance tasks. */
-  void prepareHeap(ChainHead head, boolean isBusy) {
-    long stateBytes = countPages(head) * LedgerSnapshot.PAGE_HEAP_BYTES;
+  void prepareHeap(boolean isBusy) {
+    long stateBytes = HeapBudget.getCurrent().getStateSize().balanceBytes();
     long reservedBytes = HEAP_BYTES_PER_STATE_BYTE * stateBytes;
     long heapBytes = Math.max(preparedBytes, runtime.totalMemory());
     long targetBytes = Math.min(initialBytes + reservedBytes, runtime.maxMemory());
@@ -67,15 +64,6 @@ final class HeapPreparer {
 
   private static boolean isFarBelow(long heapBytes, long targetBytes) {
     return heapBytes + heapBytes / 8 < targetBytes;
-  }
-
-  private static long countPages(ChainHead head) {
-    CertifiedSnapshot checkpoint = head.checkpoint();
-    return checkpoint != null
-        ? checkpoint.snapshot().getPageCount()
-        : head.history().getGenesis().accounts().stream()
-            .mapToLong(range -> range.count() / AccountProof.Page.SIZE)
-            .sum();
   }
 
   /** The JVM has no call for this, but it restores the free ratio after each whole collection. */

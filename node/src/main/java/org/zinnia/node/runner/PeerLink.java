@@ -30,6 +30,7 @@ import org.zinnia.protocol.entry.Batch;
 import org.zinnia.protocol.entry.Ids;
 import org.zinnia.protocol.epoch.CommitteeChange;
 import org.zinnia.protocol.epoch.EpochHistory;
+import org.zinnia.protocol.memory.HeapShare;
 import org.zinnia.protocol.release.UpgradeApproval;
 import org.zinnia.transport.PeerTransport;
 import org.zinnia.transport.api.FrameDecoder;
@@ -48,9 +49,6 @@ public final class PeerLink implements TransportListener<Message>, PeerAccess, R
 
   /** Limits the handshakes that a continuing flood causes. */
   private static final long DISCONNECT_INTERVAL_MILLIS = 2_000;
-
-  /** Ten faulty banks and a correct one get 46 MiB each, which is more than a catch-up holds. */
-  private static final long MAXIMUM_BUFFERED_BYTES = 512 << 20;
 
   public final PeerTransport transport;
 
@@ -79,7 +77,7 @@ public final class PeerLink implements TransportListener<Message>, PeerAccess, R
                 keys.memberStatement(),
                 config.congestionControl(),
                 config.peerTimeoutMillis(),
-                Math.min(MAXIMUM_BUFFERED_BYTES, Runtime.getRuntime().maxMemory() / 4),
+                HeapShare.PEER_BUFFERS::getBytes,
                 hooks.socketHook(),
                 runner.getCoreLoop(),
                 runner.getIoGroup(),

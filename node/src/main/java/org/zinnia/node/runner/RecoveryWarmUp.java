@@ -8,6 +8,7 @@ import org.zinnia.consensus.chain.RecoveryDryRun;
 import org.zinnia.io.MonotonicClock;
 import org.zinnia.node.host.ReplicaHost;
 import org.zinnia.protocol.hash.MerkleTree;
+import org.zinnia.protocol.memory.HeapBudget;
 
 /**
  * Prepares the process of a busy node for a recovery, whose code and memory are otherwise first
@@ -52,7 +53,7 @@ public final class RecoveryWarmUp implements Runnable {
         runRecoverySteps();
       }
     }
-    heap.prepareHeap(host.getHead(), isBusy && host.getStatus().isWritable());
+    heap.prepareHeap(isBusy && host.getStatus().isWritable());
     lastEntryCount = host.getStatus().entryCount();
   }
 
@@ -60,7 +61,8 @@ public final class RecoveryWarmUp implements Runnable {
     boolean isVectorized = hasVectorSupport.getAsBoolean() && MerkleTree.warmUpVectorKernel();
     try {
       dryRunEntryCount +=
-          RecoveryDryRun.runRecoverySteps(host.getHead(), host.getStore(), host.getGatewayKeys());
+          RecoveryDryRun.runRecoverySteps(
+              host.getHead(), host.getStore(), host.getGatewayKeys(), HeapBudget.getCurrent());
     } catch (RuntimeException exception) {
       LOG.atInfo().addKeyValue("reason", exception).log("recovery warm-up interrupted");
     }

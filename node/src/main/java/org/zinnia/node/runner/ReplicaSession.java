@@ -25,6 +25,7 @@ import org.zinnia.ledger.api.KeyTableLimits;
 import org.zinnia.protocol.crypto.PublicKey;
 import org.zinnia.protocol.epoch.EpochHistory;
 import org.zinnia.protocol.epoch.TrustState;
+import org.zinnia.protocol.memory.HeapBudget;
 import org.zinnia.storage.archive.ArchiveWaits;
 import org.zinnia.transport.api.LinkLoad;
 
@@ -179,7 +180,12 @@ final class ReplicaSession implements Environment {
 
   @Override
   public KeyTableLimits getKeyTableLimits() {
-    return KeyTableLimits.ofHeap(Runtime.getRuntime().maxMemory());
+    return KeyTableLimits.ofBudget(getHeapBudget());
+  }
+
+  @Override
+  public HeapBudget getHeapBudget() {
+    return HeapBudget.getCurrent();
   }
 
   @Override

@@ -6,13 +6,14 @@ import org.slf4j.LoggerFactory;
 import org.zinnia.protocol.crypto.FixedKeyVerifier;
 import org.zinnia.protocol.crypto.SignatureVerifier;
 import org.zinnia.protocol.crypto.fixedkey.TableStore;
+import org.zinnia.protocol.memory.HeapBudget;
 
 /** The node's signature verifier, and the precomputed tables of the keys that it will meet. */
 public final class VerifierTables {
   /** The large tables of 4,000 gateways take 129 MiB. */
   private static final long LARGE_TABLE_HEAP_BYTES = 640 << 20;
 
-  /** The tables may take an eighth of the heap. */
+  /** The tables may take an eighth of the heap, and the budget subtracts what they have. */
   private static final int HEAP_DIVISOR = 8;
 
   private static final long HEAP_BYTES_PER_KEY = HEAP_DIVISOR * (32 << 10);
@@ -22,7 +23,7 @@ public final class VerifierTables {
 
   private static final Logger LOG = LoggerFactory.getLogger(VerifierTables.class);
 
-  private final FixedKeyVerifier verifier = createVerifier(Runtime.getRuntime().maxMemory());
+  private final FixedKeyVerifier verifier = createVerifier(HeapBudget.getCurrent().getHeapBytes());
   private int unreportedKeyCount;
 
   public VerifierTables() {
@@ -44,6 +45,10 @@ public final class VerifierTables {
     return verifier;
   }
 
+  long getTableBytes() {
+    return verifier.getTableBytes();
+  }
+
   /** A replica that met the full load before this would verify ten times too slowly. */
   public void prepareForLoad(ReplicaRunner runner) {
     registerKeys(runner);
@@ -58,7 +63,7 @@ public final class VerifierTables {
   public void enlargeTables() {
     int count =
         verifier.enlargeTables(
-            ENLARGED_KEYS_PER_CALL, Runtime.getRuntime().maxMemory() / HEAP_DIVISOR);
+            ENLARGED_KEYS_PER_CALL, HeapBudget.getCurrent().getWorkingBytes() / HEAP_DIVISOR);
     unreportedKeyCount += count;
     if (count == 0 && unreportedKeyCount > 0) {
       LOG.atInfo().addKeyValue("key_count", unreportedKeyCount).log("signature tables enlarged");

@@ -52,7 +52,9 @@ class SmallServerTest {
   void startServer(@TempDir Path directory) throws IOException {
     cluster = new TestCluster(directory, 4);
     cluster.startNode(0, Map.of(), NodeHooks.NONE);
-    server = GatewayServer.start(cluster.getHost(0), "127.0.0.1:0", CONNECTION_LIMIT, MEMORY_BYTES);
+    server =
+        GatewayServer.start(
+            cluster.getHost(0), "127.0.0.1:0", CONNECTION_LIMIT, () -> MEMORY_BYTES);
   }
 
   @AfterEach

@@ -56,6 +56,7 @@ public final class FixedKeyVerifier implements SignatureVerifier {
   private final ConcurrentMap<PublicKey, Integer> tableAddresses = new ConcurrentHashMap<>();
   private final int tableBytes;
   private boolean isEnlargementTested;
+  private final AtomicInteger enlargedKeyCount = new AtomicInteger();
 
   /** Marks the addresses that keys have cached. A new one makes them read the map again. */
   private volatile int cacheId = CACHE_ID_COUNT.incrementAndGet();
@@ -110,6 +111,12 @@ public final class FixedKeyVerifier implements SignatureVerifier {
     return tableAddresses.size();
   }
 
+  /** Returns the heap of all tables. */
+  public long getTableBytes() {
+    return (long) tableBytes * tableAddresses.size()
+        + (long) ENLARGED_COMB.getTableBytes() * enlargedKeyCount.get();
+  }
+
   @Override
   public int getKeyCapacity() {
     return tables.getKeyCapacity();
@@ -159,6 +166,7 @@ public final class FixedKeyVerifier implements SignatureVerifier {
       }
     }
     if (count > 0) {
+      enlargedKeyCount.addAndGet(count);
       cacheId = CACHE_ID_COUNT.incrementAndGet();
     }
     return count;

@@ -10,7 +10,7 @@ import java.util.Map;
  */
 public final class HeapBudget {
   /** What -Xmx256m leaves with any collector. */
-  public static final long MINIMUM_HEAP_BYTES = 224 << 20;
+  private static final long MINIMUM_HEAP_BYTES = 224 << 20;
 
   /** The collector keeps a tenth of the heap, and at most this. */
   private static final long MAXIMUM_COLLECTOR_BYTES = 1 << 30;
@@ -20,8 +20,11 @@ public final class HeapBudget {
   /** What a node needs beside its state, if no share is above its minimum and few are full. */
   private static final long PROCESS_BYTES = 192 << 20;
 
-  /** The least that a second ledger needs for its keys and registries. */
-  private static final long SECOND_LEDGER_BYTES = 32 << 20;
+  /** What a second ledger needs for its registries, and for the index runs that it prepares. */
+  private static final long SECOND_LEDGER_BYTES = 96 << 20;
+
+  /** For a host whose behavior must not depend on its heap. No limit is below its maximum. */
+  public static final HeapBudget UNLIMITED = new HeapBudget(1L << 40, StateSize.EMPTY);
 
   private static volatile HeapBudget current =
       new HeapBudget(Runtime.getRuntime().maxMemory(), StateSize.EMPTY);
@@ -35,7 +38,8 @@ public final class HeapBudget {
     this.heapBytes = heapBytes;
     this.state = state;
     long usableBytes = heapBytes - Math.min(heapBytes / 10, MAXIMUM_COLLECTOR_BYTES);
-    long spareBytes = usableBytes - MINIMUM_SHARE_BYTES - state.getTotalBytes();
+    long spareBytes =
+        usableBytes - MINIMUM_SHARE_BYTES - state.getLedgerBytes() - state.signatureTableBytes();
     long firstCopyBytes = Math.clamp(spareBytes / 2, 0, state.balanceBytes());
     long bytesPerWeight = findBytesPerWeight(MINIMUM_SHARE_BYTES + spareBytes - firstCopyBytes);
     for (HeapShare share : HeapShare.values()) {
@@ -74,21 +78,31 @@ public final class HeapBudget {
 
   /** Returns whether a second ledger fits, even if it changes every page. */
   public boolean canCopyState() {
-    return getBytes(HeapShare.STATE_COPIES) >= state.balanceBytes() + SECOND_LEDGER_BYTES;
+    return getForkKeyBytes() > 0;
   }
 
   /** Returns what {@link HeapShare#STATE_COPIES} leaves for keys beside a second ledger. */
   public long getForkKeyBytes() {
-    return Math.max(0, getBytes(HeapShare.STATE_COPIES) - state.balanceBytes());
+    return Math.max(
+        0, getBytes(HeapShare.STATE_COPIES) - state.balanceBytes() - SECOND_LEDGER_BYTES);
   }
 
-  /**
-   * Returns the least heap with which a node starts. It counts half of the balances' arrays, which
-   * with the other bytes is about 8.5 for each account.
-   */
-  public long getRequiredHeapBytes() {
+  /** Returns the heap without the state, for limits that only a flood of calls reaches. */
+  public long getWorkingBytes() {
     return Math.max(
-        MINIMUM_HEAP_BYTES, PROCESS_BYTES + state.otherBytes() + state.balanceBytes() / 2);
+        MINIMUM_HEAP_BYTES,
+        heapBytes
+            - state.getLedgerBytes()
+            - Math.min(state.balanceBytes(), getBytes(HeapShare.STATE_COPIES)));
+  }
+
+  /** Returns the least heap with which a node starts: it then holds under half of the balances. */
+  public long getRequiredHeapBytes() {
+    return Math.max(MINIMUM_HEAP_BYTES, PROCESS_BYTES + state.getLedgerBytes() / 2);
+  }
+
+  public boolean isSufficient() {
+    return heapBytes >= getRequiredHeapBytes();
   }
 
   /** Returns the highest value whose shares fit in {@code totalBytes}, or 0. */

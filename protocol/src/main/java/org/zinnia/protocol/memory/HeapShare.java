@@ -8,12 +8,6 @@ public enum HeapShare {
   /** Everything that has no limit of its own in bytes, such as headers, votes and connections. */
   OTHER(32, 8, 256),
 
-  /** The maximum has the enlarged tables of 4,000 gateways. */
-  SIGNATURE_TABLES(8, 16, 800),
-
-  /** A very large heap also enlarges those of more gateways. */
-  FURTHER_SIGNATURE_TABLES(0, 2, 3_200),
-
   /** The ledger's table of the newest ids and references. */
   RECENT_KEYS(12, 10, 82),
 
@@ -23,7 +17,10 @@ public enum HeapShare {
   QUEUED_LOG(4, 3, 64),
   WRITTEN_BLOCKS(4, 2, 8),
   READ_BLOCKS(3, 2, 8),
+
+  /** A recovery reads each fetched block three times. The maximum is a minute of the peak load. */
   CONTENT_BLOCKS(2, 4, 256),
+
   UNCOMMITTED_BLOCKS(4, 4, 128),
   PREFETCHED_BLOCKS(4, 3, 32),
   BATCH_LOCATIONS(1, 1, 8),
@@ -32,7 +29,10 @@ public enum HeapShare {
   /** Blocks with their results trees, for receipts and feeds. */
   READ_RESULTS(7, 4, 50),
 
+  /** At most four full blocks, because every collection of the young generation copies them. */
   TIP_RESULTS(4, 2, 13),
+
+  /** The maximum is about four minutes at 300,000 entries a second. */
   RESULT_OUTLINES(2, 2, 24),
 
   /** The blocks of the last fork, which every feed and many lookups read. */
@@ -40,11 +40,14 @@ public enum HeapShare {
 
   WAITING_LOOKUPS(4, 2, 2_048),
   WAITING_REQUESTS(8, 2, 512),
-  PEER_BUFFERS(32, 20, 512),
+
+  /** A catch-up holds less than the minimum. The maximum is that for ten faulty banks and one. */
+  PEER_BUFFERS(46, 24, 512),
+
   BATCH_POOL(16, 6, 512),
 
   /** Derived replay blocks that are not committed. */
-  REPLAY_BLOCKS(24, 12, 1_200),
+  REPLAY_BLOCKS(19, 12, 1_200),
 
   /**
    * The balances that only a checkpoint or a second ledger has, and the keys of a fork's branches.

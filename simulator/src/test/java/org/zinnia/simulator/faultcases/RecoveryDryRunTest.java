@@ -5,6 +5,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 import org.junit.jupiter.api.Test;
 import org.zinnia.consensus.chain.RecoveryDryRun;
 import org.zinnia.protocol.committee.BankSet;
+import org.zinnia.protocol.memory.HeapBudget;
+import org.zinnia.protocol.memory.StateSize;
 import org.zinnia.simulator.world.Host;
 
 /** The rehearsal shares account pages and keys with the running replica. */
@@ -20,10 +22,18 @@ class RecoveryDryRunTest {
       script.runUnderLoad(5);
       replayedCount +=
           RecoveryDryRun.runRecoverySteps(
-              script.getHead(0), host.getDisk(), host.getReplica().getGatewayKeys());
+              script.getHead(0),
+              host.getDisk(),
+              host.getReplica().getGatewayKeys(),
+              HeapBudget.UNLIMITED);
     }
 
     assertThat(replayedCount).isPositive();
+    var shortBudget = new HeapBudget(896 << 20, new StateSize(400 << 20, 60 << 20));
+    assertThat(
+            RecoveryDryRun.runRecoverySteps(
+                script.getHead(0), host.getDisk(), host.getReplica().getGatewayKeys(), shortBudget))
+        .isZero();
     long height = script.getHeight(0);
     script.runUntilAll(script.getBanks(), status -> status.checkpointHeight() > height);
     script.runUntilWritable(script.getBanks(), 0);

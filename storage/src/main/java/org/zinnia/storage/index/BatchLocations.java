@@ -9,16 +9,17 @@ import org.zinnia.protocol.chain.BlockId;
 import org.zinnia.protocol.codec.ByteReader;
 import org.zinnia.protocol.codec.InvalidDataException;
 import org.zinnia.protocol.entry.Batch;
+import org.zinnia.protocol.memory.HeapShare;
 import org.zinnia.storage.log.SegmentFiles;
 
 /** Where the batches of the recently written blocks are in the log. Thread-safe. */
 final class BatchLocations {
-  private static final int MAXIMUM_BYTES = 8 << 20;
   private static final int OVERHEAD_BYTES = 160;
 
   /** The log position of each batch, and then that of the last one's end. */
   private final BoundedCache<BlockId, long[]> positions =
-      new BoundedCache<>(MAXIMUM_BYTES, block -> OVERHEAD_BYTES + Long.BYTES * block.length);
+      new BoundedCache<>(
+          HeapShare.BATCH_LOCATIONS::getBytes, block -> OVERHEAD_BYTES + Long.BYTES * block.length);
 
   private final SegmentFiles files;
 

@@ -21,6 +21,7 @@ import org.zinnia.protocol.codec.ByteWriter;
 import org.zinnia.protocol.codec.Encodable;
 import org.zinnia.protocol.entry.Batch;
 import org.zinnia.protocol.entry.Entry;
+import org.zinnia.protocol.memory.HeapShare;
 import org.zinnia.storage.archive.ArchiveUnavailableException;
 import org.zinnia.storage.disk.StorageMetrics;
 import org.zinnia.storage.log.LogRecord;
@@ -29,12 +30,6 @@ import org.zinnia.storage.log.SegmentFiles;
 /** Finds the blocks of all branches by id, and caches recent ones. */
 public final class BlockIndex implements Closeable {
   private static final Logger LOGGER = LoggerFactory.getLogger(BlockIndex.class);
-  private static final int WRITTEN_CACHE_BYTES = 8 << 20;
-  private static final int READ_CACHE_BYTES = 8 << 20;
-
-  /** A recovery reads each fetched block three times. This holds a minute of the peak load. */
-  private static final long CONTENT_CACHE_BYTES =
-      Math.min(256 << 20, Runtime.getRuntime().maxMemory() / 16);
 
   /** An estimate of the heap for a block's header and certificate. */
   private static final int BLOCK_OVERHEAD_BYTES = 4096;
@@ -78,11 +73,11 @@ public final class BlockIndex implements Closeable {
 
   // Two caches, so that a peer that fetches old blocks does not evict the newest ones.
   private final BoundedCache<BlockId, FullBlock> writtenBlocks =
-      new BoundedCache<>(WRITTEN_CACHE_BYTES, BlockIndex::estimateHeapBytes);
+      new BoundedCache<>(HeapShare.WRITTEN_BLOCKS::getBytes, BlockIndex::estimateHeapBytes);
   private final BoundedCache<BlockId, FullBlock> readBlocks =
-      new BoundedCache<>(READ_CACHE_BYTES, BlockIndex::estimateHeapBytes);
+      new BoundedCache<>(HeapShare.READ_BLOCKS::getBytes, BlockIndex::estimateHeapBytes);
   private final BoundedCache<BlockId, FullBlock> contentBlocks =
-      new BoundedCache<>(CONTENT_CACHE_BYTES, BlockIndex::estimateHeapBytes);
+      new BoundedCache<>(HeapShare.CONTENT_BLOCKS::getBytes, BlockIndex::estimateHeapBytes);
 
   public BlockIndex(
       MergeTree tree,

@@ -14,11 +14,11 @@ import org.jspecify.annotations.Nullable;
 import org.zinnia.protocol.block.FullBlock;
 import org.zinnia.protocol.cache.BoundedCache;
 import org.zinnia.protocol.chain.BlockId;
+import org.zinnia.protocol.memory.HeapShare;
 import org.zinnia.storage.archive.ArchiveWaits;
 
 /** Reads and decodes blocks ahead of a sequential reader. Each result is handed over once. */
 final class BlockPrefetcher implements Closeable {
-  private static final int CAPACITY_BYTES = 32 << 20;
   private static final int THREAD_COUNT = 4;
   private static final int QUEUE_LENGTH = 64;
   private static final int MAXIMUM_ARCHIVE_READ_COUNT = 8;
@@ -26,7 +26,7 @@ final class BlockPrefetcher implements Closeable {
   private record Read(int length, CompletableFuture<@Nullable FullBlock> result) {}
 
   private final BoundedCache<BlockId, Read> reads =
-      new BoundedCache<>(CAPACITY_BYTES, Read::length);
+      new BoundedCache<>(HeapShare.PREFETCHED_BLOCKS::getBytes, Read::length);
 
   private final ExecutorService executor =
       new ThreadPoolExecutor(

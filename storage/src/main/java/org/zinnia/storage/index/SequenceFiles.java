@@ -18,6 +18,7 @@ import org.jspecify.annotations.Nullable;
 import org.zinnia.protocol.cache.BoundedCache;
 import org.zinnia.protocol.codec.ByteWriter;
 import org.zinnia.protocol.codec.Encodable;
+import org.zinnia.protocol.memory.HeapShare;
 import org.zinnia.storage.archive.Archive;
 import org.zinnia.storage.archive.ArchiveUnavailableException;
 import org.zinnia.storage.disk.Checksums;
@@ -36,7 +37,6 @@ public final class SequenceFiles {
 
   private static final String NAME_PATTERN = "0\\d{9}-0\\d{9}-\\d{1,9}\\.sequences";
   private static final int MAXIMUM_FILE_BYTES = 64 << 20;
-  private static final int CACHE_BYTES = 8 << 20;
 
   /** {@code lowest} and {@code highest} bound the page's numbers, relative to its first. */
   record Pointer(
@@ -85,7 +85,7 @@ public final class SequenceFiles {
   private final SegmentFiles segments;
   private final Archive archive;
   private final BoundedCache<Pointer, byte[]> pages =
-      new BoundedCache<>(CACHE_BYTES, page -> page.length);
+      new BoundedCache<>(HeapShare.SEQUENCE_PAGES::getBytes, page -> page.length);
 
   public SequenceFiles(Path directory, SegmentFiles segments) {
     this.directory = directory;

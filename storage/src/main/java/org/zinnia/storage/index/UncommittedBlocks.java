@@ -6,6 +6,7 @@ import java.util.function.ToIntFunction;
 import org.jspecify.annotations.Nullable;
 import org.zinnia.protocol.block.FullBlock;
 import org.zinnia.protocol.chain.BlockId;
+import org.zinnia.protocol.memory.HeapShare;
 
 /**
  * Keeps the blocks just above the committed tip, which a replica that is behind executes next. A
@@ -14,8 +15,6 @@ import org.zinnia.protocol.chain.BlockId;
  */
 final class UncommittedBlocks {
   private static final int HEIGHT_COUNT = 64;
-  private static final long CAPACITY_BYTES =
-      Math.min(128 << 20, Runtime.getRuntime().maxMemory() / 16);
 
   private final Map<BlockId, FullBlock> blocks = new HashMap<>();
   private final ToIntFunction<FullBlock> weigher;
@@ -33,7 +32,7 @@ final class UncommittedBlocks {
     int weight = weigher.applyAsInt(block);
     if (id.height() > tipHeight
         && id.height() <= tipHeight + HEIGHT_COUNT
-        && byteCount + weight <= CAPACITY_BYTES
+        && byteCount + weight <= HeapShare.UNCOMMITTED_BLOCKS.getBytes()
         && blocks.putIfAbsent(id, block) == null) {
       byteCount += weight;
     }

@@ -11,6 +11,7 @@ import java.util.concurrent.atomic.AtomicLong;
 import org.jspecify.annotations.Nullable;
 import org.zinnia.protocol.codec.ByteWriter;
 import org.zinnia.protocol.codec.Encodable;
+import org.zinnia.protocol.memory.HeapShare;
 import org.zinnia.storage.disk.Disk;
 import org.zinnia.storage.disk.FailureLatch;
 import org.zinnia.storage.disk.StorageMetrics;
@@ -22,7 +23,6 @@ import org.zinnia.storage.disk.StorageMetrics;
  */
 public final class LogWriter implements Closeable {
   private static final long BACKGROUND_WRITE_BYTES = 2 << 20;
-  private static final long MAXIMUM_QUEUED_BYTES = 64 << 20;
 
   private final SegmentAppender appender;
   private final FailureLatch failures;
@@ -76,7 +76,7 @@ public final class LogWriter implements Closeable {
     metrics.logBytes.add(record.getLength());
     backlog.recordAppend(record.getLength());
     long byteCount = queuedBytes.addAndGet(record.getLength());
-    if (byteCount > MAXIMUM_QUEUED_BYTES) {
+    if (byteCount > HeapShare.QUEUED_LOG.getBytes()) {
       failures.runTask(this::writeQueue);
     } else if (byteCount > BACKGROUND_WRITE_BYTES && isWriteScheduled.compareAndSet(false, true)) {
       executor.execute(

@@ -18,6 +18,7 @@ import java.util.function.IntSupplier;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
+import org.zinnia.protocol.memory.HeapShare;
 import org.zinnia.storage.disk.DeferrableWrites;
 import org.zinnia.storage.disk.FailureLatch;
 
@@ -28,12 +29,15 @@ final class IndexThreads {
   /** The prepared runs that may wait for their write. */
   private static final int MAXIMUM_UNSAVED_RUN_COUNT = 4;
 
-  /** A table has about 20 MB, and all together may take a sixteenth of the heap. */
-  static final int MAXIMUM_UNSAVED_TABLE_COUNT =
-      Math.clamp(Runtime.getRuntime().maxMemory() / (16 * 20_000_000), 4, 16);
+  private static final int TABLE_BYTES = 20_000_000;
 
-  /** With more, the oldest is overdue, so that the chain's writer does not reach the maximum. */
-  private static final int MAXIMUM_DEFERRED_TABLE_COUNT = MAXIMUM_UNSAVED_TABLE_COUNT - 3;
+  /** Each unsaved table takes an equal part, so their limit can change at any time. */
+  private static final int TABLE_PERMIT_COUNT = 1 << 20;
+
+  /**
+   * So far below the limit the oldest table is overdue, so that the chain's writer rarely waits.
+   */
+  private static final int OVERDUE_MARGIN_TABLE_COUNT = 3;
 
   /** The commit of a fork's winner fills tables three times as fast as one thread saves them. */
   private static final int TABLE_THREAD_COUNT = 3;
@@ -50,7 +54,7 @@ final class IndexThreads {
   private final ExecutorService tableExecutor =
       createExecutor("storage-payment-table", TABLE_THREAD_COUNT);
   private final ExecutorService builderExecutor = createExecutor("storage-payment-merge", 1);
-  private final Semaphore unsavedTablePermits = new Semaphore(MAXIMUM_UNSAVED_TABLE_COUNT);
+  private final Semaphore unsavedTablePermits = new Semaphore(TABLE_PERMIT_COUNT);
   private final Semaphore unsavedRunPermits = new Semaphore(MAXIMUM_UNSAVED_RUN_COUNT);
   private final AtomicLong scheduledTableCount = new AtomicLong();
   private final AtomicBoolean isRunQueued = new AtomicBoolean();
@@ -64,22 +68,31 @@ final class IndexThreads {
     state = builder.scanner().state();
   }
 
+  /** Returns how many full tables fit the heap beside the open one. */
+  static int getUnsavedTableLimit() {
+    return (int) (HeapShare.INDEX_TABLES.getBytes() / TABLE_BYTES) - 1;
+  }
+
   /** Waits if too many tables are unsaved. A failure to save one fails the store. */
   void scheduleSave(MemoryTable table) {
-    long overdueCount = scheduledTableCount.get() + MAXIMUM_DEFERRED_TABLE_COUNT;
+    int tableLimit = getUnsavedTableLimit();
+    long overdueCount =
+        scheduledTableCount.get() + Math.max(0, tableLimit - OVERDUE_MARGIN_TABLE_COUNT);
     IntSupplier urgency = () -> (int) (scheduledTableCount.get() - overdueCount);
     scheduledTableCount.incrementAndGet();
     scheduleWrite(
-        unsavedTablePermits, () -> DeferrableWrites.runTask(urgency, () -> saveTable(table)));
+        unsavedTablePermits,
+        TABLE_PERMIT_COUNT / tableLimit,
+        () -> DeferrableWrites.runTask(urgency, () -> saveTable(table)));
   }
 
   /** The same for any run. Any thread. Does nothing once the store is closed. */
   void scheduleWrite(FailureLatch.FileTask write) {
-    scheduleWrite(unsavedRunPermits, write);
+    scheduleWrite(unsavedRunPermits, 1, write);
   }
 
-  private void scheduleWrite(Semaphore permits, FailureLatch.FileTask write) {
-    permits.acquireUninterruptibly();
+  private void scheduleWrite(Semaphore permits, int permitCount, FailureLatch.FileTask write) {
+    permits.acquireUninterruptibly(permitCount);
     try {
       tableExecutor.execute(
           () -> {
@@ -90,10 +103,10 @@ final class IndexThreads {
                   write.run();
                 });
             scheduleBuilder();
-            permits.release();
+            permits.release(permitCount);
           });
     } catch (RejectedExecutionException _) {
-      permits.release();
+      permits.release(permitCount);
     }
   }
 
@@ -115,8 +128,8 @@ final class IndexThreads {
 
   /** Returns once the work that is possible now is done. */
   void awaitIdle() {
-    unsavedTablePermits.acquireUninterruptibly(MAXIMUM_UNSAVED_TABLE_COUNT);
-    unsavedTablePermits.release(MAXIMUM_UNSAVED_TABLE_COUNT);
+    unsavedTablePermits.acquireUninterruptibly(TABLE_PERMIT_COUNT);
+    unsavedTablePermits.release(TABLE_PERMIT_COUNT);
     unsavedRunPermits.acquireUninterruptibly(MAXIMUM_UNSAVED_RUN_COUNT);
     unsavedRunPermits.release(MAXIMUM_UNSAVED_RUN_COUNT);
     scheduleBuilder();

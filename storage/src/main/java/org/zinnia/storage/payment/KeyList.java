@@ -1,6 +1,7 @@
 package org.zinnia.storage.payment;
 
 import java.util.Arrays;
+import org.zinnia.ledger.api.LedgerLimits;
 import org.zinnia.ledger.api.PaymentKey;
 import org.zinnia.protocol.block.FullBlock;
 import org.zinnia.protocol.entry.Batch;
@@ -20,6 +21,10 @@ final class KeyList {
   private static final int POSITION_BITS = Long.SIZE - NAMESPACE_BITS;
   private static final int WORD_COUNT = 3;
 
+  /** Two keys for each entry of the lowest cell of {@link RunLayout#STANDARD}, and of one block. */
+  private static final int FULL_TABLE_KEY_COUNT =
+      2 * ((1 << 18) + LedgerLimits.MAXIMUM_REPLAY_BLOCK_ENTRIES);
+
   /** For each key: the namespace and the position, the high word, the low word. */
   private long[] words;
 
@@ -32,6 +37,13 @@ final class KeyList {
   private KeyList(long[] words, int size) {
     this.words = words;
     this.size = size;
+  }
+
+  /** Doubles, but stops at a full table, which would otherwise take twice its share of the heap. */
+  static int computeGrownCapacity(int keyCount) {
+    return keyCount < FULL_TABLE_KEY_COUNT
+        ? Math.min(2 * keyCount, FULL_TABLE_KEY_COUNT)
+        : 2 * keyCount;
   }
 
   static int createNamespace(int bank, PaymentKey.Kind kind) {
@@ -84,7 +96,7 @@ final class KeyList {
 
   void addKey(int namespace, long high, long low, long position) {
     if (WORD_COUNT * size == words.length) {
-      words = Arrays.copyOf(words, 2 * words.length);
+      words = Arrays.copyOf(words, WORD_COUNT * computeGrownCapacity(size));
     }
     setKey(size++, namespace, high, low, position);
   }

@@ -118,7 +118,7 @@ final class MemoryTable {
     int firstIndex = keys.getSize();
     keys.addBlock(block);
     if (keys.getSize() > links.length) {
-      createArrays(2 * keys.getSize());
+      createArrays(KeyList.computeGrownCapacity(keys.getSize()));
       firstIndex = 0;
     }
     insertKeys(firstIndex);

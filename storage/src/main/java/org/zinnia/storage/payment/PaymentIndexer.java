@@ -255,7 +255,7 @@ public final class PaymentIndexer implements Closeable {
 
   /** A crash on a slow disk loses many tables. No vote should wait until their runs are written. */
   private void loadUnsavedTables(Chain chain) {
-    while (loadedTables.size() < IndexThreads.MAXIMUM_UNSAVED_TABLE_COUNT - 1) {
+    while (loadedTables.size() < IndexThreads.getUnsavedTableLimit() - 1) {
       List<PaymentRunStore.Gap> gaps = state.listGaps();
       // The heights below every run may be forgotten.
       ChainScanner.BlockKeys read =

@@ -2,6 +2,7 @@ package org.zinnia.transport.api;
 
 import io.netty.channel.EventLoop;
 import io.netty.channel.EventLoopGroup;
+import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
 import org.zinnia.protocol.crypto.SigningKey;
 import org.zinnia.protocol.document.MemberDocument;
@@ -21,7 +22,7 @@ public record TransportSetup(
     @Nullable MemberDocument memberStatement,
     String congestionControl,
     long timeoutMillis,
-    long maximumBufferedBytes,
+    LongSupplier maximumBufferedBytes,
     SocketHook socketHook,
     EventLoop coreLoop,
     EventLoopGroup ioGroup,

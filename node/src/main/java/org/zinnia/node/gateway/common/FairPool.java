@@ -5,6 +5,7 @@ import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -39,12 +40,17 @@ public final class FairPool<H> {
     }
   }
 
-  private final long capacity;
+  private final LongSupplier capacity;
   private final TieBreak tieBreak;
   private final Node<H> root = new Node<>(null, "");
   private final Map<H, Node<H>> leaves = new HashMap<>();
 
   public FairPool(long capacity, TieBreak tieBreak) {
+    this(() -> capacity, tieBreak);
+  }
+
+  /** A lower capacity takes effect with the next {@link #putHolder}. */
+  public FairPool(LongSupplier capacity, TieBreak tieBreak) {
     this.capacity = capacity;
     this.tieBreak = tieBreak;
   }
@@ -72,7 +78,7 @@ public final class FairPool<H> {
     path.getLast().holder = holder;
     leaves.put(holder, path.getLast());
     List<H> evicted = new ArrayList<>();
-    while (path.getFirst().amount > capacity) {
+    while (path.getFirst().amount > capacity.getAsLong()) {
       evicted.add(selectLargestHolder(path));
       removeHolder(evicted.getLast());
     }

@@ -19,6 +19,7 @@ import org.zinnia.node.gateway.common.FairQueue;
 import org.zinnia.node.gateway.submit.BulkReader.Run;
 import org.zinnia.protocol.codec.InvalidDataException;
 import org.zinnia.protocol.entry.EntryId;
+import org.zinnia.protocol.memory.HeapShare;
 import org.zinnia.storage.archive.ArchiveWaits;
 
 /**
@@ -29,8 +30,8 @@ import org.zinnia.storage.archive.ArchiveWaits;
 final class BulkLookups {
   private static final ThrottledLog LOG = new ThrottledLog(BulkLookups.class);
 
-  /** An eighth of the heap, if each id is a {@link Run} of about 100 bytes. */
-  private static final long MAXIMUM_ID_COUNT = Runtime.getRuntime().maxMemory() / 8 / 100;
+  /** An id takes this much if it is a {@link Run} of its own. */
+  private static final int ID_BYTES = 100;
 
   /** The ids that a bank can have waiting, whatever the others have. */
   private static final int BANK_ID_COUNT = 8 * Limits.MAXIMUM_REQUEST_ENTRY_COUNT;
@@ -113,7 +114,8 @@ final class BulkLookups {
 
   void addRequest(SubmitSession session, ByteString ids) {
     int bank = session.getPrincipal().getBank();
-    if (idCountsByBank.size() >= MAXIMUM_ID_COUNT && idCountsByBank.count(bank) >= BANK_ID_COUNT) {
+    if (idCountsByBank.size() >= HeapShare.WAITING_LOOKUPS.getBytes() / ID_BYTES
+        && idCountsByBank.count(bank) >= BANK_ID_COUNT) {
       responder.refuseLookups(session, ids, Wire.Refusal.Reason.REASON_OVERLOADED);
       return;
     }

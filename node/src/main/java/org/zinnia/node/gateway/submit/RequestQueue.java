@@ -8,20 +8,20 @@ import java.util.Queue;
 import org.jspecify.annotations.Nullable;
 import org.zinnia.client.grpc.Wire;
 import org.zinnia.node.gateway.common.FairPool;
+import org.zinnia.protocol.memory.HeapShare;
 
 /**
  * The complete requests of all submit streams that the intake has not taken yet. A stream limits
  * only its own bytes, so the banks and their gateways share a total here. Thread-safe.
  */
 final class RequestQueue {
-  private static final long MAXIMUM_BYTES = Runtime.getRuntime().maxMemory() / 8;
 
   /** {@code request} is null at the end of the caller's input. */
   record QueuedRequest(SubmitSession session, Wire.@Nullable SubmitRequest request) {}
 
   private final Map<SubmitSession, Long> bytesBySession = new HashMap<>();
   private final FairPool<SubmitSession> pool =
-      new FairPool<>(MAXIMUM_BYTES, FairPool.TieBreak.EVICT_REQUESTER);
+      new FairPool<>(HeapShare.WAITING_REQUESTS::getBytes, FairPool.TieBreak.EVICT_REQUESTER);
   private Queue<QueuedRequest> requests = new ArrayDeque<>();
 
   /**

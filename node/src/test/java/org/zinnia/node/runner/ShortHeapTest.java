@@ -1,0 +1,99 @@
+package org.zinnia.node.runner;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.io.TempDir;
+import org.zinnia.ledger.Ledger;
+import org.zinnia.ledger.signature.GatewayKeys;
+import org.zinnia.ledger.snapshot.LedgerSnapshot;
+import org.zinnia.node.TestCluster;
+import org.zinnia.node.TestNetwork;
+import org.zinnia.node.hook.NodeHooks;
+import org.zinnia.protocol.chain.CertificateVerifier;
+import org.zinnia.protocol.committee.Genesis;
+import org.zinnia.protocol.crypto.LibraryVerifier;
+import org.zinnia.protocol.entry.Currency;
+import org.zinnia.protocol.entry.Ids;
+
+@Timeout(300)
+class ShortHeapTest {
+  @TempDir Path directory;
+
+  @Test
+  void refusesAStateThatCannotFitAndNamesTheHeapForIt() throws IOException {
+    try (var cluster = new TestCluster(directory, createNetwork(1_000_000_000))) {
+      assertThatThrownBy(() -> cluster.startNode(0, Map.of(), NodeHooks.NONE))
+          .isInstanceOf(HeapTooSmallException.class)
+          .hasMessageContaining("-Xmx8207m");
+    }
+  }
+
+  @Test
+  void holdsMoreCopiesOfTheStateThanFitTheHeap() throws IOException, InterruptedException {
+    Path output = directory.resolve("process.out");
+    Process process =
+        new ProcessBuilder(
+                Path.of(System.getProperty("java.home"), "bin", "java").toString(),
+                "-Xmx256m",
+                "-XX:+ExitOnOutOfMemoryError",
+                "-cp",
+                System.getProperty("java.class.path"),
+                StateCopier.class.getName(),
+                directory.toString())
+            .redirectErrorStream(true)
+            .redirectOutput(output.toFile())
+            .start();
+    try {
+      int exitCode = process.waitFor();
+
+      assertThat(Files.readString(output)).contains("copy_count=8 root_count=1");
+      assertThat(exitCode).isZero();
+    } finally {
+      process.destroyForcibly();
+    }
+  }
+
+  /** Holds eight ledgers of 52 MB, each loaded from the chunks of the one before it. */
+  static final class StateCopier {
+    private StateCopier() {}
+
+    static void main(String[] arguments) {
+      Genesis genesis = createNetwork(4_000_000).genesis();
+      var verifier = new CertificateVerifier(genesis.computeChainId(), LibraryVerifier.INSTANCE);
+      try (var _ = new HeapMonitor(Path.of(arguments[0]), genesis, new VerifierTables())) {
+        List<LedgerSnapshot> copies = new ArrayList<>();
+        copies.add(Ledger.fromGenesis(genesis, verifier).takeSnapshot());
+        while (copies.size() < 8) {
+          LedgerSnapshot last = copies.getLast();
+          var chunks = IntStream.range(0, last.getChunkCount()).mapToObj(last::getChunk);
+          LedgerSnapshot loaded = LedgerSnapshot.fromChanges(List.of(chunks.iterator()));
+          copies.add(
+              Ledger.fromSnapshot(loaded, verifier, new GatewayKeys(verifier)).takeSnapshot());
+        }
+        long rootCount = copies.stream().map(LedgerSnapshot::getStateRoot).distinct().count();
+        System.out.println("copy_count=" + copies.size() + " root_count=" + rootCount);
+      }
+    }
+  }
+
+  private static TestNetwork createNetwork(int accountCount) {
+    TestNetwork network = TestNetwork.generate(1);
+    var accounts =
+        new Genesis.AccountRange(
+            Ids.createAccountId(0, 0), accountCount, Currency.parseCode("EUR"), 1, 0);
+    Genesis genesis = network.genesis();
+    return new TestNetwork(
+        network.banks(),
+        new Genesis(genesis.name(), genesis.members(), genesis.gateways(), List.of(accounts)));
+  }
+}
