@@ -275,7 +275,7 @@ public final class GatewayClient implements AutoCloseable {
   public CompletableFuture<PaymentLookup> findPayment(String idempotencyKey, Instant createdAt) {
     return tracker
         .getFinder()
-        .findPayments(List.of(EntryId.fromKey(idempotencyKey)), /* includesForgotten= */ true)
+        .findPayments(List.of(EntryId.fromKey(idempotencyKey)), createdAt)
         .thenApply(List::getFirst);
   }
 
@@ -283,7 +283,7 @@ public final class GatewayClient implements AutoCloseable {
   public CompletableFuture<PaymentLookup> findPayment(EntryId id) {
     return tracker
         .getFinder()
-        .findPayments(List.of(id), /* includesForgotten= */ false)
+        .findPayments(List.of(id), /* createdAt= */ null)
         .thenApply(List::getFirst);
   }
 
@@ -292,8 +292,7 @@ public final class GatewayClient implements AutoCloseable {
     return tracker
         .getFinder()
         .findPayments(
-            idempotencyKeys.stream().map(EntryId::fromKey).toList(),
-            /* includesForgotten= */ false);
+            idempotencyKeys.stream().map(EntryId::fromKey).toList(), /* createdAt= */ null);
   }
 
   /**

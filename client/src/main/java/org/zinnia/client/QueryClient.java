@@ -151,7 +151,8 @@ public final class QueryClient {
 
   /**
    * Like {@link #findPayment(String)}, for an order that the ledger may have forgotten. Replicas
-   * then also search what remains of their older index.
+   * then also search what remains of their older index. A forgotten entry from over five minutes
+   * before {@code createdAt} is of another order, and is not returned.
    */
   public PaymentLookup findPayment(String idempotencyKey, Instant createdAt) {
     return findPayment(EntryId.fromKey(idempotencyKey), createdAt);
@@ -164,7 +165,7 @@ public final class QueryClient {
 
   /** Like {@link #findPayment(String, Instant)}, for the payment id itself. */
   public PaymentLookup findPayment(EntryId id, @Nullable Instant createdAt) {
-    return awaitLookup(finder -> finder.findPayments(List.of(id), createdAt != null)).getFirst();
+    return awaitLookup(finder -> finder.findPayments(List.of(id), createdAt)).getFirst();
   }
 
   /** Like {@link #findPayment(String)}, with one lookup for each key in the same order. */
@@ -176,7 +177,7 @@ public final class QueryClient {
   public List<PaymentLookup> findPayments(
       List<String> idempotencyKeys, @Nullable Instant createdAt) {
     List<EntryId> ids = idempotencyKeys.stream().map(EntryId::fromKey).toList();
-    return awaitLookup(finder -> finder.findPayments(ids, createdAt != null));
+    return awaitLookup(finder -> finder.findPayments(ids, createdAt));
   }
 
   /** Finds the applied transfer to the caller's bank under each id of {@code payingBank}. */

@@ -17,12 +17,7 @@ class ReusedKeyTest {
   @Test
   void takesNoForgottenReceiptForANewOrderUnderTheSameKey() {
     MockChain chain = cluster.chain;
-    Receipt forgotten = chain.executeEntry(createContent("payroll", createTransfer(5)));
-    MockChain faulty = chain.copyBranch();
-    faulty.certifyCheckpoint();
-    cluster.replicas.getFirst().chain = faulty;
-    chain.moveHorizon(Instant.EPOCH);
-    chain.moveHorizon(Instant.EPOCH);
+    Receipt forgotten = forgetPaymentAtHonestReplicas();
 
     assertThat(submitLaterOrder().blockProof().header().height())
         .isGreaterThan(forgotten.blockProof().header().height());
@@ -34,6 +29,81 @@ class ReusedKeyTest {
     Receipt retained = cluster.chain.executeEntry(createContent("payroll", createTransfer(5)));
 
     assertThat(submitLaterOrder().blockProof().header()).isEqualTo(retained.blockProof().header());
+  }
+
+  @Test
+  void findsTheLaterUseOfAKeyAlthoughOneReplicaAnswersWithTheForgottenOne() {
+    forgetPaymentAtHonestReplicas();
+    Receipt later = cluster.chain.executeEntry(createContent("payroll", createTransfer(7)));
+    var queries = new QueryClient(cluster.runtime, MockChain.createCredentials());
+
+    assertThat(queries.findPayment("payroll").receipt().content()).isEqualTo(later.content());
+    assertThat(queries.findPayment("payroll", Instant.now()).receipt().content())
+        .isEqualTo(later.content());
+    assertThat(queries.getTransfer(MockChain.GATEWAY_ID, later.content().id()).receipt().content())
+        .isEqualTo(later.content());
+  }
+
+  @Test
+  void takesNoForgottenReceiptOfOneReplicaForARetainedOne() {
+    Receipt forgotten = forgetPaymentAtHonestReplicas();
+    var queries = new QueryClient(cluster.runtime, MockChain.createCredentials());
+
+    assertThat(queries.findPayment("payroll").receipt()).isNull();
+    assertThat(queries.getTransfer(MockChain.GATEWAY_ID, forgotten.content().id())).isNull();
+  }
+
+  @Test
+  void findsAForgottenReceiptOnlyForAnOrderOfItsTime() {
+    Receipt forgotten = forgetPaymentAtHonestReplicas();
+    cluster.replicas.forEach(replica -> replica.hasArchivedIndex = true);
+    var queries = new QueryClient(cluster.runtime, MockChain.createCredentials());
+
+    assertThat(queries.findPayment("payroll", Instant.EPOCH).receipt().content())
+        .isEqualTo(forgotten.content());
+    assertThat(queries.findPayment("payroll", Instant.now()).receipt()).isNull();
+  }
+
+  @Test
+  void findsARetainedReceiptAlthoughOneReplicaCallsItForgotten() {
+    Receipt retained = cluster.chain.executeEntry(createContent("payroll", createTransfer(5)));
+    MockChain faulty = cluster.chain.copyBranch();
+    faulty.moveHorizon(Instant.EPOCH);
+    faulty.moveHorizon(Instant.EPOCH);
+    cluster.replicas.get(1).chain = faulty;
+    var queries = new QueryClient(cluster.runtime, MockChain.createCredentials());
+
+    assertThat(queries.findPayment("payroll", Instant.now()).receipt().content())
+        .isEqualTo(retained.content());
+  }
+
+  @Test
+  void endsAnExpiredOrderAsTooOldIfOnlyAnEarlierUseOfItsKeyIsFound() {
+    Instant createdAt = Instant.EPOCH.plus(Duration.ofMinutes(6));
+    cluster.chain.executeEntry(createContent("payroll", createTransfer(5)));
+    cluster.chain.moveHorizon(createdAt);
+    cluster.chain.moveHorizon(createdAt);
+    cluster.replicas.forEach(replica -> replica.hasArchivedIndex = true);
+    try (var process = new SimulatedProcess(cluster)) {
+      for (int minute = 0; minute < 8; minute++) {
+        process.runFor(60_000);
+      }
+
+      process.awaitFailure(
+          process.openClient().submit("payroll", createTransfer(5), createdAt),
+          OrderTooOldException.class);
+    }
+  }
+
+  private Receipt forgetPaymentAtHonestReplicas() {
+    MockChain chain = cluster.chain;
+    Receipt forgotten = chain.executeEntry(createContent("payroll", createTransfer(5)));
+    MockChain faulty = chain.copyBranch();
+    faulty.certifyCheckpoint();
+    cluster.replicas.getFirst().chain = faulty;
+    chain.moveHorizon(Instant.EPOCH);
+    chain.moveHorizon(Instant.EPOCH);
+    return forgotten;
   }
 
   /** The mock's blocks have the time 0. */

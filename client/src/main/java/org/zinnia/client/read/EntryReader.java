@@ -15,6 +15,7 @@ import org.zinnia.client.connection.Caller;
 import org.zinnia.client.connection.RuntimeCore;
 import org.zinnia.client.grpc.GatewayServiceGrpc;
 import org.zinnia.client.grpc.Wire;
+import org.zinnia.protocol.codec.InvalidDataException;
 import org.zinnia.protocol.entry.EntryId;
 import org.zinnia.protocol.entry.EntryKey;
 import org.zinnia.protocol.entry.Ids;
@@ -37,6 +38,23 @@ public final class EntryReader {
   public @Nullable TransferReading getTransfer(int gatewayId, EntryId id) {
     router.refreshEpochs();
     EntryKey key = EntryKey.of(gatewayId, id);
+    TransferReading reading = readTransfer(key, 0);
+    if (reading == null
+        || id.isSequence()
+        || !KeyReuse.canBeForgotten(reading.receipt(), runtime.getClock().millis())) {
+      return reading;
+    }
+    Receipt retained = awaitLookup(payments -> payments.findRetainedEntry(id)).getFirst().receipt();
+    if (retained == null) {
+      return null;
+    }
+    long height = retained.blockProof().header().height();
+    return height == reading.receipt().blockProof().header().height()
+        ? reading
+        : readTransfer(key, height);
+  }
+
+  private @Nullable TransferReading readTransfer(EntryKey key, long minimumHeight) {
     Wire.GetTransferRequest request = PaymentFinder.createTransferRequest(runtime, key).build();
     List<TransferReading> readings = new ArrayList<>();
     List<Wire.ReplicaView> denials = new ArrayList<>();
@@ -55,6 +73,10 @@ public final class EntryReader {
                     denials.add(view);
                     return null;
                   }
+                  InvalidDataException.require(
+                      receipt.blockProof().header().height() >= minimumHeight,
+                      "the receipt is of an earlier use of entry %s",
+                      key);
                   readings.add(
                       new TransferReading(
                           receipt,

@@ -1,8 +1,10 @@
 package org.zinnia.client.read;
 
 import com.google.common.collect.Lists;
+import com.google.common.collect.Streams;
 import com.google.protobuf.ByteString;
 import java.nio.ByteBuffer;
+import java.time.Instant;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.HashMap;
@@ -13,12 +15,14 @@ import java.util.Map;
 import java.util.Set;
 import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.BiFunction;
 import java.util.function.BooleanSupplier;
 import java.util.function.Function;
 import java.util.function.Predicate;
 import java.util.function.Supplier;
 import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 import org.zinnia.client.PaymentLookup;
 import org.zinnia.client.UnavailableException;
@@ -95,13 +99,55 @@ public final class PaymentFinder {
   /**
    * Returns a lookup for each of {@code ids}. An import gives way to its old entry's receipt.
    *
-   * @param includesForgotten whether replicas also search what remains of their older index
+   * @param createdAt the creation time of the orders. With it, replicas also search what remains of
+   *     their older index.
    */
   public CompletableFuture<List<PaymentLookup>> findPayments(
-      List<EntryId> ids, boolean includesForgotten) {
+      List<EntryId> ids, @Nullable Instant createdAt) {
     requirePaymentIds(ids);
-    return findInBatches(ids, batch -> findIds(batch, includesForgotten))
+    return (createdAt == null
+            ? findInBatches(ids, this::findRetainedIds)
+            : findOrders(ids, createdAt.toEpochMilli()))
         .thenCompose(this::replaceImports);
+  }
+
+  /** Returns the retained entry that has used {@code id}, which can be an import. */
+  CompletableFuture<List<PaymentLookup>> findRetainedEntry(EntryId id) {
+    return findInBatches(List.of(id), this::findRetainedIds)
+        .thenApply(PaymentFinder::createLookups);
+  }
+
+  /** An entry from long before an order is its result only while the ledger retains the id. */
+  private CompletableFuture<List<ReplicaSearch.Answer>> findOrders(
+      List<EntryId> ids, long createdMillis) {
+    Set<EntryId> earlierIds = ConcurrentHashMap.newKeySet();
+    Predicate<Receipt> isOfOrder =
+        receipt -> {
+          boolean isEarlier = KeyReuse.canBeForgotten(receipt, createdMillis);
+          if (isEarlier) {
+            earlierIds.add(receipt.content().id());
+          }
+          return !isEarlier;
+        };
+    return findInBatches(ids, batch -> findIdsWithForgotten(batch, isOfOrder))
+        .thenCompose(
+            answers -> {
+              List<Integer> indexes =
+                  IntStream.range(0, ids.size())
+                      .filter(
+                          index ->
+                              answers.get(index).receipts().isEmpty()
+                                  && earlierIds.contains(ids.get(index)))
+                      .boxed()
+                      .toList();
+              return findInBatches(Lists.transform(indexes, ids::get), this::findRetainedIds)
+                  .thenApply(
+                      retained -> {
+                        List<ReplicaSearch.Answer> merged = new ArrayList<>(answers);
+                        Streams.forEachPair(indexes.stream(), retained.stream(), merged::set);
+                        return merged;
+                      });
+            });
   }
 
   /** Returns the applied transfer to the bank under each id of {@code payingBank}. */
@@ -146,13 +192,22 @@ public final class PaymentFinder {
         .thenApply(PaymentFinder::createLookups);
   }
 
-  /** Finds the entry that has used each id; at most as many as one request holds. */
-  public List<CompletableFuture<ReplicaSearch.Answer>> findIds(
-      List<EntryId> ids, boolean includesForgotten) {
+  /**
+   * Finds the entry that has used each id, also if it is forgotten; at most as many as one request
+   * holds.
+   *
+   * @param isOfOrder refuses the receipts of other uses of an id, on any thread
+   */
+  public List<CompletableFuture<ReplicaSearch.Answer>> findIdsWithForgotten(
+      List<EntryId> ids, Predicate<Receipt> isOfOrder) {
     return searchIds(
         ids,
-        Wire.FindPaymentsRequest.newBuilder().setWithForgotten(includesForgotten).build(),
-        this::isOwn);
+        Wire.FindPaymentsRequest.newBuilder().setWithForgotten(true).build(),
+        receipt -> isOwn(receipt) && isOfOrder.test(receipt));
+  }
+
+  private List<CompletableFuture<ReplicaSearch.Answer>> findRetainedIds(List<EntryId> ids) {
+    return searchIds(ids, Wire.FindPaymentsRequest.getDefaultInstance(), this::isOwn);
   }
 
   /** Finds the bank's own payment of each reference; at most as many as one request holds. */
@@ -181,7 +236,12 @@ public final class PaymentFinder {
   }
 
   private List<CompletableFuture<ReplicaSearch.Answer>> findSequences(List<EntryKey> oldKeys) {
-    return searchReplicas(oldKeys, CONCURRENT_ENTRY_COUNT, null, this::requestOldEntries);
+    return searchReplicas(
+        oldKeys,
+        CONCURRENT_ENTRY_COUNT,
+        null,
+        /* requiresRetained= */ false,
+        this::requestOldEntries);
   }
 
   private CompletableFuture<List<PaymentLookup>> replaceImports(
@@ -265,6 +325,7 @@ public final class PaymentFinder {
         ids,
         Limits.MAXIMUM_REQUEST_ENTRY_COUNT,
         null,
+        /* requiresRetained= */ !options.getWithForgotten(),
         (bank, openIds) ->
             requestPayments(
                 bank,
@@ -281,6 +342,7 @@ public final class PaymentFinder {
         references,
         Limits.MAXIMUM_REQUEST_ENTRY_COUNT,
         listOrder,
+        /* requiresRetained= */ listOrder == null,
         (bank, openReferences) -> {
           ByteBuffer bytes = ByteBuffer.allocate(openReferences.size() * 2 * Long.BYTES);
           for (UUID reference : openReferences) {
@@ -301,13 +363,15 @@ public final class PaymentFinder {
       List<K> keys,
       int maximumCallKeyCount,
       @Nullable Comparator<Receipt> listOrder,
+      boolean requiresRetained,
       BiFunction<Integer, List<K>, CompletableFuture<ReplicaSearch.Reply<K>>> call) {
     int faultBound =
         isPinned ? 0 : Thresholds.getFaultBound(runtime.getHistory().getCommittee().getSize());
     ReplicaSearch.Scope scope =
         new ReplicaSearch.Scope(caller, bankLister.get(), faultBound, isCancelled);
     return new ReplicaSearch<>(
-            scope, new ReplicaSearch.Query<>(maximumCallKeyCount, listOrder, call))
+            scope,
+            new ReplicaSearch.Query<>(maximumCallKeyCount, listOrder, requiresRetained, call))
         .start(keys);
   }
 
@@ -339,7 +403,8 @@ public final class PaymentFinder {
                       .filter(filter)
                       .sorted(getListOrder())
                       .collect(Collectors.groupingBy(keyGetter)),
-                  selectUnansweredKeys(keys, response.getUnansweredIndexesList()));
+                  selectUnansweredKeys(keys, response.getUnansweredIndexesList()),
+                  response.getForgottenHeight());
             },
             runtime.getWorkers());
   }
@@ -389,7 +454,10 @@ public final class PaymentFinder {
                 }
               }
               return new ReplicaSearch.Reply<>(
-                  calls.getFirst().join().view(), receipts, unansweredKeys);
+                  calls.getFirst().join().view(),
+                  receipts,
+                  unansweredKeys,
+                  /* forgottenHeight= */ 0);
             });
   }
 
@@ -406,7 +474,8 @@ public final class PaymentFinder {
               return new ReplicaSearch.Reply<>(
                   response.getView(),
                   receipt == null ? Map.of() : Map.of(key, List.of(receipt)),
-                  Set.of());
+                  Set.of(),
+                  /* forgottenHeight= */ 0);
             },
             runtime.getWorkers());
   }

@@ -25,8 +25,9 @@ import org.zinnia.protocol.receipt.Receipt;
  * Searches the replicas for the receipts of some keys, and answers each key as soon as it can. One
  * verified receipt answers a key that can have no other. Nothing proves an absence, so an answer
  * without a receipt, or a list that must be complete, takes one more current replica than may be
- * faulty. A replica can answer a part of a call, and is then asked for the rest. Runs on the
- * caller's loop.
+ * faulty. So does a receipt that the ledger can have forgotten, because its key can have a later
+ * use, but those replicas only state their forgotten height. A replica can answer a part of a call,
+ * and is then asked for the rest. Runs on the caller's loop.
  *
  * @param <K> an id, a reference or the key of an old entry
  */
@@ -58,8 +59,13 @@ public final class ReplicaSearch<K> {
    * One replica's response, with receipts that are verified and in the history.
    *
    * @param unansweredKeys the keys of the call that the replica has not searched completely
+   * @param forgottenHeight the height up to which it has not searched
    */
-  record Reply<K>(Wire.ReplicaView view, Map<K, List<Receipt>> receipts, Set<K> unansweredKeys) {}
+  record Reply<K>(
+      Wire.ReplicaView view,
+      Map<K, List<Receipt>> receipts,
+      Set<K> unansweredKeys,
+      long forgottenHeight) {}
 
   /**
    * @param banks the banks to ask, best first
@@ -70,10 +76,13 @@ public final class ReplicaSearch<K> {
 
   /**
    * @param listOrder sorts the receipts of a key that can have several; null if it has at most one
+   * @param requiresRetained whether that one receipt counts only while the ledger retains it. A
+   *     call can then have no keys.
    */
   record Query<K>(
       int maximumCallKeyCount,
       @Nullable Comparator<Receipt> listOrder,
+      boolean requiresRetained,
       BiFunction<Integer, List<K>, CompletableFuture<Reply<K>>> callStarter) {}
 
   private record Position(long height, int leafIndex) {
@@ -95,6 +104,14 @@ public final class ReplicaSearch<K> {
     final BitSet answeringBanks = new BitSet();
 
     long height = Long.MAX_VALUE;
+
+    /** The newest receipt that may be forgotten, which is not in {@link #receipts}. */
+    @Nullable Receipt oldReceipt;
+
+    /** Returns -1 without {@link #oldReceipt}. */
+    long getOldHeight() {
+      return oldReceipt == null ? -1 : Position.of(oldReceipt).height;
+    }
   }
 
   /** The calls to one replica, of which one runs at a time. */
@@ -119,6 +136,7 @@ public final class ReplicaSearch<K> {
   private final Map<K, OpenKey> openKeys = new LinkedHashMap<>();
   private final List<Session> sessions = new ArrayList<>();
   private final FailureTally failures = new FailureTally();
+  private final RetentionClaims claims;
   private long progressMillis;
 
   /** Whether a partial reply has answered a key, so that a new search would repeat much work. */
@@ -129,6 +147,7 @@ public final class ReplicaSearch<K> {
     runtime = scope.caller.getRuntime();
     loop = scope.caller.getLoop();
     this.query = query;
+    claims = new RetentionClaims(scope.banks.size(), scope.faultBound);
   }
 
   /** Returns the answer for each of {@code keys}, which fails as {@link FailureTally} decides. */
@@ -160,12 +179,12 @@ public final class ReplicaSearch<K> {
     Collections.rotate(candidates, -session.index * candidates.size() / scope.banks.size());
     List<K> keys =
         candidates.stream()
-            .filter(entry -> !entry.getValue().answeringBanks.get(session.bank))
+            .filter(entry -> needsAnswer(entry.getValue(), session.bank))
             .sorted(Comparator.comparing(entry -> entry.getValue().denyingBanks.isEmpty()))
             .limit(session.callKeyCount)
             .map(Map.Entry::getKey)
             .toList();
-    if (keys.isEmpty()) {
+    if (keys.isEmpty() && !needsClaim(session.bank)) {
       endSession(session);
       return;
     }
@@ -173,6 +192,16 @@ public final class ReplicaSearch<K> {
         .callStarter
         .apply(session.bank, keys)
         .whenCompleteAsync((reply, failure) -> finishCall(session, keys, reply, failure), loop);
+  }
+
+  private boolean needsAnswer(OpenKey open, int bank) {
+    return !open.answeringBanks.get(bank)
+        && (open.oldReceipt == null || claims.isDisputed(bank, open.getOldHeight()));
+  }
+
+  private boolean needsClaim(int bank) {
+    return !claims.hasClaim(bank)
+        && openKeys.values().stream().anyMatch(open -> open.oldReceipt != null);
   }
 
   private void finishCall(
@@ -225,6 +254,7 @@ public final class ReplicaSearch<K> {
       for (OpenKey open : openKeys.values()) {
         open.answeringBanks.set(session.bank, open.denyingBanks.get(session.bank));
       }
+      claims.removeStaleClaim(session.bank);
       session.isRunning = true;
     }
     endedSessions.forEach(this::startCall);
@@ -245,13 +275,15 @@ public final class ReplicaSearch<K> {
     } else if (endedCount == scope.banks.size()) {
       failOpenKeys(createException());
     } else {
-      int denialCount =
-          openKeys.values().stream()
-              .mapToInt(open -> open.denyingBanks.cardinality())
-              .min()
-              .orElseThrow();
-      startSessions(endedCount + scope.faultBound + 1 - denialCount);
+      int answerCount =
+          openKeys.values().stream().mapToInt(this::countEqualAnswers).min().orElseThrow();
+      startSessions(endedCount + scope.faultBound + 1 - answerCount);
     }
+  }
+
+  private int countEqualAnswers(OpenKey open) {
+    return Math.max(
+        open.denyingBanks.cardinality(), claims.countCurrentConfirmations(open.getOldHeight()));
   }
 
   private void acceptReply(int bank, List<K> keys, Reply<K> reply) {
@@ -262,27 +294,50 @@ public final class ReplicaSearch<K> {
     } else {
       failures.addValidResponse(bank);
     }
+    claims.addClaim(bank, reply.forgottenHeight, isStale);
+    long nowMillis = runtime.getClock().millis();
     for (K key : keys) {
       OpenKey open = openKeys.get(key);
       if (open == null || reply.unansweredKeys.contains(key)) {
         continue;
       }
       open.answeringBanks.set(bank);
-      for (Receipt receipt : reply.receipts.getOrDefault(key, List.of())) {
+      List<Receipt> receipts = reply.receipts.getOrDefault(key, List.of());
+      for (Receipt receipt : receipts) {
         // A stale replica can be on a branch that a recovery has displaced.
-        if (!isStale || isFinal(receipt)) {
+        if (isStale && !isFinal(receipt)) {
+          continue;
+        }
+        if (!query.requiresRetained || !KeyReuse.canBeForgotten(receipt, nowMillis)) {
           open.receipts.merge(
               Position.of(receipt), receipt, (known, next) -> isFinal(known) ? known : next);
+        } else if (Position.of(receipt).height > open.getOldHeight()) {
+          open.oldReceipt = receipt;
         }
       }
       if (query.listOrder == null && !open.receipts.isEmpty()) {
         answerKey(key, bank, view.getHeight());
-      } else if (!isStale) {
+      } else if (!isStale && (query.listOrder != null || receipts.isEmpty())) {
         open.denyingBanks.set(bank);
         open.height = Math.min(open.height, view.getHeight());
         if (open.denyingBanks.cardinality() > scope.faultBound) {
           answerKey(key, bank, open.height);
         }
+      }
+    }
+    answerRetainedKeys(bank, view.getHeight());
+  }
+
+  private void answerRetainedKeys(int bank, long height) {
+    for (K key : List.copyOf(openKeys.keySet())) {
+      OpenKey open = Objects.requireNonNull(openKeys.get(key));
+      Receipt receipt = open.oldReceipt;
+      // A later reply can have closed the receipt's epoch.
+      if (receipt != null && !runtime.isInHistory(receipt.blockProof())) {
+        open.oldReceipt = null;
+      } else if (receipt != null && claims.isRetained(open.getOldHeight())) {
+        open.receipts.put(Position.of(receipt), receipt);
+        answerKey(key, bank, height);
       }
     }
   }

@@ -1,7 +1,6 @@
 package org.zinnia.client.submit;
 
 import com.google.common.collect.Streams;
-import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.Comparator;
@@ -11,6 +10,7 @@ import org.zinnia.client.grpc.GatewayServiceGrpc;
 import org.zinnia.client.grpc.SharedProofs;
 import org.zinnia.client.grpc.Wire;
 import org.zinnia.client.grpc.WireCodec;
+import org.zinnia.client.read.KeyReuse;
 import org.zinnia.protocol.chain.BlockHeader;
 import org.zinnia.protocol.chain.BlockProof;
 import org.zinnia.protocol.committee.Committee;
@@ -24,9 +24,6 @@ import org.zinnia.protocol.receipt.ReversalProof;
  * sends it can also withhold the horizon. Runs on the client's loop.
  */
 final class OldReceiptCheck {
-  /** The shortest retention that the consortium's commands sign. */
-  private static final long MINIMUM_RETENTION_MILLIS = Duration.ofMinutes(5).toMillis();
-
   private static final long CALL_TIMEOUT_MILLIS = 4_000;
 
   interface Handler {
@@ -79,8 +76,7 @@ final class OldReceiptCheck {
           reversal.displacedReceipt(), receipt, caller.getRuntime().getHistory());
     }
     return !submission.getId().isSequence()
-        && receipt.blockProof().header().timestampMillis() + MINIMUM_RETENTION_MILLIS
-            < submission.getCreatedMillis();
+        && KeyReuse.canBeForgotten(receipt, submission.getCreatedMillis());
   }
 
   /** Returns false, once, for the replica whose last such receipt was not confirmed. */

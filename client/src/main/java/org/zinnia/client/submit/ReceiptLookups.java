@@ -1,16 +1,20 @@
 package org.zinnia.client.submit;
 
 import java.time.Instant;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 import org.zinnia.client.ClientLoop;
 import org.zinnia.client.OrderTooOldException;
 import org.zinnia.client.connection.Caller;
 import org.zinnia.client.connection.RuntimeCore;
+import org.zinnia.client.read.KeyReuse;
 import org.zinnia.client.read.PaymentFinder;
 import org.zinnia.client.read.ReplicaSearch;
 import org.zinnia.client.submit.TrackedSubmission.State;
+import org.zinnia.protocol.entry.EntryId;
 import org.zinnia.protocol.receipt.Receipt;
 
 /**
@@ -92,8 +96,13 @@ final class ReceiptLookups {
 
   private List<CompletableFuture<ReplicaSearch.Answer>> findExpiredOrders(
       List<TrackedSubmission> batch) {
-    return finder.findIds(
-        batch.stream().map(TrackedSubmission::getId).toList(), /* includesForgotten= */ true);
+    Map<EntryId, Long> creationTimes = new HashMap<>();
+    batch.forEach(order -> creationTimes.merge(order.getId(), order.getCreatedMillis(), Math::max));
+    return finder.findIdsWithForgotten(
+        batch.stream().map(TrackedSubmission::getId).toList(),
+        receipt ->
+            !KeyReuse.canBeForgotten(
+                receipt, creationTimes.getOrDefault(receipt.content().id(), Long.MAX_VALUE)));
   }
 
   private boolean acceptExpiredOrder(TrackedSubmission submission, ReplicaSearch.Answer answer) {
