@@ -66,6 +66,7 @@ class UnknownDispositionTest {
       throws Exception {
     for (int bank = 0; bank < responsesByBank.length; bank++) {
       Wire.GetTransferResponse response = responsesByBank[bank];
+      MockReplica replica = cluster.replicas.get(bank);
       cluster.replaceServer(
           bank,
           new GatewayServiceGrpc.GatewayServiceImplBase() {
@@ -76,6 +77,14 @@ class UnknownDispositionTest {
               callCount.incrementAndGet();
               responses.onNext(response);
               responses.onCompleted();
+            }
+
+            /** The mock's blocks are so old that the client asks whether they are retained. */
+            @Override
+            public void findPayments(
+                Wire.FindPaymentsRequest request,
+                StreamObserver<Wire.FindPaymentsResponse> responses) {
+              replica.findPayments(request, responses);
             }
 
             @Override

@@ -118,12 +118,11 @@ public final class TestCluster implements AutoCloseable {
         "the commit of " + content, () -> findReceipt(index, content.getKey()) != null);
   }
 
-  /** Waits until every running node has executed the registration of {@code gatewayId}. */
-  public void waitForGatewayKey(int gatewayId) {
+  /** Waits until every running node has committed the entry with {@code key}. */
+  public void waitForEntry(EntryKey key) {
     for (int index : nodes.keySet()) {
       TestNetwork.waitUntil(
-          "the key of gateway " + Ids.formatGatewayId(gatewayId) + " on node " + index,
-          () -> getHost(index).getGatewayKeys().getKey(gatewayId) != null);
+          "the commit of " + key + " on node " + index, () -> findReceipt(index, key) != null);
     }
   }
 

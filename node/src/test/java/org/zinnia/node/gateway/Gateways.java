@@ -87,8 +87,9 @@ record Gateways(TestNetwork network) {
         new Credentials(Ids.createGatewayId(bank, index), SoftwareSigningKey.generate());
     var registration =
         new Operation.RegisterGateway(credentials.gatewayId(), credentials.key().getPublicKey());
-    cluster.commitEntry(0, new EntryContent(Ids.createAdminId(bank), sequence, registration));
-    cluster.waitForGatewayKey(credentials.gatewayId());
+    var content = new EntryContent(Ids.createAdminId(bank), sequence, registration);
+    cluster.submitEntry(0, content);
+    cluster.waitForEntry(content.getKey());
     return credentials;
   }
 
