@@ -71,7 +71,7 @@ of its gateway that holds most. There, all addresses without a token count as on
 | A ledger's [table of ids and references](#the-ledgers-table-of-ids) | 36 MiB, and up to 297 MiB for 256 full uncommitted blocks. A recovery adds 72 bytes for each entry of the winner and of the replay, each up to a sixth of the heap. | The replay of a longer winner starts once that is committed. |
 | Deferred entries that a replay keeps in memory | 262,144 | Read from their blocks in each retry pass. |
 | Heights proven below an incomplete backfill | 65,536 | The epoch change waits for the backfill. |
-| Snapshots retained for downloads | One for each peer, 4 in all; for 15 s after their last use, and 5 min at most | A new download shares the newest retained one. |
+| Snapshots retained for downloads | One for each peer, 4 in all; for 15 s after their last use, and at most 5 min plus 1 ms for each account page | A new download shares the newest retained one. |
 | Manifests of one snapshot attempt | Two from each seat; each is abandoned after 3 request timeouts without 1 MiB of new chunks, or 2 raised ones. A failure with a timeout of 112Δ or more ends the attempt. | The replica fetches blocks instead, for at least twice as long as the attempt took. |
 | Timeout of a request for headers, blocks or state | 7Δ. A late answer that no other peer preceded raises it to three times its latency, at most 448Δ. For blocks and state, expiries at `f + 1` seats quadruple it, to at most 112Δ. Whole blocks may also take half of their age, up to 5.5 s for 16,384 entries. | Another peer is asked. |
 | Proofs of misbehavior | One for each newly proven key | Dropped before any signature check. |

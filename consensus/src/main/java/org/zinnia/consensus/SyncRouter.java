@@ -49,6 +49,10 @@ final class SyncRouter {
           parts.syncServer.onManifestRequest(peer, parts.checkpointer.getCheckpoint());
       case SyncMessage.ManifestResponse response ->
           parts.snapshotFetcher.onManifestResponse(peer, response);
+      case SyncMessage.ManifestPageRequest request ->
+          parts.syncServer.onManifestPageRequest(peer, request, parts.checkpointer.getCheckpoint());
+      case SyncMessage.ManifestPageResponse response ->
+          parts.snapshotFetcher.onManifestPageResponse(peer, response);
       case SyncMessage.ChunkRequest request ->
           parts.syncServer.onChunkRequest(peer, request, parts.checkpointer.getCheckpoint());
       case SyncMessage.ChunkResponse response ->

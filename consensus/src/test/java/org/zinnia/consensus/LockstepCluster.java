@@ -15,6 +15,7 @@ import java.util.function.Supplier;
 import java.util.function.UnaryOperator;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.zinnia.consensus.LockstepCluster.Host;
 import org.zinnia.consensus.api.Environment;
@@ -87,16 +88,34 @@ final class LockstepCluster {
   }
 
   LockstepCluster(int bankCount, @Nullable Retention retention, KeyTableLimits keyTableLimits) {
+    this(bankCount, retention, keyTableLimits, List.of());
+  }
+
+  private LockstepCluster(
+      int bankCount,
+      @Nullable Retention retention,
+      KeyTableLimits keyTableLimits,
+      List<Genesis.AccountRange> otherAccounts) {
     this.keyTableLimits = keyTableLimits;
     var genesis =
         new Genesis(
             "lockstep",
             IntStream.range(0, bankCount).mapToObj(LockstepCluster::createMember).toList(),
             List.of(new Genesis.Gateway(GATEWAY_ID, createKey("gateway", 0).getPublicKey())),
-            List.of(new Genesis.AccountRange(PAYER_ACCOUNT, 2, Currency.parseCode("EUR"), 100, 0)),
+            Stream.concat(
+                    Stream.of(
+                        new Genesis.AccountRange(
+                            PAYER_ACCOUNT, 2, Currency.parseCode("EUR"), 100, 0)),
+                    otherAccounts.stream())
+                .toList(),
             retention);
     history = new EpochHistory(genesis, LibraryVerifier.INSTANCE);
     IntStream.range(0, bankCount).forEach(this::addHost);
+  }
+
+  static LockstepCluster createWithAccounts(
+      int bankCount, List<Genesis.AccountRange> otherAccounts) {
+    return new LockstepCluster(bankCount, null, KeyTableLimits.DEFAULT, otherAccounts);
   }
 
   /** A second host of one bank is a twin: it has the same keys and its own signer state. */

@@ -1,6 +1,7 @@
 package org.zinnia.consensus;
 
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
@@ -19,7 +20,7 @@ import org.zinnia.protocol.hash.Digest;
 import org.zinnia.protocol.hash.Merkle;
 import org.zinnia.protocol.hash.MerkleFrontier;
 
-/** A store that never fails, and holds every block from the genesis on. */
+/** A store that never fails, and holds every block from the genesis or a checkpoint on. */
 final class MemoryStore implements ChainStore {
   /** The arguments of {@link #hasWholeBlock}. */
   final Set<BlockId> wholeBlockQueries = new HashSet<>();
@@ -29,6 +30,7 @@ final class MemoryStore implements ChainStore {
   private final Map<String, byte[]> documents = new HashMap<>();
   private final ObservedIndex paymentIndex = new ObservedIndex();
   private @Nullable CertifiedSnapshot snapshot;
+  private MerkleFrontier omittedHistory = MerkleFrontier.EMPTY;
 
   @Override
   public ObservedIndex getPaymentIndex() {
@@ -93,13 +95,17 @@ final class MemoryStore implements ChainStore {
 
   @Override
   public long getLowestHeight() {
-    return 0;
+    return omittedHistory.size();
   }
 
   @Override
   public @Nullable Digest getHistoryNode(int level, long index) {
     if ((index + 1) << level > committedIds.size()) {
       return null;
+    }
+    if ((index + 1) << level <= getLowestHeight()) {
+      boolean isPeak = index % 2 == 0 && getLowestHeight() >> level == index + 1;
+      return isPeak ? omittedHistory.peaks().get(Long.bitCount(index)) : null;
     }
     return level == 0
         ? committedIds.get((int) index).hashHistoryLeaf()
@@ -111,7 +117,7 @@ final class MemoryStore implements ChainStore {
   @Override
   public long findEntryHeight(int gatewayId, long sequence) {
     List<Long> heights = new ArrayList<>();
-    for (BlockId id : committedIds) {
+    for (BlockId id : committedIds.subList((int) getLowestHeight(), committedIds.size())) {
       requireBlock(id)
           .visitResults(
               (batch, index, _, _) -> {
@@ -155,12 +161,16 @@ final class MemoryStore implements ChainStore {
 
   @Override
   public void resetToCheckpoint(BlockId id, FullBlock block, MerkleFrontier history) {
-    throw new UnsupportedOperationException("MemoryStore cannot start at block=" + id);
+    omittedHistory = history;
+    committedIds.clear();
+    committedIds.addAll(Collections.nCopies((int) id.height(), null));
+    paymentIndex.content.reset(id.height());
+    commitBlock(id, block);
   }
 
   @Override
   public void backfillBlock(BlockId id, FullBlock block) {
-    throw new UnsupportedOperationException("MemoryStore has no gap for block=" + id);
+    throw new UnsupportedOperationException("MemoryStore cannot backfill block=" + id);
   }
 
   @Override

@@ -16,6 +16,7 @@ import org.zinnia.consensus.api.ReplicaConfig;
 import org.zinnia.consensus.message.CitationNotice;
 import org.zinnia.consensus.message.DisseminationMessage;
 import org.zinnia.consensus.message.GossipMessage;
+import org.zinnia.consensus.message.ManifestPage;
 import org.zinnia.consensus.message.Message;
 import org.zinnia.consensus.message.MessageCodec;
 import org.zinnia.consensus.message.OrderingMessage;
@@ -115,8 +116,8 @@ class MessageMutationTest {
   }
 
   /**
-   * These need an abandoned block, a displaced final receipt, a lost run or a large block, which
-   * few runs have.
+   * These need an abandoned block, a displaced final receipt, a lost run, or a large block or
+   * state, which few runs have.
    */
   private static void sendRareGossip(Simulation simulation) {
     var id = new BlockId(1, Digest.ZERO);
@@ -129,11 +130,15 @@ class MessageMutationTest {
             simulation.getStatus(1).epoch(), 0, new Rank(1 << 20, 1), List.of(id));
     var notice = new CitationNotice(body, SimulatedConsortium.getReplicaKey(0).sign(body.encode()));
     var chunkRequest = new PaymentRunMessage.RunChunkRequest(Digest.ZERO, 0);
+    var pageRequest = new SyncMessage.ManifestPageRequest(Digest.ZERO, 1);
     for (Message message :
         List.of(
             new PaymentRunMessage.RunDigestsRequest(Digest.ZERO),
             new PaymentRunMessage.RunDigestsResponse(Digest.ZERO, List.of(Digest.ZERO)),
             chunkRequest,
+            pageRequest,
+            new SyncMessage.ManifestPageResponse(
+                pageRequest, new ManifestPage(4_097, List.of(Digest.ZERO), List.of(Digest.ZERO))),
             new SyncMessage.PartialBlockRequest(
                 simulation.getStatus(1).committedTip(), BitSet.valueOf(new long[] {0x401})),
             new SyncMessage.PartialBlockResponse(id, List.of(Forgery.createJunkBatch(0, 0, 1, 1))),

@@ -41,7 +41,9 @@ public sealed interface SyncMessage extends Message {
         new MessageType(82, RangeRequest.class, RangeRequest::read),
         new MessageType(83, RangeResponse.class, RangeResponse::read),
         new MessageType(84, PartialBlockRequest.class, PartialBlockRequest::read),
-        new MessageType(85, PartialBlockResponse.class, PartialBlockResponse::read));
+        new MessageType(85, PartialBlockResponse.class, PartialBlockResponse::read),
+        new MessageType(92, ManifestPageRequest.class, ManifestPageRequest::read),
+        new MessageType(93, ManifestPageResponse.class, ManifestPageResponse::read));
   }
 
   /** Asks for the header of {@code tip} and those of its ancestors, {@code count} in all. */
@@ -257,22 +259,54 @@ public sealed interface SyncMessage extends Message {
   }
 
   /**
-   * A checkpoint's certificate, its block, the history below it, and the leaves of its state root.
+   * A checkpoint's certificate, its block, the history below it, and the first leaves of its state
+   * root.
    */
   record ManifestResponse(
-      Certificate checkpoint, FullBlock block, MerkleFrontier history, List<Digest> chunkHashes)
+      Certificate checkpoint, FullBlock block, MerkleFrontier history, ManifestPage firstPage)
       implements SyncMessage {
     static ManifestResponse read(ByteReader reader) {
       return new ManifestResponse(
           Certificate.read(reader),
           FullBlock.read(reader),
           MerkleFrontier.read(reader),
-          reader.readList("chunkHashes", MAXIMUM_LENGTH / Digest.LENGTH, Digest::read));
+          ManifestPage.read(reader));
     }
 
     @Override
     public void write(ByteWriter writer) {
-      writer.write(checkpoint).write(block).write(history).writeList(chunkHashes);
+      writer.write(checkpoint).write(block).write(history).write(firstPage);
+    }
+
+    @Override
+    public boolean isBulk() {
+      return true;
+    }
+  }
+
+  record ManifestPageRequest(Digest stateRoot, int pageIndex) implements SyncMessage {
+    static ManifestPageRequest read(ByteReader reader) {
+      return new ManifestPageRequest(
+          Digest.read(reader), reader.readInt("pageIndex", ManifestPage.MAXIMUM_PAGE_COUNT));
+    }
+
+    @Override
+    public void write(ByteWriter writer) {
+      writer.write(stateRoot).writeInt(pageIndex);
+    }
+  }
+
+  /** {@code page} is null if the sender no longer holds that state, or it has no such page. */
+  record ManifestPageResponse(ManifestPageRequest request, @Nullable ManifestPage page)
+      implements SyncMessage {
+    static ManifestPageResponse read(ByteReader reader) {
+      return new ManifestPageResponse(
+          ManifestPageRequest.read(reader), reader.readOptional(ManifestPage::read));
+    }
+
+    @Override
+    public void write(ByteWriter writer) {
+      writer.write(request).writeOptional(page);
     }
 
     @Override
@@ -285,7 +319,7 @@ public sealed interface SyncMessage extends Message {
     static ChunkRequest read(ByteReader reader) {
       return new ChunkRequest(
           Digest.read(reader),
-          reader.readInt("firstIndex", 1 << 30),
+          reader.readInt("firstIndex", ManifestPage.MAXIMUM_CHUNK_COUNT),
           reader.readInt("count", MAXIMUM_CHUNK_COUNT));
     }
 
@@ -301,7 +335,7 @@ public sealed interface SyncMessage extends Message {
     static ChunkResponse read(ByteReader reader) {
       return new ChunkResponse(
           Digest.read(reader),
-          reader.readInt("firstIndex", 1 << 30),
+          reader.readInt("firstIndex", ManifestPage.MAXIMUM_CHUNK_COUNT),
           reader.readList(
               "chunks",
               MAXIMUM_CHUNK_COUNT,

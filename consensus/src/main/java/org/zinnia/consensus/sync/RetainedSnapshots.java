@@ -25,6 +25,9 @@ final class RetainedSnapshots {
   /** Bounds how old a shared state can be, if peers hold states that they do not need. */
   private static final long MAXIMUM_AGE_MILLIS = 300_000;
 
+  /** A larger state stays longer, so that a download at 33 Mbit/s ends. */
+  private static final long AGE_MILLIS_PER_PAGE = 1;
+
   private record Hold(CertifiedSnapshot state, long retainedMillis, long usedMillis) {}
 
   private final ReplicaContext context;
@@ -48,7 +51,9 @@ final class RetainedSnapshots {
         .removeIf(
             hold ->
                 nowMillis - hold.usedMillis > IDLE_TIMEOUT_MILLIS
-                    || nowMillis - hold.retainedMillis > MAXIMUM_AGE_MILLIS);
+                    || nowMillis - hold.retainedMillis
+                        > MAXIMUM_AGE_MILLIS
+                            + AGE_MILLIS_PER_PAGE * hold.state.snapshot().getPageCount());
   }
 
   /** Returns the state for a new download, and holds it for {@code peer}. */

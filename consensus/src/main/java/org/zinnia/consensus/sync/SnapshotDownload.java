@@ -1,13 +1,16 @@
 package org.zinnia.consensus.sync;
 
+import java.util.BitSet;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
+import java.util.Objects;
 import java.util.TreeMap;
 import org.zinnia.consensus.context.Peer;
 import org.zinnia.consensus.context.ReplicaContext;
+import org.zinnia.consensus.message.ManifestPage;
 import org.zinnia.consensus.message.SyncMessage;
 import org.zinnia.ledger.snapshot.LedgerSnapshot;
 import org.zinnia.protocol.codec.InvalidDataException;
@@ -17,9 +20,10 @@ import org.zinnia.protocol.hash.Merkle;
 import org.zinnia.protocol.memory.StateBytes;
 
 /**
- * The chunks of one manifest. A state root does not bind the number of its leaves, so a manifest
- * can list interior nodes, and only its last matching chunk proves it. Until then a chunk that does
- * not match is known to be its sender's fault only if the manifest is that peer's too.
+ * The pages of one manifest, and then its chunks. A state root does not bind the number of its
+ * leaves, so a manifest can list interior nodes, and only its last matching chunk proves it. Until
+ * then an answer that does not match is known to be its sender's fault only if the manifest is that
+ * peer's too. Memory is allocated only for verified data, never by the claimed number of chunks.
  */
 final class SnapshotDownload {
   private static final int CHUNKS_PER_REQUEST = 256;
@@ -32,17 +36,25 @@ final class SnapshotDownload {
    */
   private static final int PROGRESS_BYTES = 1 << 20;
 
+  private record Mismatch(String messageType, String part) {}
+
   private final ReplicaContext context;
   private final SourceSelector selector;
   private final Peer sender;
   private final SyncMessage.ManifestResponse manifest;
+
+  /** A key is the index of a group of chunks, or the complement of a manifest page's index. */
   private final RequestTable<Integer, Integer> requests;
+
+  private final Map<Integer, List<Digest>> hashesByPage = new HashMap<>();
+  private final BitSet pageIndexes = new BitSet();
+  private final BitSet chunkIndexes = new BitSet();
   private final NavigableMap<Integer, StateBytes> chunks = new TreeMap<>();
 
-  /** The index of the chunk with which each peer has contradicted the manifest. */
-  private final Map<Peer, Integer> mismatches = new LinkedHashMap<>();
+  /** The first answer with which each peer has contradicted the manifest. */
+  private final Map<Peer, Mismatch> mismatches = new LinkedHashMap<>();
 
-  /** The seats whose last answer had no chunk of this manifest. */
+  /** The seats whose last answer had no part of this manifest. */
   private BankSet lackingSeats = BankSet.EMPTY;
 
   private final RequestTimeout timeout;
@@ -50,6 +62,7 @@ final class SnapshotDownload {
   /** Grows with each timely answer. On a slow link, parallel answers would all be late. */
   private int requestLimit = MINIMUM_REQUESTS;
 
+  private int firstMissingIndex;
   private long lastProgressMillis;
   private int chunkCountAtProgress;
   private long bytesSinceProgress;
@@ -66,21 +79,25 @@ final class SnapshotDownload {
     this.sender = sender;
     this.manifest = manifest;
     requests = new RequestTable<>(context, selector, MAXIMUM_REQUESTS, timeout);
-    lastProgressMillis = context.getTimeMillis();
+    addHashes(0, manifest.firstPage());
   }
 
   /**
    * Takes the chunks of an abandoned download that this manifest lists too, and drops its others.
+   * Requires {@link #hasAllHashes}.
    */
   void moveChunksFrom(SnapshotDownload abandoned) {
     Map<Digest, StateBytes> chunksByHash = new HashMap<>();
     abandoned.chunks.forEach(
-        (index, chunk) -> chunksByHash.put(abandoned.manifest.chunkHashes().get(index), chunk));
+        (index, chunk) -> chunksByHash.put(abandoned.getChunkHash(index), chunk));
     abandoned.chunks.clear();
-    for (int index = 0; index < manifest.chunkHashes().size(); index++) {
-      StateBytes chunk = chunksByHash.get(manifest.chunkHashes().get(index));
+    abandoned.chunkIndexes.clear();
+    abandoned.firstMissingIndex = 0;
+    for (int index = 0; index < getChunkCount() && !chunksByHash.isEmpty(); index++) {
+      StateBytes chunk = chunksByHash.get(getChunkHash(index));
       if (chunk != null) {
         chunks.put(index, chunk);
+        chunkIndexes.set(index);
       }
     }
   }
@@ -97,8 +114,12 @@ final class SnapshotDownload {
     return context.getTimeMillis() - lastProgressMillis;
   }
 
+  boolean hasAllHashes() {
+    return hashesByPage.size() == ManifestPage.countPages(getChunkCount());
+  }
+
   boolean isComplete() {
-    return chunks.size() == manifest.chunkHashes().size();
+    return chunks.size() == getChunkCount();
   }
 
   boolean isContradictedBySender() {
@@ -126,9 +147,32 @@ final class SnapshotDownload {
     sendRequests();
   }
 
+  /** Throws {@link InvalidDataException} if the page does not match the state root. */
+  void addManifestPage(Peer peer, SyncMessage.ManifestPageResponse response) {
+    int pageIndex = response.request().pageIndex();
+    ManifestPage page = response.page();
+    if (!isRequested(peer, ~pageIndex)) {
+      return;
+    }
+    boolean isNew = page != null && !mismatches.containsKey(peer) && !pageIndexes.get(pageIndex);
+    if (page != null && isNew) {
+      page.verifyPage(pageIndex, getStateRoot());
+      if (page.chunkCount() == getChunkCount()) {
+        addHashes(pageIndex, page);
+      } else {
+        mismatches.put(peer, new Mismatch("ManifestPageResponse", "page " + pageIndex));
+      }
+    }
+    finishRequest(peer, ~pageIndex, isNew, isNew && !mismatches.containsKey(peer));
+  }
+
+  boolean isRequested(Peer peer, SyncMessage.ChunkResponse response) {
+    return isRequested(peer, response.firstIndex() / CHUNKS_PER_REQUEST);
+  }
+
   /** Returns the bytes of the new chunks. */
   long addChunks(Peer peer, SyncMessage.ChunkResponse response) {
-    if (!response.stateRoot().equals(getStateRoot())) {
+    if (!hasAllHashes()) {
       return 0;
     }
     int previousCount = chunks.size();
@@ -136,30 +180,21 @@ final class SnapshotDownload {
     int index = response.firstIndex();
     for (byte[] chunk : response.chunks()) {
       if (!mismatches.containsKey(peer) && !chunks.containsKey(index)) {
-        if (index < manifest.chunkHashes().size()
-            && Merkle.hashLeaf(chunk).equals(manifest.chunkHashes().get(index))) {
+        if (index < getChunkCount() && Merkle.hashLeaf(chunk).equals(getChunkHash(index))) {
           chunks.put(index, new StateBytes(chunk));
           byteCount += chunk.length;
+          chunkIndexes.set(index);
         } else {
-          mismatches.put(peer, index);
+          mismatches.put(peer, new Mismatch("ChunkResponse", "state chunk " + index));
         }
       }
       index++;
     }
-    BankSet seat = peer.getBank() < 0 ? BankSet.EMPTY : BankSet.of(peer.getBank());
-    boolean wasRequested =
-        requests.acceptAnswer(
-                response.firstIndex() / CHUNKS_PER_REQUEST,
-                peer,
-                isComplete() || isProgress(byteCount, chunks.size() - previousCount))
-            != null;
-    if (chunks.size() > previousCount && !mismatches.containsKey(peer)) {
-      lackingSeats = lackingSeats.subtract(seat);
-      requestLimit = Math.min(requestLimit + 1, MAXIMUM_REQUESTS);
-    } else if (wasRequested) {
-      lackingSeats = lackingSeats.union(seat);
-      selector.recordMiss(peer);
-    }
+    finishRequest(
+        peer,
+        response.firstIndex() / CHUNKS_PER_REQUEST,
+        chunks.size() > previousCount,
+        isComplete() || isProgress(byteCount, chunks.size() - previousCount));
     bytesSinceProgress += byteCount;
     if (isProgress(bytesSinceProgress, chunks.size() - chunkCountAtProgress)) {
       lastProgressMillis = context.getTimeMillis();
@@ -173,36 +208,23 @@ final class SnapshotDownload {
     if (timeout.isRaised()) {
       requestLimit = MINIMUM_REQUESTS;
     }
-    int chunkCount = manifest.chunkHashes().size();
-    BankSet holders = context.getCommittee().getBanks().subtract(lackingSeats);
-    for (int group = 0;
-        group * CHUNKS_PER_REQUEST < chunkCount && requests.countExpectedAnswers() < requestLimit;
-        group++) {
-      int end = Math.min(chunkCount, (group + 1) * CHUNKS_PER_REQUEST);
-      int first = group * CHUNKS_PER_REQUEST;
-      while (first < end && chunks.containsKey(first)) {
-        first++;
-      }
-      if (first < end) {
-        requests.send(
-            group,
-            group,
-            holders,
-            new SyncMessage.ChunkRequest(getStateRoot(), first, end - first));
-      }
+    if (hasAllHashes()) {
+      requestChunks();
+    } else {
+      requestManifestPages();
     }
   }
 
   /** Charges each mismatch whose cause is known. Call this once, when the download ends. */
   void chargeMismatches() {
     mismatches.forEach(
-        (peer, index) -> {
+        (peer, mismatch) -> {
           if (isComplete() || peer.equals(sender)) {
             selector.recordFailure(peer);
             context.rejectPeerData(
                 peer,
-                "ChunkResponse",
-                new InvalidDataException("state chunk " + index + " does not match the manifest"));
+                mismatch.messageType,
+                new InvalidDataException(mismatch.part + " does not match the manifest"));
           }
         });
   }
@@ -213,6 +235,68 @@ final class SnapshotDownload {
   LedgerSnapshot createSnapshot() {
     return LedgerSnapshot.fromChanges(
         List.of(chunks.values().stream().map(StateBytes::copyBytes).iterator()));
+  }
+
+  private int getChunkCount() {
+    return manifest.firstPage().chunkCount();
+  }
+
+  private Digest getChunkHash(int index) {
+    return Objects.requireNonNull(hashesByPage.get(index / ManifestPage.HASH_COUNT))
+        .get(index % ManifestPage.HASH_COUNT);
+  }
+
+  private void addHashes(int pageIndex, ManifestPage page) {
+    hashesByPage.put(pageIndex, page.chunkHashes());
+    pageIndexes.set(pageIndex);
+    lastProgressMillis = context.getTimeMillis();
+  }
+
+  private boolean isRequested(Peer peer, int key) {
+    return requests.isOutstanding(key, peer) || requests.hasOverdueRequest(key, peer, _ -> true);
+  }
+
+  /**
+   * @param hasNewData whether the answer had a part that was missing
+   * @param isUseful whether it had as much as a correct answer has
+   */
+  private void finishRequest(Peer peer, int key, boolean hasNewData, boolean isUseful) {
+    BankSet seat = peer.getBank() < 0 ? BankSet.EMPTY : BankSet.of(peer.getBank());
+    boolean wasRequested = requests.acceptAnswer(key, peer, isUseful) != null;
+    if (hasNewData && !mismatches.containsKey(peer)) {
+      lackingSeats = lackingSeats.subtract(seat);
+      requestLimit = Math.min(requestLimit + 1, MAXIMUM_REQUESTS);
+    } else if (wasRequested) {
+      lackingSeats = lackingSeats.union(seat);
+      selector.recordMiss(peer);
+    }
+  }
+
+  private void requestManifestPages() {
+    int index = pageIndexes.nextClearBit(0);
+    while (index < ManifestPage.countPages(getChunkCount())
+        && tryRequest(~index, new SyncMessage.ManifestPageRequest(getStateRoot(), index))) {
+      index = pageIndexes.nextClearBit(index + 1);
+    }
+  }
+
+  private void requestChunks() {
+    firstMissingIndex = chunkIndexes.nextClearBit(firstMissingIndex);
+    for (int first = firstMissingIndex; first < getChunkCount(); ) {
+      int group = first / CHUNKS_PER_REQUEST;
+      int end = Math.min(getChunkCount(), (group + 1) * CHUNKS_PER_REQUEST);
+      if (!tryRequest(group, new SyncMessage.ChunkRequest(getStateRoot(), first, end - first))) {
+        return;
+      }
+      first = chunkIndexes.nextClearBit(end);
+    }
+  }
+
+  /** Returns false if neither this request nor a further one can be sent now. */
+  private boolean tryRequest(int key, SyncMessage request) {
+    BankSet holders = context.getCommittee().getBanks().subtract(lackingSeats);
+    return requests.countExpectedAnswers() < requestLimit
+        && (requests.findPeer(key) != null || requests.send(key, key, holders, request));
   }
 
   private static boolean isProgress(long byteCount, int chunkCount) {

@@ -3,6 +3,7 @@ package org.zinnia.consensus.sync;
 import java.util.Objects;
 import java.util.Set;
 import java.util.function.Consumer;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.zinnia.consensus.api.CertifiedSnapshot;
 import org.zinnia.consensus.context.BoundedMap;
@@ -18,8 +19,8 @@ import org.zinnia.protocol.chain.StatementKind;
 import org.zinnia.protocol.codec.InvalidDataException;
 import org.zinnia.protocol.committee.BankSet;
 import org.zinnia.protocol.entry.Ids;
+import org.zinnia.protocol.hash.Digest;
 import org.zinnia.protocol.hash.MerkleFrontier;
-import org.zinnia.protocol.hash.MerkleTree;
 
 /**
  * Decides when to take the state of a certified checkpoint, and whose manifest to follow. Each seat
@@ -146,28 +147,47 @@ public final class SnapshotFetcher {
     verifyManifest(response);
     SnapshotDownload started =
         new SnapshotDownload(context, selector, chunkTimeout, peer, response);
-    abandonedDownloads.forEach(started::moveChunksFrom);
     download = started;
-    advanceDownload(started);
+    advanceManifest(started);
+  }
+
+  public void onManifestPageResponse(Peer peer, SyncMessage.ManifestPageResponse response) {
+    SnapshotDownload current = findDownload(response.request().stateRoot());
+    if (current == null) {
+      return;
+    }
+    boolean wasIncomplete = !current.hasAllHashes();
+    current.addManifestPage(peer, response);
+    if (wasIncomplete && current.equals(download)) {
+      advanceManifest(current);
+    }
   }
 
   public void onChunkResponse(Peer peer, SyncMessage.ChunkResponse response) {
-    followEpoch();
-    SnapshotDownload current = download;
-    if (current == null || !current.getStateRoot().equals(response.stateRoot())) {
-      current =
-          abandonedDownloads.stream()
-              .filter(abandoned -> abandoned.getStateRoot().equals(response.stateRoot()))
-              .findFirst()
-              .orElse(null);
-    }
-    if (current == null) {
+    SnapshotDownload current = findDownload(response.stateRoot());
+    // A peer could otherwise fill each abandoned download with a whole state.
+    if (current == null || !(current.equals(download) || current.isRequested(peer, response))) {
       return;
     }
     blockFetcher.addFetchedBytes(current.addChunks(peer, response));
     if (current.equals(download) || current.isComplete()) {
       advanceDownload(current);
     }
+  }
+
+  private @Nullable SnapshotDownload findDownload(Digest stateRoot) {
+    followEpoch();
+    return Stream.concat(Stream.ofNullable(download), abandonedDownloads.stream())
+        .filter(candidate -> candidate.getStateRoot().equals(stateRoot))
+        .findFirst()
+        .orElse(null);
+  }
+
+  private void advanceManifest(SnapshotDownload current) {
+    if (current.hasAllHashes()) {
+      abandonedDownloads.forEach(current::moveChunksFrom);
+    }
+    advanceDownload(current);
   }
 
   private void advanceDownload(SnapshotDownload current) {
@@ -269,12 +289,10 @@ public final class SnapshotFetcher {
             && header.epoch() == statement.epoch()
             && header.computeId().equals(statement.getBlockId())
             && response.history().size() == header.height()
-            && response.history().computeRoot().equals(header.historyRoot())
-            && MerkleTree.fromLeafHashes(response.chunkHashes())
-                .getRoot()
-                .equals(statement.dataDigest()),
+            && response.history().computeRoot().equals(header.historyRoot()),
         "manifest does not match its checkpoint certificate at height %d",
         statement.getHeight());
+    response.firstPage().verifyPage(0, statement.dataDigest());
     context
         .getVerifier()
         .verifyCertificate(

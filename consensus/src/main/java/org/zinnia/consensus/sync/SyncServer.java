@@ -13,6 +13,7 @@ import org.zinnia.consensus.api.ChainStore;
 import org.zinnia.consensus.api.Environment;
 import org.zinnia.consensus.context.Peer;
 import org.zinnia.consensus.context.ReplicaContext;
+import org.zinnia.consensus.message.ManifestPage;
 import org.zinnia.consensus.message.Message;
 import org.zinnia.consensus.message.Priority;
 import org.zinnia.consensus.message.SyncMessage;
@@ -131,6 +132,12 @@ public final class SyncServer {
       CertifiedSnapshot state = snapshots.offerState(peer, checkpoint);
       responses.addJob(peer, () -> readManifest(state), null);
     }
+  }
+
+  public void onManifestPageRequest(
+      Peer peer, SyncMessage.ManifestPageRequest request, @Nullable CertifiedSnapshot checkpoint) {
+    LedgerSnapshot snapshot = snapshots.findState(peer, request.stateRoot(), checkpoint);
+    responses.addJob(peer, () -> readManifestPage(request, snapshot), null);
   }
 
   public void onChunkRequest(
@@ -272,7 +279,20 @@ public final class SyncServer {
                 state.checkpoint(),
                 block,
                 MerkleFrontier.load(store::getHistoryNodeOrZero, id.height()),
-                state.snapshot().getChunkHashes()));
+                createManifestPage(state.snapshot(), 0)));
+  }
+
+  private static ResponseQueue.Response readManifestPage(
+      SyncMessage.ManifestPageRequest request, @Nullable LedgerSnapshot snapshot) {
+    ManifestPage page =
+        snapshot != null && request.pageIndex() < ManifestPage.countPages(snapshot.getChunkCount())
+            ? createManifestPage(snapshot, request.pageIndex())
+            : null;
+    return ResponseQueue.Response.of(new SyncMessage.ManifestPageResponse(request, page));
+  }
+
+  private static ManifestPage createManifestPage(LedgerSnapshot snapshot, int pageIndex) {
+    return ManifestPage.createPage(snapshot.getChunkHashes(), snapshot::getChunkPath, pageIndex);
   }
 
   private static ResponseQueue.Response encodeChunks(

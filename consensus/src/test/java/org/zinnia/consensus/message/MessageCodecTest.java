@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import com.code_intelligence.jazzer.junit.FuzzTest;
 import java.io.IOException;
 import java.nio.ByteBuffer;
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Collections;
 import java.util.List;
@@ -20,13 +21,14 @@ import net.jqwik.api.constraints.IntRange;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
+import org.junit.jupiter.params.provider.ValueSource;
 import org.zinnia.protocol.chain.BlockId;
 import org.zinnia.protocol.chain.Instance;
 import org.zinnia.protocol.codec.ByteWriter;
 import org.zinnia.protocol.codec.InvalidDataException;
 import org.zinnia.protocol.entry.Batch;
 import org.zinnia.protocol.hash.Digest;
-import org.zinnia.testing.ExpectedFailure;
+import org.zinnia.protocol.hash.MerkleTree;
 
 class MessageCodecTest {
 
@@ -44,9 +46,9 @@ class MessageCodecTest {
                 .toList());
     assertThat(messages.stream().map(message -> (int) encodeMessage(message)[1]))
         .containsExactly(
-            0, 1, 2, 3, 4, 5, 6, 7, 8, 9, 10, 30, 12, 31, 32, 33, 14, 15, 16, 17, 18, 19, 20, 21,
-            82, 83, 22, 23, 86, 87, 88, 89, 90, 91, 24, 84, 85, 80, 81, 25, 40, 43, 44, 41, 42, 47,
-            49, 45, 46, 48, 60, 61);
+            0, 1, 2, 3, 4, 5, 6, 7, 8, 9, 10, 30, 12, 31, 32, 33, 14, 15, 16, 17, 18, 19, 92, 93,
+            20, 21, 82, 83, 22, 23, 86, 87, 88, 89, 90, 91, 24, 84, 85, 80, 81, 25, 40, 43, 44, 41,
+            42, 47, 49, 45, 46, 48, 60, 61);
   }
 
   @ParameterizedTest(name = "message {index}")
@@ -122,25 +124,33 @@ class MessageCodecTest {
   }
 
   /** A manifest has a hash for each page. The default account limits allow 1,015,808 pages. */
-  @Test
-  @ExpectedFailure("chunkHashes")
-  void transfersTheManifestOfAStateWithOver524288Pages() throws IOException {
-    var sample =
-        MessageSamples.createMessages().stream()
-            .filter(SyncMessage.ManifestResponse.class::isInstance)
-            .map(SyncMessage.ManifestResponse.class::cast)
-            .findFirst()
-            .orElseThrow();
-    byte[] frame =
-        encodeMessage(
-            new SyncMessage.ManifestResponse(
-                sample.checkpoint(),
-                sample.block(),
-                sample.history(),
-                Collections.nCopies(524_289, Digest.ZERO)));
+  @ParameterizedTest
+  @ValueSource(ints = {1, 4_096, 4_097, 12_291, 524_289})
+  void transfersAManifestInPagesThatEachMatchTheStateRoot(int chunkCount) {
+    List<Digest> hashes =
+        IntStream.range(0, chunkCount)
+            .mapToObj(index -> Digest.compute(new ByteWriter().writeInt(index).toBytes()))
+            .toList();
+    MerkleTree tree = MerkleTree.fromLeafHashes(hashes);
+    List<Digest> receivedHashes = new ArrayList<>();
 
-    assertThat(decodeMessage(frame)).isInstanceOf(SyncMessage.ManifestResponse.class);
-    assertThat(frame.length).isLessThanOrEqualTo(Message.MAXIMUM_LENGTH);
+    for (int pageIndex = 0; pageIndex < ManifestPage.countPages(chunkCount); pageIndex++) {
+      byte[] frame =
+          encodeMessage(
+              new SyncMessage.ManifestPageResponse(
+                  new SyncMessage.ManifestPageRequest(tree.getRoot(), pageIndex),
+                  ManifestPage.createPage(hashes, tree::getPath, pageIndex)));
+      ManifestPage page = ((SyncMessage.ManifestPageResponse) decodeMessage(frame)).page();
+      int otherIndex = pageIndex ^ 1;
+
+      assertThat(frame.length).isLessThanOrEqualTo(Message.MAXIMUM_LENGTH);
+      page.verifyPage(pageIndex, tree.getRoot());
+      assertThatThrownBy(() -> page.verifyPage(otherIndex, tree.getRoot()))
+          .isInstanceOf(InvalidDataException.class);
+      receivedHashes.addAll(page.chunkHashes());
+    }
+
+    assertThat(receivedHashes).isEqualTo(hashes);
   }
 
   @Provide

@@ -79,7 +79,14 @@ final class MessageSamples {
         new SyncMessage.BlockResponse(id, List.of(block)),
         new SyncMessage.ManifestRequest(),
         new SyncMessage.ManifestResponse(
-            certificate, block, new MerkleFrontier(3, digests), digests),
+            certificate,
+            block,
+            new MerkleFrontier(3, digests),
+            new ManifestPage(4_098, digests, digests)),
+        new SyncMessage.ManifestPageRequest(id.hash(), 1),
+        new SyncMessage.ManifestPageResponse(
+            new SyncMessage.ManifestPageRequest(id.hash(), 1),
+            new ManifestPage(4_098, digests, digests)),
         new SyncMessage.ChunkRequest(id.hash(), 4, 2),
         new SyncMessage.ChunkResponse(id.hash(), 4, List.of(new byte[] {1, 2}, new byte[0])),
         new SyncMessage.RangeRequest(id, 2, 1),

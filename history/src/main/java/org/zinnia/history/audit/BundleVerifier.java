@@ -47,7 +47,6 @@ import tools.jackson.databind.node.ObjectNode;
  * whose index on disk keeps the memory independent of their number.
  */
 public final class BundleVerifier {
-  private static final long MAXIMUM_STATE_BYTES = 4L << 30;
   private static final long SYNC_INTERVAL_BYTES = 32 << 20;
 
   /**
@@ -276,13 +275,8 @@ public final class BundleVerifier {
       return IncidentAnalysis.selectState(null, history);
     }
     List<byte[]> chunks = new ArrayList<>();
-    long byteCount = 0;
     for (byte[] chunk; (chunk = reader.pollFrame(BundleFile.FrameType.STATE_CHUNK)) != null; ) {
-      byteCount += chunk.length;
-      InvalidDataException.require(
-          chunk.length > 0 && byteCount <= MAXIMUM_STATE_BYTES,
-          "the ledger state has an empty chunk or exceeds %d bytes",
-          MAXIMUM_STATE_BYTES);
+      InvalidDataException.require(chunk.length > 0, "the ledger state has an empty chunk");
       chunks.add(chunk);
     }
     LedgerSnapshot state = LedgerSnapshot.fromChunks(chunks);

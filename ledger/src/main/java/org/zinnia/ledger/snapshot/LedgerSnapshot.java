@@ -171,6 +171,11 @@ public final class LedgerSnapshot {
     return getCommitment().chunkHashes;
   }
 
+  /** Returns the inclusion path of a chunk under {@link #getStateRoot}. */
+  public List<Digest> getChunkPath(int index) {
+    return getCommitment().tree.getPath(index);
+  }
+
   public int getChunkCount() {
     return getFirstPageChunkIndex() + content.pages().size();
   }

@@ -5,6 +5,7 @@ import java.util.List;
 import java.util.function.BiConsumer;
 import java.util.function.UnaryOperator;
 import java.util.stream.Gatherers;
+import org.zinnia.consensus.message.ManifestPage;
 import org.zinnia.consensus.message.Message;
 import org.zinnia.consensus.message.PaymentRunMessage;
 import org.zinnia.consensus.message.SyncMessage;
@@ -49,7 +50,7 @@ final class SyncCorruption extends Misbehavior {
                   manifest.checkpoint(),
                   manifest.block(),
                   manifest.history(),
-                  corruptHashes(manifest.chunkHashes())));
+                  corruptPage(manifest.firstPage())));
       case SyncMessage.ChunkResponse(Digest stateRoot, int firstIndex, List<byte[]> chunks) ->
           sendAltered(
               peers,
@@ -118,6 +119,12 @@ final class SyncCorruption extends Misbehavior {
     return block.getBlock().getEntryPayload().outcomes().length == 0
         ? block.encode()
         : Forgery.flipLastBit(block.encode());
+  }
+
+  private ManifestPage corruptPage(ManifestPage page) {
+    List<Digest> hashes = corruptHashes(page.chunkHashes());
+    return new ManifestPage(
+        page.chunkCount() - page.chunkHashes().size() + hashes.size(), hashes, page.path());
   }
 
   /** Every second result lists the parents of the leaves, which have the certified root. */

@@ -48,7 +48,7 @@ class ManifestPoisoningTest {
           if (message instanceof SyncMessage.ManifestResponse manifest && sender.isMalicious()) {
             LedgerSnapshot snapshot =
                 Objects.requireNonNull(script.getHead(MALICIOUS_BANK).checkpoint()).snapshot();
-            List<Digest> parents = hashPairs(manifest.chunkHashes());
+            List<Digest> parents = hashPairs(manifest.firstPage().chunkHashes());
             // The chunk count is odd, so the last chunk is its own parent.
             validChunk.set(
                 new SyncMessage.ChunkResponse(
@@ -57,7 +57,10 @@ class ManifestPoisoningTest {
                     List.of(snapshot.getChunk(snapshot.getChunkCount() - 1))));
             manifestCount.incrementAndGet();
             script.injectMessage(
-                MALICIOUS_BANK, TARGET, Records.replaceComponent(manifest, "chunkHashes", parents));
+                MALICIOUS_BANK,
+                TARGET,
+                Records.replaceComponent(
+                    manifest, "firstPage", ScriptedCluster.createManifestPage(parents)));
             return true;
           }
           if (message instanceof SyncMessage.ChunkResponse && sender.isMalicious()) {

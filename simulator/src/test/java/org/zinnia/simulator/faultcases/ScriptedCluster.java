@@ -16,6 +16,7 @@ import org.zinnia.consensus.api.ChainHead;
 import org.zinnia.consensus.api.ReplicaStatus;
 import org.zinnia.consensus.engine.LeaderSchedule;
 import org.zinnia.consensus.message.GossipMessage;
+import org.zinnia.consensus.message.ManifestPage;
 import org.zinnia.consensus.message.Message;
 import org.zinnia.consensus.message.OrderingMessage;
 import org.zinnia.consensus.signer.SignerState;
@@ -26,6 +27,7 @@ import org.zinnia.protocol.chain.Vote;
 import org.zinnia.protocol.codec.ByteReader;
 import org.zinnia.protocol.committee.BankSet;
 import org.zinnia.protocol.epoch.Decision;
+import org.zinnia.protocol.hash.Digest;
 import org.zinnia.simulator.Simulation;
 import org.zinnia.simulator.adversary.Messages;
 import org.zinnia.simulator.world.Cluster;
@@ -101,6 +103,11 @@ final class ScriptedCluster {
       long nonce, List<Certificate> certificates, List<Vote> votes) {
     return new GossipMessage.Status(
         nonce, 0, BankSet.EMPTY, 0, BankSet.EMPTY, 0, certificates, votes);
+  }
+
+  /** Returns the only page of a small state's manifest. */
+  static ManifestPage createManifestPage(List<Digest> chunkHashes) {
+    return new ManifestPage(chunkHashes.size(), chunkHashes, List.of());
   }
 
   /** Call this first. For the epoch change, commits a few blocks and then freezes epoch 0. */

@@ -121,7 +121,7 @@ class SnapshotChoiceTest {
             script.simulation.signCertificate(script.getBanks(), forged),
             disk.getBlock(id),
             MerkleFrontier.load(disk::getHistoryNodeOrZero, id.height()),
-            otherState.getChunkHashes());
+            ScriptedCluster.createManifestPage(otherState.getChunkHashes()));
     var isOffered = new AtomicBoolean();
     List<Digest> requestedRoots = new ArrayList<>();
     script.dropMessages(

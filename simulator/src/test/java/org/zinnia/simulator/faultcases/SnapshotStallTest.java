@@ -43,7 +43,7 @@ class SnapshotStallTest {
             old.checkpoint(),
             Objects.requireNonNull(disk.getBlock(id)),
             MerkleFrontier.load(disk::getHistoryNodeOrZero, id.height()),
-            old.snapshot().getChunkHashes());
+            ScriptedCluster.createManifestPage(old.snapshot().getChunkHashes()));
     var firstChunk =
         new SyncMessage.ChunkResponse(
             old.snapshot().getStateRoot(), 0, List.of(old.snapshot().getChunk(0)));

@@ -59,10 +59,11 @@ class SyncTest {
         MALICIOUS,
         message -> {
           if (message instanceof SyncMessage.ManifestResponse manifest) {
-            List<Digest> hashes = new ArrayList<>(manifest.chunkHashes());
+            List<Digest> hashes = new ArrayList<>(manifest.firstPage().chunkHashes());
             Digest last = hashes.removeLast();
             hashes.addAll(Collections.nCopies(isLonger ? 2 : 0, last));
-            return Records.replaceComponent(manifest, "chunkHashes", hashes);
+            return Records.replaceComponent(
+                manifest, "firstPage", ScriptedCluster.createManifestPage(hashes));
           }
           return message;
         });
@@ -152,7 +153,7 @@ class SyncTest {
             old.checkpoint(),
             Objects.requireNonNull(disk.getBlock(id)),
             MerkleFrontier.load(disk::getHistoryNodeOrZero, id.height()),
-            old.snapshot().getChunkHashes());
+            ScriptedCluster.createManifestPage(old.snapshot().getChunkHashes()));
     Digest stateRoot = old.snapshot().getStateRoot();
     script.runUntilAll(script.getBanks(), status -> status.checkpointHeight() > id.height());
     var isAdopted = new AtomicBoolean();
