@@ -80,7 +80,7 @@ of its gateway that holds most. There, all addresses without a token count as on
 | A gateway's download of the records that its anchor omits | For each replica 5 s, plus 20 ms for each record | The next replica is asked. |
 | Blocks fetched under certificates of closed epochs | In each run and epoch 8 GiB or 131,072 headers, and then an eighth of that for the receipts that each bank presents; half of the requests | No more are fetched. |
 | Certificates of the abandoned blocks that a seat cites | 64 for each seat; 4,096 writes for each seat in a run and epoch | One that is not in the seat's signed list is dropped first, and a relayed one is kept only if it is in that list. Further changes are only in memory. |
-| Validated, abandoned blocks that a seat names | 256 in an epoch | The lowest is dropped, and a new disk gets it only if a seat cites it. |
+| Validated, abandoned blocks that a seat names | The 256 highest of the epoch, and for each seat the 256 lowest above the height that it has cited | Others are dropped, and a new disk gets one only if a seat cites it. |
 | Cited blocks that are not stored yet | For each sender 8,192, 16 downloads at a time and one retry. Each needs a prepare certificate of this epoch. | Left to another sender. |
 | Answers with cited certificates | For each peer, two in a gossip interval | The request is repeated. |
 | Own commit certificates that the chain is not known to extend | 64 | The oldest is dropped. |

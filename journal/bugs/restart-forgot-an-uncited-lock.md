@@ -9,7 +9,7 @@
 **Test.** `AbandonedBlockTest.keepsAnUncitedLockIfItsVotersRestartBeforeTheNextCommit`. It was not run on real processes.
 **Cost.** One record in the log for each block, with 40 bytes for each undecided block, and no further sync.
 
-**Still open.** The list of abandoned blocks holds 256 and drops the lowest. The lock is lost if that many more are abandoned while its seat is down, and then every other disk is replaced. `keepsAnUncitedLockBehindAFullListOfAbandonedProposals` shows it, as an expected failure, with lists that name committed blocks in place of abandoned ones. A version that really abandoned blocks ran for two minutes and kept the lock; it probably stopped before the eviction.
+**Left open, until [a later fix](later-blocks-evicted-an-uncited-lock.md).** The list of abandoned blocks holds 256 and drops the lowest. The lock is lost if that many more are abandoned while its seat is down, and then every other disk is replaced. `keepsAnUncitedLockBehindAFullListOfAbandonedProposals` shows it, as an expected failure, with lists that name committed blocks in place of abandoned ones. A version that really abandoned blocks ran for two minutes and kept the lock; it probably stopped before the eviction.
 A longer list only moves the limit, and 0.4.0 refuses one. Dropping the highest would let one seat that is down for good keep out the lock of the next. A fix has to keep blocks for each absent seat, near the height at which it was last heard, and tell new disks that height. That is a new message, and was not attempted.
 
 **A side effect in the simulator.** Its disk took a restart snapshot only after an even number of writes. With the new write for each block, an idle replica always had an odd number, and `RestartSnapshotTest` waited for ever. The simulated disk now never declines two offers in a row. The test is unchanged.

@@ -84,8 +84,13 @@ final class MessageRouter {
           admitChecks(peer, message, List.of(entry), List.of());
       case DisseminationMessage.Heartbeat heartbeat when !heartbeat.acknowledgements().isEmpty() ->
           context.admitWork(peer, message, Budget.DIGESTS, heartbeat.acknowledgements().size());
+      case GossipMessage.AbandonedProposalList list ->
+          context.admitWork(
+              peer,
+              message,
+              Budget.LISTS,
+              1 + list.ids().size() / GossipMessage.AbandonedProposalList.WINDOW_BLOCK_COUNT);
       case GossipMessage.DecisionList _,
-          GossipMessage.AbandonedProposalList _,
           GossipMessage.RelayRequest _,
           OrderingMessage.Ping _,
           OrderingMessage.ProposalRequest _ ->

@@ -225,18 +225,31 @@ public sealed interface GossipMessage extends Message {
     }
   }
 
-  /** The abandoned blocks that the sender, or more seats than the fault bound, have validated. */
-  record AbandonedProposalList(int epoch, List<BlockId> ids) implements GossipMessage {
-    public static final int MAXIMUM_COUNT = 256;
+  /**
+   * The abandoned blocks that the sender, or more seats than the fault bound, have validated.
+   *
+   * @param citedHeights by bank, the height up to which its seat has cited its abandoned blocks
+   */
+  record AbandonedProposalList(int epoch, List<BlockId> ids, List<Long> citedHeights)
+      implements GossipMessage {
+    /** The list has at most this many blocks for each seat, and as many of the highest. */
+    public static final int WINDOW_BLOCK_COUNT = 256;
+
+    public static int computeMaximumCount(int seatCount) {
+      return (seatCount + 1) * WINDOW_BLOCK_COUNT;
+    }
 
     public static AbandonedProposalList read(ByteReader reader) {
       return new AbandonedProposalList(
-          reader.readEpoch(), reader.readList("ids", MAXIMUM_COUNT, BlockId::read));
+          reader.readEpoch(),
+          reader.readList("ids", computeMaximumCount(Ids.MAXIMUM_BANK_COUNT), BlockId::read),
+          reader.readList(
+              "citedHeights", Ids.MAXIMUM_BANK_COUNT, height -> height.readCounter("citedHeight")));
     }
 
     @Override
     public void write(ByteWriter writer) {
-      writer.writeInt(epoch).writeList(ids);
+      writer.writeInt(epoch).writeList(ids).writeList(citedHeights, ByteWriter::writeLong);
     }
   }
 

@@ -59,6 +59,7 @@ public final class AbandonedBlockFetcher {
   private final Map<Integer, Map<BlockId, PendingBlock>> pendingByBank = new TreeMap<>();
 
   private final Set<BlockId> storedIds = BoundedMap.createSet(MAXIMUM_BLOCK_COUNT);
+  private final Set<BlockId> announcedIds = BoundedMap.createSet(MAXIMUM_BLOCK_COUNT);
   private int rotation;
   private boolean isSigningNotice;
   private boolean areStoredCitationsQueued;
@@ -90,9 +91,20 @@ public final class AbandonedBlockFetcher {
   /** Returns this seat's certificates in turn, for its status, or null if it has none. */
   public @Nullable Certificate selectCertificate() {
     List<Certificate> certificates = listOwnCertificates();
-    return certificates.isEmpty()
-        ? null
-        : certificates.get(Math.floorMod(rotation++, certificates.size()));
+    if (certificates.isEmpty()) {
+      return null;
+    }
+    Certificate selected = certificates.get(Math.floorMod(rotation++, certificates.size()));
+    announcedIds.add(selected.getBlockId());
+    return selected;
+  }
+
+  /** Returns the committed height up to which a status has had each of this seat's certificates. */
+  long computeCitedHeight() {
+    return listOwnCertificates().stream()
+        .filter(cited -> !announcedIds.contains(cited.getBlockId()))
+        .mapToLong(cited -> cited.getRank().height() - 1)
+        .reduce(Objects.requireNonNull(context.getStore().getCommittedTip()).height(), Math::min);
   }
 
   /** Sends this seat's notice if it cites any block, after signing it if a block is new. */

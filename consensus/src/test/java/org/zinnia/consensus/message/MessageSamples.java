@@ -120,7 +120,8 @@ final class MessageSamples {
             List.of(decision.reports().getFirst()),
             List.of(certificate)),
         new GossipMessage.DisplacedConfirmation(certificate),
-        new GossipMessage.AbandonedProposalList(2, List.of(certificate.getBlockId())),
+        new GossipMessage.AbandonedProposalList(
+            2, List.of(certificate.getBlockId()), List.of(0L, 7L)),
         new GossipMessage.CitationRequest(2, 1),
         new GossipMessage.CitationResponse(
             2, 3, List.of(certificate), createNotice(certificate, vote)),

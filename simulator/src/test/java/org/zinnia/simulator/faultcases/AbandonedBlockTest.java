@@ -52,7 +52,6 @@ import org.zinnia.simulator.world.Host;
 import org.zinnia.simulator.world.MemoryDisk;
 import org.zinnia.simulator.world.Network;
 import org.zinnia.simulator.world.SimulatedConsortium;
-import org.zinnia.testing.ExpectedFailure;
 
 class AbandonedBlockTest {
   private static final int[] LEADERS = ScriptedCluster.listLeaders(7, 0);
@@ -257,27 +256,22 @@ class AbandonedBlockTest {
     assertKeepsLockThroughDiskReplacements(script, lock);
   }
 
-  @Test
-  @ExpectedFailure("replicas that hold the locked block")
-  void keepsAnUncitedLockBehindAFullListOfAbandonedProposals() {
+  /** The new disks must learn which of the lower blocks the stopped seat had passed. */
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void keepsAnUncitedLockBehindAFullListOfAbandonedProposals(boolean hasEarlierBlocks) {
     var script = new ScriptedCluster(7, BankSet.EMPTY);
+    int count = GossipMessage.AbandonedProposalList.WINDOW_BLOCK_COUNT;
+    if (hasEarlierBlocks) {
+      script.runUntilAll(script.getBanks(), status -> status.committedTip().height() > count);
+      nameCommittedBlocks(script, 1, count);
+      script.simulation.moveLeadTo(LEADERS[0]);
+    }
     HiddenLock lock = crashWithUncitedLock(script);
-    int count = GossipMessage.AbandonedProposalList.MAXIMUM_COUNT;
     long lockHeight = lock.block().height();
     script.runUntil(() -> script.getHeight(LEADERS[2]) > lockHeight + count);
-    // Abandoning that many blocks takes minutes, so the lists name committed blocks instead.
-    List<BlockId> ids =
-        LongStream.rangeClosed(lockHeight + 1, lockHeight + count)
-            .mapToObj(script.getHost(LEADERS[2]).getDisk()::getCommittedId)
-            .toList();
-    script.rewriteMessages(
-        script.getBanks(),
-        message ->
-            message instanceof GossipMessage.AbandonedProposalList
-                ? new GossipMessage.AbandonedProposalList(0, ids)
-                : message);
-    script.simulation.runFor(10_000);
-    script.removeFilters();
+    nameCommittedBlocks(script, lockHeight + 1, count);
+    script.restartBanks(script.getBanks().subtract(BankSet.of(VOTER)));
     script.simulation.runFor(10_000);
 
     assertKeepsLockThroughDiskReplacements(script, lock);
@@ -482,6 +476,21 @@ class AbandonedBlockTest {
   }
 
   /** {@link #VOTER} stops before it learns that the chain has left its lock. */
+  /** Abandoning that many blocks takes minutes, so the lists name committed blocks instead. */
+  private static void nameCommittedBlocks(ScriptedCluster script, long firstHeight, int count) {
+    List<BlockId> ids =
+        LongStream.range(firstHeight, firstHeight + count)
+            .mapToObj(script.getHost(LEADERS[2]).getDisk()::getCommittedId)
+            .toList();
+    for (int bank : script.getBanks().toArray()) {
+      if (script.getHost(bank).isRunning()) {
+        script.injectMessage(
+            bank, script.getBanks(), new GossipMessage.AbandonedProposalList(0, ids, List.of()));
+      }
+    }
+    script.simulation.runFor(10_000);
+  }
+
   private static HiddenLock crashWithUncitedLock(ScriptedCluster script) {
     HiddenLock lock = HiddenLock.createLock(script, BankSet.of(VOTER), true);
     lock.commitOtherBranch();
