@@ -71,7 +71,7 @@ class RecoveryLookupTest {
 
   private EntryContent findPayment(PaymentFinder finder, int bank) {
     replicaBank = bank;
-    var lookups = finder.findPayments(List.of(PAYMENT.id()), /* includesForgotten= */ false);
+    var lookups = finder.findPayments(List.of(PAYMENT.id()), /* createdAt= */ null);
     script.runUntil(lookups::isDone);
     return lookups.join().getFirst().receipt().content();
   }
