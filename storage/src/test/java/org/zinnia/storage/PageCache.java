@@ -22,7 +22,7 @@ import org.zinnia.storage.disk.FaultInjector;
  * and of a directory, its entries at its last sync. It observes the channels themselves, so it
  * notices a missing call of {@link FileChannel#force}.
  */
-final class PageCache implements FaultInjector {
+public final class PageCache implements FaultInjector {
   private record Entry(Object inode, boolean isDirectory) {}
 
   private final Path root;
@@ -32,7 +32,7 @@ final class PageCache implements FaultInjector {
   private final Map<Object, Path> links = new HashMap<>();
 
   /** Everything in {@code root} is durable now. {@code linkDirectory} is outside it. */
-  PageCache(Path root, Path linkDirectory) throws IOException {
+  public PageCache(Path root, Path linkDirectory) throws IOException {
     this.root = root;
     this.linkDirectory = Files.createDirectories(linkDirectory);
     try (Stream<Path> paths = Files.walk(Files.createDirectories(root))) {
@@ -52,7 +52,7 @@ final class PageCache implements FaultInjector {
   }
 
   /** Writes to {@code target} what {@link #root} would hold after a power loss now. */
-  synchronized Path copyDurableFiles(Path target) throws IOException {
+  public synchronized Path copyDurableFiles(Path target) throws IOException {
     copyDirectory(root, target);
     return target;
   }

@@ -20,7 +20,7 @@ import org.zinnia.storage.disk.FaultInjector;
  */
 public final class IndexMemoryBenchmark {
   private static final int BATCH_SIZE = 500;
-  private static final int BLOCK_SIZE = 15_000;
+  private static final int BLOCK_SIZE = 8_000;
   private static final long MEASURED_NANOS = 5_000_000_000L;
 
   private final TestChain chain = new TestChain();
