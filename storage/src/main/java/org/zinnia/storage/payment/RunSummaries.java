@@ -9,6 +9,7 @@ import java.util.Comparator;
 import java.util.List;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.BooleanSupplier;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -35,7 +36,7 @@ final class RunSummaries {
   /** Includes the runs that are not in use, such as those of a fork's winner. */
   private final Set<Run> openRuns = ConcurrentHashMap.newKeySet();
 
-  private boolean hasLoggedReduction;
+  private final AtomicBoolean hasLoggedReduction = new AtomicBoolean();
 
   RunSummaries(Disk disk, KeyHasher hasher, MemoryBudget budget) {
     this.disk = disk;
@@ -49,6 +50,7 @@ final class RunSummaries {
 
   /** Makes the summary of a new run resizable until the run is closed. */
   Run registerRun(Run run) {
+    logReduction(run.getSummary().size());
     openRuns.add(run);
     return run;
   }
@@ -187,14 +189,7 @@ final class RunSummaries {
   }
 
   private void reduceSummary(Run run, SummarySize size) throws IOException {
-    if (!hasLoggedReduction) {
-      hasLoggedReduction = true;
-      LOGGER
-          .atWarn()
-          .addKeyValue("limit_bytes", budget.getLimitBytes())
-          .log(
-              "the payment index's filters exceed its memory, so lookups read the disk more often");
-    }
+    logReduction(size);
     synchronized (run) {
       if (!run.isClosed()) {
         run.replaceSummary(
@@ -204,6 +199,16 @@ final class RunSummaries {
                         .createReducedCopy(
                             arena, budget.reservePlannedSummary(arena, size).getSize())));
       }
+    }
+  }
+
+  private void logReduction(SummarySize size) {
+    if (size.reduction() > 0 && !hasLoggedReduction.getAndSet(true)) {
+      LOGGER
+          .atWarn()
+          .addKeyValue("limit_bytes", budget.getLimitBytes())
+          .log(
+              "the payment index's filters exceed its memory, so lookups read the disk more often");
     }
   }
 
