@@ -100,6 +100,21 @@ class BackpressureTest {
     assertThat(client.getStatus().bank()).isPositive();
   }
 
+  /** A replica reports no wait if only the gateways of other banks have a backlog there. */
+  @Test
+  void movesLessAndLessOftenIfNoReplicaShortensItsBacklog() {
+    cluster.replicas.forEach(replica -> replica.queuedCount = Integer.MAX_VALUE);
+    int moveCount = 0;
+
+    for (int step = 0; step < 80; step++) {
+      int bank = client.getStatus().bank();
+      submitTransfers(500);
+      moveCount += client.getStatus().bank() == bank ? 0 : 1;
+    }
+
+    assertThat(moveCount).isBetween(2, 5);
+  }
+
   @Test
   void takesNoDegradedReplicaForOneWithAShorterBacklog() {
     cluster.replicas.subList(1, REPLICA_COUNT).forEach(replica -> replica.isDegraded = true);

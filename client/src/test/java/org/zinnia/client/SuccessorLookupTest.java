@@ -3,6 +3,7 @@ package org.zinnia.client;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.zinnia.client.MockChain.createTransfer;
 
+import com.google.common.collect.Lists;
 import java.time.Instant;
 import java.util.List;
 import java.util.TreeSet;
@@ -134,6 +135,57 @@ class SuccessorLookupTest {
   }
 
   @Test
+  void staysForASweepThatFollowsAPauseAndOutlastsTheTimeout() {
+    try (var process = new SimulatedProcess(cluster)) {
+      var client = process.openClient();
+      var contents = keepPaymentsInOtherBlocks(process, client);
+      MockReplica replica = getReplica(client);
+
+      saveNewPayments(process, client, 30);
+      sendSuccessors(process, client, replica, contents, 2, 1);
+
+      assertThat(process.reversals).hasSize(PAYMENT_COUNT);
+      assertThat(countLookupIds()).isEqualTo(PAYMENT_COUNT);
+    }
+  }
+
+  @Test
+  void leavesAReplicaThatSpreadsItsSuccessorsOverMinutes() {
+    try (var process = new SimulatedProcess(cluster)) {
+      var client = process.openClient();
+      var contents = keepPaymentsInOtherBlocks(process, client);
+      MockReplica slow = getReplica(client);
+      cluster.replicas.forEach(replica -> replica.omitsLookups = replica == slow);
+
+      sendSuccessors(process, client, slow, contents.subList(0, 40), 1, 5);
+
+      assertThat(process.reversals).hasSize(PAYMENT_COUNT);
+    }
+  }
+
+  @Test
+  void keepsItsLookupsAtAReplicaThatItHasLeftOnlyWhileThatAnswersThem() {
+    try (var process = new SimulatedProcess(cluster)) {
+      var client = process.openClient();
+      var contents = keepPaymentsInOtherBlocks(process, client);
+      MockReplica degraded = getReplica(client);
+      cluster.replicas.forEach(replica -> replica.omitsLookups = replica == degraded);
+      sendSuccessors(process, client, degraded, contents.subList(0, 10), 2, 1);
+      degraded.isDegraded = true;
+
+      sendSuccessors(process, client, degraded, contents.subList(10, 50), 2, 1);
+
+      assertThat(getReplica(client)).isNotSameAs(degraded);
+      assertThat(process.reversals).hasSize(50);
+      assertThat(countLookupIds()).isEqualTo(PAYMENT_COUNT);
+
+      saveNewPayments(process, client, 10);
+
+      assertThat(process.reversals).hasSize(PAYMENT_COUNT);
+    }
+  }
+
+  @Test
   void looksThePaymentsUpAgainAfterAFaultyReplicaDeniedThem() {
     try (var process = new SimulatedProcess(cluster)) {
       var client = process.openClient();
@@ -232,6 +284,31 @@ class SuccessorLookupTest {
             .toList();
     submissions.forEach(process::awaitSaved);
     return submissions.stream().map(Submission::getContent).toList();
+  }
+
+  /** Sends {@code partSize} successors every {@code intervalSeconds}, beside new receipts. */
+  private static void sendSuccessors(
+      SimulatedProcess process,
+      GatewayClient client,
+      MockReplica replica,
+      List<EntryContent> contents,
+      int partSize,
+      int intervalSeconds) {
+    for (List<EntryContent> part : Lists.partition(contents, partSize)) {
+      part.forEach(content -> replica.sendReceipt(replica.chain.findReceipt(content.getKey())));
+      saveNewPayments(process, client, intervalSeconds);
+    }
+  }
+
+  private static void saveNewPayments(SimulatedProcess process, GatewayClient client, int seconds) {
+    for (int second = 0; second < seconds; second++) {
+      client.submit(MockChain.createIdempotencyKey(), createTransfer(1), Instant.EPOCH);
+      process.runFor(1_000);
+    }
+  }
+
+  private int countLookupIds() {
+    return cluster.replicas.stream().mapToInt(replica -> replica.lookupIdCount.get()).sum();
   }
 
   private int countSignedEntries() {

@@ -174,6 +174,16 @@ public final class Fixtures {
         .toList();
   }
 
+  /** Returns transfers with consecutive keys, each of which is also its transfer's reference. */
+  public static Batch createPaymentBatch(int firstKey, int entryCount) {
+    return createBatches(
+            IntStream.range(firstKey, firstKey + entryCount)
+                .mapToObj(key -> createKeyedPayment(GATEWAY, key, 1, key))
+                .toList(),
+            entryCount)
+        .getFirst();
+  }
+
   static List<Batch> createLegacyBatches(List<TestEntry> entries, int batchSize) {
     return entries.stream()
         .map(TestEntry::toLegacyEntry)

@@ -4,6 +4,7 @@ import com.google.protobuf.ByteString;
 import com.google.protobuf.UnsafeByteOperations;
 import java.nio.ByteBuffer;
 import java.util.Arrays;
+import java.util.BitSet;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.function.BiFunction;
@@ -83,22 +84,15 @@ public final class ProofDeltas {
       return proof;
     }
     byte[] bytes = proof.toByteArray();
-    byte[] base = getBase(series, bytes.length);
-    byte[] mask = new byte[Math.ceilDiv(bytes.length, Long.SIZE)];
-    ByteWriter words = new ByteWriter();
-    for (int start = 0; start < bytes.length; start += Long.BYTES) {
-      int end = Math.min(start + Long.BYTES, bytes.length);
-      if (!Arrays.equals(bytes, start, end, base, start, end)) {
-        mask[start / Long.SIZE] |= (byte) (1 << start / Long.BYTES % Byte.SIZE);
-        words.writeBytes(bytes, start, end - start);
-      }
-    }
+    WordDelta delta =
+        WordDelta.encodeValue(bytes, bytes.length, getBase(series, bytes.length), bytes.length);
     putBase(series, bytes);
     return UnsafeByteOperations.unsafeWrap(
         new ByteWriter()
             .writeInt(bytes.length)
-            .writeBytes(mask)
-            .writeBytes(words.toBytes())
+            .writeBytes(
+                Arrays.copyOf(delta.sharedWords().toByteArray(), computeMaskLength(bytes.length)))
+            .writeBytes(delta.remainder())
             .toBuffer());
   }
 
@@ -110,18 +104,20 @@ public final class ProofDeltas {
     ByteReader reader = new ByteReader(input);
     int length = reader.readInt("the length of a proof", remainingBytes);
     remainingBytes -= length;
-    byte[] mask = reader.readBytes(Math.ceilDiv(length, Long.SIZE));
-    byte[] bytes = getBase(series, length).clone();
-    for (int start = 0; start < length; start += Long.BYTES) {
-      if ((mask[start / Long.SIZE] >> start / Long.BYTES % Byte.SIZE & 1) != 0) {
-        int wordLength = Math.min(Long.BYTES, length - start);
-        InvalidDataException.require(input.remaining() >= wordLength, "a proof delta is truncated");
-        input.get(bytes, start, wordLength);
-      }
-    }
-    InvalidDataException.require(!input.hasRemaining(), "a proof delta is too long");
+    BitSet sharedWords = BitSet.valueOf(reader.readBytes(computeMaskLength(length)));
+    WordDelta words = new WordDelta(sharedWords, reader.readBytes(input.remaining()));
+    InvalidDataException.require(
+        words.computeValueLength() == length,
+        "a proof delta has %d bytes, expected %d",
+        words.computeValueLength(),
+        length);
+    byte[] bytes = words.decodeValue(getBase(series, length), 0);
     putBase(series, bytes);
     return UnsafeByteOperations.unsafeWrap(bytes);
+  }
+
+  private static int computeMaskLength(int proofLength) {
+    return Math.ceilDiv(proofLength, Byte.SIZE * WordDelta.WORD_LENGTH);
   }
 
   private byte[] getBase(int series, int length) {

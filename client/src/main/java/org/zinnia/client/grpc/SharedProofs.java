@@ -1,5 +1,7 @@
 package org.zinnia.client.grpc;
 
+import static org.zinnia.client.grpc.WordDelta.WORD_LENGTH;
+
 import com.google.common.collect.Iterators;
 import com.google.protobuf.ByteString;
 import com.google.protobuf.UnsafeByteOperations;
@@ -16,7 +18,6 @@ import org.zinnia.protocol.codec.InvalidDataException;
  */
 public final class SharedProofs {
   private static final int MAXIMUM_SHARED_LENGTH = 16_384;
-  private static final int WORD_LENGTH = Long.BYTES;
   private static final int MAXIMUM_MASK_LENGTH = 256;
 
   /** The whole proof of the previous block. */
@@ -54,25 +55,12 @@ public final class SharedProofs {
     int prefixLength = proof.length - sharedLength;
     int maskedLength =
         withWordMask ? Math.min(Math.min(prefixLength, previous.length), MAXIMUM_SHARED_LENGTH) : 0;
-    BitSet mask = new BitSet();
-    byte[] remainder = new byte[prefixLength];
-    int remainderLength = 0;
-    int offset = 0;
-    for (; offset + WORD_LENGTH <= maskedLength; offset += WORD_LENGTH) {
-      if (isSameWord(proof, offset, offset)) {
-        mask.set(offset / WORD_LENGTH);
-      } else {
-        System.arraycopy(proof, offset, remainder, remainderLength, WORD_LENGTH);
-        remainderLength += WORD_LENGTH;
-      }
-    }
-    System.arraycopy(proof, offset, remainder, remainderLength, prefixLength - offset);
-    remainderLength += prefixLength - offset;
+    WordDelta delta = WordDelta.encodeValue(proof, prefixLength, previous, maskedLength);
     previous = proof;
     return block.toBuilder()
-        .setBlockProof(UnsafeByteOperations.unsafeWrap(remainder, 0, remainderLength))
+        .setBlockProof(UnsafeByteOperations.unsafeWrap(delta.remainder()))
         .setSharedProofLength(sharedLength)
-        .setSharedWordMask(UnsafeByteOperations.unsafeWrap(mask.toByteArray()))
+        .setSharedWordMask(UnsafeByteOperations.unsafeWrap(delta.sharedWords().toByteArray()))
         .build();
   }
 
@@ -84,28 +72,11 @@ public final class SharedProofs {
         "shared_proof_length is %d, expected at most %d",
         Integer.toUnsignedLong(sharedLength),
         maximumLength);
-    BitSet mask = decodeMask(block.getSharedWordMask());
-    byte[] remainder = block.getBlockProof().toByteArray();
-    int prefixLength = remainder.length + WORD_LENGTH * mask.cardinality();
-    int maximumWordCount = Math.min(prefixLength, previous.length) / WORD_LENGTH;
-    InvalidDataException.require(
-        mask.length() <= maximumWordCount,
-        "shared_word_mask covers %d words, expected at most %d",
-        mask.length(),
-        maximumWordCount);
-    byte[] proof = new byte[prefixLength + sharedLength];
-    int remainderOffset = 0;
-    int offset = 0;
-    for (; offset < WORD_LENGTH * mask.length(); offset += WORD_LENGTH) {
-      if (mask.get(offset / WORD_LENGTH)) {
-        System.arraycopy(previous, offset, proof, offset, WORD_LENGTH);
-      } else {
-        System.arraycopy(remainder, remainderOffset, proof, offset, WORD_LENGTH);
-        remainderOffset += WORD_LENGTH;
-      }
-    }
-    System.arraycopy(remainder, remainderOffset, proof, offset, prefixLength - offset);
-    System.arraycopy(previous, previous.length - sharedLength, proof, prefixLength, sharedLength);
+    byte[] proof =
+        new WordDelta(decodeMask(block.getSharedWordMask()), block.getBlockProof().toByteArray())
+            .decodeValue(previous, sharedLength);
+    System.arraycopy(
+        previous, previous.length - sharedLength, proof, proof.length - sharedLength, sharedLength);
     previous = proof;
     return block.toBuilder()
         .setBlockProof(UnsafeByteOperations.unsafeWrap(proof))

@@ -17,10 +17,29 @@ final class BacklogTrend {
   /** The replicas' queues empty one after another, within about this time. */
   private static final long RECENT_MILLIS = 8_000;
 
+  /**
+   * Other replicas can only seem to have shorter backlogs. So from the second move on, each doubles
+   * the stagnant intervals before the next, this many times.
+   */
+  private static final int MAXIMUM_DOUBLING_COUNT = 3;
+
   private long startMillis;
   private long startAgeMillis;
   private long backlogMillis = Long.MIN_VALUE / 2;
   private boolean hasBackpressure;
+
+  /**
+   * The stagnant intervals at the current replica, and the moves, since the backlog last shrank.
+   */
+  private int stagnantIntervalCount;
+
+  private int moveCount;
+
+  void recordMove(long ageMillis, long nowMillis) {
+    moveCount += stagnantIntervalCount > 0 ? 1 : 0;
+    stagnantIntervalCount = 0;
+    startInterval(ageMillis, nowMillis);
+  }
 
   void startInterval(long ageMillis, long nowMillis) {
     startMillis = nowMillis;
@@ -30,7 +49,7 @@ final class BacklogTrend {
 
   /**
    * Returns true at the end of an interval in which the replica's backpressure has kept the backlog
-   * from shrinking.
+   * from shrinking, once another move is due.
    *
    * @param ageMillis that of the oldest entry, or 0 without a backlog
    * @param isLimited the result of {@link SendWindow#pollBackpressure}
@@ -43,8 +62,13 @@ final class BacklogTrend {
       long limitMillis =
           Math.max(STAGNANT_AGE_MILLIS, startAgeMillis - elapsedMillis / DECREASE_DIVISOR);
       boolean hasStagnated = hasBackpressure && ageMillis > limitMillis;
+      if (ageMillis <= limitMillis) {
+        stagnantIntervalCount = 0;
+        moveCount = 0;
+      }
       startInterval(ageMillis, nowMillis);
-      return hasStagnated;
+      return hasStagnated
+          && ++stagnantIntervalCount >= 1 << Math.clamp(moveCount - 1, 0, MAXIMUM_DOUBLING_COUNT);
     }
     return false;
   }

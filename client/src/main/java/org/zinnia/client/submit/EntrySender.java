@@ -85,6 +85,7 @@ final class EntrySender implements ReplicaSelector.Handler, RequestScheduler.Han
         new StreamPool(
             outbox,
             ranking,
+            timeouts,
             bank -> new SubmitStream(caller, bank, this::handleResponse, this::handleClose));
     scheduler = new RequestScheduler(caller.getLoop(), outbox, pool, () -> history, this);
   }
@@ -182,7 +183,7 @@ final class EntrySender implements ReplicaSelector.Handler, RequestScheduler.Han
       selector.stopSearch(nowMillis);
       backlog.recordFailover(nowMillis);
       pool.replacePrimary(bank, nowMillis);
-      trend.startInterval(outbox.getBacklogAgeMillis(nowMillis), nowMillis);
+      trend.recordMove(outbox.getBacklogAgeMillis(nowMillis), nowMillis);
       scheduleFlush();
     }
   }

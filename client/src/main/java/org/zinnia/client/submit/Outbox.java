@@ -277,6 +277,9 @@ final class Outbox {
       TrackedSubmission submission, SubmitStream stream, long height, long nowMillis) {
     stream.lastReceiptMillis = nowMillis;
     stream.receiptCount++;
+    if (submission.queue == displaced) {
+      stream.lastSuccessorMillis = nowMillis;
+    }
     stream.excessRefusalCount = Math.max(0, stream.excessRefusalCount - 1);
     SentGroup group = submission.group;
     boolean isLatencySample = stream.hasSendTime(submission) && submission.queue != displaced;

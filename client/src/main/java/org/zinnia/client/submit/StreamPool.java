@@ -14,6 +14,7 @@ import org.zinnia.client.submit.SentGroups.SentGroup;
  *
  * <p>An <i>abandoned</i> stream gets no more entries, but stays open, because its receipts may
  * still come first. Its entries are sent again within a budget, so that an overload grows little.
+ * It keeps its lookups while it answers them, because another replica would read the fork again.
  */
 final class StreamPool {
   /** A busy client uses all replicas of its site, up to this number, and more if its rate needs. */
@@ -52,6 +53,7 @@ final class StreamPool {
   private final Outbox outbox;
   private final ReplicaRanking ranking;
   private final IntFunction<SubmitStream> connector;
+  private final StreamTimeouts timeouts;
   private final List<SubmitStream> streams = new ArrayList<>();
   private @Nullable SubmitStream primary;
 
@@ -64,7 +66,12 @@ final class StreamPool {
   /** The resends that receipts have not made up for. */
   private double resendDebt;
 
-  StreamPool(Outbox outbox, ReplicaRanking ranking, IntFunction<SubmitStream> connector) {
+  StreamPool(
+      Outbox outbox,
+      ReplicaRanking ranking,
+      StreamTimeouts timeouts,
+      IntFunction<SubmitStream> connector) {
+    this.timeouts = timeouts;
     this.outbox = outbox;
     this.ranking = ranking;
     this.connector = connector;
@@ -207,7 +214,7 @@ final class StreamPool {
     for (SubmitStream stream : listStreams()) {
       long unusedMillis = nowMillis - stream.lastUseMillis;
       if (stream.isAbandoned
-          ? unusedMillis > abandonedMillis
+          ? unusedMillis > abandonedMillis && !timeouts.isAnsweringLookups(stream, nowMillis)
           : stream != primary
               && unusedMillis > idleMillis
               && stream.groups.getInFlightCount() == 0) {
@@ -234,6 +241,7 @@ final class StreamPool {
           stream.isAbandoned
               && !stream.isFinishing
               && group != null
+              && !(group.isLookup() && timeouts.isAnsweringLookups(stream, nowMillis))
               && (resendDebt < capacity || isOvertaken(group, nowMillis));
           group = stream.groups.findGroupToRequeue()) {
         resendDebt += group.isLookup() ? 0 : group.getInFlightCount();

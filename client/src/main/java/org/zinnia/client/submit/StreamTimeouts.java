@@ -19,6 +19,11 @@ final class StreamTimeouts {
    */
   private static final int LOOKUP_FACTOR = 16;
 
+  /**
+   * That timeout restarts with each answer, up to this factor. A sweep can follow a pause of 30 s.
+   */
+  private static final int ANSWERED_LOOKUP_FACTOR = 64;
+
   /** A failover loses the position in the replica's sweep, so each doubles the next timeout. */
   private static final int MAXIMUM_LOOKUP_DOUBLING_COUNT = 4;
 
@@ -113,10 +118,22 @@ final class StreamTimeouts {
     return nowMillis - stream.lastReceiptMillis < baseMillis / 2 ? baseMillis : baseMillis / 2;
   }
 
+  /** Returns whether an abandoned {@code stream} still has lookups, and its sweep is at them. */
+  boolean isAnsweringLookups(SubmitStream stream, long nowMillis) {
+    SentGroups.SentGroup oldest = stream.groups.findOldestDisplacedGroup();
+    return oldest != null
+        && nowMillis - stream.lastSuccessorMillis < getLongestMillis()
+        && nowMillis - oldest.sentMillis < ANSWERED_LOOKUP_FACTOR * baseMillis;
+  }
+
   private boolean areLookupsLate(SubmitStream stream, long nowMillis) {
     long waitMillis = outbox.getLookupWaitMillis(stream, nowMillis);
     long silentMillis = Math.min(waitMillis, nowMillis - lastReceiptMillis);
-    return Math.max(waitMillis / LOOKUP_FACTOR, silentMillis) > baseMillis << lookupTimeoutCount;
+    long unansweredMillis = Math.min(waitMillis, nowMillis - stream.lastSuccessorMillis);
+    long timeoutMillis = baseMillis << lookupTimeoutCount;
+    return silentMillis > timeoutMillis
+        || unansweredMillis > LOOKUP_FACTOR * timeoutMillis
+        || waitMillis > ANSWERED_LOOKUP_FACTOR * timeoutMillis;
   }
 
   /**

@@ -44,6 +44,9 @@ final class SubmitStream {
   long lastReceiptMillis;
   int receiptCount;
 
+  /** When it last delivered the receipt of a displaced payment. */
+  long lastSuccessorMillis = Long.MIN_VALUE / 2;
+
   /** The refused entries that no receipts have made up for, except those of an overload. */
   long excessRefusalCount;
 

@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.google.protobuf.ByteString;
+import java.util.Arrays;
 import java.util.HexFormat;
 import java.util.Random;
 import org.junit.jupiter.api.Test;
@@ -55,7 +56,15 @@ class ProofDeltasTest {
 
   @ParameterizedTest
   @ValueSource(
-      strings = {"00", "ffffffff", "7fffffff00", "00000009", "000000090100", "000000090000"})
+      strings = {
+        "00",
+        "ffffffff",
+        "7fffffff00",
+        "00000009",
+        "000000090000",
+        "00000009010000",
+        "000000090200"
+      })
   void rejectsAMalformedDelta(String delta) {
     var batch = createBatch(HexFormat.of().parseHex(delta)).setHasProofDeltas(true).build();
 
@@ -65,6 +74,7 @@ class ProofDeltasTest {
   @Test
   void limitsTheBytesThatABatchExpandsTo() {
     byte[] delta = new byte[4 + (1 << 24) / 64];
+    Arrays.fill(delta, 4, delta.length, (byte) -1);
     delta[0] = 1;
     var batch = Wire.EventBatch.newBuilder().setHasProofDeltas(true);
     for (int count = 0; count < 5; count++) {

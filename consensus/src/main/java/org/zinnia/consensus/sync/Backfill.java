@@ -13,29 +13,22 @@ import org.zinnia.protocol.epoch.EpochRecord;
  * signatures that a recovery left out, and fetches again the blocks that turn out to be damaged.
  */
 public final class Backfill {
-  private static final long MAXIMUM_SIGNATURE_DELAY_MILLIS = 60_000;
-
-  /** The whole blocks of this much content are too few to delay the backlog. */
-  private static final long NEGLIGIBLE_CONTENT_BYTES = 1 << 20;
-
   private final ReplicaContext context;
   private final BlockFetcher fetcher;
   private final PaymentRunFetcher paymentRuns;
   private final HistoryDownload history;
   private final BlockRepair repair;
   private final SignatureBackfill signatures;
+  private final SignatureDelay signatureDelay;
   private final ArrayDeque<DisplacedSegment> displacedSegments = new ArrayDeque<>();
   private int queuedEpochCount;
   private long requestedChangeCount = -1;
-  private long recoveryStartMillis;
-  private long recoveryStartBytes;
-  private long signatureStartMillis = Long.MIN_VALUE;
 
   public Backfill(ReplicaContext context, BlockFetcher fetcher, PaymentRunFetcher paymentRuns) {
     this.paymentRuns = paymentRuns;
     this.context = context;
     this.fetcher = fetcher;
-    recoveryStartMillis = context.getTimeMillis();
+    signatureDelay = new SignatureDelay(context.getTimeMillis());
     history = new HistoryDownload(context, fetcher);
     repair = new BlockRepair(context, fetcher);
     signatures = new SignatureBackfill(context, fetcher);
@@ -43,7 +36,8 @@ public final class Backfill {
 
   public void runTasks() {
     ChainStore store = context.getStore();
-    postponeSignatures();
+    signatureDelay.recordState(
+        fetcher.isRecovering(), fetcher.getFetchedBytes(), context.getTimeMillis());
     if (requestedChangeCount != fetcher.getChangeCount()) {
       requestedChangeCount = fetcher.getChangeCount();
       repair.requestBlocks();
@@ -55,23 +49,10 @@ public final class Backfill {
         }
       } else {
         requestDisplacedBlocks();
-        if (context.getTimeMillis() > signatureStartMillis && !fetcher.isRecovering()) {
+        if (signatureDelay.hasEnded(context.getTimeMillis()) && !fetcher.isRecovering()) {
           signatures.requestBlocks();
         }
       }
-    }
-  }
-
-  /** The backlog of an outage comes first. It is cleared within three times the outage. */
-  private void postponeSignatures() {
-    long nowMillis = context.getTimeMillis();
-    if (!fetcher.isRecovering()) {
-      recoveryStartMillis = nowMillis;
-      recoveryStartBytes = fetcher.getFetchedBytes();
-    } else if (fetcher.getFetchedBytes() - recoveryStartBytes > NEGLIGIBLE_CONTENT_BYTES) {
-      signatureStartMillis =
-          nowMillis
-              + Math.min(MAXIMUM_SIGNATURE_DELAY_MILLIS, 3 * (nowMillis - recoveryStartMillis));
     }
   }
 

@@ -10,6 +10,7 @@ import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.io.InputStream;
 import java.io.UncheckedIOException;
+import java.lang.ref.WeakReference;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -476,6 +477,21 @@ class ContentTransferTest {
               references);
       default -> message;
     };
+  }
+
+  @Test
+  void keepsTheResultsTreesOfARecentForkThroughACollection() {
+    fork.recoverCluster();
+    ResultReader reader = new ResultReader(getDisk(TwinFork.WINNER));
+    assertThat(reader.isAboveRecentFork(winningId.height())).isFalse();
+    reader.followHead(script.getHead(TwinFork.WINNER));
+    var tree = new WeakReference<>(reader.scanCommittedBlock(winningId.height()).getTree());
+
+    System.gc();
+
+    assertThat(reader.scanCommittedBlock(winningId.height()).getTree()).isSameAs(tree.get());
+    assertThat(reader.isAboveRecentFork(winningId.height())).isTrue();
+    assertThat(reader.isAboveRecentFork(0)).isFalse();
   }
 
   @Test

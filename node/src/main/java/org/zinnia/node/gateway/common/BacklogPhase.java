@@ -20,7 +20,7 @@ public final class BacklogPhase {
    */
   private static final int DRAIN_FACTOR = 3;
 
-  /** Below the 48 s after which the client library leaves a replica that omits lookups. */
+  /** Below the 48 s after which the client library leaves a replica that answers no lookup. */
   private static final long MAXIMUM_LOOKUP_PAUSE_MILLIS = 30_000;
 
   /** A small first block commits sooner, so the oldest entries get their receipts sooner. */
