@@ -12,7 +12,7 @@ public final class HeapBudget {
   /** What -Xmx256m leaves with any collector. */
   private static final long MINIMUM_HEAP_BYTES = 224 << 20;
 
-  /** The collector keeps a tenth of the heap, and at most this. */
+  /** The collector keeps a fifth of the heap, and at most this. */
   private static final long MAXIMUM_COLLECTOR_BYTES = 1 << 30;
 
   private static final long MINIMUM_SHARE_BYTES = sumShares(0);
@@ -37,7 +37,7 @@ public final class HeapBudget {
   public HeapBudget(long heapBytes, StateSize state) {
     this.heapBytes = heapBytes;
     this.state = state;
-    long usableBytes = heapBytes - Math.min(heapBytes / 10, MAXIMUM_COLLECTOR_BYTES);
+    long usableBytes = heapBytes - Math.min(heapBytes / 5, MAXIMUM_COLLECTOR_BYTES);
     long spareBytes =
         usableBytes - MINIMUM_SHARE_BYTES - state.getLedgerBytes() - state.signatureTableBytes();
     long firstCopyBytes = Math.clamp(spareBytes / 2, 0, state.balanceBytes());

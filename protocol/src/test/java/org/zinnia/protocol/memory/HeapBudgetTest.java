@@ -32,7 +32,7 @@ class HeapBudgetTest {
             .sum();
 
     assertThat(shareBytes + budget.getStateLimitBytes() + budget.getStateSize().otherBytes())
-        .isBetween(budget.getHeapBytes() * 89 / 100, budget.getHeapBytes() * 97 / 100);
+        .isBetween(budget.getHeapBytes() * 79 / 100, budget.getHeapBytes() * 97 / 100);
   }
 
   @Test
