@@ -146,7 +146,7 @@ public final class BatchPool {
           getQueue(pooled).recordCommit(context.getTimeMillis(), BatchWeight.of(pooled.batch));
         }
         removeBatch(pooled);
-        committed.retainBatch(pooled);
+        committed.retainBatch(pooled, context.getEnvironment().getHeapBudget());
       }
       acknowledgements.removeDigest(batch.getDigest());
       start = end;

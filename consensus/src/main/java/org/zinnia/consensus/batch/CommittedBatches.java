@@ -6,6 +6,8 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
+import org.zinnia.protocol.memory.HeapBudget;
+import org.zinnia.protocol.memory.HeapShare;
 import org.zinnia.protocol.hash.Digest;
 
 /** The digests of the epoch's latest committed blocks, and the newest of their batches. */
@@ -13,11 +15,8 @@ final class CommittedBatches {
   /** A block must not repeat a batch of this many nearest ancestors. */
   static final int ANCESTOR_COUNT = 256;
 
-  /**
-   * A quorum can commit a block before the request of a distant voter arrives, and that voter would
-   * otherwise have to fetch whole blocks. This is about half a second at full load.
-   */
-  private static final int SERVED_COST = 8 * BatchWeight.BLOCK_LIMIT;
+  /** With its signature checks and lookup, for each unit of {@link PooledBatch#cost}. */
+  private static final int BYTES_PER_COST = 256;
 
   private final ArrayDeque<List<Digest>> blocks = new ArrayDeque<>();
   private final Map<Digest, Long> heights = new HashMap<>();
@@ -34,11 +33,15 @@ final class CommittedBatches {
     }
   }
 
-  void retainBatch(PooledBatch pooled) {
+  /**
+   * A quorum can commit a block before the request of a distant voter arrives, and that voter would
+   * otherwise have to fetch whole blocks. The largest share is about half a second at full load.
+   */
+  void retainBatch(PooledBatch pooled, HeapBudget budget) {
     if (servedBatches.putIfAbsent(pooled.getDigest(), pooled) == null) {
       servedCost += pooled.cost;
     }
-    while (servedCost > SERVED_COST) {
+    while (servedCost > budget.getBytes(HeapShare.SERVED_BATCHES) / BYTES_PER_COST) {
       servedCost -= servedBatches.pollFirstEntry().getValue().cost;
     }
   }

@@ -10,6 +10,8 @@ import org.zinnia.history.receipt.ResultReader;
 import org.zinnia.ledger.api.DataUnavailableException;
 import org.zinnia.ledger.api.LedgerLimits;
 import org.zinnia.protocol.chain.BlockHeader;
+import java.lang.ref.SoftReference;
+import java.util.Objects;
 import org.zinnia.protocol.entry.EntryKey;
 
 /**
@@ -31,9 +33,9 @@ public final class SurvivingResults {
 
   /**
    * The blocks of the last results, newest first. The entries of one displaced block are in few
-   * committed blocks, and a search of those costs a hundredth of an index lookup.
+   * committed blocks, and a search of those costs a hundredth of an index lookup. Each feed has its own, so a full heap must be able to take them.
    */
-  private final Deque<BlockResults> recentBlocks = new ArrayDeque<>();
+  private final Deque<SoftReference<BlockResults>> recentBlocks = new ArrayDeque<>();
 
   private SurvivingResults(
       ResultReader reader,
@@ -122,8 +124,9 @@ public final class SurvivingResults {
 
   /** Returns null only if the key is unused. Throws {@link DataUnavailableException}. */
   public ResultReader.@Nullable Result findResult(EntryKey key) {
-    for (BlockResults block : recentBlocks) {
-      ResultReader.Result recent = block.findResult(key);
+    for (SoftReference<BlockResults> reference : recentBlocks) {
+      BlockResults block = reference.get();
+      ResultReader.Result recent = block == null ? null : block.findResult(key);
       if (recent != null) {
         return recent;
       }
@@ -135,7 +138,7 @@ public final class SurvivingResults {
       if (header.epoch() <= epoch || header.hasFlag(BlockHeader.REPLAY)) {
         reader.prefetchAbove(header, reader.getBlocks()::getCommittedId, true);
       }
-      recentBlocks.addFirst(result.block());
+      recentBlocks.addFirst(new SoftReference<>(result.block()));
       while (recentBlocks.size() > RECENT_BLOCK_COUNT
           || (recentBlocks.size() > 1 && countRecentResults() > RECENT_RESULT_COUNT)) {
         recentBlocks.removeLast();
@@ -145,7 +148,7 @@ public final class SurvivingResults {
   }
 
   private int countRecentResults() {
-    return recentBlocks.stream()
+    return recentBlocks.stream().map(SoftReference::get).filter(Objects::nonNull)
         .mapToInt(block -> block.getBlock().getHeader().resultCount())
         .sum();
   }

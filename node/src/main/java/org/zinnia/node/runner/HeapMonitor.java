@@ -24,7 +24,7 @@ import org.zinnia.protocol.memory.StateSize;
 public final class HeapMonitor implements AutoCloseable {
   private static final long CHECK_INTERVAL_MILLIS = 500;
   private static final long WARNING_INTERVAL_MILLIS = 60_000;
-  private static final long MINIMUM_GARBAGE_BYTES = 16 << 20;
+  private static final long MINIMUM_GARBAGE_BYTES = 4 << 20;
 
   /** The requested collections take at most a fifth of the time. */
   private static final int IDLE_TIME_FACTOR = 4;

@@ -6,13 +6,13 @@ package org.zinnia.protocol.memory;
  */
 public enum HeapShare {
   /** Everything that has no limit of its own in bytes, such as headers, votes and connections. */
-  OTHER(32, 8, 256),
+  OTHER(60, 8, 256),
 
   /** The ledger's table of the newest ids and references. */
-  RECENT_KEYS(12, 10, 82),
+  RECENT_KEYS(11, 10, 82),
 
   /** The open table of the payment index and those that wait for their write. */
-  INDEX_TABLES(44, 10, 340),
+  INDEX_TABLES(40, 10, 340),
 
   QUEUED_LOG(4, 3, 64),
   WRITTEN_BLOCKS(4, 2, 8),
@@ -39,21 +39,24 @@ public enum HeapShare {
   FORK_RESULTS(2, 8, 4_096),
 
   WAITING_LOOKUPS(4, 2, 2_048),
-  WAITING_REQUESTS(8, 2, 512),
+  WAITING_REQUESTS(6, 2, 512),
 
-  /** A catch-up holds less than the minimum. The maximum is that for ten faulty banks and one. */
-  PEER_BUFFERS(46, 24, 512),
+  /** At the maximum, ten faulty banks and a correct one get 46 MiB each: more than a catch-up holds. */
+  PEER_BUFFERS(40, 24, 512),
 
-  BATCH_POOL(16, 6, 512),
+  BATCH_POOL(12, 6, 512),
+
+  /** Committed batches that a distant voter can still request. */
+  SERVED_BATCHES(4, 4, 32),
 
   /** Derived replay blocks that are not committed. */
-  REPLAY_BLOCKS(19, 12, 1_200),
+  REPLAY_BLOCKS(14, 12, 1_200),
 
   /**
    * The balances that only a checkpoint or a second ledger has, and the keys of a fork's branches.
    * This share also gets one copy of the balances first, or half of the spare heap if that is less.
    */
-  STATE_COPIES(4, 36, Integer.MAX_VALUE);
+  STATE_COPIES(8, 36, Integer.MAX_VALUE);
 
   private final long minimumBytes;
   private final int weight;
