@@ -111,6 +111,11 @@ groups:
         annotations:
           summary: The payment index nears its memory limit, at which lookups become slower.
           runbook: payment-index
+      - alert: ZinniaHeapShort
+        expr: zinnia_heap_required_bytes > 0.9 * zinnia_heap_limit_bytes or rate(zinnia_heap_overflow_bytes_total[5m]) > 0
+        for: 10m
+        labels: {severity: ticket}
+        annotations: {summary: The heap is too small for the node's state., runbook: heap}
       - alert: ZinniaUpgradePending
         expr: zinnia_upgrade_pending == 1
         for: 1m

@@ -6,9 +6,9 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
+import org.zinnia.protocol.hash.Digest;
 import org.zinnia.protocol.memory.HeapBudget;
 import org.zinnia.protocol.memory.HeapShare;
-import org.zinnia.protocol.hash.Digest;
 
 /** The digests of the epoch's latest committed blocks, and the newest of their batches. */
 final class CommittedBatches {

@@ -1,7 +1,9 @@
 package org.zinnia.history.branch;
 
+import java.lang.ref.SoftReference;
 import java.util.ArrayDeque;
 import java.util.Deque;
+import java.util.Objects;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 import org.zinnia.history.receipt.BlockKeyIndex;
@@ -10,8 +12,6 @@ import org.zinnia.history.receipt.ResultReader;
 import org.zinnia.ledger.api.DataUnavailableException;
 import org.zinnia.ledger.api.LedgerLimits;
 import org.zinnia.protocol.chain.BlockHeader;
-import java.lang.ref.SoftReference;
-import java.util.Objects;
 import org.zinnia.protocol.entry.EntryKey;
 
 /**
@@ -33,7 +33,8 @@ public final class SurvivingResults {
 
   /**
    * The blocks of the last results, newest first. The entries of one displaced block are in few
-   * committed blocks, and a search of those costs a hundredth of an index lookup. Each feed has its own, so a full heap must be able to take them.
+   * committed blocks, and a search of those costs a hundredth of an index lookup. Each feed has its
+   * own, so a full heap must be able to take them.
    */
   private final Deque<SoftReference<BlockResults>> recentBlocks = new ArrayDeque<>();
 
@@ -148,7 +149,9 @@ public final class SurvivingResults {
   }
 
   private int countRecentResults() {
-    return recentBlocks.stream().map(SoftReference::get).filter(Objects::nonNull)
+    return recentBlocks.stream()
+        .map(SoftReference::get)
+        .filter(Objects::nonNull)
         .mapToInt(block -> block.getBlock().getHeader().resultCount())
         .sum();
   }

@@ -2,7 +2,7 @@ package org.zinnia.protocol.memory;
 
 /**
  * The uses of a node's heap beside one copy of its state. {@link HeapBudget} sizes them in
- * proportion to their weights, within their bounds.
+ * proportion to their weights, within their bounds. See journal/heap-budget.md.
  */
 public enum HeapShare {
   /** Everything that has no limit of its own in bytes, such as headers, votes and connections. */
@@ -41,7 +41,9 @@ public enum HeapShare {
   WAITING_LOOKUPS(4, 2, 2_048),
   WAITING_REQUESTS(6, 2, 512),
 
-  /** At the maximum, ten faulty banks and a correct one get 46 MiB each: more than a catch-up holds. */
+  /**
+   * At the maximum, ten faulty banks and a correct one get 46 MiB each: more than a catch-up holds.
+   */
   PEER_BUFFERS(40, 24, 512),
 
   BATCH_POOL(12, 6, 512),
