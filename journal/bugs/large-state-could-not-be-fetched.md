@@ -27,4 +27,6 @@ The root does not bind the number of chunks, so a holder can still lie about it.
 
 **Tests.** `StateTransferTest`, and `MessageCodecTest.transfersAManifestInPagesThatEachMatchTheStateRoot`.
 
+On four real processes with 530,000 pages, the wiped replica now took the state, and signed after 42 s on four shared cores.
+
 **Cost.** Two message types in version 5. The chunks start only after the last page, and the pages are under 1% of a dense state. Peers can hold a large state in memory for longer, but still at most four.

@@ -26,6 +26,7 @@ import org.zinnia.simulator.world.ClusterOptions;
 import org.zinnia.simulator.world.Host;
 import org.zinnia.simulator.world.MemoryDisk;
 import org.zinnia.simulator.world.MessageFilter;
+import org.zinnia.testing.ExpectedFailure;
 
 /** What limits an origin of valid entries, among seven seats with round trips of 200 ms. */
 class OriginCapacityTest {
@@ -158,6 +159,24 @@ class OriginCapacityTest {
     pauseProposals(2_000);
 
     assertThat(simulation.getStatus(ORIGIN).leader()).isNotEqualTo(LEADER);
+  }
+
+  /** One junk batch takes a voter 0.8 s, and a replica that has checked it earlier times out. */
+  @Test
+  @ExpectedFailure("the honest leader")
+  void keepsAnHonestLeaderUnderUnequalJunkOnVerySlowMachines() {
+    new BatchBandwidthModel(simulation, 100_000);
+    simulation.getCluster().getHosts().forEach(host -> host.setSignaturesPerSecond(3_000));
+    for (int bank = 0; bank < 5; bank++) {
+      new OriginLoad(simulation, bank, 200, 1);
+    }
+
+    simulation.setMisbehavior(
+        FAULTY,
+        new AdversaryCommand.Misbehave(MisbehaviorMode.UNEQUAL_JUNK).withAccomplices(FAULTY));
+    simulation.runFor(4_000);
+
+    assertThat(simulation.getStatus(ORIGIN).leader()).as("the honest leader").isEqualTo(LEADER);
   }
 
   @Test
