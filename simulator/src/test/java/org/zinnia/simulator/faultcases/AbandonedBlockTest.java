@@ -475,7 +475,6 @@ class AbandonedBlockTest {
     assertThat(relayed).as("relayed citations").contains(cited.statement());
   }
 
-  /** {@link #VOTER} stops before it learns that the chain has left its lock. */
   /** Abandoning that many blocks takes minutes, so the lists name committed blocks instead. */
   private static void nameCommittedBlocks(ScriptedCluster script, long firstHeight, int count) {
     List<BlockId> ids =
@@ -491,6 +490,7 @@ class AbandonedBlockTest {
     script.simulation.runFor(10_000);
   }
 
+  /** {@link #VOTER} stops before it learns that the chain has left its lock. */
   private static HiddenLock crashWithUncitedLock(ScriptedCluster script) {
     HiddenLock lock = HiddenLock.createLock(script, BankSet.of(VOTER), true);
     lock.commitOtherBranch();
