@@ -250,7 +250,7 @@ class HttpGatewayTest {
         caller.call(
             "POST", "/v1/payments", message.replace(">E<", ">&#200;<"), "application/xml", BEARER),
         400,
-        "add a UETR");
+        "use only ASCII");
     assertThat(readBalance()).isEqualTo(balance - 8);
   }
 
