@@ -79,7 +79,7 @@ class UnknownDispositionTest {
               responses.onCompleted();
             }
 
-            /** The mock's blocks are so old that the client asks whether they are retained. */
+            // The mock's blocks are so old that the client asks whether they are retained.
             @Override
             public void findPayments(
                 Wire.FindPaymentsRequest request,
