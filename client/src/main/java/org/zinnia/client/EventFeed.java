@@ -326,6 +326,7 @@ public final class EventFeed implements AutoCloseable {
     FeedVerifier.VerifiedBatch last;
     do {
       last = Objects.requireNonNull(stream.takeBatch());
+      last = isTrusted ? last : last.omitUnprovenReversals(mode);
       tracker.detectRewind(last, history);
       mayRepeat |= tracker.isRepeating(last) || tracker.overlapsOtherBranch(last, history);
       tracker.recordBatch(last, selector.getBank(), isTrusted, history);

@@ -15,6 +15,7 @@ import java.util.Random;
 import java.util.UUID;
 import java.util.function.Predicate;
 import java.util.function.UnaryOperator;
+import java.util.stream.Collectors;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -229,6 +230,70 @@ class EventFeedTest {
     }
     assertThat(books.values()).containsExactlyInAnyOrder(8L, 9L);
     assertThat(last.cursor().getFeedState().getClosedEpochMarksList()).isEmpty();
+  }
+
+  /**
+   * Replica 3 sends a reversal without its current receipt. A payment that is submitted again can
+   * execute between the reads of two honest replicas, and a final feed has no kept ones.
+   */
+  @ParameterizedTest
+  @CsvSource({
+    "SAVED, kept, 3:REVERTED 2:KEPT",
+    "SAVED, submitted again, 3:REVERTED",
+    "FINAL, kept, ''",
+    "FINAL, unused, 2:REVERTED"
+  })
+  void confirmsNoReversalWhoseCurrentReceiptAnotherBanksReplicaRemoved(
+      FeedMode mode, String fate, String expectedReversals) throws Exception {
+    MockChain fork = replicas.chain.copyBranch();
+    creditBankTwo(7);
+    boolean isKept = !fate.equals("submitted again");
+    boolean isListed = mode == FeedMode.SAVED || fate.equals("unused");
+    boolean hasCurrent = !fate.equals("unused");
+    if (!isKept) {
+      replicas.chain.recoverFromFork(1);
+    }
+    creditBankTwo(8);
+    if (isKept) {
+      replicas.chain.recoverFromFork(2);
+    }
+    creditBankTwo(9);
+    replicas.chain.certifyCheckpoint();
+    Receipt current = replicas.chain.findReceipt(1);
+    for (int number : List.of(10, 11)) {
+      fork.appendBlock(
+          MockChain.createContent(number, MockChain.createTransfer(1)), Outcome.APPLIED);
+    }
+    fork.appendBlock(current.content(), Outcome.APPLIED);
+    var stripped = createWithdrawal(fork.findReceipt(1)).setWithdrawsEvents(false).build();
+    var complete =
+        stripped.toBuilder().addCurrent(MockFeedTransport.encodeReceipt(current)).build();
+    for (int bank : isListed ? List.of(2, 3) : List.of(3)) {
+      replicas.edits.put(
+          bank,
+          batch ->
+              batch.getCursor().getHeight() == 1
+                  ? batch.setDisplaced(bank == 2 && hasCurrent ? complete : stripped)
+                  : batch);
+    }
+    replicas.stoppedBanks.add(2);
+    var tracker =
+        new FeedTracker(
+            Wire.EventCursor.getDefaultInstance(), replicas.getHistory(), 2, new Random(1));
+    feed = new EventFeed(replicas, () -> List.of(2, 3), tracker, mode);
+    assertThat(readUntil(batch -> batch.deliveredHeight() == 3).isStale()).isTrue();
+
+    replicas.stoppedBanks.clear();
+    readUntil(batch -> batch.completeHeight() == 3);
+
+    assertThat(
+            batches.stream()
+                .flatMap(
+                    batch ->
+                        batch.reversals().stream()
+                            .map(proof -> batch.replicaBank() + ":" + proof.getDisposition()))
+                .collect(Collectors.joining(" ")))
+        .isEqualTo(expectedReversals);
   }
 
   /** An honest replica would take the segment for delivered reversals after a recovery. */

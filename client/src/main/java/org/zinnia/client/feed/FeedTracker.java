@@ -17,8 +17,6 @@ import org.zinnia.protocol.chain.BlockId;
 import org.zinnia.protocol.chain.BlockProof;
 import org.zinnia.protocol.codec.InvalidDataException;
 import org.zinnia.protocol.committee.BankSet;
-import org.zinnia.protocol.entry.Operation;
-import org.zinnia.protocol.entry.Outcome;
 import org.zinnia.protocol.epoch.BlockVerdict;
 import org.zinnia.protocol.epoch.Decision;
 import org.zinnia.protocol.epoch.DisplacedSegment;
@@ -526,13 +524,29 @@ public final class FeedTracker {
     }
     for (ReversalProof reversal : batch.reversals()) {
       Receipt displaced = reversal.displacedReceipt();
-      boolean isEvent =
-          displaced.outcome() == Outcome.APPLIED
-              && displaced.content().operation() instanceof Operation.Transfer;
-      sum += hashEvent(REVERSAL, displaced);
+      boolean isEvent = FeedVerifier.isAppliedTransfer(displaced);
+      sum += hashReversal(reversal);
       sum -= isEvent && batch.withdrawsEvents() ? hashEvent(EVENT, displaced) : 0;
     }
     return sum;
+  }
+
+  /**
+   * Nothing proves that a reversal has no current receipt, so the hash covers one in the winner or
+   * in a replay. A later one can have executed between the reads of two honest replicas.
+   */
+  private long hashReversal(ReversalProof reversal) {
+    Receipt displaced = reversal.displacedReceipt();
+    long displacedHash = hashEvent(REVERSAL, displaced);
+    Receipt current = reversal.current();
+    if (current == null) {
+      return displacedHash;
+    }
+    BlockHeader header = current.blockProof().header();
+    return header.epoch() <= displaced.getEpoch() || header.hasFlag(BlockHeader.REPLAY)
+        ? hash.hashLong(displacedHash + (header.height() << Integer.SIZE) + current.leafIndex())
+            .asLong()
+        : displacedHash;
   }
 
   private long hashEvent(byte kind, Receipt receipt) {

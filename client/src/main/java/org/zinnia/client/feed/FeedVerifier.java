@@ -63,6 +63,30 @@ public final class FeedVerifier {
     public boolean isSettled() {
       return !isStale && isOnHistory();
     }
+
+    /**
+     * Returns the batch as a feed takes it from an untrusted replica. That can remove the current
+     * receipt of a kept entry, and the trusted one then has no reversal that corrects it, except
+     * for the events of a saved feed. An audit delivers the true ones that this omits.
+     */
+    public VerifiedBatch omitUnprovenReversals(FeedMode mode) {
+      return new VerifiedBatch(
+          transfers,
+          reversals.stream()
+              .filter(
+                  reversal ->
+                      reversal.current() != null
+                          || (mode == FeedMode.SAVED
+                              && isAppliedTransfer(reversal.displacedReceipt())))
+              .toList(),
+          withdrawsEvents,
+          position,
+          reversalState,
+          isStale,
+          isBehind,
+          isProgress,
+          reversedBlockCount);
+    }
   }
 
   /** {@code tip} is null unless the feed has openings, which recur for each branch. */
@@ -331,6 +355,11 @@ public final class FeedVerifier {
         proof.header().height(),
         verdict);
     return proof;
+  }
+
+  static boolean isAppliedTransfer(Receipt receipt) {
+    return receipt.outcome() == Outcome.APPLIED
+        && receipt.content().operation() instanceof Operation.Transfer;
   }
 
   private boolean isEvent(Receipt receipt) {
